@@ -1,0 +1,53 @@
+package grid
+
+// A Region is all that one operator knows about the grid for one interval:
+// its own buses, generators and lines, and the ties that end in it. Every
+// list is sorted by ID. Buses of type 4, and whatever touches them, are left
+// out; equipment that is merely out of service is listed.
+type Region struct {
+	ID    int      `json:"region"`
+	Buses []Bus    `json:"buses"`
+	Gens  []Gen    `json:"generators"`
+	Lines []Branch `json:"lines"`
+	Ties  []Tie    `json:"ties"`
+}
+
+// A Bus is a node of the grid, named by the case's own bus number.
+type Bus struct {
+	ID      int     `json:"bus"`
+	LoadMW  float64 `json:"load_mw"`            // MATPOWER's PD
+	ShuntMW float64 `json:"shunt_mw,omitempty"` // MATPOWER's GS, which counts as load
+}
+
+// A Gen is a generator, named by its row in mpc.gen, from 1. Producing P MW
+// costs C2*P*P + C1*P + C0 dollars an hour. One that is out of service
+// produces and costs nothing.
+type Gen struct {
+	ID        int     `json:"gen"`
+	Bus       int     `json:"bus"`
+	InService bool    `json:"in_service"`
+	MinMW     float64 `json:"pmin"`
+	MaxMW     float64 `json:"pmax"`
+	C2        float64 `json:"c2"`
+	C1        float64 `json:"c1"`
+	C0        float64 `json:"c0"`
+}
+
+// A Branch is a line or transformer, named by its row in mpc.branch, from 1.
+// In service, it carries MWPerRad*(angle at From - angle at To) + ShiftMW.
+type Branch struct {
+	ID        int     `json:"branch"`
+	From      int     `json:"from"`
+	To        int     `json:"to"`
+	InService bool    `json:"in_service"`
+	MWPerRad  float64 `json:"mw_per_rad"`
+	ShiftMW   float64 `json:"shift_mw,omitempty"`
+	LimitMW   float64 `json:"limit_mw,omitempty"` // 0 means no limit
+}
+
+// A Tie is a branch with one end in this region and the other in Neighbour.
+// It belongs to both: each lists it, with the same From and To.
+type Tie struct {
+	Branch
+	Neighbour int `json:"neighbour"`
+}

@@ -1,0 +1,238 @@
+// Package wire is the one binary encoding of everything that Tieline signs,
+// sends or stores.
+//
+// A type lists its fields once, in a Code method that both writes and reads
+// them. Every value has exactly one encoding: integers are minimal varints,
+// booleans are 0 or 1, floats are finite, and nothing may follow the last
+// field. Otherwise one honest message could be shown as two.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// A Value lists its fields to a Coder. While encoding, Code must not modify
+// the value, so that several goroutines can encode it at once.
+type Value interface {
+	Code(c *Coder)
+}
+
+// A Coder appends fields to a buffer, or consumes them from one. After the
+// first error it reads nothing more and leaves fields as they are.
+type Coder struct {
+	buf      []byte
+	decoding bool
+	err      error
+}
+
+var errShort = errors.New("the data ends early")
+
+// Encode returns the encoding of v. It never fails; a value that breaks a
+// bound, or holds a NaN, is refused by whoever decodes it.
+func Encode(v Value) []byte { return Append(nil, v) }
+
+// Append appends the encoding of v to buf.
+func Append(buf []byte, v Value) []byte {
+	c := Coder{buf: buf}
+	v.Code(&c)
+	return c.buf
+}
+
+// Decode fills v, which must be zero, from all of data. Byte strings in v
+// share memory with data.
+func Decode(data []byte, v Value) error {
+	c := Coder{buf: data, decoding: true}
+	v.Code(&c)
+	if c.err == nil && len(c.buf) > 0 {
+		return fmt.Errorf("%d bytes follow the last field", len(c.buf))
+	}
+	return c.err
+}
+
+// Decoding reports whether c reads rather than writes.
+func (c *Coder) Decoding() bool { return c.decoding }
+
+// Fail rejects the data being decoded. It does nothing while encoding.
+func (c *Coder) Fail(format string, args ...any) {
+	if c.decoding && c.err == nil {
+		c.err, c.buf = fmt.Errorf(format, args...), nil
+	}
+}
+
+func (c *Coder) take(n uint64) ([]byte, bool) {
+	if n > uint64(len(c.buf)) {
+		c.Fail("%w", errShort)
+	}
+	if c.err != nil {
+		return nil, false
+	}
+	head := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return head, true
+}
+
+// Uint codes a non-negative integer as a minimal unsigned LEB128 varint.
+func Uint[T ~int | ~int64 | ~uint8 | ~uint32 | ~uint64](c *Coder, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	switch {
+	case n == 0:
+		c.Fail("%w", errShort)
+	case n < 0 || T(x) < 0 || uint64(T(x)) != x:
+		c.Fail("an integer is out of range")
+	case n > 1 && c.buf[n-1] == 0:
+		c.Fail("an integer is padded")
+	default:
+		*v, c.buf = T(x), c.buf[n:]
+	}
+}
+
+// Int codes a signed integer: zigzag (0, -1, 1, -2, ...), then as Uint.
+func Int[T ~int | ~int64](c *Coder, v *T) {
+	x := uint64(*v)<<1 ^ uint64(int64(*v)>>63)
+	Uint(c, &x)
+	if c.decoding {
+		*v = T(int64(x>>1) ^ -int64(x&1))
+	}
+}
+
+// Bool codes a boolean as one byte, 0 or 1.
+func (c *Coder) Bool(v *bool) {
+	var x uint8
+	if *v {
+		x = 1
+	}
+	Uint(c, &x)
+	if x > 1 {
+		c.Fail("a boolean is neither 0 nor 1")
+	}
+	if c.decoding {
+		*v = x == 1
+	}
+}
+
+// Float codes a finite float64 as 8 big-endian bytes. Zero has no sign.
+func (c *Coder) Float(v *float64) {
+	if !c.decoding {
+		bits := math.Float64bits(*v)
+		if *v == 0 {
+			bits = 0
+		}
+		c.buf = binary.BigEndian.AppendUint64(c.buf, bits)
+		return
+	}
+	b, ok := c.take(8)
+	if !ok {
+		return
+	}
+	x := math.Float64frombits(binary.BigEndian.Uint64(b))
+	if math.IsNaN(x) || math.IsInf(x, 0) || x == 0 && math.Signbit(x) {
+		c.Fail("a number is NaN, infinite or negative zero")
+		return
+	}
+	*v = x
+}
+
+// Floats codes a count and then that many floats.
+func (c *Coder) Floats(v *[]float64) {
+	n := len(*v)
+	Uint(c, &n)
+	if c.decoding {
+		if n > len(c.buf)/8 {
+			c.Fail("%w", errShort)
+			return
+		}
+		if n > 0 {
+			*v = make([]float64, n)
+		}
+	}
+	for i := range *v {
+		c.Float(&(*v)[i])
+	}
+}
+
+// Fixed codes exactly len(v) bytes, with no length.
+func (c *Coder) Fixed(v []byte) {
+	if !c.decoding {
+		c.buf = append(c.buf, v...)
+	} else if b, ok := c.take(uint64(len(v))); ok {
+		copy(v, b)
+	}
+}
+
+// Bytes codes a length and then that many bytes.
+func (c *Coder) Bytes(v *[]byte) {
+	n := uint64(len(*v))
+	Uint(c, &n)
+	if !c.decoding {
+		c.buf = append(c.buf, *v...)
+	} else if b, ok := c.take(n); ok && n > 0 {
+		*v = b
+	}
+}
+
+// String codes a string of at most limit bytes, as Bytes does.
+func (c *Coder) String(v *string, limit int) {
+	b := []byte(*v)
+	c.Bytes(&b)
+	if len(b) > limit {
+		c.Fail("a text is longer than %d bytes", limit)
+	} else if c.decoding {
+		*v = string(b)
+	}
+}
+
+// Each codes a count, at most limit, and then each element with code. Memory
+// grows only as elements are actually read, so a false count costs nothing.
+func Each[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
+	n := len(*v)
+	Uint(c, &n)
+	if !c.decoding {
+		for i := range *v {
+			code(c, &(*v)[i])
+		}
+		return
+	}
+	if n > limit {
+		c.Fail("a list has %d entries, over the limit of %d", n, limit)
+	}
+	for i := 0; i < n && c.err == nil; i++ {
+		var zero T
+		*v = append(*v, zero)
+		code(c, &(*v)[i])
+	}
+}
+
+// Pointer constrains P to be *T and a Value.
+type Pointer[T any] interface {
+	*T
+	Value
+}
+
+// List codes a slice of values, as Each does.
+func List[T any, P Pointer[T]](c *Coder, v *[]T, limit int) {
+	Each(c, v, limit, func(c *Coder, e *T) { P(e).Code(c) })
+}
+
+// Ref codes the value behind a pointer that is never nil.
+func Ref[T any, P Pointer[T]](c *Coder, v **T) {
+	if c.decoding {
+		*v = new(T)
+	}
+	P(*v).Code(c)
+}
+
+// Optional codes whether a pointer is set and, if so, its value.
+func Optional[T any, P Pointer[T]](c *Coder, v **T) {
+	present := *v != nil
+	c.Bool(&present)
+	if present {
+		Ref[T, P](c, v)
+	}
+}
