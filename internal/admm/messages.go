@@ -1,0 +1,200 @@
+package admm
+
+import (
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An Equivalent is a region's network as seen from outside: its boundary
+// buses, joined by links that behave exactly as its own lines do.
+type Equivalent struct {
+	Region int
+	// Buses are the boundary buses' IDs, ascending: every end of a tie, in
+	// service or not, and one bus of each piece of the region that has no tie.
+	// Links, Terms and a slice's prices name a bus by its position here.
+	Buses []int
+	Links []Link     // ascending by From, then To
+	Ties  []grid.Tie // ascending by ID
+}
+
+// A Link is an equivalent line between two boundary buses, with From < To.
+// Sending links rather than a matrix means that no equivalent, however
+// hostile, can create or swallow power.
+type Link struct {
+	From, To int
+	MWPerRad float64
+}
+
+// A Limit keeps a line inside a region between LowMW and HighMW. The line's
+// flow is the sum of Terms, plus, in a report, a part that follows prices.
+type Limit struct {
+	Branch        int
+	LowMW, HighMW float64
+	Terms         []Term // ascending by Bus; they sum to zero in each piece
+}
+
+// A Term is the flow that one radian at a boundary bus drives through a line.
+type Term struct {
+	Bus      int
+	MWPerRad float64
+}
+
+// A Report is a region's linear model of its own supply. At prices x (those of
+// its boundary buses, then minus the shadow price of each watched line) it
+// yields BaseMW + W x: its injection at each boundary bus, then the local part
+// of each watched line's flow.
+type Report struct {
+	BaseMW []float64
+	// Slopes is a triangular factor of W, which is the sum of v v' over its
+	// rows v. A row leaves out its leading zeros. The factor says no more than
+	// W does, and no factor can make W slope downwards.
+	Slopes  [][]float64
+	Watched []Limit
+	Movable int     // how many generators can move
+	Eps     float64 // that of the update answered, or the one to open with
+	// Residuals are those of the update answered; nil in an opening report.
+	Residuals *Residuals
+	// Reach answers an update whose Probe is set.
+	Reach *Reach
+}
+
+// Residuals say how far an update was from the optimum.
+type Residuals struct {
+	MismatchMW float64 // between what was scheduled and what generators would produce
+	Price      float64 // the largest gap between a price and an offer, in $/MWh
+	OverloadMW float64 // the largest excess over a limit, or distance from a priced one
+	Energy     float64 // the mismatch, squared and weighted; it sets the next Eps
+}
+
+// A Reach is a region's part of a proof of infeasibility: the most that it
+// could earn at Prices if its generators cost nothing to run.
+type Reach struct {
+	Prices []float64 // the report's x
+	PerH   float64
+	// SparePerH is how much of PerH its generators leave unearned. It only
+	// tells how close the proven miss is to the real one.
+	SparePerH float64
+}
+
+// A Slice is one region's part of an update. Shadow prices are positive where
+// a limit binds from→to.
+type Slice struct {
+	Prices      []float64 // $/MWh at each boundary bus
+	Angles      []float64 // radians at each boundary bus
+	TieShadows  []float64 // one for each of the equivalent's ties
+	LineShadows []float64 // one for each watched line, or each guard of a stand-in
+	ErrorMW     float64   // what the coordinator's own solve left over in this region
+	Signals
+}
+
+// Signals are the same in every slice of an update.
+type Signals struct {
+	Eps     float64 // the scale by which generators choose their slopes
+	Closing bool    // this round may be the last, so settled regions may show their results
+	Probe   bool    // prices are running away, so regions report their Reach
+	Relaxed bool    // a region is absent, so every limit gives way by a kilowatt
+}
+
+// An Input is what the coordinator holds of one region: an Equivalent and a
+// Report, or a StandIn alone if the region is absent. All must have passed
+// Validate, and are never modified. A list of inputs is ascending by Region.
+type Input struct {
+	Region     int
+	Equivalent *Equivalent
+	Report     *Report
+	StandIn    *StandIn
+}
+
+// An Update is the coordinator's answer to a list of inputs: a slice for each.
+type Update struct {
+	Slices []Slice
+}
+
+// Code implements wire.Value.
+func (e *Equivalent) Code(c *wire.Coder) {
+	wire.Uint(c, &e.Region)
+	wire.Each(c, &e.Buses, maxBoundaryBuses, wire.Uint[int])
+	wire.Each(c, &e.Links, maxLinks, func(c *wire.Coder, l *Link) {
+		wire.Uint(c, &l.From)
+		wire.Uint(c, &l.To)
+		c.Float(&l.MWPerRad)
+	})
+	wire.Each(c, &e.Ties, maxTies, codeTie)
+}
+
+func codeTie(c *wire.Coder, t *grid.Tie) {
+	wire.Uint(c, &t.ID)
+	wire.Uint(c, &t.From)
+	wire.Uint(c, &t.To)
+	c.Bool(&t.InService)
+	c.Float(&t.MWPerRad)
+	codeMostlyZero(c, &t.ShiftMW)
+	c.Float(&t.LimitMW)
+	wire.Uint(c, &t.Neighbour)
+}
+
+// codeMostlyZero codes a float in one byte if it is zero.
+func codeMostlyZero(c *wire.Coder, v *float64) {
+	set := *v != 0
+	c.Bool(&set)
+	if !set {
+		return
+	}
+	c.Float(v)
+	if *v == 0 {
+		c.Fail("a zero is written out in full")
+	}
+}
+
+// Code implements wire.Value.
+func (l *Limit) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Branch)
+	c.Float(&l.LowMW)
+	c.Float(&l.HighMW)
+	wire.Each(c, &l.Terms, maxBoundaryBuses, func(c *wire.Coder, t *Term) {
+		wire.Uint(c, &t.Bus)
+		c.Float(&t.MWPerRad)
+	})
+}
+
+// Code implements wire.Value.
+func (r *Report) Code(c *wire.Coder) {
+	c.Floats(&r.BaseMW)
+	wire.Each(c, &r.Slopes, maxBoundaryBuses+maxWatched, (*wire.Coder).Floats)
+	wire.List(c, &r.Watched, maxWatched)
+	wire.Uint(c, &r.Movable)
+	c.Float(&r.Eps)
+	wire.Optional(c, &r.Residuals)
+	wire.Optional(c, &r.Reach)
+}
+
+// Code implements wire.Value.
+func (r *Residuals) Code(c *wire.Coder) {
+	c.Float(&r.MismatchMW)
+	c.Float(&r.Price)
+	c.Float(&r.OverloadMW)
+	c.Float(&r.Energy)
+}
+
+// Code implements wire.Value.
+func (r *Reach) Code(c *wire.Coder) {
+	c.Floats(&r.Prices)
+	c.Float(&r.PerH)
+	c.Float(&r.SparePerH)
+}
+
+// Code implements wire.Value.
+func (s *Slice) Code(c *wire.Coder) {
+	c.Floats(&s.Prices)
+	c.Floats(&s.Angles)
+	wire.Each(c, &s.TieShadows, maxTies, codeMostlyZero)
+	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
+	c.Float(&s.ErrorMW)
+	c.Float(&s.Eps)
+	c.Bool(&s.Closing)
+	c.Bool(&s.Probe)
+	c.Bool(&s.Relaxed)
+}
+
+// Code implements wire.Value.
+func (u *Update) Code(c *wire.Coder) { wire.List(c, &u.Slices, maxRegions) }

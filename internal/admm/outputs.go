@@ -1,0 +1,126 @@
+package admm
+
+import (
+	"errors"
+	"math"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Published numbers are whole multiples of a decimal step, so that they
+// survive JSON exactly and anyone can redo their encoding with integers.
+const (
+	stepsPerUnit   = 1e6  // MW and $/MWh
+	stepsPerDollar = 1e4  // $/h
+	maxSteps       = 1e15 // 15 digits, which a float64 always carries
+)
+
+// Outputs are a region's public part of a dispatch. Each list is ascending by
+// ID. MW and $/MWh have six decimals, and $/h four.
+type Outputs struct {
+	Gens        []Output     // every generator; 0 MW if out of service
+	Prices      []Price      // every bus
+	Constraints []Constraint // binding lines, and binding ties whose From end is here
+
+	CostPerH        float64
+	LoadMW          float64
+	LoadPaymentPerH float64
+	GenRevenuePerH  float64
+}
+
+// An Output is what one generator produces.
+type Output struct {
+	Gen int
+	MW  float64
+}
+
+// A Price is the price at one bus, in $/MWh.
+type Price struct {
+	Bus int
+	LMP float64
+}
+
+// A Constraint is a binding branch. Shadow is positive if it binds from→to.
+type Constraint struct {
+	Branch int
+	Shadow float64
+}
+
+// rounded returns the nearest multiple of 1/steps, and never negative zero.
+func rounded(x, steps float64) float64 { return float64(int64(math.Round(x*steps))) / steps }
+
+func onStep(x, steps float64) bool { return math.Abs(x*steps) < maxSteps && rounded(x, steps) == x }
+
+func (o *Output) fields() (*int, *float64)     { return &o.Gen, &o.MW }
+func (p *Price) fields() (*int, *float64)      { return &p.Bus, &p.LMP }
+func (c *Constraint) fields() (*int, *float64) { return &c.Branch, &c.Shadow }
+
+// Code implements wire.Value. Each list is a count and then, for each entry,
+// its ID less the previous ID (unsigned) and its value in millionths (signed);
+// a price is coded less the previous price. The four sums follow, signed, in
+// their own steps.
+func (o *Outputs) Code(c *wire.Coder) {
+	codeSeries(c, &o.Gens, (*Output).fields, false)
+	codeSeries(c, &o.Prices, (*Price).fields, true)
+	codeSeries(c, &o.Constraints, (*Constraint).fields, false)
+	codeSteps(c, &o.CostPerH, stepsPerDollar, 0)
+	codeSteps(c, &o.LoadMW, stepsPerUnit, 0)
+	codeSteps(c, &o.LoadPaymentPerH, stepsPerDollar, 0)
+	codeSteps(c, &o.GenRevenuePerH, stepsPerDollar, 0)
+}
+
+func codeSeries[T any](c *wire.Coder, list *[]T, fields func(*T) (*int, *float64), differences bool) {
+	lastID, base := 0, int64(0)
+	wire.Each(c, list, maxEntries, func(c *wire.Coder, entry *T) {
+		id, value := fields(entry)
+		gap := *id - lastID
+		wire.Uint(c, &gap)
+		if gap == 0 || gap > maxID-lastID {
+			c.Fail("an ID is repeated or out of range")
+		}
+		if lastID += gap; c.Decoding() {
+			*id = lastID
+		}
+		if k := codeSteps(c, value, stepsPerUnit, base); differences {
+			base = k
+		}
+	})
+}
+
+// codeSteps codes v as a count of steps less base, and returns the count.
+func codeSteps(c *wire.Coder, v *float64, steps float64, base int64) int64 {
+	difference := int64(math.Round(*v*steps)) - base
+	wire.Int(c, &difference)
+	k := base + difference
+	if c.Decoding() {
+		if *v = float64(k) / steps; !onStep(*v, steps) {
+			c.Fail("a number has over 15 digits")
+		}
+	}
+	return k
+}
+
+// Validate rejects outputs that the encoding would not carry exactly.
+func (o *Outputs) Validate() error {
+	if !validSeries(o.Gens, (*Output).fields) || !validSeries(o.Prices, (*Price).fields) ||
+		!validSeries(o.Constraints, (*Constraint).fields) {
+		return errors.New("outputs must be ascending by ID, with at most six decimals and 15 digits")
+	}
+	if !onStep(o.CostPerH, stepsPerDollar) || !onStep(o.LoadMW, stepsPerUnit) ||
+		!onStep(o.LoadPaymentPerH, stepsPerDollar) || !onStep(o.GenRevenuePerH, stepsPerDollar) {
+		return errors.New("sums must have at most 15 digits, with four decimals for $/h and six for MW")
+	}
+	return nil
+}
+
+func validSeries[T any](list []T, fields func(*T) (*int, *float64)) bool {
+	lastID := 0
+	for i := range list {
+		id, value := fields(&list[i])
+		if *id <= lastID || *id > maxID || !onStep(*value, stepsPerUnit) {
+			return false
+		}
+		lastID = *id
+	}
+	return len(list) <= maxEntries
+}
