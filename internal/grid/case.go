@@ -1,0 +1,88 @@
+// Package grid describes a power grid under the DC model: a whole MATPOWER
+// case, the part of it that one region's operator knows, and the inputs that
+// change that part from one interval to the next.
+package grid
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
+
+// A Case is the part of a MATPOWER case that the DC model uses, in the order
+// of the file's rows. No party of a running pool ever holds one.
+type Case struct {
+	BaseMVA  float64
+	Buses    []CaseBus
+	Gens     []Gen
+	Branches []CaseBranch
+}
+
+// A CaseBus is a row of mpc.bus.
+type CaseBus struct {
+	Bus
+	Area     int
+	Isolated bool // type 4: it takes no part, nor does anything that touches it
+}
+
+// A CaseBranch is a row of mpc.branch.
+type CaseBranch struct {
+	ID, From, To int
+	InService    bool
+	ReactancePU  float64
+	Tap          float64 // 0 means 1
+	ShiftDeg     float64
+	LimitMW      float64 // 0 means no limit
+}
+
+// Branch restates b in MW and radians. Without a reactance, MWPerRad is 0,
+// and the branch can never be in service.
+func (b CaseBranch) Branch(baseMVA float64) Branch {
+	out := Branch{ID: b.ID, From: b.From, To: b.To, InService: b.InService, LimitMW: b.LimitMW}
+	if x := b.ReactancePU * cmp.Or(b.Tap, 1); x != 0 {
+		out.MWPerRad = baseMVA / x
+	}
+	if b.ShiftDeg != 0 && out.MWPerRad != 0 {
+		out.ShiftMW = -out.MWPerRad * (b.ShiftDeg * (math.Pi / 180))
+	}
+	return out
+}
+
+// Split deals the case out to regions, sorted by ID. regionOf maps the number
+// of every bus that is not isolated to its region.
+func (c *Case) Split(regionOf map[int]int) []*Region {
+	regions := map[int]*Region{}
+	owner := make(map[int]*Region, len(c.Buses))
+	for _, b := range c.Buses {
+		if b.Isolated {
+			continue
+		}
+		id := regionOf[b.ID]
+		if regions[id] == nil {
+			regions[id] = &Region{ID: id}
+		}
+		owner[b.ID] = regions[id]
+		regions[id].Buses = append(regions[id].Buses, b.Bus)
+	}
+	for _, g := range c.Gens {
+		if r := owner[g.Bus]; r != nil {
+			r.Gens = append(r.Gens, g)
+		}
+	}
+	for _, row := range c.Branches {
+		b, from, to := row.Branch(c.BaseMVA), owner[row.From], owner[row.To]
+		switch {
+		case from == nil || to == nil:
+		case from == to:
+			from.Lines = append(from.Lines, b)
+		default:
+			from.Ties = append(from.Ties, Tie{b, to.ID})
+			to.Ties = append(to.Ties, Tie{b, from.ID})
+		}
+	}
+	for _, r := range regions {
+		slices.SortFunc(r.Buses, func(a, b Bus) int { return a.ID - b.ID })
+	}
+	return slices.SortedFunc(maps.Values(regions), func(a, b *Region) int { return a.ID - b.ID })
+}

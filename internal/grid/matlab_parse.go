@@ -1,0 +1,174 @@
+package grid
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// A row is one row of a numeric table, with the line on which it starts.
+type row struct {
+	values []float64
+	line   int
+}
+
+// A table is a numeric field of the case. A lone number is a table too.
+type table struct {
+	rows []row
+	line int
+}
+
+// A parser finds the fields that the DC model needs in a MATLAB function. It
+// runs no code, so it refuses any that could change those fields: skipping it
+// would give a confident answer for some other grid.
+type parser struct {
+	*scanner
+	file   string
+	result string // the variable that the function returns, usually "mpc"
+	tables map[string]*table
+}
+
+var neededFields = []string{"baseMVA", "bus", "gen", "branch", "gencost"}
+
+func (p *parser) errorAt(line int, format string, args ...any) error {
+	return fmt.Errorf("%s:%d: %w", p.file, line, fmt.Errorf(format, args...))
+}
+
+func (p *parser) parse() error {
+	for t := p.next(); t.text != ""; t = p.next() {
+		if err := p.statement(t); err != nil {
+			return err
+		}
+	}
+	for _, field := range neededFields {
+		if p.tables[field] == nil {
+			return p.errorAt(p.line, "the file ends without %s.%s: is it a whole MATPOWER version 2 case?", p.result, field)
+		}
+	}
+	return nil
+}
+
+func (p *parser) statement(first token) error {
+	name, field, _ := strings.Cut(first.text, ".")
+	switch {
+	case first.text == "function":
+		return p.function(first)
+	case name != p.result:
+		return p.skip(first)
+	}
+	switch field {
+	case "version":
+		if p.next().text != "=" || strings.Trim(p.next().text, `'"`) != "2" {
+			return p.errorAt(first.line, "only MATPOWER version 2 cases can be read: %s", resave)
+		}
+		return nil
+	case "baseMVA", "bus", "gen", "branch", "gencost":
+		return p.assignment(first, field)
+	case "":
+		if len(p.tables) > 0 {
+			return p.computed(first)
+		}
+	}
+	return p.skip(first)
+}
+
+const resave = "load the case in MATPOWER and write it out again with savecase"
+
+func (p *parser) computed(name token) error {
+	return p.errorAt(name.line, "%s is computed or changed by code, which is not run: %s", name.text, resave)
+}
+
+func (p *parser) function(first token) error {
+	t := p.next()
+	bracketed := t.text == "["
+	if bracketed {
+		t = p.next()
+	}
+	if bracketed && p.next().text != "]" {
+		return p.errorAt(first.line, "this is a MATPOWER version 1 case: %s", resave)
+	}
+	after := p.next()
+	if after.text == "=" && len(p.tables) == 0 {
+		p.result = t.text
+	}
+	return p.skip(after)
+}
+
+// skip passes over the rest of a statement, however many lines its brackets span.
+func (p *parser) skip(first token) error {
+	depth := 0
+	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
+		switch t.text {
+		case "[", "{", "(":
+			depth++
+		case "]", "}", ")":
+			if depth--; depth < 0 {
+				return p.errorAt(t.line, "this %s closes nothing", t.text)
+			}
+		case "":
+			return p.errorAt(first.line, "a bracket that opens here is never closed: is the file truncated?")
+		}
+	}
+	return nil
+}
+
+func (p *parser) assignment(name token, field string) error {
+	if p.next().text != "=" || p.tables[field] != nil {
+		return p.computed(name)
+	}
+	tab := &table{line: name.line}
+	p.tables[field] = tab
+	if t := p.next(); t.text == "[" {
+		if err := p.rows(name, tab); err != nil {
+			return err
+		}
+	} else if v, err := parseNumber(t.text); err == nil {
+		tab.rows = []row{{[]float64{v}, t.line}}
+	} else {
+		return p.errorAt(name.line, "%s must be given as plain numbers", name.text)
+	}
+	if !p.next().endsStatement() {
+		return p.computed(name)
+	}
+	return nil
+}
+
+func (p *parser) rows(name token, tab *table) error {
+	var current row
+	for {
+		switch t := p.next(); t.text {
+		case "":
+			return p.errorAt(t.line, "the file ends inside %s, which opens on line %d: is it truncated?", name.text, name.line)
+		case "\n", ";", "]":
+			if n := len(current.values); n > 0 {
+				tab.rows = append(tab.rows, current)
+				current = row{values: make([]float64, 0, n)}
+			}
+			if t.text == "]" {
+				return nil
+			}
+		default:
+			v, err := parseNumber(t.text)
+			if err != nil {
+				return p.errorAt(t.line, "%.40q in %s is not a number", t.text, name.text)
+			}
+			if len(current.values) == 0 {
+				current.line = t.line
+			}
+			current.values = append(current.values, v)
+		}
+	}
+}
+
+// parseNumber reads a MATLAB literal, which may be Inf or NaN, or have a
+// Fortran exponent.
+func parseNumber(text string) (float64, error) {
+	if strings.ContainsAny(text, "xX_") {
+		return 0, errors.ErrUnsupported // Go's syntax, not MATLAB's
+	}
+	if i := strings.IndexAny(text, "dD"); i >= 0 {
+		text = text[:i] + "e" + text[i+1:]
+	}
+	return strconv.ParseFloat(text, 64)
+}

@@ -1,0 +1,174 @@
+package grid
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// Columns of MATPOWER's tables, counted from 0.
+const (
+	busID, busType, busPD, busGS, busArea                = 0, 1, 2, 4, 6
+	genBus, genStatus, genPMax, genPMin                  = 0, 7, 8, 9
+	brFrom, brTo, brX, brRateA, brTap, brShift, brStatus = 0, 1, 3, 5, 8, 9, 10
+	costModel, costCount, costFirst                      = 0, 3, 4
+	isolatedBus, piecewiseLinearModel, polynomialModel   = 4, 1, 2
+)
+
+// ParseCase reads a MATPOWER version 2 case. Errors begin with file and a
+// line number. Every region split from the result is valid.
+func ParseCase(file string, data []byte) (*Case, error) {
+	p := &parser{scanner: newScanner(data), file: file, result: "mpc", tables: map[string]*table{}}
+	if err := p.parse(); err != nil {
+		return nil, err
+	}
+	base := p.tables["baseMVA"]
+	if len(base.rows) != 1 || len(base.rows[0].values) != 1 || !(base.rows[0].values[0] > 0 && base.rows[0].values[0] <= MaxMW) {
+		return nil, p.errorAt(base.line, "baseMVA must be one positive number")
+	}
+	b := &caseBuilder{Case: Case{BaseMVA: base.rows[0].values[0]}, live: map[int]bool{}}
+	if err := p.eachRow("bus", busArea+1, b.addBus); err != nil {
+		return nil, err
+	}
+	if b.liveBuses == 0 {
+		return nil, p.errorAt(p.tables["bus"].line, "the case has no bus that takes part")
+	}
+	if err := p.eachRow("gen", genPMin+1, b.addGen); err != nil {
+		return nil, err
+	}
+	if err := p.eachRow("branch", brStatus+1, b.addBranch); err != nil {
+		return nil, err
+	}
+	if err := p.readCosts(b.Gens); err != nil {
+		return nil, err
+	}
+	return &b.Case, nil
+}
+
+// eachRow insists on equal rows, because a value missing from one would shift
+// the others into the wrong columns.
+func (p *parser) eachRow(field string, columns int, add func([]float64) error) error {
+	rows := p.tables[field].rows
+	for _, r := range rows {
+		if len(r.values) < columns {
+			return p.errorAt(r.line, "this row of %s.%s has %d columns, but needs at least %d", p.result, field, len(r.values), columns)
+		}
+		if first := rows[0]; len(r.values) != len(first.values) {
+			return p.errorAt(r.line, "this row of %s.%s has %d columns, but the one on line %d has %d",
+				p.result, field, len(r.values), first.line, len(first.values))
+		}
+		if err := add(r.values); err != nil {
+			return p.errorAt(r.line, "%w", err)
+		}
+	}
+	return nil
+}
+
+type caseBuilder struct {
+	Case
+	live      map[int]bool // by bus number; false if isolated
+	liveBuses int
+}
+
+func isWhole(v, low, high float64) bool { return v >= low && v <= high && v == math.Trunc(v) }
+
+func (c *caseBuilder) addBus(v []float64) error {
+	if !isWhole(v[busID], 1, MaxID) {
+		return fmt.Errorf("the bus number %g must be a whole number from 1 to %d", v[busID], MaxID)
+	}
+	b := CaseBus{Bus: Bus{int(v[busID]), v[busPD], v[busGS]}, Isolated: v[busType] == isolatedBus}
+	if _, seen := c.live[b.ID]; seen {
+		return fmt.Errorf("bus %d is listed twice", b.ID)
+	}
+	if !isWhole(v[busType], 1, isolatedBus) {
+		return fmt.Errorf("bus %d: the type is %g, but must be 1, 2, 3 or 4", b.ID, v[busType])
+	}
+	if !isWhole(v[busArea], 0, MaxID-1) {
+		return fmt.Errorf("bus %d: the area is %g, but must be a whole number, 0 or more", b.ID, v[busArea])
+	}
+	b.Area, c.live[b.ID] = int(v[busArea]), !b.Isolated
+	if !b.Isolated {
+		c.liveBuses++
+	}
+	c.Buses = append(c.Buses, b)
+	return b.validate()
+}
+
+func (c *caseBuilder) checkBus(v float64) error {
+	if isWhole(v, 1, MaxID) {
+		if _, known := c.live[int(v)]; known {
+			return nil
+		}
+	}
+	return fmt.Errorf("bus %.10g is not in the bus table", v)
+}
+
+func (c *caseBuilder) addGen(v []float64) error {
+	id := len(c.Gens) + 1
+	if err := cmp.Or(c.checkBus(v[genBus]), within("the status", v[genStatus], MaxID)); err != nil {
+		return about("generator", id, err)
+	}
+	// Cases write "no limit" as Inf or as some huge number. MaxMW is as good.
+	g := Gen{ID: id, Bus: int(v[genBus]), InService: v[genStatus] > 0,
+		MinMW: max(v[genPMin], -MaxMW), MaxMW: min(v[genPMax], MaxMW)}
+	if g.MinMW > g.MaxMW && !(g.InService && c.live[g.Bus]) {
+		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone
+	}
+	c.Gens = append(c.Gens, g)
+	return g.validate()
+}
+
+func (c *caseBuilder) addBranch(v []float64) error {
+	id := len(c.Branches) + 1
+	err := cmp.Or(c.checkBus(v[brFrom]), c.checkBus(v[brTo]), within("the status", v[brStatus], MaxID),
+		within("the reactance", v[brX], math.MaxFloat32), within("the tap ratio", v[brTap], math.MaxFloat32),
+		within("the phase shift", v[brShift], 360))
+	if err != nil {
+		return about("branch", id, err)
+	}
+	row := CaseBranch{ID: id, From: int(v[brFrom]), To: int(v[brTo]), InService: v[brStatus] > 0,
+		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA]}
+	if row.LimitMW > MaxMW {
+		row.LimitMW = 0
+	}
+	c.Branches = append(c.Branches, row)
+	b := row.Branch(c.BaseMVA)
+	b.InService = b.InService && c.live[b.From] && c.live[b.To]
+	return b.validate()
+}
+
+// readCosts ignores a second set of rows, which prices reactive power.
+func (p *parser) readCosts(gens []Gen) error {
+	costs := p.tables["gencost"]
+	if n := len(costs.rows); n != len(gens) && n != 2*len(gens) {
+		return p.errorAt(costs.line, "%s.gencost has %d rows, but there are %d generators", p.result, n, len(gens))
+	}
+	for i := range gens {
+		r := costs.rows[i]
+		if err := cmp.Or(about("generator", i+1, gens[i].setCost(r.values)), gens[i].validate()); err != nil {
+			return p.errorAt(r.line, "%w", err)
+		}
+	}
+	return nil
+}
+
+func (g *Gen) setCost(v []float64) error {
+	switch {
+	case v[costModel] == piecewiseLinearModel:
+		return errors.New("the cost is piecewise linear, but must be a polynomial (model 2) of degree 2 at most")
+	case v[costModel] != polynomialModel:
+		return fmt.Errorf("the cost model is %g, but must be 2, a polynomial", v[costModel])
+	case len(v) < costFirst || !isWhole(v[costCount], 0, float64(len(v)-costFirst)):
+		return errors.New("the cost's row does not hold as many coefficients as its fourth column says")
+	}
+	terms := append([]float64{0, 0, 0}, v[costFirst:costFirst+int(v[costCount])]...)
+	n := len(terms) - 3
+	for _, c := range terms[:n] {
+		if c != 0 {
+			return errors.New("the cost must be a polynomial of degree 2 at most")
+		}
+	}
+	g.C2, g.C1, g.C0 = terms[n], terms[n+1], terms[n+2]
+	return nil
+}

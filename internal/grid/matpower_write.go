@@ -1,0 +1,62 @@
+package grid
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// Format returns c as a MATPOWER version 2 case, which ParseCase reads back
+// exactly. The columns that the DC model ignores get neutral values.
+func (c *Case) Format() []byte {
+	out := fmt.Appendf(nil, "function mpc = tieline_case\nmpc.version = '2';\nmpc.baseMVA = %g;\n", c.BaseMVA)
+	types := c.busTypes()
+	out = appendTable(out, "bus", "bus_i type Pd Qd Gs Bs area Vm Va baseKV zone Vmax Vmin", c.Buses, func(b CaseBus) []float64 {
+		return []float64{float64(b.ID), types[b.ID], b.LoadMW, 0, b.ShuntMW, 0, float64(b.Area), 1, 0, 230, 1, 1.1, 0.9}
+	})
+	out = appendTable(out, "gen", "bus Pg Qg Qmax Qmin Vg mBase status Pmax Pmin", c.Gens, func(g Gen) []float64 {
+		return []float64{float64(g.Bus), 0, 0, 0, 0, 1, c.BaseMVA, status(g.InService), g.MaxMW, g.MinMW}
+	})
+	out = appendTable(out, "branch", "fbus tbus r x b rateA rateB rateC ratio angle status angmin angmax", c.Branches, func(b CaseBranch) []float64 {
+		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, 0, b.Tap, b.ShiftDeg, status(b.InService), -360, 360}
+	})
+	return appendTable(out, "gencost", "model startup shutdown n c2 c1 c0", c.Gens, func(g Gen) []float64 {
+		return []float64{polynomialModel, 0, 0, 3, g.C2, g.C1, g.C0}
+	})
+}
+
+// busTypes gives MATPOWER the one reference bus that it needs.
+func (c *Case) busTypes() map[int]float64 {
+	const loadBus, generatorBus, referenceBus = 1, 2, 3
+	types := make(map[int]float64, len(c.Buses))
+	for _, b := range c.Buses {
+		types[b.ID] = loadBus
+		if b.Isolated {
+			types[b.ID] = isolatedBus
+		}
+	}
+	next := float64(referenceBus)
+	for _, g := range c.Gens {
+		if g.InService && types[g.Bus] == loadBus {
+			types[g.Bus], next = next, generatorBus
+		}
+	}
+	return types
+}
+
+func status(inService bool) float64 {
+	if inService {
+		return 1
+	}
+	return 0
+}
+
+func appendTable[T any](out []byte, field, columns string, rows []T, values func(T) []float64) []byte {
+	out = fmt.Appendf(out, "\n%% %s\nmpc.%s = [\n", columns, field)
+	for _, r := range rows {
+		for _, v := range values(r) {
+			out = strconv.AppendFloat(append(out, '\t'), v, 'f', -1, 64)
+		}
+		out = append(out, ";\n"...)
+	}
+	return append(out, "];\n"...)
+}

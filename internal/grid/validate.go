@@ -1,0 +1,149 @@
+package grid
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Bounds on what an operator may state. Each is far beyond any real grid, and
+// together they keep every sum and product of the optimisation finite.
+const (
+	// MaxID bounds the numbers of regions, buses, generators and branches.
+	MaxID = math.MaxInt32
+	// MaxMW bounds loads and limits. The world's load is about a third of it.
+	MaxMW = 1e7
+
+	maxC2, maxC1, maxC0      = 1e6, 1e6, 1e12
+	minMWPerRad, maxMWPerRad = 1e-6, 1e13
+)
+
+// Validate reports the first reason why r cannot be dispatched as stated. It
+// says nothing about feasibility.
+func (r *Region) Validate() error {
+	if r.ID < 1 || r.ID > MaxID {
+		return fmt.Errorf("region %d: regions are numbered from 1 to %d", r.ID, MaxID)
+	}
+	if len(r.Buses) == 0 {
+		return fmt.Errorf("region %d has no bus", r.ID)
+	}
+	// Buses come first: the other checks search them.
+	err := cmp.Or(
+		checkList("bus", r.Buses, Bus.validate),
+		checkList("generator", r.Gens, r.checkGen),
+		checkList("branch", r.Lines, r.checkLine),
+		checkList("branch", r.Ties, r.checkTie))
+	if err != nil {
+		return fmt.Errorf("region %d: %w", r.ID, err)
+	}
+	return nil
+}
+
+// numbered is anything that a region lists in order of ID.
+type numbered interface{ number() int }
+
+func (b Bus) number() int    { return b.ID }
+func (g Gen) number() int    { return g.ID }
+func (b Branch) number() int { return b.ID }
+
+// find returns the element of list with that ID, or nil.
+func find[T numbered](list []T, id int) *T {
+	i, ok := slices.BinarySearchFunc(list, id, func(e T, id int) int { return cmp.Compare(e.number(), id) })
+	if !ok {
+		return nil
+	}
+	return &list[i]
+}
+
+func checkList[T numbered](kind string, list []T, check func(T) error) error {
+	last := 0
+	for _, e := range list {
+		if e.number() <= last || e.number() > MaxID {
+			return fmt.Errorf("%s %d: numbers must rise, from 1 to at most %d", kind, e.number(), MaxID)
+		}
+		last = e.number()
+		if err := check(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Region) hasBus(id int) bool { return find(r.Buses, id) != nil }
+
+func (r *Region) checkGen(g Gen) error {
+	if !r.hasBus(g.Bus) {
+		return fmt.Errorf("generator %d is at bus %d, which is not in the region", g.ID, g.Bus)
+	}
+	return g.validate()
+}
+
+func (r *Region) checkLine(b Branch) error {
+	if !r.hasBus(b.From) || !r.hasBus(b.To) {
+		return fmt.Errorf("branch %d is listed as a line, so buses %d and %d must both be in the region", b.ID, b.From, b.To)
+	}
+	return b.validate()
+}
+
+func (r *Region) checkTie(t Tie) error {
+	switch {
+	case r.hasBus(t.From) == r.hasBus(t.To) || min(t.From, t.To) < 1 || max(t.From, t.To) > MaxID:
+		return fmt.Errorf("branch %d is listed as a tie, so one of buses %d and %d must be in the region and one in another", t.ID, t.From, t.To)
+	case t.Neighbour == r.ID || t.Neighbour < 1 || t.Neighbour > MaxID:
+		return fmt.Errorf("branch %d is a tie, so its neighbour must be another region, not %d", t.ID, t.Neighbour)
+	case find(r.Lines, t.ID) != nil:
+		return fmt.Errorf("branch %d is listed as both a line and a tie", t.ID)
+	}
+	return t.validate()
+}
+
+func (b Bus) validate() error {
+	return about("bus", b.ID, cmp.Or(within("the load", b.LoadMW, MaxMW), within("the shunt", b.ShuntMW, MaxMW)))
+}
+
+func (g Gen) validate() error {
+	err := cmp.Or(within("pmin", g.MinMW, MaxMW), within("pmax", g.MaxMW, MaxMW),
+		within("c2", g.C2, maxC2), within("c1", g.C1, maxC1), within("c0", g.C0, maxC0))
+	switch {
+	case err != nil:
+	case g.MinMW > g.MaxMW:
+		err = fmt.Errorf("pmin %g is above pmax %g", g.MinMW, g.MaxMW)
+	case g.C2 < 0:
+		err = fmt.Errorf("the cost is concave (c2 is %g), but c2 must be 0 or more", g.C2)
+	}
+	return about("generator", g.ID, err)
+}
+
+func (b Branch) validate() error {
+	err := cmp.Or(within("the susceptance in MW/rad", b.MWPerRad, maxMWPerRad),
+		within("the phase shift in MW", b.ShiftMW, 2*math.Pi*maxMWPerRad), within("the limit", b.LimitMW, MaxMW))
+	switch {
+	case err != nil:
+	case b.From == b.To:
+		err = fmt.Errorf("both its ends are at bus %d", b.From)
+	case b.LimitMW < 0:
+		err = fmt.Errorf("the limit is %g MW, but must be positive, or 0 for none", b.LimitMW)
+	case b.InService && b.MWPerRad == 0:
+		err = errors.New("it has zero reactance, so it cannot be in service: give it a reactance, or merge its buses")
+	case b.InService && math.Abs(b.MWPerRad) < minMWPerRad:
+		err = errors.New("its reactance is too large to carry power: take it out of service")
+	}
+	return about("branch", b.ID, err)
+}
+
+// within also rejects NaN, for which every comparison is false.
+func within(name string, v, bound float64) error {
+	if math.Abs(v) <= bound {
+		return nil
+	}
+	return fmt.Errorf("%s is %g, but must be a number within ±%g", name, v, bound)
+}
+
+func about(kind string, id int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %d: %w", kind, id, err)
+}

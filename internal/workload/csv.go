@@ -1,0 +1,162 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"tieline.dev/tieline/internal/grid"
+)
+
+// A format describes one of the CSV files, all of which hold only numbers.
+type format struct {
+	name   string
+	header string
+	whole  int // this many leading columns hold whole numbers from 1
+	// Other tools' partition files have another header, or none.
+	anyHeader bool
+}
+
+var (
+	loadsCSV       = format{name: "loads.csv", header: "interval,bus,mw", whole: 2}
+	offersCSV      = format{name: "offers.csv", header: "interval,gen,pmin,pmax,c2,c1", whole: 2}
+	outagesCSV     = format{name: "outages.csv", header: "interval,branch,status", whole: 2}
+	regionsCSV     = format{name: "regions.csv", header: "bus,region", whole: 2, anyHeader: true}
+	coordinatesCSV = format{name: "coordinates.csv", header: "bus,x,y", whole: 1}
+)
+
+// readOptional passes each row of the folder's file, if it has one, to add.
+func (f format) readOptional(dir string, add func(row []float64) error) error {
+	path := filepath.Join(dir, f.name)
+	if !exists(path) {
+		return nil
+	}
+	return f.read(path, add)
+}
+
+// exists counts a dangling link as a file, so that reading it fails aloud.
+// Workloads share big files by links, which a careless copy breaks.
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// readFile also follows a link that a checkout without support for links has
+// left as a file holding only its target: a sibling folder's file of that name.
+func readFile(path string) ([]byte, error) {
+	const maxLinks, maxLinkBytes = 4, 300
+	data, err := os.ReadFile(path)
+	for i := 0; i < maxLinks && err == nil && len(data) <= maxLinkBytes; i++ {
+		parts := strings.Split(string(data), "/")
+		if len(parts) != 3 || parts[0] != ".." || parts[2] != filepath.Base(path) {
+			break
+		}
+		path = filepath.Join(filepath.Dir(path), string(data))
+		data, err = os.ReadFile(path)
+	}
+	return data, err
+}
+
+func (f format) read(path string, add func(row []float64) error) error {
+	data, err := readFile(path)
+	if err != nil {
+		return err
+	}
+	return f.parse(path, data, add)
+}
+
+func (f format) parse(path string, data []byte, add func(row []float64) error) error {
+	r := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	r.ReuseRecord, r.TrimLeadingSpace, r.FieldsPerRecord = true, true, -1
+	columns := strings.Split(f.header, ",")
+	row := make([]float64, len(columns))
+	for first := true; ; first = false {
+		fields, err := r.Read()
+		if err == io.EOF {
+			return nil
+		}
+		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
+			return fmt.Errorf("%s:%d: %w", path, syntax.Line, syntax.Err)
+		}
+		switch {
+		case len(fields) == 1 && fields[0] == "":
+		case first && !f.anyHeader:
+			err = f.checkHeader(fields)
+		case first && !strings.ContainsAny(fields[0], "0123456789"):
+		default:
+			if err = f.parseRow(columns, fields, row); err == nil {
+				err = add(row)
+			}
+		}
+		if err != nil {
+			line, _ := r.FieldPos(0)
+			return fmt.Errorf("%s:%d: %w", path, line, err)
+		}
+	}
+}
+
+// checkHeader guards against columns in another order, which would parse.
+func (f format) checkHeader(fields []string) error {
+	if !strings.EqualFold(strings.ReplaceAll(strings.Join(fields, ","), " ", ""), f.header) {
+		return fmt.Errorf("the first line must be the header %s", f.header)
+	}
+	return nil
+}
+
+func (f format) parseRow(columns, fields []string, row []float64) error {
+	if len(fields) != len(columns) {
+		return fmt.Errorf("this line has %d values, but needs %d: %s", len(fields), len(columns), f.header)
+	}
+	for i, text := range fields {
+		v, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+		if err != nil || math.IsNaN(v) || math.IsInf(v, 0) {
+			return fmt.Errorf("%s is %.40q, but must be a finite number", columns[i], text)
+		}
+		if i < f.whole && (v < 1 || v > grid.MaxID || v != math.Trunc(v)) {
+			return fmt.Errorf("%s is %.40s, but must be a whole number from 1", columns[i], text)
+		}
+		row[i] = v
+	}
+	return nil
+}
+
+// write replaces the folder's file. With no rows it removes the file, so that
+// an older one cannot be mistaken for part of this workload.
+func (f format) write(dir string, rows [][]float64) error {
+	path := filepath.Join(dir, f.name)
+	if len(rows) == 0 {
+		return removeFile(path)
+	}
+	out := []byte(f.header + "\n")
+	for _, row := range rows {
+		for _, v := range row {
+			out = append(strconv.AppendFloat(out, v, 'f', -1, 64), ',')
+		}
+		out[len(out)-1] = '\n'
+	}
+	return replaceFile(path, out)
+}
+
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// replaceFile never shows a reader half a file, and replaces a link rather
+// than writing through it into another workload.
+func replaceFile(path string, data []byte) error {
+	if err := os.WriteFile(path+".tmp", data, 0o666); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}

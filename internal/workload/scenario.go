@@ -1,0 +1,134 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A Scenario is scenario.json: the cluster, its network and what goes wrong.
+type Scenario struct {
+	Intervals        int     `json:"intervals"`
+	DeadlineS        float64 `json:"deadline_s"`
+	Replicas         int     `json:"replicas"`
+	AgentsPerProcess int     `json:"agents_per_process"`
+	Seed             int64   `json:"seed"`
+	// MinRounds keeps the optimisation going even after it has converged.
+	MinRounds int     `json:"min_rounds,omitempty"`
+	Network   Network `json:"network,omitzero"`
+	Faults    []Fault `json:"faults,omitempty"`
+}
+
+// A Network is the delay added to the cluster's links.
+type Network struct {
+	AgentRTTMS   float64 `json:"agent_rtt_ms"`
+	ReplicaRTTMS float64 `json:"replica_rtt_ms"`
+	JitterMS     float64 `json:"jitter_ms"` // a uniform extra of up to this much on each round trip
+}
+
+// Bounds that keep a mistyped scenario from asking for an endless run.
+const (
+	maxIntervals = 10_000_000
+	maxReplicas  = 15
+	maxRounds    = 100_000
+	maxSeconds   = 86_400
+)
+
+// DefaultScenario runs that many intervals with no delay and no faults.
+func DefaultScenario(intervals int) Scenario {
+	return Scenario{Intervals: intervals, DeadlineS: 60, Replicas: 3, AgentsPerProcess: 10, Seed: 1}
+}
+
+// Deadline is how long an interval may take.
+func (s Scenario) Deadline() time.Duration { return duration(s.DeadlineS, time.Second) }
+
+// AgentRTT is the round trip between an agent and a replica.
+func (n Network) AgentRTT() time.Duration { return duration(n.AgentRTTMS, time.Millisecond) }
+
+// ReplicaRTT is the round trip between two replicas.
+func (n Network) ReplicaRTT() time.Duration { return duration(n.ReplicaRTTMS, time.Millisecond) }
+
+// Jitter is the most that is added to a round trip at random.
+func (n Network) Jitter() time.Duration { return duration(n.JitterMS, time.Millisecond) }
+
+func duration(v float64, unit time.Duration) time.Duration { return time.Duration(v * float64(unit)) }
+
+// Validate checks everything but that the faults' regions exist.
+func (s Scenario) Validate() error {
+	for _, f := range []struct {
+		name         string
+		v, low, high float64
+	}{
+		{"intervals", float64(s.Intervals), 1, maxIntervals},
+		{"deadline_s", s.DeadlineS, 0.001, maxSeconds},
+		{"replicas", float64(s.Replicas), 1, maxReplicas},
+		{"agents_per_process", float64(s.AgentsPerProcess), 1, 1e6},
+		{"min_rounds", float64(s.MinRounds), 0, maxRounds},
+		{"agent_rtt_ms", s.Network.AgentRTTMS, 0, 1000 * maxSeconds},
+		{"replica_rtt_ms", s.Network.ReplicaRTTMS, 0, 1000 * maxSeconds},
+		{"jitter_ms", s.Network.JitterMS, 0, 1000 * maxSeconds},
+	} {
+		if !(f.v >= f.low && f.v <= f.high) {
+			return &fieldError{f.name, fmt.Errorf("%s is %.10g, but must be from %g to %.10g", f.name, f.v, f.low, f.high)}
+		}
+	}
+	for i, f := range s.Faults {
+		if err := f.validate(s); err != nil {
+			return fmt.Errorf("fault %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+// A fieldError lets parseScenario point at the line of the field at fault.
+type fieldError struct {
+	field string
+	error
+}
+
+// parseScenario ignores fields that it does not know, since the format may
+// grow. isRegion tells which agents a fault may name.
+func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario, error) {
+	fail := func(offset int64, err error) (Scenario, error) {
+		line := 1 + bytes.Count(data[:min(max(offset, 0), int64(len(data)))], []byte("\n"))
+		return Scenario{}, fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	file := struct {
+		Scenario
+		Faults []json.RawMessage `json:"faults"`
+	}{Scenario: DefaultScenario(0)}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return fail(explainJSON(err))
+	}
+	s := file.Scenario
+	if bad, ok := errors.AsType[*fieldError](s.Validate()); ok {
+		return fail(int64(bytes.Index(data, []byte(`"`+bad.field+`"`))), bad)
+	}
+	offset := 0
+	for i, text := range file.Faults {
+		offset += max(0, bytes.Index(data[offset:], text))
+		f, err := parseFault(text, s, isRegion)
+		if err != nil {
+			return fail(int64(offset), fmt.Errorf("fault %d: %w", i+1, err))
+		}
+		s.Faults = append(s.Faults, f)
+	}
+	return s, nil
+}
+
+// explainJSON restates a decoding error without Go's type names.
+func explainJSON(err error) (offset int64, _ error) {
+	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return e.Offset, err
+	}
+	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := e.Field[bytes.LastIndexByte([]byte(e.Field), '.')+1:]
+		if field == "" {
+			return e.Offset, fmt.Errorf("this must be a JSON object, not the %s here", e.Value)
+		}
+		return e.Offset, fmt.Errorf("%s cannot be the %s given here", field, e.Value)
+	}
+	return 0, err
+}
