@@ -33,7 +33,7 @@ func (g *Group) Aggregate(msg []byte, shares map[int]Share) (sig Signature, sign
 		return Signature(sum.Compress()), signers, bad
 	}
 
-	passed, failed, _ := g.sift(all, hash)
+	passed, failed, _ := g.sift(all, hash, siftBudget(len(all)))
 	bad = append(bad, failed...)
 	slices.Sort(bad)
 	if len(passed) == 0 {
@@ -66,9 +66,8 @@ func (g *Group) decodeShares(shares map[int]Share) (all batch, malformed []int) 
 // also pass together.
 //
 // Halving finds a few bad shares quickly, but would take two checks a share if
-// many were bad. So it gets a budget, after which each suspect is checked once.
-func (g *Group) sift(all batch, hash blst.P1Affine) (passed []batch, failed []int, checks int) {
-	budget := len(all) / 4
+// many were bad. So it gets a budget of checks, and then each suspect gets one.
+func (g *Group) sift(all batch, hash blst.P1Affine, budget int) (passed []batch, failed []int, checks int) {
 	for suspects := []batch{all}; len(suspects) > 0; {
 		parts := split(suspects, checks+2*len(suspects) <= budget)
 		valid := make([]bool, len(parts))
@@ -88,6 +87,9 @@ func (g *Group) sift(all batch, hash blst.P1Affine) (passed []batch, failed []in
 	}
 	return passed, failed, checks
 }
+
+// siftBudget is how many checks halving may spend on n shares.
+func siftBudget(n int) int { return n / 4 }
 
 // split cuts each batch into halves, or else into single shares.
 func split(batches []batch, halves bool) (parts []batch) {

@@ -33,6 +33,8 @@ const (
 	possessionLabel = "tieline/bls/possession/v1"
 )
 
+var errBadKey = errors.New("bls: the key is not a point of prime order; generate a new one")
+
 // PublicKey is a compressed point of G2.
 type PublicKey [96]byte
 
@@ -77,7 +79,7 @@ func (k *SecretKey) Prove(owner []byte) Signature {
 func VerifyPossession(key PublicKey, owner []byte, proof Signature) error {
 	point, ok := decodeKey(key)
 	if !ok || !point.InG2() {
-		return errors.New("bls: the key is not a point of prime order; generate a new one")
+		return errBadKey
 	}
 	sig, ok := decodeSignature(proof)
 	if !ok || !holds(sig, point, hashToCurve(possessionMessage(key, owner), proofTag)) {
