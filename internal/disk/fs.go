@@ -1,0 +1,37 @@
+// Package disk is all that a node asks of its disk: one flat folder of files,
+// and a small durable key-value store in it. It knows nothing of the protocol.
+package disk
+
+import "io"
+
+// FS is one flat folder. It is safe for concurrent use.
+//
+// Create, Rename and Remove are durable only once SyncDir has returned; until
+// then a power loss may undo any of them. A missing file gives an error that
+// wraps fs.ErrNotExist.
+type FS interface {
+	// Create makes an empty file, or empties the one that has the name.
+	Create(name string) (File, error)
+	// Open opens a file that exists.
+	Open(name string) (File, error)
+	// Rename atomically replaces the file called to, if there is one.
+	Rename(from, to string) error
+	Remove(name string) error
+	// List returns the names of all files, sorted.
+	List() ([]string, error)
+	SyncDir() error
+}
+
+// File is an open file.
+//
+// WriteAt and Truncate are durable only once Sync has returned nil; until then
+// a power loss may keep, drop or tear each of them, in any combination. It
+// does not harm bytes that they did not touch.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(sizeBytes int64) error
+	Sync() error
+}
