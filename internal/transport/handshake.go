@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"time"
+)
+
+// Why a handshake failed, to test for with errors.Is.
+var (
+	ErrWrongKey = errors.New("the peer's key is not one that this end expects; check the address, and that both ends have the same pool.json")
+	ErrRefused  = errors.New("the peer refused this end's key; check the key file, and that both ends have the same pool.json")
+	ErrNotPeer  = errors.New("the other end is not a tieline peer of this version; check the address and port")
+)
+
+// Client makes a link of a connection that this end opened. accept says whether
+// the server's key is the expected one. ctx bounds only the handshake. If that
+// fails, raw is closed.
+func Client(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, accept func(Key) bool, lim Limits) (*Link, error) {
+	return handshake(ctx, raw, self, func(under net.Conn, config *tls.Config) (*Link, error) {
+		var peer Key
+		// This runs before our certificate is sent: an impostor does not learn who called.
+		config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+			if peer, err = peerKey(state); err == nil && !accept(peer) {
+				err = wrongKey(peer)
+			}
+			return err
+		}
+		conn := tls.Client(under, config)
+		if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
+			return nil, err
+		}
+		theirs, err := readGreeting(conn)
+		if err != nil {
+			return nil, err
+		}
+		if !theirs.welcome {
+			return nil, ErrRefused
+		}
+		return newLink(raw, conn, peer, lim, theirs.idleTimeout), nil
+	})
+}
+
+// Accept is Client for a connection that the other end opened. accept is asked
+// only about a key that the client has proved it holds.
+func Accept(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, accept func(Key) bool, lim Limits) (*Link, error) {
+	return acceptWith(ctx, raw, self, accept, func(Key) Limits { return lim })
+}
+
+func acceptWith(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, accept func(Key) bool, limitsFor func(Key) Limits) (*Link, error) {
+	return handshake(ctx, raw, self, func(under net.Conn, config *tls.Config) (*Link, error) {
+		conn := tls.Server(under, config)
+		theirs, err := readGreeting(conn) // TLS completes its handshake first
+		if err != nil {
+			return nil, err
+		}
+		peer, err := peerKey(conn.ConnectionState())
+		if err != nil {
+			return nil, err
+		}
+		if !accept(peer) {
+			_, _ = conn.Write(greeting{}.encode()) // a courtesy
+			return nil, wrongKey(peer)
+		}
+		lim := limitsFor(peer)
+		if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
+			return nil, err
+		}
+		return newLink(raw, conn, peer, lim, theirs.idleTimeout), nil
+	})
+}
+
+// handshake runs one end's steps within the bounds on time and bytes.
+func handshake(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, steps func(net.Conn, *tls.Config) (*Link, error)) (*Link, error) {
+	config, err := newConfig(self)
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	disarm := context.AfterFunc(ctx, func() { raw.Close() })
+	under := &rationedConn{Conn: raw, leftBytes: maxHandshakeBytes}
+	link, err := steps(under, config)
+	if !disarm() {
+		if link != nil {
+			link.Close()
+		}
+		return nil, fmt.Errorf("the peer did not finish the handshake in time: %w", ctx.Err())
+	}
+	if err != nil {
+		raw.Close()
+		return nil, explain(err)
+	}
+	under.trusted = true
+	return link, nil
+}
+
+func wrongKey(key Key) error { return fmt.Errorf("%w (it showed %x)", ErrWrongKey, key) }
+
+func explain(err error) error {
+	var notTLS tls.RecordHeaderError
+	var op *net.OpError
+	switch {
+	case errors.Is(err, ErrWrongKey), errors.Is(err, ErrRefused), errors.Is(err, ErrNotPeer):
+		return err
+	case errors.As(err, &notTLS):
+		return ErrNotPeer
+	case errors.As(err, &op) && op.Err.Error() == "tls: no application protocol":
+		return ErrNotPeer // crypto/tls does not export the alerts that it receives
+	}
+	return fmt.Errorf("the handshake broke off: %w", err)
+}
+
+// A greeting is the first thing that each end sends inside TLS, the client
+// first. In TLS 1.3 a client finishes before the server has seen its key, and
+// without an answer could not tell a refusal from a link that broke.
+//
+//	1 if welcome or else 0 (1 byte), IdleTimeout in milliseconds (4, big-endian)
+type greeting struct {
+	welcome     bool
+	idleTimeout time.Duration
+}
+
+func (g greeting) encode() []byte {
+	b := []byte{0}
+	if g.welcome {
+		b[0] = 1
+	}
+	return binary.BigEndian.AppendUint32(b, uint32(min(max(g.idleTimeout.Milliseconds(), 0), math.MaxUint32)))
+}
+
+func readGreeting(r io.Reader) (greeting, error) {
+	var b [5]byte
+	if _, err := io.ReadFull(r, b[:]); err != nil {
+		return greeting{}, err
+	}
+	if b[0] > 1 {
+		return greeting{}, ErrNotPeer
+	}
+	return greeting{b[0] == 1, time.Duration(binary.BigEndian.Uint32(b[1:])) * time.Millisecond}, nil
+}

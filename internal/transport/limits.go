@@ -1,0 +1,84 @@
+// Package transport carries frames of opaque bytes over mutual TLS 1.3 links
+// whose ends know each other by their Ed25519 keys.
+package transport
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	defaultMaxFrameBytes = 4 << 20
+	defaultMaxQueueBytes = 16 << 20
+
+	// A read limit lets a peer that has been quiet send this much time's worth at once.
+	burst = 4 * time.Second
+	// However short a peer says its IdleTimeout is, it gets no more keepalives than this.
+	minKeepalivePeriod = 20 * time.Millisecond
+
+	// A lost connection request is better made afresh than left to TCP's backoff.
+	connectTimeout   = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+	// An honest handshake is about 2 kB each way. TLS by itself would buffer 256 kB.
+	maxHandshakeBytes = 8 << 10
+	// Enough for every member of the largest pool to connect at once.
+	maxHandshakes = 4096
+	// A member's newest links win: the old ones may be what is left of a crash.
+	maxLinksPerKey = 8
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 250 * time.Millisecond
+)
+
+// Limits bound what a peer can cost this end of a link. The two ends may differ.
+type Limits struct {
+	// MaxFrameBytes is the largest frame to receive; a larger one closes the
+	// link. 0 means 4 MiB.
+	MaxFrameBytes int
+	// MaxQueueBytes bounds what has been given to Send but not yet to the
+	// network. An empty queue takes one frame of any size. 0 means 16 MiB.
+	MaxQueueBytes int
+	// These throttle a flooding peer by not reading, so nothing is lost and it
+	// is the peer's queue that fills. Four seconds' worth may come at once.
+	// 0 means no limit.
+	ReadBytesPerSecond, ReadFramesPerSecond int
+	// IdleTimeout closes the link when Receive has waited this long for a byte.
+	// The peer learns it in the handshake and sends keepalives by itself, so a
+	// link that is merely quiet stays up. 0 means never.
+	IdleTimeout time.Duration
+}
+
+func (lim Limits) withDefaults() Limits {
+	lim.MaxFrameBytes = cmp.Or(lim.MaxFrameBytes, defaultMaxFrameBytes)
+	lim.MaxQueueBytes = cmp.Or(lim.MaxQueueBytes, defaultMaxQueueBytes)
+	return lim
+}
+
+// A throttle is a token bucket, kept as the time up to which its rate is spent.
+type throttle struct {
+	perSecond  int
+	spentUntil time.Time
+}
+
+// spend takes n units, and waits until they are within the rate or done closes.
+func (t *throttle) spend(n int, done <-chan struct{}) {
+	if t.perSecond <= 0 {
+		return
+	}
+	now := time.Now()
+	if full := now.Add(-burst); t.spentUntil.Before(full) {
+		t.spentUntil = full
+	}
+	t.spentUntil = t.spentUntil.Add(time.Duration(n) * time.Second / time.Duration(t.perSecond))
+	sleep(t.spentUntil.Sub(now), done)
+}
+
+func sleep(d time.Duration, done <-chan struct{}) {
+	if d <= 0 {
+		return
+	}
+	select {
+	case <-time.After(d):
+	case <-done:
+	}
+}
