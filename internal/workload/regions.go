@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/partition"
 )
 
 // assignRegions returns the region of every bus that takes part.
@@ -13,6 +14,8 @@ func assignRegions(c *grid.Case, opts Options) (map[int]int, error) {
 	switch {
 	case opts.Regions != 0 && opts.RegionsFile != "":
 		return nil, errors.New("give either a number of regions or a file of them, not both")
+	case opts.Regions != 0:
+		return partitionCase(c, opts.Regions)
 	case opts.RegionsFile != "":
 		return readRegions(opts.RegionsFile, c)
 	}
@@ -58,4 +61,31 @@ func areasAsRegions(c *grid.Case) map[int]int {
 		regionOf[b.ID] = b.Area + offset
 	}
 	return regionOf
+}
+
+// partitionCase makes regions of about equal size, with few ties between them.
+func partitionCase(c *grid.Case, regions int) (map[int]int, error) {
+	vertex := make(map[int]int, len(c.Buses))
+	for _, b := range c.Buses {
+		if !b.Isolated {
+			vertex[b.ID] = len(vertex)
+		}
+	}
+	if regions < 1 || regions > len(vertex) {
+		return nil, fmt.Errorf("cannot make %d regions of %d buses: ask for 1 to %[2]d", regions, len(vertex))
+	}
+	var edges [][2]int
+	for _, b := range c.Branches {
+		from, fromLive := vertex[b.From]
+		to, toLive := vertex[b.To]
+		if b.InService && fromLive && toLive {
+			edges = append(edges, [2]int{from, to})
+		}
+	}
+	part := partition.Split(len(vertex), edges, slices.Repeat([]float64{1}, regions))
+	regionOf := make(map[int]int, len(vertex))
+	for bus, v := range vertex {
+		regionOf[bus] = part[v] + 1
+	}
+	return regionOf, nil
 }
