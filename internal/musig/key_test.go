@@ -95,3 +95,13 @@ func TestKeysThatStockEd25519AcceptsAreRefused(t *testing.T) {
 	honest := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
 	expect(t, CheckPoint([32]byte(honest)) == nil, "an ordinary key is admitted")
 }
+
+// NewGroup trusts its caller about members, but never yields a key on which
+// verifiers could disagree. A coefficient clears the bad part one time in eight.
+func TestGroupKeyIsOfPrimeOrderWhateverWasAdmitted(t *testing.T) {
+	for i := range 8 {
+		key := testKey(i).Public()
+		g, err := NewGroup([]PublicKey{PublicKey(plus(point(key[:]), orderEight).Bytes())})
+		expect(t, err != nil || CheckPoint(g.Key()) == nil, "key %d gives an error or a sound group key", i)
+	}
+}

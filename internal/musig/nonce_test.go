@@ -85,7 +85,8 @@ func TestNonceIsErasedWhateverHappens(t *testing.T) {
 
 func TestNonceCannotBeSerialised(t *testing.T) {
 	nonce := must(NewNonce(rand.Reader, testKey(0)))
-	encoded, _ := json.Marshal(any(nonce))
+	//lint:ignore SA9005 That nothing is exported is what this test guards.
+	encoded, _ := json.Marshal(nonce)
 	expect(t, string(encoded) == "{}", "JSON holds nothing, got %s", encoded)
 	expect(t, gob.NewEncoder(io.Discard).Encode(nonce) != nil, "gob refuses")
 }
