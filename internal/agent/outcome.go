@@ -1,0 +1,127 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// latest is the newest outcome that the agent holds, or nil.
+func (a *Agent) latest() *protocol.Outcome {
+	if a.notice == nil {
+		return nil
+	}
+	return a.notice.Latest
+}
+
+// inForce is the head of the dispatch in force, or nil.
+func (a *Agent) inForce() *protocol.Head {
+	if a.notice == nil || a.notice.Dispatch() == nil {
+		return nil
+	}
+	return a.notice.Dispatch().Head
+}
+
+// current reports whether a roster is at least as new as the latest outcome's.
+// Versions only move forward, so retired keys can sign nothing new.
+func (a *Agent) current(r *pool.Roster) bool {
+	if a.latest() == nil {
+		return true
+	}
+	last, _ := a.latest().Roster(a.pool)
+	return r.Version >= last.Version
+}
+
+// onNotice puts a dispatch in force, or records that the old one stays.
+func (a *Agent) onNotice(n *protocol.Notice) error {
+	if n.Latest.Last() <= a.latest().Last() {
+		return nil
+	}
+	if err := a.checkNotice(n); err != nil {
+		return err
+	}
+	if err := a.checkSuccession(n.Latest); err != nil {
+		return err
+	}
+	a.notice, a.pledge = n, nil
+	a.out.Put(noticeKey, n)
+
+	e := protocol.Event{Kind: protocol.Saved, Interval: n.Latest.Last(), Digest: n.Latest.Digest()}
+	if !n.Latest.Saved() {
+		e.Kind, e.Detail = protocol.Refused, n.Latest.Refusal.Reason
+	}
+	a.event(e)
+	if it := a.interval; it != nil && it.number <= e.Interval {
+		if head := a.inForce(); head != nil && head.Interval == it.number && head.Covers(a.self.ID) && it.closing > 0 {
+			a.optimiser.Keep(it.closing)
+		}
+		a.close()
+	}
+	return nil
+}
+
+// checkNotice sees that the outcome is settled, and that the part is the
+// region's own in the dispatch that the outcome leaves in force.
+func (a *Agent) checkNotice(n *protocol.Notice) error {
+	if err := n.Latest.VerifySummary(a.pool); err != nil {
+		return err
+	}
+	dispatch := n.Dispatch()
+	_, named := n.Latest.InForce()
+	if _, shown := dispatch.InForce(); shown != named || dispatch != nil && !dispatch.Saved() {
+		return errors.New("the notice does not show the dispatch in force")
+	}
+	if dispatch == nil {
+		if n.Part != nil {
+			return errors.New("the notice has outputs but no dispatch")
+		}
+		return nil
+	}
+	if err := dispatch.VerifySummary(a.pool); err != nil {
+		return err
+	}
+	roster, _ := dispatch.Roster(a.pool)
+	if _, member := roster.Position(a.self.ID); !member && n.Part == nil {
+		return nil
+	}
+	if n.Part == nil || n.Part.Region != a.self.ID || !n.Part.Leaf().In(roster, dispatch.Head, n.Path) {
+		return errors.New("the outputs are not this region's in that dispatch")
+	}
+	return nil
+}
+
+// checkSuccession refuses an outcome that would undo a dispatch that the agent
+// has seen saved. It takes a majority of bad replicas to sign one.
+func (a *Agent) checkSuccession(o *protocol.Outcome) error {
+	first, _ := o.Span()
+	held, digest := a.latest().InForce()
+	inForce, _ := o.InForce()
+	roster, _ := o.Roster(a.pool)
+	if first <= a.latest().Last()+1 && o.Previous() != digest || inForce < held || !a.current(roster) {
+		return fmt.Errorf("the outcome of interval %d does not follow the dispatch in force", o.Last())
+	}
+	return nil
+}
+
+// onAmendments adopts a newer roster. No dispatch mixes versions, so an open
+// interval starts over under the new one.
+func (a *Agent) onAmendments(m *protocol.Amendments) error {
+	p, err := a.pool.Amend(m.List...)
+	if err != nil || p.Current() == a.pool.Current() {
+		return err
+	}
+	a.pool = p
+	a.out.PutPool(p)
+	for replica, proof := range a.proofs {
+		if proof != nil && !proof.Bars(p, p.Current()) {
+			a.proofs[replica] = nil
+		}
+	}
+	a.event(protocol.Event{Kind: protocol.Amended, Digest: p.Current().Hash, Detail: fmt.Sprint("version ", p.Current().Version)})
+	if a.interval != nil {
+		a.begin()
+	}
+	return nil
+}

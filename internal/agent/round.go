@@ -1,0 +1,226 @@
+package agent
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/bls"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// An offer is a header that came with the agent's share of its content.
+type offer struct {
+	header protocol.Header
+	digest protocol.Hash
+	roster *pool.Roster
+
+	update *protocol.Update // unless the header is final
+	final  *protocol.Final  // if it is
+	// earlier is the offer that this one displaced. With two replicas sending,
+	// a round's certificate can arrive just after the next round's header.
+	earlier *offer
+
+	share              *bls.Share
+	approved, declined bool
+	shown              bool
+}
+
+// inspect checks that a header is signed and for the open interval, and files
+// it. If it contradicts another, the agent holds the proof and sends it at
+// once. A nil roster with no error means that the header is merely stale.
+func (a *Agent) inspect(h *protocol.Header) (roster *pool.Roster, first bool, err error) {
+	it := a.interval
+	if roster, err = a.pool.Roster(h.Roster); err != nil {
+		return nil, false, err
+	}
+	if it == nil || h.Interval != it.number || !a.current(roster) {
+		return nil, false, nil
+	}
+	if err := h.Verify(roster); err != nil {
+		return nil, false, err
+	}
+	first, proof := it.headers.Add(h)
+	if proof != nil && a.proofs[h.Leader] == nil && proof.Bars(a.pool, a.pool.Current()) {
+		a.proofs[h.Leader] = proof
+		a.broadcast(proof)
+		a.event(protocol.Event{Kind: protocol.Proved, Round: h.Round, Party: proof.Accused(), Digest: proof.Digest()})
+	}
+	return roster, first, nil
+}
+
+func (a *Agent) onUpdate(u *protocol.Update) error {
+	roster, first, err := a.inspect(&u.Header)
+	if roster == nil {
+		return err
+	}
+	if position, ok := roster.Position(a.self.ID); !ok || !u.Opens(roster, position) {
+		a.showOnly(&u.Header, first)
+		return errors.New("the slice is not the one that the header holds for this region")
+	}
+	a.take(&offer{header: u.Header, roster: roster, update: u}, first)
+	return nil
+}
+
+// take keeps an offer if it is the newest that its leader has signed.
+func (a *Agent) take(o *offer, first bool) {
+	it, h := a.interval, &o.header
+	old := it.offers[h.Leader]
+	if old != nil && !after(h, old.header.Term.Raft(), old.header.Round) {
+		a.showOnly(h, first)
+		return
+	}
+	if o.digest, o.earlier = h.Digest(), old; old != nil {
+		old.earlier = nil
+		a.showOnly(&old.header, !old.shown)
+	}
+	it.offers[h.Leader] = o
+}
+
+// showOnly shows the replicas a header that the agent will not sign, if it has
+// not seen that header before.
+func (a *Agent) showOnly(h *protocol.Header, first bool) {
+	if first {
+		a.broadcast(&protocol.Share{Header: *h})
+	}
+}
+
+func after(h *protocol.Header, term uint64, round uint32) bool {
+	return h.Term.Raft() > term || h.Term.Raft() == term && h.Round > round
+}
+
+// attest shows every replica each header that the agent was sent, with its
+// signature if it may give one. A header that it may not sign yet, because it
+// has not heard who leads, is shown now and signed later.
+func (a *Agent) attest() {
+	for _, o := range a.interval.offers {
+		if o == nil {
+			continue
+		}
+		changed := !o.shown
+		if o.final != nil && !o.approved && !o.declined && a.follows(&o.header) {
+			a.examine(o)
+			changed = true
+		}
+		if o.share == nil && a.maySign(o) {
+			a.sign(o)
+			changed = true
+		}
+		if changed {
+			o.shown = true
+			a.broadcast(a.share(o))
+		}
+	}
+}
+
+// follows reports whether a header builds on the history that the agent holds,
+// and is not by a replica that it has caught lying.
+func (a *Agent) follows(h *protocol.Header) bool {
+	_, inForce := a.latest().InForce()
+	return a.latest().Last()+1 == h.Interval && h.Previous == inForce && a.proofs[h.Leader] == nil
+}
+
+// maySign holds the rules that give a certificate its meaning. Above all, an
+// agent signs one header at most for a round number, whoever leads. Two
+// quorums share an honest agent, so no round can have two certificates.
+func (a *Agent) maySign(o *offer) bool {
+	it, h := a.interval, &o.header
+	term, leader := a.leader()
+	_, taken := it.signed[h.Round]
+	return a.follows(h) && o.roster == it.roster && (o.final == nil || o.approved) &&
+		h.Leader == leader && h.Term.Raft() == term &&
+		!taken && h.Round > it.acted && after(h, it.signedTerm, it.signedRound) &&
+		(term > it.signedTerm || it.uncertified < protocol.MaxUncertified) && len(it.signed) < 2*protocol.MaxRounds
+}
+
+func (a *Agent) sign(o *offer) {
+	it, h := a.interval, &o.header
+	if h.Term.Raft() > it.signedTerm {
+		it.uncertified = 0
+	}
+	it.signed[h.Round], it.signedTerm, it.signedRound = o.digest, h.Term.Raft(), h.Round
+	it.uncertified++
+	share := a.cfg.Keys.For(o.roster, a.self).Round.Sign(o.digest[:])
+	o.share = &share
+}
+
+func (a *Agent) share(o *offer) *protocol.Share {
+	s := &protocol.Share{Header: o.header, Declined: o.declined}
+	if o.share != nil {
+		s.Signed, s.Share = true, *o.share
+	}
+	if o.approved && a.maySeal(o.header.Update) {
+		s.Nonce, s.Approved = a.nonce(o.roster)
+	}
+	return s
+}
+
+func (a *Agent) onCertificate(c *protocol.Certificate) error {
+	roster, _, err := a.inspect(&c.Header)
+	if roster == nil {
+		return err
+	}
+	it, h := a.interval, &c.Header
+	newer := it.certificate == nil || h.Round > it.certificate.Header.Round
+	if !newer && (!h.Final || it.attested[h.Update]) {
+		return nil
+	}
+	if err := c.Verify(roster); err != nil {
+		return err
+	}
+	if h.Final {
+		it.attested[h.Update] = true
+	}
+	if newer {
+		it.certificate, it.uncertified = c, 0
+	}
+	return nil
+}
+
+// act is the only place where an update reaches the optimiser: once it is
+// certified, and only if its round is later than any acted on before.
+func (a *Agent) act() {
+	it := a.interval
+	if it.certificate == nil {
+		return
+	}
+	h := &it.certificate.Header
+	if h.Final || h.Round <= it.acted || h.Roster != it.roster.Hash || !a.follows(h) {
+		return
+	}
+	digest, o := h.Digest(), it.offers[h.Leader]
+	for o != nil && o.digest != digest {
+		o = o.earlier
+	}
+	if o == nil {
+		return
+	}
+	base := slices.IndexFunc(it.sent, func(s sentReport) bool { return s.digest == o.update.BasedOn })
+	if base < 0 {
+		return // it is for an earlier life, which may have answered it already
+	}
+	it.acted = h.Round
+	values, err := a.optimiser.Step(h.Round, it.sent[base].round, &o.update.Slice)
+	if err != nil {
+		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
+		if it.lives < protocol.MaxLives {
+			a.begin()
+		}
+		return
+	}
+	a.event(protocol.Event{Kind: protocol.Acted, Round: h.Round, Digest: digest})
+	a.sendReport(h.Round, digest, values, a.result(h.Round))
+}
+
+// result is what the region would publish if this round were the last, or nil.
+func (a *Agent) result(round uint32) *protocol.Result {
+	if round < a.interval.roster.Settings.MinRounds {
+		return nil
+	}
+	result, standIn, ok := a.optimiser.Result(round)
+	if !ok {
+		return nil
+	}
+	a.interval.closing = round
+	return &protocol.Result{Result: *result, StandIn: *standIn}
+}

@@ -1,0 +1,172 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An Amendment makes the next version of the roster. It needs the consent of a
+// quorum of the agents and nothing else, so it works while the pool is stopped.
+type Amendment struct {
+	Version  int       `json:"version"`
+	Parent   Hash      `json:"parent"` // the roster that it amends
+	Reason   string    `json:"reason"`
+	Enrol    []*Member `json:"enrol,omitempty"`  // new members, and new enrolments of old ones
+	Remove   []int     `json:"remove,omitempty"` // regions that leave
+	Settings *Settings `json:"settings,omitempty"`
+	Consents []Consent `json:"consents"` // sorted by region
+}
+
+// A Consent is one agent's signature on an amendment, by its key in the parent.
+type Consent struct {
+	Region    int       `json:"region"`
+	Signature Signature `json:"signature"`
+}
+
+// Digest is what the agents sign, and the hash of the roster that results.
+func (a *Amendment) Digest() Hash { return Digest("amendment", Fields(a.codeSigned)) }
+
+// Consent adds a region's signature.
+func (a *Amendment) Consent(region int, secret *Secret) {
+	a.Add(Consent{region, secret.Sign(a.Digest())})
+}
+
+// Add records a consent, in place of any earlier one by the same region.
+func (a *Amendment) Add(c Consent) {
+	i, found := slices.BinarySearchFunc(a.Consents, c.Region, func(c Consent, region int) int { return c.Region - region })
+	if found {
+		a.Consents[i] = c
+	} else {
+		a.Consents = slices.Insert(a.Consents, i, c)
+	}
+}
+
+// Amend returns the pool with these amendments made, in order. Those that it
+// has already are skipped.
+func (p *Pool) Amend(amendments ...*Amendment) (*Pool, error) {
+	for _, a := range amendments {
+		if a == nil || slices.Contains(a.Enrol, nil) {
+			return nil, errors.New("an amendment or one of its members is empty")
+		}
+		if 2 <= a.Version && a.Version <= len(p.rosters) && p.rosters[a.Version-1].Hash == a.Digest() {
+			continue
+		}
+		now := p.Current()
+		whole := Digest("amendment/whole", a)
+		next, err := now.next.do(string(whole[:]), func() (*Roster, error) {
+			if err := a.checkConsents(now); err != nil {
+				return nil, err
+			}
+			return p.Preview(a)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("amendment %d: %w", a.Version, err)
+		}
+		p = &Pool{p.Founding, append(slices.Clip(p.Amendments), a), append(slices.Clip(p.rosters), next)}
+	}
+	return p, nil
+}
+
+// Since returns the amendments that a party at this version lacks.
+func (p *Pool) Since(version int) []*Amendment {
+	return p.Amendments[min(max(version-1, 0), len(p.Amendments)):]
+}
+
+// Preview returns the roster that a would make, without asking for consents.
+func (p *Pool) Preview(a *Amendment) (*Roster, error) {
+	now := p.Current()
+	if err := a.checkParent(now); err != nil {
+		return nil, err
+	}
+	if err := wire.Decode(wire.Encode(a), new(Amendment)); err != nil {
+		return nil, err
+	}
+	members := map[Party]*Member{}
+	for _, m := range now.Members() {
+		members[m.Party] = m
+	}
+	for _, region := range a.Remove {
+		if members[Agent(region)] == nil {
+			return nil, fmt.Errorf("region %d is not in the pool", region)
+		}
+		delete(members, Agent(region))
+	}
+	for _, m := range a.Enrol {
+		if err := p.checkEnrolment(m); err != nil {
+			return nil, err
+		}
+		members[m.Party] = m
+	}
+	settings := now.Settings
+	if a.Settings != nil {
+		if settings = *a.Settings; settings.StartMs != now.Settings.StartMs || settings.PeriodMs != now.Settings.PeriodMs {
+			return nil, errors.New("the start and the period number the intervals, and cannot change")
+		}
+	}
+	next, err := newRoster(a.Version, a.Digest(), settings, slices.SortedFunc(maps.Values(members), byParty))
+	if err != nil {
+		return nil, err
+	}
+	return next, next.checkDistinct()
+}
+
+func (p *Pool) checkEnrolment(m *Member) error {
+	current := p.Current().Member(m.Party)
+	if current == nil && m.Party.IsReplica() {
+		return errors.New("replicas can be replaced, but their number cannot change")
+	}
+	// A retired key may be one that was caught lying, or stolen.
+	if current == nil || current.Keys.Message != m.Keys.Message {
+		for _, r := range p.rosters {
+			if old := r.Member(m.Party); old != nil && old.Keys.Message == m.Keys.Message {
+				return fmt.Errorf("%s: that key has been retired; make a new one", m.Party)
+			}
+		}
+	}
+	return m.Verify(p.Founding.Name)
+}
+
+func (a *Amendment) checkParent(r *Roster) error {
+	if a.Version != r.Version+1 || a.Parent != r.Hash {
+		return fmt.Errorf("it does not follow from version %d of this pool", r.Version)
+	}
+	return nil
+}
+
+func (a *Amendment) checkConsents(r *Roster) error {
+	if err := a.checkParent(r); err != nil {
+		return err
+	}
+	if len(a.Consents) < r.Quorum() {
+		return fmt.Errorf("it has the consent of %d agents and needs %d", len(a.Consents), r.Quorum())
+	}
+	digest := a.Digest()
+	for i, c := range a.Consents {
+		m := r.Member(Agent(c.Region))
+		if m == nil || i > 0 && c.Region <= a.Consents[i-1].Region || !m.Keys.Message.Verify(digest, c.Signature) {
+			return fmt.Errorf("the consent of region %d is repeated or not genuine", c.Region)
+		}
+	}
+	return nil
+}
+
+func (a *Amendment) codeSigned(c *wire.Coder) {
+	wire.Uint(c, &a.Version)
+	a.Parent.Code(c)
+	c.String(&a.Reason, maxNameBytes)
+	wire.Each(c, &a.Enrol, MaxAgents+MaxReplicas, wire.Ref[Member])
+	wire.Each(c, &a.Remove, MaxAgents, wire.Uint[int])
+	wire.Optional(c, &a.Settings)
+}
+
+func (a *Amendment) Code(c *wire.Coder) {
+	a.codeSigned(c)
+	wire.Each(c, &a.Consents, MaxAgents, func(c *wire.Coder, consent *Consent) {
+		wire.Uint(c, &consent.Region)
+		consent.Signature.Code(c)
+	})
+}

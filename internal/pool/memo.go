@@ -1,0 +1,40 @@
+package pool
+
+import "sync"
+
+// A memo remembers the recent successes of a pure function, between size and
+// twice size of them. Callers that ask at the same time share one run.
+// Failures are forgotten, so a flood of bad input cannot poison it.
+type memo[T any] struct {
+	mu         sync.Mutex
+	size       int
+	young, old map[string]func() (T, error)
+}
+
+func newMemo[T any](size int) *memo[T] {
+	return &memo[T]{size: size, young: map[string]func() (T, error){}}
+}
+
+func (m *memo[T]) do(key string, compute func() (T, error)) (T, error) {
+	m.mu.Lock()
+	run := m.young[key]
+	if run == nil {
+		if run = m.old[key]; run == nil {
+			run = sync.OnceValues(compute)
+		}
+		if len(m.young) >= m.size {
+			m.old, m.young = m.young, map[string]func() (T, error){}
+		}
+		m.young[key] = run
+	}
+	m.mu.Unlock()
+
+	value, err := run()
+	if err != nil {
+		m.mu.Lock()
+		delete(m.young, key)
+		delete(m.old, key)
+		m.mu.Unlock()
+	}
+	return value, err
+}

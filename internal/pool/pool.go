@@ -1,0 +1,141 @@
+// Package pool says who is in a pool: the founding roster of pool.json, its
+// signed amendments, and the keys behind them.
+//
+// The hash of the founding roster is the pool's fingerprint. It is the one
+// thing that a party must take on trust; all else is checked against it.
+package pool
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Pool is a founding roster and the amendments made to it so far. It never
+// changes: Amend returns a new one.
+type Pool struct {
+	Founding   Founding     `json:"founding"`
+	Amendments []*Amendment `json:"amendments"`
+
+	rosters []*Roster
+}
+
+// A Founding is the first roster of a pool.
+type Founding struct {
+	Name     string    `json:"name"`
+	Salt     Hash      `json:"salt"` // random, so that no two pools are the same
+	Settings Settings  `json:"settings"`
+	Members  []*Member `json:"members"`
+}
+
+func (f *Founding) Code(c *wire.Coder) {
+	c.String(&f.Name, maxNameBytes)
+	f.Salt.Code(c)
+	f.Settings.Code(c)
+	wire.Each(c, &f.Members, MaxAgents+MaxReplicas, wire.Ref[Member])
+}
+
+// Found makes a pool from its members' enrolments, and checks them all.
+func Found(f Founding) (*Pool, error) {
+	f.Members = slices.SortedFunc(slices.Values(f.Members), byParty)
+	return found(f, Hash{})
+}
+
+func byParty(a, b *Member) int { return a.Party.Compare(b.Party) }
+
+func found(f Founding, confirmed Hash) (*Pool, error) {
+	if slices.Contains(f.Members, nil) {
+		return nil, errors.New("a member is empty")
+	}
+	if err := wire.Decode(wire.Encode(&f), new(Founding)); err != nil {
+		return nil, err
+	}
+	first, err := newRoster(1, Digest("pool", &f), f.Settings, f.Members)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case confirmed.IsZero():
+		err = errors.Join(verifyMembers(f.Name, f.Members), first.checkDistinct())
+	case confirmed != first.Hash:
+		err = fmt.Errorf("its fingerprint is %s, not the confirmed %s", first.Hash, confirmed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Pool{Founding: f, Amendments: []*Amendment{}, rosters: []*Roster{first}}, nil
+}
+
+// verifyMembers returns the first member's error. Proofs of possession take a
+// millisecond each, so they are spread over the cores.
+func verifyMembers(poolName string, members []*Member) error {
+	errs := make([]error, len(members))
+	workers := runtime.GOMAXPROCS(0)
+	var wg sync.WaitGroup
+	for w := range workers {
+		wg.Go(func() {
+			for i := w; i < len(members); i += workers {
+				errs[i] = members[i].Verify(poolName)
+			}
+		})
+	}
+	wg.Wait()
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		return errs[i]
+	}
+	return nil
+}
+
+// Parse reads pool.json and checks every key and signature in it.
+func Parse(data []byte) (*Pool, error) { return ParseConfirmed(data, Hash{}) }
+
+// ParseConfirmed is Parse for a pool whose founding roster has been checked
+// before, and had this fingerprint. It does not repeat that slow check.
+func ParseConfirmed(data []byte, fingerprint Hash) (*Pool, error) {
+	var file Pool
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&file); err != nil {
+		return nil, fmt.Errorf("not a pool file: %w", err)
+	}
+	p, err := found(file.Founding, fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	return p.Amend(file.Amendments...)
+}
+
+// Marshal returns pool.json, with each member on a line of its own.
+func (p *Pool) Marshal() []byte {
+	data, err := json.Marshal(p)
+	if err != nil {
+		panic(err) // every number in a pool is finite
+	}
+	return append(bytes.ReplaceAll(data, []byte(`{"party":`), []byte("\n"+`{"party":`)), '\n')
+}
+
+// Fingerprint identifies the pool through all its amendments.
+func (p *Pool) Fingerprint() Hash { return p.rosters[0].Hash }
+
+// Current is the newest roster.
+func (p *Pool) Current() *Roster { return p.rosters[len(p.rosters)-1] }
+
+// ErrUnknownRoster means that something was signed under a roster that this
+// pool file does not hold.
+var ErrUnknownRoster = errors.New("it belongs to another pool, or to a newer version of pool.json")
+
+// Roster finds the version that a signed message names.
+func (p *Pool) Roster(hash Hash) (*Roster, error) {
+	for _, r := range slices.Backward(p.rosters) {
+		if r.Hash == hash {
+			return r, nil
+		}
+	}
+	return nil, ErrUnknownRoster
+}

@@ -1,0 +1,75 @@
+package pool
+
+import (
+	"errors"
+	"time"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Bounds on a pool.
+const (
+	MaxAgents   = 1 << 14
+	MaxReplicas = 9
+
+	maxNameBytes = 256
+	maxEquipment = 1 << 20
+	maxMinRounds = 1000
+)
+
+// Settings are the rules that all parties must share.
+type Settings struct {
+	// Interval 1 opens at StartMs, in Unix milliseconds, and each later one
+	// PeriodMs after the last. With a period of 0 the pool runs on demand: an
+	// interval opens once the last is settled and its inputs have been given.
+	StartMs  int64 `json:"start_ms"`
+	PeriodMs int64 `json:"period_ms"`
+	// DeadlineMs is how long after its opening an interval may be sealed.
+	DeadlineMs int64 `json:"deadline_ms"`
+	// MaxAbsent is how many regions a dispatch may leave out. Whatever it
+	// says, fewer than a third may be.
+	MaxAbsent int `json:"max_absent"`
+	// MinRounds keeps the optimisation going after it has converged.
+	MinRounds uint32 `json:"min_rounds,omitempty"`
+}
+
+// OnDemand reports whether intervals open on their inputs, not on the clock.
+func (s Settings) OnDemand() bool { return s.PeriodMs == 0 }
+
+// Deadline is DeadlineMs as a duration.
+func (s Settings) Deadline() time.Duration { return time.Duration(s.DeadlineMs) * time.Millisecond }
+
+// Opening is when the clock opens an interval.
+func (s Settings) Opening(interval uint64) time.Time {
+	return time.UnixMilli(s.StartMs + int64(interval-1)*s.PeriodMs)
+}
+
+// IntervalAt is the newest interval that the clock has opened by t, or 0.
+func (s Settings) IntervalAt(t time.Time) uint64 {
+	if s.OnDemand() || t.UnixMilli() < s.StartMs {
+		return 0
+	}
+	return uint64((t.UnixMilli()-s.StartMs)/s.PeriodMs) + 1
+}
+
+func (s Settings) check() error {
+	switch {
+	case s.StartMs < 0 || s.PeriodMs < 0 || s.MaxAbsent < 0:
+		return errors.New("settings must not be negative")
+	case s.DeadlineMs < 500 || s.DeadlineMs > 24*3600*1000:
+		return errors.New("the deadline must be between half a second and a day")
+	case !s.OnDemand() && s.PeriodMs < s.DeadlineMs:
+		return errors.New("the period must be at least as long as the deadline")
+	case s.MinRounds > maxMinRounds:
+		return errors.New("min_rounds must be at most 1000")
+	}
+	return nil
+}
+
+func (s *Settings) Code(c *wire.Coder) {
+	wire.Uint(c, &s.StartMs)
+	wire.Uint(c, &s.PeriodMs)
+	wire.Uint(c, &s.DeadlineMs)
+	wire.Uint(c, &s.MaxAbsent)
+	wire.Uint(c, &s.MinRounds)
+}

@@ -1,0 +1,174 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/merkle"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Head commits to a whole dispatch. Its digest is the dispatch's digest: the
+// 32 bytes that all agents seal.
+type Head struct {
+	Roster   Hash
+	Interval uint64
+	OpenedMs int64 // Unix time
+	Previous Hash  // the dispatch saved before; zero for the first
+	Rounds   Hash  // the last certified header, and so the chain of them all
+	Absent   []int // regions, sorted
+	Parts    Hash  // the Merkle root of the regions' leaves, by position
+}
+
+// Digest is the dispatch's digest.
+func (h *Head) Digest() Hash { return pool.Digest("dispatch", h) }
+
+// Covers reports whether the region is not listed as absent.
+func (h *Head) Covers(region int) bool {
+	_, absent := slices.BinarySearch(h.Absent, region)
+	return !absent
+}
+
+// Check sees that the head is for this roster and leaves out few enough regions.
+func (h *Head) Check(r *pool.Roster) error {
+	if h.Roster != r.Hash || h.Interval == 0 {
+		return errors.New("the dispatch is not for this roster")
+	}
+	if len(h.Absent) > r.MaxAbsent() {
+		return fmt.Errorf("%d regions are absent, and at most %d may be", len(h.Absent), r.MaxAbsent())
+	}
+	for i, region := range h.Absent {
+		if _, ok := r.Position(region); !ok || i > 0 && region <= h.Absent[i-1] {
+			return errors.New("an absent region is unknown, repeated or out of order")
+		}
+	}
+	return nil
+}
+
+// CheckParts sees that these are the parts that the head commits to.
+func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
+	if len(parts) != len(r.Agents) {
+		return fmt.Errorf("the dispatch has %d regions, and the pool %d", len(parts), len(r.Agents))
+	}
+	for i := range parts {
+		p := &parts[i]
+		fresh := p.Covered == h.Interval
+		if p.Region != r.Region(i) || p.Covered > h.Interval || fresh != h.Covers(p.Region) {
+			return fmt.Errorf("region %d's part is out of place", p.Region)
+		}
+		if fresh {
+			if err := p.checkTerritory(r); err != nil {
+				return err
+			}
+		}
+	}
+	if PartsTree(parts).Root() != h.Parts {
+		return errors.New("the outputs and prices are not those that the digest covers")
+	}
+	return nil
+}
+
+// A Part is one region's share of a dispatch. An absent region's part repeats
+// the outputs and the stand-in of the last dispatch that covered it.
+type Part struct {
+	Region   int
+	Covered  uint64 // the interval in which the region computed these outputs
+	Outputs  admm.Outputs
+	Boundary Hash // its boundary values, which only its neighbours need
+	StandIn  Hash // what it leaves behind in case it is absent next
+}
+
+func (p *Part) checkTerritory(r *pool.Roster) error {
+	t, out := &r.Member(pool.Agent(p.Region)).Territory, &p.Outputs
+	if !slices.EqualFunc(out.Gens, t.Gens, func(o admm.Output, gen int) bool { return o.Gen == gen }) ||
+		!slices.EqualFunc(out.Prices, t.Buses, func(o admm.Price, bus int) bool { return o.Bus == bus }) ||
+		slices.ContainsFunc(out.Constraints, func(c admm.Constraint) bool { return !t.Prices(c.Branch) }) {
+		return fmt.Errorf("region %d does not list exactly its own generators, buses and branches", p.Region)
+	}
+	return out.Validate()
+}
+
+// A Leaf is a Part with its outputs hashed: what the Merkle tree holds.
+type Leaf struct {
+	Region                     int
+	Covered                    uint64
+	Outputs, Boundary, StandIn Hash
+}
+
+// Leaf is p's leaf.
+func (p *Part) Leaf() Leaf {
+	return Leaf{p.Region, p.Covered, OutputsDigest(&p.Outputs), p.Boundary, p.StandIn}
+}
+
+// OutputsDigest names a region's outputs in its leaf.
+func OutputsDigest(o *admm.Outputs) Hash { return pool.Digest("outputs", o) }
+
+func (l Leaf) hash() merkle.Hash {
+	digest := pool.Digest("leaf", &l)
+	return merkle.Leaf(digest[:])
+}
+
+// In reports whether the path puts l in its region's place under the head.
+func (l Leaf) In(r *pool.Roster, head *Head, path Path) bool {
+	i, ok := r.Position(l.Region)
+	return ok && head.Roster == r.Hash && merkle.Verify(head.Parts, l.hash(), i, len(r.Agents), path)
+}
+
+func (l Leaf) endorsement(roster Hash) Hash {
+	return pool.Digest("endorsement", pool.Fields(func(c *wire.Coder) {
+		roster.Code(c)
+		l.Code(c)
+	}))
+}
+
+// Endorsed checks that the leaf is one that its own region put forward.
+func (l Leaf) Endorsed(r *pool.Roster, sig pool.Signature) error {
+	digest := l.endorsement(r.Hash)
+	return r.Once(pool.Digest("check/endorsement", pool.Fields(func(c *wire.Coder) {
+		digest.Code(c)
+		sig.Code(c)
+	})), func() error {
+		if m := r.Member(pool.Agent(l.Region)); m == nil || !m.Keys.Message.Verify(digest, sig) {
+			return fmt.Errorf("region %d's outputs and prices are not those that it signed", l.Region)
+		}
+		return nil
+	})
+}
+
+// PartsTree is the Merkle tree whose root a Head holds.
+func PartsTree(parts []Part) *merkle.Tree {
+	leaves := make([]merkle.Hash, len(parts))
+	for i := range parts {
+		leaves[i] = parts[i].Leaf().hash()
+	}
+	return merkle.New(leaves)
+}
+
+func (h *Head) Code(c *wire.Coder) {
+	h.Roster.Code(c)
+	wire.Uint(c, &h.Interval)
+	wire.Uint(c, &h.OpenedMs)
+	h.Previous.Code(c)
+	h.Rounds.Code(c)
+	wire.Each(c, &h.Absent, pool.MaxAgents, wire.Uint[int])
+	h.Parts.Code(c)
+}
+
+func (p *Part) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Region)
+	wire.Uint(c, &p.Covered)
+	p.Outputs.Code(c)
+	p.Boundary.Code(c)
+	p.StandIn.Code(c)
+}
+
+func (l *Leaf) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Region)
+	wire.Uint(c, &l.Covered)
+	l.Outputs.Code(c)
+	l.Boundary.Code(c)
+	l.StandIn.Code(c)
+}

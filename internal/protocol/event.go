@@ -1,0 +1,49 @@
+package protocol
+
+import "tieline.dev/tieline/internal/pool"
+
+// An Event is something that a state machine did or noticed, for logs, metrics
+// and the record of a drill. Nothing in the protocol depends on events.
+type Event struct {
+	Kind     EventKind  `json:"event"`
+	Interval uint64     `json:"interval,omitempty"`
+	Round    uint32     `json:"round,omitempty"`
+	Party    pool.Party `json:"party,omitzero"`  // whom it concerns, if not the reporter
+	Digest   Hash       `json:"digest,omitzero"` // of the header, dispatch, refusal or proof
+	Detail   string     `json:"detail,omitempty"`
+}
+
+// An EventKind says what happened.
+type EventKind string
+
+// Events of both agents and replicas.
+const (
+	Rejoined EventKind = "rejoined" // it has caught up after a start
+	Opened   EventKind = "opened"
+	Saved    EventKind = "saved"
+	Refused  EventKind = "refused"
+	Proved   EventKind = "proved"   // it holds a proof against Party
+	Rejected EventKind = "rejected" // Party sent something bad that proves nothing
+	Amended  EventKind = "amended"
+	Trouble  EventKind = "trouble" // something that an operator should look at
+)
+
+// Events of agents.
+const (
+	Acted    EventKind = "acted" // on a certified update
+	Approved EventKind = "approved"
+	Declined EventKind = "declined"
+	Sealed   EventKind = "sealed"
+	Pledged  EventKind = "pledged"
+)
+
+// Events of replicas.
+const (
+	Following EventKind = "following" // Party leads, which may be the replica itself
+	Deposed   EventKind = "deposed"
+	Recovered EventKind = "recovered" // a new leader took over an interval
+	Certified EventKind = "certified"
+	Absent    EventKind = "absent"
+	Returned  EventKind = "returned"
+	Receipted EventKind = "receipted"
+)

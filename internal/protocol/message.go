@@ -1,0 +1,138 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Message is a pointer to one of the types in the table below.
+type Message = wire.Value
+
+// An Envelope is a message and whom to send it to.
+type Envelope struct {
+	To      pool.Party
+	Message Message
+}
+
+// A route is a direction in which a kind of message may travel.
+type route uint8
+
+const (
+	up     route = 1 << iota // from an agent to a replica
+	down                     // from a replica to an agent
+	across                   // between replicas
+)
+
+// kinds gives each message its first byte: its index here. Only append.
+var kinds = []struct {
+	of     reflect.Type
+	routes route
+}{
+	{reflect.TypeFor[Standing](), up},
+	{reflect.TypeFor[View](), down},
+	{reflect.TypeFor[Equivalent](), up},
+	{reflect.TypeFor[Report](), up},
+	{reflect.TypeFor[Update](), down},
+	{reflect.TypeFor[Final](), down},
+	{reflect.TypeFor[Round](), across},
+	{reflect.TypeFor[Share](), up},
+	{reflect.TypeFor[Countersignature](), across},
+	{reflect.TypeFor[Certificate](), down | across},
+	{reflect.TypeFor[SealRequest](), down},
+	{reflect.TypeFor[SealShare](), up},
+	{reflect.TypeFor[Pledge](), up},
+	{reflect.TypeFor[Outcome](), up | across},
+	{reflect.TypeFor[Notice](), down},
+	{reflect.TypeFor[Proof](), up | across},
+	{reflect.TypeFor[Amendments](), up | down | across},
+	{reflect.TypeFor[Status](), across},
+	{reflect.TypeFor[Raft](), across},
+	{reflect.TypeFor[Need](), across},
+	{reflect.TypeFor[Materials](), across},
+	{reflect.TypeFor[Fetch](), across},
+	{reflect.TypeFor[Records](), across},
+	{reflect.TypeFor[Challenge](), across},
+	{reflect.TypeFor[Answer](), across},
+}
+
+// Name is the name of a message's type, for logs and records.
+func Name(m Message) string { return reflect.TypeOf(m).Elem().Name() }
+
+// Encode returns the frame that carries m.
+func Encode(m Message) []byte {
+	t := reflect.TypeOf(m).Elem()
+	for i, k := range kinds {
+		if k.of == t {
+			return wire.Append(append(make([]byte, 0, 512), byte(i)), m)
+		}
+	}
+	panic("protocol: " + t.String() + " is not a message")
+}
+
+// Decode reads a frame that travelled between parties of these roles.
+func Decode(frame []byte, from, to pool.Role) (Message, error) {
+	if len(frame) == 0 || int(frame[0]) >= len(kinds) {
+		return nil, errors.New("unknown kind of message")
+	}
+	way := across
+	if from == pool.AgentRole {
+		way = up
+	} else if to == pool.AgentRole {
+		way = down
+	}
+	k := kinds[frame[0]]
+	if k.routes&way == 0 {
+		return nil, fmt.Errorf("a %s does not travel that way", k.of.Name())
+	}
+	m := reflect.New(k.of).Interface().(Message)
+	if err := wire.Decode(frame[1:], m); err != nil {
+		return nil, fmt.Errorf("malformed %s: %w", k.of.Name(), err)
+	}
+	return m, nil
+}
+
+// Precheck does a message's costly checks ahead of time, so that the goroutine
+// of each link bears the cost of what it delivers. The state machines never
+// rely on it: they make the same checks, and find the successes remembered.
+// A message that fails is of no use to them, and may be dropped.
+func Precheck(p *pool.Pool, m Message) error {
+	under := func(hash Hash, verify func(*pool.Roster) error) error {
+		r, err := p.Roster(hash)
+		if err != nil {
+			return nil // an amendment may be just ahead of it in the queue
+		}
+		return verify(r)
+	}
+	switch m := m.(type) {
+	case *Equivalent:
+		return m.Verify()
+	case *Report:
+		return under(m.Roster, m.Verify)
+	case *Share:
+		return under(m.Header.Roster, m.Header.Verify)
+	case *Certificate:
+		return under(m.Header.Roster, m.Verify)
+	case *Standing:
+		if m.Certificate != nil {
+			return Precheck(p, m.Certificate)
+		}
+	case *Round:
+		if m.Parent != nil {
+			return Precheck(p, m.Parent)
+		}
+	case *Proof:
+		hash, _, _ := m.When()
+		return under(hash, func(*pool.Roster) error { return m.Verify(p) })
+	case *Materials:
+		for _, rep := range m.Reports {
+			if err := Precheck(p, rep); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

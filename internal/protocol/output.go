@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"fmt"
+	"io"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Output is what one step of a state machine asks of the node around it.
+//
+// Store must be durable before anything in Send leaves: that is how a party
+// writes down a promise before it makes it. If the write fails, the node must
+// send nothing and start the state machine afresh from its disk.
+type Output struct {
+	Store  map[string][]byte // one atomic write; a nil value deletes its key
+	Send   []Envelope        // in order; neighbours may share a Message
+	Events []Event
+}
+
+// Put asks for v to be stored under key, or for the key's removal if v is nil.
+func (o *Output) Put(key string, v wire.Value) {
+	if o.Store == nil {
+		o.Store = map[string][]byte{}
+	}
+	if o.Store[key] = nil; v != nil {
+		o.Store[key] = wire.Encode(v)
+	}
+}
+
+// Post asks for m to be sent.
+func (o *Output) Post(to pool.Party, m Message) { o.Send = append(o.Send, Envelope{to, m}) }
+
+const amendmentsKey = "amendments"
+
+// PutPool asks for p's amendments to be stored.
+func (o *Output) PutPool(p *pool.Pool) { o.Put(amendmentsKey, &Amendments{p.Amendments}) }
+
+// StoredPool returns p with any newer amendments that PutPool has stored.
+func StoredPool(p *pool.Pool, stored map[string][]byte) (*pool.Pool, error) {
+	var kept Amendments
+	if err := Load(stored, amendmentsKey, &kept); err != nil {
+		return nil, err
+	}
+	p, err := p.Amend(kept.List...)
+	if err != nil {
+		return nil, fmt.Errorf("the data folder does not match pool.json: %w", err)
+	}
+	return p, nil
+}
+
+// Load decodes what was stored under key, and leaves v zero if nothing was.
+func Load(stored map[string][]byte, key string, v wire.Value) error {
+	if data, ok := stored[key]; ok {
+		if err := wire.Decode(data, v); err != nil {
+			return fmt.Errorf("the stored %s cannot be read: %w", key, err)
+		}
+	}
+	return nil
+}
+
+// RandomHash draws 32 bytes. A party cannot go on safely without randomness.
+func RandomHash(random io.Reader) (h Hash) {
+	if _, err := io.ReadFull(random, h[:]); err != nil {
+		panic("protocol: the source of randomness failed: " + err.Error())
+	}
+	return h
+}
+
+// RandomNumber draws 64 bits.
+func RandomNumber(random io.Reader) (n uint64) {
+	h := RandomHash(random)
+	for _, b := range h[:8] {
+		n = n<<8 | uint64(b)
+	}
+	return n
+}

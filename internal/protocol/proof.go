@@ -1,0 +1,184 @@
+package protocol
+
+import (
+	"bytes"
+	"errors"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An Offence is something that no honest party does, whatever befalls it.
+type Offence uint8
+
+const (
+	// Equivocation is two headers by one replica for one slot.
+	Equivocation Offence = iota + 1
+	// Miscomputation is a header whose content does not follow from the signed
+	// reports that it names.
+	Miscomputation
+	// DoubleReport is two reports by one agent for one round.
+	DoubleReport
+)
+
+func (o Offence) String() string {
+	return [...]string{Equivocation: "equivocation", Miscomputation: "miscomputation", DoubleReport: "double-report"}[o]
+}
+
+// A Proof convicts a party by its own signatures. Anyone can check it with
+// pool.json alone. A pair is sorted by digest, so that it has one form.
+type Proof struct {
+	Offence Offence
+
+	Headers [2]Header // of an Equivocation
+
+	Round     *Round    // of a Miscomputation; only what its header commits to
+	Materials Materials // what that round names, unless it is final
+
+	Reports [2]*Report // of a DoubleReport
+}
+
+func sorted(a, b Hash) bool { return bytes.Compare(a[:], b[:]) < 0 }
+
+// ProveEquivocation puts two different headers for one slot in order.
+func ProveEquivocation(a, b Header) *Proof {
+	if !sorted(a.Digest(), b.Digest()) {
+		a, b = b, a
+	}
+	return &Proof{Offence: Equivocation, Headers: [2]Header{a, b}}
+}
+
+// ProveDoubleReport puts two different reports for one round in order.
+func ProveDoubleReport(a, b *Report) *Proof {
+	if !sorted(a.Digest(), b.Digest()) {
+		a, b = b, a
+	}
+	return &Proof{Offence: DoubleReport, Reports: [2]*Report{a, b}}
+}
+
+// ProveMiscomputation sets a round beside the materials that contradict it.
+func ProveMiscomputation(r Round, m Materials) *Proof {
+	if r.Parent = nil; r.Draft != nil {
+		draft := *r.Draft
+		draft.Held, r.Draft = nil, &draft
+	}
+	return &Proof{Offence: Miscomputation, Round: &r, Materials: m}
+}
+
+// header is the accused replica's header, or one of them.
+func (p *Proof) header() *Header {
+	if p.Offence == Miscomputation {
+		return &p.Round.Header
+	}
+	return &p.Headers[0]
+}
+
+// Accused is the party that the proof names.
+func (p *Proof) Accused() pool.Party {
+	if p.Offence == DoubleReport {
+		return pool.Agent(p.Reports[0].Region)
+	}
+	return pool.Replica(p.header().Leader)
+}
+
+// When says under which roster, and in which interval and round, the party lied.
+func (p *Proof) When() (roster Hash, interval uint64, round uint32) {
+	if p.Offence == DoubleReport {
+		return p.Reports[0].Roster, p.Reports[0].Interval, p.Reports[0].Round
+	}
+	h := p.header()
+	return h.Roster, h.Interval, h.Round
+}
+
+// Key is the key that a verified proof convicts.
+func (p *Proof) Key(of *pool.Pool) pool.Key {
+	hash, _, _ := p.When()
+	r, _ := of.Roster(hash)
+	return r.Member(p.Accused()).Keys.Message
+}
+
+// Bars reports whether a verified proof convicts a key that r still lists. A
+// party stays barred until the pool readmits it with a new one.
+func (p *Proof) Bars(of *pool.Pool, r *pool.Roster) bool {
+	m := r.Member(p.Accused())
+	return m != nil && m.Keys.Message == p.Key(of)
+}
+
+// Digest names the proof.
+func (p *Proof) Digest() Hash { return pool.Digest("proof", p) }
+
+// Verify checks the proof: first its shape, then its signatures.
+func (p *Proof) Verify(of *pool.Pool) error {
+	hash, _, _ := p.When()
+	r, err := of.Roster(hash)
+	if err != nil {
+		return err
+	}
+	return r.Once(p.Digest(), func() error {
+		switch p.Offence {
+		case Equivocation:
+			return p.verifyEquivocation(r)
+		case DoubleReport:
+			return p.verifyDoubleReport(r)
+		}
+		return p.verifyMiscomputation(r)
+	})
+}
+
+func (p *Proof) verifyEquivocation(r *pool.Roster) error {
+	a, b := &p.Headers[0], &p.Headers[1]
+	if a.Slot() != b.Slot() || !sorted(a.Digest(), b.Digest()) {
+		return errors.New("these are not two different headers, in order, by one replica for one round")
+	}
+	return errors.Join(a.Verify(r), b.Verify(r))
+}
+
+func (p *Proof) verifyDoubleReport(r *pool.Roster) error {
+	a, b := p.Reports[0], p.Reports[1]
+	if a.Interval != b.Interval || a.Region != b.Region || a.Round != b.Round || a.Round == 0 || !sorted(a.Digest(), b.Digest()) {
+		return errors.New("these are not two different reports, in order, by one agent for one round")
+	}
+	_, errA := a.VerifySignature(r)
+	_, errB := b.VerifySignature(r)
+	return errors.Join(errA, errB)
+}
+
+// verifyMiscomputation relies on nothing that the header does not commit to,
+// or the accuser could have supplied the fault.
+func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
+	round := p.Round
+	if round.Parent != nil || round.Draft != nil && len(round.Draft.Held) > 0 {
+		return errors.New("the proof holds more than its header commits to")
+	}
+	if err := round.Verify(r); err != nil {
+		return err
+	}
+	problem, err := p.Materials.Problem(r, round.Header.Interval, round.Inputs)
+	switch {
+	case err != nil:
+		return err
+	case round.Header.Final && round.Draft.CheckEndorsements(r) == nil:
+		return errors.New("every region signed its part of that dispatch")
+	case !round.Header.Final && admm.NewSolver().Check(problem, round.Update) != admm.Contradicts:
+		return errors.New("that update follows from its reports, as far as rounding lets anyone tell")
+	}
+	return nil
+}
+
+func (p *Proof) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Offence)
+	switch p.Offence {
+	case Equivocation:
+		p.Headers[0].Code(c)
+		p.Headers[1].Code(c)
+	case Miscomputation:
+		wire.Ref(c, &p.Round)
+		p.Materials.Code(c)
+	case DoubleReport:
+		wire.Ref(c, &p.Reports[0])
+		wire.Ref(c, &p.Reports[1])
+	default:
+		c.Fail("unknown offence")
+	}
+}

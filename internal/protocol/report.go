@@ -1,0 +1,173 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Report is an agent's signed boundary values: its answer to one certified
+// round or, as round 0, its opening of the interval.
+//
+// An agent that restarts has forgotten what it signed, so it opens again, in a
+// new Life. Two opening reports therefore prove nothing. Two for a later round
+// do: a round's update is based on a report of one life, and only that life
+// can answer it.
+type Report struct {
+	Roster   Hash
+	Interval uint64
+	Region   int
+	Life     uint64 // rises with the agent's clock, and ends in random bits
+	Round    uint32
+	Answers  Hash // the round's header; random in an opening report
+
+	Equivalent Hash // the region's network, which is sent apart
+	Values     admm.Report
+	Result     *Result // only if this round may be the last
+
+	Signature pool.Signature
+
+	// verified is set by Verify, so that the work can be done before the
+	// report reaches a state machine.
+	verified Hash
+}
+
+// A Result is what a region would put into the dispatch.
+type Result struct {
+	admm.Result
+	StandIn admm.StandIn
+	// Endorsement signs the region's leaf of the dispatch by itself, so that
+	// the leaf can be checked without the report, even by a restarted agent.
+	Endorsement pool.Signature
+}
+
+// Part is the result as it would stand in the dispatch.
+func (res *Result) Part(region int, interval uint64) Part {
+	return Part{region, interval, res.Outputs, BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)}
+}
+
+// Digest is what the agent signs.
+func (rep *Report) Digest() Hash {
+	if !rep.verified.IsZero() {
+		return rep.verified
+	}
+	return pool.Digest("report", pool.Fields(rep.codeSigned))
+}
+
+// Sign signs the report, and endorses its result.
+func (rep *Report) Sign(secret *pool.Secret) {
+	if res := rep.Result; res != nil {
+		part := res.Part(rep.Region, rep.Interval)
+		res.Endorsement = secret.Sign(part.Leaf().endorsement(rep.Roster))
+	}
+	rep.verified = Hash{}
+	rep.Signature = secret.Sign(rep.Digest())
+}
+
+// VerifySignature checks only that the region's agent signed the report.
+func (rep *Report) VerifySignature(r *pool.Roster) (Hash, error) {
+	m, digest := r.Member(pool.Agent(rep.Region)), rep.Digest()
+	if rep.Roster != r.Hash || m == nil || !m.Keys.Message.Verify(digest, rep.Signature) {
+		return digest, fmt.Errorf("the report's signature is not agent-%d's", rep.Region)
+	}
+	return digest, nil
+}
+
+// Verify checks the signatures, and that a result speaks for exactly the
+// region's own territory. The report must not change afterwards.
+func (rep *Report) Verify(r *pool.Roster) error {
+	if !rep.verified.IsZero() && rep.Roster == r.Hash {
+		return nil
+	}
+	digest, err := rep.VerifySignature(r)
+	if err != nil {
+		return err
+	}
+	if res := rep.Result; res != nil {
+		part := res.Part(rep.Region, rep.Interval)
+		if err := errors.Join(part.checkTerritory(r), res.StandIn.Validate(), part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
+			return err
+		}
+	}
+	rep.verified = digest
+	return nil
+}
+
+// Fits checks the report's values against the equivalent that it names, and
+// that against the roster. What passes is safe to hand to the optimiser.
+func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
+	if err := e.Verify(); err != nil {
+		return err
+	}
+	territory := &r.Member(pool.Agent(rep.Region)).Territory
+	if e.Digest() != rep.Equivalent || e.Network.Region != rep.Region || !territory.HasTies(e.Network.Ties) ||
+		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
+		return errors.New("the region's ties or buses are not those of the roster")
+	}
+	return rep.Values.Validate(&e.Network)
+}
+
+func (rep *Report) codeSigned(c *wire.Coder) {
+	rep.Roster.Code(c)
+	wire.Uint(c, &rep.Interval)
+	wire.Uint(c, &rep.Region)
+	wire.Uint(c, &rep.Life)
+	wire.Uint(c, &rep.Round)
+	rep.Answers.Code(c)
+	rep.Equivalent.Code(c)
+	rep.Values.Code(c)
+	wire.Optional(c, &rep.Result)
+}
+
+func (rep *Report) Code(c *wire.Coder) {
+	rep.codeSigned(c)
+	rep.Signature.Code(c)
+}
+
+func (res *Result) Code(c *wire.Coder) {
+	res.Outputs.Code(c)
+	res.Boundary.Code(c)
+	res.StandIn.Code(c)
+	res.Endorsement.Code(c)
+}
+
+// An Equivalent is a region's network as seen from its boundary, and its ties.
+// It seldom changes, so it travels apart from the reports, which sign its
+// digest.
+type Equivalent struct {
+	Network admm.Equivalent
+
+	verified Hash
+}
+
+// Digest names the equivalent in a report.
+func (e *Equivalent) Digest() Hash {
+	if !e.verified.IsZero() {
+		return e.verified
+	}
+	return pool.Digest("equivalent", e)
+}
+
+// Verify checks the equivalent's shape. It must not change afterwards.
+func (e *Equivalent) Verify() error {
+	if !e.verified.IsZero() {
+		return nil
+	}
+	if err := e.Network.Validate(); err != nil {
+		return err
+	}
+	e.verified = e.Digest()
+	return nil
+}
+
+func (e *Equivalent) Code(c *wire.Coder) { e.Network.Code(c) }
+
+// StandInDigest names a stand-in in a dispatch.
+func StandInDigest(s *admm.StandIn) Hash { return pool.Digest("stand-in", s) }
+
+// BoundaryDigest names a region's boundary values in a dispatch.
+func BoundaryDigest(b *admm.Boundary) Hash { return pool.Digest("boundary", b) }

@@ -1,0 +1,198 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/merkle"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Round is all that a header commits to, as the witnesses get it.
+type Round struct {
+	Header Header
+	Parent *Certificate // of Header.Parent; nil in the first round
+
+	Inputs Inputs       // unless the round is final
+	Update *admm.Update // unless the round is final
+	Draft  *Draft       // if it is
+}
+
+// Inputs say what an update was computed from, region by region.
+type Inputs []Input
+
+// An Input names a region's report or, if the region is absent, its stand-in.
+type Input struct {
+	Absent bool
+	Digest Hash
+}
+
+// An Update is one agent's share of a round: its slice, and the path from that
+// to the header's root. The roster fixes the leaf's position, so one root
+// cannot hold two slices for one agent.
+type Update struct {
+	Header  Header
+	BasedOn Hash // the agent's report that the slice was computed from
+	Slice   admm.Slice
+	Path    Path
+}
+
+// A Path leads from a leaf to the root of a Merkle tree.
+type Path []merkle.Hash
+
+func sliceLeaf(in Input, s *admm.Slice) merkle.Hash {
+	digest := pool.Digest("slice", pool.Fields(func(c *wire.Coder) {
+		in.Code(c)
+		s.Code(c)
+	}))
+	return merkle.Leaf(digest[:])
+}
+
+// tree has a leaf for each region, and one more for the update as a whole, so
+// that the root also covers what only the witnesses need.
+func (r *Round) tree() *merkle.Tree {
+	leaves := make([]merkle.Hash, 0, len(r.Inputs)+1)
+	for i, in := range r.Inputs {
+		leaves = append(leaves, sliceLeaf(in, &r.Update.Slices[i]))
+	}
+	whole := pool.Digest("update", r.Update)
+	return merkle.New(append(leaves, merkle.Leaf(whole[:])))
+}
+
+// roots are what the header's Inputs and Update must be.
+func (r *Round) roots() (inputs, update Hash) {
+	if r.Draft != nil {
+		return r.Draft.endorsementsDigest(), r.Draft.Head.Digest()
+	}
+	return pool.Digest("inputs", &r.Inputs), r.tree().Root()
+}
+
+// Sign commits the header to the round's content, and signs it.
+func (r *Round) Sign(secret *pool.Secret) {
+	r.Header.Final = r.Draft != nil
+	r.Header.Inputs, r.Header.Update = r.roots()
+	r.Header.Sign(secret)
+}
+
+// Verify checks that this content is what the leader signed. It does not check
+// that the content is right.
+func (r *Round) Verify(roster *pool.Roster) error {
+	if err := r.Header.Verify(roster); err != nil {
+		return err
+	}
+	if r.Header.Final {
+		if err := r.Draft.verifyShape(roster); err != nil {
+			return err
+		}
+	} else if n := len(roster.Agents); len(r.Inputs) != n || len(r.Update.Slices) != n {
+		return fmt.Errorf("the update is not for %d regions", n)
+	}
+	if inputs, update := r.roots(); inputs != r.Header.Inputs || update != r.Header.Update {
+		return errors.New("the round's content is not what its header commits to")
+	}
+	return nil
+}
+
+// Absent reports whether the round goes on without the region at a position.
+func (r *Round) Absent(position int) bool {
+	if r.Draft != nil {
+		return r.Draft.Parts[position].Covered != r.Draft.Head.Interval
+	}
+	return r.Inputs[position].Absent
+}
+
+// Updates cuts a round that is not final into what each agent is sent.
+func (r *Round) Updates() func(position int) *Update {
+	tree := r.tree()
+	return func(i int) *Update {
+		return &Update{r.Header, r.Inputs[i].Digest, r.Update.Slices[i], tree.Path(i)}
+	}
+}
+
+// Opens checks that the slice is the one that the header holds for a position.
+func (u *Update) Opens(r *pool.Roster, position int) bool {
+	leaf := sliceLeaf(Input{Digest: u.BasedOn}, &u.Slice)
+	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, position, len(r.Agents)+1, u.Path)
+}
+
+// Materials are the things that Inputs and reports name by digest.
+type Materials struct {
+	Reports     []*Report
+	Equivalents []*Equivalent
+	StandIns    []*admm.StandIn
+}
+
+// Problem checks the materials and lays them out as the optimiser takes them.
+// They must be exactly those that the inputs name, in the same order.
+func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]admm.Input, error) {
+	if len(m.Reports) != len(m.Equivalents) || len(m.Reports)+len(m.StandIns) != len(inputs) {
+		return nil, errors.New("there must be a report or a stand-in for each region")
+	}
+	problem := make([]admm.Input, len(inputs))
+	reports, standIns := 0, 0
+	for i, in := range inputs {
+		region := r.Region(i)
+		switch {
+		case in.Absent && standIns < len(m.StandIns) && StandInDigest(m.StandIns[standIns]) == in.Digest:
+			s := m.StandIns[standIns]
+			if err := s.Validate(); err != nil {
+				return nil, err
+			}
+			problem[i] = admm.Input{Region: region, StandIn: s}
+			standIns++
+		case !in.Absent && reports < len(m.Reports) && m.Reports[reports].Digest() == in.Digest:
+			rep, e := m.Reports[reports], m.Equivalents[reports]
+			if rep.Region != region || rep.Interval != interval {
+				return nil, fmt.Errorf("the report in region %d's place is not its own for this interval", region)
+			}
+			if err := rep.Verify(r); err != nil {
+				return nil, err
+			}
+			if err := rep.Fits(r, e); err != nil {
+				return nil, err
+			}
+			problem[i] = admm.Input{Region: region, Equivalent: &e.Network, Report: &rep.Values}
+			reports++
+		default:
+			return nil, fmt.Errorf("region %d's input is not the one that the header names", region)
+		}
+	}
+	return problem, nil
+}
+
+func (r *Round) Code(c *wire.Coder) {
+	r.Header.Code(c)
+	wire.Optional(c, &r.Parent)
+	if r.Header.Final {
+		wire.Ref(c, &r.Draft)
+		return
+	}
+	r.Inputs.Code(c)
+	wire.Ref(c, &r.Update)
+}
+
+func (in *Inputs) Code(c *wire.Coder) { wire.List(c, (*[]Input)(in), pool.MaxAgents) }
+
+func (in *Input) Code(c *wire.Coder) {
+	c.Bool(&in.Absent)
+	in.Digest.Code(c)
+}
+
+func (u *Update) Code(c *wire.Coder) {
+	u.Header.Code(c)
+	u.BasedOn.Code(c)
+	u.Slice.Code(c)
+	u.Path.Code(c)
+}
+
+func (p *Path) Code(c *wire.Coder) {
+	wire.Each(c, (*[]merkle.Hash)(p), maxPathLength, func(c *wire.Coder, h *merkle.Hash) { c.Fixed(h[:]) })
+}
+
+func (m *Materials) Code(c *wire.Coder) {
+	wire.Each(c, &m.Reports, maxBlobs, wire.Ref[Report])
+	wire.Each(c, &m.Equivalents, maxBlobs, wire.Ref[Equivalent])
+	wire.Each(c, &m.StandIns, maxBlobs, wire.Ref[admm.StandIn])
+}
