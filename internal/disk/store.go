@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -81,7 +82,7 @@ func (s *Store) load(f File) error {
 		s.fileBytes, s.peakBytes = end, max(s.peakBytes, stateBytes(s.values))
 	}
 	// The first batch was synced before the file got its name: it cannot be torn.
-	s.damaged = s.fileBytes == markBytes || s.fileBytes < readMark(f)
+	s.damaged = s.fileBytes == markBytes || uint64(s.fileBytes) < binary.BigEndian.Uint64(ReadMark(f, 8))
 	s.appendable = !s.damaged && s.fileBytes == sizeBytes
 	if s.appendable {
 		s.confirm(f)
@@ -160,7 +161,9 @@ func (s *Store) append(batch []byte) error {
 }
 
 // confirm moves the mark. If that fails the data are durable all the same.
-func (s *Store) confirm(f File) { _, _ = f.WriteAt(encodeMark(s.fileBytes), 0) }
+func (s *Store) confirm(f File) {
+	_ = WriteMark(f, binary.BigEndian.AppendUint64(nil, uint64(s.fileBytes)))
+}
 
 // rewrite atomically replaces the file by one that holds only values.
 func (s *Store) rewrite(values map[string][]byte) error {

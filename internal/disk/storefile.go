@@ -3,14 +3,13 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"io"
 )
 
 // The store is one file: a mark, then one batch for each Write. The first
 // batch holds the whole state as of the last rewrite. Integers are big-endian.
 //
-//	mark    confirmed file size (8), CRC-32C (4)
+//	mark    confirmed file size (8), CRC-32C (4); and the same again
 //	batch   length of the changes (8), the changes, CRC-32C of both (4)
 //	change  key length (4), key, value length + 1 or 0 to delete (4), value
 //
@@ -18,37 +17,10 @@ import (
 // after a batch has been synced, so a bad batch below the mark was once good.
 // The mark needs no sync of its own: losing it loses no data.
 const (
-	markBytes           = 8 + checksumBytes
+	markBytes           = 2 * (8 + checksumBytes)
 	batchLengthBytes    = 8
 	changeOverheadBytes = 4 + 4
-	checksumBytes       = 4
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// AppendChecksum appends the CRC-32C of b to b.
-func AppendChecksum(b []byte) []byte {
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
-}
-
-// ChecksumHolds reports whether b is something that AppendChecksum returned.
-func ChecksumHolds(b []byte) bool {
-	n := len(b) - checksumBytes
-	return n >= 0 && crc32.Checksum(b[:n], castagnoli) == binary.BigEndian.Uint32(b[n:])
-}
-
-func encodeMark(confirmedBytes int64) []byte {
-	return AppendChecksum(binary.BigEndian.AppendUint64(nil, uint64(confirmedBytes)))
-}
-
-// readMark returns how much of the file is known to have been synced.
-func readMark(f io.ReaderAt) int64 {
-	mark := make([]byte, markBytes)
-	if _, err := f.ReadAt(mark, 0); err != nil || !ChecksumHolds(mark) {
-		return 0
-	}
-	return int64(binary.BigEndian.Uint64(mark))
-}
 
 func encodeBatch(changes []Change) []byte {
 	length := 0

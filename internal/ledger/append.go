@@ -185,7 +185,7 @@ func (l *Ledger) writeHead(sync bool) error {
 		return err
 	}
 	defer f.Close()
-	if _, err := f.WriteAt(l.currentView().encode(), 0); err != nil || !sync {
+	if err := disk.WriteMark(f, l.currentView().encode()); err != nil || !sync {
 		return err
 	}
 	return errors.Join(f.Sync(), l.fs.SyncDir())

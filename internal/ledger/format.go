@@ -14,7 +14,7 @@ import (
 //
 //	ledger-N     a segment whose first interval is N
 //	repair-N     the Nth segment of replacements for damaged records
-//	ledger-head  last interval (8), its link (32), CRC-32C (4)
+//	ledger-head  last interval (8), its link (32), CRC-32C (4); and the same again
 //
 // A segment is a table of slotsPerSegment entries, zero until used, and then
 // the records' data. The table is the index and the records' headers in one. So
@@ -31,7 +31,7 @@ const (
 	slotsPerSegment = 512
 	entryBytes      = 3*8 + 2*4 + 3*sha256.Size + 4
 	tableBytes      = slotsPerSegment * entryBytes
-	headBytes       = 8 + sha256.Size + 4
+	headBytes       = 8 + sha256.Size
 
 	// A segment takes no further record once it is this large.
 	segmentBytes = 64 << 20
@@ -109,16 +109,10 @@ type head struct {
 }
 
 func (h head) encode() []byte {
-	return disk.AppendChecksum(append(binary.BigEndian.AppendUint64(nil, h.last), h.link[:]...))
+	return append(binary.BigEndian.AppendUint64(nil, h.last), h.link[:]...)
 }
 
-// decodeHead returns the head of an empty ledger if b is damaged.
-func decodeHead(b []byte) head {
-	if len(b) != headBytes || !disk.ChecksumHolds(b) || binary.BigEndian.Uint64(b)+1 == 0 {
-		return head{}
-	}
-	return head{binary.BigEndian.Uint64(b), hash(b[8:])}
-}
+func decodeHead(b [headBytes]byte) head { return head{binary.BigEndian.Uint64(b[:]), hash(b[8:])} }
 
 func fileName(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
 

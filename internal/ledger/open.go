@@ -67,7 +67,10 @@ func (l *Ledger) recover() error {
 		if err := r.load(fileName(segmentPrefix, r.view.segments[n-1])); err != nil {
 			return err
 		}
-		l.tail = r.tail()
+		// If the segment's end is unreadable, leave it as it is and start another.
+		if slices.ContainsFunc(r.entries, func(e entry) bool { return e.last == r.view.last }) {
+			l.tail = r.tail()
+		}
 	}
 	// If the last record is lost and so is its link, any link will do: the
 	// replacement takes over whichever the chain went on from.
@@ -88,9 +91,7 @@ func readHead(folder disk.FS) (head, error) {
 		return head{}, err
 	}
 	defer f.Close()
-	b := make([]byte, headBytes)
-	n, _ := f.ReadAt(b, 0) // what cannot be read fails its checksum
-	return decodeHead(b[:n]), nil
+	return decodeHead([headBytes]byte(disk.ReadMark(f, headBytes))), nil
 }
 
 // recoverRepairs notes which intervals each file of replacements may hold.

@@ -1,0 +1,196 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func anyone(Key) bool { return true }
+
+func echo(link *Link) {
+	for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
+		link.Send(frame)
+	}
+}
+
+// serveEcho serves until the test ends, and then waits for Serve to return.
+func serveEcho(t testing.TB, accept func(Key) bool, lim Limits) (addr string) {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		self := func() ed25519.PrivateKey { return serverSecret }
+		if err := Serve(t.Context(), l, self, accept, func(Key) Limits { return lim }, echo); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(serving.Wait)
+	return l.Addr().String()
+}
+
+func echoes(link *Link, frame []byte) bool {
+	link.Send(frame)
+	got, err := link.Receive()
+	return err == nil && bytes.Equal(got, frame)
+}
+
+// connectAll has n members dial at once, as they do when a replica comes back.
+func connectAll(t testing.TB, addr string, n int) (links []*Link, failedDials int64) {
+	var members sync.WaitGroup
+	var failures atomic.Int64
+	links = make([]*Link, n)
+	for i := range links {
+		members.Go(func() {
+			for range 10 {
+				link, err := Dial(t.Context(), addr, secret(uint64(i)), only(serverSecret), Limits{})
+				if err == nil && echoes(link, fmt.Append(nil, i)) {
+					links[i] = link
+					t.Cleanup(link.Close)
+					return
+				}
+				failures.Add(1)
+			}
+			t.Errorf("member %d could not connect", i)
+		})
+	}
+	members.Wait()
+	return links, failures.Load()
+}
+
+func TestAWholePoolCanConnectAtOnce(t *testing.T) {
+	connectAll(t, serveEcho(t, anyone, Limits{}), 400)
+}
+
+func TestStrangersInTheLobbyCannotLockAMemberOut(t *testing.T) {
+	addr := serveEcho(t, anyone, Limits{})
+	var first net.Conn
+	for i := range maxHandshakes + 10 {
+		conn := must(net.Dial("tcp", addr))
+		defer conn.Close()
+		if i == 0 {
+			first = conn
+		}
+	}
+	link := must(Dial(t.Context(), addr, clientSecret, only(serverSecret), Limits{}))
+	defer link.Close()
+	if _, err := first.Read([]byte{0}); err == nil || !echoes(link, []byte("in")) {
+		t.Fatal("the stranger stayed, or the member did not")
+	}
+}
+
+type caller struct {
+	net.Conn
+	ip     string
+	closed bool
+}
+
+func (c *caller) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.ip)} }
+func (c *caller) Close() error         { c.closed = true; return nil }
+
+func TestAFloodDisplacesOnlyItself(t *testing.T) {
+	lb, member := newLobby(10), &caller{ip: "192.0.2.1"}
+	leave := lb.enter(member)
+	var flood []*caller
+	for i := range 100 {
+		flood = append(flood, &caller{ip: fmt.Sprintf("2001:db8::%x", i)})
+		lb.enter(flood[i])
+	}
+	for i, c := range flood {
+		if c.closed != (i < 91) {
+			t.Fatalf("stranger %d: closed is %v", i, c.closed)
+		}
+	}
+	if leave(); member.closed || lb.count != 9 || len(lb.bySource) != 1 {
+		t.Fatalf("member closed %v; %d left", member.closed, lb.count)
+	}
+}
+
+func TestOneKeyCannotHoldManyLinks(t *testing.T) {
+	addr := serveEcho(t, anyone, Limits{})
+	var links []*Link
+	for i := range maxLinksPerKey + 3 {
+		links = append(links, must(Dial(t.Context(), addr, clientSecret, only(serverSecret), Limits{})))
+		defer links[i].Close()
+		echoes(links[i], nil)
+	}
+	for i, link := range links {
+		if echoes(link, nil) != (i >= 3) {
+			t.Errorf("link %d is in the wrong state", i)
+		}
+	}
+}
+
+func TestMaintainRedialsWithTheRotatedKeyAndStopsWithItsContext(t *testing.T) {
+	addr := serveEcho(t, only(clientSecret), Limits{})
+	ctx, stop := context.WithCancel(t.Context())
+	key, links := strangerSecret, 0
+	handle := func(link *Link) {
+		if links++; !echoes(link, []byte("up")) {
+			t.Error("the link is dead")
+		}
+		if links == 3 {
+			stop()
+			link.Receive()
+		}
+	}
+	Maintain(ctx, addr, func() ed25519.PrivateKey { return key }, only(serverSecret), Limits{}, handle, func(err error) {
+		wantError(t, err, ErrRefused)
+		key = clientSecret
+	})
+	if stop(); links != 3 {
+		t.Fatalf("%d links", links)
+	}
+}
+
+func memoryBytes() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc + stats.StackInuse)
+}
+
+// Both ends of each link are in this process, and both are counted.
+func BenchmarkFourThousandMembers(b *testing.B) {
+	const members = 4000
+	addr := serveEcho(b, anyone, Limits{})
+	before, started := memoryBytes(), time.Now()
+	links, failedDials := connectAll(b, addr, members)
+	connecting, frame := time.Since(started), make([]byte, 1000)
+	for b.Loop() {
+		for _, link := range links {
+			link.Send(frame)
+		}
+		for _, link := range links {
+			if !bytes.Equal(must(link.Receive()), frame) {
+				b.Fatal("wrong echo")
+			}
+		}
+	}
+	b.ReportMetric(connecting.Seconds(), "connect-s")
+	b.ReportMetric(float64(failedDials), "failed-dials")
+	b.ReportMetric((memoryBytes()-before)/members, "B/link")
+}
+
+func BenchmarkEcho(b *testing.B) {
+	lim := Limits{MaxFrameBytes: 256 << 20, IdleTimeout: time.Minute}
+	for _, size := range []int{1000, 1 << 20, 256 << 20} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			link, frame := must(Dial(b.Context(), serveEcho(b, anyone, lim), clientSecret, anyone, lim)), make([]byte, size)
+			defer link.Close()
+			b.SetBytes(2 * int64(size))
+			for b.Loop() {
+				if !echoes(link, frame) {
+					b.Fatal("wrong echo")
+				}
+			}
+		})
+	}
+}
