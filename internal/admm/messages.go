@@ -2,6 +2,7 @@ package admm
 
 import (
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -13,16 +14,11 @@ type Equivalent struct {
 	// service or not, and one bus of each piece of the region that has no tie.
 	// Links, Terms and a slice's prices name a bus by its position here.
 	Buses []int
-	Links []Link     // ascending by From, then To
+	// Links are ascending, with From < To and weights in MW a radian. Sending
+	// links rather than a matrix means that no equivalent, however hostile,
+	// can create or swallow power.
+	Links []sparse.Edge
 	Ties  []grid.Tie // ascending by ID
-}
-
-// A Link is an equivalent line between two boundary buses, with From < To.
-// Sending links rather than a matrix means that no equivalent, however
-// hostile, can create or swallow power.
-type Link struct {
-	From, To int
-	MWPerRad float64
 }
 
 // A Limit keeps a line inside a region between LowMW and HighMW. The line's
@@ -74,6 +70,8 @@ type Reach struct {
 	// SparePerH is how much of PerH its generators leave unearned. It only
 	// tells how close the proven miss is to the real one.
 	SparePerH float64
+	// LeastMW and MostMW bound what each piece of the equivalent can export.
+	LeastMW, MostMW []float64
 }
 
 // A Slice is one region's part of an update. Shadow prices are positive where
@@ -83,13 +81,13 @@ type Slice struct {
 	Angles      []float64 // radians at each boundary bus
 	TieShadows  []float64 // one for each of the equivalent's ties
 	LineShadows []float64 // one for each watched line, or each guard of a stand-in
-	ErrorMW     float64   // what the coordinator's own solve left over in this region
 	Signals
 }
 
 // Signals are the same in every slice of an update.
 type Signals struct {
 	Eps     float64 // the scale by which generators choose their slopes
+	ErrorMW float64 // what the coordinator's own solve left over, in the worst region
 	Closing bool    // this round may be the last, so settled regions may show their results
 	Probe   bool    // prices are running away, so regions report their Reach
 	Relaxed bool    // a region is absent, so every limit gives way by a kilowatt
@@ -114,10 +112,10 @@ type Update struct {
 func (e *Equivalent) Code(c *wire.Coder) {
 	wire.Uint(c, &e.Region)
 	wire.Each(c, &e.Buses, maxBoundaryBuses, wire.Uint[int])
-	wire.Each(c, &e.Links, maxLinks, func(c *wire.Coder, l *Link) {
+	wire.Each(c, &e.Links, maxLinks, func(c *wire.Coder, l *sparse.Edge) {
 		wire.Uint(c, &l.From)
 		wire.Uint(c, &l.To)
-		c.Float(&l.MWPerRad)
+		c.Float(&l.Weight)
 	})
 	wire.Each(c, &e.Ties, maxTies, codeTie)
 }
@@ -181,6 +179,8 @@ func (r *Reach) Code(c *wire.Coder) {
 	c.Floats(&r.Prices)
 	c.Float(&r.PerH)
 	c.Float(&r.SparePerH)
+	c.Floats(&r.LeastMW)
+	c.Floats(&r.MostMW)
 }
 
 // Code implements wire.Value.

@@ -1,0 +1,194 @@
+package admm
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	admitMW       = 1e-5 // a row that is breached by less stays out of the working set
+	exactMW       = 1e-8 // refinement ends at this error, or when it stops paying
+	maxRefinement = 12   // passes in a row that admit nothing
+	maxDualWork   = 2e10 // some seconds
+)
+
+// A clearing solves one market. Few of its thousands of rows ever bind, so it
+// solves for a working set, looks at all rows, admits those that are breached,
+// and repeats.
+type clearing struct {
+	*market
+	point   *point
+	factors *shiftFactors
+	dual    dual
+	members []int       // the market's row behind each of the dual's
+	member  []bool      // by the market's row
+	images  [][]float64 // see image
+}
+
+// clear solves the market, starting from the multipliers of an earlier one. If
+// it runs out of passes or work, the point that it returns will fail the check.
+func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
+	c := &clearing{market: m, point: m.newPoint(), factors: factors, member: make([]bool, len(m.rows))}
+	var start []int
+	for j := range m.rows {
+		r := &m.rows[j]
+		if multiplier := warm[r.key]; (multiplier != 0 || r.lowMW == r.highMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
+			start, c.point.multipliers[j] = append(start, j), multiplier
+		}
+	}
+	c.admit(start)
+	work, quiet, lastMW := 0, 0, math.Inf(1)
+	for pass := 0; ; pass++ {
+		m.settle(c.point)
+		breached, worstMW := c.survey()
+		if pass == 0 { // old multipliers say little about which rows are breached
+			breached = nil
+		} else if len(breached) > 0 {
+			quiet, lastMW = 0, math.Inf(1)
+		} else if quiet++; quiet > 1 && (worstMW <= exactMW || worstMW > lastMW/2 && m.fault(c.point).excess <= 0.01) || quiet == maxRefinement {
+			break
+		} else {
+			lastMW = worstMW
+		}
+		if pass == maxPasses || work > maxDualWork || len(c.members)+len(breached) > maxWorkingSet {
+			break
+		}
+		c.admit(breached)
+		for i, j := range c.members {
+			c.dual.rows[i].flowMW = m.flowMW(c.point, j)
+		}
+		work += c.dual.solve()
+		for i, j := range c.members {
+			c.point.multipliers[j] = c.dual.rows[i].multiplier
+		}
+		Passes++
+	}
+	Rows = len(c.members)
+	return c.point
+}
+
+var Passes, Rows int
+
+// survey returns the worst rows outside the working set, and the worst breach
+// inside it.
+func (c *clearing) survey() (breached []int, worstMW float64) {
+	severity := map[int]float64{}
+	for j := range c.rows {
+		if mw := c.breachMW(c.point, j); c.member[j] {
+			if c.point.multipliers[j] != 0 || mw > activateMW {
+				worstMW = max(worstMW, mw)
+			}
+		} else if mw > admitMW || j < len(c.roots) && mw > 0 {
+			breached, severity[j] = append(breached, j), mw/(c.rows[j].highMW-c.rows[j].lowMW)
+		}
+	}
+	slices.SortStableFunc(breached, func(a, b int) int { return cmp.Compare(severity[b], severity[a]) })
+	return breached[:min(len(breached), rowsPerPass)], worstMW
+}
+
+// admit adds rows to the working set.
+func (c *clearing) admit(rows []int) {
+	old, d := len(c.members), &c.dual
+	c.members = append(c.members, rows...)
+	c.images = append(c.images, make([][]float64, len(rows))...)
+	factors := c.factors.of(c.market, rows)
+	inParallel(len(rows), func(k int) { c.images[old+k] = c.image(rows[k], factors[k]) })
+
+	d.response = append(d.response, make([][]float64, len(rows))...)
+	for i := range d.response {
+		d.response[i] = append(d.response[i], make([]float64, len(c.members)-len(d.response[i]))...)
+	}
+	inParallel(len(rows), func(k int) {
+		i := old + k
+		for j := range i + 1 {
+			d.response[i][j] = dot(c.images[i], c.images[j])
+			d.response[j][i] = d.response[i][j]
+		}
+		d.response[i][i] += damping(d.response[i][i])
+	})
+	for k, j := range rows {
+		r, multiplier := &c.rows[j], c.point.multipliers[j]
+		c.member[j] = true
+		d.rows = append(d.rows, dualRow{lowMW: r.lowMW, highMW: r.highMW, multiplier: multiplier})
+		if multiplier != 0 || r.lowMW == r.highMW {
+			d.activate(old+k, math.Copysign(1, multiplier))
+		}
+	}
+}
+
+// image applies every region's slopes to a row's shift factors. The dot
+// product of two rows' images is how one answers to the other's multiplier.
+func (c *clearing) image(j int, factors []float64) []float64 {
+	size := 0
+	for i := range c.in {
+		size += len(c.in[i].slopes())
+	}
+	image := make([]float64, 0, size)
+	for i := range c.in {
+		x, first, end := c.buses(factors, i), c.firstLine[i], c.firstLine[i+1]
+		for _, v := range c.in[i].slopes() {
+			sum := 0.0
+			if buses := len(v) - (end - first); buses > 0 {
+				sum = dot(v[:buses], x[len(x)-buses:])
+			}
+			if at := len(v) - (end - j); j >= first && j < end && at >= 0 {
+				sum += v[at]
+			}
+			image = append(image, sum)
+		}
+	}
+	return image
+}
+
+// shiftFactors caches, for rows that were lately in a working set, how the
+// row's value follows each bus's injection. Each costs a sparse solve.
+type shiftFactors struct {
+	rows   map[rowKey]*shiftFactor
+	solves int
+}
+
+type shiftFactor struct {
+	terms  []Term
+	values []float64
+	used   int // the solve that last did
+}
+
+// cachedValues bounds the cache's memory between solves, at 64 MB, unless the
+// last working set alone needs more.
+const cachedValues = 8 << 20
+
+func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
+	values := make([][]float64, len(rows))
+	inParallel(len(rows), func(k int) {
+		j := rows[k]
+		r := &m.rows[j]
+		if f := s.rows[r.key]; f != nil && j >= len(m.roots) && slices.Equal(f.terms, r.terms) {
+			values[k] = f.values
+			return
+		}
+		values[k] = make([]float64, len(m.island))
+		atRoots := make([]float64, len(m.roots))
+		if j < len(m.roots) {
+			atRoots[j] = 1
+		}
+		pullOn(values[k][r.start:], r.terms, -1)
+		m.factor.Solve(values[k], atRoots)
+	})
+	for k, j := range rows {
+		s.rows[m.rows[j].key] = &shiftFactor{m.rows[j].terms, values[k], s.solves}
+	}
+	return values
+}
+
+// trim ends a solve, and drops the rows that it did not use if there are many.
+func (s *shiftFactors) trim(buses int) {
+	if len(s.rows)*(buses+100) > cachedValues {
+		for key, f := range s.rows {
+			if f.used < s.solves {
+				delete(s.rows, key)
+			}
+		}
+	}
+	s.solves++
+}

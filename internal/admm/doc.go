@@ -1,0 +1,18 @@
+// Package admm finds the least-cost dispatch of a grid whose regions keep
+// their offers and loads to themselves. It has no I/O, clock or cryptography.
+//
+// The method is variable-metric ADMM in price space. Each generator stands in
+// as a straight supply line through a point of its true offer curve
+// (supply.go). A [Region] sums those lines at its boundary into a [Report]. The
+// [Solver] clears that market exactly, over all ties and all the lines that
+// regions have asked it to watch, and gives each region a [Slice] of prices
+// and angles. Generators slide back onto their curves and change their slopes:
+// steeper if they are marginal, flatter if they are held at a limit. After 10
+// to 25 rounds nothing moves, and [Progress] says so.
+//
+// Nobody has to trust the solver. [Solver.Check] tells whether an update
+// follows from the reports, [Solver.CheckInfeasible] whether a refusal is
+// proven, and [CheckResult] whether a region's part of a dispatch is optimal.
+//
+// Units are MW, $/MWh and radians. Every tolerance and bound is in limits.go.
+package admm

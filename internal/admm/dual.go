@@ -1,0 +1,142 @@
+package admm
+
+import (
+	"math"
+	"slices"
+)
+
+var (
+	// Lines in series or parallel make the rows dependent. Each row therefore
+	// resists a change of its own multiplier a little more than it really does.
+	// That only slows a step down, and the next pass makes up for it.
+	relativeDamping = 1e-12
+	absoluteDamping = 1e-14
+
+	activateMW = 1e-7 // a smaller breach is left alone
+)
+
+// A dual is a market cut down to a working set of rows: a small dense convex
+// problem, solved by an active-set method that starts from the last solution.
+type dual struct {
+	rows []dualRow
+	// response[i][j] is how far row i's flow falls as row j's multiplier rises.
+	response [][]float64
+	active   []int // the rows held at a bound, in the order of factor
+	factor   cholesky
+}
+
+type dualRow struct {
+	lowMW, highMW float64
+	flowMW        float64
+	multiplier    float64
+	side          float64 // the sign that the multiplier has, or is about to take
+	active        bool
+	refused       bool // see solve
+}
+
+func (r *dualRow) targetMW() float64 {
+	if r.side > 0 {
+		return r.highMW
+	}
+	return r.lowMW
+}
+
+// room returns how much of a step the multiplier can take, and where it then
+// stops: at zero, unless the row is an equation, or at the largest multiplier.
+func (r *dualRow) room(step float64) (share, stop float64) {
+	stop = math.Copysign(maxMultiplier, step)
+	if step*r.side < 0 && r.lowMW != r.highMW {
+		stop = 0
+	}
+	if step == 0 {
+		return 1, stop
+	}
+	return (stop - r.multiplier) / step, stop
+}
+
+// wish returns by how many MW an inactive row wants to become active.
+func (r *dualRow) wish() (mw, side float64) {
+	switch {
+	case r.multiplier > 0: // at the largest multiplier, and perhaps no longer in need of it
+		return r.highMW - r.flowMW, 1
+	case r.multiplier < 0:
+		return r.flowMW - r.lowMW, -1
+	case r.flowMW > r.highMW:
+		return r.flowMW - r.highMW, 1
+	}
+	return r.lowMW - r.flowMW, -1
+}
+
+func damping(response float64) float64 { return relativeDamping*response + absoluteDamping }
+
+func (d *dual) activate(j int, side float64) {
+	d.rows[j].active, d.rows[j].side = true, side
+	d.active = append(d.active, j)
+	row := make([]float64, len(d.active))
+	for k, i := range d.active {
+		row[k] = d.response[j][i]
+	}
+	d.factor = d.factor.grow(row, damping(d.response[j][j]))
+}
+
+func (d *dual) deactivate(k int) {
+	d.rows[d.active[k]].active = false
+	d.active, d.factor = slices.Delete(d.active, k, k+1), d.factor.shrink(k)
+}
+
+// solve moves the multipliers to the optimum for the rows' present flows. It
+// gives up after a bounded number of changes, and returns the work done.
+func (d *dual) solve() (work int) {
+	for j := range d.rows {
+		d.rows[j].refused = false
+	}
+	step, fall := make([]float64, len(d.rows)), make([]float64, len(d.rows))
+	for range 4*len(d.rows) + 200 {
+		work += len(d.active) * len(d.rows)
+		step = step[:0]
+		for _, j := range d.active {
+			step = append(step, d.rows[j].flowMW-d.rows[j].targetMW())
+		}
+		d.factor.solve(step)
+		share, blocker, stop := 1.0, -1, 0.0
+		for k, j := range d.active {
+			if room, at := d.rows[j].room(step[k]); room < share {
+				share, blocker, stop = room, k, at
+			}
+		}
+		clear(fall)
+		for k, j := range d.active {
+			r := &d.rows[j]
+			r.multiplier = min(max(r.multiplier+share*step[k], -maxMultiplier), maxMultiplier)
+			addScaled(fall, share*step[k], d.response[j])
+		}
+		for j := range d.rows {
+			d.rows[j].flowMW -= fall[j]
+		}
+		if blocker >= 0 {
+			// Only rounding makes a row leave as soon as it came. Letting it
+			// try again would go round in a circle.
+			r := &d.rows[d.active[blocker]]
+			r.multiplier, r.refused = stop, share == 0 && blocker == len(d.active)-1
+			d.deactivate(blocker)
+		} else if j, side := d.keenest(); j >= 0 {
+			d.activate(j, side)
+		} else {
+			break
+		}
+	}
+	return work
+}
+
+// keenest returns the inactive row that would gain most from being active.
+func (d *dual) keenest() (row int, side float64) {
+	row, best := -1, 0.0
+	for j := range d.rows {
+		if r := &d.rows[j]; !r.active && !r.refused {
+			if mw, s := r.wish(); mw > activateMW && mw*mw > best*d.response[j][j] {
+				row, side, best = j, s, mw*mw/d.response[j][j]
+			}
+		}
+	}
+	return row, side
+}

@@ -1,0 +1,233 @@
+package admm
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
+)
+
+// An interior is a region's own network, factored down to its boundary buses.
+// A bus is named by its position in the region's list, and a line by its
+// position among those in service.
+type interior struct {
+	buses      []int
+	lines      []grid.Branch
+	edges      []sparse.Edge // one for each line
+	factor     *sparse.Factor
+	equivalent *Equivalent
+
+	shares  [][]Term  // see sharesOf
+	bundled []*bundle // see bundles
+}
+
+// newInterior factors a region's lines. The ends of its ties, and any bus whose
+// ID is in promoted, become boundary buses.
+func newInterior(data *grid.Region, promoted []int) (*interior, error) {
+	n := &interior{buses: busIDs(data), lines: linesInService(data)}
+	for _, l := range n.lines {
+		from, to := n.position(l.From), n.position(l.To)
+		if from < 0 || to < 0 {
+			return nil, fmt.Errorf("branch %d ends at a bus that is not in region %d", l.ID, data.ID)
+		}
+		n.edges = append(n.edges, sparse.Edge{From: from, To: to, Weight: l.MWPerRad})
+	}
+	keep := make([]bool, len(n.buses))
+	for i := range data.Ties {
+		if at, _ := ownEnd(n.buses, &data.Ties[i]); at >= 0 {
+			keep[at] = true
+		}
+	}
+	for _, id := range promoted {
+		if at := n.position(id); at >= 0 {
+			keep[at] = true
+		}
+	}
+	var err error
+	if n.factor, err = sparse.Eliminate(n.edges, keep); err != nil {
+		return nil, err
+	}
+	e := &Equivalent{Region: data.ID, Ties: slices.Clone(data.Ties)}
+	for _, bus := range n.factor.Kept {
+		e.Buses = append(e.Buses, n.buses[bus])
+	}
+	for _, l := range n.factor.Edges {
+		l.From, _ = slices.BinarySearch(n.factor.Kept, l.From)
+		l.To, _ = slices.BinarySearch(n.factor.Kept, l.To)
+		e.Links = append(e.Links, l)
+	}
+	n.equivalent = e
+	return n, e.Validate()
+}
+
+func busIDs(data *grid.Region) []int {
+	ids := make([]int, len(data.Buses))
+	for i, b := range data.Buses {
+		ids[i] = b.ID
+	}
+	return ids
+}
+
+func linesInService(data *grid.Region) []grid.Branch {
+	return slices.DeleteFunc(slices.Clone(data.Lines), func(l grid.Branch) bool { return !l.InService })
+}
+
+// describes reports whether n is still the network of data.
+func (n *interior) describes(data *grid.Region) bool {
+	return n.equivalent.Region == data.ID && slices.Equal(n.equivalent.Ties, data.Ties) &&
+		slices.Equal(n.buses, busIDs(data)) && slices.Equal(n.lines, linesInService(data))
+}
+
+// position finds a bus by its ID, or returns -1.
+func (n *interior) position(id int) int {
+	if at, ok := slices.BinarySearch(n.buses, id); ok {
+		return at
+	}
+	return -1
+}
+
+// line finds a line in service by its ID.
+func (n *interior) line(id int) (int, bool) {
+	return slices.BinarySearchFunc(n.lines, id, func(l grid.Branch, id int) int { return l.ID - id })
+}
+
+// withdrawals returns what each bus injects when no generator runs. A phase
+// shifter acts as a fixed transfer between its ends.
+func (n *interior) withdrawals(data *grid.Region) []float64 {
+	x := make([]float64, len(n.buses))
+	for i, b := range data.Buses {
+		x[i] = -b.LoadMW - b.ShuntMW
+	}
+	for l, e := range n.edges {
+		x[e.From] -= n.lines[l].ShiftMW
+		x[e.To] += n.lines[l].ShiftMW
+	}
+	return x
+}
+
+// spread turns x from sources at every bus into potentials, given those at the
+// boundary (nil for zero), and returns the equivalent sources at the boundary.
+// Injections give angles this way, and shadow prices give prices.
+func (n *interior) spread(x, boundary []float64) []float64 {
+	n.factor.Reduce(x)
+	reduced := make([]float64, len(n.factor.Kept))
+	for i, bus := range n.factor.Kept {
+		reduced[i], x[bus] = x[bus], 0
+		if boundary != nil {
+			x[bus] = boundary[i]
+		}
+	}
+	n.factor.Extend(x)
+	return reduced
+}
+
+func (n *interior) flowMW(l int, angles []float64) float64 {
+	e := n.edges[l]
+	return e.Weight*(angles[e.From]-angles[e.To]) + n.lines[l].ShiftMW
+}
+
+// prices returns every bus's price, given those at the boundary and the shadow
+// prices of some lines, and how hard those lines pull on each boundary price.
+func (n *interior) prices(boundary []float64, lines []int, shadows []float64) (prices, pull []float64) {
+	prices = make([]float64, len(n.buses))
+	for i, l := range lines {
+		e := n.edges[l]
+		prices[e.From] -= e.Weight * shadows[i]
+		prices[e.To] += e.Weight * shadows[i]
+	}
+	return prices, n.spread(prices, boundary)
+}
+
+// sensitivity returns the flow on a line for each MW injected at each bus,
+// while the boundary's angles are held.
+func (n *interior) sensitivity(l int) []float64 {
+	x, _ := n.prices(nil, []int{l}, []float64{-1})
+	return x
+}
+
+// sharesOf returns how a bus's injection divides among the boundary buses. The
+// same numbers say how its angle follows theirs.
+func (n *interior) sharesOf(bus int) []Term {
+	if n.shares == nil {
+		n.shares = make([][]Term, len(n.buses))
+		x := make([]float64, len(n.buses))
+		for i, kept := range n.factor.Kept {
+			clear(x)
+			x[kept] = 1
+			n.factor.Extend(x)
+			for b, share := range x {
+				if share != 0 {
+					n.shares[b] = append(n.shares[b], Term{i, share})
+				}
+			}
+		}
+	}
+	return n.shares[bus]
+}
+
+// terms returns the flow that each boundary angle drives through a line.
+func (n *interior) terms(l int) []Term {
+	e, dense := n.edges[l], make([]float64, len(n.factor.Kept))
+	for _, t := range n.sharesOf(e.From) {
+		dense[t.Bus] += t.MWPerRad
+	}
+	for _, t := range n.sharesOf(e.To) {
+		dense[t.Bus] -= t.MWPerRad
+	}
+	var terms []Term
+	largest, sum := 0, 0.0
+	for bus, share := range dense {
+		if math.Abs(share) < 1e-14 { // rounding, as on a radial line
+			continue
+		}
+		terms = append(terms, Term{bus, e.Weight * share})
+		if sum += e.Weight * share; math.Abs(e.Weight*share) > math.Abs(terms[largest].MWPerRad) {
+			largest = len(terms) - 1
+		}
+	}
+	if len(terms) < 2 {
+		return nil
+	}
+	terms[largest].MWPerRad -= sum // so that they cancel, as they must
+	return terms
+}
+
+// flowOf sums terms at the given angles.
+func flowOf(terms []Term, angles []float64) (mw float64) {
+	for _, t := range terms {
+		mw += t.MWPerRad * (angles[t.Bus] - angles[terms[0].Bus])
+	}
+	return mw
+}
+
+// breachMW is how far a flow is beyond its bounds or, if it has a shadow price,
+// how far from the bound that the price says it is at.
+func breachMW(flow, low, high, shadow float64) float64 {
+	switch {
+	case shadow > 0:
+		return math.Abs(flow - high)
+	case shadow < 0:
+		return math.Abs(flow - low)
+	}
+	return max(0, flow-high, low-flow)
+}
+
+// boundMW is a branch's limit with its slack, or infinity if it has none.
+func boundMW(limitMW float64, relaxed bool) float64 {
+	if limitMW == 0 {
+		return math.Inf(1)
+	}
+	return limitMW + lineSlackMW(relaxed)
+}
+
+// largest returns the largest size among the values of all the lists.
+func largest(lists ...[]float64) (size float64) {
+	for _, list := range lists {
+		for _, v := range list {
+			size = max(size, math.Abs(v))
+		}
+	}
+	return size
+}

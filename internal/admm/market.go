@@ -1,0 +1,241 @@
+package admm
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/sparse"
+)
+
+// A market is the coordinator's problem in one round: find a multiplier for
+// each row such that, at the prices they imply, the regions' linear models keep
+// every row within its bounds, and at a bound wherever its multiplier is not 0.
+type market struct {
+	*network
+	in      []Input
+	relaxed bool
+	// rows are each island's balance, then the ties, then each region's lines.
+	// A balance's multiplier is minus the price at the island's root, and any
+	// other is a shadow price.
+	rows      []row
+	firstLine []int // each region's first row, and one past the last
+}
+
+type row struct {
+	key           rowKey
+	input         int // the region that it comes from
+	lowMW, highMW float64
+	shiftMW       float64
+	terms         []Term
+	start         int // the bus that terms count from
+}
+
+// A rowKey names a row from one round to the next. A balance has no branch,
+// and goes by the ID of its root bus.
+type rowKey struct{ region, branch, root int }
+
+// A point is a candidate solution of a market, and how far it is from balance.
+type point struct {
+	multipliers    []float64 // by row
+	prices, angles []float64 // by bus
+
+	supplyMW []float64 // each bus's injection at those prices
+	localMW  []float64 // by row: the part of its flow that does not follow from angles
+}
+
+func newMarket(n *network, in []Input) *market {
+	m := &market{network: n, in: in, relaxed: slices.ContainsFunc(in, func(in Input) bool { return in.StandIn != nil })}
+	m.rows = make([]row, 0, len(n.roots)+len(n.ties)+8*len(in))
+	for island, movable := range m.movableIslands() {
+		r := row{key: rowKey{root: n.busID(n.roots[island])}, input: n.owner(n.roots[island])}
+		if !movable { // no price could remove rounding here, so none is set for it
+			r.lowMW, r.highMW = -islandSlackMW(m.relaxed), islandSlackMW(m.relaxed)
+		}
+		m.rows = append(m.rows, r)
+	}
+	for i := range n.ties {
+		t := &n.ties[i]
+		bound := boundMW(t.LimitMW, m.relaxed)
+		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0})
+	}
+	slack := lineSlackMW(m.relaxed)
+	for i := range in {
+		m.firstLine = append(m.firstLine, len(m.rows))
+		for _, l := range in[i].lines() {
+			m.rows = append(m.rows, row{rowKey{region: in[i].Region, branch: l.Branch}, i, l.LowMW - slack, l.HighMW + slack, 0, l.Terms, n.start[i]})
+		}
+	}
+	m.firstLine = append(m.firstLine, len(m.rows))
+	return m
+}
+
+func (in *Input) lines() []Limit {
+	if in.StandIn != nil {
+		return in.StandIn.Guards
+	}
+	return in.Report.Watched
+}
+
+func (in *Input) slopes() [][]float64 {
+	if in.StandIn != nil {
+		return nil
+	}
+	return in.Report.Slopes
+}
+
+// movableIslands reports for each island whether its supply answers to prices.
+func (m *market) movableIslands() []bool {
+	movable := make([]bool, len(m.roots))
+	for i := range m.in {
+		islands, lines := m.island[m.start[i]:m.start[i+1]], len(m.in[i].lines())
+		for _, v := range m.in[i].slopes() {
+			for k := lines; k < len(v); k++ { // counting from the end, past the lines
+				if v[len(v)-1-k] != 0 {
+					movable[islands[len(islands)-1-(k-lines)]] = true
+				}
+			}
+		}
+	}
+	return movable
+}
+
+// buses returns region i's part of a list by bus.
+func (m *market) buses(list []float64, i int) []float64 { return list[m.start[i]:m.start[i+1]] }
+
+// lines returns region i's part of a list by row.
+func (m *market) lines(list []float64, i int) []float64 { return list[m.firstLine[i]:m.firstLine[i+1]] }
+
+func (m *market) newPoint() *point {
+	buses, rows := len(m.island), len(m.rows)
+	return &point{multipliers: make([]float64, rows), prices: make([]float64, buses), angles: make([]float64, buses),
+		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
+}
+
+// offered appends to x the prices that region i's model is a function of.
+func (m *market) offered(x []float64, p *point, i int) []float64 {
+	x = append(x, m.buses(p.prices, i)...)
+	for _, shadow := range m.lines(p.multipliers, i) {
+		x = append(x, -shadow)
+	}
+	return x
+}
+
+// supply evaluates every region's model at the point's prices.
+func (m *market) supply(p *point) {
+	var x, mw []float64
+	for i, in := range m.in {
+		if in.StandIn != nil {
+			copy(m.buses(p.supplyMW, i), in.StandIn.InjectionsMW)
+			continue
+		}
+		x, mw = m.offered(x[:0], p, i), append(mw[:0], in.Report.BaseMW...)
+		for _, v := range in.Report.Slopes {
+			skip := len(x) - len(v)
+			addScaled(mw[skip:], dot(v, x[skip:]), v)
+		}
+		copy(m.lines(p.localMW, i), mw[copy(m.buses(p.supplyMW, i), mw):])
+	}
+	clear(p.localMW[:len(m.roots)])
+	for bus, shiftMW := range m.shiftMW {
+		p.supplyMW[bus] += shiftMW
+		p.localMW[m.island[bus]] += p.supplyMW[bus]
+	}
+}
+
+// flowMW is the value of row j: an island's surplus, or a branch's flow.
+func (m *market) flowMW(p *point, j int) float64 {
+	r := &m.rows[j]
+	return flowOf(r.terms, p.angles[r.start:]) + r.shiftMW + p.localMW[j]
+}
+
+// breachMW is how far row j is from where its multiplier says it should be.
+// At the largest multiplier, a row is allowed past its bound.
+func (m *market) breachMW(p *point, j int) float64 {
+	r, flow, multiplier := &m.rows[j], m.flowMW(p, j), p.multipliers[j]
+	if multiplier == maxMultiplier && flow > r.highMW || multiplier == -maxMultiplier && flow < r.lowMW {
+		return 0
+	}
+	return breachMW(flow, r.lowMW, r.highMW, multiplier)
+}
+
+// mismatchMW returns what is left at each bus once the angles' flows are gone.
+func (m *market) mismatchMW(p *point) []float64 {
+	x := slices.Clone(p.supplyMW)
+	sparse.Drain(x, m.edges, p.angles)
+	return x
+}
+
+// strain is mismatchMW's twin for prices: it is zero at every bus if and only
+// if they follow from the shadow prices.
+func (m *market) strain(p *point) []float64 {
+	x := make([]float64, len(p.prices))
+	for j, shadow := range p.multipliers {
+		if r := &m.rows[j]; shadow != 0 {
+			pullOn(x[r.start:], r.terms, shadow)
+		}
+	}
+	sparse.Drain(x, m.edges, p.prices)
+	return x
+}
+
+// reprice corrects the point's prices to follow from its multipliers. Solving
+// for the correction, not the prices, makes every call a step of iterative
+// refinement; a steep supply line turns the 12th digit of a price into MW.
+func (m *market) reprice(p *point) {
+	x, atRoots := m.strain(p), make([]float64, len(m.roots))
+	for island, root := range m.roots {
+		atRoots[island] = -p.multipliers[island] - p.prices[root]
+	}
+	m.factor.Solve(x, atRoots)
+	addScaled(p.prices, 1, x)
+	for island, root := range m.roots {
+		p.prices[root] = -p.multipliers[island]
+	}
+}
+
+// settle brings the whole point in line with its multipliers.
+func (m *market) settle(p *point) {
+	m.reprice(p)
+	m.supply(p)
+	x := m.mismatchMW(p)
+	m.factor.Solve(x, nil)
+	addScaled(p.angles, 1, x)
+}
+
+// errorMW is what a point leaves over that no region could see for itself: the
+// worst region's mismatch, plus any breach beyond the stopping rule's.
+func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
+	regionMW, rowMW := make([]float64, len(m.in)), 0.0
+	for i := range m.in {
+		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
+			mw := math.Abs(mismatchMW[bus])
+			if island := m.island[bus]; m.roots[island] == bus {
+				mw = max(0, mw-m.rows[island].highMW)
+			}
+			regionMW[i] += mw
+		}
+	}
+	for j := len(m.roots); j < len(m.rows); j++ {
+		r := &m.rows[j]
+		rowMW = max(rowMW, breachMW(m.flowMW(p, j), r.lowMW, r.highMW, p.multipliers[j])-settledOverloadMW)
+	}
+	return min(largest(regionMW)+rowMW, maxMW)
+}
+
+// update cuts a point into slices.
+func (m *market) update(p *point) *Update {
+	u, signals := &Update{make([]Slice, len(m.in))}, m.signals(p, m.mismatchMW(p))
+	for i, e := range m.equivalents {
+		u.Slices[i] = Slice{own(m.buses(p.prices, i)), own(m.buses(p.angles, i)),
+			own(make([]float64, len(e.Ties))), own(m.lines(p.multipliers, i)), signals}
+	}
+	for k := range m.ties {
+		for _, end := range m.ties[k].ends {
+			u.Slices[end.input].TieShadows[end.position] = p.multipliers[len(m.roots)+k]
+		}
+	}
+	return u
+}
+
+// own copies a list as decoding would give it: nil if empty.
+func own(list []float64) []float64 { return append([]float64(nil), list...) }

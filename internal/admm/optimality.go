@@ -1,0 +1,237 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
+)
+
+// What a region tolerates in a dispatch that it signs. Each is a small multiple
+// of the stopping rule, so that a converged round passes, and no more, because
+// a coordinator could use up every region's tolerance in the same direction.
+const (
+	signedMismatchMW = 2 * settledMismatchMW
+	signedOverloadMW = 3 * settledOverloadMW
+	signedPrice      = 10 * settledPrice
+	// signedStrain is by how many $/MWh a boundary price may differ from the
+	// one that its neighbours' prices imply.
+	signedStrain = 1e-9
+	step         = 1 / stepsPerUnit
+)
+
+// CheckResult checks a region's own part of the optimality conditions: its
+// generators run at their best response, every bus balances, every line and
+// tie is within its limit and priced only if at it, prices follow from shadow
+// prices, and the sums are right. If that holds in every region, the dispatch
+// is feasible and least-cost, whoever computed it.
+//
+// neighbours must hold every neighbouring region in the dispatch, absent or
+// not. A tie to any other counts as open.
+func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
+	b := &own.Boundary
+	if err := errors.Join(validateData(data), own.Outputs.Validate(), b.Validate()); err != nil {
+		return err
+	}
+	n, err := newInterior(data, b.Buses)
+	if err != nil {
+		return err
+	}
+	units, err := unitsOf(data, n)
+	if err != nil {
+		return err
+	}
+	lines, shadows := make([]int, len(b.Binding)), make([]float64, len(b.Binding))
+	for i, c := range b.Binding {
+		l, ok := n.line(c.Branch)
+		if !ok {
+			return fmt.Errorf("branch %d has a shadow price, but is not in service in this region", c.Branch)
+		}
+		lines[i], shadows[i] = l, c.Shadow
+	}
+	if !b.isOf(n.equivalent) || len(own.Outputs.Gens) != len(data.Gens) {
+		return errors.New("the result does not list this region's boundary buses, ties and generators")
+	}
+	var outputMW []float64
+	for i, g := range data.Gens {
+		if g.InService {
+			outputMW = append(outputMW, own.Outputs.Gens[i].MW)
+		}
+	}
+	prices, pull := n.prices(b.Prices, lines, shadows)
+	if !own.Outputs.agree(publish(data, units, outputMW, prices, b)) {
+		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
+	}
+	angles, roundingMW := n.withdrawals(data), 0.0
+	tolerance := signedPrice * dearness(prices)
+	for i, mw := range outputMW {
+		u := &units[i]
+		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
+			return err
+		}
+		if angles[u.bus] += mw; mw != u.MinMW && mw != u.MaxMW {
+			roundingMW += step / 2
+		}
+	}
+	injectionsMW := n.spread(angles, b.Angles)
+	for l, line := range n.lines {
+		bound := boundMW(line.LimitMW, b.Relaxed)
+		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
+			return err
+		}
+	}
+	return b.checkBorder(n.equivalent.Links, injectionsMW, pull, roundingMW, neighbours)
+}
+
+// CheckStandIn is CheckResult for an absent region, which has no generator to
+// check. s must be valid.
+func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error {
+	if err := own.Validate(); err != nil {
+		return err
+	}
+	if !own.isOf(&s.Equivalent) {
+		return errors.New("the boundary values do not list the stand-in's buses and ties")
+	}
+	pull, priced, slack := make([]float64, len(own.Buses)), 0, lineSlackMW(own.Relaxed)
+	for _, g := range s.Guards {
+		shadow := own.shadow(g.Branch)
+		if err := checkLimit(g.Branch, flowOf(g.Terms, own.Angles), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
+			return err
+		}
+		if shadow != 0 {
+			priced++
+			pullOn(pull, g.Terms, shadow)
+		}
+	}
+	if priced != len(own.Binding) {
+		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
+	}
+	return own.checkBorder(s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, 0, neighbours)
+}
+
+// pullOn adds a line's pull on the prices of the buses that drive its flow. It
+// is the transpose of flowOf.
+func pullOn(pull []float64, terms []Term, shadow float64) {
+	for _, t := range terms {
+		pull[t.Bus] -= shadow * t.MWPerRad
+		pull[terms[0].Bus] += shadow * t.MWPerRad
+	}
+}
+
+func (b *Boundary) isOf(e *Equivalent) bool {
+	return b.Region == e.Region && slices.Equal(b.Buses, e.Buses) && slices.Equal(b.Ties, e.Ties)
+}
+
+func (b *Boundary) shadow(branch int) float64 {
+	if i, ok := slices.BinarySearchFunc(b.Binding, Constraint{Branch: branch}, byBranch); ok {
+		return b.Binding[i].Shadow
+	}
+	return 0
+}
+
+// agree compares outputs, allowing for a last digit that another processor
+// rounded the other way.
+func (o *Outputs) agree(want Outputs) bool {
+	sumMW := 0.0
+	for _, g := range o.Gens {
+		sumMW += math.Abs(g.MW)
+	}
+	paymentPerH := 2/stepsPerDollar + 2*step*(sumMW+math.Abs(o.LoadMW))
+	return slices.Equal(o.Gens, want.Gens) && slices.Equal(o.Constraints, want.Constraints) &&
+		slices.EqualFunc(o.Prices, want.Prices, func(a, b Price) bool { return a.Bus == b.Bus && within(1.5*step, a.LMP-b.LMP) }) &&
+		within(1.5/stepsPerDollar, o.CostPerH-want.CostPerH) && within(1.5*step, o.LoadMW-want.LoadMW) &&
+		within(paymentPerH, o.LoadPaymentPerH-want.LoadPaymentPerH, o.GenRevenuePerH-want.GenRevenuePerH)
+}
+
+// checkResponse checks that a generator would gain nothing by moving.
+func (u *unit) checkResponse(mw, price, tolerance float64) error {
+	margin := price - u.offer(mw)
+	tolerance += u.rise * step
+	switch {
+	case !within(step*0.51, mw-u.clip(mw)):
+		return fmt.Errorf("generator %d is outside its limits", u.ID)
+	case margin > tolerance && mw < u.MaxMW-step, margin < -tolerance && mw > u.MinMW+step:
+		return fmt.Errorf("generator %d's output is not its best response to its price", u.ID)
+	}
+	return nil
+}
+
+func checkLimit(branch int, flowMW, lowMW, highMW, shadow float64) error {
+	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(signedOverloadMW, breach) {
+		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, breach)
+	}
+	return nil
+}
+
+// checkBorder checks the ties, and that both power and prices balance at each
+// boundary bus. surplusMW and pull come from inside the region, and are used up.
+func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, roundingMW float64, neighbours map[int]*Boundary) error {
+	sparse.Drain(surplusMW, links, b.Angles)
+	sparse.Drain(pull, links, b.Prices)
+	stiffness, dear := stiffnessOf(links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))
+	for i := range b.Ties {
+		tie, far, farBus, err := b.acrossTie(i, neighbours)
+		if err != nil {
+			return err
+		}
+		if !tie.InService {
+			continue
+		}
+		bus, isFrom := ownEnd(b.Buses, &b.Ties[i])
+		outward := -1.0
+		if isFrom {
+			outward = 1
+		}
+		exportMW := tie.MWPerRad*(b.Angles[bus]-far.Angles[farBus]) + outward*tie.ShiftMW
+		bound := boundMW(tie.LimitMW, b.Relaxed)
+		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i]); err != nil {
+			return err
+		}
+		surplusMW[bus] -= exportMW
+		pull[bus] -= tie.MWPerRad * (b.Prices[bus] - far.Prices[farBus] + outward*b.TieShadows[i])
+		stiffness[bus] += math.Abs(tie.MWPerRad)
+	}
+	mismatchMW := 0.0
+	for bus, id := range b.Buses {
+		mismatchMW += math.Abs(surplusMW[bus])
+		if !within(signedStrain*dear*stiffness[bus], pull[bus]) {
+			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)
+		}
+	}
+	if !within(signedMismatchMW+roundingMW+islandSlackMW(b.Relaxed), mismatchMW) {
+		return fmt.Errorf("the region's boundary buses are out of balance by %.3g MW", mismatchMW)
+	}
+	return nil
+}
+
+// stiffnessOf sums the sizes of the weights at each of n nodes.
+func stiffnessOf(edges []sparse.Edge, n int) []float64 {
+	stiffness := make([]float64, n)
+	for _, e := range edges {
+		stiffness[e.From] += math.Abs(e.Weight)
+		stiffness[e.To] += math.Abs(e.Weight)
+	}
+	return stiffness
+}
+
+// acrossTie returns b's i-th tie as both ends have it, and its far end.
+func (b *Boundary) acrossTie(i int, neighbours map[int]*Boundary) (tie grid.Branch, far *Boundary, farBus int, err error) {
+	own, shadow := &b.Ties[i], 0.0
+	if far = neighbours[own.Neighbour]; far != nil {
+		if err := far.Validate(); err != nil {
+			return tie, nil, 0, fmt.Errorf("region %d: %w", own.Neighbour, err)
+		}
+		if j, ok := findTie(far.Ties, own.ID); ok {
+			tie, err = joinTie(b.Region, own, far.Region, &far.Ties[j])
+			farBus, _ = ownEnd(far.Buses, &far.Ties[j])
+			shadow = far.TieShadows[j]
+		}
+	}
+	if err == nil && (shadow != b.TieShadows[i] || shadow != 0 && !tie.InService || far != nil && far.Relaxed != b.Relaxed) {
+		err = fmt.Errorf("tie %d is priced though open, or its two ends were told different things", own.ID)
+	}
+	return tie, far, farBus, err
+}

@@ -1,0 +1,217 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+)
+
+// Which of its lines a region asks the coordinator to watch.
+var (
+	watchLoading    = 0.9 // of a line's limit
+	keepLoading     = 0.9
+	newLinesAtLeast = 20 // a round may add this many, or one for every 20 buses
+)
+
+// A Region is one operator's side of the optimisation. One goroutine at a time
+// may use it. What it returns is never modified afterwards.
+type Region struct {
+	data     *grid.Region
+	interior *interior
+	units    []unit
+	idle     []float64 // each bus's injection with no generator running
+	watch    []watched // only grows within an interval, so older states use a prefix
+	states   []*state  // ascending by round
+	kept     *memory
+}
+
+// A state is what lies behind one report.
+type state struct {
+	round    uint32
+	steps    int // since the interval opened, along the reports that led here
+	supplies []supply
+	watching int
+	slice    *Slice // the one answered; nil in the opening state
+	settled  bool
+}
+
+type watched struct {
+	line        int
+	limit       Limit
+	sensitivity []float64
+}
+
+// A memory is the end of a saved interval, by ID so that it outlives a change
+// of topology.
+type memory struct {
+	supplies map[int]supply
+	loaded   []int
+}
+
+// NewRegion returns a region that will start cold.
+func NewRegion() *Region { return &Region{} }
+
+// Open starts an interval, from the round last kept if there is one, and
+// returns report 0. The equivalent is the same pointer while the region's
+// branches are unchanged. The caller must not modify data during the interval.
+func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
+	r.states, r.watch = nil, nil
+	err := validateData(data)
+	if err == nil && (r.interior == nil || !r.interior.describes(data)) {
+		r.interior, err = newInterior(data, nil)
+	}
+	if err == nil {
+		r.units, err = unitsOf(data, r.interior)
+	}
+	if err != nil {
+		r.interior = nil
+		return nil, nil, fmt.Errorf("region %d: %w", data.ID, err)
+	}
+	r.data, r.idle = data, r.interior.withdrawals(data)
+
+	start, eps := &memory{}, coldEps
+	if r.kept != nil {
+		start, eps = r.kept, warmEps
+	}
+	s := &state{supplies: make([]supply, len(r.units))}
+	for i := range r.units {
+		s.supplies[i] = r.units[i].warm(start.supplies[r.units[i].ID])
+	}
+	for _, id := range start.loaded {
+		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && len(r.watch) < maxWatched/2 {
+			r.startWatching(l)
+		}
+	}
+	return r.interior.equivalent, r.report(s, eps), nil
+}
+
+func unitsOf(data *grid.Region, n *interior) ([]unit, error) {
+	var units []unit
+	for _, g := range data.Gens {
+		bus := n.position(g.Bus)
+		if bus < 0 {
+			return nil, fmt.Errorf("generator %d is at bus %d, which is not in the region", g.ID, g.Bus)
+		}
+		if g.InService {
+			units = append(units, newUnit(g, bus))
+		}
+	}
+	return units, nil
+}
+
+// Step answers the update of a round, which the coordinator computed from this
+// region's report basedOn. It steps from the state behind that report, not from
+// the newest, and that is all it takes to cope with late and lost reports. The
+// caller must not modify slice afterwards.
+func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
+	from := r.state(basedOn)
+	if from == nil {
+		return nil, fmt.Errorf("the update is based on report %d, which this region does not hold", basedOn)
+	}
+	if round <= r.states[len(r.states)-1].round {
+		return nil, errors.New("rounds must move forward")
+	}
+	if err := slice.validate(r.interior.equivalent, from.watching); err != nil {
+		return nil, err
+	}
+	prices := r.prices(slice)
+	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
+	pace, residuals := newPace(slice.Eps, next.steps, prices), &Residuals{MismatchMW: slice.ErrorMW}
+	for i, s := range from.supplies {
+		if u := &r.units[i]; u.movable() {
+			next.supplies[i] = u.step(s, prices[u.bus], pace)
+			gapMW := next.supplies[i].mw - s.scheduled(prices[u.bus])
+			residuals.MismatchMW += math.Abs(gapMW)
+			residuals.Energy += gapMW * gapMW / s.slope
+			residuals.Price = max(residuals.Price, math.Abs(next.supplies[i].price-prices[u.bus])/pace.dearness)
+		}
+	}
+	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(prices[u.bus]) })
+	r.interior.spread(angles, slice.Angles)
+	residuals.OverloadMW = r.inspectLines(angles, slice)
+
+	report := r.report(next, slice.Eps)
+	report.Residuals = residuals
+	next.settled = report.Settled()
+	if slice.Probe {
+		report.Reach = r.reach(next, prices)
+	}
+	r.forget(from)
+	return report, nil
+}
+
+// Settled reports whether the round that r answers may be the last, as far as
+// its region is concerned.
+func (r *Report) Settled() bool {
+	x := r.Residuals
+	return x != nil && x.MismatchMW <= settledMismatchMW && x.Price <= settledPrice && x.OverloadMW <= settledOverloadMW
+}
+
+// Keep notes that a round of this interval was saved, so that the next interval
+// starts from it. A round that the region no longer holds is ignored.
+func (r *Region) Keep(round uint32) {
+	s := r.state(round)
+	if s == nil || s.slice == nil {
+		return
+	}
+	r.kept = &memory{supplies: make(map[int]supply, len(r.units))}
+	for i, u := range r.units {
+		r.kept.supplies[u.ID] = s.supplies[i]
+	}
+	angles, _ := r.powerFlow(s)
+	for l, line := range r.interior.lines {
+		if line.LimitMW > 0 && math.Abs(r.interior.flowMW(l, angles)) > keepLoading*line.LimitMW {
+			r.kept.loaded = append(r.kept.loaded, line.ID)
+		}
+	}
+}
+
+func (r *Region) state(round uint32) *state {
+	for _, s := range r.states {
+		if s.round == round {
+			return s
+		}
+	}
+	return nil
+}
+
+// forget drops the oldest state if there are too many. It spares the opening
+// one, and the one in use, which stays so for as long as reports are being lost.
+func (r *Region) forget(inUse *state) {
+	if len(r.states) > keptRounds {
+		oldest := 1
+		if r.states[oldest] == inUse {
+			oldest++
+		}
+		r.states = slices.Delete(r.states, oldest, oldest+1)
+	}
+}
+
+// injections returns each bus's injection, given each generator's output.
+func (r *Region) injections(s *state, outputMW func(*unit, supply) float64) []float64 {
+	x := slices.Clone(r.idle)
+	for i := range r.units {
+		x[r.units[i].bus] += outputMW(&r.units[i], s.supplies[i])
+	}
+	return x
+}
+
+// powerFlow returns every bus's angle, and the equivalent injections at the
+// boundary, with generators at the outputs of a state.
+func (r *Region) powerFlow(s *state) (angles, boundaryMW []float64) {
+	angles = r.injections(s, func(_ *unit, s supply) float64 { return s.mw })
+	return angles, r.interior.spread(angles, s.slice.Angles)
+}
+
+// prices returns every bus's price under a slice.
+func (r *Region) prices(slice *Slice) []float64 {
+	lines := make([]int, len(slice.LineShadows))
+	for i := range lines {
+		lines[i] = r.watch[i].line
+	}
+	prices, _ := r.interior.prices(slice.Prices, lines, slice.LineShadows)
+	return prices
+}

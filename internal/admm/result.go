@@ -1,0 +1,162 @@
+package admm
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Result is a region's part of a dispatch.
+type Result struct {
+	Outputs  Outputs
+	Boundary Boundary
+}
+
+// A Boundary is what a region and its neighbours need, at full precision, to
+// check a dispatch where they meet. It is not part of the ledger.
+type Boundary struct {
+	Region     int
+	Buses      []int // as in the equivalent
+	Angles     []float64
+	Prices     []float64
+	Ties       []grid.Tie   // as this region lists them
+	TieShadows []float64    // one for each
+	Binding    []Constraint // the region's own lines that have a shadow price, ascending
+	// Relaxed says that limits gave way because some region is absent. Whoever
+	// signs a dispatch with nobody absent must insist that it is false.
+	Relaxed bool
+}
+
+// Code implements wire.Value.
+func (r *Result) Code(c *wire.Coder) {
+	r.Outputs.Code(c)
+	r.Boundary.Code(c)
+}
+
+// Code implements wire.Value.
+func (b *Boundary) Code(c *wire.Coder) {
+	wire.Uint(c, &b.Region)
+	wire.Each(c, &b.Buses, maxBoundaryBuses, wire.Uint[int])
+	c.Floats(&b.Angles)
+	c.Floats(&b.Prices)
+	wire.Each(c, &b.Ties, maxTies, codeTie)
+	wire.Each(c, &b.TieShadows, maxTies, codeMostlyZero)
+	wire.Each(c, &b.Binding, maxGuards, func(c *wire.Coder, l *Constraint) {
+		wire.Uint(c, &l.Branch)
+		c.Float(&l.Shadow)
+	})
+	c.Bool(&b.Relaxed)
+}
+
+// Validate checks boundary values from a sender who may be hostile.
+func (b *Boundary) Validate() error {
+	if err := validateBorder(b.Region, b.Buses, b.Ties); err != nil {
+		return err
+	}
+	ok := len(b.Angles) == len(b.Buses) && len(b.Prices) == len(b.Buses) && len(b.TieShadows) == len(b.Ties) &&
+		within(maxAngle, b.Angles...) && within(maxPrice, b.Prices...) && within(maxMultiplier, b.TieShadows...) &&
+		ascending(b.Binding, func(l Constraint) int { return l.Branch })
+	for _, l := range b.Binding {
+		ok = ok && l.Shadow != 0 && within(maxMultiplier, l.Shadow)
+	}
+	if !ok {
+		return errors.New("boundary values must be sane, one for each bus and tie, with binding lines ascending")
+	}
+	return nil
+}
+
+// Matches reports whether b repeats the equivalent and slice that it came from.
+// A region that misstates its boundary makes its neighbours' checks fail, and
+// this tells whose fault that is.
+func (b *Boundary) Matches(e *Equivalent, s *Slice) bool {
+	return b.Region == e.Region && slices.Equal(b.Buses, e.Buses) && slices.Equal(b.Ties, e.Ties) &&
+		slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
+		slices.Equal(b.TieShadows, s.TieShadows) && b.Relaxed == s.Relaxed
+}
+
+// newBoundary reads a valid slice, whose lines have the IDs that branch gives.
+func newBoundary(e *Equivalent, s *Slice, branch func(i int) int) *Boundary {
+	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
+		Ties: e.Ties, TieShadows: s.TieShadows, Relaxed: s.Relaxed}
+	for i, shadow := range s.LineShadows {
+		if shadow != 0 {
+			b.Binding = append(b.Binding, Constraint{branch(i), shadow})
+		}
+	}
+	slices.SortFunc(b.Binding, byBranch)
+	return b
+}
+
+func byBranch(a, b Constraint) int { return a.Branch - b.Branch }
+
+// Constraints returns the region's binding lines, and its binding ties whose
+// From end is here, rounded and sorted as in Outputs. An absent region has no
+// fresh outputs, so a dispatch takes its constraints from here. b must be valid.
+func (b *Boundary) Constraints() []Constraint {
+	var list []Constraint
+	add := func(branch int, shadow float64) {
+		if shadow = rounded(shadow, stepsPerUnit); shadow != 0 {
+			list = append(list, Constraint{branch, shadow})
+		}
+	}
+	for _, l := range b.Binding {
+		add(l.Branch, l.Shadow)
+	}
+	for i := range b.Ties {
+		if _, isFrom := ownEnd(b.Buses, &b.Ties[i]); isFrom {
+			add(b.Ties[i].ID, b.TieShadows[i])
+		}
+	}
+	slices.SortFunc(list, byBranch)
+	return list
+}
+
+// Result returns what the region would publish if a round were the last, and
+// the stand-in that it would leave behind. It returns false unless the region
+// had settled and the round was Closing: a series of earlier results would
+// trace out its offers.
+func (r *Region) Result(round uint32) (*Result, *StandIn, bool) {
+	s := r.state(round)
+	if s == nil || !s.settled || !s.slice.Closing {
+		return nil, nil, false
+	}
+	b := newBoundary(r.interior.equivalent, s.slice, func(i int) int { return r.watch[i].limit.Branch })
+	outputMW := make([]float64, len(r.units))
+	for i := range outputMW {
+		outputMW[i] = rounded(s.supplies[i].mw, stepsPerUnit)
+	}
+	result := &Result{publish(r.data, r.units, outputMW, r.prices(s.slice), b), *b}
+	if result.Outputs.Validate() != nil {
+		return nil, nil, false
+	}
+	return result, r.standIn(s), true
+}
+
+// publish lists and sums the units' rounded outputs and the buses' prices.
+func publish(data *grid.Region, units []unit, outputMW, prices []float64, b *Boundary) Outputs {
+	o := Outputs{Constraints: b.Constraints()}
+	for i, bus := range data.Buses {
+		price, loadMW := rounded(prices[i], stepsPerUnit), bus.LoadMW+bus.ShuntMW
+		o.Prices = append(o.Prices, Price{bus.ID, price})
+		o.LoadMW += loadMW
+		o.LoadPaymentPerH += price * loadMW
+	}
+	next := 0
+	for _, g := range data.Gens {
+		mw := 0.0
+		if g.InService {
+			mw = outputMW[next]
+			o.CostPerH += (g.C2*mw+g.C1)*mw + g.C0
+			o.GenRevenuePerH += o.Prices[units[next].bus].LMP * mw
+			next++
+		}
+		o.Gens = append(o.Gens, Output{g.ID, mw})
+	}
+	o.LoadMW = rounded(o.LoadMW, stepsPerUnit)
+	for _, sum := range []*float64{&o.CostPerH, &o.LoadPaymentPerH, &o.GenRevenuePerH} {
+		*sum = rounded(*sum, stepsPerDollar)
+	}
+	return o
+}

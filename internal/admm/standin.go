@@ -1,0 +1,120 @@
+package admm
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A StandIn takes the place of an absent region: its generators and loads stay
+// as last saved, while its neighbours' power still flows through it.
+type StandIn struct {
+	Equivalent   Equivalent
+	InjectionsMW []float64 // at each boundary bus
+	// Guards bound the boundary's angles so that every line of the region stays
+	// within its limit. They are ascending by Branch. A line is left out if
+	// those angles cannot move its flow, or if another would always bind first.
+	Guards []Limit
+}
+
+// Code implements wire.Value.
+func (s *StandIn) Code(c *wire.Coder) {
+	s.Equivalent.Code(c)
+	c.Floats(&s.InjectionsMW)
+	wire.List(c, &s.Guards, maxGuards)
+}
+
+// Boundary returns the absent region's boundary values under its slice.
+func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
+	if err := slice.validate(&s.Equivalent, len(s.Guards)); err != nil {
+		return nil, err
+	}
+	return newBoundary(&s.Equivalent, slice, func(i int) int { return s.Guards[i].Branch }), nil
+}
+
+// A bundle is the lines whose flows move in proportion, as those in series or
+// in parallel do. At most one of them can bind each way.
+type bundle struct {
+	terms []Term // of its first line
+	lines []bundled
+}
+
+type bundled struct {
+	line  int
+	terms []Term
+	ratio float64 // of its flow's changes to the first line's
+}
+
+// bundles sorts the limited lines that the boundary's angles can move.
+func (n *interior) bundles() []*bundle {
+	if n.bundled != nil {
+		return n.bundled
+	}
+	type ends struct{ first, last, count int }
+	alike := map[ends][]*bundle{}
+nextLine:
+	for l, line := range n.lines {
+		terms := n.terms(l)
+		if line.LimitMW == 0 || terms == nil {
+			continue
+		}
+		key := ends{terms[0].Bus, terms[len(terms)-1].Bus, len(terms)}
+		for _, b := range alike[key] {
+			if ratio, ok := proportion(terms, b.terms); ok {
+				b.lines = append(b.lines, bundled{l, terms, ratio})
+				continue nextLine
+			}
+		}
+		b := &bundle{terms, []bundled{{l, terms, 1}}}
+		alike[key], n.bundled = append(alike[key], b), append(n.bundled, b)
+	}
+	return n.bundled
+}
+
+// proportion finds the ratio by which a is a multiple of b, to within a watt
+// for each radian. They have equal lengths.
+func proportion(a, b []Term) (ratio float64, ok bool) {
+	top := 0
+	for i := range b {
+		if math.Abs(b[i].MWPerRad) > math.Abs(b[top].MWPerRad) {
+			top = i
+		}
+	}
+	ratio = a[top].MWPerRad / b[top].MWPerRad
+	for i := range a {
+		if a[i].Bus != b[i].Bus || !within(1e-6, a[i].MWPerRad-ratio*b[i].MWPerRad) {
+			return 0, false
+		}
+	}
+	return ratio, true
+}
+
+func (r *Region) standIn(s *state) *StandIn {
+	n := r.interior
+	angles, injectionsMW := r.powerFlow(s)
+	standIn := &StandIn{Equivalent: *n.equivalent, InjectionsMW: injectionsMW}
+	for _, b := range n.bundles() {
+		var up, down Limit // the first to bind as the bundle's flow rises, and falls
+		highest, lowest := math.Inf(1), math.Inf(-1)
+		for _, l := range b.lines {
+			flowMW, limitMW := n.flowMW(l.line, angles), n.lines[l.line].LimitMW
+			limitMW = min(max(limitMW, math.Abs(flowMW)), limitMW+maxInheritedMW)
+			localMW := flowMW - flowOf(l.terms, s.slice.Angles)
+			guard := Limit{n.lines[l.line].ID, -limitMW - localMW, limitMW - localMW, l.terms}
+			// Guards are used with slack, so that is how they are compared.
+			from, to := (guard.LowMW-relaxedLineMW)/l.ratio, (guard.HighMW+relaxedLineMW)/l.ratio
+			if high := max(from, to); high < highest {
+				up, highest = guard, high
+			}
+			if low := min(from, to); low > lowest {
+				down, lowest = guard, low
+			}
+		}
+		if standIn.Guards = append(standIn.Guards, up); down.Branch != up.Branch {
+			standIn.Guards = append(standIn.Guards, down)
+		}
+	}
+	slices.SortFunc(standIn.Guards, func(a, b Limit) int { return a.Branch - b.Branch })
+	return standIn
+}

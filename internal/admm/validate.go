@@ -1,0 +1,195 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
+)
+
+// within reports whether no value is larger in size than bound, or NaN.
+func within(bound float64, values ...float64) bool {
+	for _, v := range values {
+		if !(math.Abs(v) <= bound) {
+			return false
+		}
+	}
+	return true
+}
+
+// ascending reports whether the list's IDs are positive and strictly rising.
+func ascending[T any](list []T, id func(T) int) bool {
+	last := 0
+	for _, entry := range list {
+		if id(entry) <= last || id(entry) > maxID {
+			return false
+		}
+		last = id(entry)
+	}
+	return true
+}
+
+// ownEnd returns the position among buses of the tie's end there, and whether
+// that is its From end. The position is -1 unless exactly one end is there.
+func ownEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
+	from, isFrom := slices.BinarySearch(buses, t.From)
+	to, isTo := slices.BinarySearch(buses, t.To)
+	switch {
+	case isFrom == isTo:
+		return -1, false
+	case isFrom:
+		return from, true
+	}
+	return to, false
+}
+
+func validBranch(b *grid.Branch) bool {
+	return within(maxMWPerRad, b.MWPerRad, b.ShiftMW, b.LimitMW) && b.LimitMW >= 0 &&
+		(!b.InService || math.Abs(b.MWPerRad) >= 1/maxMWPerRad)
+}
+
+func validateBorder(region int, buses []int, ties []grid.Tie) error {
+	if region < 1 || len(buses) > maxBoundaryBuses || !ascending(buses, func(id int) int { return id }) {
+		return fmt.Errorf("a region needs a number, and at most %d boundary buses in ascending order", maxBoundaryBuses)
+	}
+	if len(ties) > maxTies || !ascending(ties, func(t grid.Tie) int { return t.ID }) {
+		return fmt.Errorf("a region may list at most %d ties, in ascending order", maxTies)
+	}
+	for i := range ties {
+		t := &ties[i]
+		if at, _ := ownEnd(buses, t); at < 0 || t.Neighbour == region || !validBranch(&t.Branch) {
+			return fmt.Errorf("tie %d must join a boundary bus to another region, with a sane reactance and limit", t.ID)
+		}
+	}
+	return nil
+}
+
+// Validate checks an equivalent from a sender who may be hostile.
+func (e *Equivalent) Validate() error {
+	if err := validateBorder(e.Region, e.Buses, e.Ties); err != nil {
+		return err
+	}
+	if len(e.Links) > maxLinks {
+		return fmt.Errorf("an equivalent may have at most %d links", maxLinks)
+	}
+	var last sparse.Edge
+	for _, l := range e.Links {
+		inOrder := l.From > last.From || l.From == last.From && l.To > last.To
+		if !inOrder || l.From >= l.To || l.To >= len(e.Buses) || l.Weight == 0 || !within(maxMWPerRad, l.Weight) {
+			return errors.New("links must join boundary buses, in ascending order, with sane weights")
+		}
+		last = l
+	}
+	return nil
+}
+
+// validateLimits also demands that a line's terms lie in one piece and cancel,
+// for otherwise its flow would depend on where angles are measured from.
+func validateLimits(limits []Limit, e *Equivalent) error {
+	if len(limits) == 0 {
+		return nil
+	}
+	piece, _ := sparse.Pieces(e.Links, len(e.Buses))
+	for _, l := range limits {
+		ok := l.Branch > 0 && l.Branch <= maxID && l.LowMW < l.HighMW && within(2*maxMWPerRad, l.LowMW, l.HighMW)
+		last, sum, size := -1, 0.0, 0.0
+		for _, t := range l.Terms {
+			ok = ok && t.Bus > last && t.Bus < len(piece) && piece[t.Bus] == piece[l.Terms[0].Bus]
+			last, sum, size = t.Bus, sum+t.MWPerRad, size+math.Abs(t.MWPerRad)
+		}
+		if !ok || !within(maxMWPerRad, size) || !within(1e-13*size, sum) {
+			return fmt.Errorf("line %d needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
+		}
+	}
+	return nil
+}
+
+// Validate checks a report from a sender who may be hostile, against that
+// sender's equivalent, which must be valid.
+func (r *Report) Validate(e *Equivalent) error {
+	size := len(e.Buses) + len(r.Watched)
+	if len(r.Watched) > maxWatched || len(r.BaseMW) != size || !within(maxBaseMW, r.BaseMW...) {
+		return errors.New("a report needs one sane base value for each boundary bus and watched line")
+	}
+	longest := size
+	for _, row := range r.Slopes {
+		if len(row) == 0 || len(row) > longest || !within(maxSlope, row...) {
+			return errors.New("a report's slopes must be sane, and each row shorter than the last")
+		}
+		longest = len(row) - 1
+	}
+	if r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps) {
+		return errors.New("a report's count of generators or its scale is out of range")
+	}
+	if x := r.Residuals; x != nil && !(within(maxMoney, x.MismatchMW, x.Price, x.OverloadMW, x.Energy) &&
+		min(x.MismatchMW, x.Price, x.OverloadMW, x.Energy) >= 0) {
+		return errors.New("a report's residuals are out of range")
+	}
+	if r.Reach != nil && !r.Reach.valid(e, size) {
+		return errors.New("a report's reach is out of range, or does not fit its equivalent")
+	}
+	return validateLimits(r.Watched, e)
+}
+
+func (r *Reach) valid(e *Equivalent, size int) bool {
+	_, pieces := sparse.Pieces(e.Links, len(e.Buses))
+	return len(r.Prices) >= len(e.Buses) && len(r.Prices) <= size && within(maxPrice, r.Prices...) &&
+		within(maxMoney, r.PerH, r.SparePerH) && len(r.LeastMW) == len(pieces) && len(r.MostMW) == len(pieces) &&
+		within(maxBaseMW, r.LeastMW...) && within(maxBaseMW, r.MostMW...)
+}
+
+// Validate checks a stand-in from a sender who may be hostile.
+func (s *StandIn) Validate() error {
+	if err := s.Equivalent.Validate(); err != nil {
+		return err
+	}
+	if len(s.InjectionsMW) != len(s.Equivalent.Buses) || !within(maxMWPerRad, s.InjectionsMW...) {
+		return errors.New("a stand-in needs one sane injection for each boundary bus")
+	}
+	if len(s.Guards) > maxGuards || !ascending(s.Guards, func(l Limit) int { return l.Branch }) {
+		return fmt.Errorf("a stand-in may have at most %d guards, in ascending order", maxGuards)
+	}
+	return validateLimits(s.Guards, &s.Equivalent)
+}
+
+// validate checks a slice for a region with that equivalent and so many lines.
+func (s *Slice) validate(e *Equivalent, lines int) error {
+	if len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
+		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines {
+		return errors.New("the slice does not fit the report that it answers")
+	}
+	if !within(maxPrice, s.Prices...) || !within(maxAngle, s.Angles...) ||
+		!within(maxMultiplier, s.TieShadows...) || !within(maxMultiplier, s.LineShadows...) ||
+		!within(maxMoney, s.Eps, s.ErrorMW) || s.Eps <= 0 || s.ErrorMW < 0 {
+		return errors.New("a number in the slice is out of range")
+	}
+	return nil
+}
+
+// validateData checks a region's own inputs, apart from which buses they name.
+func validateData(data *grid.Region) error {
+	if !ascending(data.Buses, func(b grid.Bus) int { return b.ID }) ||
+		!ascending(data.Gens, func(g grid.Gen) int { return g.ID }) ||
+		!ascending(data.Lines, func(l grid.Branch) int { return l.ID }) {
+		return errors.New("buses, generators and lines must be listed in ascending order")
+	}
+	for _, b := range data.Buses {
+		if !within(maxMW, b.LoadMW, b.ShuntMW) {
+			return fmt.Errorf("bus %d: the load must be within %g MW", b.ID, float64(maxMW))
+		}
+	}
+	for _, g := range data.Gens {
+		if g.InService && !(within(maxMWPerRad, g.MinMW, g.MaxMW, g.C2, g.C1, g.C0) && g.MinMW <= g.MaxMW && g.C2 >= 0) {
+			return fmt.Errorf("generator %d: the offer must be finite and convex, with pmin at most pmax", g.ID)
+		}
+	}
+	for i := range data.Lines {
+		if !validBranch(&data.Lines[i]) {
+			return fmt.Errorf("branch %d: the reactance, shift or limit is out of range", data.Lines[i].ID)
+		}
+	}
+	return nil
+}

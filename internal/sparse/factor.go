@@ -1,0 +1,164 @@
+// Package sparse solves the linear equations of a network: given what is
+// injected at each node, find the potentials that carry it away.
+//
+// It factors the network's Laplacian as L D L' by removing one node at a time
+// and joining that node's neighbours with equivalent edges (the star-mesh
+// transform, or Kron reduction). Working on edges rather than matrix entries
+// has two merits. A pivot is a sum of weights, never a difference, so it keeps
+// its digits. And if some nodes are spared, the edges left between them are
+// the network's equivalent at those nodes.
+package sparse
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// An Edge carries Weight times the potential at From less that at To. Weight
+// may be negative, and edges may be parallel.
+type Edge struct {
+	From, To int
+	Weight   float64
+}
+
+// A Factor is a network with all nodes removed but the Kept ones. It is never
+// modified, so goroutines may share it.
+type Factor struct {
+	// Kept lists, ascending, the nodes that were to be kept, and those that
+	// could not be removed: the last of each connected piece, and any whose
+	// weights cancel.
+	Kept []int
+	// Edges join the kept nodes. They are ascending, with From < To.
+	Edges []Edge
+
+	removals []removal
+	to       []int32   // each removed node's neighbours, one after another
+	share    []float64 // the part of its injection that each of them takes
+}
+
+type removal struct {
+	node, end int32 // end bounds its part of to and share
+	inverse   float64
+}
+
+// ErrTooDense says that a factor would take over some seconds or some hundred
+// megabytes, which no power grid's does.
+var ErrTooDense = errors.New("the network is too densely meshed to factor")
+
+// Eliminate removes from a network of len(keep) nodes every node that it can,
+// except those marked in keep.
+func Eliminate(edges []Edge, keep []bool) (*Factor, error) {
+	g := newGraph(edges, keep)
+	f := &Factor{}
+	for node, ok := g.next(); ok; node, ok = g.next() {
+		pivot, _ := g.pivot(node)
+		for _, a := range g.arcs[node] {
+			f.to = append(f.to, a.to)
+			f.share = append(f.share, a.weight/pivot)
+		}
+		f.removals = append(f.removals, removal{node, int32(len(f.to)), 1 / pivot})
+		if g.remove(node, pivot); g.work > maxWork || g.fill > maxFill {
+			return nil, ErrTooDense
+		}
+	}
+	for node, arcs := range g.arcs {
+		if g.removed[node] {
+			continue
+		}
+		f.Kept = append(f.Kept, node)
+		slices.SortFunc(arcs, func(a, b arc) int { return cmp.Compare(a.to, b.to) })
+		for _, a := range arcs {
+			if int(a.to) > node && a.weight != 0 {
+				f.Edges = append(f.Edges, Edge{node, int(a.to), a.weight})
+			}
+		}
+	}
+	return f, nil
+}
+
+// Reduce is the first half of a solve. Given each node's injection in x, it
+// leaves at each kept node the equivalent injection there.
+func (f *Factor) Reduce(x []float64) {
+	start := int32(0)
+	for _, r := range f.removals {
+		if injection := x[r.node]; injection != 0 {
+			share := f.share[start:r.end]
+			for i, to := range f.to[start:r.end] {
+				x[to] += share[i] * injection
+			}
+		}
+		start = r.end
+	}
+}
+
+// Extend is the second half. Given x as Reduce left it, but with potentials
+// written at the kept nodes, it leaves every node's potential in x.
+func (f *Factor) Extend(x []float64) {
+	for k := len(f.removals) - 1; k >= 0; k-- {
+		r, start := f.removals[k], int32(0)
+		if k > 0 {
+			start = f.removals[k-1].end
+		}
+		potential, share := x[r.node]*r.inverse, f.share[start:r.end]
+		for i, to := range f.to[start:r.end] {
+			potential += share[i] * x[to]
+		}
+		x[r.node] = potential
+	}
+}
+
+// Solve turns the injections in x into potentials, with the kept nodes held at
+// the given ones, or at zero if held is nil.
+func (f *Factor) Solve(x, held []float64) {
+	f.Reduce(x)
+	for i, node := range f.Kept {
+		x[node] = 0
+		if held != nil {
+			x[node] = held[i]
+		}
+	}
+	f.Extend(x)
+}
+
+// Size is the number of entries in L, which sets the cost of a solve.
+func (f *Factor) Size() int { return len(f.to) }
+
+// Drain subtracts from x what the edges carry away from each node at the
+// given potentials.
+func Drain(x []float64, edges []Edge, potential []float64) {
+	for _, e := range edges {
+		flow := e.Weight * (potential[e.From] - potential[e.To])
+		x[e.From] -= flow
+		x[e.To] += flow
+	}
+}
+
+// Pieces numbers the connected pieces of a network of n nodes. It returns each
+// node's piece, and each piece's first node.
+func Pieces(edges []Edge, n int) (piece, first []int) {
+	parent := make([]int, n)
+	for node := range parent {
+		parent[node] = node
+	}
+	root := func(node int) int {
+		for parent[node] != node {
+			parent[node] = parent[parent[node]]
+			node = parent[node]
+		}
+		return node
+	}
+	for _, e := range edges {
+		a, b := root(e.From), root(e.To)
+		parent[max(a, b)] = min(a, b)
+	}
+	piece = make([]int, n)
+	for node := range piece {
+		if r := root(node); r != node {
+			piece[node] = piece[r]
+		} else {
+			piece[node], first = len(first), append(first, node)
+		}
+	}
+	return piece, first
+}
