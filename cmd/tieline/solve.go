@@ -1,0 +1,110 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/solve"
+	"tieline.dev/tieline/internal/workload"
+)
+
+func init() { commands = append(commands, solveCommand) }
+
+func solveCommand() *cobra.Command {
+	opts := workload.Options{IgnoreFaults: true}
+	var out string
+	var verbose bool
+	cmd := &cobra.Command{
+		Use:   "solve WORKLOAD --out DIR",
+		Short: "Dispatch a workload or a MATPOWER case in one process, unsigned",
+		Long: `Run the pool's optimisation in one process, without signatures, and ignoring the
+scenario's network and faults. WORKLOAD is a workload folder or a bare case.m.
+
+The regions come from --regions or --regions-file, or else from the folder's
+regions.csv, or else from the case's area column. An interval that has no
+feasible dispatch is refused, with the cause; that is a result, not an error.`,
+		Example: `  tieline solve westmark --out result
+  tieline solve case118.m --regions 4 --out result`,
+		Args: exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if out == "" {
+				return errors.New("say where to write the result, with --out DIR")
+			}
+			w, err := workload.Load(args[0], opts)
+			if err != nil {
+				return err
+			}
+			p := &solvePrinter{out: cmd.OutOrStdout(), verbose: verbose, live: isTerminal(cmd.OutOrStdout())}
+			describeWorkload(p.out, args[0], w)
+			fmt.Fprintln(p.out, "\ninterval  status   rounds  seconds     load MW       cost $/h      prices $/MWh  binding")
+			if err := solve.Run(cmd.Context(), w, out, p); err != nil {
+				return err
+			}
+			p.summarise(out)
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&out, "out", "", "the result `folder` to write")
+	f.IntVar(&opts.Regions, "regions", 0, "partition the grid into this many regions")
+	f.StringVar(&opts.RegionsFile, "regions-file", "", "read bus,region lines from this `file`; it needs no header")
+	f.BoolVarP(&verbose, "verbose", "v", false, "print every round's distance from the optimum")
+	return cmd
+}
+
+func isTerminal(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := f.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+// A solvePrinter prints a line for each interval. On a terminal, that line
+// shows the rounds while they last.
+type solvePrinter struct {
+	out           io.Writer
+	verbose, live bool
+
+	saved, refused, mostRounds int
+	seconds, slowest           float64
+}
+
+const clearLine = "\r\x1b[K"
+
+func (p *solvePrinter) Round(interval, round int, r admm.Residuals) {
+	line := fmt.Sprintf("%8d  round %-3d mismatch %.1e MW, overload %.1e MW, price gap %.1e",
+		interval, round, r.MismatchMW, r.OverloadMW, r.Price)
+	if p.verbose {
+		fmt.Fprintln(p.out, line)
+	} else if p.live {
+		fmt.Fprint(p.out, clearLine, line)
+	}
+}
+
+func (p *solvePrinter) Interval(r workload.IntervalReport, d *solve.Dispatch) {
+	p.seconds, p.slowest, p.mostRounds = p.seconds+r.Seconds, max(p.slowest, r.Seconds), max(p.mostRounds, r.Rounds)
+	if p.live {
+		fmt.Fprint(p.out, clearLine)
+	}
+	fmt.Fprintf(p.out, "%8d  %-7s  %6d  %7.3f  ", r.Interval, r.Status, r.Rounds, r.Seconds)
+	if d == nil {
+		p.refused++
+		fmt.Fprintln(p.out, r.Reason)
+		return
+	}
+	p.saved++
+	low, high := d.PriceRange()
+	fmt.Fprintf(p.out, "%10.1f  %13.2f  %16s  %7d\n", d.LoadMW, d.CostPerH, fmt.Sprintf("%.2f to %.2f", low, high), len(d.Constraints))
+}
+
+func (p *solvePrinter) summarise(dir string) {
+	fmt.Fprintf(p.out, "\n%d saved and %d refused in %.2f s. No interval took more than %s or %.2f s.\nThe result is in %s.\n",
+		p.saved, p.refused, p.seconds, plural(p.mostRounds, "round", "rounds"), p.slowest, dir)
+}

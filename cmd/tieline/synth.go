@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/workload"
+)
+
+func init() { commands = append(commands, synthCommand) }
+
+func synthCommand() *cobra.Command {
+	var opts synth.Options
+	var out string
+	cmd := &cobra.Command{
+		Use:   "synth --out DIR",
+		Short: "Make a synthetic workload",
+		Long: `Make a workload folder: a meshed grid on a map, very unequal regions, congested
+lines, and loads and offers that change through the day. Every interval is
+feasible, and the same flags give the same files.`,
+		Example: `  tieline synth --out westmark
+  tieline synth --buses 80000 --regions 4000 --agent-rtt-ms 40 --out big`,
+		Args: exactArgs(0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if out == "" {
+				return errors.New("say where to write the workload, with --out DIR")
+			}
+			if min(opts.Buses, opts.Regions, opts.Intervals, opts.Replicas, opts.AgentsPerProcess) < 1 {
+				return errors.New("--buses, --regions, --intervals, --replicas and --agents-per-process must each be 1 or more")
+			}
+			w, err := synth.Generate(opts)
+			if err != nil {
+				return err
+			}
+			if err := w.Write(out); err != nil {
+				return err
+			}
+			describeWorkload(cmd.OutOrStdout(), out, w)
+			return nil
+		},
+	}
+	defaults, f := workload.DefaultScenario(synth.DefaultIntervals), cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&out, "out", "", "the `folder` to write")
+	f.IntVar(&opts.Buses, "buses", synth.DefaultBuses, "how many buses")
+	f.IntVar(&opts.Regions, "regions", synth.DefaultRegions, "how many regions, at most half the buses")
+	f.IntVar(&opts.Intervals, "intervals", defaults.Intervals, "how many 5-minute intervals")
+	f.Int64Var(&opts.Seed, "seed", defaults.Seed, "which grid of that size")
+	f.IntVar(&opts.Replicas, "replicas", defaults.Replicas, "the scenario's number of replicas")
+	f.IntVar(&opts.AgentsPerProcess, "agents-per-process", defaults.AgentsPerProcess, "how many agents share a process in a drill")
+	f.Float64Var(&opts.Network.AgentRTTMS, "agent-rtt-ms", 0, "the round trip between agents and replicas")
+	f.Float64Var(&opts.Network.ReplicaRTTMS, "replica-rtt-ms", 0, "the round trip between replicas")
+	f.Float64Var(&opts.Network.JitterMS, "jitter-ms", 0, "the most that is added to a round trip at random")
+	return cmd
+}
+
+func describeWorkload(out io.Writer, name string, w *workload.Workload) {
+	regions := w.Base()
+	smallest, largest, tieEnds := len(w.Case.Buses), 0, 0
+	for _, r := range regions {
+		smallest, largest, tieEnds = min(smallest, len(r.Buses)), max(largest, len(r.Buses)), tieEnds+len(r.Ties)
+	}
+	fmt.Fprintf(out, "%s: %s, %s, %s (%s), %s of %d to %d buses, %s\n", name,
+		plural(len(w.Case.Buses), "bus", "buses"), plural(len(w.Case.Gens), "generator", "generators"),
+		plural(len(w.Case.Branches), "branch", "branches"), plural(tieEnds/2, "tie", "ties"),
+		plural(len(regions), "region", "regions"), smallest, largest, plural(w.Scenario.Intervals, "interval", "intervals"))
+}
+
+func plural(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprintf("%d %s", n, many)
+}

@@ -1,0 +1,208 @@
+// Package solve runs the split optimisation in one process, with no signatures,
+// network or faults. The regions and the coordinator still share nothing but
+// encoded messages, so it takes the rounds and finds the answers of a real pool.
+package solve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+)
+
+// spareRounds is how far past MinRounds an interval may go. Feasible and
+// infeasible intervals alike end in a fifth of it.
+const spareRounds = 200
+
+// A Pool holds every side's warm state from one interval to the next. The zero
+// value is ready, and starts cold.
+type Pool struct {
+	regions map[int]*admm.Region
+	solver  *admm.Solver
+}
+
+// Options steer one interval.
+type Options struct {
+	// MinRounds keeps the optimisation going even after it has converged.
+	MinRounds int
+	// Alter may change an update before it is sent, as a lying coordinator
+	// would. The update has one slice for each of the inputs.
+	Alter func(round int, inputs []admm.Input, update *admm.Update)
+	// Progress is told how far from the optimum each round was.
+	Progress func(round int, residuals admm.Residuals)
+}
+
+// An Outcome is what became of one interval.
+type Outcome struct {
+	// Refusal is nil if the interval was solved. It is an *admm.Infeasible if
+	// there is proof that no dispatch exists.
+	Refusal error
+	// Results has one entry for each region, in order. It is also set if the
+	// rounds converged but a region's final check then refused the result.
+	Results []*admm.Result
+	// Rounds counts the updates sent. Messages and Bytes count both ways.
+	Rounds          int
+	Messages, Bytes int64
+}
+
+// Interval dispatches the regions, which are sorted by ID. Each side starts
+// from the last interval that was solved.
+func (p *Pool) Interval(ctx context.Context, data []*grid.Region, opts Options) Outcome {
+	if p.solver == nil {
+		p.regions, p.solver = map[int]*admm.Region{}, admm.NewSolver()
+	}
+	s := &session{Options: opts, solver: p.solver, data: data, inputs: make([]admm.Input, len(data))}
+	ids := make([]int, len(data))
+	for i, d := range data {
+		if p.regions[d.ID] == nil {
+			p.regions[d.ID] = admm.NewRegion()
+		}
+		ids[i], s.regions = d.ID, append(s.regions, p.regions[d.ID])
+	}
+	s.progress = admm.NewProgress(ids)
+	err := s.run(ctx)
+	return Outcome{Refusal: err, Results: s.results, Rounds: int(s.round), Messages: s.link.messages.Load(), Bytes: s.link.bytes.Load()}
+}
+
+// A session is one interval under way. Its lists are all in the order of data.
+type session struct {
+	Options
+	link link
+
+	// The regions' side.
+	data    []*grid.Region
+	regions []*admm.Region
+
+	// The coordinator's side.
+	solver   *admm.Solver
+	progress *admm.Progress
+	inputs   []admm.Input
+	round    uint32
+	results  []*admm.Result
+}
+
+func (s *session) run(ctx context.Context) error {
+	if err := s.eachRegion(s.open); err != nil {
+		return err
+	}
+	for int(s.round) < s.MinRounds+spareRounds {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err := s.playRound(); err != nil {
+			return err
+		}
+		if final, ok := s.progress.Converged(s.mayEndWith); ok {
+			return s.finish(final)
+		}
+	}
+	return fmt.Errorf("the optimisation did not converge in %d rounds", s.round)
+}
+
+func (s *session) open(i int) error {
+	equivalent, report, err := s.regions[i].Open(s.data[i])
+	if err != nil {
+		return err
+	}
+	in := &s.inputs[i]
+	in.Region = s.data[i].ID
+	if in.Equivalent, err = send(&s.link, equivalent); err != nil {
+		return err
+	}
+	if err := in.Equivalent.Validate(); err != nil {
+		return err
+	}
+	return s.report(i, report)
+}
+
+func (s *session) report(i int, report *admm.Report) (err error) {
+	in := &s.inputs[i]
+	if in.Report, err = send(&s.link, report); err != nil {
+		return err
+	}
+	return in.Report.Validate(in.Equivalent)
+}
+
+// playRound has no stragglers, so each update rests on the round before's reports.
+func (s *session) playRound() error {
+	update, err := s.solver.Solve(s.inputs)
+	if err != nil {
+		return err
+	}
+	s.round++
+	if s.Alter != nil {
+		s.Alter(int(s.round), s.inputs, update)
+	}
+	basedOn := make(map[int]uint32, len(s.inputs))
+	for _, in := range s.inputs {
+		basedOn[in.Region] = s.round - 1
+	}
+	s.progress.Issued(s.round, basedOn)
+	if err := s.eachRegion(func(i int) error { return s.step(i, &update.Slices[i]) }); err != nil {
+		return err
+	}
+	for _, in := range s.inputs {
+		s.progress.Heard(in.Region, s.round, in.Report)
+	}
+	if s.Progress != nil {
+		s.Progress(int(s.round), s.progress.Residuals())
+	}
+	return nil
+}
+
+func (s *session) step(i int, slice *admm.Slice) error {
+	slice, err := send(&s.link, slice)
+	if err != nil {
+		return err
+	}
+	report, err := s.regions[i].Step(s.round, s.round-1, slice)
+	if err != nil {
+		return err
+	}
+	return s.report(i, report)
+}
+
+func (s *session) mayEndWith(round uint32) bool { return int(round) >= s.MinRounds }
+
+// finish has each region check its own part of the optimality conditions
+// against its neighbours' boundaries, as it would before signing.
+func (s *session) finish(final uint32) error {
+	own, shown := make([]*admm.Result, len(s.data)), make([]*admm.Result, len(s.data))
+	err := s.eachRegion(func(i int) (err error) {
+		var ok bool
+		if own[i], _, ok = s.regions[i].Result(final); !ok {
+			return errors.New("it has no result for the round that converged")
+		}
+		shown[i], err = send(&s.link, own[i])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.results = shown
+	boundaries := make(map[int]*admm.Boundary, len(shown))
+	for i, result := range shown {
+		boundaries[s.data[i].ID] = &result.Boundary
+	}
+	if err := s.eachRegion(func(i int) error { return s.check(s.data[i], own[i], boundaries) }); err != nil {
+		return err
+	}
+	for _, r := range s.regions {
+		r.Keep(final)
+	}
+	return nil
+}
+
+func (s *session) check(data *grid.Region, own *admm.Result, boundaries map[int]*admm.Boundary) (err error) {
+	neighbours := map[int]*admm.Boundary{}
+	for _, t := range data.Ties {
+		if b := boundaries[t.Neighbour]; b != nil && neighbours[t.Neighbour] == nil {
+			if neighbours[t.Neighbour], err = send(&s.link, b); err != nil {
+				return err
+			}
+		}
+	}
+	return admm.CheckResult(data, own, neighbours)
+}

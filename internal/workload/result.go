@@ -1,0 +1,134 @@
+package workload
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+)
+
+// A Report is report.json: what became of each interval.
+type Report struct {
+	Intervals []IntervalReport `json:"intervals"`
+}
+
+// A Status is an interval's one outcome.
+type Status string
+
+// The two outcomes.
+const (
+	Saved   Status = "saved"
+	Refused Status = "refused"
+)
+
+// An IntervalReport tells what became of one interval.
+type IntervalReport struct {
+	Interval int    `json:"interval"`
+	Status   Status `json:"status"`
+	Reason   string `json:"reason,omitempty"` // why it was refused
+	// InForce is the interval whose dispatch holds afterwards, or 0 if none does.
+	InForce int `json:"in_force"`
+	// Seconds run from the opening until a client has read the outcome. If none
+	// could by the deadline, they are the deadline, and SettledSeconds is set.
+	Seconds        float64 `json:"seconds"`
+	SettledSeconds float64 `json:"settled_seconds,omitempty"`
+	// Rounds counts every update sent out, repeats included. Messages and Bytes
+	// count all that passed between agents and replicas, both ways.
+	Rounds   int   `json:"rounds"`
+	Messages int64 `json:"messages"`
+	Bytes    int64 `json:"bytes"`
+	// Absent lists the regions that the saved dispatch does not cover.
+	Absent  []int        `json:"absent"`
+	Accused []Accusation `json:"accused"`
+}
+
+// An Accusation names a party against whom there is proof.
+type Accusation struct {
+	Party string `json:"party"` // replica-N or agent-N
+	Round int    `json:"round"` // of the lie; the final signing counts as one more
+	// DetectedRound is the newest begun when an honest party first held the proof.
+	DetectedRound int    `json:"detected_round"`
+	Proof         string `json:"proof"` // as WriteProof returned it
+}
+
+const reportFile, poolFile, dispatchesDir, proofsDir = "report.json", "pool.json", "dispatches", "proofs"
+
+// A ResultFolder is a result folder being written. It is complete after each
+// call of Record, so a run that is cut short still leaves its results.
+type ResultFolder struct {
+	dir    string
+	report Report
+}
+
+// numberedFile matches the names that a ResultFolder gives, and no others.
+var numberedFile = regexp.MustCompile(`^[0-9]+(-[a-z0-9-]+)?\.json$`)
+
+// NewResultFolder creates dir, or removes an earlier run's dispatches and
+// proofs from it, since they would pass for this run's.
+func NewResultFolder(dir string) (*ResultFolder, error) {
+	if err := os.MkdirAll(filepath.Join(dir, dispatchesDir), 0o777); err != nil {
+		return nil, err
+	}
+	for _, sub := range []string{dispatchesDir, proofsDir} {
+		entries, _ := os.ReadDir(filepath.Join(dir, sub)) // there may be no proofs folder
+		for _, e := range entries {
+			if !numberedFile.MatchString(e.Name()) {
+				continue
+			}
+			if !exists(filepath.Join(dir, reportFile)) {
+				return nil, fmt.Errorf("%s holds %s but is not a result folder: choose another folder", dir, sub)
+			}
+			if err := removeFile(filepath.Join(dir, sub, e.Name())); err != nil {
+				return nil, err
+			}
+		}
+	}
+	f := &ResultFolder{dir, Report{[]IntervalReport{}}}
+	return f, writeJSON(filepath.Join(dir, reportFile), f.report)
+}
+
+// Record adds the next interval to report.json.
+func (f *ResultFolder) Record(r IntervalReport) error {
+	// Outside tools expect lists, even empty ones, and not null.
+	r.Absent, r.Accused = append([]int{}, r.Absent...), append([]Accusation{}, r.Accused...)
+	f.report.Intervals = append(f.report.Intervals, r)
+	return writeJSON(filepath.Join(f.dir, reportFile), f.report)
+}
+
+// WriteDispatch stores a saved interval's JSON, byte for byte.
+func (f *ResultFolder) WriteDispatch(interval int, data []byte) error {
+	return replaceFile(filepath.Join(f.dir, dispatchesDir, fmt.Sprintf("%d.json", interval)), data)
+}
+
+// WritePool stores pool.json.
+func (f *ResultFolder) WritePool(data []byte) error {
+	return replaceFile(filepath.Join(f.dir, poolFile), data)
+}
+
+// WriteProof stores a proof against a party, such as "replica-1", and returns
+// its path within the folder.
+func (f *ResultFolder) WriteProof(interval, round int, party string, data []byte) (string, error) {
+	name := fmt.Sprintf("%d-%d-%s.json", interval, round, party)
+	if !numberedFile.MatchString(name) {
+		return "", fmt.Errorf("%q is not the name of a party", party)
+	}
+	if err := os.MkdirAll(filepath.Join(f.dir, proofsDir), 0o777); err != nil {
+		return "", err
+	}
+	return proofsDir + "/" + name, replaceFile(filepath.Join(f.dir, proofsDir, name), data)
+}
+
+// ReadReport reads a result folder's report.json.
+func ReadReport(dir string) (*Report, error) {
+	path := filepath.Join(dir, reportFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	report := new(Report)
+	if err := json.Unmarshal(data, report); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return report, nil
+}
