@@ -1,0 +1,218 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/workload"
+)
+
+// DefaultPort is where a whole pool's ports begin: see Loopback.
+const DefaultPort = 7100
+
+// InitOptions describe a whole pool on one machine.
+type InitOptions struct {
+	Name     string
+	Regions  []*grid.Region
+	Replicas int
+	Settings pool.Settings
+	// Schedule, if not nil, is dealt out to the regions' inputs folders.
+	Schedule *workload.Schedule
+	// Addresses gives a replica's host:port for links, as it listens and as
+	// the roster lists it, and that of its API. The default is Loopback's.
+	Addresses func(replica int) (listen, public, api string)
+	// AgentAPI gives the host:port of a region's operator API. A process that
+	// serves several regions listens where its first one says.
+	AgentAPI func(region int) string
+}
+
+// Loopback sets o's addresses: from port on, ten for the replicas' APIs, ten
+// for their links, and one for each agent.
+func (o *InitOptions) Loopback(port int) {
+	at := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", port+offset) }
+	position := map[int]int{}
+	for i, r := range o.Regions {
+		position[r.ID] = i
+	}
+	o.Addresses = func(n int) (listen, public, api string) { return at(10 + n), at(10 + n), at(n) }
+	o.AgentAPI = func(region int) string { return at(21 + position[region]) }
+}
+
+// Init founds a pool whose parties all live in dir, which must be new or empty.
+// Whoever runs it holds every key, so it is for trials and tests.
+func Init(dir string, o InitOptions) (*pool.Pool, error) {
+	parties, members, err := o.parties(dir)
+	if err != nil {
+		return nil, err
+	}
+	p, err := Assemble(o.Name, o.Settings, members)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeNew(dir, 0o755); err != nil {
+		return nil, err
+	}
+	err = each(len(parties), func(i int) error {
+		parties[i].Config.Fingerprint = p.Fingerprint()
+		if err := parties[i].create(o.Schedule); err != nil || !parties[i].Config.Party.IsReplica() {
+			return err
+		}
+		return parties[i].found()
+	})
+	if err != nil {
+		return nil, err
+	}
+	// pool.json comes last, so that a folder that has one is whole.
+	return p, SavePool(filepath.Join(dir, PoolFile), p)
+}
+
+func (o InitOptions) parties(dir string) ([]*Party, []*pool.Member, error) {
+	if o.Replicas < 1 || o.Replicas > pool.MaxReplicas {
+		return nil, nil, errors.New("a pool needs an odd number of replicas (3 or 5)")
+	}
+	defaults := o
+	if defaults.Loopback(DefaultPort); o.Addresses == nil {
+		o.Addresses = defaults.Addresses
+	}
+	if o.AgentAPI == nil {
+		o.AgentAPI = defaults.AgentAPI
+	}
+	var parties []*Party
+	var members []*pool.Member
+	for n := 1; n <= o.Replicas; n++ {
+		listen, public, api := o.Addresses(n)
+		parties = append(parties, &Party{Config: Config{Party: pool.Replica(n), Listen: listen, API: api}})
+		members = append(members, &pool.Member{Party: pool.Replica(n), Address: public, API: "http://" + api})
+	}
+	for _, r := range o.Regions {
+		parties = append(parties, &Party{Config: Config{Party: pool.Agent(r.ID), API: o.AgentAPI(r.ID)}, Region: r})
+		members = append(members, &pool.Member{Party: pool.Agent(r.ID), Territory: pool.TerritoryOf(r)})
+	}
+	return parties, members, each(len(parties), func(i int) error {
+		secret, err := pool.NewSecret(rand.Reader)
+		if err != nil {
+			return err
+		}
+		p := parties[i]
+		p.Dir, p.Config.Pool, p.Keys = Dir(dir, p.Config.Party), filepath.Join("..", PoolFile), pool.Keyring{secret}
+		members[i] = pool.Enrol(o.Name, *members[i], secret)
+		return nil
+	})
+}
+
+// Assemble makes a new pool from enrolments, and checks them all.
+func Assemble(name string, settings pool.Settings, members []*pool.Member) (*pool.Pool, error) {
+	f := pool.Founding{Name: name, Settings: settings, Members: members}
+	rand.Read(f.Salt[:])
+	return pool.Found(f)
+}
+
+// create writes a new party's folder, with a fresh token.
+func (p *Party) create(schedule *workload.Schedule) error {
+	if err := makeNew(p.Dir, privateDir); err != nil {
+		return err
+	}
+	p.Token = rand.Text()
+	if p.Region != nil {
+		if err := os.Mkdir(p.InputsDir(), privateDir); err != nil {
+			return err
+		}
+		if err := writeJSON(p.Path(RegionFile), p.Region, private); err != nil {
+			return err
+		}
+		if schedule != nil {
+			if err := schedule.Only(p.Region).Write(p.InputsDir()); err != nil {
+				return err
+			}
+		}
+	}
+	return cmp.Or(p.SaveKeys(), writeFile(p.Path(TokenFile), []byte(p.Token+"\n"), private), p.SaveConfig())
+}
+
+// Dir is where a party lives in a whole-pool folder.
+func Dir(poolDir string, party pool.Party) string { return filepath.Join(poolDir, party.String()) }
+
+// OpenPool reads the pool.json of a whole-pool folder.
+func OpenPool(dir string) (*pool.Pool, error) {
+	var config Config
+	if err := readJSON(filepath.Join(Dir(dir, pool.Replica(1)), ConfigFile), &config); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not hold a whole pool: make one with 'tieline pool init %s'", dir, dir)
+	} else if err != nil {
+		return nil, err
+	}
+	return ReadPool(filepath.Join(dir, PoolFile), config.Fingerprint)
+}
+
+// Readmit gives parties of a whole-pool folder new keys, with the consent of
+// every agent, and rewrites pool.json. A running pool must still be sent the
+// amendment, and the parties' processes restarted to read their new keys.
+func Readmit(dir string, parties ...pool.Party) (*pool.Amendment, error) {
+	p, err := OpenPool(dir)
+	if err != nil {
+		return nil, err
+	}
+	now := p.Current()
+	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Reason: "readmission with new keys"}
+	for _, party := range slices.Compact(slices.SortedFunc(slices.Values(parties), pool.Party.Compare)) {
+		m := now.Member(party)
+		if m == nil {
+			return nil, fmt.Errorf("%s is not in the pool", party)
+		}
+		secret, err := (&Party{Dir: Dir(dir, party)}).NewKeys()
+		if err != nil {
+			return nil, err
+		}
+		a.Enrol = append(a.Enrol, pool.Enrol(p.Founding.Name, *m, secret))
+	}
+	if a.Consents, err = everyConsent(dir, now, a.Digest()); err != nil {
+		return nil, err
+	}
+	if p, err = p.Amend(a); err != nil {
+		return nil, err
+	}
+	return a, SavePool(filepath.Join(dir, PoolFile), p)
+}
+
+func everyConsent(dir string, r *pool.Roster, digest pool.Hash) ([]pool.Consent, error) {
+	consents := make([]pool.Consent, len(r.Agents))
+	return consents, each(len(r.Agents), func(i int) error {
+		party := r.Agents[i].Party
+		agent := &Party{Dir: Dir(dir, party)}
+		if err := agent.loadKeys(); err != nil {
+			return err
+		}
+		secret := agent.Keys.For(r, party)
+		if secret == nil {
+			return fmt.Errorf("%s lacks the key that the pool lists for %s", agent.Path(KeysFile), party)
+		}
+		consents[i] = pool.Consent{Region: party.ID, Signature: secret.Sign(digest)}
+		return nil
+	})
+}
+
+// each runs do for 0 to n-1, many at a time so that the disk can merge their
+// syncs, and returns the first error.
+func each(n int, do func(i int) error) error {
+	const workers = 32
+	errs := make([]error, n)
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for range min(n, workers) {
+		wg.Go(func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				errs[i] = do(i)
+			}
+		})
+	}
+	wg.Wait()
+	return cmp.Or(errs...)
+}

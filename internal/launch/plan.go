@@ -1,0 +1,35 @@
+package launch
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// Plan lists the processes of a whole-pool folder: the replicas, then the
+// agents, which fill processes in the order of their regions. Logs go to
+// dir/logs.
+func Plan(dir string, r *pool.Roster, agentsPerProcess int) []Spec {
+	var specs []Spec
+	add := func(name, command string, members ...*pool.Member) {
+		spec := Spec{Name: name, Args: []string{command}, Log: filepath.Join(dir, "logs", name+".log")}
+		for _, m := range members {
+			spec.Args = append(spec.Args, folder.Dir(dir, m.Party))
+		}
+		specs = append(specs, spec)
+	}
+	for _, m := range r.Replicas {
+		add(m.Party.String(), "coordinator", m)
+	}
+	for group := range slices.Chunk(r.Agents, agentsPerProcess) {
+		name := group[0].Party.String()
+		if len(group) > 1 {
+			name = fmt.Sprintf("agents-%d-%d", group[0].Party.ID, group[len(group)-1].Party.ID)
+		}
+		add(name, "agent", group...)
+	}
+	return specs
+}
