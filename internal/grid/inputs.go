@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 )
@@ -33,6 +34,27 @@ type Offer struct {
 type Outage struct {
 	Branch    int  `json:"branch"`
 	InService bool `json:"status"`
+}
+
+// UnmarshalJSON takes the status as a boolean or, as in outages.csv, as 0 or 1.
+// It must be there: a misspelt field must not switch a line out.
+func (o *Outage) UnmarshalJSON(text []byte) error {
+	var fields struct {
+		Branch int `json:"branch"`
+		Status any `json:"status"`
+	}
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return err
+	}
+	switch fields.Status {
+	case true, 1.0:
+		*o = Outage{fields.Branch, true}
+	case false, 0.0:
+		*o = Outage{fields.Branch, false}
+	default:
+		return fmt.Errorf("branch %d: status must be true or 1 (in), or false or 0 (out)", fields.Branch)
+	}
+	return nil
 }
 
 // Validate checks the load's value, though not that its bus exists.
