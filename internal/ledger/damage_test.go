@@ -134,7 +134,7 @@ func TestRepeatedDamageAndInterruptedRepairsKeepTheChain(t *testing.T) {
 		rng := seeded(seed)
 		folder, l, records := filled(t, seed, 6)
 		for range 10 {
-			l = must(Open(folder))
+			must(Open(folder))
 			for range 3 {
 				folder.FlipBit(rng)
 				l = must(Open(folder))
@@ -154,6 +154,32 @@ func TestRepeatedDamageAndInterruptedRepairsKeepTheChain(t *testing.T) {
 			heal(t, l, records)
 			expect(t, l, records)
 		}
+	}
+}
+
+// A bad sector may read again, and an operator may put a lost file back.
+func TestARecordThatComesBackDoesNotBreakTheChain(t *testing.T) {
+	for back := range int64(2) {
+		folder, l, records := filled(t, 3, 3)
+		flip(folder, firstSegment, 0)
+		flip(folder, firstSegment, entryBytes)
+		heal(t, l, records)
+		flip(folder, firstSegment, back*entryBytes)
+		expect(t, l, records)
+	}
+}
+
+func TestAReplacementTakesOverBothLinks(t *testing.T) {
+	folder, l, records := filled(t, 3, 3)
+	r := l.newReader()
+	original := must(r.find(records[1].First))
+	r.close()
+	flip(folder, firstSegment, entryBytes)
+	ok(t, l.Repair(Record{records[1].First, records[1].Last, []byte("other receipts")}))
+	r = l.newReader()
+	defer r.close()
+	if got := must(r.find(records[1].First)); got.previous != original.previous || got.link != original.link || got.sum == original.sum {
+		t.Fatalf("got %x, in place of %x", got.entry, original.entry)
 	}
 }
 

@@ -66,6 +66,12 @@ func (e *entry) sumWith(data []byte) hash {
 	return hash(h.Sum(nil))
 }
 
+// follows reports whether e can come after before. A link of zeros is an open
+// joint: the records on both sides were lost together, and the link with them.
+func (e *entry) follows(before *entry) bool {
+	return e.previous == before.link || e.previous == hash{} || before.link == hash{}
+}
+
 func (e *entry) end() int64 { return int64(e.offset) + int64(e.length) }
 
 func (e *entry) encode() []byte {

@@ -130,7 +130,7 @@ func (l *Ledger) Scrub(from uint64, n int) (next uint64, err error) {
 			return next, err
 		case !found.intact && damage == nil:
 			damage = fmt.Errorf("intervals %d to %d: %w", found.first, found.last, ErrDamaged)
-		case found.intact && before.intact && found.previous != before.link && breach == nil:
+		case !found.follows(&before.entry) && breach == nil:
 			breach = fmt.Errorf("before interval %d: %w", found.first, ErrBrokenChain)
 		}
 		before, next = found, found.last+1

@@ -72,10 +72,8 @@ func (l *Ledger) recover() error {
 			l.tail = r.tail()
 		}
 	}
-	// If the last record is lost and so is its link, any link will do: the
-	// replacement takes over whichever the chain went on from.
 	newest, err := r.before(r.view.last + 1)
-	if newest.intact {
+	if newest.intact || noted.last != r.view.last {
 		r.view.link = newest.link
 	}
 	l.view = r.view

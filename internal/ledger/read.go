@@ -19,9 +19,11 @@ type reader struct {
 	file    disk.File // nil if the segment is missing
 	entries []entry   // those that are intact, in the order of their slots
 	slots   []int     // the slot of each
+	lastHit int       // in entries; searches start here
 }
 
-// located is an intact record, or else only a span of intervals that are lost.
+// located is an intact record, or else only a span of intervals that are lost,
+// whose links are zeros.
 type located struct {
 	entry
 	data   []byte
@@ -42,7 +44,7 @@ func (r *reader) unload() {
 	if r.file != nil {
 		r.file.Close()
 	}
-	r.name, r.file, r.entries, r.slots = "", nil, r.entries[:0], r.slots[:0]
+	r.name, r.file, r.entries, r.slots, r.lastHit = "", nil, r.entries[:0], r.slots[:0], 0
 }
 
 // load reads a segment's table. A missing file is damage, and has no entries. A
@@ -73,7 +75,7 @@ func (r *reader) load(name string) error {
 
 // data reads a record of the loaded segment, and reports whether it is intact.
 func (r *reader) data(e *entry) ([]byte, bool) {
-	if sizeBytes, err := r.file.Size(); err != nil || e.end() > sizeBytes {
+	if sizeBytes, err := r.file.Size(); err != nil || e.length > 0 && e.end() > sizeBytes {
 		return nil, false
 	}
 	data := make([]byte, e.length)
@@ -114,7 +116,8 @@ func (r *reader) search(name string, interval uint64, found *located) error {
 	if err := r.load(name); err != nil {
 		return err
 	}
-	for i := range r.entries {
+	for step := range r.entries {
+		i := (r.lastHit + step) % len(r.entries)
 		switch e := &r.entries[i]; {
 		case e.last < interval:
 			found.first = max(found.first, e.last+1)
@@ -122,7 +125,7 @@ func (r *reader) search(name string, interval uint64, found *located) error {
 			found.last = min(found.last, e.first-1)
 		case e.last <= r.view.last:
 			if data, ok := r.data(e); ok {
-				*found = located{*e, data, true}
+				*found, r.lastHit = located{*e, data, true}, i
 				return nil
 			}
 		}
@@ -130,11 +133,10 @@ func (r *reader) search(name string, interval uint64, found *located) error {
 	return nil
 }
 
-// before finds the record that ends just before an interval. The chain starts
-// from a link of zeros.
+// before finds the record that ends just before an interval, if there is one.
 func (r *reader) before(interval uint64) (located, error) {
 	if interval == 1 {
-		return located{intact: true}, nil
+		return located{}, nil
 	}
 	return r.find(interval - 1)
 }

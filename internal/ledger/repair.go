@@ -67,7 +67,8 @@ func (l *Ledger) nextReplacement(wanted span, data []byte) (e entry, found bool,
 
 // splice fits a replacement into the chain: it names its predecessor's link, and
 // takes over the link that its successor names. So no other record changes.
-// Where a neighbour is damaged too, the one repaired second makes the joint.
+// Where a neighbour is damaged too, the link is lost and the joint stays open.
+// Making one up would break the chain if the neighbour became readable again.
 func (r *reader) splice(e *entry, data []byte) error {
 	before, err := r.before(e.first)
 	if err != nil {
@@ -80,9 +81,7 @@ func (r *reader) splice(e *entry, data []byte) error {
 		return nil
 	}
 	after, err := r.find(e.last + 1)
-	if e.link = e.sum; after.intact {
-		e.link = after.previous
-	}
+	e.link = after.previous
 	return err
 }
 
