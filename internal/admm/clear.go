@@ -24,6 +24,7 @@ type clearing struct {
 	members []int       // the market's row behind each of the dual's
 	member  []bool      // by the market's row
 	images  [][]float64 // see image
+	work    int
 }
 
 // clear solves the market, starting from the multipliers of an earlier one. If
@@ -37,38 +38,50 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 			start, c.point.multipliers[j] = append(start, j), multiplier
 		}
 	}
+	// The old multipliers alone say little about which other rows are breached,
+	// so the first step comes before the first survey.
+	m.reprice(c.point)
+	m.flow(c.point)
 	c.admit(start)
-	work, quiet, lastMW := 0, 0, math.Inf(1)
-	for pass := 0; ; pass++ {
-		m.settle(c.point)
+	quiet, lastMW := 0, math.Inf(1)
+	for range maxPasses {
+		c.step()
 		breached, worstMW := c.survey()
-		if pass == 0 { // old multipliers say little about which rows are breached
-			breached = nil
-		} else if len(breached) > 0 {
+		if c.work > maxDualWork || len(c.members)+len(breached) > maxWorkingSet {
+			break
+		}
+		if len(breached) > 0 {
+			c.admit(breached)
 			quiet, lastMW = 0, math.Inf(1)
-		} else if quiet++; quiet > 1 && (worstMW <= exactMW || worstMW > lastMW/2 && m.fault(c.point).excess <= 0.01) || quiet == maxRefinement {
-			break
-		} else {
-			lastMW = worstMW
+			continue
 		}
-		if pass == maxPasses || work > maxDualWork || len(c.members)+len(breached) > maxWorkingSet {
+		stalled := worstMW > lastMW/2
+		if quiet++; quiet == maxRefinement || (worstMW <= exactMW || stalled) && m.fault(c.point).excess <= issuedExcess/100.0 {
 			break
 		}
-		c.admit(breached)
-		for i, j := range c.members {
-			c.dual.rows[i].flowMW = m.flowMW(c.point, j)
-		}
-		work += c.dual.solve()
-		for i, j := range c.members {
-			c.point.multipliers[j] = c.dual.rows[i].multiplier
-		}
-		Passes++
+		lastMW = worstMW
 	}
-	Rows = len(c.members)
 	return c.point
 }
 
-var Passes, Rows int
+// step solves for the working set, and brings the whole point in line.
+func (c *clearing) step() {
+	p := c.point
+	for i, j := range c.members {
+		c.dual.rows[i].flowMW, c.dual.rows[i].change = c.flowMW(p, j), 0
+	}
+	c.work += c.dual.solve()
+	change := make([]float64, len(c.rows))
+	for i, j := range c.members {
+		p.multipliers[j], change[j] = c.dual.rows[i].multiplier, c.dual.rows[i].change
+	}
+	if largest(change) < 1e-3*largest(p.multipliers) {
+		c.nudge(p, change)
+	} else {
+		c.reprice(p)
+	}
+	c.flow(p)
+}
 
 // survey returns the worst rows outside the working set, and the worst breach
 // inside it.

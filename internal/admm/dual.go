@@ -29,6 +29,7 @@ type dualRow struct {
 	lowMW, highMW float64
 	flowMW        float64
 	multiplier    float64
+	change        float64 // of the multiplier, including what was too small to alter it
 	side          float64 // the sign that the multiplier has, or is about to take
 	active        bool
 	refused       bool // see solve
@@ -108,6 +109,7 @@ func (d *dual) solve() (work int) {
 		for k, j := range d.active {
 			r := &d.rows[j]
 			r.multiplier = min(max(r.multiplier+share*step[k], -maxMultiplier), maxMultiplier)
+			r.change += share * step[k]
 			addScaled(fall, share*step[k], d.response[j])
 		}
 		for j := range d.rows {

@@ -159,7 +159,6 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 		excessPerH += w.Multiplier*r.shiftMW - max(w.Multiplier*r.lowMW, w.Multiplier*r.highMW)
 	}
 	m.reprice(p)
-	m.reprice(p)
 	excessPerH -= dot(p.prices, m.shiftMW)
 	heaviest := largest(p.multipliers[len(m.roots):])
 	tolerance *= largest(p.multipliers)

@@ -31,7 +31,7 @@ const (
 	settledMismatchMW = 1e-6
 	settledOverloadMW = 1e-4
 	settledPrice      = 1e-6 // $/MWh, up to ordinaryPrice
-	ordinaryPrice     = 1e3  // above it, tolerances grow with the price, as rounding does
+	ordinaryPrice     = 100  // above it, tolerances grow with the price, as rounding does
 )
 
 // An absent region's outputs are fixed, and may pin a line at its limit or be

@@ -168,34 +168,55 @@ func (m *market) mismatchMW(p *point) []float64 {
 // strain is mismatchMW's twin for prices: it is zero at every bus if and only
 // if they follow from the shadow prices.
 func (m *market) strain(p *point) []float64 {
-	x := make([]float64, len(p.prices))
-	for j, shadow := range p.multipliers {
-		if r := &m.rows[j]; shadow != 0 {
-			pullOn(x[r.start:], r.terms, shadow)
-		}
-	}
+	x := m.pull(p.multipliers)
 	sparse.Drain(x, m.edges, p.prices)
 	return x
 }
 
-// reprice corrects the point's prices to follow from its multipliers. Solving
-// for the correction, not the prices, makes every call a step of iterative
-// refinement; a steep supply line turns the 12th digit of a price into MW.
-func (m *market) reprice(p *point) {
-	x, atRoots := m.strain(p), make([]float64, len(m.roots))
-	for island, root := range m.roots {
-		atRoots[island] = -p.multipliers[island] - p.prices[root]
+// pull returns how hard the lines' multipliers pull on each bus's price.
+func (m *market) pull(multipliers []float64) []float64 {
+	x := make([]float64, len(m.island))
+	for j, shadow := range multipliers {
+		if r := &m.rows[j]; shadow != 0 {
+			pullOn(x[r.start:], r.terms, shadow)
+		}
 	}
+	return x
+}
+
+// reprice makes the point's prices follow from its multipliers. It solves for
+// the correction, twice, which is iterative refinement.
+func (m *market) reprice(p *point) {
+	atRoots := make([]float64, len(m.roots))
+	for range 2 {
+		for island, root := range m.roots {
+			atRoots[island] = -p.multipliers[island] - p.prices[root]
+		}
+		x := m.strain(p)
+		m.factor.Solve(x, atRoots)
+		addScaled(p.prices, 1, x)
+	}
+	m.pinRoots(p)
+}
+
+// nudge moves the prices by a small change of the multipliers. reprice would
+// round them afresh, and a steep supply line turns that 14th digit into watts.
+func (m *market) nudge(p *point, change []float64) {
+	x, atRoots := m.pull(change), make([]float64, len(m.roots))
+	addScaled(atRoots, -1, change[:len(m.roots)])
 	m.factor.Solve(x, atRoots)
 	addScaled(p.prices, 1, x)
+	m.pinRoots(p)
+}
+
+func (m *market) pinRoots(p *point) {
 	for island, root := range m.roots {
 		p.prices[root] = -p.multipliers[island]
 	}
 }
 
-// settle brings the whole point in line with its multipliers.
-func (m *market) settle(p *point) {
-	m.reprice(p)
+// flow makes the point's supplies and angles follow from its prices.
+func (m *market) flow(p *point) {
 	m.supply(p)
 	x := m.mismatchMW(p)
 	m.factor.Solve(x, nil)

@@ -66,7 +66,7 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
 	angles, roundingMW := n.withdrawals(data), 0.0
-	tolerance := signedPrice * dearness(prices)
+	tolerance := signedPrice * math.Sqrt(dearness(prices))
 	for i, mw := range outputMW {
 		u := &units[i]
 		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
@@ -172,6 +172,9 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, r
 	sparse.Drain(surplusMW, links, b.Angles)
 	sparse.Drain(pull, links, b.Prices)
 	stiffness, dear := stiffnessOf(links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))
+	for _, l := range b.Binding {
+		dear = max(dear, math.Abs(l.Shadow)/ordinaryPrice)
+	}
 	for i := range b.Ties {
 		tie, far, farBus, err := b.acrossTie(i, neighbours)
 		if err != nil {
@@ -197,7 +200,8 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, r
 	mismatchMW := 0.0
 	for bus, id := range b.Buses {
 		mismatchMW += math.Abs(surplusMW[bus])
-		if !within(signedStrain*dear*stiffness[bus], pull[bus]) {
+		// A bus with no neighbour is alone in its island, and may have any price.
+		if stiffness[bus] > 0 && !within(signedStrain*dear*(stiffness[bus]+100), pull[bus]) {
 			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)
 		}
 	}

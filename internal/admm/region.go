@@ -126,7 +126,7 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 			gapMW := next.supplies[i].mw - s.scheduled(prices[u.bus])
 			residuals.MismatchMW += math.Abs(gapMW)
 			residuals.Energy += gapMW * gapMW / s.slope
-			residuals.Price = max(residuals.Price, math.Abs(next.supplies[i].price-prices[u.bus])/pace.dearness)
+			residuals.Price = max(residuals.Price, math.Abs(next.supplies[i].price-prices[u.bus])/math.Sqrt(pace.dearness))
 		}
 	}
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(prices[u.bus]) })

@@ -104,11 +104,9 @@ func (u *unit) step(s supply, price float64, p pace) supply {
 	// Both bounds fall as prices rise. Otherwise a steep line would magnify
 	// their rounding, and flat ones would go on supplying what is not there.
 	want = min(max(want, s.slope/p.factor), s.slope*p.factor)
-	next.slope = min(max(want, flattest/p.dearness), 1/(u.rise+STEEP(p.dearness)/steepest))
+	next.slope = min(max(want, flattest/p.dearness), 1/(u.rise+min(p.dearness, steepest)/steepest))
 	return next
 }
-
-func STEEP(d float64) float64 { return min(d, 1e6) }
 
 // A triangle accumulates a sum of v v' as a triangular factor, by rotations.
 // Row i is nil or starts at column i.

@@ -1,0 +1,262 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/grid/gridtest"
+)
+
+// lost is the lateness of an update that never reaches its region.
+const lost = -1
+
+// A testPool plays intervals in ticks, each as long as a round. In every tick
+// the leader reads the reports that have arrived, and sends an update if that
+// is worthwhile. It checks every message and every update as a replica would.
+type testPool struct {
+	regions  map[int]*Region
+	leader   *Solver
+	witness  *Solver
+	standIns map[int]*StandIn
+	savedMW  map[int]float64
+	covered  map[int]*grid.Region // each region's data when it last signed
+
+	absent    map[int]bool
+	minRounds uint32
+	unjudged  bool
+	lateness  func(region int, round uint32) int // ticks by which an answer is late
+	before    func(iv *interval)                 // runs before each solve
+	observe   func(iv *interval, u *Update)      // sees each update before the regions do
+}
+
+// An interval is one under way, and then its outcome.
+type interval struct {
+	*testPool
+	data     []*grid.Region
+	in       []Input
+	basedOn  map[int]uint32
+	progress *Progress
+	mail     map[int][]letter // by tick of arrival
+	nextFree map[int]int      // links keep their order
+	updates  []*Update
+
+	round, final uint32
+	ticks        int
+	unhinted     int // rounds that would have been the last, but for the Closing hint
+	solving      time.Duration
+	checking     time.Duration
+	results      map[int]*Result
+	boundaries   map[int]*Boundary
+	dispatch     gridtest.Dispatch
+}
+
+type letter struct {
+	input  int
+	round  uint32
+	report *Report
+}
+
+func newTestPool() *testPool {
+	return &testPool{regions: map[int]*Region{}, leader: NewSolver(), witness: NewSolver(),
+		standIns: map[int]*StandIn{}, savedMW: map[int]float64{}, covered: map[int]*grid.Region{}}
+}
+
+// solve plays an interval that must end with a right answer.
+func (p *testPool) solve(t testing.TB, data []*grid.Region) *interval {
+	t.Helper()
+	iv, err := p.play(data)
+	if err != nil {
+		t.Fatalf("round %d: %v", iv.round, err)
+	}
+	return iv
+}
+
+// refuse plays an interval that must end with a proof that a new witness accepts.
+func (p *testPool) refuse(t testing.TB, data []*grid.Region) (*interval, *Infeasible) {
+	t.Helper()
+	iv, err := p.play(data)
+	var proof *Infeasible
+	if !errors.As(err, &proof) {
+		t.Fatalf("round %d: want a proof of infeasibility, got %v", iv.round, err)
+	}
+	if !NewSolver().CheckInfeasible(iv.in, proof) {
+		t.Fatalf("a witness rejects the proof that %v", proof)
+	}
+	return iv, proof
+}
+
+func (p *testPool) play(data []*grid.Region) (*interval, error) {
+	iv := &interval{testPool: p, data: data, in: make([]Input, len(data)), basedOn: map[int]uint32{},
+		mail: map[int][]letter{}, nextFree: map[int]int{}}
+	var present []int
+	for _, d := range data {
+		if !p.absent[d.ID] {
+			present = append(present, d.ID)
+		}
+	}
+	iv.progress = NewProgress(present)
+	for i := range data {
+		if err := iv.open(i); err != nil {
+			return iv, err
+		}
+	}
+	for idle := 0; iv.round < p.minRounds+200; iv.ticks++ {
+		for _, l := range iv.mail[iv.ticks] {
+			iv.hear(l)
+		}
+		var done bool
+		if iv.final, done = iv.progress.Converged(iv.mayEnd); done {
+			return iv, iv.finish()
+		}
+		// The leader's patience covers updates that were lost.
+		if idle++; iv.progress.Worthwhile() || iv.round < p.minRounds || idle > 60 {
+			if err := iv.issue(); err != nil {
+				return iv, err
+			}
+			idle = 0
+		}
+	}
+	return iv, fmt.Errorf("no convergence: %+v", iv.progress.Residuals())
+}
+
+func (iv *interval) open(i int) error {
+	id := iv.data[i].ID
+	if iv.absent[id] {
+		iv.in[i] = Input{Region: id, StandIn: iv.standIns[id]}
+		return iv.standIns[id].Validate()
+	}
+	if iv.regions[id] == nil {
+		iv.regions[id] = NewRegion()
+	}
+	e, report, err := iv.regions[id].Open(iv.data[i])
+	if err != nil {
+		return err
+	}
+	iv.in[i] = Input{Region: id, Equivalent: e}
+	iv.hear(letter{i, 0, report})
+	return report.Validate(e)
+}
+
+func (iv *interval) hear(l letter) {
+	id := iv.in[l.input].Region
+	iv.in[l.input].Report, iv.basedOn[id] = l.report, l.round
+	iv.progress.Heard(id, l.round, l.report)
+}
+
+func (iv *interval) mayEnd(round uint32) bool {
+	for _, in := range iv.in {
+		if in.Report != nil && round >= iv.minRounds {
+			s := iv.regions[in.Region].state(round)
+			if s != nil && !s.slice.Closing {
+				iv.unhinted++
+			}
+			return s != nil && s.slice.Closing
+		}
+	}
+	return false
+}
+
+func (iv *interval) issue() error {
+	if iv.before != nil {
+		iv.before(iv)
+	}
+	start := time.Now()
+	u, err := iv.leader.Solve(iv.in)
+	iv.solving += time.Since(start)
+	if err != nil {
+		return err
+	}
+	start = time.Now()
+	if verdict := iv.witness.Check(iv.in, u); verdict != Follows {
+		return fmt.Errorf("an honest update %v", verdict)
+	}
+	iv.checking += time.Since(start)
+	iv.round++
+	iv.progress.Issued(iv.round, iv.basedOn)
+	if iv.observe != nil {
+		iv.observe(iv, u)
+	}
+	for i, in := range iv.in {
+		late := 0
+		if iv.lateness != nil {
+			late = iv.lateness(in.Region, iv.round)
+		}
+		if in.StandIn != nil || late == lost {
+			continue
+		}
+		report, err := iv.regions[in.Region].Step(iv.round, iv.basedOn[in.Region], &u.Slices[i])
+		if err == nil {
+			err = report.Validate(in.Equivalent)
+		}
+		if err != nil {
+			return err
+		}
+		arrival := max(iv.ticks+1+late, iv.nextFree[i])
+		iv.mail[arrival], iv.nextFree[i] = append(iv.mail[arrival], letter{i, iv.round, report}), arrival
+	}
+	iv.updates = append(iv.updates, u)
+	return nil
+}
+
+// finish runs every region's own check, and then the independent one.
+func (iv *interval) finish() (err error) {
+	iv.results, iv.boundaries, iv.dispatch = map[int]*Result{}, map[int]*Boundary{}, gridtest.NewDispatch()
+	standIns, judged := map[int]*StandIn{}, make([]*grid.Region, len(iv.in))
+	for i, in := range iv.in {
+		id := in.Region
+		if in.StandIn != nil {
+			judged[i] = gridtest.Hold(iv.covered[id], iv.savedMW)
+			if iv.boundaries[id], err = in.StandIn.Boundary(&iv.updates[iv.final-1].Slices[i]); err != nil {
+				return err
+			}
+			continue
+		}
+		result, standIn, ok := iv.regions[id].Result(iv.final)
+		if !ok {
+			return fmt.Errorf("region %d has no result", id)
+		}
+		judged[i], iv.results[id], iv.boundaries[id], standIns[id] = iv.data[i], result, &result.Boundary, standIn
+	}
+	for i, in := range iv.in {
+		if err := iv.sign(in, judged[i]); err != nil {
+			return fmt.Errorf("region %d will not sign: %w", in.Region, err)
+		}
+	}
+	if iv.unjudged {
+	} else if len(iv.absent) > 0 {
+		err = gridtest.CheckFeasible(judged, iv.dispatch.MW)
+	} else {
+		err = gridtest.CheckOptimal(judged, iv.dispatch)
+	}
+	iv.savedMW = iv.dispatch.MW
+	for i, in := range iv.in {
+		if in.StandIn == nil {
+			iv.regions[in.Region].Keep(iv.final)
+			iv.standIns[in.Region], iv.covered[in.Region] = standIns[in.Region], iv.data[i]
+		}
+	}
+	return err
+}
+
+func (iv *interval) sign(in Input, data *grid.Region) error {
+	if in.StandIn != nil {
+		for _, g := range data.Gens {
+			iv.dispatch.MW[g.ID] = iv.savedMW[g.ID]
+		}
+		return CheckStandIn(in.StandIn, iv.boundaries[in.Region], iv.boundaries)
+	}
+	result := iv.results[in.Region]
+	for _, g := range result.Outputs.Gens {
+		iv.dispatch.MW[g.Gen] = g.MW
+	}
+	for _, p := range result.Outputs.Prices {
+		iv.dispatch.LMP[p.Bus] = p.LMP
+	}
+	for _, c := range result.Outputs.Constraints {
+		iv.dispatch.Shadow[c.Branch] = c.Shadow
+	}
+	return CheckResult(data, result, iv.boundaries)
+}
