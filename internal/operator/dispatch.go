@@ -1,0 +1,131 @@
+package operator
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/agent"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// State is where an agent stands, as far as its disk has it too.
+type State struct {
+	agent.Status
+	Links       int // to replicas
+	Majority    int
+	DiskProblem string // why its last write failed, until one succeeds
+}
+
+// Ready reports whether the agent can take part in an interval.
+func (s *State) Ready() bool { return s.Rejoined && s.Links >= s.Majority }
+
+// Dispatch is an agent's answer to "what holds for my region now?". It needs
+// no replica, so it says how far it can be trusted to be the newest.
+type Dispatch struct {
+	Region int `json:"region"`
+	// CaughtUp is false from a start until a majority of replicas has shown that
+	// the agent has missed nothing. Until then its disk may be old: InForce was
+	// truly saved, but a newer dispatch may have replaced it.
+	CaughtUp bool `json:"caught_up"`
+	// Connected says whether it has links to a majority of replicas now.
+	Connected bool `json:"connected"`
+
+	InForce *InForce `json:"in_force"` // nil if the agent knows of no dispatch
+	Latest  *Outcome `json:"latest"`   // nil if it knows of no outcome
+
+	Open        uint64      `json:"open_interval,omitempty"` // the one that it is working on
+	Round       uint32      `json:"round,omitempty"`
+	Inputs      InputStatus `json:"inputs"`
+	DiskProblem string      `json:"disk_problem,omitempty"`
+}
+
+// An Outcome is what became of an interval.
+type Outcome struct {
+	Interval uint64    `json:"interval"`
+	Status   string    `json:"status"` // "saved" or "refused"
+	Digest   pool.Hash `json:"digest"`
+	Reason   string    `json:"reason,omitempty"`
+}
+
+// InForce is a region's part of the last saved dispatch.
+type InForce struct {
+	Interval   uint64    `json:"interval"`
+	Digest     pool.Hash `json:"digest"`
+	Opened     time.Time `json:"opened"`
+	AgeSeconds float64   `json:"age_seconds"` // since then
+	// CarriedOver says that a later interval has been refused.
+	CarriedOver bool `json:"carried_over"`
+	// Absent says that the dispatch does not cover this region, which is held at
+	// the set points and prices of the interval Covered. That is 0 for a region
+	// that joined the pool later, and so has none.
+	Absent  bool   `json:"absent"`
+	Covered uint64 `json:"covered"`
+
+	CostPerH    float64      `json:"cost"`
+	LoadMW      float64      `json:"load_mw"`
+	Generators  []SetPoint   `json:"generators"`
+	Buses       []Price      `json:"buses"`
+	Constraints []Constraint `json:"constraints"`
+}
+
+// A SetPoint is what a generator is to produce.
+type SetPoint struct {
+	Gen int     `json:"gen"`
+	MW  float64 `json:"mw"`
+}
+
+// A Price is a bus's price in $/MWh.
+type Price struct {
+	Bus int     `json:"bus"`
+	LMP float64 `json:"lmp"`
+}
+
+// A Constraint is a binding branch. Shadow is positive if it binds from→to.
+type Constraint struct {
+	Branch int     `json:"branch"`
+	Shadow float64 `json:"shadow_price"`
+}
+
+func describe(region int, s *State, inputs InputStatus, now time.Time) *Dispatch {
+	d := &Dispatch{
+		Region: region, CaughtUp: s.Rejoined, Connected: s.Links >= s.Majority,
+		Open: s.Open, Round: s.Round, Inputs: inputs, DiskProblem: s.DiskProblem,
+	}
+	if s.Notice == nil {
+		return d
+	}
+	latest := s.Notice.Latest
+	d.Latest = &Outcome{Interval: latest.Last(), Status: "saved", Digest: latest.Digest()}
+	if !latest.Saved() {
+		d.Latest.Status, d.Latest.Reason = "refused", latest.Refusal.Reason
+	}
+	if s.Notice.Dispatch() != nil {
+		d.InForce = describeInForce(s.Notice, now)
+	}
+	return d
+}
+
+func describeInForce(n *protocol.Notice, now time.Time) *InForce {
+	head := n.Dispatch().Head
+	opened := time.UnixMilli(head.OpenedMs).UTC()
+	f := &InForce{
+		Interval: head.Interval, Digest: head.Digest(), Opened: opened, AgeSeconds: now.Sub(opened).Seconds(),
+		CarriedOver: !n.Latest.Saved(), Absent: n.Part == nil || !head.Covers(n.Part.Region),
+		Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{},
+	}
+	if n.Part == nil {
+		return f
+	}
+	outputs := &n.Part.Outputs
+	f.Covered, f.CostPerH, f.LoadMW = n.Part.Covered, outputs.CostPerH, outputs.LoadMW
+	for _, g := range outputs.Gens {
+		f.Generators = append(f.Generators, SetPoint(g))
+	}
+	for _, p := range outputs.Prices {
+		f.Buses = append(f.Buses, Price(p))
+	}
+	for _, c := range outputs.Constraints {
+		f.Constraints = append(f.Constraints, Constraint(c))
+	}
+	return f
+}

@@ -1,0 +1,31 @@
+// Package operator is the border between an agent and the company that runs it:
+// loads, offers and outages go in, and the set points and prices in force come
+// out. Nothing in it talks to the pool.
+//
+// Inputs come from loads.csv, offers.csv and outages.csv in the region's inputs
+// folder, or over HTTP with the region's bearer token:
+//
+//	PUT /v1/regions/{region}/inputs/{interval}[?after={interval}]
+//	GET /v1/regions/{region}/dispatch
+//	GET /livez, /readyz, /metrics
+//
+// Either way an input is a change that holds from its interval on. For each
+// bus, generator and branch the change with the newest interval counts; within
+// one interval, the API's.
+package operator
+
+import "time"
+
+const (
+	// maxInputBytes bounds the three files together, and also all that is kept
+	// of what the API was given.
+	maxInputBytes = 16 << 20
+	// maxAhead bounds the intervals to come that have inputs: two weeks' worth.
+	maxAhead = 4096
+	// keptWhole is how many past intervals' inputs stay exactly as they were
+	// given, so that a late retry is still recognised as one.
+	keptWhole = 4
+
+	// PollEvery is how often to call Inputs.Poll.
+	PollEvery = 500 * time.Millisecond
+)

@@ -1,0 +1,173 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/workload"
+)
+
+// Why inputs are rejected, to test for with errors.Is. The last good ones stay.
+var (
+	ErrInvalid = errors.New("the inputs are not valid")
+	ErrOpened  = errors.New("the interval has already opened with other data")
+	ErrGap     = errors.New("the agent lacks the inputs that these build on")
+	ErrTooMany = errors.New("the agent holds all the inputs that it has room for")
+)
+
+// lostKey is in the store from when it is found damaged until the next Put.
+const lostKey = "lost"
+
+// Inputs holds one region's data for every interval. It is safe for concurrent
+// use. What it has accepted is durable, and lies apart from the agent's data
+// folder: that one can be emptied and refilled by the pool, and this cannot.
+type Inputs struct {
+	base    *grid.Region
+	dir     string
+	changed chan struct{}
+
+	mu    sync.Mutex
+	store *disk.Store
+	lost  bool // the store has lost inputs that were confirmed
+	given map[uint64]given
+	files files
+
+	opened  uint64       // the newest interval for which the region's data is fixed
+	data    *grid.Region // that data, unless it was fixed before this start
+	settled uint64
+}
+
+// OpenInputs reads the files in dir, and what was accepted earlier from kept.
+func OpenInputs(base *grid.Region, dir string, kept disk.FS) (*Inputs, error) {
+	store, err := disk.OpenStore(kept)
+	if err != nil {
+		return nil, err
+	}
+	in := &Inputs{base: base, dir: dir, changed: make(chan struct{}, 1), store: store, given: map[uint64]given{}}
+	stored := store.All()
+	if _, in.lost = stored[lostKey]; store.Damaged() {
+		in.lost = true
+		// Should this fail, the damage is still there to be found next time.
+		_ = store.Write([]disk.Change{{Key: lostKey, Value: []byte{1}}})
+	}
+	for key, value := range stored {
+		if strings.HasPrefix(key, givenPrefix) {
+			if err := in.restoreGiven(key, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	in.openFiles(stored)
+	return in, nil
+}
+
+// Changed gets a value when new inputs have been accepted.
+func (in *Inputs) Changed() <-chan struct{} { return in.changed }
+
+func (in *Inputs) announce() {
+	select {
+	case in.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Open fixes the region's data for an interval, and returns it: the base case
+// with the newest inputs at or before the interval. If exact, the operator must
+// have spoken for that very interval, by the API or by files that reach it.
+//
+// Without data it returns nil, and the region is held at its last dispatch for
+// all to see. That is better than a bid that only looks fresh.
+func (in *Inputs) Open(interval uint64, exact bool) *grid.Region {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if interval == in.opened && in.data != nil {
+		return in.data
+	}
+	if in.files.schedule == nil {
+		return nil
+	}
+	if _, given := in.given[interval]; (exact || in.lost) && !given && uint64(in.files.schedule.Last()) < interval {
+		return nil
+	}
+	data, err := in.at(interval, in.given)
+	if err != nil {
+		return nil // not reached: each change was checked against the base case
+	}
+	if interval >= in.opened {
+		in.opened, in.data = interval, data
+	}
+	return data
+}
+
+// Passed notes what the pool has settled, and the last interval in which it
+// used this region's data. After a restart, that is how the past is known.
+func (in *Inputs) Passed(settled, covered uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.settled = settled
+	if covered > in.opened {
+		in.opened, in.data = covered, nil
+	}
+}
+
+func (in *Inputs) at(interval uint64, given map[uint64]given) (*grid.Region, error) {
+	merged := new(workload.Schedule)
+	if in.files.schedule != nil {
+		merged = in.files.schedule.Clone()
+	}
+	for _, n := range slices.Sorted(maps.Keys(given)) {
+		if n <= interval {
+			merged.Add(int(n), given[n].Inputs)
+		}
+	}
+	return in.base.With(merged.Inputs(in.base, int(min(interval, grid.MaxID))))
+}
+
+// checkUnchanged lets inputs for the past through only if they say nothing new.
+func (in *Inputs) checkUnchanged(interval uint64, next map[uint64]given) error {
+	if interval > in.opened {
+		return nil
+	}
+	before, err := in.at(interval, in.given)
+	if err != nil {
+		return err
+	}
+	if after, err := in.at(interval, next); err != nil || !reflect.DeepEqual(before, after) {
+		return fmt.Errorf("%w; give these changes for interval %d or later", ErrOpened, in.opened+1)
+	}
+	return nil
+}
+
+// InputStatus says how far a region's inputs reach.
+type InputStatus struct {
+	Newest uint64 `json:"newest"` // the last interval that has inputs of its own
+	Opened uint64 `json:"opened"` // inputs up to this interval can no longer change
+	// Problem says why the files were rejected, or that inputs were lost.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Status says how far the inputs reach, and what is wrong with them.
+func (in *Inputs) Status() InputStatus {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	s := InputStatus{Opened: in.opened}
+	if in.files.schedule != nil {
+		s.Newest = uint64(in.files.schedule.Last())
+	}
+	for n := range in.given {
+		s.Newest = max(s.Newest, n)
+	}
+	if in.files.problem != nil {
+		s.Problem = in.files.problem.Error()
+	} else if in.lost {
+		s.Problem = "the disk has lost inputs that were accepted; send every load, offer and outage again"
+	}
+	return s
+}

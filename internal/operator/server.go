@@ -1,0 +1,164 @@
+package operator
+
+import (
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tieline.dev/tieline/internal/grid"
+)
+
+// A Region is one agent, as the API sees it.
+type Region struct {
+	Token  string
+	Inputs *Inputs
+	State  func() *State
+}
+
+// statuses pairs each reason for a rejection with its HTTP status.
+var statuses = map[error]int{
+	ErrInvalid: http.StatusBadRequest,
+	ErrOpened:  http.StatusConflict,
+	ErrGap:     http.StatusPreconditionFailed,
+	ErrTooMany: http.StatusInsufficientStorage,
+}
+
+// failure is the body of every answer that is not a success.
+type failure struct {
+	Error string `json:"error"`
+}
+
+type server map[int]Region
+
+// Handler serves the API of the agents of one process, by region.
+func Handler(regions map[int]Region, metrics http.Handler) http.Handler {
+	s, mux := server(regions), http.NewServeMux()
+	mux.HandleFunc("PUT /v1/regions/{region}/inputs/{interval}", s.guard(putInputs))
+	mux.HandleFunc("GET /v1/regions/{region}/dispatch", s.guard(getDispatch))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.getReady)
+	mux.Handle("GET /metrics", metrics)
+	return mux
+}
+
+// guard admits only the region's own token: one process may serve rivals.
+func (s server) guard(next func(http.ResponseWriter, *http.Request, Region)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		id, _ := strconv.Atoi(r.PathValue("region"))
+		region, served := s[id]
+		token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		switch {
+		case !served:
+			reply(w, http.StatusNotFound, failure{"this process does not serve that region; check the address"})
+		case !bearer || region.Token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(region.Token)) != 1:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			reply(w, http.StatusUnauthorized, failure{"send the token file of this region's folder as \"Authorization: Bearer TOKEN\""})
+		default:
+			next(w, r, region)
+		}
+	}
+}
+
+func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	interval, err := strconv.ParseUint(r.PathValue("interval"), 10, 64)
+	var after uint64
+	if text := r.URL.Query().Get("after"); text != "" && err == nil {
+		after, err = strconv.ParseUint(text, 10, 64)
+	}
+	if err != nil {
+		reply(w, http.StatusBadRequest, failure{"an interval is a whole number from 1"})
+		return
+	}
+	changes, err := decodeInputs(http.MaxBytesReader(w, r.Body, maxInputBytes))
+	if err == nil {
+		err = region.Inputs.Put(interval, after, changes)
+	}
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	status := http.StatusServiceUnavailable // the disk failed: try again
+	for reason, its := range statuses {
+		if errors.Is(err, reason) {
+			status = its
+		}
+	}
+	reply(w, status, failure{err.Error()})
+}
+
+// decodeInputs is strict, because a misspelt or missing field would otherwise
+// read as a load of 0 MW, a free offer or a line out of service.
+func decodeInputs(body io.Reader) (changes grid.Inputs, err error) {
+	var stated *struct {
+		Loads []struct {
+			Bus *int
+			MW  *float64
+		}
+		Offers []struct {
+			Gen                *int
+			PMin, PMax, C2, C1 *float64
+		}
+		Outages []struct {
+			Branch *int
+			Status *bool
+		}
+	}
+	d := json.NewDecoder(body)
+	d.DisallowUnknownFields()
+	if err := d.Decode(&stated); err != nil {
+		return changes, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if _, err := d.Token(); err != io.EOF || stated == nil {
+		return changes, fmt.Errorf("%w: the body must be one JSON object", ErrInvalid)
+	}
+	for _, l := range stated.Loads {
+		if l.Bus == nil || l.MW == nil {
+			return changes, fmt.Errorf("%w: each load needs bus and mw", ErrInvalid)
+		}
+		changes.Loads = append(changes.Loads, grid.Load{Bus: *l.Bus, MW: *l.MW})
+	}
+	for _, o := range stated.Offers {
+		if o.Gen == nil || o.PMin == nil || o.PMax == nil || o.C2 == nil || o.C1 == nil {
+			return changes, fmt.Errorf("%w: each offer needs gen, pmin, pmax, c2 and c1", ErrInvalid)
+		}
+		changes.Offers = append(changes.Offers, grid.Offer{Gen: *o.Gen, MinMW: *o.PMin, MaxMW: *o.PMax, C2: *o.C2, C1: *o.C1})
+	}
+	for _, o := range stated.Outages {
+		if o.Branch == nil || o.Status == nil {
+			return changes, fmt.Errorf("%w: each outage needs branch and status", ErrInvalid)
+		}
+		changes.Outages = append(changes.Outages, grid.Outage{Branch: *o.Branch, InService: *o.Status})
+	}
+	return changes, nil
+}
+
+func getDispatch(w http.ResponseWriter, _ *http.Request, region Region) {
+	reply(w, http.StatusOK, describe(region.Inputs.base.ID, region.State(), region.Inputs.Status(), time.Now()))
+}
+
+func (s server) getReady(w http.ResponseWriter, _ *http.Request) {
+	waiting := 0
+	for _, region := range s {
+		if !region.State().Ready() {
+			waiting++
+		}
+	}
+	if waiting > 0 {
+		reply(w, http.StatusServiceUnavailable, failure{fmt.Sprintf("%d of %d agents have not caught up with a majority of replicas", waiting, len(s))})
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // only a client that has gone makes it fail
+}
