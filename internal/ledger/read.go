@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/disk"
 )
@@ -20,7 +21,11 @@ type reader struct {
 	entries []entry   // those that are intact, in the order of their slots
 	slots   []int     // the slot of each
 	lastHit int       // in entries; searches start here
+	table   [tableBytes]byte
 }
+
+// Readers are reused, since their buffers are larger than most records.
+var idleReaders = sync.Pool{New: func() any { return new(reader) }}
 
 // located is an intact record, or else only a span of intervals that are lost,
 // whose links are zeros.
@@ -32,12 +37,15 @@ type located struct {
 
 func (l *Ledger) newReader() *reader {
 	l.readers <- struct{}{}
-	return &reader{ledger: l, view: l.currentView()}
+	r := idleReaders.Get().(*reader)
+	r.ledger, r.view = l, l.currentView()
+	return r
 }
 
 func (r *reader) close() {
 	r.unload()
 	<-r.ledger.readers
+	idleReaders.Put(r)
 }
 
 func (r *reader) unload() {
@@ -62,11 +70,9 @@ func (r *reader) load(name string) error {
 		return fmt.Errorf("cannot read the ledger: %w", err)
 	}
 	r.name, r.file = name, file
-	r.entries, r.slots = slices.Grow(r.entries, slotsPerSegment), slices.Grow(r.slots, slotsPerSegment)
-	table := make([]byte, tableBytes)
-	_, _ = file.ReadAt(table, 0) // what cannot be read fails its checksum
-	for slot := range slotsPerSegment {
-		if e, ok := decodeEntry(table[slot*entryBytes:][:entryBytes]); ok {
+	readBytes, _ := file.ReadAt(r.table[:], 0) // what cannot be read is damage
+	for slot := range readBytes / entryBytes {
+		if e, ok := decodeEntry(r.table[slot*entryBytes:][:entryBytes]); ok {
 			r.entries, r.slots = append(r.entries, e), append(r.slots, slot)
 		}
 	}
