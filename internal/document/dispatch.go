@@ -1,0 +1,195 @@
+package document
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Dispatch is a saved interval. Its lists are sorted by ID.
+type Dispatch struct {
+	Kind        string       `json:"kind"`
+	Interval    uint64       `json:"interval"`
+	Digest      pool.Hash    `json:"digest"`
+	Previous    pool.Hash    `json:"previous"`
+	OpenedMs    int64        `json:"opened_ms"`
+	CostPerH    float64      `json:"cost"`
+	Absent      []int        `json:"absent"`
+	Generators  []Generator  `json:"generators"`
+	Buses       []Bus        `json:"buses"`
+	Constraints []Constraint `json:"constraints"`
+	Regions     []Region     `json:"regions"`
+	Certificate Seal         `json:"certificate"`
+}
+
+// A Generator is one unit's set point.
+type Generator struct {
+	Gen    int     `json:"gen"`
+	MW     float64 `json:"mw"`
+	Region int     `json:"region"`
+}
+
+// A Bus is one bus's price in $/MWh.
+type Bus struct {
+	Bus    int     `json:"bus"`
+	LMP    float64 `json:"lmp"`
+	Region int     `json:"region"`
+}
+
+// A Constraint is a binding branch, and the region that published its price.
+type Constraint struct {
+	Branch      int     `json:"branch"`
+	ShadowPrice float64 `json:"shadow_price"`
+	Region      int     `json:"region"`
+}
+
+// A Region is the rest of one region's part.
+type Region struct {
+	Region          int       `json:"region"`
+	Covered         uint64    `json:"covered"`
+	CostPerH        float64   `json:"cost"`
+	LoadMW          float64   `json:"load_mw"`
+	LoadPaymentPerH float64   `json:"load_payment"`
+	GenRevenuePerH  float64   `json:"generator_revenue"`
+	Boundary        pool.Hash `json:"boundary"`
+	StandIn         pool.Hash `json:"stand_in"`
+}
+
+// An Origin names the pool and the roster under which something was signed.
+type Origin struct {
+	Pool    pool.Hash `json:"pool"`
+	Version int       `json:"version"`
+	Roster  pool.Hash `json:"roster"`
+}
+
+func origin(p *pool.Pool, r *pool.Roster) Origin { return Origin{p.Fingerprint(), r.Version, r.Hash} }
+
+// A Seal holds the signatures that make a dispatch saved.
+type Seal struct {
+	Origin
+	Rounds   pool.Hash      `json:"rounds"`
+	Parts    pool.Hash      `json:"parts"`
+	SealKey  pool.Key       `json:"seal_key"`
+	Seal     pool.Signature `json:"seal"`
+	Receipts []Receipt      `json:"receipts"`
+}
+
+// A Receipt is one replica's signature on an outcome.
+type Receipt struct {
+	Replica   int            `json:"replica"`
+	Roster    pool.Hash      `json:"roster"`
+	Signature pool.Signature `json:"signature"`
+}
+
+// convert maps a list. The result is never nil, so that it is written as [].
+func convert[A, B any](list []A, f func(A) B) []B {
+	out := make([]B, len(list))
+	for i, a := range list {
+		out[i] = f(a)
+	}
+	return out
+}
+
+func showReceipt(rc protocol.Receipt) Receipt    { return Receipt(rc) }
+func rebuildReceipt(rc Receipt) protocol.Receipt { return protocol.Receipt(rc) }
+
+// CostPerH adds up the regions' costs. It adds whole steps of $0.0001/h, so
+// that the sum is exact and the same in every language.
+func CostPerH(parts []protocol.Part) float64 {
+	const stepsPerDollar = 1e4
+	var steps int64
+	for i := range parts {
+		steps += int64(math.Round(parts[i].Outputs.CostPerH * stepsPerDollar))
+	}
+	return float64(steps) / stepsPerDollar
+}
+
+// NewDispatch lays out a saved outcome.
+func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
+	r, err := o.Roster(p)
+	if err != nil {
+		return nil, err
+	}
+	h := o.Head
+	group, err := r.SealGroup(h.Absent)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dispatch{
+		Kind: KindDispatch, Interval: h.Interval, Digest: h.Digest(), Previous: h.Previous, OpenedMs: h.OpenedMs,
+		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...),
+		Generators: []Generator{}, Buses: []Bus{}, Constraints: []Constraint{},
+		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, pool.Key(group.Key()), o.Seal, convert(o.Receipts, showReceipt)},
+	}
+	for i := range o.Parts {
+		d.add(&o.Parts[i])
+	}
+	slices.SortFunc(d.Generators, func(a, b Generator) int { return cmp.Or(a.Gen-b.Gen, a.Region-b.Region) })
+	slices.SortFunc(d.Buses, func(a, b Bus) int { return cmp.Or(a.Bus-b.Bus, a.Region-b.Region) })
+	slices.SortFunc(d.Constraints, func(a, b Constraint) int { return cmp.Or(a.Branch-b.Branch, a.Region-b.Region) })
+	return d, nil
+}
+
+func (d *Dispatch) add(part *protocol.Part) {
+	out := &part.Outputs
+	for _, g := range out.Gens {
+		d.Generators = append(d.Generators, Generator{g.Gen, g.MW, part.Region})
+	}
+	for _, b := range out.Prices {
+		d.Buses = append(d.Buses, Bus{b.Bus, b.LMP, part.Region})
+	}
+	for _, c := range out.Constraints {
+		d.Constraints = append(d.Constraints, Constraint{c.Branch, c.Shadow, part.Region})
+	}
+	d.Regions = append(d.Regions, Region{
+		part.Region, part.Covered, out.CostPerH, out.LoadMW, out.LoadPaymentPerH, out.GenRevenuePerH, part.Boundary, part.StandIn,
+	})
+}
+
+func (d *Dispatch) outcome() (*protocol.Outcome, error) {
+	if len(d.Regions) > pool.MaxAgents {
+		return nil, fmt.Errorf("it lists over %d regions", pool.MaxAgents)
+	}
+	c := &d.Certificate
+	o := &protocol.Outcome{
+		Head: &protocol.Head{
+			Roster: c.Roster, Interval: d.Interval, OpenedMs: d.OpenedMs, Previous: d.Previous,
+			Rounds: c.Rounds, Absent: d.Absent, Parts: c.Parts,
+		},
+		Seal: c.Seal, Parts: convert(d.Regions, Region.part), Receipts: convert(c.Receipts, rebuildReceipt),
+	}
+	outputs := make(map[int]*admm.Outputs, len(o.Parts))
+	for i := range o.Parts {
+		outputs[o.Parts[i].Region] = &o.Parts[i].Outputs
+	}
+	// An entry of an unlisted region is left out here. The document then
+	// differs from the genuine one, and is rejected for that.
+	for _, g := range d.Generators {
+		if out := outputs[g.Region]; out != nil {
+			out.Gens = append(out.Gens, admm.Output{Gen: g.Gen, MW: g.MW})
+		}
+	}
+	for _, b := range d.Buses {
+		if out := outputs[b.Region]; out != nil {
+			out.Prices = append(out.Prices, admm.Price{Bus: b.Bus, LMP: b.LMP})
+		}
+	}
+	for _, c := range d.Constraints {
+		if out := outputs[c.Region]; out != nil {
+			out.Constraints = append(out.Constraints, admm.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
+		}
+	}
+	return o, nil
+}
+
+func (r Region) part() protocol.Part {
+	return protocol.Part{
+		Region: r.Region, Covered: r.Covered, Boundary: r.Boundary, StandIn: r.StandIn,
+		Outputs: admm.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW, LoadPaymentPerH: r.LoadPaymentPerH, GenRevenuePerH: r.GenRevenuePerH},
+	}
+}

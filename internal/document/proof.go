@@ -1,0 +1,104 @@
+package document
+
+import (
+	"errors"
+	"fmt"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Proof convicts a party. An equivocation has two Headers, a miscomputation
+// one header and Evidence, and a double report two Reports.
+type Proof struct {
+	Kind     string     `json:"kind"`
+	Offence  string     `json:"offence"`
+	Party    pool.Party `json:"party"`
+	Interval uint64     `json:"interval"`
+	Round    uint32     `json:"round"`
+	Digest   pool.Hash  `json:"digest"`
+	Origin
+	Key      pool.Key `json:"key"` // the accused's, which is now barred
+	Headers  []Header `json:"headers,omitempty"`
+	Reports  []Report `json:"reports,omitempty"`
+	Evidence []byte   `json:"evidence,omitempty"` // the encoding of the whole proof
+}
+
+// A Header is what a leader signed for one round.
+type Header struct {
+	Roster    pool.Hash      `json:"roster"`
+	Interval  uint64         `json:"interval"`
+	Term      protocol.Term  `json:"term,string"` // too long for some parsers' numbers
+	Round     uint32         `json:"round"`
+	Leader    int            `json:"leader"`
+	Final     bool           `json:"final"`
+	Previous  pool.Hash      `json:"previous"`
+	Parent    pool.Hash      `json:"parent"`
+	Inputs    pool.Hash      `json:"inputs"`
+	Update    pool.Hash      `json:"update"`
+	Signature pool.Signature `json:"signature"`
+}
+
+// A Report is what an agent signed for one round.
+type Report struct {
+	Interval  uint64         `json:"interval"`
+	Region    int            `json:"region"`
+	Round     uint32         `json:"round"`
+	Life      uint64         `json:"life,string"`
+	Answers   pool.Hash      `json:"answers"`
+	BaseMW    []float64      `json:"base_mw"`
+	Digest    pool.Hash      `json:"digest"`
+	Signature pool.Signature `json:"signature"`
+	Encoding  []byte         `json:"encoding"` // of the whole report
+}
+
+// NewProof lays out a proof that has been verified.
+func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
+	hash, interval, round := proof.When()
+	r, err := p.Roster(hash)
+	if err != nil {
+		return nil, err
+	}
+	d := &Proof{
+		Kind: KindProof, Offence: proof.Offence.String(), Party: proof.Accused(), Interval: interval, Round: round,
+		Digest: proof.Digest(), Origin: origin(p, r), Key: proof.Key(p),
+	}
+	switch proof.Offence {
+	case protocol.Equivocation:
+		d.Headers = []Header{Header(proof.Headers[0]), Header(proof.Headers[1])}
+	case protocol.Miscomputation:
+		d.Headers, d.Evidence = []Header{Header(proof.Round.Header)}, wire.Encode(proof)
+	case protocol.DoubleReport:
+		d.Reports = convert(proof.Reports[:], showReport)
+	}
+	return d, nil
+}
+
+func showReport(rep *protocol.Report) Report {
+	// Adding zero turns a negative zero into the zero that was signed.
+	baseMW := convert(rep.Values.BaseMW, func(mw float64) float64 { return mw + 0 })
+	return Report{rep.Interval, rep.Region, rep.Round, rep.Life, rep.Answers, baseMW, rep.Digest(), rep.Signature, wire.Encode(rep)}
+}
+
+func (d *Proof) proof() (*protocol.Proof, error) {
+	proof := &protocol.Proof{}
+	var err error
+	switch {
+	case d == nil:
+		return nil, errors.New("a proof is empty")
+	case d.Offence == protocol.Equivocation.String() && len(d.Headers) == 2:
+		proof.Offence, proof.Headers = protocol.Equivocation, [2]protocol.Header{protocol.Header(d.Headers[0]), protocol.Header(d.Headers[1])}
+	case d.Offence == protocol.Miscomputation.String():
+		err = wire.Decode(d.Evidence, proof)
+	case d.Offence == protocol.DoubleReport.String() && len(d.Reports) == 2:
+		proof.Offence, proof.Reports = protocol.DoubleReport, [2]*protocol.Report{{}, {}}
+		err = errors.Join(wire.Decode(d.Reports[0].Encoding, proof.Reports[0]), wire.Decode(d.Reports[1].Encoding, proof.Reports[1]))
+	default:
+		return nil, errors.New("it is not a proof: its offence is unknown, or it lacks the two statements")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the evidence is malformed: %w", err)
+	}
+	return proof, nil
+}
