@@ -1,0 +1,193 @@
+// Package client reads a Tieline pool through its replicas' public API, and
+// trusts none of them.
+//
+// Every dispatch, refusal and proof that it returns has been verified against
+// the pool's keys. It turns to another replica when one is slow, down or
+// lying, follows the pool's amendments, and never goes back in time. A Client
+// is safe for concurrent use. Calls give up when their context ends.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+)
+
+// Config says which pool to read, and where.
+type Config struct {
+	// Pool is the content of pool.json, of any version. It is the one thing
+	// that the client takes on trust.
+	Pool []byte
+	// Fingerprint, if set, is the pool's fingerprint as its operators have
+	// confirmed it. Pool must match it, and its founding keys are not checked
+	// again, which saves a millisecond a member.
+	Fingerprint string
+	// URLs are the replicas' APIs, one each. The default is those in Pool.
+	URLs []string
+	// Token is a bearer token for every replica, and Tokens one for each URL
+	// that needs its own.
+	Token  string
+	Tokens map[string]string
+	// HTTPClient replaces the default, say to trust a private TLS authority.
+	HTTPClient *http.Client
+}
+
+// Errors to test for with errors.Is.
+var (
+	// ErrUnknown means that the interval is not settled yet.
+	ErrUnknown = errors.New("the interval's outcome is not known yet")
+	// ErrForked means that two outcomes contradict each other although both
+	// are fully signed: more parties are dishonest than the pool tolerates.
+	ErrForked = errors.New("the pool has signed two histories")
+)
+
+// A Client reads one pool.
+type Client struct {
+	replicas  []replica
+	http      *http.Client
+	pool      atomic.Pointer[pool.Pool]
+	preferred atomic.Int32 // the replica that last answered first
+
+	mu     sync.Mutex
+	newest *Outcome // of all that this client has verified
+}
+
+// New checks the pool file and returns its client. It makes no connection.
+func New(config Config) (*Client, error) {
+	var fingerprint pool.Hash
+	if config.Fingerprint != "" {
+		if err := fingerprint.UnmarshalText([]byte(config.Fingerprint)); err != nil {
+			return nil, fmt.Errorf("the fingerprint: %w", err)
+		}
+	}
+	p, err := pool.ParseConfirmed(config.Pool, fingerprint)
+	if err != nil {
+		return nil, fmt.Errorf("pool.json: %w", err)
+	}
+	// Adding up the keys now takes that work out of the first read.
+	if _, err := p.Current().SealGroup(nil); err != nil {
+		return nil, fmt.Errorf("pool.json: %w", err)
+	}
+	c := &Client{http: config.HTTPClient}
+	c.pool.Store(p)
+	if c.http == nil {
+		c.http = &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute,
+			DisableCompression: true, // it would cost more time than it saves
+		}}
+	}
+	urls := config.URLs
+	if len(urls) == 0 {
+		for _, m := range p.Current().Replicas {
+			if m.API != "" {
+				urls = append(urls, m.API)
+			}
+		}
+	}
+	for _, address := range urls {
+		if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a replica's URL: write http://host:port or https://host:port", address)
+		}
+		c.replicas = append(c.replicas, replica{strings.TrimRight(address, "/"), cmp.Or(config.Tokens[address], config.Token)})
+	}
+	return c, nil
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Pool returns pool.json with every amendment that the client has come across.
+func (c *Client) Pool() []byte { return c.pool.Load().Marshal() }
+
+// Refresh fetches the pool's newer amendments. Reads do so by themselves when
+// they meet something signed under a roster that the client does not know.
+func (c *Client) Refresh(ctx context.Context) error {
+	_, err := gather(ctx, c, c.enough(), func(ctx context.Context, r replica) (struct{}, error) {
+		return struct{}{}, c.refresh(ctx, r)
+	})
+	return err
+}
+
+// refresh extends the client's own pool. It reads only the replica's
+// amendments, each of which needs the consent of the roster before it, so a
+// replica can neither swap the pool nor take it back to an older version.
+func (c *Client) refresh(ctx context.Context, r replica) error {
+	var file struct {
+		Amendments []*pool.Amendment `json:"amendments"`
+	}
+	if err := c.getJSON(ctx, r, "/v1/pool", &file); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	amended, err := c.pool.Load().Amend(file.Amendments...)
+	if err == nil {
+		c.pool.Store(amended)
+	}
+	return err
+}
+
+// verified runs a check, and again with r's amendments if it needs them.
+func verified[T any](ctx context.Context, c *Client, r replica, check func(*pool.Pool) (T, error)) (T, error) {
+	value, err := check(c.pool.Load())
+	if errors.Is(err, pool.ErrUnknownRoster) {
+		if err = c.refresh(ctx, r); err == nil {
+			value, err = check(c.pool.Load())
+		}
+	}
+	if err != nil {
+		return value, fmt.Errorf("its answer does not verify: %w", err)
+	}
+	return value, nil
+}
+
+// enough is how many replicas must agree that there is nothing newer. No
+// signature can show that, so one of them must be honest: a majority of the
+// pool's. A client that knows fewer URLs keeps the same number to spare.
+func (c *Client) enough() int {
+	r := c.pool.Load().Current()
+	return max(1, min(r.Majority(), len(c.replicas)-(len(r.Replicas)-r.Majority())))
+}
+
+// observe moves the client's clock forward to a verified outcome.
+func (c *Client) observe(o *Outcome) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := c.newest; n != nil {
+		if err := errors.Join(consistent(n, o), consistent(o, n)); err != nil || o.Interval <= n.Interval {
+			return err
+		}
+	}
+	c.newest = o
+	return nil
+}
+
+// seen is the newest interval that the client knows to be settled.
+func (c *Client) seen() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest == nil {
+		return 0
+	}
+	return c.newest.Interval
+}
+
+// consistent checks b against a, if it overlaps a or comes right after it.
+func consistent(a, b *Outcome) error {
+	switch {
+	case a.covers(b.First) && a.Saved != b.Saved, a.covers(b.First) && a.InForceDigest() != b.InForceDigest():
+		return fmt.Errorf("%w: interval %d has two outcomes", ErrForked, b.First)
+	case b.First == a.Interval+1 && (b.Previous != a.InForceDigest() || !b.Saved && b.InForce != a.InForce):
+		return fmt.Errorf("%w: interval %d does not follow from interval %d", ErrForked, b.First, a.Interval)
+	}
+	return nil
+}

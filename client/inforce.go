@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// A State says how the dispatch in force relates to the newest interval.
+type State string
+
+// The states. A partial dispatch is the newest interval's, but holds some
+// regions at their last outputs; one that is carried over is an older one.
+const (
+	None        State = "none"
+	Fresh       State = "fresh"
+	Partial     State = "partial"
+	CarriedOver State = "carried_over"
+)
+
+// InForce is the dispatch that holds now.
+type InForce struct {
+	State    State
+	Dispatch *Outcome // nil if none has been saved
+	Latest   *Outcome // Dispatch, or a later refusal; nil if nothing is settled
+}
+
+func (f *InForce) latest() uint64 {
+	if f.Latest == nil {
+		return 0
+	}
+	return f.Latest.Interval
+}
+
+// An UnconfirmedError means that too few replicas answered to rule out a newer
+// dispatch than LastKnown, which is genuine.
+type UnconfirmedError struct {
+	LastKnown *InForce
+	Cause     error
+}
+
+func (e *UnconfirmedError) Error() string {
+	return fmt.Sprintf("what followed interval %d is unconfirmed: %v", e.LastKnown.latest(), e.Cause)
+}
+
+func (e *UnconfirmedError) Unwrap() error { return e.Cause }
+
+// InForce returns the dispatch in force: one at least as new as any that had
+// been read, by anyone, when the call began. It takes the newest of a
+// majority's answers, so a replica that lies cannot hold it back. Without a
+// majority it fails, with an *UnconfirmedError if any replica still answers.
+func (c *Client) InForce(ctx context.Context) (*InForce, error) {
+	seen := c.seen()
+	heard := make(chan *InForce, len(c.replicas)) // confirmed or not
+	_, err := gather(ctx, c, c.enough(), func(ctx context.Context, r replica) (struct{}, error) {
+		f, err := c.inForce(ctx, r)
+		if f != nil && f.latest() < seen {
+			return struct{}{}, fmt.Errorf("it stops at interval %d, but %d is settled", f.latest(), seen)
+		} else if f != nil {
+			heard <- f
+		}
+		return struct{}{}, err
+	})
+	var newest *InForce
+	for range len(heard) {
+		if f := <-heard; newest == nil || f.latest() > newest.latest() {
+			newest = f
+		}
+	}
+	switch {
+	case err == nil:
+		return newest, nil
+	case newest == nil || errors.Is(err, ErrForked):
+		return nil, err
+	}
+	return nil, &UnconfirmedError{newest, err}
+}
+
+// inForce asks one replica. If that has no majority behind it, what it last
+// knew comes back beside the error.
+func (c *Client) inForce(ctx context.Context, r replica) (*InForce, error) {
+	body, _, unconfirmed := c.do(ctx, r, http.MethodGet, "/v1/dispatch", nil)
+	if failure, ok := errors.AsType[*statusError](unconfirmed); ok && failure.Code == "no_majority" {
+		body = failure.body
+	} else if unconfirmed != nil {
+		return nil, unconfirmed
+	}
+	var claim struct {
+		Latest   uint64          `json:"latest"`
+		Dispatch json.RawMessage `json:"dispatch"`
+		Refusal  json.RawMessage `json:"refusal"`
+	}
+	err := json.Unmarshal(body, &claim)
+	f := &InForce{State: None}
+	if err == nil && claim.Latest > 0 {
+		if claim.Refusal == nil {
+			f.Latest, err = c.accept(ctx, r, claim.Latest, claim.Dispatch, Notes{})
+		} else {
+			f.Latest, err = c.accept(ctx, r, claim.Latest, claim.Refusal, Notes{})
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case f.Latest == nil || f.Latest.InForce == 0:
+	case f.Latest.Saved && len(f.Latest.Absent) == 0:
+		f.State, f.Dispatch = Fresh, f.Latest
+	case f.Latest.Saved:
+		f.State, f.Dispatch = Partial, f.Latest
+	default:
+		f.State = CarriedOver
+		if f.Dispatch, err = c.accept(ctx, r, f.Latest.InForce, claim.Dispatch, Notes{}); err != nil {
+			return nil, err
+		} else if f.Dispatch.Digest != f.Latest.Previous {
+			return nil, fmt.Errorf("%w: interval %d has two outcomes", ErrForked, f.Latest.InForce)
+		}
+	}
+	return f, unconfirmed
+}

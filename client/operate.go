@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// statusTimeout is how long a replica has to describe itself.
+const statusTimeout = 2 * time.Second
+
+// A Status is what one replica says of itself. Nothing in it is verified.
+type Status struct {
+	URL string `json:"-"`
+	Err error  `json:"-"` // if set, the rest is empty
+
+	Replica  int    `json:"replica"`
+	Version  int    `json:"version"`   // of the roster
+	HeldBack bool   `json:"held_back"` // it has restarted, and is catching up
+	Leader   int    `json:"leader"`    // the replica that it follows, or 0
+	Term     uint64 `json:"term"`
+	Settled  uint64 `json:"settled"` // the newest interval in its ledger
+
+	// Raw is the whole answer, which tells far more: see docs/openapi.yaml.
+	Raw []byte `json:"-"`
+}
+
+// Status asks every replica how it is, and returns one entry for each URL. It
+// waits two seconds at most.
+func (c *Client) Status(ctx context.Context) []Status {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	all := make([]Status, len(c.replicas))
+	var wg sync.WaitGroup
+	for i, r := range c.replicas {
+		wg.Go(func() {
+			s := Status{URL: r.url}
+			if s.Raw, _, s.Err = c.do(ctx, r, http.MethodGet, "/v1/status", nil); s.Err == nil {
+				s.Err = json.Unmarshal(s.Raw, &s)
+			}
+			if s.Err != nil {
+				s = Status{URL: r.url, Err: s.Err}
+			}
+			all[i] = s
+		})
+	}
+	wg.Wait()
+	return all
+}
+
+// Amend submits an amendment that has its consents, in the JSON form that it
+// has in pool.json. It returns once a majority of replicas have adopted it.
+func (c *Client) Amend(ctx context.Context, amendment []byte) error {
+	if err := c.post(ctx, "/v1/amendments", amendment); err != nil {
+		return err
+	}
+	return c.Refresh(ctx)
+}
+
+// Open starts an interval's clock in a pool that runs on demand, even if few
+// agents have their inputs. It needs the replicas' own tokens, and returns
+// once a majority have done so.
+func (c *Client) Open(ctx context.Context, interval uint64) error {
+	return c.post(ctx, fmt.Sprintf("/v1/intervals/%d/open", interval), nil)
+}
+
+func (c *Client) post(ctx context.Context, path string, body []byte) error {
+	_, err := gatherPatiently(ctx, c, c.enough(), stragglerGrace, func(ctx context.Context, r replica) ([]byte, error) {
+		answer, _, err := c.do(ctx, r, http.MethodPost, path, body)
+		return answer, err
+	})
+	return err
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// An Outcome is what became of an interval: a saved dispatch, or a refusal.
+// Callers may share one, and must not change it.
+type Outcome struct {
+	Saved bool
+	// First and Interval are the intervals that it settles. They differ only
+	// in a refusal, of intervals that passed while the pool was down.
+	First, Interval uint64
+	InForce         uint64 // the interval whose dispatch holds afterwards; 0 if none
+	Digest          string
+	Previous        string // the digest of the dispatch saved before; zeros if none
+	Reason          string // of a refusal
+
+	Opened      time.Time
+	CostPerH    float64
+	Generators  []Generator
+	Buses       []Bus
+	Constraints []Constraint
+	Absent      []int // regions, whose outputs and prices are held from before
+
+	// Raw is the document as the API returned it; 'tieline verify' accepts it.
+	Raw []byte
+	// Notes are one replica's word, and are not verified.
+	Notes Notes
+}
+
+// A Generator is one unit's set point.
+type Generator struct {
+	Gen    int
+	MW     float64
+	Region int
+}
+
+// A Bus is one bus's price in $/MWh.
+type Bus struct {
+	Bus    int
+	LMP    float64
+	Region int
+}
+
+// A Constraint is a binding branch. Its price is positive if it binds from→to.
+type Constraint struct {
+	Branch      int
+	ShadowPrice float64
+	Region      int
+}
+
+// Notes say how an interval went.
+type Notes struct {
+	Rounds    int   `json:"rounds"`
+	ElapsedMs int64 `json:"elapsed_ms"` // from the opening until the replica settled it
+}
+
+// InForceDigest is the digest of the dispatch that holds after o.
+func (o *Outcome) InForceDigest() string {
+	if o.Saved {
+		return o.Digest
+	}
+	return o.Previous
+}
+
+func (o *Outcome) covers(interval uint64) bool { return o.First <= interval && interval <= o.Interval }
+
+func convert[A, B any](list []A, f func(A) B) []B {
+	out := make([]B, len(list))
+	for i, a := range list {
+		out[i] = f(a)
+	}
+	return out
+}
+
+func readOutcome(p *pool.Pool, raw []byte) (*Outcome, error) {
+	v, err := document.ReadOutcome(p, raw)
+	if err != nil {
+		return nil, err
+	}
+	o := &Outcome{Saved: v.Outcome.Saved(), Digest: v.Outcome.Digest().String(), Previous: v.Outcome.Previous().String(), Raw: raw}
+	o.First, o.Interval = v.Outcome.Span()
+	o.InForce, _ = v.Outcome.InForce()
+	d := v.Dispatch
+	if d == nil {
+		o.Reason = v.Refusal.Reason
+		return o, nil
+	}
+	o.Opened, o.CostPerH, o.Absent = time.UnixMilli(d.OpenedMs), d.CostPerH, d.Absent
+	o.Generators = convert(d.Generators, func(g document.Generator) Generator { return Generator(g) })
+	o.Buses = convert(d.Buses, func(b document.Bus) Bus { return Bus(b) })
+	o.Constraints = convert(d.Constraints, func(c document.Constraint) Constraint { return Constraint(c) })
+	return o, nil
+}
+
+// Verify checks the document of a dispatch or a refusal, offline.
+func (c *Client) Verify(raw []byte) (*Outcome, error) { return readOutcome(c.pool.Load(), raw) }
+
+// accept verifies an outcome that r sent for an interval.
+func (c *Client) accept(ctx context.Context, r replica, interval uint64, raw []byte, notes Notes) (*Outcome, error) {
+	o, err := verified(ctx, c, r, func(p *pool.Pool) (*Outcome, error) { return readOutcome(p, raw) })
+	if err != nil {
+		return nil, err
+	}
+	if !o.covers(interval) {
+		return nil, fmt.Errorf("it sent interval %d for interval %d", o.Interval, interval)
+	}
+	o.Notes = notes
+	return o, c.observe(o)
+}
+
+func (c *Client) fetch(ctx context.Context, r replica, interval uint64, wait time.Duration) (*Outcome, error) {
+	seen := c.seen()
+	raw, header, err := c.do(ctx, r, http.MethodGet, fmt.Sprintf("/v1/intervals/%d?wait=%g", interval, wait.Seconds()), nil)
+	switch {
+	case code(err) == "unknown" && interval <= seen:
+		return nil, fmt.Errorf("it denies interval %d, which is settled", interval)
+	case code(err) == "unknown":
+		return nil, ErrUnknown
+	case err != nil:
+		return nil, err
+	}
+	var notes Notes // a note that is missing or garbled stays zero
+	notes.Rounds, _ = strconv.Atoi(header.Get("Tieline-Rounds"))
+	notes.ElapsedMs, _ = strconv.ParseInt(header.Get("Tieline-Elapsed-Ms"), 10, 64)
+	return c.accept(ctx, r, interval, raw, notes)
+}
+
+var errIntervalZero = errors.New("intervals are numbered from 1")
+
+// Outcome returns what became of an interval, or ErrUnknown.
+func (c *Client) Outcome(ctx context.Context, interval uint64) (*Outcome, error) {
+	if interval == 0 {
+		return nil, errIntervalZero
+	}
+	return first(ctx, c, hedgeAfter, func(ctx context.Context, r replica) (*Outcome, error) {
+		return c.fetch(ctx, r, interval, 0)
+	})
+}
+
+// Await waits for an interval to be settled. It waits at every replica at
+// once, through any outage, and returns as soon as one has the outcome.
+func (c *Client) Await(ctx context.Context, interval uint64) (*Outcome, error) {
+	if interval == 0 {
+		return nil, errIntervalZero
+	}
+	if interval <= c.seen() {
+		if o, err := c.Outcome(ctx, interval); err == nil || errors.Is(err, ErrForked) {
+			return o, err
+		}
+	}
+	return first(ctx, c, 0, func(ctx context.Context, r replica) (*Outcome, error) {
+		for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+			o, err := c.fetch(ctx, r, interval, pollWait)
+			if err == nil || errors.Is(err, ErrForked) || code(err) == "unauthorized" {
+				return o, err
+			}
+			select {
+			case <-time.After(pause):
+			case <-ctx.Done():
+				return nil, fmt.Errorf("%w; its last answer: %v", ctx.Err(), err)
+			}
+		}
+	})
+}

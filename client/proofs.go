@@ -1,0 +1,82 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Proof convicts a party by its own signatures.
+type Proof struct {
+	Digest   string
+	Offence  string // "equivocation", "miscomputation" or "double-report"
+	Party    string // "replica-N" or "agent-N"
+	Interval uint64
+	Round    int
+
+	// Raw is the document as the API returned it; 'tieline verify' accepts it.
+	Raw []byte
+	// When a replica came to hold the proof is its word, and is not verified.
+	DetectedRound int
+	DetectedMs    int64 // Unix time
+}
+
+// Proofs returns the proofs that the replicas hold, oldest first. A liar will
+// not show the proof against itself, so it merges the lists of a majority, and
+// of any other replica that answers promptly. Several may be of one lie.
+func (c *Client) Proofs(ctx context.Context) ([]*Proof, error) {
+	lists, err := gatherPatiently(ctx, c, c.enough(), stragglerGrace, c.proofs)
+	if err != nil {
+		return nil, err
+	}
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b *Proof) int {
+		return cmp.Or(cmp.Compare(a.Interval, b.Interval), a.Round-b.Round, strings.Compare(a.Digest, b.Digest), cmp.Compare(a.DetectedMs, b.DetectedMs))
+	})
+	return slices.CompactFunc(all, func(a, b *Proof) bool { return a.Digest == b.Digest }), nil
+}
+
+func (c *Client) proofs(ctx context.Context, r replica) ([]*Proof, error) {
+	var list struct {
+		Proofs []struct {
+			Digest        pool.Hash `json:"digest"`
+			DetectedRound int       `json:"detected_round"`
+			DetectedMs    int64     `json:"detected_ms"`
+		} `json:"proofs"`
+	}
+	if err := c.getJSON(ctx, r, "/v1/proofs", &list); err != nil {
+		return nil, err
+	}
+	var proofs []*Proof
+	fetched := map[pool.Hash]bool{}
+	for _, note := range list.Proofs {
+		if fetched[note.Digest] {
+			continue
+		}
+		fetched[note.Digest] = true
+		raw, _, err := c.do(ctx, r, http.MethodGet, "/v1/proofs/"+note.Digest.String(), nil)
+		if err != nil {
+			return nil, err
+		}
+		proof, err := verified(ctx, c, r, func(p *pool.Pool) (*protocol.Proof, error) { return document.ReadProof(p, raw) })
+		if err != nil {
+			return nil, err
+		}
+		if proof.Digest() != note.Digest {
+			return nil, fmt.Errorf("it sent another proof for %s", note.Digest.Short())
+		}
+		_, interval, round := proof.When()
+		proofs = append(proofs, &Proof{
+			note.Digest.String(), proof.Offence.String(), proof.Accused().String(), interval, int(round),
+			raw, note.DetectedRound, note.DetectedMs,
+		})
+	}
+	return proofs, nil
+}

@@ -1,0 +1,190 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	// hedgeAfter is how long a replica has before the next is asked as well.
+	hedgeAfter = 100 * time.Millisecond
+	// stragglerGrace is how long a question to all waits for the last few.
+	stragglerGrace = 100 * time.Millisecond
+	// requestTimeout bounds one request, and so what a silent replica can cost.
+	requestTimeout = 30 * time.Second
+	// pollWait is how long Await asks a replica to hold its request.
+	pollWait = 20 * time.Second
+	// Await's pause before it asks a replica again doubles between these.
+	firstRetry, lastRetry = 10 * time.Millisecond, 100 * time.Millisecond
+
+	maxBodyBytes = 256 << 20
+)
+
+var errNoURLs = errors.New("pool.json lists no replica's API; give the URLs")
+
+type replica struct{ url, token string }
+
+// A statusError is a replica's answer with a status other than success.
+type statusError struct {
+	status  int
+	Code    string `json:"code"`
+	Message string `json:"error"`
+	body    []byte
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("%.300q (status %d)", e.Message, e.status) }
+
+// code is the API's name for what went wrong, if a replica answered at all.
+func code(err error) string {
+	if e, ok := errors.AsType[*statusError](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+// do makes one request and reads the whole answer.
+func (c *Client) do(ctx context.Context, r replica, method, path string, body []byte) ([]byte, http.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, r.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
+	}
+	if r.token != "" {
+		req.Header.Set("Authorization", "Bearer "+r.token)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer resp.Body.Close()
+	// The stated length is only a claim, so it sets aside no more than 16 MiB.
+	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), 16<<20)+bytes.MinRead))
+	if _, err := answer.ReadFrom(io.LimitReader(resp.Body, maxBodyBytes)); err != nil {
+		return nil, nil, err
+	}
+	if resp.StatusCode/100 != 2 {
+		failure := &statusError{status: resp.StatusCode, body: answer.Bytes()}
+		if json.Unmarshal(failure.body, failure) != nil {
+			failure.Message = http.StatusText(resp.StatusCode)
+		}
+		return nil, nil, failure
+	}
+	return answer.Bytes(), resp.Header, nil
+}
+
+func (c *Client) getJSON(ctx context.Context, r replica, path string, v any) error {
+	body, _, err := c.do(ctx, r, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, v)
+}
+
+// A question is put to one replica.
+type question[T any] func(context.Context, replica) (T, error)
+
+type reply[T any] struct {
+	from  int
+	value T
+	err   error
+}
+
+func (q question[T]) put(ctx context.Context, c *Client, to int, replies chan<- reply[T]) {
+	value, err := q(ctx, c.replicas[to])
+	if err != nil {
+		err = fmt.Errorf("%s: %w", c.replicas[to].url, err)
+	}
+	replies <- reply[T]{to, value, err}
+}
+
+// first returns the first good answer. It brings in the next replica whenever
+// one fails or has taken the hedge, so a silent one costs no more than that.
+// Once enough replicas call the answer unknown, it is.
+func first[T any](ctx context.Context, c *Client, hedge time.Duration, q question[T]) (none T, err error) {
+	n := len(c.replicas)
+	if n == 0 {
+		return none, errNoURLs
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan reply[T], n)
+	start, asked, unknown := int(c.preferred.Load()), 0, 0
+	var failures []error
+	for next := time.After(0); len(failures)+unknown < n; {
+		select {
+		case <-next:
+			if asked < n {
+				go q.put(ctx, c, (start+asked)%n, replies)
+				asked, next = asked+1, time.After(hedge)
+			}
+		case r := <-replies:
+			switch next = time.After(0); {
+			case r.err == nil:
+				c.preferred.Store(int32(r.from))
+				return r.value, nil
+			case errors.Is(r.err, ErrForked):
+				return none, r.err
+			case !errors.Is(r.err, ErrUnknown):
+				failures = append(failures, r.err)
+			case unknown+1 >= c.enough():
+				return none, ErrUnknown
+			default:
+				unknown++
+			}
+		}
+	}
+	return none, tooFew(failures)
+}
+
+// gather asks every replica at once, and returns as soon as need have answered
+// well. If too few do, it returns the good answers beside the error.
+func gather[T any](ctx context.Context, c *Client, need int, q question[T]) ([]T, error) {
+	return gatherPatiently(ctx, c, need, 0, q)
+}
+
+// gatherPatiently is gather, with a grace for the replicas beyond need.
+func gatherPatiently[T any](ctx context.Context, c *Client, need int, grace time.Duration, q question[T]) ([]T, error) {
+	if len(c.replicas) == 0 {
+		return nil, errNoURLs
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan reply[T], len(c.replicas))
+	for i := range c.replicas {
+		go q.put(ctx, c, i, replies)
+	}
+	var values []T
+	var failures []error
+	for range c.replicas {
+		if r := <-replies; errors.Is(r.err, ErrForked) {
+			return nil, r.err
+		} else if r.err != nil {
+			failures = append(failures, r.err)
+		} else if values = append(values, r.value); len(values) == need {
+			defer time.AfterFunc(grace, cancel).Stop()
+		}
+		if len(failures) == len(c.replicas)-need+1 && len(failures) < len(c.replicas) && need > 1 {
+			// Too few are left, so a silent one is not worth the full wait.
+			defer time.AfterFunc(max(grace, hopeless), cancel).Stop()
+		}
+	}
+	if len(values) < need {
+		return values, tooFew(failures)
+	}
+	return values, nil
+}
+
+// hopeless is how long a question to all goes on once it cannot succeed: long
+// enough for a replica that is alone to say what it last knew.
+const hopeless = 3 * time.Second
+
+func tooFew(failures []error) error {
+	return fmt.Errorf("too few replicas gave a good answer:\n%w", errors.Join(failures...))
+}
