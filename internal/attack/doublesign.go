@@ -1,0 +1,77 @@
+package attack
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A doubleSign is an agent that gives the leader its true boundary values for a
+// round, and the witnesses others. Opening reports prove nothing, so it picks
+// one that answers a round: at the final signing, the last that it sent.
+type doubleSign struct {
+	*Attack
+	agents map[pool.Party]*signer
+}
+
+type signer struct {
+	leader pool.Party       // of the newest header that the agent has shown
+	last   *protocol.Report // the newest that answers a round
+	twin   *protocol.Report // the newest forgery
+}
+
+func (d *doubleSign) Intercept(p Packet) []Packet {
+	s := d.agents[p.From]
+	if s == nil {
+		s = new(signer)
+		d.agents[p.From] = s
+	}
+	switch m := p.Message.(type) {
+	case *protocol.Report:
+		if m.Round == 0 {
+			break
+		}
+		if s.last = m; !s.twinned(m) && d.due(m.Interval, m.Round, false) {
+			d.forge(s)
+		}
+		if s.twinned(m) && p.To != s.leader {
+			return p.carrying(s.twin)
+		}
+	case *protocol.Share:
+		h := &m.Header
+		s.leader = pool.Replica(h.Leader)
+		if h.Final && d.due(h.Interval, h.Round, true) && s.last != nil && s.last.Interval == h.Interval && !s.twinned(s.last) && d.forge(s) {
+			return append(d.toWitnesses(s), p)
+		}
+	}
+	return []Packet{p}
+}
+
+func (s *signer) twinned(r *protocol.Report) bool {
+	return s.twin != nil && s.twin.Interval == r.Interval && s.twin.Round == r.Round && s.twin.Life == r.Life
+}
+
+// forge signs a twin of the agent's last report that offers a megawatt more.
+func (d *doubleSign) forge(s *signer) bool {
+	agent := pool.Agent(s.last.Region)
+	secret, _ := d.secret(agent, s.last.Roster)
+	if secret == nil || s.twin != nil && d.fault.StrikesOnce() {
+		return false
+	}
+	s.twin = clone(s.last)
+	s.twin.Values.BaseMW[0] += max(1, math.Abs(s.twin.Values.BaseMW[0])/1000)
+	s.twin.Sign(secret)
+	d.begin(agent, s.twin.Interval, s.twin.Round)
+	return true
+}
+
+func (d *doubleSign) toWitnesses(s *signer) []Packet {
+	var packets []Packet
+	for _, m := range d.loot.Pool().Current().Replicas {
+		if m.Party != s.leader {
+			packets = append(packets, Packet{pool.Agent(s.twin.Region), m.Party, s.twin})
+		}
+	}
+	return packets
+}

@@ -1,0 +1,24 @@
+package protocol
+
+import (
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// PeekName is the Name of the message in a frame, or "" if there is none.
+func PeekName(frame []byte) string {
+	if len(frame) == 0 || int(frame[0]) >= len(kinds) {
+		return ""
+	}
+	return kinds[frame[0]].of.Name()
+}
+
+// PeekHeader reads only the header of a frame that holds an Update, a Final or
+// a Round, for those who watch links. It checks nothing.
+func PeekHeader(frame []byte) (h Header, ok bool) {
+	switch PeekName(frame) {
+	case "Update", "Final", "Round":
+		_ = wire.Decode(frame[1:], pool.Fields(h.Code)) // it complains of the rest
+	}
+	return h, h.Signature != pool.Signature{}
+}
