@@ -80,6 +80,7 @@ type session struct {
 	progress *admm.Progress
 	inputs   []admm.Input
 	round    uint32
+	closing  bool // the newest update says that its round may be the last
 	results  []*admm.Result
 }
 
@@ -131,7 +132,7 @@ func (s *session) playRound() error {
 	if err != nil {
 		return err
 	}
-	s.round++
+	s.round, s.closing = s.round+1, update.Slices[0].Closing
 	if s.Alter != nil {
 		s.Alter(int(s.round), s.inputs, update)
 	}
@@ -164,7 +165,10 @@ func (s *session) step(i int, slice *admm.Slice) error {
 	return s.report(i, report)
 }
 
-func (s *session) mayEndWith(round uint32) bool { return int(round) >= s.MinRounds }
+// mayEndWith accepts only a closing round, since regions show results for no other.
+func (s *session) mayEndWith(round uint32) bool {
+	return round == s.round && s.closing && int(round) >= s.MinRounds
+}
 
 // finish has each region check its own part of the optimality conditions
 // against its neighbours' boundaries, as it would before signing.
