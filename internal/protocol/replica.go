@@ -80,7 +80,7 @@ type Answer struct {
 	Leads    bool
 	Log      []byte   // its Raft state and log
 	Latest   *Outcome // a summary of its newest settled outcome
-	Vote     *Outcome // a summary of what it has signed but not seen settled
+	Vote     *Outcome // what it has signed but not seen settled
 }
 
 func (s *Status) Code(c *wire.Coder) {

@@ -31,9 +31,10 @@ type Report struct {
 
 	Signature pool.Signature
 
-	// verified is set by Verify, so that the work can be done before the
-	// report reaches a state machine.
+	// Verify sets these, so that the work can be done before the report
+	// reaches a state machine.
 	verified Hash
+	part     Part
 }
 
 // A Result is what a region would put into the dispatch.
@@ -45,9 +46,13 @@ type Result struct {
 	Endorsement pool.Signature
 }
 
-// Part is the result as it would stand in the dispatch.
-func (res *Result) Part(region int, interval uint64) Part {
-	return Part{region, interval, res.Outputs, BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)}
+// Part is the report's result as it would stand in the dispatch.
+func (rep *Report) Part() Part {
+	if !rep.verified.IsZero() {
+		return rep.part
+	}
+	res := rep.Result
+	return Part{rep.Region, rep.Interval, res.Outputs, BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)}
 }
 
 // Digest is what the agent signs.
@@ -60,11 +65,11 @@ func (rep *Report) Digest() Hash {
 
 // Sign signs the report, and endorses its result.
 func (rep *Report) Sign(secret *pool.Secret) {
+	rep.verified = Hash{}
 	if res := rep.Result; res != nil {
-		part := res.Part(rep.Region, rep.Interval)
+		part := rep.Part()
 		res.Endorsement = secret.Sign(part.Leaf().endorsement(rep.Roster))
 	}
-	rep.verified = Hash{}
 	rep.Signature = secret.Sign(rep.Digest())
 }
 
@@ -88,8 +93,8 @@ func (rep *Report) Verify(r *pool.Roster) error {
 		return err
 	}
 	if res := rep.Result; res != nil {
-		part := res.Part(rep.Region, rep.Interval)
-		if err := errors.Join(part.checkTerritory(r), res.StandIn.Validate(), part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
+		rep.part = rep.Part()
+		if err := errors.Join(rep.part.checkTerritory(r), res.StandIn.Validate(), rep.part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,263 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// Lateness is always measured from the moment at which a quorum had answered.
+// A slow network or a busy machine delays everyone, and so makes nobody late.
+
+// attendance is a replica's own view of how the agents are answering.
+type attendance struct {
+	marks     []mark        // rising
+	graceLost time.Duration // in waits that ended with someone still missing
+	takeAt    time.Duration
+}
+
+// A mark is when a quorum of agents had first answered a round, or a later one.
+type mark struct {
+	round uint32
+	at    time.Duration
+}
+
+// presence is a replica's own view of one agent.
+type presence struct {
+	keepingUp bool
+	// firstUse is the first certified round that was based on its opening
+	// report, while that is its newest. Until then it has nothing to answer.
+	firstUse uint32
+	silence  time.Duration
+
+	lapsed    bool // silent for long enough that this replica, as witness, agrees
+	absent    bool // silent for long enough that this replica, as leader, says so
+	suspended bool
+	returns   int
+	callers   map[int]bool // the leaders that have called it absent
+
+	forwarded   *report // to the leader, which had not used it
+	forwardedAt time.Duration
+	defended    int // how many leaders this witness has deposed for shutting it out
+}
+
+// A roll is one wait for all agents: for their shares, or their reports.
+type roll struct {
+	heard             []bool
+	count             int
+	firstAt, quorumAt time.Duration
+	closed            bool
+	closedAt          time.Duration
+}
+
+func (l *roll) has(position int) bool { return l.heard != nil && l.heard[position] }
+
+func (r *Replica) answerRoll(l *roll, s *seat) {
+	if l.has(s.position) {
+		return
+	}
+	if l.heard == nil {
+		l.heard, l.firstAt = make([]bool, len(r.interval.seats)), r.clock
+	}
+	l.heard[s.position] = true
+	if l.count++; l.count == r.interval.roster.Quorum() {
+		l.quorumAt = r.clock
+	}
+	if !l.closed || r.since(l.closedAt) <= protocol.ShortGrace {
+		s.keepingUp = true
+	}
+}
+
+// closeRoll reports whether a wait is over: a quorum has answered, and so has
+// every agent that has been keeping up, or its grace has run out. A known
+// straggler is not waited for at all.
+//
+// The grace is long while that costs nothing, because a lie is caught in its
+// own round only if the witness waits for the victim's header.
+func (r *Replica) closeRoll(l *roll, rd *round) bool {
+	it := r.interval
+	if l.closed || l.count < it.roster.Quorum() {
+		return l.closed
+	}
+	awaited := func(s *seat) bool {
+		return s.keepingUp && !l.has(s.position) && !(rd.body != nil && rd.body.Absent(s.position)) && !r.barred[pool.Agent(s.region)]
+	}
+	spread := l.quorumAt - l.firstAt
+	grace := max(protocol.ShortGrace, min(spread, protocol.LongGrace))
+	if it.graceLost < protocol.GraceBudget {
+		grace = max(protocol.LongGrace, min(2*spread, protocol.ShutOutAfter))
+	}
+	if slices.ContainsFunc(it.seats, awaited) {
+		if r.since(l.quorumAt) < grace {
+			return false
+		}
+		it.graceLost += grace
+		for _, s := range it.seats {
+			s.keepingUp = s.keepingUp && !awaited(s)
+		}
+	}
+	l.closed, l.closedAt = true, r.clock
+	return true
+}
+
+func (r *Replica) noteReport(s *seat, rep *report) {
+	it := r.interval
+	s.firstUse, s.silence = 0, 0
+	if s.opened.IsZero() {
+		s.opened = r.now
+	}
+	if rd := it.round(rep.Answers); rd != nil {
+		r.answerRoll(&rd.answering, s)
+	}
+	r.welcomeBack(s)
+}
+
+func (r *Replica) noteApproval(s *seat, rd *round) {
+	if rd.approved[s.position] {
+		return
+	}
+	if rd.approved[s.position] = true; len(rd.approved) == r.interval.roster.Quorum() {
+		rd.approvedAt = r.clock
+	}
+	r.welcomeBack(s)
+}
+
+// noteUse sees which opening reports a certified round was the first to use.
+func (r *Replica) noteUse(rd *round) {
+	if rd.body == nil || rd.header.Final {
+		return
+	}
+	for i, in := range rd.body.Inputs {
+		s := r.interval.seats[i]
+		if rep := s.newest(); rep != nil && rep.Round == 0 && s.firstUse == 0 && rep.Digest() == in.Digest {
+			s.firstUse = rd.header.Round
+		}
+	}
+}
+
+// welcomeBack takes an absent region in again: once, so that it cannot come and
+// go until the deadline, or whenever the pool cannot do without it.
+func (r *Replica) welcomeBack(s *seat) {
+	if !s.absent || s.suspended {
+		return
+	}
+	if _, err := r.absentees(); s.returns == 0 || err != nil {
+		s.absent, s.returns = false, s.returns+1
+		r.event(protocol.Event{Kind: protocol.Returned, Party: pool.Agent(s.region)})
+	}
+}
+
+// absentees lists the regions that this replica, as leader, would leave out,
+// and says why if the pool cannot go on without them.
+func (r *Replica) absentees() (regions []int, err error) {
+	for _, s := range r.interval.seats {
+		if s.absent || len(r.barred) > 0 && r.barred[pool.Agent(s.region)] {
+			regions = append(regions, s.region)
+			if part := r.heldPart(s.region); err == nil && (part == nil || r.standIns[part.StandIn] == nil) {
+				err = fmt.Errorf("region %d is absent, and there is no earlier dispatch to hold it at", s.region)
+			}
+		}
+	}
+	if allowed := r.interval.roster.MaxAbsent(); len(regions) > allowed {
+		err = fmt.Errorf("%d regions are absent, such as region %d, and the pool allows %d", len(regions), regions[0], allowed)
+	}
+	return regions, err
+}
+
+// takeAttendance finds out, a few times a second, whether the interval has
+// opened and who has been silent for too long.
+func (r *Replica) takeAttendance() {
+	it := r.interval
+	if !r.every(&it.takeAt, 50*time.Millisecond) {
+		return
+	}
+	r.findOpening()
+	if !it.open {
+		return
+	}
+	var answered []uint32
+	for _, s := range it.seats {
+		if rep := s.newest(); rep != nil {
+			answered = append(answered, rep.Round)
+		}
+	}
+	slices.Sort(answered)
+	if spare := len(answered) - it.roster.Quorum(); spare >= 0 {
+		if n := len(it.marks); n == 0 || answered[spare] > it.marks[n-1].round {
+			it.marks = append(it.marks, mark{answered[spare], r.clock})
+		}
+	}
+	patience := min(protocol.Patience, it.roster.Settings.Deadline()/2)
+	if r.age() > protocol.LateAfter {
+		patience = min(patience, protocol.LatePatience)
+	}
+	final := r.awaitedFinal()
+	for _, s := range it.seats {
+		s.silence = r.silence(s, final)
+		s.lapsed = s.lapsed || s.silence >= patience*protocol.WitnessPercent/100
+		if !s.absent && s.silence >= patience {
+			s.absent = true
+			r.event(protocol.Event{Kind: protocol.Absent, Party: pool.Agent(s.region)})
+		}
+	}
+}
+
+// awaitedFinal is the leader's final round, if a quorum has approved it and it
+// has not yet been proposed.
+func (r *Replica) awaitedFinal() *round {
+	it := r.interval
+	if rd := it.newestBy(r.leader); rd != nil && rd.checked && it.proposal == nil && len(rd.approved) >= it.roster.Quorum() {
+		return rd
+	}
+	return nil
+}
+
+// silence is how long an agent has owed an answer that a quorum has given.
+func (r *Replica) silence(s *seat, final *round) (silence time.Duration) {
+	it := r.interval
+	if final != nil && !final.body.Absent(s.position) {
+		if final.approved[s.position] {
+			return 0
+		}
+		silence = r.since(final.approvedAt)
+	}
+	var owed uint32
+	switch rep := s.newest(); {
+	case it.proposal != nil || rep != nil && rep.Round == 0 && s.firstUse == 0:
+		return silence
+	case rep != nil:
+		owed = max(rep.Round+1, s.firstUse)
+	}
+	i, _ := slices.BinarySearchFunc(it.marks, owed, func(m mark, round uint32) int { return int(int64(m.round) - int64(round)) })
+	if i < len(it.marks) {
+		silence = max(silence, r.since(it.marks[i].at))
+	}
+	return silence
+}
+
+// findOpening sets the time at which the interval opened. On demand, that is
+// when more than a third of the agents had opened it, and so an honest one.
+func (r *Replica) findOpening() {
+	it := r.interval
+	if settings := it.roster.Settings; !settings.OnDemand() {
+		it.opened = settings.Opening(it.number)
+	} else {
+		var times []time.Time
+		for _, s := range it.seats {
+			if !s.opened.IsZero() {
+				times = append(times, s.opened)
+			}
+		}
+		slices.SortFunc(times, time.Time.Compare)
+		if third := len(it.seats) - it.roster.Quorum(); third < len(times) && (it.opened.IsZero() || times[third].Before(it.opened)) {
+			it.opened = times[third]
+		}
+	}
+	if !it.open && !it.opened.IsZero() && !r.now.Before(it.opened) {
+		it.open, it.advanced = true, r.clock
+		r.event(protocol.Event{Kind: protocol.Opened})
+	}
+}

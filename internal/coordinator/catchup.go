@@ -1,0 +1,160 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// fetching is a replica's search for the history that it lacks. Records carry
+// their own signatures, so it does not matter which peer supplies them.
+type fetching struct {
+	proven   uint64 // the newest interval that it has seen shown to be settled
+	unread   uint64 // a record that it needs, and cannot read from its own ledger
+	damaged  []uint64
+	fetchAt  time.Duration
+	repairAt time.Duration
+	turn     int
+	checking bool
+}
+
+const (
+	fetchTimeout = 2 * time.Second
+	maxDamaged   = 1024
+)
+
+// Repair asks the peers for a record that the ledger has found damaged.
+func (r *Replica) Repair(interval uint64) {
+	if !slices.Contains(r.damaged, interval) && len(r.damaged) < maxDamaged {
+		r.damaged = append(r.damaged, interval)
+	}
+}
+
+func (r *Replica) catchUp() {
+	if r.unread != 0 && len(r.out.Repair) == 0 {
+		if r.Repair(r.unread); r.clock >= r.repairAt {
+			if r.loadLedger(); r.unread == 0 {
+				r.nextInterval()
+			}
+		}
+	}
+	if len(r.damaged) > 0 && r.every(&r.repairAt, protocol.Retry) {
+		r.damaged = append(r.damaged[1:], r.damaged[0]) // one that nobody has must not block the rest
+		r.fetch(&protocol.Fetch{From: r.damaged[len(r.damaged)-1], Repair: true})
+	}
+	settled := r.latest.Last()
+	behind := r.proven > settled || r.countPeers(func(p *peer) bool { return p.status.Settled > settled }) > 0
+	switch {
+	case !behind:
+		r.fetchAt = r.clock + protocol.InFlight // the receipts are usually just behind the status
+	case r.unread == 0 && !r.checking && r.every(&r.fetchAt, fetchTimeout):
+		r.fetch(&protocol.Fetch{From: settled + 1})
+	}
+}
+
+// fetch asks the peers in turn, so that one that lies or fails only costs time.
+func (r *Replica) fetch(f *protocol.Fetch) {
+	peers := slices.DeleteFunc(r.honestPeers(), func(p *peer) bool {
+		return !r.hears(p) || !f.Repair && p.status.Settled < f.From
+	})
+	if len(peers) == 0 {
+		r.fetchAt = min(r.fetchAt, r.clock+protocol.Heartbeat)
+		return
+	}
+	r.turn++
+	r.out.Post(peers[(r.turn+int(r.random()%2))%len(peers)].party, f)
+}
+
+func (r *Replica) onFetch(p *peer, f *protocol.Fetch) {
+	if p.serving {
+		return
+	}
+	p.serving = true
+	history := r.cfg.History
+	r.out.Jobs = append(r.out.Jobs, func() func() {
+		records, damaged := readHistory(history, f)
+		return func() {
+			if p.serving = false; damaged != 0 {
+				r.Repair(damaged)
+			}
+			if len(records.Records) > 0 {
+				r.out.Post(p.party, records)
+			}
+		}
+	})
+}
+
+func readHistory(history History, f *protocol.Fetch) (records *protocol.Records, damaged uint64) {
+	records = &protocol.Records{Repair: f.Repair}
+	for next, size := f.From, 0; size < protocol.FetchBytes && len(records.Records) < protocol.FetchRecords; {
+		stored, err := history.Get(next)
+		if errors.Is(err, ledger.ErrDamaged) {
+			return records, next
+		}
+		record := new(protocol.Record)
+		if err != nil || wire.Decode(stored.Data, record) != nil {
+			break
+		}
+		records.Records, next, size = append(records.Records, record), stored.Last+1, size+len(stored.Data)
+		if f.Repair {
+			break
+		}
+	}
+	return records, 0
+}
+
+func (r *Replica) onRecords(p *peer, m *protocol.Records) {
+	if r.checking || len(m.Records) == 0 {
+		return
+	}
+	r.checking = true
+	whole := r.pool
+	r.out.Jobs = append(r.out.Jobs, func() func() {
+		var err error
+		good := 0
+		for ; good < len(m.Records) && err == nil; good++ {
+			if err = m.Records[good].Verify(whole); err != nil {
+				break
+			}
+		}
+		return func() {
+			r.checking = false
+			r.reject(p.party, err)
+			if m.Repair {
+				r.repair(m.Records[:good])
+			} else {
+				r.extend(m.Records[:good])
+			}
+		}
+	})
+}
+
+// extend appends those of a peer's verified records that follow the ledger.
+func (r *Replica) extend(records []*protocol.Record) {
+	before := r.latest
+	for _, record := range records {
+		if r.unread == 0 && r.follows(&record.Outcome) {
+			r.settle(record)
+		}
+	}
+	if r.latest != before {
+		r.fetchAt = 0
+		r.nextInterval()
+	}
+}
+
+func (r *Replica) repair(records []*protocol.Record) {
+	for _, record := range records {
+		first, last := record.Outcome.Span()
+		count := len(r.damaged)
+		r.damaged = slices.DeleteFunc(r.damaged, func(interval uint64) bool { return first <= interval && interval <= last })
+		if len(r.damaged) < count {
+			r.out.Repair = append(r.out.Repair, ledger.Record{First: first, Last: last, Data: wire.Encode(record)})
+			r.repairAt = 0
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package coordinator
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/raftlog"
+)
+
+// election is whom a replica follows. Raft counts the votes; this file decides
+// whose Raft messages are heard at all, since Raft itself believes anyone.
+type election struct {
+	leader     int     // 0 if none
+	followed   backing // the last that it followed
+	ledSince   time.Duration
+	heardAt    time.Duration
+	campaignAt time.Duration
+	tickAt     time.Duration
+	salt       uint64 // see protocol.Term
+}
+
+const (
+	// campaignStagger keeps witnesses that lose their leader at the same moment
+	// from splitting the vote.
+	campaignStagger = 80 * time.Millisecond
+	// disruptEvery is how often one peer's word of a newer term unseats a leader.
+	disruptEvery = 10 * time.Second
+)
+
+func (r *Replica) leads() bool { return r.leader == r.self.ID && r.active() }
+
+func (r *Replica) onRaft(p *peer, raw *protocol.Raft) error {
+	if !r.active() {
+		return nil // no vote and no acknowledgement
+	}
+	m, err := r.log.Parse(p.party.ID, raw.Data)
+	if err != nil {
+		return err
+	}
+	if r.checkLeader(); !r.heeds(p, m) {
+		return nil
+	}
+	err = r.log.Step(m)
+	switch term := r.log.State().Term; {
+	case err != nil:
+		p.resyncAt = 0
+	case m.Kind == raftlog.FromLeader && m.Term == term && !r.log.Leads():
+		r.follow(p.party.ID)
+	case m.Kind == raftlog.FromCandidate || m.Kind == raftlog.Reply && r.leader == 0:
+		r.campaignAt = max(r.campaignAt, r.clock+2*campaignStagger) // let the election run
+	}
+	return err
+}
+
+// heeds decides whether Raft gets to see a message.
+func (r *Replica) heeds(p *peer, m *raftlog.Message) bool {
+	term := r.log.State().Term
+	switch {
+	case m.Kind != raftlog.Reply && r.clock < p.shunnedUntil:
+		return false
+	case m.Kind == raftlog.FromLeader:
+		return m.Term < term || r.elected(p.party.ID, m.Term)
+	case m.Term > term+protocol.MaxTermJump:
+		return false
+	case r.leader == 0:
+		return true
+	case m.Kind == raftlog.FromCandidate:
+		return false
+	case m.Term > term && m.Binding:
+		// A peer that has moved on to a later term can only rejoin through a
+		// new election. A liar may not call one after another.
+		return r.leads() && r.every(&p.disruptAt, disruptEvery)
+	}
+	return true
+}
+
+// elected reports whether a majority says that it backs a replica in a term.
+// Otherwise a liar could lead just by saying so.
+func (r *Replica) elected(id int, term uint64) bool {
+	backers := 1 + r.countPeers(func(p *peer) bool { return p.party.ID != id && p.status.Term == term && p.status.Backs == id })
+	if state := r.log.State(); state.Term == term && (state.Vote == uint64(id) || r.followed == backing{term, id}) {
+		backers++
+	}
+	return backers >= r.roster().Majority()
+}
+
+// A backing is a leader and its term.
+type backing struct {
+	term   uint64
+	leader int
+}
+
+func (r *Replica) follow(id int) {
+	term := r.log.State().Term
+	if r.heardAt = r.clock; r.leader != id || r.followed.term != term {
+		r.leader, r.followed, r.ledSince = id, backing{term, id}, r.clock
+		r.event(protocol.Event{Kind: protocol.Following, Party: pool.Replica(id)})
+	}
+}
+
+// depose turns a witness against its leader, without proof. It takes a majority
+// to elect another, so a witness that is mistaken only sits out for a moment.
+func (r *Replica) depose(reason error) {
+	if r.leader == 0 || r.leads() {
+		return
+	}
+	r.peers[r.leader].shunnedUntil = r.clock + protocol.Distrust
+	r.event(protocol.Event{Kind: protocol.Deposed, Party: pool.Replica(r.leader), Detail: reason.Error()})
+	r.interval.witnessing = nil
+	r.loseLeader()
+}
+
+func (r *Replica) loseLeader() {
+	n := len(r.roster().Replicas)
+	turn := (r.self.ID - r.leader - 1 + n) % n
+	r.leader, r.campaignAt = 0, r.clock+time.Duration(turn)*campaignStagger
+	r.trouble(r.log.Forget())
+}
+
+// checkLeader notices that this replica has won or lost, or that its leader is
+// gone. A barred leader is dropped at once, with no timeout.
+func (r *Replica) checkLeader() {
+	switch {
+	case r.log.Leads():
+		r.follow(r.self.ID)
+	case r.leader == 0:
+	case r.leader == r.self.ID || r.followed.term != r.log.State().Term:
+		r.loseLeader()
+	case r.barred[pool.Replica(r.leader)]:
+		r.event(protocol.Event{Kind: protocol.Deposed, Party: pool.Replica(r.leader), Detail: "it is barred"})
+		r.loseLeader()
+	case r.peers[r.leader].down || r.peers[r.leader].status.HeldBack || r.since(r.heardAt) > protocol.LeaderTimeout:
+		r.loseLeader()
+	}
+}
+
+func (r *Replica) elect() {
+	if r.every(&r.tickAt, protocol.Heartbeat) {
+		r.trouble(r.log.Tick())
+	}
+	r.checkLeader()
+	if r.leader == 0 && r.clock >= r.campaignAt {
+		r.campaignAt = r.clock + 2*campaignStagger + time.Duration(r.random()%uint64(3*campaignStagger))
+		r.trouble(r.log.Campaign())
+		r.checkLeader()
+	}
+	if r.leader != 0 && !r.leads() {
+		r.resync(r.peers[r.leader])
+	}
+}
+
+// flushLog hands on what Raft has to store and send. It comes after the status,
+// which tells the peers whom this replica backs.
+func (r *Replica) flushLog() {
+	state, messages := r.log.Drain()
+	if state != nil {
+		r.out.Put(raftKey, state)
+	}
+	for _, m := range messages {
+		if to := pool.Replica(m.To); !r.barred[to] {
+			r.out.Post(to, &protocol.Raft{Data: m.Data})
+		}
+	}
+}

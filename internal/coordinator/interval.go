@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/bls"
+	"tieline.dev/tieline/internal/musig"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// An interval is what a replica holds, in memory only, of the one under way.
+// Leader and witnesses hold the same, so any of them can take over.
+type interval struct {
+	number uint64
+	roster *pool.Roster
+	opened time.Time // zero until an on-demand interval opens
+	open   bool
+
+	seats   []*seat                   // by position
+	reports map[protocol.Hash]*report // those of the seats, and those lent by peers
+	lent    int
+
+	rounds    []*round // the newest few of each replica
+	certified *round   // the newest with a certificate
+	floor     uint32   // the newest round certified under any roster
+	advanced  time.Duration
+	trace     []Progress
+
+	attendance
+	leading    *leading    // if this replica leads
+	witnessing *witnessing // if it follows another
+	sealing
+	refusing
+}
+
+// A seat is what a replica holds of one agent in one interval.
+type seat struct {
+	region, position int
+
+	reports      []*report // of its present life, oldest first
+	lives        int
+	reportsRound map[uint32]*report // the newest few of any life, to catch two for a round
+	opened       time.Time          // when it opened the interval, by this replica's clock
+
+	presence
+	badShares int
+
+	nonce     *musig.PublicNonce // the newest that it offered, unless seen used
+	sealShare *protocol.SealShare
+	spoiled   bool // one of its seal shares was bad
+	pledge    *protocol.Pledge
+}
+
+// A round is one header, and what has gathered around it.
+type round struct {
+	header protocol.Header
+	digest protocol.Hash
+	seen   time.Duration
+
+	body    *protocol.Round // nil if the replica has only been shown the header
+	checked bool            // this replica computed the body, or found it right
+	cut     func(position int) protocol.Message
+
+	showing    roll // who has shown the header
+	shares     map[int]bls.Share
+	spoiled    map[int]bool // whose share was bad
+	aggregate  *protocol.Aggregate
+	approved   map[int]bool
+	approvedAt time.Duration // when a quorum had
+	declined   bool
+	witnesses  map[int]*protocol.Countersignature
+
+	certificate *protocol.Certificate
+	certifiedAt time.Duration
+	answering   roll // who has reported on it
+}
+
+// nextInterval moves on to the oldest interval that is not settled.
+func (r *Replica) nextInterval() {
+	r.interval = r.newInterval(r.latest.Last() + 1)
+	r.interval.opened = r.openedOnDemand[r.interval.number]
+	clear(r.openedOnDemand)
+	r.seatEarlyComers()
+}
+
+// restartInterval drops the rounds of the open interval, for a new roster.
+func (r *Replica) restartInterval() {
+	old := r.interval
+	it := r.newInterval(old.number)
+	it.opened, it.floor, it.refusing = old.opened, max(old.floor, old.highestRound()), old.refusing
+	r.interval = it
+	r.seatEarlyComers()
+}
+
+func (r *Replica) newInterval(number uint64) *interval {
+	it := &interval{number: number, roster: r.roster(), reports: map[protocol.Hash]*report{}}
+	for i := range it.roster.Agents {
+		s := &seat{region: it.roster.Region(i), position: i, reportsRound: map[uint32]*report{}}
+		s.keepingUp = true
+		if number <= r.link(s.region).suspended {
+			s.lapsed, s.absent, s.suspended = true, true, true
+		}
+		it.seats = append(it.seats, s)
+	}
+	return it
+}
+
+// seat is the seat of a region, or nil if the roster has none.
+func (it *interval) seat(region int) *seat {
+	if i, ok := it.roster.Position(region); ok {
+		return it.seats[i]
+	}
+	return nil
+}
+
+// Open starts the clock of an on-demand interval. Such an interval also opens
+// by itself, once more than a third of the agents have opened it.
+func (r *Replica) Open(now time.Time, number uint64) {
+	r.setTime(now)
+	switch it := r.interval; {
+	case number == it.number && it.opened.IsZero():
+		it.opened = now
+	case number == it.number+1 && r.openedOnDemand[number].IsZero():
+		r.openedOnDemand = map[uint64]time.Time{number: now}
+	}
+}
+
+// age is how long the interval has been open.
+func (r *Replica) age() time.Duration {
+	if !r.interval.open {
+		return 0
+	}
+	return r.now.Sub(r.interval.opened)
+}
+
+// giveUp is the age at which an interval that is not saved is refused.
+func (r *Replica) giveUp() time.Duration { return protocol.GiveUp(r.roster().Settings.Deadline()) }

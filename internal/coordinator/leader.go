@@ -1,0 +1,290 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// leading is what a leader holds, for one interval and term, beyond what the
+// witnesses hold too.
+type leading struct {
+	term     protocol.Term
+	began    time.Duration
+	round    *round // the last that it issued
+	repeatAt time.Duration
+
+	absent   []int
+	progress *admm.Progress // of the regions that are not absent
+	news     bool           // a report has come since it last weighed them
+	unused   bool           // a report has come since it last solved
+	obstacle string         // why it cannot go on, should it have to refuse
+
+	finalTries int
+	finalAfter uint32 // only a later round may become the dispatch
+	proposed   protocol.Hash
+	attempt    *attempt
+}
+
+func (l *leading) heard(rep *report, reborn bool) {
+	if _, out := slices.BinarySearch(l.absent, rep.Region); l.progress == nil || out {
+		return
+	}
+	if reborn && rep.Round > 0 {
+		l.progress = nil // its opening was missed, so nothing else says that it restarted
+	} else {
+		l.progress.Heard(rep.Region, rep.Round, &rep.Values)
+	}
+	l.news, l.unused = true, true
+}
+
+// lead takes the interval one step further, if it can.
+func (r *Replica) lead() {
+	it := r.interval
+	if term := protocol.NewTerm(r.log.State().Term, r.salt); it.leading == nil || it.leading.term != term {
+		it.leading, it.witnessing = &leading{term: term, began: r.clock}, nil
+	}
+	l := it.leading
+	if it.open && r.age() >= r.giveUp() || it.refusal != nil {
+		r.proposeRefusal()
+	}
+	if it.proposal != nil {
+		r.driveSeal()
+		return
+	}
+	if it.refusal != nil || r.solving {
+		return
+	}
+	if rd := l.round; rd != nil && !r.certify(rd) && !r.hopeless(rd) {
+		if r.every(&l.repeatAt, protocol.Retry) {
+			r.toPeers(rd.body)
+		}
+		return
+	}
+	absent, err := r.absentees()
+	if err != nil {
+		l.obstacle = err.Error()
+		return
+	}
+	if l.progress == nil || !slices.Equal(absent, l.absent) {
+		r.weighAfresh(absent)
+	}
+	if rd := l.round; rd != nil && rd.header.Final && r.awaitApprovals(rd) {
+		return
+	}
+	r.nextRound()
+}
+
+// hopeless reports whether a round can no longer be certified: a later one has
+// been, or the agents have its header and will not sign.
+func (r *Replica) hopeless(rd *round) bool {
+	it := r.interval
+	refused := rd.showing.closed && r.since(rd.showing.closedAt) > protocol.LeaderTimeout && r.aggregate(rd) == nil
+	return rd.header.Round <= it.floor || refused || rd.declined && it.leading.finalTries < protocol.MaxFinalTries
+}
+
+// weighAfresh starts the stopping rule over from the reports that are held.
+func (r *Replica) weighAfresh(absent []int) {
+	it, l := r.interval, r.interval.leading
+	var present []int
+	for _, s := range it.seats {
+		if _, out := slices.BinarySearch(absent, s.region); !out {
+			present = append(present, s.region)
+		}
+	}
+	l.absent, l.progress, l.news, l.unused = absent, admm.NewProgress(present), true, true
+	for _, region := range present {
+		for _, rep := range it.seat(region).reports {
+			l.progress.Heard(region, rep.Round, &rep.Values)
+		}
+	}
+}
+
+// sameAbsent reports whether a round leaves out just whom the leader would now.
+func (r *Replica) sameAbsent(rd *round) bool {
+	for _, s := range r.interval.seats {
+		if _, out := slices.BinarySearch(r.interval.leading.absent, s.region); out != rd.body.Absent(s.position) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitApprovals proposes a certified final round once every agent in it has
+// approved, since each of them will have to seal it. It returns false if the
+// leader should go back to the rounds instead.
+func (r *Replica) awaitApprovals(rd *round) bool {
+	l := r.interval.leading
+	if l.finalAfter >= rd.header.Round {
+		return false
+	}
+	// A region that has returned too late does not undo a dispatch.
+	lost := slices.ContainsFunc(l.absent, rd.body.Draft.Head.Covers)
+	if lost || rd.certificate == nil || rd.declined && l.finalTries < protocol.MaxFinalTries {
+		l.finalTries, l.finalAfter, l.news, l.unused = l.finalTries+1, rd.header.Round, true, true
+		return false
+	}
+	if !slices.ContainsFunc(r.interval.seats, func(s *seat) bool { return !rd.body.Absent(s.position) && !rd.approved[s.position] }) {
+		r.propose(rd.header.Update, &protocol.Entry{Round: rd.body, Certificate: rd.certificate})
+	}
+	return true
+}
+
+// nextRound issues the dispatch if the optimisation has converged, and
+// otherwise another update once there is something new to base it on.
+func (r *Replica) nextRound() {
+	it, l := r.interval, r.interval.leading
+	last, minRounds := it.certified, it.roster.Settings.MinRounds
+	resumed := l.round == nil || l.round != last || last.header.Final // nothing of its own is being answered
+	if !r.gathered(resumed) || !l.news && !resumed {
+		return
+	}
+	l.news = false
+	inputs, ok := r.newestInputs()
+	if !ok || it.highestRound() >= protocol.MaxRounds {
+		return
+	}
+	if number, ok := l.progress.Converged(func(n uint32) bool { return n > l.finalAfter && r.closingRound(n) != nil }); ok {
+		r.issueFinal(r.closingRound(number))
+		return
+	}
+	if l.round == nil && len(it.rounds) > 0 && r.recoverByMajority() {
+		return
+	}
+	retry := l.round != nil && l.round != last && l.obstacle == ""
+	if retry || l.unused && (resumed || it.floor < minRounds || !r.sameAbsent(last) || r.allAnswered(last) || l.progress.Worthwhile()) {
+		r.solve(inputs)
+	}
+}
+
+// gathered reports whether the wait for answers to the last certified round is
+// over. It ends in any case, because those who restart never answer that round.
+func (r *Replica) gathered(resumed bool) bool {
+	it := r.interval
+	last := it.certified
+	if last == nil || last.header.Final || r.closeRoll(&last.answering, last) {
+		return true
+	}
+	if resumed {
+		return r.since(last.certifiedAt) > protocol.LongGrace
+	}
+	return r.since(last.certifiedAt) > protocol.ShutOutAfter
+}
+
+func (r *Replica) allAnswered(rd *round) bool {
+	return !slices.ContainsFunc(r.interval.seats, func(s *seat) bool {
+		return !rd.body.Absent(s.position) && !rd.answering.has(s.position)
+	})
+}
+
+// newestInputs takes each region's newest report, whatever its age.
+func (r *Replica) newestInputs() (protocol.Inputs, bool) {
+	it := r.interval
+	inputs := make(protocol.Inputs, len(it.seats))
+	for i, s := range it.seats {
+		if _, out := slices.BinarySearch(it.leading.absent, s.region); out {
+			inputs[i] = protocol.Input{Absent: true, Digest: r.heldPart(s.region).StandIn}
+		} else if rep := s.newest(); rep != nil {
+			inputs[i].Digest = rep.Digest()
+		} else {
+			return nil, false
+		}
+	}
+	return inputs, true
+}
+
+// solve computes an update. The solver returns none that a witness would not
+// accept, so the leader never signs a header that could be held against it.
+func (r *Replica) solve(inputs protocol.Inputs) {
+	it, l, solver := r.interval, r.interval.leading, r.solver
+	p, _ := r.lookUp(inputs)
+	r.solving, l.unused = true, false
+	r.out.Jobs = append(r.out.Jobs, func() func() {
+		update, err := solver.Solve(p.inputs)
+		return func() {
+			r.solving = false
+			if r.interval != it || it.leading != l || !r.leads() || it.proposal != nil {
+				return
+			}
+			var cause *admm.Infeasible
+			switch {
+			case err == nil:
+				l.obstacle = ""
+				r.issue(&protocol.Round{Inputs: inputs, Update: update}, p)
+			case errors.As(err, &cause):
+				r.onInfeasible(inputs, cause)
+			default:
+				l.obstacle = "the optimisation failed: " + err.Error()
+				r.trouble(errors.New(l.obstacle))
+			}
+		}
+	})
+}
+
+// recoverByMajority carries on from the update that most agents were sent in
+// the round that the last leader left unfinished, if this replica has checked
+// it against the signed reports. It gets a new round number.
+func (r *Replica) recoverByMajority() bool {
+	it := r.interval
+	var best *round
+	number, reported := it.highestRound(), 0
+	for _, rd := range it.rounds {
+		if rd.header.Round == number && number > it.floor {
+			if reported += rd.showing.count; best == nil || rd.showing.count > best.showing.count {
+				best = rd
+			}
+		}
+	}
+	e := protocol.Event{Kind: protocol.Recovered, Round: number + 1, Detail: "recomputed the update from the signed reports"}
+	defer func() { r.event(e) }()
+	if best == nil || 2*best.showing.count <= reported || !best.checked || best.header.Final || !r.sameAbsent(best) {
+		return false
+	}
+	p, missing := r.lookUp(best.body.Inputs)
+	if len(missing) > 0 {
+		return false
+	}
+	e.Detail = fmt.Sprintf("took up the update that %d of %d agents reported for round %d", best.showing.count, reported, number)
+	r.issue(&protocol.Round{Inputs: best.body.Inputs, Update: best.body.Update}, p)
+	return true
+}
+
+// issue signs a round under the next unused number, and sends it.
+func (r *Replica) issue(body *protocol.Round, p problem) {
+	it, l := r.interval, r.interval.leading
+	_, previous := r.latest.InForce()
+	body.Header = protocol.Header{
+		Roster: it.roster.Hash, Interval: it.number, Term: l.term, Round: it.highestRound() + 1, Leader: r.self.ID, Previous: previous,
+	}
+	if l.round != nil {
+		body.Header.Round = max(body.Header.Round, l.round.header.Round+1) // never two headers for one slot
+	}
+	if parent := it.certified; parent != nil {
+		body.Header.Parent, body.Parent = parent.digest, parent.certificate
+	}
+	body.Sign(r.secret)
+	rd := r.addRound(&body.Header)
+	rd.body, rd.checked, rd.cut = body, true, cutter(it.roster, body)
+	l.round, l.repeatAt = rd, r.clock+protocol.Retry
+	if !body.Header.Final {
+		basedOn := map[int]uint32{}
+		for _, rep := range p.materials.Reports {
+			basedOn[rep.Region] = rep.Round
+		}
+		if l.progress != nil {
+			l.progress.Issued(body.Header.Round, basedOn)
+		}
+		it.noteProgress(body.Header.Round, p)
+	}
+	r.toPeers(body)
+	for _, s := range it.seats {
+		if !body.Absent(s.position) {
+			r.out.Post(pool.Agent(s.region), rd.cut(s.position))
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/raftlog"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A replica cannot tell that its disk is old. So after every start it is held
+// back: it gives no vote, acknowledgement, signature or answer until enough of
+// the others have met a fresh challenge, and it has caught up with them.
+
+type rejoining struct {
+	heldBack    bool
+	founded     bool
+	nonce       uint64
+	challengeAt time.Duration
+	adopted     bool // it has taken over what the answers held
+}
+
+// An answer is a peer's protocol.Answer, checked.
+type answer struct {
+	*protocol.Answer
+	log raftlog.State
+}
+
+func (r *Replica) onChallenge(p *peer, c *protocol.Challenge) {
+	r.out.Post(p.party, &protocol.Answer{
+		Nonce: c.Nonce, HeldBack: r.heldBack, Founded: r.founded, Leads: r.leads(),
+		Log: wire.Encode(r.log.State()), Latest: r.latest.Summary(), Vote: r.vote,
+	})
+}
+
+func (r *Replica) onAnswer(p *peer, m *protocol.Answer) error {
+	if m.Nonce != r.nonce {
+		return nil
+	}
+	a := &answer{Answer: m}
+	if err := wire.Decode(m.Log, &a.log); err != nil {
+		return err
+	}
+	if !r.heldBack {
+		r.finishResync(p, a)
+		return nil
+	}
+	// Outcomes are believed only with their signatures, so a liar cannot keep
+	// this replica waiting for history that does not exist.
+	if m.Latest != nil && m.Latest.VerifySummary(r.pool) != nil || m.Vote != nil && m.Vote.VerifySignatures(r.pool) != nil {
+		return nil // perhaps an amendment is on its way; it will be asked again
+	}
+	p.answer, r.proven = a, max(r.proven, m.Latest.Last())
+	if m.Vote != nil {
+		return r.onVote(p, m.Vote)
+	}
+	return nil
+}
+
+// rejoin ends the holding back when it may.
+func (r *Replica) rejoin() {
+	if !r.heldBack {
+		return
+	}
+	if !r.adopted {
+		if !r.answered() {
+			r.challenge()
+			return
+		}
+		r.adoptLog()
+		r.adopted = true
+	}
+	if r.unread != 0 || r.latest.Last() < r.proven {
+		return
+	}
+	r.adoptVotes()
+	if !r.founded {
+		r.founded = true
+		r.out.Put(foundedKey, pool.Fields(func(c *wire.Coder) { c.Bool(&r.founded) }))
+	}
+	r.heldBack, r.nonce = false, r.random()
+	r.campaignAt = r.clock + time.Duration(r.self.ID)*campaignStagger
+	r.event(protocol.Event{Kind: protocol.Rejoined, Interval: r.latest.Last()})
+}
+
+func (r *Replica) challenge() {
+	if !r.every(&r.challengeAt, protocol.Retry) {
+		return
+	}
+	for _, p := range r.honestPeers() {
+		if p.answer == nil || p.answer.HeldBack {
+			r.out.Post(p.party, &protocol.Challenge{Nonce: r.nonce})
+		}
+	}
+}
+
+// answered reports whether the answers hold all that this replica may have
+// promised. It promised things only as part of a majority, so it must hear from
+// enough replicas in good standing to meet every majority in one of its other
+// members: both others of three, or three of the other four.
+//
+// When several have restarted there may not be so many. Then it must hear from
+// all, held back or not. Only a minority of disks can be old, so every majority
+// still has a member that remembers. A barred replica is not waited for: it
+// already counts as the faulty one.
+func (r *Replica) answered() bool {
+	roster := r.roster()
+	standing := r.countPeers(func(p *peer) bool { return p.answer != nil && !p.answer.HeldBack })
+	silent := r.countPeers(func(p *peer) bool { return p.answer == nil })
+	founded := r.founded || r.countPeers(func(p *peer) bool { return p.answer != nil && p.answer.Founded }) > 0
+	return founded && (standing > len(roster.Replicas)-roster.Majority() || silent == 0)
+}
+
+// adoptLog takes the newest term and the most up-to-date Raft log that anyone
+// holds. It treats its vote in that term as spent, for it may have been cast.
+func (r *Replica) adoptLog() {
+	own := *r.log.State()
+	var logs []*raftlog.State
+	for _, p := range r.honestPeers() {
+		if p.answer != nil {
+			logs = append(logs, &p.answer.log)
+		}
+	}
+	// Terms grow by one for each election, so one far beyond the rest is a lie.
+	const implausible = 1 << 20
+	best, term, lowest := own, own.Term, own.Term
+	if len(logs) > 0 {
+		lowest = max(lowest, slices.MinFunc(logs, func(a, b *raftlog.State) int { return int(a.Term) - int(b.Term) }).Term)
+	}
+	for _, log := range logs {
+		if log.Term < lowest+implausible {
+			if term = max(term, log.Term); log.Ahead(&best) {
+				best = *log
+			}
+		}
+	}
+	best.Term, best.Vote = term, uint64(r.self.ID)
+	if own.Term == term && own.Vote != 0 {
+		best.Vote = own.Vote
+	}
+	r.log.Replace(best)
+}
+
+// adoptVotes takes back the receipts and the resolve that the others remember.
+func (r *Replica) adoptVotes() {
+	for _, p := range r.honestPeers() {
+		if p.answer == nil {
+			continue
+		}
+		switch o := p.answer.Vote; {
+		case o == nil || !r.follows(o) || r.vote != nil:
+		case o.HasReceipt(r.self.ID) && r.whole(o) != nil:
+			r.setVote(r.whole(o))
+		case !o.Saved() && o.Refusal.First == r.interval.number:
+			r.resolved = o.Refusal // the peer signed because this replica had resolved to
+			r.out.Put(resolvedKey, r.resolved)
+		}
+		p.answer = nil
+	}
+}
+
+// resync asks the leader for its whole log if this replica's has stopped
+// following it. Raft cannot mend that by itself if a liar has made the logs
+// differ, or if the leader remembers entries that this disk has lost.
+func (r *Replica) resync(leader *peer) {
+	index, term := r.log.State().Last()
+	if index != leader.resynced || index == leader.status.LastIndex && term == leader.status.LastTerm {
+		leader.resynced, leader.resyncAt = index, r.clock+protocol.LeaderTimeout
+	} else if r.every(&leader.resyncAt, protocol.LeaderTimeout) {
+		r.nonce = r.random()
+		r.out.Post(leader.party, &protocol.Challenge{Nonce: r.nonce})
+	}
+}
+
+// finishResync replaces the log by the leader's, which holds every committed
+// entry and all that this replica has acknowledged to it.
+func (r *Replica) finishResync(p *peer, a *answer) {
+	own := r.log.State()
+	if r.leader != p.party.ID || !a.Leads || a.log.Term != own.Term {
+		return
+	}
+	a.log.Vote, r.nonce = own.Vote, r.random()
+	r.log.Replace(a.log)
+	r.trouble(errors.New("the Raft log had stopped following the leader's, and was replaced by it"))
+}

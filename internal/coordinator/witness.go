@@ -1,0 +1,277 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// witnessing is how far a witness has got with the leader's newest round.
+type witnessing struct {
+	round   *round
+	askAt   time.Duration
+	checked bool // its check has been started
+	signed  *protocol.Countersignature
+}
+
+// onRound puts a round by until the replica can tell whether its sender leads.
+func (r *Replica) onRound(p *peer, body *protocol.Round) error {
+	if body.Header.Leader != p.party.ID {
+		return errors.New("it sent another replica's round")
+	}
+	if _, err := r.observe(&body.Header); err != nil {
+		return err
+	}
+	p.round = body
+	return nil
+}
+
+// witness countersigns the leader's newest round if the update follows from the
+// signed reports, the leader shuts out nobody whom this replica hears, and no
+// agent has shown another header. Had one, the leader would be barred by now.
+func (r *Replica) witness() {
+	it, leader := r.interval, r.peers[r.leader]
+	it.leading = nil
+	if body := leader.round; body != nil && body.Header.Interval <= it.number {
+		leader.round = nil
+		if err := r.takeRound(leader, body); err != nil {
+			r.depose(err)
+			return
+		}
+	}
+	w := it.witnessing
+	if w == nil || w.signed != nil || w.round.header.Leader != r.leader {
+		return
+	}
+	rd := w.round
+	if !w.checked {
+		r.check(leader, w)
+	}
+	agreed, err := r.agreeOnAbsent(rd)
+	if err != nil {
+		r.depose(err)
+		return
+	}
+	// A newer header by the same leader may be this round's twin in disguise.
+	if r.closeRoll(&rd.showing, rd) && rd.checked && agreed && rd == it.newestBy(r.leader) {
+		w.signed = protocol.Countersign(rd.digest, r.self.ID, r.secret)
+		r.out.Post(leader.party, w.signed)
+	}
+}
+
+// takeRound makes the checks that need nothing but the round. An error is
+// something that an honest leader would not have sent.
+func (r *Replica) takeRound(leader *peer, body *protocol.Round) error {
+	it, h := r.interval, &body.Header
+	if h.Interval != it.number || h.Roster != it.roster.Hash || h.Term.Raft() != r.log.State().Term {
+		return nil
+	}
+	rd := r.addRound(h)
+	if w := it.witnessing; w != nil && w.round.header.Term == h.Term && h.Round <= w.round.header.Round {
+		if w.round == rd && w.signed != nil {
+			r.out.Post(leader.party, w.signed) // it was lost
+		}
+		return nil
+	}
+	if err := body.Verify(it.roster); err != nil {
+		return err
+	}
+	if err := r.checkLineage(body); err != nil {
+		return err
+	}
+	if it.certified != nil && rd.certificate == nil && h.Round <= it.floor {
+		r.out.Post(leader.party, it.certified.certificate) // it does not know that the number is taken
+		return nil
+	}
+	rd.body, it.witnessing = body, &witnessing{round: rd}
+	if rd.certificate != nil {
+		r.noteUse(rd)
+	}
+	return r.checkShutOut(leader, body)
+}
+
+// checkLineage sees that a round builds on the ledger and on a certified round.
+func (r *Replica) checkLineage(body *protocol.Round) error {
+	it, h := r.interval, &body.Header
+	if _, previous := r.latest.InForce(); h.Previous != previous {
+		return errors.New("its round does not build on the dispatch in force")
+	}
+	if c := body.Parent; c != nil {
+		if c.Header.Digest() != h.Parent || c.Header.Interval != h.Interval || c.Header.Round >= h.Round {
+			return errors.New("its round does not follow the certified round that it shows")
+		}
+		if err := errors.Join(c.Verify(it.roster), r.onCertificate(c)); err != nil {
+			return err
+		}
+	} else if !h.Parent.IsZero() {
+		return errors.New("it does not show the round that it builds on")
+	}
+	if h.Round > it.floor+protocol.MaxRoundJump {
+		return errors.New("its round number is far ahead")
+	}
+	if d := body.Draft; d != nil && (d.Head.Interval != h.Interval || d.Head.Previous != h.Previous || d.Head.Rounds != h.Parent) {
+		return errors.New("its dispatch and its header disagree")
+	}
+	return r.checkStandIns(body.Inputs)
+}
+
+// checkStandIns sees that each stand-in is the one that its region left.
+func (r *Replica) checkStandIns(inputs protocol.Inputs) error {
+	for i, in := range inputs {
+		if region := r.interval.roster.Region(i); in.Absent {
+			if part := r.heldPart(region); part == nil || part.StandIn != in.Digest {
+				return fmt.Errorf("its stand-in for region %d is not the one that the region left", region)
+			}
+		}
+	}
+	return nil
+}
+
+// check gathers what a round names, and starts a job to check it.
+func (r *Replica) check(leader *peer, w *witnessing) {
+	it, rd, body := r.interval, w.round, w.round.body
+	p, missing := r.lookUp(body.Inputs)
+	if body.Header.Final {
+		missing = r.collectStandIns(body.Draft.Parts)
+	}
+	if len(missing) > 0 {
+		if r.every(&w.askAt, protocol.Retry) {
+			r.ask(leader, missing)
+		}
+		return
+	}
+	if r.solving {
+		return
+	}
+	r.solving, w.checked = true, true
+	solver, whole, last := r.solver, r.pool, r.inForceHead()
+	r.out.Jobs = append(r.out.Jobs, func() func() {
+		proof, err := judge(solver, whole, it.roster, last, body, p)
+		return func() {
+			r.solving, rd.checked = false, err == nil
+			switch {
+			case proof != nil:
+				r.convict(proof)
+			case err != nil && r.leader == body.Header.Leader:
+				r.depose(err)
+			case err == nil && !body.Header.Final:
+				it.noteProgress(body.Header.Round, p)
+			}
+		}
+	})
+}
+
+// judge checks a round's content. Between what it accepts and what it can prove
+// wrong lies a gap, so that rounding never makes a leader look guilty.
+func judge(solver *admm.Solver, whole *pool.Pool, roster *pool.Roster, last *protocol.Head, body *protocol.Round, p problem) (*protocol.Proof, error) {
+	var err error
+	if body.Header.Final {
+		if err = body.Draft.CheckEndorsements(roster); err == nil {
+			return nil, body.Draft.CheckHeld(whole, roster, last)
+		}
+	} else if solver.Check(p.inputs, body.Update) != admm.Follows {
+		err = errors.New("its update does not follow from the signed reports")
+	}
+	if err != nil {
+		if proof := protocol.ProveMiscomputation(*body, p.materials); proof.Verify(whole) == nil {
+			return proof, err
+		}
+	}
+	return nil, err
+}
+
+// agreeOnAbsent reports whether this replica, too, has failed to get a good
+// answer from each region that a round leaves out. While one is only beginning
+// to look silent it cannot tell yet; if one is answering, the leader is at fault.
+//
+// An agent could answer witnesses only, and have every leader deposed. So it is
+// absent as well once a majority of replicas have each, as leader, said so.
+func (r *Replica) agreeOnAbsent(rd *round) (bool, error) {
+	it := r.interval
+	agreed, absent := true, 0
+	for _, s := range it.seats {
+		barred := len(r.barred) > 0 && r.barred[pool.Agent(s.region)]
+		if !rd.body.Absent(s.position) {
+			agreed = agreed && !(barred && rd.header.Final) // the leader will soon hold the proof too
+			continue
+		}
+		if s.callers == nil {
+			s.callers = map[int]bool{}
+		}
+		s.callers[rd.header.Leader], absent = true, absent+1
+		if barred || s.lapsed || len(s.callers) >= it.roster.Majority() {
+			continue
+		}
+		if agreed = false; s.silence == 0 && s.newest() != nil && r.since(rd.seen) > protocol.InFlight {
+			return false, fmt.Errorf("it calls region %d absent, which this replica hears", s.region)
+		}
+	}
+	if absent > it.roster.MaxAbsent() {
+		return false, errors.New("it leaves out more regions than the pool allows")
+	}
+	return agreed, nil
+}
+
+// checkShutOut forwards reports that the leader seems to lack, and objects if
+// it goes on ignoring them.
+func (r *Replica) checkShutOut(leader *peer, body *protocol.Round) error {
+	it := r.interval
+	var forward protocol.Materials
+	for i, in := range body.Inputs {
+		s, used := it.seats[i], it.reports[in.Digest]
+		if in.Absent || len(s.reports) == 0 {
+			continue
+		}
+		// A report that this replica has never seen is probably just ahead.
+		unused := func(rep *report) bool { return used != nil && rep.compare(used) > 0 }
+		if s.forwarded != nil && unused(s.forwarded) {
+			if r.since(s.forwardedAt) > protocol.ShutOutAfter && s.defended < it.roster.Majority() {
+				s.forwarded, s.defended = nil, s.defended+1
+				return fmt.Errorf("it ignores the reports of region %d", s.region)
+			}
+			continue
+		}
+		s.forwarded = nil
+		for _, rep := range s.reports {
+			if unused(rep) && r.since(rep.arrived) > protocol.ForwardAfter {
+				s.forwarded, s.forwardedAt = s.newest(), r.clock
+				forward.Reports = append(forward.Reports, s.forwarded.Report)
+				forward.Equivalents = append(forward.Equivalents, s.forwarded.equivalent)
+				break
+			}
+		}
+	}
+	if len(forward.Reports) > 0 {
+		r.out.Post(leader.party, &forward)
+	}
+	return nil
+}
+
+// watchLeader deposes a leader that is alive but gets nowhere. It may be
+// innocent; a change of leader costs a fraction of a second.
+func (r *Replica) watchLeader() {
+	it := r.interval
+	if r.leader == 0 || !it.open {
+		return
+	}
+	reign := r.since(r.ledSince)
+	newest := it.newestBy(r.leader)
+	switch {
+	case min(reign, r.since(it.advanced)) > protocol.StallTimeout:
+		r.depose(errors.New("the interval has stalled"))
+	case min(reign, r.age()) > max(it.roster.Settings.Deadline()/2, protocol.StallTimeout):
+		r.depose(errors.New("it has spent half of the deadline"))
+	case it.refusal == nil && min(reign, r.age()-r.giveUp()) > protocol.ShutOutAfter:
+		r.depose(errors.New("it neither saves nor refuses the interval"))
+	case newest != nil && newest.body == nil && newest.certificate == nil && min(reign, r.since(newest.seen)) > protocol.ShutOutAfter &&
+		newest.header.Term.Raft() >= r.log.State().Term:
+		r.depose(errors.New("it sends agents a header that it does not show the witnesses"))
+	case newest != nil && it.witnessing != nil && newest.header.Term != it.witnessing.round.header.Term &&
+		newest.header.Term.Raft() == it.witnessing.round.header.Term.Raft() && it.witnessing.round.header.Leader == r.leader:
+		r.depose(errors.New("it signs under two terms at once"))
+	}
+}
