@@ -16,7 +16,6 @@ func (a *Agent) onView(replica int, v *protocol.View) {
 		a.out.Post(to, &protocol.Amendments{List: a.pool.Since(v.Version)})
 	}
 	if v.Settled < a.latest().Last() {
-		// Agents are the outside witnesses of replicas that were rolled back.
 		a.out.Post(to, a.latest())
 	}
 	it := a.interval
@@ -103,6 +102,9 @@ func (a *Agent) repeat(to pool.Party, newLink bool) {
 	}
 	if a.pledge != nil {
 		a.out.Post(to, a.pledge)
+	}
+	if newLink && a.latest() != nil {
+		a.out.Post(to, a.latest()) // agents are the outside witnesses of old disks
 	}
 	if newLink && a.equivalent != nil {
 		a.out.Post(to, a.equivalent)

@@ -55,6 +55,11 @@ type roll struct {
 
 func (l *roll) has(position int) bool { return l.heard != nil && l.heard[position] }
 
+// shortGrace gives the last third as long as the first two took to come in.
+func (l *roll) shortGrace() time.Duration {
+	return max(protocol.ShortGrace, min(l.quorumAt-l.firstAt, protocol.LongGrace))
+}
+
 func (r *Replica) answerRoll(l *roll, s *seat) {
 	if l.has(s.position) {
 		return
@@ -66,7 +71,7 @@ func (r *Replica) answerRoll(l *roll, s *seat) {
 	if l.count++; l.count == r.interval.roster.Quorum() {
 		l.quorumAt = r.clock
 	}
-	if !l.closed || r.since(l.closedAt) <= protocol.ShortGrace {
+	if l.count < r.interval.roster.Quorum() || r.since(l.quorumAt) <= l.shortGrace() {
 		s.keepingUp = true
 	}
 }
@@ -83,12 +88,11 @@ func (r *Replica) closeRoll(l *roll, rd *round) bool {
 		return l.closed
 	}
 	awaited := func(s *seat) bool {
-		return s.keepingUp && !l.has(s.position) && !(rd.body != nil && rd.body.Absent(s.position)) && !r.barred[pool.Agent(s.region)]
+		return s.keepingUp && !l.has(s.position) && !(rd.body != nil && rd.body.Absent(s.position)) && !r.isBarred(s)
 	}
-	spread := l.quorumAt - l.firstAt
-	grace := max(protocol.ShortGrace, min(spread, protocol.LongGrace))
+	grace := l.shortGrace()
 	if it.graceLost < protocol.GraceBudget {
-		grace = max(protocol.LongGrace, min(2*spread, protocol.ShutOutAfter))
+		grace = max(protocol.LongGrace, min(2*(l.quorumAt-l.firstAt), protocol.ShutOutAfter))
 	}
 	if slices.ContainsFunc(it.seats, awaited) {
 		if r.since(l.quorumAt) < grace {
@@ -154,7 +158,7 @@ func (r *Replica) welcomeBack(s *seat) {
 // and says why if the pool cannot go on without them.
 func (r *Replica) absentees() (regions []int, err error) {
 	for _, s := range r.interval.seats {
-		if s.absent || len(r.barred) > 0 && r.barred[pool.Agent(s.region)] {
+		if s.absent || r.isBarred(s) {
 			regions = append(regions, s.region)
 			if part := r.heldPart(s.region); err == nil && (part == nil || r.standIns[part.StandIn] == nil) {
 				err = fmt.Errorf("region %d is absent, and there is no earlier dispatch to hold it at", s.region)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/merkle"
@@ -48,6 +49,7 @@ func (r *Replica) issueFinal(closing *round) {
 		Endorsements: make([]pool.Signature, len(it.seats)),
 	}
 	var err error
+	inputs := slices.Clone(closing.body.Inputs)
 	for i, s := range it.seats {
 		if closing.body.Absent(i) {
 			err = errors.Join(err, r.hold(d, s, &closing.body.Update.Slices[i]))
@@ -55,7 +57,7 @@ func (r *Replica) issueFinal(closing *round) {
 		}
 		rep := s.answer(closing)
 		d.Parts[i], d.Boundaries[i], d.Endorsements[i] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
-		r.standIns[d.Parts[i].StandIn] = &rep.Result.StandIn
+		r.standIns[d.Parts[i].StandIn], inputs[i].Digest = &rep.Result.StandIn, rep.Digest()
 	}
 	if err == nil {
 		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
@@ -66,7 +68,7 @@ func (r *Replica) issueFinal(closing *round) {
 		r.trouble(err)
 		return
 	}
-	r.issue(&protocol.Round{Draft: d}, problem{})
+	r.issue(&protocol.Round{Inputs: inputs, Draft: d}, problem{})
 }
 
 // hold fills in an absent region's part from the dispatch in force.

@@ -16,6 +16,7 @@ type election struct {
 	ledSince   time.Duration
 	heardAt    time.Duration
 	campaignAt time.Duration
+	campaigns  int // since it last had a leader
 	tickAt     time.Duration
 	salt       uint64 // see protocol.Term
 }
@@ -41,14 +42,15 @@ func (r *Replica) onRaft(p *peer, raw *protocol.Raft) error {
 	if r.checkLeader(); !r.heeds(p, m) {
 		return nil
 	}
+	before := r.log.State().Term
 	err = r.log.Step(m)
 	switch term := r.log.State().Term; {
 	case err != nil:
 		p.resyncAt = 0
 	case m.Kind == raftlog.FromLeader && m.Term == term && !r.log.Leads():
 		r.follow(p.party.ID)
-	case m.Kind == raftlog.FromCandidate || m.Kind == raftlog.Reply && r.leader == 0:
-		r.campaignAt = max(r.campaignAt, r.clock+2*campaignStagger) // let the election run
+	case term > before:
+		r.campaignAt = max(r.campaignAt, r.clock+r.campaignPause()) // let the election run
 	}
 	return err
 }
@@ -63,16 +65,23 @@ func (r *Replica) heeds(p *peer, m *raftlog.Message) bool {
 		return m.Term < term || r.elected(p.party.ID, m.Term)
 	case m.Term > term+protocol.MaxTermJump:
 		return false
-	case r.leader == 0:
-		return true
-	case m.Kind == raftlog.FromCandidate:
+	case m.Kind == raftlog.FromCandidate && r.leader != 0:
 		return false
-	case m.Term > term && m.Binding:
-		// A peer that has moved on to a later term can only rejoin through a
-		// new election. A liar may not call one after another.
-		return r.leads() && r.every(&p.disruptAt, disruptEvery)
+	case m.Term <= term || !m.Binding:
+		return true
+	case r.leader == 0:
+		// A liar may not spoil each election by starting the next.
+		return r.every(&p.standAt, 3*r.campaignPause())
 	}
-	return true
+	// A peer that has moved on to a later term can only rejoin through a new
+	// election, but may not call one after another.
+	return r.leads() && r.every(&p.disruptAt, disruptEvery)
+}
+
+// campaignPause is how long an election is given. It grows while they fail, in
+// case the replicas are far apart.
+func (r *Replica) campaignPause() time.Duration {
+	return campaignStagger * time.Duration(2+min(r.campaigns/2, 8))
 }
 
 // elected reports whether a majority says that it backs a replica in a term.
@@ -94,7 +103,7 @@ type backing struct {
 func (r *Replica) follow(id int) {
 	term := r.log.State().Term
 	if r.heardAt = r.clock; r.leader != id || r.followed.term != term {
-		r.leader, r.followed, r.ledSince = id, backing{term, id}, r.clock
+		r.leader, r.followed, r.ledSince, r.campaigns = id, backing{term, id}, r.clock, 0
 		r.event(protocol.Event{Kind: protocol.Following, Party: pool.Replica(id)})
 	}
 }
@@ -141,7 +150,8 @@ func (r *Replica) elect() {
 	}
 	r.checkLeader()
 	if r.leader == 0 && r.clock >= r.campaignAt {
-		r.campaignAt = r.clock + 2*campaignStagger + time.Duration(r.random()%uint64(3*campaignStagger))
+		r.campaignAt = r.clock + r.campaignPause() + time.Duration(r.random()%uint64(r.campaignPause()))
+		r.campaigns++
 		r.trouble(r.log.Campaign())
 		r.checkLeader()
 	}

@@ -60,6 +60,8 @@ func (r *Replica) reviewBars() {
 	}
 }
 
+func (r *Replica) isBarred(s *seat) bool { return r.barred[pool.Agent(s.region)] }
+
 // Incidents lists every proof that the replica holds, oldest first.
 func (r *Replica) Incidents() []protocol.Incident {
 	incidents := make([]protocol.Incident, len(r.cases))

@@ -15,7 +15,7 @@ import (
 // witnesses hold too.
 type leading struct {
 	term     protocol.Term
-	began    time.Duration
+	started  bool   // it has had every region's report, and set to work
 	round    *round // the last that it issued
 	repeatAt time.Duration
 
@@ -47,7 +47,7 @@ func (l *leading) heard(rep *report, reborn bool) {
 func (r *Replica) lead() {
 	it := r.interval
 	if term := protocol.NewTerm(r.log.State().Term, r.salt); it.leading == nil || it.leading.term != term {
-		it.leading, it.witnessing = &leading{term: term, began: r.clock}, nil
+		it.leading, it.witnessing = &leading{term: term}, nil
 	}
 	l := it.leading
 	if it.open && r.age() >= r.giveUp() || it.refusal != nil {
@@ -81,11 +81,16 @@ func (r *Replica) lead() {
 }
 
 // hopeless reports whether a round can no longer be certified: a later one has
-// been, or the agents have its header and will not sign.
+// been, or the agents have its header and will not sign, or it is a dispatch
+// that covers a region barred since.
 func (r *Replica) hopeless(rd *round) bool {
 	it := r.interval
 	refused := rd.showing.closed && r.since(rd.showing.closedAt) > protocol.LeaderTimeout && r.aggregate(rd) == nil
-	return rd.header.Round <= it.floor || refused || rd.declined && it.leading.finalTries < protocol.MaxFinalTries
+	if rd.header.Round <= it.floor || refused {
+		return true
+	}
+	return rd.header.Final && (rd.declined && it.leading.finalTries < protocol.MaxFinalTries ||
+		slices.ContainsFunc(it.seats, func(s *seat) bool { return r.isBarred(s) && !rd.body.Absent(s.position) }))
 }
 
 // weighAfresh starts the stopping rule over from the reports that are held.
@@ -153,8 +158,10 @@ func (r *Replica) nextRound() {
 		r.issueFinal(r.closingRound(number))
 		return
 	}
-	if l.round == nil && len(it.rounds) > 0 && r.recoverByMajority() {
-		return
+	if !l.started {
+		if l.started = true; len(it.rounds) > 0 && r.recoverByMajority() {
+			return
+		}
 	}
 	retry := l.round != nil && l.round != last && l.obstacle == ""
 	if retry || l.unused && (resumed || it.floor < minRounds || !r.sameAbsent(last) || r.allAnswered(last) || l.progress.Worthwhile()) {

@@ -27,8 +27,8 @@ type peer struct {
 	resynced uint64 // the last index of this replica's log, when it last moved
 	serving  bool   // a job is reading history for it
 
-	shunnedUntil, disruptAt, helpAt time.Duration
-	echoed                          uint64
+	shunnedUntil, standAt, disruptAt, helpAt time.Duration
+	echoed                                   uint64
 }
 
 // gossip is a replica's side of the statuses that replicas exchange.

@@ -154,10 +154,11 @@ func (r *Replica) weighCause(e *protocol.Entry) {
 }
 
 // agreedRefusal is the refusal that this replica shows to others: it agrees
-// with it, it is committed, and the replica has not signed for the dispatch.
+// with it, it is committed, the replica has not signed for the dispatch, and
+// nobody has shown it that the interval is settled already.
 func (r *Replica) agreedRefusal() *protocol.Refusal {
 	it := r.interval
-	if it.refusal == nil || r.vote != nil && r.vote.Saved() {
+	if it.refusal == nil || r.vote != nil && r.vote.Saved() || r.proven >= it.number {
 		return nil
 	}
 	f := it.refusal.Refusal

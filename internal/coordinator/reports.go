@@ -164,10 +164,7 @@ func (rep *report) echoes(rd *round, position int) bool {
 	if rd.header.Final || rd.body.Absent(position) {
 		return false
 	}
-	b, e, sent := &rep.Result.Boundary, &rep.equivalent.Network, &rd.body.Update.Slices[position]
-	return b.Region == rep.Region && slices.Equal(b.Buses, e.Buses) && slices.Equal(b.Ties, e.Ties) &&
-		slices.Equal(b.Angles, sent.Angles) && slices.Equal(b.Prices, sent.Prices) &&
-		slices.Equal(b.TieShadows, sent.TieShadows) && b.Relaxed == sent.Relaxed
+	return rep.Result.Boundary.Matches(&rep.equivalent.Network, &rd.body.Update.Slices[position])
 }
 
 // A problem is a round's inputs, laid out for the optimiser and for a proof.

@@ -103,9 +103,6 @@ func (r *Replica) addRound(h *protocol.Header) *round {
 
 func (r *Replica) onShare(s *seat, m *protocol.Share) error {
 	rd, err := r.observe(&m.Header)
-	if p := r.interval.proposal; rd == nil && p != nil && p.header == m.Header {
-		rd = p // it was committed under an earlier roster
-	}
 	if rd == nil {
 		return err
 	}

@@ -83,11 +83,14 @@ func (r *Replica) takeRound(leader *peer, body *protocol.Round) error {
 	if err := r.checkLineage(body); err != nil {
 		return err
 	}
-	if it.certified != nil && rd.certificate == nil && h.Round <= it.floor {
+	if it.certified != nil && rd.certificate == nil && h.Round <= it.certified.header.Round {
 		r.out.Post(leader.party, it.certified.certificate) // it does not know that the number is taken
 		return nil
 	}
 	rd.body, it.witnessing = body, &witnessing{round: rd}
+	if h.Final {
+		return nil
+	}
 	if rd.certificate != nil {
 		r.noteUse(rd)
 	}
@@ -135,7 +138,7 @@ func (r *Replica) checkStandIns(inputs protocol.Inputs) error {
 func (r *Replica) check(leader *peer, w *witnessing) {
 	it, rd, body := r.interval, w.round, w.round.body
 	p, missing := r.lookUp(body.Inputs)
-	if body.Header.Final {
+	if body.Header.Final && len(missing) == 0 {
 		missing = r.collectStandIns(body.Draft.Parts)
 	}
 	if len(missing) > 0 {
@@ -194,7 +197,7 @@ func (r *Replica) agreeOnAbsent(rd *round) (bool, error) {
 	it := r.interval
 	agreed, absent := true, 0
 	for _, s := range it.seats {
-		barred := len(r.barred) > 0 && r.barred[pool.Agent(s.region)]
+		barred := r.isBarred(s)
 		if !rd.body.Absent(s.position) {
 			agreed = agreed && !(barred && rd.header.Final) // the leader will soon hold the proof too
 			continue

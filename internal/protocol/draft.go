@@ -48,10 +48,6 @@ type Opening struct {
 	Path     Path
 }
 
-func (d *Draft) endorsementsDigest() Hash {
-	return pool.Digest("endorsements", pool.Fields(func(c *wire.Coder) { wire.List(c, &d.Endorsements, pool.MaxAgents) }))
-}
-
 func (d *Draft) verifyShape(r *pool.Roster) error {
 	if err := d.Head.Check(r); err != nil {
 		return err

@@ -21,7 +21,7 @@ type Header struct {
 
 	Previous Hash // the last saved dispatch
 	Parent   Hash // the header of the interval's last certified round
-	Inputs   Hash // the reports and stand-ins used; if Final, the endorsements
+	Inputs   Hash // the reports and stand-ins used; if Final, also the endorsements
 	Update   Hash // the root of the slices; if Final, the dispatch's digest
 
 	Signature pool.Signature

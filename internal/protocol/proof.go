@@ -61,7 +61,7 @@ func ProveDoubleReport(a, b *Report) *Proof {
 func ProveMiscomputation(r Round, m Materials) *Proof {
 	if r.Parent = nil; r.Draft != nil {
 		draft := *r.Draft
-		draft.Held, r.Draft = nil, &draft
+		draft.Held, r.Draft, m = nil, &draft, Materials{}
 	}
 	return &Proof{Offence: Miscomputation, Round: &r, Materials: m}
 }
@@ -148,19 +148,24 @@ func (p *Proof) verifyDoubleReport(r *pool.Roster) error {
 // or the accuser could have supplied the fault.
 func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
 	round := p.Round
-	if round.Parent != nil || round.Draft != nil && len(round.Draft.Held) > 0 {
-		return errors.New("the proof holds more than its header commits to")
+	m := &p.Materials
+	if round.Parent != nil || round.Draft != nil && len(round.Draft.Held)+len(m.Reports)+len(m.Equivalents)+len(m.StandIns) > 0 {
+		return errors.New("the proof holds more than it needs")
 	}
 	if err := round.Verify(r); err != nil {
 		return err
 	}
-	problem, err := p.Materials.Problem(r, round.Header.Interval, round.Inputs)
-	switch {
-	case err != nil:
+	if round.Header.Final {
+		if round.Draft.CheckEndorsements(r) == nil {
+			return errors.New("every region signed its part of that dispatch")
+		}
+		return nil
+	}
+	problem, err := m.Problem(r, round.Header.Interval, round.Inputs)
+	if err != nil {
 		return err
-	case round.Header.Final && round.Draft.CheckEndorsements(r) == nil:
-		return errors.New("every region signed its part of that dispatch")
-	case !round.Header.Final && admm.NewSolver().Check(problem, round.Update) != admm.Contradicts:
+	}
+	if admm.NewSolver().Check(problem, round.Update) != admm.Contradicts {
 		return errors.New("that update follows from its reports, as far as rounding lets anyone tell")
 	}
 	return nil

@@ -15,7 +15,7 @@ type Round struct {
 	Header Header
 	Parent *Certificate // of Header.Parent; nil in the first round
 
-	Inputs Inputs       // unless the round is final
+	Inputs Inputs       // if the round is final, the reports that hold its results
 	Update *admm.Update // unless the round is final
 	Draft  *Draft       // if it is
 }
@@ -63,10 +63,13 @@ func (r *Round) tree() *merkle.Tree {
 
 // roots are what the header's Inputs and Update must be.
 func (r *Round) roots() (inputs, update Hash) {
-	if r.Draft != nil {
-		return r.Draft.endorsementsDigest(), r.Draft.Head.Digest()
+	if r.Draft == nil {
+		return pool.Digest("inputs", &r.Inputs), r.tree().Root()
 	}
-	return pool.Digest("inputs", &r.Inputs), r.tree().Root()
+	return pool.Digest("final-inputs", pool.Fields(func(c *wire.Coder) {
+		r.Inputs.Code(c)
+		wire.List(c, &r.Draft.Endorsements, pool.MaxAgents)
+	})), r.Draft.Head.Digest()
 }
 
 // Sign commits the header to the round's content, and signs it.
@@ -82,12 +85,13 @@ func (r *Round) Verify(roster *pool.Roster) error {
 	if err := r.Header.Verify(roster); err != nil {
 		return err
 	}
+	if n := len(roster.Agents); len(r.Inputs) != n || !r.Header.Final && len(r.Update.Slices) != n {
+		return fmt.Errorf("the round is not for %d regions", n)
+	}
 	if r.Header.Final {
 		if err := r.Draft.verifyShape(roster); err != nil {
 			return err
 		}
-	} else if n := len(roster.Agents); len(r.Inputs) != n || len(r.Update.Slices) != n {
-		return fmt.Errorf("the update is not for %d regions", n)
 	}
 	if inputs, update := r.roots(); inputs != r.Header.Inputs || update != r.Header.Update {
 		return errors.New("the round's content is not what its header commits to")
@@ -165,12 +169,11 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 func (r *Round) Code(c *wire.Coder) {
 	r.Header.Code(c)
 	wire.Optional(c, &r.Parent)
-	if r.Header.Final {
+	if r.Inputs.Code(c); r.Header.Final {
 		wire.Ref(c, &r.Draft)
-		return
+	} else {
+		wire.Ref(c, &r.Update)
 	}
-	r.Inputs.Code(c)
-	wire.Ref(c, &r.Update)
 }
 
 func (in *Inputs) Code(c *wire.Coder) { wire.List(c, (*[]Input)(in), pool.MaxAgents) }
