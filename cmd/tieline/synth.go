@@ -64,10 +64,14 @@ func describeWorkload(out io.Writer, name string, w *workload.Workload) {
 	for _, r := range regions {
 		smallest, largest, tieEnds = min(smallest, len(r.Buses)), max(largest, len(r.Buses)), tieEnds+len(r.Ties)
 	}
-	fmt.Fprintf(out, "%s: %s, %s, %s (%s), %s of %d to %d buses, %s\n", name,
+	sizes := plural(largest, "bus", "buses")
+	if smallest < largest {
+		sizes = fmt.Sprintf("%d to %s", smallest, sizes)
+	}
+	fmt.Fprintf(out, "%s: %s, %s, %s (%s), %s of %s, %s\n", name,
 		plural(len(w.Case.Buses), "bus", "buses"), plural(len(w.Case.Gens), "generator", "generators"),
 		plural(len(w.Case.Branches), "branch", "branches"), plural(tieEnds/2, "tie", "ties"),
-		plural(len(regions), "region", "regions"), smallest, largest, plural(w.Scenario.Intervals, "interval", "intervals"))
+		plural(len(regions), "region", "regions"), sizes, plural(w.Scenario.Intervals, "interval", "intervals"))
 }
 
 func plural(n int, one, many string) string {

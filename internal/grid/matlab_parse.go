@@ -3,6 +3,7 @@ package grid
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -88,6 +89,9 @@ func (p *parser) function(first token) error {
 	if bracketed && p.next().text != "]" {
 		return p.errorAt(first.line, "this is a MATPOWER version 1 case: %s", resave)
 	}
+	if t.text == "" || endsWord[t.text[0]] {
+		return p.errorAt(first.line, "the function line must read: function mpc = NAME")
+	}
 	after := p.next()
 	if after.text == "=" && len(p.tables) == 0 {
 		p.result = t.text
@@ -95,11 +99,19 @@ func (p *parser) function(first token) error {
 	return p.skip(after)
 }
 
-// skip passes over the rest of a statement, however many lines its brackets span.
+// skip passes over the rest of a statement, however many lines its brackets
+// span. An assignment may hide in it after a comma, as in "if x, mpc.bus = y".
 func (p *parser) skip(first token) error {
-	depth := 0
+	depth, target := 0, token{}
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
+		if field, ok := strings.CutPrefix(t.text, p.result+"."); ok && slices.Contains(neededFields, field) {
+			target = t
+		}
 		switch t.text {
+		case "=":
+			if target.text != "" {
+				return p.computed(target)
+			}
 		case "[", "{", "(":
 			depth++
 		case "]", "}", ")":

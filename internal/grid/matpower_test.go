@@ -153,6 +153,7 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 		{"mpc.gencost", "mpc.cost", "26: the file ends without mpc.gencost"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc.bus(:, 3) = 0;", "26: mpc.bus is computed"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc = scale_load(2, mpc);", "26: mpc is computed"},
+		{"9 0 0;\n];", "9 0 0;\n];\nif 1, mpc.gen(1, 9) = 0; end", "26: mpc.gen is computed"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc.gen = [];", "26: mpc.gen is computed"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc.names = {", "26: a bracket that opens here"},
 	} {
