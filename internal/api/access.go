@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// An access says who may use a route.
+type access int
+
+const (
+	anyone  access = iota // probes, which tell nothing but health
+	readers               // members, and everyone if reading is public
+	members               // whoever has a token, or is on this machine
+	owner                 // only with the replica's own token
+)
+
+func (s *Server) authorise(w http.ResponseWriter, req *http.Request, need access) error {
+	onLoopback := arrivedOnLoopback(req)
+	if need != anyone && !onLoopback && req.TLS == nil {
+		return &failure{http.StatusForbidden, "unauthorized", "off loopback this API needs TLS"}
+	}
+	token := presented(req)
+	matches := func(known string) bool { return known != "" && equal(token, known) }
+	switch {
+	case need == anyone, need == readers && s.config.PublicRead, matches(s.config.Token):
+		return nil
+	case need == owner:
+	case slices.ContainsFunc(s.config.ReadTokens, matches):
+		return nil
+	// A web page can point a name of its own at 127.0.0.1, and a proxy can
+	// pass strangers on to it. Neither is a user on this machine.
+	case onLoopback && isLoopback(req.Host) && req.Header.Get("X-Forwarded-For") == "" && req.Header.Get("Forwarded") == "":
+		return nil
+	}
+	w.Header().Set("WWW-Authenticate", `Basic realm="Tieline: give a token as the password"`)
+	return &failure{http.StatusUnauthorized, "unauthorized", "this needs a token of this replica: send Authorization: Bearer TOKEN"}
+}
+
+// presented is the request's token. A browser gives it as a password.
+func presented(req *http.Request) string {
+	if _, password, ok := req.BasicAuth(); ok {
+		return password
+	}
+	scheme, token, _ := strings.Cut(req.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}
+
+// equal compares hashes, so that its time tells not even a token's length.
+func equal(a, b string) bool {
+	x, y := sha256.Sum256([]byte(a)), sha256.Sum256([]byte(b))
+	return subtle.ConstantTimeCompare(x[:], y[:]) == 1
+}
+
+func arrivedOnLoopback(req *http.Request) bool {
+	local, ok := req.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	return ok && isLoopback(local.String()) && isLoopback(req.RemoteAddr)
+}
+
+func isLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		host = strings.Trim(address, "[]")
+	}
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// CheckAddress refuses to put the API on a network without TLS.
+func CheckAddress(address string, hasTLS bool) error {
+	if !hasTLS && !isLoopback(address) {
+		return fmt.Errorf(`the API at %s would be open to the network without TLS: set "tls_cert" and "tls_key", or listen on 127.0.0.1`, address)
+	}
+	return nil
+}
+
+// Serve answers on a listener, with TLS if the PEM files are named, until ctx
+// ends. It then lets the requests in flight finish, and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, certFile, keyFile string) error {
+	defer listener.Close()
+	server := &http.Server{
+		Handler: s, ReadTimeout: ioTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		TLSConfig:   &tls.Config{MinVersion: tls.VersionTLS12},
+		ErrorLog:    slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx }, // ends streams and long polls
+	}
+	failed := make(chan error, 1)
+	go func() {
+		if certFile == "" {
+			failed <- server.Serve(listener)
+		} else {
+			failed <- server.ServeTLS(listener, certFile, keyFile)
+		}
+	}()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("the API: %w", err)
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(grace); errors.Is(err, context.DeadlineExceeded) {
+		server.Close()
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A settled is a record of the ledger, with its outcome's document.
+type settled struct {
+	*protocol.Record
+	document []byte
+}
+
+// A cache holds the outcomes that everyone asks for. The clients that wait for
+// an interval all wake at once, and share one reading of it.
+type cache struct {
+	mu      sync.Mutex
+	entries []*entry // least recently used first
+}
+
+type entry struct {
+	interval uint64
+	load     func() (*settled, error)
+}
+
+func (c *cache) get(interval uint64, load func() (*settled, error)) (*settled, error) {
+	c.mu.Lock()
+	e := &entry{interval, sync.OnceValues(load)}
+	if i := slices.IndexFunc(c.entries, func(e *entry) bool { return e.interval == interval }); i >= 0 {
+		e = c.entries[i]
+		c.entries = slices.Delete(c.entries, i, i+1)
+	} else if len(c.entries) == cachedOutcomes {
+		c.entries = slices.Delete(c.entries, 0, 1)
+	}
+	c.entries = append(c.entries, e)
+	c.mu.Unlock()
+
+	value, err := e.load()
+	if err != nil { // the record may be repaired by the next time
+		c.mu.Lock()
+		c.entries = slices.DeleteFunc(c.entries, func(other *entry) bool { return other == e })
+		c.mu.Unlock()
+	}
+	return value, err
+}
+
+func (s *Server) load(interval uint64) (*settled, error) {
+	record, err := s.replica.Record(interval)
+	if err != nil {
+		return nil, err
+	}
+	doc, err := document.WriteOutcome(s.replica.Pool(), &record.Outcome)
+	return &settled{record, doc}, err
+}
+
+// cached returns an outcome that is in demand.
+func (s *Server) cached(interval uint64) (*settled, error) {
+	return s.recent.get(interval, func() (*settled, error) { return s.load(interval) })
+}
+
+// outcome returns any settled outcome. History neither displaces the newest
+// from the cache, nor takes more than a few cores from the running interval.
+func (s *Server) outcome(ctx context.Context, interval uint64) (*settled, error) {
+	if latest, _ := s.replica.Settled(); interval+1 >= latest {
+		return s.cached(interval)
+	}
+	return inTurn(ctx, s, interval, s.load)
+}
+
+// record is outcome without the document.
+func (s *Server) record(ctx context.Context, interval uint64) (*protocol.Record, error) {
+	return inTurn(ctx, s, interval, s.replica.Record)
+}
+
+func inTurn[T any](ctx context.Context, s *Server, interval uint64, read func(uint64) (*T, error)) (*T, error) {
+	select {
+	case s.encoders <- struct{}{}:
+		defer s.encoders.release()
+		return read(interval)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,50 @@
+package api
+
+import "time"
+
+// Whatever clients ask, these bound what the API takes from its replica.
+const (
+	// maxRequests are served at once. Fewer of them may be waiting for an
+	// interval, so that those cannot crowd out the rest.
+	maxRequests = 640
+	maxWaiters  = 512
+	// maxEncoders is how many old outcomes are read and laid out at once. The
+	// newest never waits behind them.
+	maxEncoders = 4
+	// cachedOutcomes covers the newest outcomes and the dispatch in force.
+	cachedOutcomes = 4
+
+	// maxOutcomes and maxPageBytes end a page of history.
+	maxOutcomes  = 100
+	maxPageBytes = 32 << 20
+	// maxSpan is the most intervals in any other range: a day's.
+	maxSpan = 288
+	// defaultSummaries is how many of the newest are listed if no range is given.
+	defaultSummaries = 48
+
+	maxAmendmentBytes = 32 << 20
+	maxHeaderBytes    = 16 << 10
+
+	maxWait     = time.Minute
+	syncTimeout = 2 * time.Second
+	// keepAlive is how often an idle stream shows that it is still there.
+	keepAlive = 15 * time.Second
+	// ioTimeout is how long a client may take to send its request, or to
+	// accept one write.
+	ioTimeout       = 30 * time.Second
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+type semaphore chan struct{}
+
+func (s semaphore) try() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s semaphore) release() { <-s }

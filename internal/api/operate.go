@@ -1,0 +1,101 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tieline.dev/tieline/docs"
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// A status is how one replica is, by its own account and with no read barrier.
+type status struct {
+	Replica     int       `json:"replica"`
+	Pool        string    `json:"pool"`
+	Fingerprint pool.Hash `json:"fingerprint"`
+	Version     int       `json:"version"`
+	HeldBack    bool      `json:"held_back"`
+	Leader      int       `json:"leader"`
+	Term        uint64    `json:"term"`
+	Settled     uint64    `json:"settled"`
+	// LastKnown is what this replica's own ledger ends on. It is unconfirmed.
+	LastKnown *standing            `json:"last_known,omitempty"`
+	Snapshot  coordinator.Snapshot `json:"snapshot"`
+}
+
+func (s *Server) status(w http.ResponseWriter, _ *http.Request) error {
+	p, snapshot := s.replica.Pool(), s.replica.Snapshot()
+	latest, _ := s.replica.Settled()
+	known, _ := s.standing(latest) // a damaged record must not hide the rest
+	return writeJSON(w, http.StatusOK, status{
+		s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
+		snapshot.HeldBack, snapshot.Leader, snapshot.Term, latest, known, snapshot,
+	})
+}
+
+func (s *Server) pool(w http.ResponseWriter, _ *http.Request) error {
+	writeBody(w, http.StatusOK, "application/json", s.replica.Pool().Marshal())
+	return nil
+}
+
+// amend needs no more than a member's token: the amendment's authority is the
+// consents that it carries.
+func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
+	var a pool.Amendment
+	decoder := json.NewDecoder(http.MaxBytesReader(w, req.Body, maxAmendmentBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&a); err != nil {
+		return badRequest("the body is not an amendment: %.200s", err)
+	}
+	if _, err := s.replica.Pool().Amend(&a); err != nil {
+		return &failure{http.StatusConflict, "rejected", err.Error()}
+	}
+	if err := s.replica.Amend(req.Context(), &a); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"version": s.replica.Pool().Current().Version})
+}
+
+func (s *Server) open(w http.ResponseWriter, req *http.Request) error {
+	n, err := parseInterval("the path's n", req.PathValue("n"))
+	if err != nil {
+		return err
+	}
+	if !s.replica.Pool().Current().Settings.OnDemand() {
+		return &failure{http.StatusConflict, "rejected", "this pool opens its intervals by the clock"}
+	}
+	if err := s.replica.Open(n); err != nil {
+		return &failure{http.StatusConflict, "rejected", err.Error()}
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"interval": n})
+}
+
+func (s *Server) live(w http.ResponseWriter, _ *http.Request) error {
+	writeBody(w, http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
+	return nil
+}
+
+// ready succeeds if a read of the dispatch in force would.
+func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
+	latest, confirmed := s.sync(req.Context())
+	if !confirmed {
+		return errNoMajority
+	}
+	if _, err := s.standing(latest); err != nil {
+		return err
+	}
+	return s.live(w, req)
+}
+
+func (s *Server) metrics(w http.ResponseWriter, req *http.Request) error {
+	promhttp.HandlerFor(s.replica.Metrics(), promhttp.HandlerOpts{}).ServeHTTP(w, req)
+	return nil
+}
+
+func (s *Server) openAPI(w http.ResponseWriter, _ *http.Request) error {
+	writeBody(w, http.StatusOK, "application/yaml", docs.OpenAPI)
+	return nil
+}

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tieline.dev/tieline/internal/market"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// settledParam reads the path's interval, and sees that the ledger holds it.
+func (s *Server) settledParam(req *http.Request) (uint64, error) {
+	n, err := parseInterval("the path's n", req.PathValue("n"))
+	if err != nil {
+		return 0, err
+	}
+	wait, err := waitParam(req)
+	if err != nil {
+		return 0, err
+	}
+	if latest, _ := s.replica.Settled(); wait > 0 && latest < n {
+		if !s.waiters.try() {
+			return 0, errBusy
+		}
+		defer s.waiters.release()
+		s.await(req.Context(), n, wait)
+	}
+	switch latest, confirmed := s.reach(req.Context(), n); {
+	case !confirmed:
+		return 0, errNoMajority
+	case latest < n:
+		return 0, errUnknown
+	}
+	return n, nil
+}
+
+// interval serves a bare document, so that the body can be saved and verified
+// as it is. What is not signed goes in the headers.
+func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
+	n, err := s.settledParam(req)
+	if err != nil {
+		return err
+	}
+	o, err := s.outcome(req.Context(), n)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Tieline-State", string(market.StateAfter(&o.Outcome)))
+	w.Header().Set("Tieline-Rounds", strconv.Itoa(int(o.Rounds)))
+	w.Header().Set("Tieline-Elapsed-Ms", strconv.FormatInt(o.ElapsedMs, 10))
+	writeBody(w, http.StatusOK, "application/json", o.document)
+	return nil
+}
+
+// A standing says which dispatch holds after the newest settled interval.
+type standing struct {
+	Latest  uint64       `json:"latest"`
+	InForce uint64       `json:"in_force"`
+	State   market.State `json:"state"`
+	AgeMs   *int64       `json:"age_ms,omitempty"` // since the dispatch's interval opened
+
+	dispatch, refusal *settled
+}
+
+func (s *Server) standing(latest uint64) (*standing, error) {
+	st := &standing{State: market.None}
+	if latest == 0 {
+		return st, nil
+	}
+	o, err := s.cached(latest)
+	if err != nil {
+		return nil, err
+	}
+	st.Latest, st.State = o.Outcome.Last(), market.StateAfter(&o.Outcome)
+	if !o.Outcome.Saved() {
+		st.refusal = o
+	}
+	if st.InForce, _ = o.Outcome.InForce(); st.InForce > 0 {
+		if st.dispatch, err = s.cached(st.InForce); err != nil {
+			return nil, err
+		}
+		st.AgeMs = new(max(0, time.Now().UnixMilli()-st.dispatch.Outcome.Head.OpenedMs))
+	}
+	return st, nil
+}
+
+// inForce serves the dispatch in force. Without a majority it still says what
+// it last knew, but as an error, which no program will take for an answer.
+func (s *Server) inForce(w http.ResponseWriter, req *http.Request) error {
+	latest, confirmed := s.sync(req.Context())
+	st, err := s.standing(latest)
+	if err != nil {
+		return err
+	}
+	answer, status := struct {
+		Confirmed bool `json:"confirmed"`
+		*failure
+		*standing
+	}{Confirmed: confirmed, standing: st}, http.StatusOK
+	if !confirmed {
+		answer.failure, status = errNoMajority, errNoMajority.status
+	}
+	head, err := json.Marshal(answer)
+	if err != nil {
+		return err
+	}
+	// The documents are spliced in, so that they are neither copied nor parsed.
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	w.Write(bytes.TrimSuffix(head, []byte("}")))
+	for _, part := range []struct {
+		key string
+		*settled
+	}{{"refusal", st.refusal}, {"dispatch", st.dispatch}} {
+		if part.settled != nil {
+			fmt.Fprintf(w, ",%q:", part.key)
+			w.Write(part.document)
+		}
+	}
+	fmt.Fprint(w, "}")
+	return nil
+}
+
+// history serves a page of documents, one at a time from the ledger.
+func (s *Server) history(w http.ResponseWriter, req *http.Request) error {
+	r, err := s.spanParams(req, 1)
+	if err != nil {
+		return err
+	} else if !r.confirmed {
+		return errNoMajority
+	}
+	w.Header().Set("Content-Type", "application/json")
+	opening, next, size := `{"outcomes":[`, r.from, 0
+	for count := 0; next <= r.to && count < maxOutcomes && size < maxPageBytes; count++ {
+		o, err := s.outcome(req.Context(), next)
+		if err != nil && count == 0 {
+			return err
+		} else if err != nil {
+			break // the next page starts here, and reports it
+		}
+		fmt.Fprint(w, opening)
+		if _, err := w.Write(o.document); err != nil {
+			s.abort(req, err)
+		}
+		opening, next, size = ",\n", o.Outcome.Last()+1, size+len(o.document)
+	}
+	if size == 0 {
+		fmt.Fprint(w, opening)
+	}
+	fmt.Fprintf(w, `],"next":%d,"more":%t}`, next, next <= r.to)
+	return nil
+}
+
+func (s *Server) market(w http.ResponseWriter, req *http.Request) error {
+	table, err := market.Lookup(req.PathValue("table"))
+	if err != nil {
+		return &failure{http.StatusNotFound, "not_found", err.Error()}
+	}
+	r, err := s.spanParams(req, 1)
+	if err != nil {
+		return err
+	} else if !r.confirmed {
+		return errNoMajority
+	} else if err := r.bounded(); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%d-%d.csv"`, table.Name, r.from, r.to))
+	out := market.CSV(w, table)
+	err = table.Walk(s.replica.Pool().Current().Settings, r.from, r.to, func(n uint64) (*protocol.Outcome, error) {
+		record, err := s.record(req.Context(), n)
+		if err != nil {
+			return nil, err
+		}
+		return &record.Outcome, nil
+	}, out.Row)
+	if err != nil {
+		s.abort(req, err)
+	}
+	out.Flush()
+	return nil
+}

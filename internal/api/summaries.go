@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"tieline.dev/tieline/internal/market"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A summary is an outcome at a glance. It carries no signature.
+type summary struct {
+	Interval  uint64         `json:"interval"`
+	First     uint64         `json:"first_interval"`
+	Status    string         `json:"status"`
+	State     market.State   `json:"state"`
+	InForce   uint64         `json:"in_force"`
+	Digest    pool.Hash      `json:"digest"`
+	Reason    string         `json:"reason,omitempty"`
+	OpenedMs  int64          `json:"opened_ms,omitempty"`
+	Absent    []int          `json:"absent"`
+	Totals    *market.Totals `json:"totals,omitempty"`
+	Rounds    uint32         `json:"rounds"`
+	ElapsedMs int64          `json:"elapsed_ms"`
+	Proofs    []proofNote    `json:"proofs"`
+}
+
+func summarise(r *protocol.Record) summary {
+	o := &r.Outcome
+	sum := summary{
+		Status: "refused", State: market.StateAfter(o), Digest: o.Digest(), Absent: []int{},
+		Rounds: r.Rounds, ElapsedMs: r.ElapsedMs, Proofs: []proofNote{},
+	}
+	sum.First, sum.Interval = o.Span()
+	sum.InForce, _ = o.InForce()
+	if o.Saved() {
+		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(market.Sum(o.Parts...))
+		sum.Absent = append(sum.Absent, o.Head.Absent...)
+	} else {
+		sum.Reason = o.Refusal.Reason
+	}
+	for _, in := range r.Incidents {
+		sum.Proofs = append(sum.Proofs, noteOf(in))
+	}
+	return sum
+}
+
+// eachRecord visits the records that cover a span, in order.
+func (s *Server) eachRecord(ctx context.Context, r span, visit func(*protocol.Record)) error {
+	if err := r.bounded(); err != nil {
+		return err
+	}
+	for next := r.from; next <= r.to; {
+		record, err := s.record(ctx, next)
+		if err != nil {
+			return err
+		}
+		visit(record)
+		next = record.Outcome.Last() + 1
+	}
+	return nil
+}
+
+// summaries is for people to look at, so it answers without a majority too.
+func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
+	r, err := s.spanParams(req, defaultSummaries)
+	if err != nil {
+		return err
+	}
+	list := []summary{}
+	if err := s.eachRecord(req.Context(), r, func(record *protocol.Record) { list = append(list, summarise(record)) }); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"confirmed": r.confirmed, "summaries": list})
+}
+
+type regionSummary struct {
+	Region  int    `json:"region"`
+	Absent  bool   `json:"absent"`
+	Covered uint64 `json:"covered"`
+	market.Totals
+	Binding []binding `json:"binding"`
+}
+
+type binding struct {
+	Branch      int     `json:"branch"`
+	ShadowPrice float64 `json:"shadow_price"`
+}
+
+// regions sums up, region by region, the dispatch in force after an interval.
+func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
+	n, err := s.settledParam(req)
+	if err != nil {
+		return err
+	}
+	record, err := s.record(req.Context(), n)
+	if err != nil {
+		return err
+	}
+	sum := summarise(record)
+	if !record.Outcome.Saved() && sum.InForce > 0 {
+		if record, err = s.record(req.Context(), sum.InForce); err != nil {
+			return err
+		}
+	}
+	list := []regionSummary{}
+	for _, part := range record.Outcome.Parts {
+		region := regionSummary{part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, market.Sum(part), []binding{}}
+		for _, c := range part.Outputs.Constraints {
+			region.Binding = append(region.Binding, binding{c.Branch, c.Shadow})
+		}
+		list = append(list, region)
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": list})
+}

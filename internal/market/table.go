@@ -1,0 +1,126 @@
+package market
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Table is one kind of market data, with rows for each region's part.
+type Table struct {
+	Name    string
+	columns []string
+	rows    func(part *protocol.Part, energy float64, emit func(...any))
+}
+
+// Tables are all that there are. The columns of prices are gridstatus's.
+var Tables = []Table{
+	{"prices", []string{"Market", "Location", "Location Type", "LMP", "Energy", "Congestion", "Loss"},
+		func(part *protocol.Part, energy float64, emit func(...any)) {
+			for _, p := range part.Outputs.Prices {
+				emit("REAL_TIME_5_MIN", p.Bus, "Node", p.LMP, energy, round(p.LMP-energy, 1e6), 0)
+			}
+		}},
+	{"setpoints", []string{"Generator", "MW"},
+		func(part *protocol.Part, _ float64, emit func(...any)) {
+			for _, g := range part.Outputs.Gens {
+				emit(g.Gen, g.MW)
+			}
+		}},
+	{"constraints", []string{"Branch", "Direction", "Shadow Price"},
+		func(part *protocol.Part, _ float64, emit func(...any)) {
+			for _, c := range part.Outputs.Constraints {
+				direction := "from-to"
+				if c.Shadow < 0 {
+					direction = "to-from"
+				}
+				emit(c.Branch, direction, c.Shadow)
+			}
+		}},
+	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Cost", "Load Payment", "Generator Revenue", "Net Payment"},
+		func(part *protocol.Part, _ float64, emit func(...any)) {
+			t := Sum(*part)
+			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, t.MeanLMP, t.CostPerH,
+				t.LoadPaymentPerH, t.GenRevenuePerH, round(t.LoadPaymentPerH-t.GenRevenuePerH, 1e4))
+		}},
+}
+
+// Lookup finds a table by its name.
+func Lookup(name string) (*Table, error) {
+	var names []string
+	for i := range Tables {
+		if names = append(names, Tables[i].Name); Tables[i].Name == name {
+			return &Tables[i], nil
+		}
+	}
+	return nil, fmt.Errorf("there is no table %.40q; choose one of %s", name, strings.Join(names, ", "))
+}
+
+// Columns are the table's headings. Source Interval is the interval in which
+// the row's region computed its values: an earlier one if the region is absent
+// or the interval was refused.
+func (t *Table) Columns() []string {
+	return slices.Concat([]string{"Interval Start", "Interval End"}, t.columns, []string{"Region", "Interval", "State", "Source Interval"})
+}
+
+// Walk emits the rows of the intervals from one to another, which must all be
+// settled. A refused interval repeats the dispatch that stayed in force, which
+// is what the market settles on. A row's memory is reused for the next.
+func (t *Table) Walk(s pool.Settings, from, to uint64, get func(uint64) (*protocol.Outcome, error), emit func(row []any) error) error {
+	var o, dispatch *protocol.Outcome
+	var err error
+	for n := from; n <= to; n++ {
+		if n > o.Last() {
+			if o, err = get(n); err != nil {
+				return err
+			}
+		}
+		switch inForce, _ := o.InForce(); {
+		case inForce == 0:
+			continue
+		case o.Saved():
+			dispatch = o
+		case dispatch.Last() != inForce:
+			if dispatch, err = get(inForce); err != nil {
+				return err
+			}
+		}
+		if err := t.interval(s, n, o, dispatch, emit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Table) interval(s pool.Settings, n uint64, o, dispatch *protocol.Outcome, emit func([]any) error) (err error) {
+	start, end := span(s, n, o)
+	energy, state := Sum(dispatch.Parts...).MeanLMP, string(StateAfter(o))
+	var row []any
+	for i := range dispatch.Parts {
+		part := &dispatch.Parts[i]
+		t.rows(part, energy, func(values ...any) {
+			if err == nil {
+				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered)
+				err = emit(row)
+			}
+		})
+	}
+	return err
+}
+
+// span is when an interval starts and ends, in UTC. In a pool that runs on
+// demand only a saved interval has a start, and none has an end.
+func span(s pool.Settings, n uint64, o *protocol.Outcome) (start, end string) {
+	format := func(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+	switch {
+	case !s.OnDemand():
+		return format(s.Opening(n)), format(s.Opening(n + 1))
+	case o.Saved():
+		return format(time.UnixMilli(o.Head.OpenedMs)), ""
+	}
+	return "", ""
+}
