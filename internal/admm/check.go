@@ -72,7 +72,7 @@ func (m *market) fits(u *Update) bool {
 }
 
 // read is the inverse of update. It fails if the slices disagree on a tie,
-// price an open one, or measure angles from anywhere but the roots.
+// price an open one, exceed the ceiling, or measure angles from anywhere but the roots.
 func (m *market) read(u *Update) (p *point, ok bool) {
 	p, ok = m.newPoint(), true
 	priced := 0
@@ -96,9 +96,9 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 	}
 	for island, root := range m.roots {
 		p.multipliers[island] = -p.prices[root]
-		ok = ok && p.angles[root] == 0 && within(maxMultiplier, p.prices[root])
+		ok = ok && p.angles[root] == 0
 	}
-	return p, ok && priced == 0
+	return p, ok && priced == 0 && within(m.ceiling, p.multipliers...)
 }
 
 // A fault is the equation that a point misses by the most tolerances.

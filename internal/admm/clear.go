@@ -30,12 +30,12 @@ type clearing struct {
 // clear solves the market, starting from the multipliers of an earlier one. If
 // it runs out of passes or work, the point that it returns will fail the check.
 func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
-	c := &clearing{market: m, point: m.newPoint(), factors: factors, member: make([]bool, len(m.rows))}
+	c := &clearing{market: m, point: m.newPoint(), factors: factors, dual: dual{ceiling: m.ceiling}, member: make([]bool, len(m.rows))}
 	var start []int
 	for j := range m.rows {
 		r := &m.rows[j]
 		if multiplier := warm[r.key]; (multiplier != 0 || r.lowMW == r.highMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
-			start, c.point.multipliers[j] = append(start, j), multiplier
+			start, c.point.multipliers[j] = append(start, j), min(max(multiplier, -m.ceiling), m.ceiling)
 		}
 	}
 	// The old multipliers alone say little about which other rows are breached,

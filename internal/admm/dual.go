@@ -18,7 +18,8 @@ var (
 // A dual is a market cut down to a working set of rows: a small dense convex
 // problem, solved by an active-set method that starts from the last solution.
 type dual struct {
-	rows []dualRow
+	rows    []dualRow
+	ceiling float64 // on the size of a multiplier
 	// response[i][j] is how far row i's flow falls as row j's multiplier rises.
 	response [][]float64
 	active   []int // the rows held at a bound, in the order of factor
@@ -43,9 +44,9 @@ func (r *dualRow) targetMW() float64 {
 }
 
 // room returns how much of a step the multiplier can take, and where it then
-// stops: at zero, unless the row is an equation, or at the largest multiplier.
-func (r *dualRow) room(step float64) (share, stop float64) {
-	stop = math.Copysign(maxMultiplier, step)
+// stops: at zero, unless the row is an equation, or at the ceiling.
+func (r *dualRow) room(step, ceiling float64) (share, stop float64) {
+	stop = math.Copysign(ceiling, step)
 	if step*r.side < 0 && r.lowMW != r.highMW {
 		stop = 0
 	}
@@ -58,7 +59,7 @@ func (r *dualRow) room(step float64) (share, stop float64) {
 // wish returns by how many MW an inactive row wants to become active.
 func (r *dualRow) wish() (mw, side float64) {
 	switch {
-	case r.multiplier > 0: // at the largest multiplier, and perhaps no longer in need of it
+	case r.multiplier > 0: // at the ceiling, and perhaps no longer in need of it
 		return r.highMW - r.flowMW, 1
 	case r.multiplier < 0:
 		return r.flowMW - r.lowMW, -1
@@ -101,14 +102,14 @@ func (d *dual) solve() (work int) {
 		d.factor.solve(step)
 		share, blocker, stop := 1.0, -1, 0.0
 		for k, j := range d.active {
-			if room, at := d.rows[j].room(step[k]); room < share {
+			if room, at := d.rows[j].room(step[k], d.ceiling); room < share {
 				share, blocker, stop = room, k, at
 			}
 		}
 		clear(fall)
 		for k, j := range d.active {
 			r := &d.rows[j]
-			r.multiplier = min(max(r.multiplier+share*step[k], -maxMultiplier), maxMultiplier)
+			r.multiplier = min(max(r.multiplier+share*step[k], -d.ceiling), d.ceiling)
 			r.change += share * step[k]
 			addScaled(fall, share*step[k], d.response[j])
 		}

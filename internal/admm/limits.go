@@ -31,7 +31,8 @@ const (
 	settledMismatchMW = 1e-6
 	settledOverloadMW = 1e-4
 	settledPrice      = 1e-6 // $/MWh, up to ordinaryPrice
-	ordinaryPrice     = 100  // above it, tolerances grow with the price, as rounding does
+	ordinaryPrice     = 100  // above it, slopes are capped lower, so prices settle less finely:
+	maxPriceLeeway    = 30   // by up to this factor
 )
 
 // An absent region's outputs are fixed, and may pin a line at its limit or be
@@ -47,8 +48,9 @@ const (
 // Runaway prices.
 const (
 	probePrice    = 1e5  // from here on, regions help to look for a proof of infeasibility
-	maxMultiplier = 1e11 // a limit gives way at this price, so that every market clears
-	provenMissMW  = 5e-5 // a smaller miss could be rounding
+	maxMultiplier = 1e11 // see market.ceiling
+	ceilingStep   = 30
+	provenMissMW  = 1e-6 // a smaller miss could be rounding
 )
 
 // Bounds on work and memory.

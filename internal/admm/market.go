@@ -14,6 +14,10 @@ type market struct {
 	*network
 	in      []Input
 	relaxed bool
+	// At a multiplier of ceiling, a row gives way, so that every market clears.
+	// It rises only as fast as prices do: far above them, the linear models
+	// would promise absurd outputs, and thousands of lines would bind.
+	ceiling float64
 	// rows are each island's balance, then the ties, then each region's lines.
 	// A balance's multiplier is minus the price at the island's root, and any
 	// other is a shadow price.
@@ -45,6 +49,7 @@ type point struct {
 
 func newMarket(n *network, in []Input) *market {
 	m := &market{network: n, in: in, relaxed: slices.ContainsFunc(in, func(in Input) bool { return in.StandIn != nil })}
+	m.ceiling = min(max(probePrice, ceilingStep*m.echo(func(r *Report) float64 { return r.Peak })), maxMultiplier)
 	m.rows = make([]row, 0, len(n.roots)+len(n.ties)+8*len(in))
 	for island, movable := range m.movableIslands() {
 		r := row{key: rowKey{root: n.busID(n.roots[island])}, input: n.owner(n.roots[island])}
@@ -149,10 +154,10 @@ func (m *market) flowMW(p *point, j int) float64 {
 }
 
 // breachMW is how far row j is from where its multiplier says it should be.
-// At the largest multiplier, a row is allowed past its bound.
+// At the ceiling, a row is allowed past its bound.
 func (m *market) breachMW(p *point, j int) float64 {
 	r, flow, multiplier := &m.rows[j], m.flowMW(p, j), p.multipliers[j]
-	if multiplier == maxMultiplier && flow > r.highMW || multiplier == -maxMultiplier && flow < r.lowMW {
+	if multiplier == m.ceiling && flow > r.highMW || multiplier == -m.ceiling && flow < r.lowMW {
 		return 0
 	}
 	return breachMW(flow, r.lowMW, r.highMW, multiplier)

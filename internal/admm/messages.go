@@ -46,11 +46,12 @@ type Report struct {
 	// W does, and no factor can make W slope downwards.
 	Slopes  [][]float64
 	Watched []Limit
-	Movable int     // how many generators can move
-	Eps     float64 // that of the update answered, or the one to open with
+	Movable int // how many generators can move
+	// Eps and Peak echo the update answered, so that a leader needs no memory.
+	Eps, Peak float64
 	// Residuals are those of the update answered; nil in an opening report.
 	Residuals *Residuals
-	// Reach answers an update whose Probe is set.
+	// Reach answers an update whose prices are running away.
 	Reach *Reach
 }
 
@@ -88,8 +89,8 @@ type Slice struct {
 type Signals struct {
 	Eps     float64 // the scale by which generators choose their slopes
 	ErrorMW float64 // what the coordinator's own solve left over, in the worst region
+	Peak    float64 // the largest multiplier; once it runs away, regions report their Reach
 	Closing bool    // this round may be the last, so settled regions may show their results
-	Probe   bool    // prices are running away, so regions report their Reach
 	Relaxed bool    // a region is absent, so every limit gives way by a kilowatt
 }
 
@@ -162,6 +163,7 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.List(c, &r.Watched, maxWatched)
 	wire.Uint(c, &r.Movable)
 	c.Float(&r.Eps)
+	c.Float(&r.Peak)
 	wire.Optional(c, &r.Residuals)
 	wire.Optional(c, &r.Reach)
 }
@@ -191,8 +193,8 @@ func (s *Slice) Code(c *wire.Coder) {
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
 	c.Float(&s.ErrorMW)
 	c.Float(&s.Eps)
+	c.Float(&s.Peak)
 	c.Bool(&s.Closing)
-	c.Bool(&s.Probe)
 	c.Bool(&s.Relaxed)
 }
 

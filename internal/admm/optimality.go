@@ -16,7 +16,7 @@ import (
 const (
 	signedMismatchMW = 2 * settledMismatchMW
 	signedOverloadMW = 3 * settledOverloadMW
-	signedPrice      = 10 * settledPrice
+	signedPrice      = 1.5 * maxPriceLeeway * settledPrice
 	// signedStrain is by how many $/MWh a boundary price may differ from the
 	// one that its neighbours' prices imply.
 	signedStrain = 1e-9
@@ -66,7 +66,7 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
 	angles, roundingMW := n.withdrawals(data), 0.0
-	tolerance := signedPrice * math.Sqrt(dearness(prices))
+	tolerance := signedPrice * roundingOf(prices)
 	for i, mw := range outputMW {
 		u := &units[i]
 		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
@@ -200,8 +200,13 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, r
 	mismatchMW := 0.0
 	for bus, id := range b.Buses {
 		mismatchMW += math.Abs(surplusMW[bus])
-		// A bus with no neighbour is alone in its island, and may have any price.
-		if stiffness[bus] > 0 && !within(signedStrain*dear*(stiffness[bus]+100), pull[bus]) {
+		// An island's root, whose angle is zero, gathers the rounding of all its
+		// other buses. Its equation follows from theirs.
+		tolerance := signedStrain * dear * (stiffness[bus] + 100)
+		if b.Angles[bus] == 0 {
+			tolerance *= 1e4
+		}
+		if !within(tolerance, pull[bus]) {
 			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)
 		}
 	}

@@ -119,24 +119,25 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	}
 	prices := r.prices(slice)
 	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
-	pace, residuals := newPace(slice.Eps, next.steps, prices), &Residuals{MismatchMW: slice.ErrorMW}
+	pace, residuals := newPace(slice, next.steps, prices), &Residuals{MismatchMW: slice.ErrorMW}
 	for i, s := range from.supplies {
 		if u := &r.units[i]; u.movable() {
 			next.supplies[i] = u.step(s, prices[u.bus], pace)
 			gapMW := next.supplies[i].mw - s.scheduled(prices[u.bus])
 			residuals.MismatchMW += math.Abs(gapMW)
 			residuals.Energy += gapMW * gapMW / s.slope
-			residuals.Price = max(residuals.Price, math.Abs(next.supplies[i].price-prices[u.bus])/math.Sqrt(pace.dearness))
+			residuals.Price = max(residuals.Price, math.Abs(next.supplies[i].price-prices[u.bus]))
 		}
 	}
+	residuals.Price /= min(pace.dearness, maxPriceLeeway) * roundingOf(prices)
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(prices[u.bus]) })
 	r.interior.spread(angles, slice.Angles)
 	residuals.OverloadMW = r.inspectLines(angles, slice)
 
 	report := r.report(next, slice.Eps)
-	report.Residuals = residuals
+	report.Peak, report.Residuals = slice.Peak, residuals
 	next.settled = report.Settled()
-	if slice.Probe {
+	if slice.Peak >= probePrice {
 		report.Reach = r.reach(next, prices)
 	}
 	r.forget(from)

@@ -5,31 +5,36 @@ import "slices"
 // closingEnergy is the mean energy below which a round may be the last.
 var closingEnergy = 1e-3
 
-// signals derives what all slices share. Eps and Closing come from the reports
-// by sums, quotients and comparisons alone, which every processor rounds alike,
-// so a witness can insist on the exact values.
-func (m *market) signals(p *point, mismatchMW []float64) Signals {
-	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Probe: largest(p.multipliers) >= probePrice, Relaxed: m.relaxed}
+// echo returns the median of a value that reports echo, or 0 if there are
+// none. That is the previous update's value, whatever a few late or hostile
+// regions say.
+func (m *market) echo(value func(*Report) float64) float64 {
 	var echoes []float64
-	energy, movable, answered := 0.0, 0, 0
 	for _, in := range m.in {
-		if in.StandIn != nil {
-			continue
-		}
-		echoes = append(echoes, in.Report.Eps)
-		if x := in.Report.Residuals; x != nil {
-			energy, movable, answered = energy+x.Energy, movable+in.Report.Movable, answered+1
+		if in.Report != nil {
+			echoes = append(echoes, value(in.Report))
 		}
 	}
 	if len(echoes) == 0 {
-		s.Eps = coldEps
-		return s
+		return 0
 	}
-	// The median is the previous update's Eps, whatever a few late or hostile
-	// regions echo, so a new leader needs no memory of it.
 	slices.Sort(echoes)
-	s.Eps = echoes[len(echoes)/2]
-	if answered > 0 {
+	return echoes[len(echoes)/2]
+}
+
+// signals derives what all slices share. Apart from ErrorMW, they come from
+// sums, quotients and comparisons alone, which every processor rounds alike, so
+// a witness can insist on the exact values.
+func (m *market) signals(p *point, mismatchMW []float64) Signals {
+	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), Relaxed: m.relaxed}
+	s.Eps = max(m.echo(func(r *Report) float64 { return r.Eps }), leastEps)
+	energy, movable, answered := 0.0, 0, false
+	for _, in := range m.in {
+		if in.Report != nil && in.Report.Residuals != nil {
+			energy, movable, answered = energy+in.Report.Residuals.Energy, movable+in.Report.Movable, true
+		}
+	}
+	if answered {
 		energy /= float64(max(1, movable))
 		s.Eps = min(max(energy, s.Eps/epsStep, leastEps), maxMoney)
 		s.Closing = energy <= closingEnergy

@@ -6,19 +6,31 @@ import (
 	"tieline.dev/tieline/internal/grid"
 )
 
-// How generators choose their slopes, which are in MW per $/MWh.
+// How generators choose their slopes, which are in MW per $/MWh. The values
+// are from a search over many grids; none is delicate.
 var (
-	neutralSweep = 10.0   // $/MWh over which a neutral line sweeps a generator's range
-	neutralMW    = 1000.0 // larger ranges count as this much
+	neutralSweep = 7.0    // $/MWh over which a neutral line sweeps a generator's range
+	neutralMW    = 3000.0 // larger ranges count as this much
+	marginalGain = 8.0    // a marginal generator is at least this much steeper than neutral
+	warmSpread   = 7.0    // a new interval pulls slopes to within this factor of neutral
 	flattest     = 1e-7
 	steepest     = 1e6
-	slopeStep    = 10.0 // a slope changes by at most this factor a round
-	calmAfter    = 100  // steps; then that factor shrinks towards 1, which leaves plain ADMM
-	warmSpread   = 10.0 // a new interval pulls slopes to within this factor of neutral
+
+	// A slope may change by these factors in a round: away from neutral if the
+	// generator was at a limit or was marginal, and back towards neutral.
+	stepFromLimit  = 150.0
+	stepFromMargin = 20.0
+	stepBack       = 8.0
+	calmAfter      = 100 // steps; then the factors shrink towards 1, which leaves plain ADMM
+
+	// Eps weighs a generator's room to move, or its margin over its offer,
+	// against how far the whole pool still is from the optimum.
 	coldEps      = 1e3
-	warmEps      = 30.0
-	epsStep      = 10.0 // Eps falls by at most this factor a round
+	warmEps      = 6.0
+	epsStep      = 300.0 // it falls by at most this factor a round
 	leastEps     = 1e-20
+	roomWeight   = 2.5
+	marginWeight = 0.3
 )
 
 // A unit is a generator in service.
@@ -65,46 +77,52 @@ func (u *unit) warm(last supply) supply {
 		return u.cold()
 	}
 	slope := min(max(last.slope, u.neutral/warmSpread), u.neutral*warmSpread, 1/(u.rise+1/steepest))
-	return supply{u.clip(last.mw), last.price, slope}
+	mw := u.clip(last.mw)
+	return supply{mw, min(max(last.price, u.offer(mw)-probePrice), u.offer(mw)+probePrice), slope}
 }
 
 // A pace is what all of a region's generators share in one step.
 type pace struct {
-	eps      float64
-	factor   float64 // by which a slope may change
-	dearness float64 // how many times ordinaryPrice the region's prices are, at least 1
+	eps                         float64
+	fromLimit, fromMargin, back float64
+	dearness                    float64 // how far above the ordinary prices are, at least 1
 }
 
-func newPace(eps float64, steps int, prices []float64) pace {
-	calm := min(1, float64(calmAfter)/float64(steps))
-	return pace{eps, math.Pow(slopeStep, calm*calm), dearness(prices)}
+func newPace(s *Slice, steps int, prices []float64) pace {
+	calm := math.Pow(min(1, float64(calmAfter)/float64(steps)), 2)
+	return pace{s.Eps, math.Pow(stepFromLimit, calm), math.Pow(stepFromMargin, calm), math.Pow(stepBack, calm),
+		max(dearness(prices), s.Peak/(10*ordinaryPrice))}
 }
 
 func dearness(prices []float64) float64 { return max(1, largest(prices)/ordinaryPrice) }
+
+// roundingOf widens a tolerance on prices so high that rounding would fill it.
+func roundingOf(prices []float64) float64 { return max(1, largest(prices)/1e6) }
 
 // step is the whole local problem: it slides a movable generator from its
 // supply line back onto its offer curve. It is written in differences, because
 // subtracting the scheduled output would lose every digit on a flat line.
 func (u *unit) step(s supply, price float64, p pace) supply {
-	aim := price
+	aim, away := price, p.fromLimit
 	if u.marginal(s.mw) { // over-relax, so as to land exactly on the scheduled output
-		aim += s.slope * u.rise * (price - s.price)
+		aim, away = price+s.slope*u.rise*(price-s.price), p.fromMargin
 	}
 	next := supply{mw: u.clip(s.mw + s.slope*(aim-u.offer(s.mw))/(1+s.slope*u.rise))}
 	var want float64
 	if u.marginal(next.mw) {
 		next.price = u.offer(next.mw)
 		room := min(next.mw-u.MinMW, u.MaxMW-next.mw)
-		want = max(1/(u.rise+p.eps/(room*room+1e-30)), u.neutral)
+		want = max(1/(u.rise+roomWeight*p.eps/(room*room+1e-30)), marginalGain*u.neutral)
+		want = min(max(want, s.slope/p.back), s.slope*away)
 	} else {
 		next.price = aim + (s.mw-next.mw)/s.slope
 		margin := next.price - u.offer(next.mw)
-		want = min(p.eps/(margin*margin+1e-30), u.neutral)
+		want = min(marginWeight*p.eps/(margin*margin+1e-30), u.neutral)
+		want = min(max(want, s.slope/away), s.slope*p.back)
 	}
 	// Both bounds fall as prices rise. Otherwise a steep line would magnify
 	// their rounding, and flat ones would go on supplying what is not there.
-	want = min(max(want, s.slope/p.factor), s.slope*p.factor)
-	next.slope = min(max(want, flattest/p.dearness), 1/(u.rise+min(p.dearness, steepest)/steepest))
+	next.slope = min(max(want, flattest/p.dearness), 1/(u.rise+p.dearness/steepest))
 	return next
 }
 

@@ -121,7 +121,7 @@ func (r *Report) Validate(e *Equivalent) error {
 		}
 		longest = len(row) - 1
 	}
-	if r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps) {
+	if r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps, r.Peak) {
 		return errors.New("a report's count of generators or its scale is out of range")
 	}
 	if x := r.Residuals; x != nil && !(within(maxMoney, x.MismatchMW, x.Price, x.OverloadMW, x.Energy) &&
@@ -163,7 +163,7 @@ func (s *Slice) validate(e *Equivalent, lines int) error {
 	}
 	if !within(maxPrice, s.Prices...) || !within(maxAngle, s.Angles...) ||
 		!within(maxMultiplier, s.TieShadows...) || !within(maxMultiplier, s.LineShadows...) ||
-		!within(maxMoney, s.Eps, s.ErrorMW) || s.Eps <= 0 || s.ErrorMW < 0 {
+		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 {
 		return errors.New("a number in the slice is out of range")
 	}
 	return nil
