@@ -59,13 +59,19 @@ func resize(data []byte, size int) []byte {
 	return append(data, make([]byte, size-len(data))...)
 }
 
-// afterPowerLoss undoes every unsynced edit, and then redoes some of each.
-func (n *inode) afterPowerLoss(rng *rand.Rand) *inode {
+// synced is the content with every unsynced edit undone.
+func (n *inode) synced() []byte {
 	data := slices.Clone(n.data)
 	for _, e := range slices.Backward(n.unsynced) {
 		data = resize(data, e.oldSize)
 		copy(data[min(e.offset, e.oldSize):], e.oldData)
 	}
+	return data
+}
+
+// afterPowerLoss undoes every unsynced edit, and then redoes some of each.
+func (n *inode) afterPowerLoss(rng *rand.Rand) *inode {
+	data := n.synced()
 	for _, e := range n.unsynced {
 		cut := rng.IntN(len(e.data) + 1)
 		switch rng.IntN(6) {

@@ -85,6 +85,18 @@ func (d *FS) Clone() *FS {
 	return clone
 }
 
+// Durable returns a separate disk with only what is sure to survive a power loss.
+func (d *FS) Durable() *FS {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	clone := New()
+	for name, node := range d.synced {
+		clone.files[name] = &inode{data: node.synced()}
+	}
+	clone.synced = maps.Clone(clone.files)
+	return clone
+}
+
 // FlipBit flips one bit and returns its file's name, or "" if the disk is
 // empty. It prefers bytes that are not zero, since room that a file has only
 // set aside would otherwise take most of the hits.

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+)
+
+// Calm is a small on-demand pool at 40 ms round trips, in which nothing fails.
+func Calm(seed uint64) Scenario {
+	return Scenario{
+		Seed: seed, Regions: 7, Replicas: 3, Intervals: 2, Latency: 20 * time.Millisecond, Jitter: 2 * time.Millisecond,
+		Settings: pool.Settings{DeadlineMs: 30_000, MaxAbsent: 100},
+	}
+}
+
+// Mixed draws a pool and all that goes wrong in it.
+func Mixed(seed uint64) Scenario {
+	d := drawer{rand.New(rand.NewPCG(seed, 2)), Calm(seed)}
+	d.Regions, d.Replicas = pick(d.Rand, 4, 4, 4, 4, 5, 5, 6, 7, 7, 10, 13), pick(d.Rand, 3, 3, 5)
+	d.Intervals = pick[uint64](d.Rand, 1, 2, 2, 3, 3, 4)
+	d.Latency, d.Jitter = d.span(200*time.Microsecond, 40*time.Millisecond), d.span(time.Millisecond, 20*time.Millisecond)
+	d.SlowJobs = pick(d.Rand, 0, time.Millisecond, 50*time.Millisecond)
+	d.Settings.DeadlineMs, d.Settings.MaxAbsent = pick[int64](d.Rand, 20_000, 30_000), pick(d.Rand, 0, 1, 100, 100, 100)
+	if d.IntN(4) == 0 {
+		d.Settings.DeadlineMs, d.Settings.PeriodMs = 20_000, pick[int64](d.Rand, 20_000, 22_000)
+	}
+	d.Twists = map[uint64]Twist{}
+	for interval := uint64(1); interval <= d.Intervals; interval++ {
+		twist := pick(d.Rand, 0, 0, 0, 0, 0, 0, Shortage, Outage, TieOutage)
+		if twist != TieOutage || d.Settings.MaxAbsent == 0 {
+			d.Twists[interval] = twist
+		}
+	}
+	for range 1 + d.IntN(8) {
+		d.Faults = append(d.Faults, d.fault())
+	}
+	return d.Scenario
+}
+
+type drawer struct {
+	*rand.Rand
+	Scenario
+}
+
+// span draws a duration whose logarithm is uniform.
+func (d *drawer) span(low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), d.Float64())).Round(low / 10)
+}
+
+// moment favours the few steps in which an interval is sealed and saved, and
+// likes to strike where the last fault did.
+func (d *drawer) moment() Moment {
+	if len(d.Faults) > 0 && d.IntN(3) == 0 {
+		m := d.Faults[len(d.Faults)-1].At
+		m.Delay += pick(d.Rand, 0, d.span(time.Millisecond, 5*time.Second))
+		return m
+	}
+	return Moment{
+		Interval: 1 + d.Uint64N(d.Intervals), Round: d.Uint32N(8), Skip: pick(d.Rand, 0, 0, 0, 1, 2, d.IntN(8)),
+		Message: pick(d.Rand, "", "Report", "Update", "Update", "Share", "Countersignature", "Certificate", "Final", "Raft",
+			"SealRequest", "SealRequest", "SealShare", "SealShare", "Outcome", "Outcome", "Notice", "Pledge", "Answer"),
+		Delay: pick(d.Rand, 0, 0, d.span(time.Millisecond, 200*time.Millisecond)),
+	}
+}
+
+func (d *drawer) target() Target {
+	agent, replicas := d.IntN(d.Regions), d.Perm(d.Replicas)
+	return pick(d.Rand, Sender, Sender, Sender, Leader, Leader, Leader, Witness, Witness, Agents(agent), Agents(agent), Agents(agent),
+		Agents(d.Perm(d.Regions)[:1+d.IntN(d.Regions)]...), Replicas(replicas[0]+1, replicas[1]+1), pick(d.Rand, AllReplicas, Everyone))
+}
+
+func (d *drawer) fault() Fault {
+	way := pick(d.Rand, Both, Both, Inbound, Outbound, Patchy)
+	death := pick(d.Rand, Killed, PowerLost, InWrite, AfterWrite, InSend)
+	return Fault{
+		At: d.moment(), Whom: d.target(), For: pick(d.Rand, d.span(20*time.Millisecond, 3*time.Second), d.span(time.Second, 40*time.Second)),
+		What: pick(d.Rand,
+			Crash(death, KeptDisk), Crash(death, KeptDisk), Crash(death, KeptDisk), Crash(death, OldDisk), Crash(death, OldDisk), Crash(death, EmptyDisk),
+			Cut(way), Cut(way), Cut(way), Lossy(way, d.Float64()/2), Slow(way, d.span(10*time.Millisecond, 3*time.Second)),
+			Shuffle(way, d.span(10*time.Millisecond, 2*time.Second)), Pause, Pause, Reset, FlippedBit, FullDisk, NewKeys,
+			ClockJump(pick[time.Duration](d.Rand, -1, 1)*d.span(50*time.Millisecond, 30*time.Second))),
+	}
+}

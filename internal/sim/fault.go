@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sim/referee"
+)
+
+// A Fault is something that goes wrong at a moment of the protocol.
+type Fault struct {
+	At   Moment
+	Whom Target
+	For  time.Duration // 0 means until all faults end
+	What Harm
+}
+
+// A Moment is when some state machine first wants to send a kind of message in
+// an interval, or in a later one. The fault strikes before the message leaves.
+type Moment struct {
+	Interval uint64
+	Message  string // as protocol.Name has it; empty for any
+	Round    uint32 // the earliest, of a message with a header that is not final
+	Skip     int    // lets so many such steps pass
+	Delay    time.Duration
+}
+
+// A Harm begins to hurt a node, and returns how to stop. It returns nil if it
+// cannot strike within the pool's assumptions.
+type Harm struct {
+	name  string
+	begin func(w *world, n *node) (remedy func())
+}
+
+// A Target picks a fault's victims, given the node whose message set it off.
+type Target func(w *world, sender *node) []*node
+
+// The targets.
+var (
+	Sender      Target = func(_ *world, sender *node) []*node { return []*node{sender} }
+	Leader      Target = func(w *world, _ *node) []*node { return []*node{w.leader()} }
+	AllReplicas Target = func(w *world, _ *node) []*node { return w.replicas }
+	Everyone    Target = func(w *world, _ *node) []*node { return w.nodes }
+	Witness     Target = func(w *world, _ *node) []*node { return []*node{pick(w.rng, w.witnesses()...)} }
+)
+
+// Agents picks the agents at these positions.
+func Agents(positions ...int) Target {
+	return func(w *world, _ *node) (nodes []*node) {
+		for _, i := range positions {
+			nodes = append(nodes, w.agents[i])
+		}
+		return nodes
+	}
+}
+
+// Replicas picks the replicas with these numbers.
+func Replicas(ids ...int) Target {
+	return func(w *world, _ *node) (nodes []*node) {
+		for _, id := range ids {
+			nodes = append(nodes, w.replicas[id-1])
+		}
+		return nodes
+	}
+}
+
+// leader is the replica that last said that it leads.
+func (w *world) leader() *node { return w.replicas[max(w.leaderID, 1)-1] }
+
+func (w *world) witnesses() []*node {
+	return slices.DeleteFunc(slices.Clone(w.replicas), func(n *node) bool { return n == w.leader() })
+}
+
+func (m *Moment) matches(e protocol.Envelope) bool {
+	h := headerOf(e.Message)
+	return (m.Message == "" || m.Message == protocol.Name(e.Message)) && (h == nil || h.Final || h.Round >= m.Round)
+}
+
+// watch starts the faults whose moment has come with this output.
+func (w *world) watch(sender *node, out *coordinator.Output) {
+	for i := 0; i < len(w.waiting) && len(out.Send) > 0; i++ {
+		f := w.waiting[i]
+		if f.At.Interval > w.referee.Settled()+1 || f.At.Interval > 0 && w.result.Intervals[f.At.Interval] == nil || !slices.ContainsFunc(out.Send, f.At.matches) {
+			continue
+		}
+		if w.waiting[i].At.Skip--; f.At.Skip > 0 {
+			continue
+		}
+		w.waiting, i = slices.Delete(w.waiting, i, i+1), i-1
+		if f.At.Delay == 0 {
+			w.strike(f, sender)
+		} else {
+			w.after(f.At.Delay, func() { w.strike(f, sender) })
+		}
+	}
+}
+
+func (w *world) strike(f Fault, sender *node) {
+	for _, n := range f.Whom(w, sender) {
+		if w.calm {
+			return
+		}
+		w.tracef("FAULT %s: %s, for %v", n.party, f.What.name, f.For)
+		remedy := f.What.begin(w, n)
+		if remedy == nil {
+			w.tracef("    which is left out, as one fault too many")
+			continue
+		}
+		w.result.Counts["fault: "+f.What.name]++
+		remedy = sync.OnceFunc(remedy)
+		if w.remedies = append(w.remedies, remedy); f.For > 0 {
+			w.after(f.For, remedy)
+		}
+	}
+}
+
+// trouble tells the referee that some nodes are hindered, until it is undone.
+func (w *world) trouble(nodes ...*node) (undo func()) {
+	for _, n := range nodes {
+		if n.troubles++; n.troubles == 1 {
+			w.observe(referee.Troubled{Party: n.party, Is: true})
+		}
+	}
+	return func() {
+		for _, n := range nodes {
+			if n.troubles--; n.troubles == 0 {
+				w.observe(referee.Troubled{Party: n.party})
+			}
+		}
+	}
+}
+
+// affords reports whether the pool's assumptions leave room for a node to lie
+// or to forget: under a third of the agents may, and a minority of replicas.
+func (w *world) affords(n *node) bool {
+	group, share := w.agents, 3
+	if n.party.IsReplica() {
+		group, share = w.replicas, 2
+	}
+	faulty := 0
+	for _, other := range group {
+		if other == n || other.forgetful || w.result.Dishonest[other.party] {
+			faulty++
+		}
+	}
+	return share*faulty < len(group)
+}
+
+func (w *world) corrupt(p pool.Party) {
+	if !w.result.Dishonest[p] {
+		w.tracef("%s is dishonest from now on", p)
+		w.result.Dishonest[p] = true
+	}
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/grid/gridtest"
+)
+
+// A Twist is something unusual about one interval's inputs.
+type Twist int
+
+const (
+	// Shortage is a load that all generators together cannot serve.
+	Shortage Twist = iota + 1
+	// Outage takes out a line inside a region, which may leave no dispatch.
+	Outage
+	// TieOutage takes out a tie. No region may be absent then, or next.
+	TieOutage
+)
+
+// A market is a small grid's true data, interval by interval. Without a twist,
+// an interval is feasible.
+type market struct {
+	seed   uint64
+	twists map[uint64]Twist
+	grid   *gridtest.Grid
+	known  map[uint64][]*grid.Region
+}
+
+func newMarket(s Scenario) *market {
+	buses := s.Regions * (2 + int(s.Seed%3))
+	return &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), map[uint64][]*grid.Region{}}
+}
+
+func (m *market) data(interval uint64) []*grid.Region {
+	if m.known[interval] != nil {
+		return m.known[interval]
+	}
+	rng, c := rand.New(rand.NewPCG(m.seed, interval)), *m.grid.Case
+	c.Buses, c.Gens, c.Branches = slices.Clone(c.Buses), slices.Clone(c.Gens), slices.Clone(c.Branches)
+	for i := range c.Gens {
+		g := &c.Gens[i]
+		g.C1 += float64(rng.IntN(5) - 2)
+		// A load that the generator at its own bus can follow moves no flow.
+		if bus := slices.IndexFunc(c.Buses, func(b grid.CaseBus) bool { return b.ID == g.Bus }); g.InService {
+			c.Buses[bus].LoadMW += (g.MaxMW - g.MinMW) * (rng.Float64() - 0.5) / 50
+		}
+	}
+	switch twist := m.twists[interval]; twist {
+	case Shortage:
+		c.Buses[rng.IntN(len(c.Buses))].LoadMW += 1e3 * float64(1+len(c.Gens))
+	case Outage, TieOutage:
+		for _, i := range rng.Perm(len(c.Branches)) {
+			if b := &c.Branches[i]; b.InService && (m.grid.RegionOf[b.From] != m.grid.RegionOf[b.To]) == (twist == TieOutage) {
+				b.InService = false
+				break
+			}
+		}
+	}
+	m.known[interval] = c.Split(m.grid.RegionOf)
+	return m.known[interval]
+}
+
+func (m *market) region(interval uint64, id int) *grid.Region {
+	regions := m.data(interval)
+	return regions[slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == id })].Clone()
+}

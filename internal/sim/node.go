@@ -1,0 +1,296 @@
+package sim
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/agent"
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/disk/disktest"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sim/referee"
+	"tieline.dev/tieline/internal/wire"
+)
+
+const (
+	replicaTick = 10 * time.Millisecond
+	agentTick   = 50 * time.Millisecond
+	// batching is the longest that a node gathers input before it steps.
+	batching = 300 * time.Microsecond
+	// respawn is how soon a node that could not write starts again.
+	respawn = 500 * time.Millisecond
+)
+
+// A node is one party's machine: what lasts while its process comes and goes.
+type node struct {
+	party    pool.Party
+	keys     pool.Keyring
+	poolFile *pool.Pool
+	disk     *disktest.FS
+	backups  []*disktest.FS
+	skew     time.Duration
+	given    uint64 // the newest interval whose inputs an on-demand agent has
+
+	// Several faults may strike one node at once, so these count them.
+	downs, pauses, troubles int
+	// forgetful is set from the harming of its disk until it has caught up.
+	forgetful bool
+	rotting   bool // a bit has flipped that its process has not read yet
+	// doom, if set, stops the process during its next write, or just after.
+	doom *doom
+
+	*process // nil while it is down
+}
+
+// A process is what a node loses when it stops.
+type process struct {
+	agent   *agent.Agent
+	replica *coordinator.Replica
+	store   *disk.Store
+	ledger  *ledger.Ledger
+
+	links    map[pool.Party]*link
+	backlog  []func() // input that arrived during a pause
+	stepping bool     // a step is planned
+	obeyed   *protocol.Notice
+	reads    []read
+}
+
+func newNode(party pool.Party, secret *pool.Secret) *node {
+	return &node{party: party, keys: pool.Keyring{secret}, disk: disktest.New()}
+}
+
+// found marks a replica's disk as the command that creates a pool does.
+func (n *node) found() { check(must(disk.OpenStore(n.disk)).Write(changes(coordinator.Founded()))) }
+
+func changes(values map[string][]byte) (list []disk.Change) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		list = append(list, disk.Change{Key: key, Value: values[key]})
+	}
+	return list
+}
+
+func (n *node) up() bool { return n.process != nil }
+
+// pool is the pool as the node's process knows it.
+func (n *node) pool() *pool.Pool {
+	if n.replica != nil {
+		return n.replica.Pool()
+	}
+	return n.agent.Pool()
+}
+
+func (w *world) clock(n *node) time.Time { return epoch.Add(w.now + n.skew) }
+
+// start starts a node's process, unless it runs or a fault keeps it down.
+func (w *world) start(n *node) {
+	if n.up() || n.downs > 0 {
+		return
+	}
+	p := &process{links: map[pool.Party]*link{}}
+	var err error
+	if p.store, err = disk.OpenStore(n.disk); err == nil && n.party.IsReplica() {
+		p.ledger, err = ledger.Open(n.disk)
+	}
+	if err != nil {
+		w.tracef("%s cannot start: %v", n.party, err)
+		w.after(respawn, func() { w.start(n) })
+		return
+	}
+	w.tracef("%s starts", n.party)
+	n.process, n.rotting = p, false
+	w.observe(referee.Started{Party: n.party})
+	tick := agentTick
+	if n.party.IsReplica() {
+		tick = replicaTick
+		p.replica = must(coordinator.New(coordinator.Config{
+			ID: n.party.ID, Pool: n.poolFile, Keys: n.keys, Random: w.entropy, Stored: p.store.All(), History: p.ledger,
+		}))
+		w.serveLedger(n)
+	} else {
+		p.agent = must(agent.New(agent.Config{
+			Region: n.party.ID, Pool: n.poolFile, Keys: n.keys, Random: w.entropy, Stored: p.store.All(),
+			Inputs: func(interval uint64) *grid.Region { return w.inputs(n, interval) },
+		}))
+		w.obey(n)
+	}
+	w.after(w.upTo(tick), func() { w.tick(n, p, tick) })
+	w.dialAll(n)
+}
+
+// stop ends a node's process. If its power is cut, nobody is told.
+func (w *world) stop(n *node, powerLoss bool) {
+	if n.up() {
+		w.tracef("%s stops (power loss: %t)", n.party, powerLoss)
+		for _, peer := range w.peers(n) {
+			w.hangUp(n, peer, !powerLoss)
+		}
+	}
+	if n.process, n.doom = nil, nil; powerLoss {
+		n.disk.PowerLoss(w.rng)
+	}
+}
+
+func (w *world) tick(n *node, p *process, every time.Duration) {
+	if n.process == p {
+		w.step(n, p)
+		w.after(every, func() { w.tick(n, p, every) })
+	}
+}
+
+// input hands something to a process, if it still runs, and plans a step.
+func (w *world) input(n *node, p *process, give func()) {
+	switch {
+	case p == nil || n.process != p:
+	case n.pauses > 0:
+		p.backlog = append(p.backlog, give)
+	default:
+		if give(); !p.stepping {
+			p.stepping = true
+			w.after(w.upTo(batching), func() { w.step(n, p) })
+		}
+	}
+}
+
+func (w *world) step(n *node, p *process) {
+	if p.stepping = false; n.process != p || n.pauses > 0 {
+		return
+	}
+	var out coordinator.Output
+	if p.replica != nil {
+		out = p.replica.Step(w.clock(n))
+	} else {
+		out.Output = p.agent.Step(w.clock(n))
+	}
+	if w.watch(n, &out); n.process != p || !w.write(n, &out) {
+		return
+	}
+	for _, record := range out.Append {
+		w.serve(n, record)
+	}
+	for _, e := range out.Events {
+		w.log(n, e)
+	}
+	w.sendAll(n, out.Send)
+	if n.process != p {
+		return
+	}
+	for _, job := range out.Jobs {
+		w.after(w.upTo(w.SlowJobs), func() { w.input(n, p, job()) })
+	}
+	if p.replica != nil {
+		w.answerReads(n, out.Read)
+	} else {
+		w.obey(n)
+	}
+}
+
+// write makes an output durable. If that fails, the process starts afresh.
+func (w *world) write(n *node, out *coordinator.Output) bool {
+	if len(out.Append)+len(out.Repair)+len(out.Store) == 0 {
+		return true
+	}
+	doom := n.doom
+	if doom != nil && doom.inWrite {
+		n.disk.FailAfter(w.rng.IntN(4))
+	}
+	err := n.persist(out)
+	switch {
+	case doom != nil && (err != nil || !doom.inSend):
+		n.disk.FailAfter(-1)
+		doom.strike()
+	case err != nil:
+		w.tracef("%s cannot write: %v", n.party, err)
+		w.stop(n, false)
+		w.after(respawn, func() { w.start(n) })
+	}
+	return n.up()
+}
+
+func (n *node) persist(out *coordinator.Output) error {
+	if len(out.Append) > 0 {
+		if err := n.ledger.Append(out.Append...); err != nil {
+			return err
+		}
+	}
+	for _, record := range out.Repair {
+		if err := n.ledger.Repair(record); err != nil && err != ledger.ErrIntact {
+			return err
+		}
+	}
+	if len(out.Store) == 0 {
+		return nil
+	}
+	return n.store.Write(changes(out.Store))
+}
+
+// holdsDurably searches the files that a power loss would be sure to leave.
+// Only a write that has been synced counts, so it does not matter that a
+// flipped bit elsewhere may have made a file unreadable.
+func (n *node) holdsDurably(data []byte) bool {
+	durable := n.disk.Durable()
+	return n.forgetful || slices.ContainsFunc(must(durable.List()), func(name string) bool {
+		file := must(durable.Open(name))
+		content := make([]byte, must(file.Size()))
+		_, _ = file.ReadAt(content, 0) // a short read only finds less
+		return bytes.Contains(content, data)
+	})
+}
+
+func (w *world) serve(n *node, stored ledger.Record) *protocol.Record {
+	record := new(protocol.Record)
+	check(wire.Decode(stored.Data, record))
+	w.observe(referee.Served{Replica: n.party, Record: record})
+	return record
+}
+
+// serveLedger shows the referee each record that a client could be given, and
+// has damaged ones repaired.
+func (w *world) serveLedger(n *node) (records []*protocol.Record, whole bool) {
+	whole = true
+	for interval := uint64(1); interval <= n.ledger.Last(); interval++ {
+		stored, err := n.ledger.Get(interval)
+		if err != nil {
+			n.replica.Repair(interval)
+			whole = false
+			continue
+		}
+		records, interval = append(records, w.serve(n, stored)), stored.Last
+	}
+	return records, whole
+}
+
+func (w *world) obey(n *node) {
+	if notice := n.agent.Status().Notice; notice != n.obeyed {
+		n.obeyed = notice
+		w.observe(referee.Obeyed{Agent: n.party, Notice: notice})
+	}
+}
+
+func (w *world) log(n *node, e protocol.Event) {
+	w.traceEvent(n, e)
+	w.result.Counts[string(e.Kind)]++
+	switch e.Kind {
+	case protocol.Rejoined:
+		n.forgetful = n.rotting
+	case protocol.Amended:
+		w.after(0, func() { w.checkKeys(n) })
+	case protocol.Following:
+		if e.Party == n.party {
+			w.leaderID = n.party.ID
+		}
+	case protocol.Opened:
+		w.interval(e.Interval)
+	case protocol.Proved:
+		if !w.result.Dishonest[n.party] {
+			w.result.Named[e.Party], w.barred = true, append(w.barred, e.Party)
+		}
+	}
+	w.observe(referee.Logged{Party: n.party, Event: e, Clock: w.clock(n)})
+}

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sim/referee"
+)
+
+const (
+	firstOpening = 2 * time.Second
+	// glance is how often the operators and the clients look at the pool.
+	glance = 20 * time.Millisecond
+	// convalescence is how long the pool gets to mend once faults are over.
+	// Any interval that opens later must be saved, with no region absent.
+	convalescence = 10 * time.Second
+)
+
+// operators are the people around the pool. They give inputs, readmit those who
+// were named, read outcomes, and see in the end that the pool has mended.
+type operators struct {
+	released uint64 // the newest interval that an on-demand pool has inputs for
+	seen     uint64 // the newest interval that they have seen settled
+	progress time.Duration
+	barred   []pool.Party // named, and not yet readmitted
+	mended   time.Duration
+	fresh    uint64 // the full dispatch saved after the calm, or 0
+	reads    int
+}
+
+type read struct {
+	number int
+	ticket uint64
+}
+
+func (w *world) inputs(n *node, interval uint64) *grid.Region {
+	if w.Settings.OnDemand() && interval > n.given || w.fresh > 0 && interval > w.fresh {
+		return nil
+	}
+	return w.market.region(interval, n.party.ID)
+}
+
+func (w *world) operate() {
+	for w.seen < w.referee.Settled() {
+		w.seen, w.progress = w.seen+1, w.now
+		w.settled(w.seen)
+	}
+	switch stalled := w.now - w.progress; {
+	case !w.calm && (w.seen >= w.Intervals || stalled > 2*w.Settings.Deadline()):
+		w.becalm()
+	case w.fresh > 0:
+		w.finish()
+	case w.calm && w.now > max(w.mended, w.progress)+w.Settings.Deadline()+time.Duration(w.Settings.PeriodMs)*time.Millisecond:
+		w.fail("liveness", fmt.Errorf("interval %d is not settled although all faults are over", w.seen+1))
+	}
+	// After one try that came to nothing, they let the pool convalesce.
+	if waiting := w.calm && w.released > w.Intervals && w.now < w.mended; w.Settings.OnDemand() && w.released == w.seen && w.fresh == 0 && w.now >= firstOpening && !waiting {
+		w.release()
+	}
+	w.readSomewhere()
+	w.after(glance, w.operate)
+}
+
+// settled takes note of an outcome.
+func (w *world) settled(n uint64) {
+	interval, o := w.interval(n), w.referee.Outcome(n)
+	interval.Settled = w.now
+	if !w.Settings.OnDemand() {
+		interval.Opened = w.pool.Current().Settings.Opening(n).Sub(epoch)
+	}
+	for _, node := range w.nodes {
+		node.backups = append(node.backups, node.disk.Clone())
+	}
+	switch {
+	case o == nil:
+		w.fail("liveness", fmt.Errorf("interval %d was skipped", n))
+	case !w.calm || w.fresh > 0:
+	case o.Saved() && len(o.Head.Absent) == 0:
+		w.fresh = n
+	case interval.Opened >= w.mended && o.Saved():
+		w.fail("liveness", fmt.Errorf("regions %v are absent from interval %d although all faults are over", o.Head.Absent, n))
+	case interval.Opened >= w.mended:
+		w.fail("liveness", fmt.Errorf("interval %d is refused although all faults are over: %s", n, o.Refusal.Reason))
+	}
+	if w.calm || w.Punctual || w.chance(0.5) {
+		w.readmitBarred()
+	}
+}
+
+// release hands out the next interval's inputs, and starts its clock.
+func (w *world) release() {
+	w.released++
+	interval := w.released
+	w.interval(interval)
+	w.tracef("operators open interval %d", interval)
+	for _, n := range w.agents {
+		w.after(w.upTo(w.Jitter), func() { n.given = interval; w.input(n, n.process, func() {}) })
+	}
+	var open func()
+	open = func() {
+		for _, n := range w.replicas {
+			w.input(n, n.process, func() { n.replica.Open(w.clock(n), interval) })
+		}
+		if w.seen < interval {
+			w.after(time.Second, open)
+		}
+	}
+	open()
+}
+
+// becalm ends every fault, and replaces the keys of all who were named.
+func (w *world) becalm() {
+	w.tracef("all faults end")
+	w.calm, w.waiting, w.attackers = true, nil, nil
+	w.progress, w.mended = w.now, max(w.mended, w.now)+convalescence
+	for _, remedy := range w.remedies {
+		remedy()
+	}
+	w.readmitBarred()
+}
+
+func (w *world) readmitBarred() {
+	slices.SortFunc(w.barred, pool.Party.Compare)
+	if barred := slices.Compact(w.barred); len(barred) > 0 {
+		w.readmit(barred...)
+	}
+	w.barred = nil
+}
+
+// readmit gives parties new keys, restarts them, and tells the replicas.
+func (w *world) readmit(parties ...pool.Party) {
+	w.tracef("operators give new keys to %v", parties)
+	roster := w.pool.Current()
+	a := &pool.Amendment{Version: roster.Version + 1, Parent: roster.Hash, Reason: "new keys"}
+	for _, party := range parties {
+		n := w.byParty[party]
+		n.keys = append(n.keys, w.newSecret())
+		a.Enrol = append(a.Enrol, pool.Enrol(poolName, *roster.Member(party), n.keys[len(n.keys)-1]))
+	}
+	for _, n := range w.agents {
+		a.Consent(n.party.ID, n.keys.For(roster, n.party))
+	}
+	w.pool = must(w.pool.Amend(a))
+	for _, party := range parties {
+		n := w.byParty[party]
+		n.poolFile = w.pool
+		w.stop(n, false)
+		w.start(n)
+	}
+	if w.calm {
+		w.mended = max(w.mended, w.now+convalescence)
+	}
+	w.announce(w.pool)
+}
+
+// announce posts amendments to one replica after another, until all have them.
+func (w *world) announce(p *pool.Pool) {
+	for _, i := range w.rng.Perm(len(w.replicas)) {
+		n := w.replicas[i]
+		if n.up() && n.pool().Current().Version < p.Current().Version {
+			w.input(n, n.process, func() { check(n.replica.Amend(w.clock(n), p.Amendments...)) })
+			if !w.Punctual {
+				break
+			}
+		}
+	}
+	if p == w.pool {
+		w.after(time.Second, func() { w.announce(p) })
+	}
+}
+
+// readSomewhere is a client. It reads most eagerly just after an outcome, when
+// some replica is likeliest to be behind.
+func (w *world) readSomewhere() {
+	for _, n := range w.replicas {
+		if !n.up() || len(n.reads) > 8 || w.progress != w.now && !w.chance(0.01) {
+			continue
+		}
+		w.reads++
+		number := w.reads
+		w.observe(referee.Asked{Read: number})
+		w.input(n, n.process, func() { n.reads = append(n.reads, read{number, n.replica.Read()}) })
+	}
+}
+
+func (w *world) answerReads(n *node, passed uint64) {
+	for ; len(n.reads) > 0 && n.reads[0].ticket <= passed; n.reads = n.reads[1:] {
+		w.result.Counts["read"]++
+		w.observe(referee.Answered{Read: n.reads[0].number, Replica: n.party, Latest: n.ledger.Last()})
+	}
+}
+
+// finish ends the run once every party has caught up with the fresh dispatch.
+func (w *world) finish() {
+	var behind []string
+	for _, n := range w.nodes {
+		if !n.up() || n.agent != nil && n.agent.Status().Settled < w.fresh || n.ledger != nil && n.ledger.Last() < w.fresh {
+			behind = append(behind, n.party.String())
+		}
+	}
+	ledgers := map[pool.Party][]*protocol.Record{}
+	for _, n := range w.replicas {
+		if len(behind) > 0 {
+			break
+		}
+		var whole bool
+		if ledgers[n.party], whole = w.serveLedger(n); !whole {
+			behind = append(behind, "the damaged ledger of "+n.party.String())
+		}
+	}
+	switch {
+	case len(behind) == 0:
+		w.observe(referee.Ended{Ledgers: ledgers})
+		w.over = true
+	case w.now > max(w.mended, w.interval(w.fresh).Settled)+convalescence:
+		w.fail("liveness", errors.New(strings.Join(behind, ", ")+" never caught up"))
+	}
+}

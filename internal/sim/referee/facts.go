@@ -1,0 +1,267 @@
+package referee
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+type hash = protocol.Hash
+
+// A table holds a set of values for each key.
+type table[K, V comparable] map[K]map[V]bool
+
+// add reports whether the pair is new.
+func (t table[K, V]) add(key K, value V) bool {
+	if t[key][value] {
+		return false
+	}
+	if t[key] == nil {
+		t[key] = map[V]bool{}
+	}
+	t[key][value] = true
+	return true
+}
+
+// facts are what several checkers need: who has signed what, and what honest
+// parties call settled. Only honest signers are listed.
+type facts struct {
+	Config
+	now time.Duration
+
+	headers  map[hash]*protocol.Header // that their leaders really signed
+	attested table[hash, pool.Party]   // by header: its leader, witnesses and agents
+	rounds   table[uint64, uint32]     // by interval, as sent to agents
+
+	heads    map[hash]*protocol.Head
+	parts    map[hash][]protocol.Part
+	sealers  table[hash, pool.Party] // by dispatch
+	receipts table[hash, pool.Party] // by outcome
+	pledgers table[hash, pool.Party] // by pledge digest
+
+	history map[uint64]*protocol.Outcome // the first that an honest party called settled
+	settled uint64
+}
+
+func newFacts(cfg Config) *facts {
+	return &facts{
+		Config: cfg, headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint32]{},
+		heads: map[hash]*protocol.Head{}, parts: map[hash][]protocol.Part{},
+		sealers: table[hash, pool.Party]{}, receipts: table[hash, pool.Party]{}, pledgers: table[hash, pool.Party]{},
+		history: map[uint64]*protocol.Outcome{},
+	}
+}
+
+func (f *facts) take(at time.Duration, observation any) {
+	f.now = at
+	switch o := observation.(type) {
+	case Said:
+		f.takeContent(o.Message)
+		if f.honest(o.From) {
+			f.takeSignature(o.From, o.Message)
+		}
+	case Heard:
+		f.takeContent(o.Message)
+		if h := offered(o.Message); h != nil && f.headers[h.Digest()] != nil {
+			f.rounds.add(h.Interval, h.Round)
+		}
+	}
+	for _, outcome := range f.vouchedFor(observation) {
+		for _, rc := range outcome.Receipts {
+			f.receipts.add(outcome.Digest(), pool.Replica(rc.Replica))
+		}
+	}
+	if outcome := f.calledSettled(observation); outcome != nil {
+		f.takeParts(outcome.Head, outcome.Parts)
+		first, last := outcome.Span()
+		for n := first; n <= last; n++ {
+			if f.history[n] == nil {
+				f.history[n] = outcome
+			}
+		}
+		f.settled = max(f.settled, last)
+	}
+}
+
+func (f *facts) takeContent(m protocol.Message) {
+	if h := headerOf(m); h != nil && f.headers[h.Digest()] == nil {
+		if r, err := f.Pool().Roster(h.Roster); err == nil && h.Verify(r) == nil {
+			f.headers[h.Digest()] = h
+			f.attested.add(h.Digest(), pool.Replica(h.Leader))
+		}
+	}
+	switch m := m.(type) {
+	case *protocol.Final:
+		f.heads[m.Head.Digest()] = &m.Head
+	case *protocol.Round:
+		if m.Draft != nil {
+			f.takeParts(&m.Draft.Head, m.Draft.Parts)
+		}
+	}
+}
+
+func (f *facts) takeParts(head *protocol.Head, parts []protocol.Part) {
+	if head == nil {
+		return
+	}
+	digest := head.Digest()
+	if f.heads[digest] = head; f.parts[digest] == nil && protocol.PartsTree(parts).Root() == head.Parts {
+		f.parts[digest] = parts
+	}
+}
+
+func (f *facts) takeSignature(from pool.Party, m protocol.Message) {
+	switch m := m.(type) {
+	case *protocol.Share:
+		if m.Signed {
+			f.attested.add(m.Header.Digest(), from)
+		}
+	case *protocol.Countersignature:
+		f.attested.add(m.Header, pool.Replica(m.Witness))
+	case *protocol.Certificate:
+		for _, s := range m.Witnesses {
+			if s.Witness == from.ID {
+				f.attested.add(s.Header, from)
+			}
+		}
+	case *protocol.SealShare:
+		f.sealers.add(m.Dispatch, from)
+	case *protocol.Pledge:
+		f.pledgers.add(m.Digest, from)
+	}
+}
+
+// offered is the header of a message that asks an agent to attest a round.
+func offered(m protocol.Message) *protocol.Header {
+	switch m := m.(type) {
+	case *protocol.Update:
+		return &m.Header
+	case *protocol.Final:
+		return &m.Header
+	}
+	return nil
+}
+
+func headerOf(m protocol.Message) *protocol.Header {
+	switch m := m.(type) {
+	case *protocol.Round:
+		return &m.Header
+	case *protocol.Certificate:
+		return &m.Header
+	}
+	return offered(m)
+}
+
+// vouchedFor lists the outcomes, settled or not, that an honest party lets out.
+func (f *facts) vouchedFor(observation any) (list []*protocol.Outcome) {
+	add := func(outcomes ...*protocol.Outcome) {
+		for _, o := range outcomes {
+			if o != nil {
+				list = append(list, o)
+			}
+		}
+	}
+	add(f.calledSettled(observation))
+	if said, ok := observation.(Said); ok && f.honest(said.From) {
+		switch m := said.Message.(type) {
+		case *protocol.Outcome:
+			add(m)
+		case *protocol.Answer:
+			add(m.Latest, m.Vote)
+		}
+	}
+	return list
+}
+
+// calledSettled is the outcome that an honest party presents as final, or nil.
+func (f *facts) calledSettled(observation any) *protocol.Outcome {
+	switch o := observation.(type) {
+	case Served:
+		if f.honest(o.Replica) {
+			return &o.Record.Outcome
+		}
+	case Obeyed:
+		if f.honest(o.Agent) {
+			return o.Notice.Latest
+		}
+	}
+	return nil
+}
+
+func (f *facts) honest(p pool.Party) bool { return !f.Dishonest[p] }
+
+// roster is the version that a header or an outcome which passed its checks names.
+func (f *facts) roster(h hash) *pool.Roster {
+	r, _ := f.Pool().Roster(h)
+	return r
+}
+
+// count is how many of the members have signed, or would if it did harm.
+func (f *facts) count(members []*pool.Member, signers map[pool.Party]bool) (n int) {
+	for _, m := range members {
+		if signers[m.Party] || !f.honest(m.Party) {
+			n++
+		}
+	}
+	return n
+}
+
+func (f *facts) majority(r *pool.Roster, signers map[pool.Party]bool) bool {
+	return 2*f.count(r.Replicas, signers) > len(r.Replicas)
+}
+
+func (f *facts) quorum(r *pool.Roster, signers map[pool.Party]bool) bool {
+	return 3*f.count(r.Agents, signers) > 2*len(r.Agents)
+}
+
+// overrun reports whether most replicas lie. All that is promised then is that
+// no skewed dispatch is sealed, nor two for one interval.
+func (f *facts) overrun() bool { return f.majority(f.Pool().Current(), nil) }
+
+// certifiable reports whether anyone could make a certificate for a header.
+func (f *facts) certifiable(header hash) bool {
+	h := f.headers[header]
+	return h != nil && f.quorum(f.roster(h.Roster), f.attested[header]) && f.majority(f.roster(h.Roster), f.attested[header])
+}
+
+// sealable reports whether every honest agent that a dispatch covers has given
+// a share of its seal.
+func (f *facts) sealable(dispatch hash) bool {
+	head := f.heads[dispatch]
+	if head == nil || f.sealers[dispatch] == nil {
+		return false
+	}
+	for _, m := range f.roster(head.Roster).Agents {
+		if head.Covers(m.Party.ID) && f.honest(m.Party) && !f.sealers[dispatch][m.Party] {
+			return false
+		}
+	}
+	return true
+}
+
+// saidHonestly picks out an honest party's message of one type.
+func saidHonestly[M protocol.Message](f *facts, observation any) (said Said, m M, ok bool) {
+	if said, ok = observation.(Said); ok && f.honest(said.From) {
+		m, ok = said.Message.(M)
+		return said, m, ok
+	}
+	return said, m, false
+}
+
+// loggedHonestly picks out an honest party's event of one kind.
+func loggedHonestly(f *facts, observation any, kind protocol.EventKind) (Logged, bool) {
+	logged, ok := observation.(Logged)
+	return logged, ok && logged.Event.Kind == kind && f.honest(logged.Party)
+}
+
+// signed picks out the header that an honest party has just added its name to.
+func signed(f *facts, observation any) (header hash, ok bool) {
+	if _, share, ok := saidHonestly[*protocol.Share](f, observation); ok && share.Signed {
+		return share.Header.Digest(), true
+	}
+	if _, s, ok := saidHonestly[*protocol.Countersignature](f, observation); ok {
+		return s.Header, true
+	}
+	return hash{}, false
+}

@@ -1,0 +1,124 @@
+package referee
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/musig"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// oneOutcome checks that nobody, holding every signature ever sent and the
+// keys of all dishonest parties, can show two outcomes for one interval.
+type oneOutcome struct {
+	dispatches []hash // of which some honest agent has given a seal share
+	refusals   []*protocol.Refusal
+}
+
+func newOneOutcome() *oneOutcome { return &oneOutcome{} }
+
+func (c *oneOutcome) check(f *facts, observation any) error {
+	_, share, changed := saidHonestly[*protocol.SealShare](f, observation)
+	if changed && !slices.Contains(c.dispatches, share.Dispatch) {
+		c.dispatches = append(c.dispatches, share.Dispatch)
+	}
+	for _, o := range f.vouchedFor(observation) {
+		changed = true
+		if !o.Saved() && !slices.ContainsFunc(c.refusals, func(r *protocol.Refusal) bool { return *r == *o.Refusal }) {
+			c.refusals = append(c.refusals, o.Refusal)
+		}
+	}
+	if _, _, pledged := saidHonestly[*protocol.Pledge](f, observation); !changed && !pledged {
+		return nil
+	}
+	if o := f.calledSettled(observation); o != nil && !o.Saved() && !refusable(f, o.Refusal) {
+		return fmt.Errorf("interval %d is called refused without the pledges or receipts for it", o.Last())
+	}
+	return c.checkConflicts(f)
+}
+
+func (c *oneOutcome) checkConflicts(f *facts) error {
+	saved := map[uint64]bool{}
+	for _, dispatch := range c.dispatches {
+		head := f.heads[dispatch]
+		if !f.sealable(dispatch) || !f.majority(f.roster(head.Roster), f.receipts[dispatch]) {
+			continue
+		}
+		if saved[head.Interval] {
+			return fmt.Errorf("two dispatches can be shown as saved for interval %d", head.Interval)
+		}
+		saved[head.Interval] = true
+		for _, r := range c.refusals {
+			if r.First <= head.Interval && head.Interval <= r.Last && !f.overrun() && refusable(f, r) {
+				return fmt.Errorf("interval %d can be shown as both saved and refused", head.Interval)
+			}
+		}
+	}
+	return nil
+}
+
+func refusable(f *facts, r *protocol.Refusal) bool {
+	roster, receipts := f.roster(r.Roster), f.receipts[r.Digest()]
+	return f.count(roster.Replicas, receipts) == len(roster.Replicas) ||
+		f.majority(roster, receipts) && f.quorum(roster, f.pledgers[r.PledgeDigest()])
+}
+
+// oneSeal checks that an agent seals one dispatch at most for an interval, only
+// once that is attested, and writes it down first.
+type oneSeal struct{ sealed map[promise]hash }
+
+type promise struct {
+	agent    pool.Party
+	interval uint64
+}
+
+func newOneSeal() *oneSeal { return &oneSeal{map[promise]hash{}} }
+
+func (c *oneSeal) check(f *facts, observation any) error {
+	said, share, ok := saidHonestly[*protocol.SealShare](f, observation)
+	if !ok {
+		return nil
+	}
+	head := f.heads[share.Dispatch]
+	if head == nil {
+		return fmt.Errorf("%s sealed a dispatch that it was never shown", said.From)
+	}
+	key := promise{said.From, head.Interval}
+	if other, ok := c.sealed[key]; ok {
+		if other != share.Dispatch {
+			return fmt.Errorf("%s sealed two dispatches for interval %d", said.From, head.Interval)
+		}
+		return nil
+	}
+	c.sealed[key] = share.Dispatch
+	if 3*len(head.Absent) >= len(f.roster(head.Roster).Agents) {
+		return fmt.Errorf("%s sealed interval %d with a third of the regions absent", said.From, head.Interval)
+	}
+	if !f.Durable(said.From, share.Dispatch[:]) {
+		return fmt.Errorf("%s sealed interval %d before it had written that down", said.From, head.Interval)
+	}
+	for header, h := range f.headers {
+		if h.Final && h.Update == share.Dispatch && f.certifiable(header) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s sealed interval %d before its final round was attested", said.From, head.Interval)
+}
+
+// nonces checks that no nonce signs twice, which would give away its key.
+type nonces struct {
+	used map[musig.PublicNonce]protocol.SealShare
+}
+
+func newNonces() *nonces { return &nonces{map[musig.PublicNonce]protocol.SealShare{}} }
+
+func (c *nonces) check(f *facts, observation any) error {
+	if said, share, ok := saidHonestly[*protocol.SealShare](f, observation); ok {
+		if other, ok := c.used[share.Nonce]; ok && other != *share {
+			return fmt.Errorf("%s made two different shares with one nonce", said.From)
+		}
+		c.used[share.Nonce] = *share
+	}
+	return nil
+}

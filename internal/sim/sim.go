@@ -1,0 +1,106 @@
+// Package sim runs a whole pool in one goroutine: the real agents and replicas,
+// Raft included, with their real ledgers, stores and frames, on a fake network,
+// clock and disk. Faults and attackers strike for some intervals and then stop,
+// after which the pool must mend. Package referee judges all that happens.
+//
+// A scenario and its seed determine every byte, so any failure can be replayed:
+//
+//	go test ./internal/sim -run Mixed -seeds 0-9999      # many seeds, in parallel
+//	go test ./internal/sim -run Mixed -seeds 417 -log 1  # one, with its story
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sim/referee"
+)
+
+// A Scenario describes one run. What it leaves open is drawn from its seed.
+type Scenario struct {
+	Seed              uint64
+	Regions, Replicas int
+	Intervals         uint64 // during which faults may start
+	Settings          pool.Settings
+	Twists            map[uint64]Twist // by interval
+
+	// Each message takes Latency, and up to Jitter more.
+	Latency, Jitter time.Duration
+	SlowJobs        time.Duration // the longest that a replica's job is put off
+	Faults          []Fault
+	// Punctual says that no fault delays or stops an honest party, so that the
+	// referee may ask for lies to be caught in their own round.
+	Punctual bool
+
+	Trace  io.Writer
+	Frames bool // trace each message, and not only faults and events
+}
+
+// A Result is what became of a run.
+type Result struct {
+	// Failure is a *referee.Violation, or nil if every promise was kept.
+	Failure error
+	// Checksum covers each frame and when it was sent.
+	Checksum  uint32
+	Intervals map[uint64]*Interval
+	Named     map[pool.Party]bool // by honest parties, with proof
+	Dishonest map[pool.Party]bool
+	// Counts says how often each fault struck and each kind of event was logged.
+	Counts map[string]int
+}
+
+// An Interval is the story of one interval, in simulated time.
+type Interval struct {
+	Outcome         *protocol.Outcome
+	Opened, Settled time.Duration
+	Rounds          int
+	// Messages and Bytes count what passed between agents and replicas.
+	Messages, Bytes int
+}
+
+// Run plays a scenario to its end, or to the first broken promise.
+func Run(s Scenario) *Result { return newWorld(s).run() }
+
+func (w *world) run() (result *Result) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail("no panic", fmt.Errorf("%v\n%s", cause, debug.Stack()))
+		}
+		for n, interval := range w.result.Intervals {
+			interval.Outcome, interval.Rounds = w.referee.Outcome(n), w.referee.Rounds(n)
+		}
+		result = w.result
+	}()
+	for _, n := range w.nodes {
+		w.start(n)
+	}
+	w.operate()
+	for !w.over && w.result.Failure == nil {
+		w.next()
+	}
+	return w.result
+}
+
+func (w *world) fail(check string, cause error) {
+	if w.result.Failure == nil {
+		w.result.Failure = &referee.Violation{Check: check, At: w.now, Cause: cause}
+		w.tracef("FAILED %v", w.result.Failure)
+	}
+}
+
+func (w *world) observe(observation any) {
+	if v := w.referee.Observe(w.now, observation); v != nil {
+		w.fail(v.Check, v.Cause)
+	}
+}
+
+func (w *world) interval(n uint64) *Interval {
+	if w.result.Intervals[n] == nil {
+		w.result.Intervals[n] = &Interval{Opened: w.now}
+	}
+	return w.result.Intervals[n]
+}
