@@ -50,6 +50,13 @@ type Config struct {
 	// TLSCert and TLSKey are the paths of PEM files that put the API on HTTPS.
 	TLSCert string `json:"tls_cert,omitempty"`
 	TLSKey  string `json:"tls_key,omitempty"`
+	// WaitForInputs makes an agent on the clock sit out an interval for which it
+	// was given no inputs, rather than bid the newest earlier ones.
+	WaitForInputs bool `json:"wait_for_inputs,omitempty"`
+	// Other machines may read a replica's API if PublicRead is set, or with one
+	// of the tokens, one a line, in the file that ReadTokens names.
+	PublicRead bool   `json:"public_read,omitempty"`
+	ReadTokens string `json:"read_tokens,omitempty"`
 }
 
 // A Party is the folder of one replica or agent.

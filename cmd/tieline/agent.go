@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/node"
+)
+
+func init() { commands = append(commands, agentCommand) }
+
+func agentCommand() *cobra.Command {
+	var flags nodeFlags
+	var waitForInputs bool
+	cmd := &cobra.Command{
+		Use:   "agent FOLDER...",
+		Short: "Run the agents of one or more regions",
+		Long: `Run the agents whose folders are given, until SIGTERM or SIGINT.
+
+Each takes its loads, offers and outages from loads.csv, offers.csv and
+outages.csv in its inputs folder, or from the operator API, which also tells the
+set points and prices in force. The API needs the region's token file:
+
+  PUT /v1/regions/{region}/inputs/{interval}
+  GET /v1/regions/{region}/dispatch
+
+One process has one API, at the address in the first folder's config.json.`,
+		Example: "  tieline agent westmark/agent-7",
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			if len(dirs) == 0 {
+				return fmt.Errorf("the usage is: %s", cmd.UseLine())
+			}
+			return runAgents(cmd, dirs, waitForInputs, &flags)
+		},
+	}
+	cmd.Flags().BoolVar(&waitForInputs, "wait-for-inputs", false, "sit out an interval that has no inputs of its own, rather than bid older ones")
+	flags.register(cmd, "the operator API")
+	return cmd
+}
+
+func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nodeFlags) error {
+	log, err := flags.logger(cmd)
+	if err != nil {
+		return err
+	}
+	// An agent has work for one core, and a heap so small that Go would collect
+	// it several times an interval. Hundreds of these may share a machine.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), len(dirs)+1))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
+	parties := make([]*folder.Party, len(dirs))
+	for i, dir := range dirs {
+		if parties[i], err = flags.open(dir); err != nil {
+			return err
+		}
+		parties[i].Config.WaitForInputs = parties[i].Config.WaitForInputs || waitForInputs
+	}
+	agents, err := node.StartAgents(cmd.Context(), parties, log)
+	if err != nil {
+		return err
+	}
+	log.Info("started", "agents", len(parties), "api", fmt.Sprint(agents.APIAddr()))
+	return flags.await(agents, log)
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/node"
+)
+
+func init() { commands = append(commands, coordinatorCommand) }
+
+func coordinatorCommand() *cobra.Command {
+	var flags nodeFlags
+	var listen string
+	cmd := &cobra.Command{
+		Use:   "coordinator FOLDER",
+		Short: "Run one replica of the coordinator",
+		Long: `Run the replica whose folder is given, until SIGTERM or SIGINT.
+
+It leads or witnesses the rounds, keeps the ledger and serves the public API.
+After each start it catches up with the other replicas before it votes or
+answers, so its data folder may be old or empty.`,
+		Example: "  tieline coordinator westmark/replica-1",
+		Args:    exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return runCoordinator(cmd, args[0], listen, &flags)
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", "", "accept links at this `host:port`")
+	flags.register(cmd, "the public API")
+	return cmd
+}
+
+func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) error {
+	log, err := flags.logger(cmd)
+	if err != nil {
+		return err
+	}
+	party, err := flags.open(dir)
+	if err != nil {
+		return err
+	}
+	if listen != "" {
+		party.Config.Listen = listen
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
+	replica, err := node.StartReplica(cmd.Context(), party, log)
+	if err != nil {
+		return err
+	}
+	log = log.With("self", party.Config.Party.String())
+	if party.Config.API != "" {
+		if err := servePublicAPI(replica, party, log); err != nil {
+			return err
+		}
+	}
+	log.Info("started", "listen", party.Config.Listen, "api", party.Config.API, "pool", replica.Pool().Fingerprint().Short())
+	return flags.await(replica, log)
+}
+
+func servePublicAPI(replica *node.Replica, party *folder.Party, log *slog.Logger) error {
+	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Token: party.Token, PublicRead: party.Config.PublicRead, Log: log}
+	if name := party.Config.ReadTokens; name != "" {
+		tokens, err := os.ReadFile(party.Path(name))
+		if err != nil {
+			return fmt.Errorf(`"read_tokens" in %s must name a file of tokens: %w`, party.Path(folder.ConfigFile), err)
+		}
+		config.ReadTokens = strings.Fields(string(tokens))
+	}
+	return replica.ServeAPI(api.New(config))
+}

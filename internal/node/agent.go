@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"sync/atomic"
+	"time"
+
+	"tieline.dev/tieline/internal/agent"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/operator"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// An agentNode runs one region's agent.
+type agentNode struct {
+	*host
+	inputs *operator.Inputs
+	status atomic.Pointer[agent.Status] // as of the last step that reached the disk
+
+	machine *agent.Agent // nil after a failed write; only the loop may touch it
+}
+
+func (n *agentNode) build(now time.Time) error {
+	n.built = n.keys.all()
+	machine, err := agent.New(agent.Config{
+		Region: n.self.ID, Pool: n.filed, Keys: n.built, Random: rand.Reader, Stored: n.store.All(),
+		Inputs: func(interval uint64) *grid.Region {
+			return n.inputs.Open(interval, n.party.Config.WaitForInputs || n.machine.Pool().Current().Settings.OnDemand())
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.machine = machine
+	n.pool.Store(machine.Pool())
+	for party := range n.open {
+		machine.Connected(now, party.ID)
+	}
+	n.publish(machine.Status())
+	return nil
+}
+
+func (n *agentNode) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case a := <-n.fromReplicas:
+			// Catching up on all that has arrived saves answering stale rounds.
+			now := time.Now()
+			n.deliver(now, a)
+			for range len(n.fromReplicas) {
+				n.deliver(now, <-n.fromReplicas)
+			}
+		case <-n.inputs.Changed():
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		n.step(ctx, time.Now())
+		timer.Reset(n.nextStep(time.Now()))
+	}
+}
+
+func (n *agentNode) deliver(now time.Time, a arrival) {
+	switch {
+	case !n.admit(a) || n.machine == nil:
+	case a.up:
+		n.machine.Connected(now, a.link.party.ID)
+	case a.message != nil:
+		n.machine.Receive(now, a.link.party.ID, a.message)
+		n.track(n.machine.Pool())
+	}
+}
+
+func (n *agentNode) step(ctx context.Context, now time.Time) {
+	if n.machine == nil {
+		if now.Before(n.rebuildAt) {
+			return
+		}
+		if err := n.build(now); err != nil {
+			n.failed(now, err)
+			return
+		}
+	}
+	out := n.machine.Step(now)
+	if err := n.write(out.Store); err != nil {
+		n.failed(now, err)
+		n.discard()
+		return
+	}
+	if len(out.Store) > 0 {
+		n.wrote()
+	}
+	n.publish(n.machine.Status())
+	n.emit(&out)
+	if n.adopt(ctx, n.machine.Pool()); n.rekeyed() {
+		n.discard()
+	}
+}
+
+// discard throws the machine away. The dispatch in force stays on show.
+func (n *agentNode) discard() {
+	last := n.status.Load()
+	n.machine = nil
+	n.publish(agent.Status{Settled: last.Settled, Notice: last.Notice})
+}
+
+func (n *agentNode) publish(s agent.Status) {
+	last := n.status.Load()
+	if last != nil && *last == s {
+		return
+	}
+	if s.Notice != nil && (last == nil || s.Notice != last.Notice) {
+		n.inputs.Passed(s.Settled, covered(s.Notice))
+	}
+	n.status.Store(new(s))
+}
+
+// covered is the last interval that was saved with the region's own data.
+func covered(n *protocol.Notice) uint64 {
+	if n.Part == nil {
+		return 0
+	}
+	return n.Part.Covered
+}
+
+func (n *agentNode) nextStep(now time.Time) time.Duration {
+	if n.status.Load().Open != 0 {
+		return agentTick
+	}
+	settings := n.pool.Load().Current().Settings
+	if settings.OnDemand() {
+		return idleAgentTick
+	}
+	return min(idleAgentTick, settings.Opening(settings.IntervalAt(now)+1).Sub(now))
+}
+
+func (n *agentNode) state() *operator.State {
+	return &operator.State{
+		Status: *n.status.Load(), DiskProblem: n.problem(),
+		Links: int(n.replicaCount.Load()), Majority: n.pool.Load().Current().Majority(),
+	}
+}
+
+func (n *agentNode) pollInputs() {
+	if read, err := n.inputs.Poll(); err != nil {
+		n.log.event(protocol.Event{Kind: protocol.Trouble, Detail: err.Error()})
+	} else if read {
+		s := n.inputs.Status()
+		n.log.Info("read the input files", "from_interval", s.Opened+1, "to_interval", s.Newest)
+	}
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/operator"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// acceptedDir is where, in its inputs folder, an agent keeps what it has accepted.
+const acceptedDir = "accepted"
+
+// Agents are the running agents of one process.
+type Agents struct {
+	*group
+	nodes []*agentNode
+	api   net.Addr
+}
+
+// StartAgents runs the agents of these folders until ctx ends. Their operator
+// API listens where the first one's config says, if it says.
+func StartAgents(ctx context.Context, parties []*folder.Party, log *slog.Logger) (*Agents, error) {
+	return startAgents(ctx, parties, log, openFolder)
+}
+
+func startAgents(ctx context.Context, parties []*folder.Party, log *slog.Logger, open opener) (*Agents, error) {
+	as := &Agents{group: newGroup(ctx)}
+	err := as.load(parties, log, open)
+	if err == nil && parties[0].Config.API != "" {
+		err = as.serveAPI(parties[0], log)
+	}
+	if err != nil {
+		as.abort(err)
+		return nil, as.Wait()
+	}
+	for _, n := range as.nodes {
+		as.running.Go(func() { n.run(as.ctx) })
+	}
+	as.running.Go(func() { warmUp(as.nodes[0].pool.Load().Current()) })
+	as.running.Go(as.pollInputs)
+	return as, nil
+}
+
+// APIAddr is where the operator API listens, or nil if there is none.
+func (as *Agents) APIAddr() net.Addr { return as.api }
+
+// load opens all the folders at once, since each waits for its disk.
+func (as *Agents) load(parties []*folder.Party, log *slog.Logger, open opener) error {
+	pools, err := loadPools(parties)
+	if err != nil {
+		return err
+	}
+	const atOnce = 32
+	as.nodes = make([]*agentNode, len(parties))
+	errs := make([]error, len(parties))
+	var loading sync.WaitGroup
+	for first := range min(atOnce, len(parties)) {
+		loading.Go(func() {
+			for i := first; i < len(parties); i += atOnce {
+				as.nodes[i], errs[i] = as.loadAgent(parties[i], pools[i], log, open)
+			}
+		})
+	}
+	loading.Wait()
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadPools gives agents with the same pool.json the same Pool, and so one
+// check of each certificate between them.
+func loadPools(parties []*folder.Party) ([]*pool.Pool, error) {
+	if len(parties) == 0 {
+		return nil, errors.New("name at least one agent's folder")
+	}
+	type source struct {
+		path        string
+		fingerprint pool.Hash
+	}
+	bySource, byRoster, dirs := map[source]*pool.Pool{}, map[pool.Hash]*pool.Pool{}, map[pool.Party]string{}
+	var pools []*pool.Pool
+	for _, party := range parties {
+		self := party.Config.Party
+		if self.IsReplica() {
+			return nil, fmt.Errorf("%s is the folder of %s; run it with 'tieline coordinator'", party.Dir, self)
+		}
+		if other, twice := dirs[self]; twice {
+			return nil, fmt.Errorf("%s and %s are both %s; name each region once", other, party.Dir, self)
+		}
+		dirs[self] = party.Dir
+		from := source{filepath.Clean(party.PoolPath()), party.Config.Fingerprint}
+		if bySource[from] == nil {
+			p, err := party.LoadPool()
+			if err != nil {
+				return nil, err
+			}
+			if byRoster[p.Current().Hash] == nil {
+				byRoster[p.Current().Hash] = p
+			}
+			bySource[from] = byRoster[p.Current().Hash]
+		}
+		pools = append(pools, bySource[from])
+	}
+	return pools, nil
+}
+
+func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger, open opener) (*agentNode, error) {
+	data, err := open(as.group, party.DataDir())
+	if err != nil {
+		return nil, err
+	}
+	n := new(agentNode)
+	if n.host, err = newHost(party, p, data, log, as.running.Go); err != nil {
+		return nil, err
+	}
+	n.fromReplicas = make(chan arrival, agentQueue)
+	if err := os.MkdirAll(party.InputsDir(), 0o700); err != nil {
+		return nil, err
+	}
+	accepted, err := open(as.group, filepath.Join(party.InputsDir(), acceptedDir))
+	if err != nil {
+		return nil, err
+	}
+	if n.inputs, err = operator.OpenInputs(party.Region, party.InputsDir(), accepted); err != nil {
+		return nil, err
+	}
+	if problem := n.inputs.Status().Problem; problem != "" {
+		n.log.event(protocol.Event{Kind: protocol.Trouble, Detail: problem})
+	}
+	if err := n.build(time.Now()); err != nil {
+		return nil, fmt.Errorf("%s: %w", party.Dir, err)
+	}
+	return n, nil
+}
+
+func (as *Agents) serveAPI(first *folder.Party, log *slog.Logger) error {
+	l, err := listenAPI(first)
+	if err != nil {
+		return err
+	}
+	regions := map[int]operator.Region{}
+	for _, n := range as.nodes {
+		regions[n.self.ID] = operator.Region{Token: n.party.Token, Inputs: n.inputs, State: n.state}
+	}
+	// Most processes are never scraped, and need not pay for the registry.
+	metrics := sync.OnceValue(func() http.Handler {
+		return promhttp.HandlerFor(newRegistry(collector(as.collect)), promhttp.HandlerOpts{})
+	})
+	as.api = l.Addr()
+	as.serveHTTP(l, operator.Handler(regions, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { metrics().ServeHTTP(w, r) })), log)
+	return nil
+}
+
+func (as *Agents) pollInputs() {
+	for pause(as.ctx, operator.PollEvery); as.ctx.Err() == nil; pause(as.ctx, operator.PollEvery) {
+		for _, n := range as.nodes {
+			n.pollInputs()
+		}
+	}
+}

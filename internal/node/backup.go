@@ -1,0 +1,140 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// ownerKey, in a backup's store, names the replica and the pool that it is of.
+// It is written last, so it also shows that the backup was finished.
+const ownerKey = "backup-of"
+
+func ownerOf(party *folder.Party, p *pool.Pool) string {
+	return fmt.Sprintf("%s of pool %s", party.Config.Party, p.Fingerprint())
+}
+
+// Backup copies the data of a replica, which may be running, into dir, and
+// returns the last interval copied. Into an earlier backup it copies only what
+// is new. A backup holds no private key.
+func Backup(party *folder.Party, dir string) (last uint64, err error) {
+	p, err := replicaPool(party)
+	if err != nil {
+		return 0, err
+	}
+	from, err := disk.OpenReadOnly(party.DataDir())
+	if err != nil {
+		return 0, err
+	}
+	defer from.Close()
+	to, err := disk.Open(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer to.Close()
+	earlier, err := readState(to)
+	if err != nil {
+		return 0, err
+	}
+	owner := ownerOf(party, p)
+	if len(earlier) > 0 && string(earlier[ownerKey]) != owner {
+		return 0, fmt.Errorf("%s holds data that is not a backup of %s; use an empty folder", dir, party.Config.Party)
+	}
+	// The state is read before the ledger, the reverse of how they are written,
+	// so the pair is one that a crash could have left.
+	state, err := readState(from)
+	if err != nil {
+		return 0, err
+	}
+	if len(state) == 0 {
+		return 0, fmt.Errorf("%s is empty; back up a replica that has caught up", party.DataDir())
+	}
+	state[ownerKey] = []byte(owner)
+	return copyData(from, to, state)
+}
+
+// Restore fills a replica's empty data folder from a backup, and returns the
+// last interval restored. The replica then starts as from any old disk: it is
+// held back until it has caught up.
+func Restore(party *folder.Party, dir string) (last uint64, err error) {
+	p, err := replicaPool(party)
+	if err != nil {
+		return 0, err
+	}
+	from, err := disk.OpenReadOnly(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer from.Close()
+	state, err := readState(from)
+	if err != nil {
+		return 0, err
+	}
+	// Another replica's state holds that one's votes, which this one must not repeat.
+	if owner, finished := state[ownerKey]; !finished {
+		return 0, fmt.Errorf("%s is not a finished backup; make one with 'tieline backup'", dir)
+	} else if string(owner) != ownerOf(party, p) {
+		return 0, fmt.Errorf("%s is a backup of %s, but this is %s; start it empty instead, and it fetches the history", dir, owner, ownerOf(party, p))
+	}
+	delete(state, ownerKey)
+	if entries, err := os.ReadDir(party.DataDir()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	} else if len(entries) > 0 {
+		return 0, fmt.Errorf("%s is not empty; stop the replica and move that folder aside first", party.DataDir())
+	}
+	to, err := disk.Open(party.DataDir())
+	if err != nil {
+		return 0, err
+	}
+	defer to.Close()
+	return copyData(from, to, state)
+}
+
+func replicaPool(party *folder.Party) (*pool.Pool, error) {
+	if !party.Config.Party.IsReplica() {
+		return nil, fmt.Errorf("%s is an agent's folder, whose data the pool can refill; only replicas are backed up", party.Dir)
+	}
+	return party.LoadPool()
+}
+
+// readState tries again on damage, which is also how a write in progress can look.
+func readState(from disk.FS) (map[string][]byte, error) {
+	const tries = 3
+	for range tries {
+		store, err := disk.OpenStore(from)
+		if err != nil {
+			return nil, err
+		}
+		if !store.Damaged() {
+			return store.All(), nil
+		}
+	}
+	return nil, errors.New("the stored state is damaged; use another replica or backup")
+}
+
+// copyData copies the ledger, checking each record, and then replaces the state.
+func copyData(from, to disk.FS, state map[string][]byte) (last uint64, err error) {
+	history, err := ledger.OpenReadOnly(from)
+	if err != nil {
+		return 0, err
+	}
+	if err := history.Backup(to); err != nil {
+		return 0, err
+	}
+	store, err := disk.OpenStore(to)
+	if err != nil {
+		return 0, err
+	}
+	for key := range store.All() {
+		if _, stays := state[key]; !stays {
+			state[key] = nil
+		}
+	}
+	return history.Last(), store.Write(changesOf(state))
+}

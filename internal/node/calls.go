@@ -1,0 +1,197 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// Why a replica cannot answer now. Another may, or this one later.
+var (
+	ErrHeldBack   = errors.New("this replica is catching up, barred or unable to write to its disk; ask another")
+	ErrNoMajority = errors.New("this replica cannot confirm with a majority that it is up to date; ask another")
+	ErrBusy       = errors.New("this replica has too many reads waiting; ask another")
+	ErrStopped    = errors.New("this replica is stopping; ask another")
+)
+
+// A call is work that another goroutine has the loop do.
+type call struct {
+	before func(now time.Time) error // runs before a step
+	after  func()                    // runs once that step is on the disk
+	read   bool                      // it then waits at the read barrier
+	done   chan error                // has room, so that the loop never waits for a caller
+
+	ticket  uint64
+	expires time.Time
+}
+
+// submit hands a call to the loop, and waits for its end.
+func (r *Replica) submit(ctx context.Context, c *call) error {
+	c.done = make(chan error, 1)
+	for queue := r.calls; ; queue = nil {
+		select {
+		case queue <- c:
+		case err := <-c.done:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.ctx.Done():
+			return ErrStopped
+		}
+	}
+}
+
+func (r *Replica) do(ctx context.Context, work func(now time.Time) error) error {
+	return r.submit(ctx, &call{before: work})
+}
+
+func (r *Replica) take(now time.Time, c *call) {
+	var err error
+	switch {
+	case r.machine == nil:
+		err = ErrHeldBack
+	case c.read && len(r.reading) >= maxReads:
+		err = ErrBusy
+	case c.read:
+		c.ticket, c.expires = r.machine.Read(), now.Add(readTimeout)
+		r.reading = append(r.reading, c)
+		return
+	case c.before != nil:
+		err = c.before(now)
+	}
+	if err != nil {
+		c.done <- err
+		return
+	}
+	r.stepping = append(r.stepping, c)
+}
+
+// answer ends the calls that a step has satisfied, and reads that took too long.
+func (r *Replica) answer(now time.Time, passed uint64) {
+	for _, c := range r.stepping {
+		if c.after != nil {
+			c.after()
+		}
+		c.done <- nil
+	}
+	r.stepping = nil
+	for ; len(r.reading) > 0; r.reading = r.reading[1:] {
+		switch c := r.reading[0]; {
+		case c.ticket <= passed:
+			c.done <- nil
+		case now.After(c.expires):
+			c.done <- ErrNoMajority
+		default:
+			return
+		}
+	}
+}
+
+// Sync is the read barrier: latest is at least every interval that any replica
+// had settled when it was called.
+func (r *Replica) Sync(ctx context.Context) (latest uint64, err error) {
+	if r.view.Load().snapshot.HeldBack && r.Snapshot().HeldBack {
+		return 0, ErrHeldBack
+	}
+	if err := r.submit(ctx, &call{read: true}); err != nil {
+		return 0, err
+	}
+	latest, _ = r.Settled()
+	return latest, nil
+}
+
+// A view is the machine as of one step.
+type view struct {
+	taken     time.Time
+	snapshot  coordinator.Snapshot
+	incidents []protocol.Incident
+}
+
+func (r *Replica) look() {
+	r.view.Store(&view{time.Now(), r.machine.Snapshot(), r.machine.Incidents()})
+}
+
+// freshView returns a view taken after the call began. Callers that wait at the
+// same time share one. A loop that is stuck on its disk leaves the last view.
+func (r *Replica) freshView() *view {
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(r.ctx, viewTimeout)
+	defer cancel()
+	r.viewLock.Lock()
+	defer r.viewLock.Unlock()
+	if r.view.Load().taken.Before(asked) && ctx.Err() == nil {
+		_ = r.submit(ctx, &call{after: r.look})
+	}
+	return r.view.Load()
+}
+
+// Snapshot is the replica's own account of the pool. Its slices are shared, and
+// must not be changed.
+func (r *Replica) Snapshot() coordinator.Snapshot { return r.freshView().snapshot }
+
+// Incidents lists every proof that the replica holds, oldest first.
+func (r *Replica) Incidents() []protocol.Incident { return slices.Clone(r.freshView().incidents) }
+
+// Open starts the clock of an interval in a pool that runs on demand. If this
+// replica has not yet settled the one before, it waits briefly for that.
+func (r *Replica) Open(interval uint64) error {
+	if !r.Pool().Current().Settings.OnDemand() {
+		return errors.New("this pool's intervals open on the clock")
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
+	defer cancel()
+	for latest, grown := r.Settled(); latest+1 < interval; latest, grown = r.Settled() {
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return fmt.Errorf("interval %d cannot open before interval %d is settled", interval, latest+1)
+		}
+	}
+	return r.do(ctx, func(now time.Time) error {
+		r.machine.Open(now, interval)
+		return nil
+	})
+}
+
+// Amend adopts an amendment, durably, and spreads it. That would start a running
+// interval over, so it first waits for that one's end.
+func (r *Replica) Amend(ctx context.Context, a *pool.Amendment) error {
+	known := r.Pool()
+	amended, err := known.Amend(a) // the costly check, kept off the loop
+	if err != nil {
+		return err
+	}
+	if amended.Current() != known.Current() {
+		r.awaitBoundary(ctx)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return r.do(ctx, func(now time.Time) error { return r.machine.Amend(now, a) })
+}
+
+// awaitBoundary does not wait for an interval that is stuck, since the amendment
+// may be the cure.
+func (r *Replica) awaitBoundary(ctx context.Context) {
+	_, grown := r.Settled()
+	last, movedAt := r.Snapshot(), time.Now()
+	for s := last; s.Phase != coordinator.Idle && !s.HeldBack && ctx.Err() == nil; last, s = s, r.Snapshot() {
+		if s.Round != last.Round {
+			movedAt = time.Now()
+		}
+		if time.Since(movedAt) > protocol.StallTimeout {
+			return
+		}
+		select {
+		case <-grown:
+			return
+		case <-time.After(protocol.Heartbeat):
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// An eventLog counts and logs one party's events. It is safe for concurrent use.
+type eventLog struct {
+	*slog.Logger
+
+	mu         sync.Mutex
+	counts     map[protocol.EventKind]uint64
+	complaints map[subject]complaint // a few for each member, so bounded by the roster
+}
+
+type subject struct {
+	what  string
+	party pool.Party
+}
+
+type complaint struct {
+	logged     time.Time
+	suppressed int
+}
+
+// levels lists the events that are not logged at the Info level.
+var levels = map[protocol.EventKind]slog.Level{
+	protocol.Acted: slog.LevelDebug, protocol.Certified: slog.LevelDebug,
+	protocol.Refused: slog.LevelWarn, protocol.Rejected: slog.LevelWarn, protocol.Declined: slog.LevelWarn,
+	protocol.Deposed: slog.LevelWarn, protocol.Absent: slog.LevelWarn,
+	protocol.Proved: slog.LevelError, protocol.Trouble: slog.LevelError,
+}
+
+func newEventLog(log *slog.Logger, self pool.Party) *eventLog {
+	// Alerts on an increase need a counter that starts at 0, not at its first event.
+	counts := map[protocol.EventKind]uint64{protocol.Saved: 0, protocol.Refused: 0, protocol.Rejected: 0, protocol.Proved: 0, protocol.Trouble: 0}
+	return &eventLog{Logger: log.With("self", self.String()), counts: counts, complaints: map[subject]complaint{}}
+}
+
+func (l *eventLog) event(e protocol.Event) {
+	l.mu.Lock()
+	l.counts[e.Kind]++
+	l.mu.Unlock()
+	if !l.Enabled(context.Background(), levels[e.Kind]) {
+		return
+	}
+	attrs := []slog.Attr{slog.String("event", string(e.Kind))}
+	add := func(present bool, attr slog.Attr) {
+		if present {
+			attrs = append(attrs, attr)
+		}
+	}
+	if e.Kind == protocol.Rejected { // anyone in the pool can cause these at will
+		due, suppressed := l.due(subject{string(e.Kind), e.Party})
+		if !due {
+			return
+		}
+		add(suppressed > 0, slog.Int("suppressed", suppressed))
+	}
+	add(e.Interval != 0, slog.Uint64("interval", e.Interval))
+	add(e.Round != 0, slog.Uint64("round", uint64(e.Round)))
+	add(e.Party != pool.Party{}, slog.String("party", e.Party.String()))
+	add(!e.Digest.IsZero(), slog.String("digest", e.Digest.String()))
+	add(e.Detail != "", slog.String("detail", e.Detail))
+	l.LogAttrs(context.Background(), levels[e.Kind], string(e.Kind), attrs...)
+}
+
+// complain logs a problem that is likely to repeat, but not each time.
+func (l *eventLog) complain(what string, party pool.Party, err error) {
+	if due, suppressed := l.due(subject{what, party}); due {
+		l.Warn(what, "party", party.String(), "error", err.Error(), "suppressed", suppressed)
+	}
+}
+
+func (l *eventLog) due(s subject) (due bool, suppressed int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.complaints[s]
+	if time.Since(c.logged) < complaintEvery {
+		l.complaints[s] = complaint{c.logged, c.suppressed + 1}
+		return false, 0
+	}
+	l.complaints[s] = complaint{logged: time.Now()}
+	return true, c.suppressed
+}
+
+func (l *eventLog) totals() map[protocol.EventKind]uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.counts)
+}

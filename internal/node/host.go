@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A host is what the loops of a replica and of an agent have in common.
+type host struct {
+	links
+	party *folder.Party
+	filed *pool.Pool // as pool.json had it at the start; the store has what came later
+	store *disk.Store
+
+	diskErrors  atomic.Uint64
+	diskProblem atomic.Pointer[string] // why the last write failed, until one succeeds
+
+	// These belong to the loop.
+	followed  *pool.Pool   // what the links and pool.json were last matched to
+	built     pool.Keyring // the keys that the machine has
+	rebuildAt time.Time    // when to try again, while there is no machine
+}
+
+func newHost(party *folder.Party, p *pool.Pool, data disk.FS, log *slog.Logger, spawn func(func())) (*host, error) {
+	self := party.Config.Party
+	store, err := disk.OpenStore(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", party.DataDir(), err)
+	}
+	h := &host{party: party, filed: p, store: store, links: links{
+		self: self, overrides: party.Config.Replicas, spawn: spawn,
+		keys: &keys{dir: party.Dir, self: self, ring: party.Keys}, log: newEventLog(log, self),
+		open: map[pool.Party]*link{}, dialling: map[int]dialler{}, frames: map[protocol.Message][]byte{},
+	}}
+	h.pool.Store(p)
+	if store.Damaged() {
+		// Every start is treated as one from an old disk, so nothing more is needed.
+		h.diskErrors.Add(1)
+		h.log.event(protocol.Event{Kind: protocol.Trouble, Detail: "the stored state is damaged and will be recovered from the pool; check the disk"})
+	}
+	return h, nil
+}
+
+// write makes a step's changes durable.
+func (h *host) write(stored map[string][]byte) error { return h.store.Write(changesOf(stored)) }
+
+func changesOf(stored map[string][]byte) (changes []disk.Change) {
+	for key, value := range stored {
+		changes = append(changes, disk.Change{Key: key, Value: value})
+	}
+	return changes
+}
+
+// wrote records that a step had something to write, and wrote it all.
+func (h *host) wrote() {
+	if h.diskProblem.Swap(nil) != nil {
+		h.log.Info("the disk works again")
+	}
+}
+
+// failed records why the machine has been thrown away.
+func (h *host) failed(now time.Time, err error) {
+	problem := err.Error()
+	h.diskErrors.Add(1)
+	h.diskProblem.Store(&problem)
+	h.rebuildAt = now.Add(rebuildPause)
+	h.alarm("disk", "nothing is sent until the disk works: "+problem)
+}
+
+// alarm reports lasting trouble, but not each time that it is noticed.
+func (h *host) alarm(what, detail string) {
+	if due, _ := h.log.due(subject{what: what}); due {
+		h.log.event(protocol.Event{Kind: protocol.Trouble, Detail: detail})
+	}
+}
+
+// track has the links judge the very next frame by the machine's roster.
+func (h *host) track(p *pool.Pool) {
+	if h.pool.Load() != p {
+		h.pool.Store(p)
+	}
+}
+
+func (h *host) problem() string {
+	if problem := h.diskProblem.Load(); problem != nil {
+		return *problem
+	}
+	return ""
+}
+
+// emit lets out what a step said, once what it stored is durable.
+func (h *host) emit(out *protocol.Output) {
+	h.send(out.Send)
+	for _, e := range out.Events {
+		h.log.event(e)
+	}
+}
+
+// adopt catches up with amendments that the machine has stored, and returns
+// the parties whose links it has dropped.
+func (h *host) adopt(ctx context.Context, p *pool.Pool) (dropped []pool.Party) {
+	if h.followed != nil && h.followed.Current() == p.Current() {
+		return nil
+	}
+	h.followed = p
+	h.pool.Store(p)
+	// A pool.json outside the party's folder belongs to someone else.
+	if filepath.IsLocal(h.party.Config.Pool) && len(p.Amendments) > 0 {
+		if err := folder.SavePool(h.party.PoolPath(), p); err != nil {
+			h.log.Warn("pool.json is out of date, though the data folder has the amendments", "error", err.Error())
+		}
+	}
+	return h.follow(ctx)
+}
+
+// rekeyed reports whether the machine lacks the keys that the roster lists, but
+// would have them if it were built again.
+func (h *host) rekeyed() bool {
+	roster := h.followed.Current()
+	if h.built.For(roster, h.self) != nil {
+		return false
+	}
+	h.keys.reload()
+	return h.keys.all().For(roster, h.self) != nil
+}
+
+// warmUp does ahead of time the slow work that the first interval would need.
+func warmUp(roster *pool.Roster) {
+	_, _ = roster.RoundGroup()
+	_, _ = roster.SealGroup(nil)
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"time"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+)
+
+type privateKey = ed25519.PrivateKey
+
+// keys is a party's keyring, which its operator may add to while it runs.
+type keys struct {
+	dir  string
+	self pool.Party
+
+	mu     sync.Mutex
+	ring   pool.Keyring // oldest first
+	loaded time.Time
+}
+
+func (k *keys) all() pool.Keyring {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.ring
+}
+
+// reload reads the key file again, at most once in rebuildPause. If it cannot
+// be read, the keys in memory stay.
+func (k *keys) reload() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if time.Since(k.loaded) < rebuildPause {
+		return
+	}
+	k.loaded = time.Now()
+	if p, err := folder.Open(k.dir); err == nil && p.Config.Party == k.self {
+		k.ring = p.Keys
+	}
+}
+
+// link returns, at turn 0, the TLS key that the roster lists, and at later turns
+// each newer one. A party that was away when its key was rotated can learn of
+// that only over a link, and can get a link only with the new key.
+func (k *keys) link(p *pool.Pool, turn uint32) privateKey {
+	ring := k.all()
+	ring = ring[max(slices.Index(ring, ring.For(p.Current(), k.self)), 0):]
+	return ring[turn%uint32(len(ring))].Link
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/transport"
+)
+
+const (
+	// A link has a window of its loop's queue, and waits when that is full. A
+	// frame takes one credit, and one more for each creditBytes, up to all.
+	// So a flood delays the other links by one window, however fast it is.
+	windowCredits = 32
+	creditBytes   = 64 << 10
+	// badFramePause follows a frame that fails its checks, which no honest party
+	// sends. Forged signatures then cost a tenth of a core at most.
+	badFramePause = 20 * time.Millisecond
+	// linger lets a party whose key was retired receive the amendment that says so.
+	linger      = 100 * time.Millisecond
+	idleTimeout = 5 * time.Second
+
+	// A replica steps after maxBatchTime of input, even if more is waiting.
+	maxBatchTime = 5 * time.Millisecond
+	replicaTick  = 10 * time.Millisecond
+	replicaQueue = 4096
+	// Between intervals an agent's only timers are the opening, which it wakes
+	// for, and its nudges, which are slow. Thousands may share a machine.
+	agentTick     = 50 * time.Millisecond
+	idleAgentTick = 250 * time.Millisecond
+	agentQueue    = 16
+
+	rebuildPause = time.Second
+
+	maxCalls    = 256  // taken from the API for each step
+	maxReads    = 4096 // waiting at the read barrier
+	readTimeout = 3 * time.Second
+	viewTimeout = time.Second
+
+	// The scrub reads seven years of dispatches in half a day.
+	scrubEvery   = time.Second
+	scrubRecords = 16
+	scrubRest    = time.Minute // between passes
+
+	// complaintEvery is how often one kind of complaint about a party is logged.
+	complaintEvery = 10 * time.Second
+	shutdownGrace  = 2 * time.Second
+)
+
+// limitsFrom bounds what a party in this role can cost the other end of a link.
+func limitsFrom(peer, self pool.Role) transport.Limits {
+	lim := transport.Limits{MaxFrameBytes: protocol.MaxPeerFrameBytes, MaxQueueBytes: 2 * protocol.MaxPeerFrameBytes, IdleTimeout: idleTimeout}
+	switch {
+	case peer == pool.AgentRole:
+		// An agent sends two frames a round: room for a thousand rounds a second.
+		lim.MaxFrameBytes, lim.MaxQueueBytes = protocol.MaxAgentFrameBytes, protocol.MaxAgentFrameBytes
+		lim.ReadFramesPerSecond, lim.ReadBytesPerSecond = 2000, 2*protocol.MaxAgentFrameBytes
+	case self == pool.AgentRole:
+		lim.MaxQueueBytes = 2 * protocol.MaxAgentFrameBytes
+		lim.ReadFramesPerSecond = 4000
+	}
+	return lim
+}

@@ -1,0 +1,252 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/transport"
+)
+
+// A link is a transport link and the member at its other end.
+type link struct {
+	*transport.Link
+	party  pool.Party
+	window chan struct{} // holds the credits of its frames in the queue
+}
+
+// An arrival is what a link's goroutine tells the loop: a message, or that the
+// link has come up or gone down.
+type arrival struct {
+	link    *link
+	message protocol.Message
+	credits int
+	up      bool
+}
+
+// A dialler keeps a link to one replica.
+type dialler struct {
+	address string
+	stop    context.CancelFunc
+}
+
+// links are all of one party's links. Only its loop may touch open and dialling.
+type links struct {
+	self      pool.Party
+	overrides map[int]string
+	keys      *keys
+	log       *eventLog
+	spawn     func(func()) // starts a goroutine that Wait waits for
+
+	fromReplicas, fromAgents chan arrival
+
+	pool                     atomic.Pointer[pool.Pool]
+	replicaCount, agentCount atomic.Int32 // of open links
+	sent, received           traffic
+
+	open     map[pool.Party]*link
+	dialling map[int]dialler
+	frames   map[protocol.Message][]byte // scratch space for send
+}
+
+type traffic struct{ messages, bytes atomic.Uint64 }
+
+func (t *traffic) add(frame []byte) {
+	t.messages.Add(1)
+	t.bytes.Add(uint64(len(frame)))
+}
+
+func (ls *links) member(key transport.Key) *pool.Member {
+	return ls.pool.Load().Current().ByLinkKey(key)
+}
+
+// serve accepts the links of agents, and of replicas with a lower number.
+func (ls *links) serve(ctx context.Context, l net.Listener) error {
+	accept := func(key transport.Key) bool {
+		m := ls.member(key)
+		return m != nil && (!m.Party.IsReplica() || m.Party.ID < ls.self.ID)
+	}
+	limits := func(key transport.Key) transport.Limits {
+		if m := ls.member(key); m != nil {
+			return limitsFrom(m.Party.Role, ls.self.Role)
+		}
+		return limitsFrom(pool.AgentRole, ls.self.Role)
+	}
+	var turn atomic.Uint32
+	identity := func() privateKey {
+		if ls.replicaCount.Load()+ls.agentCount.Load() > 0 {
+			return ls.keys.link(ls.pool.Load(), 0)
+		}
+		return ls.keys.link(ls.pool.Load(), turn.Add(1)) // the pool may know it by a newer key
+	}
+	return transport.Serve(ctx, l, identity, accept, limits, func(raw *transport.Link) { ls.read(ctx, raw) })
+}
+
+func (ls *links) dial(ctx context.Context, replica pool.Party, address string) {
+	accept := func(key transport.Key) bool {
+		m := ls.member(key)
+		return m != nil && m.Party == replica
+	}
+	var turn uint32
+	identity := func() privateKey { return ls.keys.link(ls.pool.Load(), turn) }
+	failed := func(err error) {
+		if errors.Is(err, transport.ErrRefused) {
+			ls.keys.reload()
+			turn++
+		}
+		ls.log.complain("no link", replica, err)
+	}
+	transport.Maintain(ctx, address, identity, accept, limitsFrom(replica.Role, ls.self.Role), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
+}
+
+// read runs on the link's own goroutine, which so bears the cost of decoding
+// and of checking signatures.
+func (ls *links) read(ctx context.Context, raw *transport.Link) {
+	m := ls.member(raw.Peer())
+	if m == nil {
+		return
+	}
+	l, queue := &link{raw, m.Party, make(chan struct{}, windowCredits)}, ls.fromAgents
+	if m.Party.IsReplica() {
+		queue = ls.fromReplicas
+	}
+	if !put(ctx, queue, arrival{link: l, up: true}) {
+		return
+	}
+	defer put(ctx, queue, arrival{link: l})
+	for {
+		frame, err := raw.Receive()
+		if err != nil {
+			ls.log.Debug("link ended", "party", l.party, "error", err)
+			return
+		}
+		ls.received.add(frame)
+		a := arrival{link: l, credits: min(1+len(frame)/creditBytes, windowCredits)}
+		if a.message, err = protocol.Decode(frame, l.party.Role, ls.self.Role); err == nil {
+			err = protocol.Precheck(ls.pool.Load(), a.message)
+		}
+		if err != nil {
+			ls.log.event(protocol.Event{Kind: protocol.Rejected, Party: l.party, Detail: err.Error()})
+			pause(ctx, badFramePause)
+			continue
+		}
+		for range a.credits {
+			put(ctx, l.window, struct{}{})
+		}
+		if ctx.Err() != nil || !put(ctx, queue, a) {
+			return
+		}
+	}
+}
+
+// put waits for room in a queue, and reports false if ctx ends first.
+func put[T any](ctx context.Context, queue chan<- T, v T) bool {
+	select {
+	case queue <- v: // the usual case, which takes no lock that all links share
+		return true
+	default:
+	}
+	select {
+	case queue <- v:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// admit does the bookkeeping for an arrival, and reports whether the machine
+// should hear of it. Only a party's newest link counts, and only while the
+// roster lists its key.
+func (ls *links) admit(a arrival) bool {
+	for range a.credits {
+		<-a.link.window
+	}
+	current := ls.open[a.link.party]
+	switch {
+	case a.up && ls.member(a.link.Peer()) == nil:
+		a.link.Close()
+		return false
+	case a.up && current != nil:
+		current.Close() // most likely what is left of a crash
+		ls.open[a.link.party] = a.link
+	case a.up:
+		ls.open[a.link.party] = a.link
+		ls.count(a.link.party).Add(1)
+	case current != a.link:
+		return false
+	case a.message == nil:
+		ls.forget(a.link)
+	default:
+		return ls.member(a.link.Peer()) != nil
+	}
+	return true
+}
+
+func (ls *links) forget(l *link) {
+	delete(ls.open, l.party)
+	ls.count(l.party).Add(-1)
+}
+
+func (ls *links) count(p pool.Party) *atomic.Int32 {
+	if p.IsReplica() {
+		return &ls.replicaCount
+	}
+	return &ls.agentCount
+}
+
+// send never blocks. What finds no link is lost, which the protocol allows for.
+func (ls *links) send(envelopes []protocol.Envelope) {
+	for _, e := range envelopes {
+		l := ls.open[e.To]
+		if l == nil {
+			continue
+		}
+		frame := ls.frames[e.Message]
+		if frame == nil {
+			frame = protocol.Encode(e.Message)
+			ls.frames[e.Message] = frame
+		}
+		if l.Send(frame) {
+			ls.sent.add(frame)
+		}
+	}
+	clear(ls.frames)
+}
+
+// follow makes the links match the roster in force, and returns the parties
+// whose links it has dropped.
+func (ls *links) follow(ctx context.Context) (dropped []pool.Party) {
+	roster := ls.pool.Load().Current()
+	for party, l := range ls.open {
+		if roster.ByLinkKey(l.Peer()) == nil {
+			ls.forget(l)
+			time.AfterFunc(linger, l.Close)
+			dropped = append(dropped, party)
+		}
+	}
+	for _, m := range roster.Replicas {
+		address, old := cmp.Or(ls.overrides[m.Party.ID], m.Address), ls.dialling[m.Party.ID]
+		if ls.self.IsReplica() && m.Party.ID <= ls.self.ID || address == old.address {
+			continue
+		}
+		if old.stop != nil {
+			old.stop()
+		}
+		ctx, stop := context.WithCancel(ctx)
+		ls.dialling[m.Party.ID] = dialler{address, stop}
+		ls.spawn(func() { ls.dial(ctx, m.Party, address) })
+	}
+	return dropped
+}

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/ledger"
+)
+
+// A finishedJob belongs to the machine that asked for it, and to no later one.
+type finishedJob struct {
+	machine *coordinator.Replica
+	done    func()
+}
+
+func (r *Replica) build(now time.Time) error {
+	r.built = r.keys.all()
+	machine, err := coordinator.New(coordinator.Config{
+		ID: r.self.ID, Pool: r.filed, Keys: r.built, Random: rand.Reader, Stored: r.store.All(), History: r.ledger,
+	})
+	if err != nil {
+		return err
+	}
+	r.machine = machine
+	r.pool.Store(machine.Pool())
+	for party := range r.open {
+		machine.Connected(now, party)
+	}
+	return nil
+}
+
+// run is the replica's loop. It steps as soon as there is no more input, so a
+// lone message is answered at once, and a busy replica makes larger batches.
+func (r *Replica) run() {
+	tick := time.NewTimer(0)
+	defer tick.Stop()
+	for {
+		select {
+		case a := <-r.fromReplicas:
+			r.deliver(time.Now(), a)
+		case a := <-r.fromAgents:
+			r.deliver(time.Now(), a)
+		case job := <-r.finished:
+			r.finish(job)
+		case c := <-r.calls:
+			r.take(time.Now(), c)
+		case <-tick.C:
+		case <-r.ctx.Done():
+			return
+		}
+		started := time.Now()
+		for range len(r.calls) {
+			r.take(started, <-r.calls)
+		}
+		for now := started; now.Sub(started) < maxBatchTime && r.takeNext(now); {
+			now = time.Now()
+		}
+		r.step(time.Now())
+		r.metrics.steps.Observe(time.Since(started).Seconds())
+		tick.Reset(replicaTick)
+	}
+}
+
+// takeNext takes one waiting input. The whole pool waits for a job or another
+// replica, so they go first. An agent's message goes with each all the same,
+// or a replica that floods this one could make every region look absent.
+func (r *Replica) takeNext(now time.Time) (took bool) {
+	select {
+	case job := <-r.finished:
+		r.finish(job)
+		took = true
+	default:
+	}
+	for _, queue := range [...]chan arrival{r.fromReplicas, r.fromAgents} {
+		select {
+		case a := <-queue:
+			r.deliver(now, a)
+			took = true
+		default:
+		}
+	}
+	return took
+}
+
+func (r *Replica) deliver(now time.Time, a arrival) {
+	switch {
+	case !r.admit(a) || r.machine == nil:
+	case a.up:
+		r.machine.Connected(now, a.link.party)
+	case a.message == nil:
+		r.machine.Disconnected(now, a.link.party)
+	default:
+		r.machine.Receive(now, a.link.party, a.message)
+		r.track(r.machine.Pool())
+	}
+}
+
+func (r *Replica) finish(job finishedJob) {
+	if job.machine == r.machine {
+		job.done()
+	}
+}
+
+func (r *Replica) step(now time.Time) {
+	if r.machine == nil {
+		if now.Before(r.rebuildAt) {
+			return
+		}
+		if err := r.build(now); err != nil {
+			r.failed(now, err)
+			return
+		}
+	}
+	out := r.machine.Step(now)
+	if err := r.save(&out); err != nil {
+		r.failed(now, err)
+		r.discard()
+		return
+	}
+	machine := r.machine
+	for _, job := range out.Jobs {
+		r.running.Go(func() { put(r.ctx, r.finished, finishedJob{machine, job()}) })
+	}
+	r.announceGrowth()
+	r.emit(&out.Output)
+	r.answer(now, out.Read)
+	r.metrics.observe(out.Append)
+	for _, party := range r.adopt(r.ctx, machine.Pool()) {
+		machine.Disconnected(now, party)
+	}
+	if r.rekeyed() {
+		r.discard()
+	}
+}
+
+// save writes the ledger before the store. The store may forget a vote once its
+// outcome is in the ledger, and a crash between the two must not lose both.
+func (r *Replica) save(out *coordinator.Output) error {
+	for _, record := range out.Repair {
+		switch err := r.ledger.Repair(record); {
+		case err == nil:
+			r.log.Info("repaired the ledger", "interval", record.First)
+		case !errors.Is(err, ledger.ErrIntact) && !errors.Is(err, ledger.ErrNotFound):
+			return err
+		}
+	}
+	if len(out.Append) > 0 {
+		if err := r.ledger.Append(out.Append...); err != nil {
+			return err
+		}
+	}
+	if err := r.write(out.Store); err != nil {
+		return err
+	}
+	if len(out.Append)+len(out.Store) > 0 {
+		r.wrote()
+	}
+	return nil
+}
+
+// discard throws the machine away, and fails all who were waiting for it.
+func (r *Replica) discard() {
+	for _, c := range append(r.stepping, r.reading...) {
+		c.done <- ErrHeldBack
+	}
+	r.machine, r.stepping, r.reading = nil, nil, nil
+	r.announceGrowth() // what did reach the ledger is settled all the same
+	last := *r.view.Load()
+	last.snapshot.HeldBack, last.snapshot.Leader = true, 0
+	r.view.Store(&last)
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A collector reads its figures when it is scraped, so the loops pay nothing
+// for them.
+type collector func(chan<- prometheus.Metric)
+
+func (collector) Describe(chan<- *prometheus.Desc)       {}
+func (c collector) Collect(out chan<- prometheus.Metric) { c(out) }
+
+func newRegistry(own ...prometheus.Collector) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(own...)
+	return registry
+}
+
+// A scrape writes one party's figures, each labelled with that party.
+type scrape struct {
+	out  chan<- prometheus.Metric
+	self string
+}
+
+// put takes, as label, nothing or else a name and a value.
+func (s scrape) put(kind prometheus.ValueType, name, help string, value float64, label ...string) {
+	labels := prometheus.Labels{"self": s.self}
+	if label != nil {
+		labels[label[0]] = label[1]
+	}
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tieline_"+name, help, nil, labels), kind, value)
+}
+
+func (s scrape) gauge(name, help string, value float64, label ...string) {
+	s.put(prometheus.GaugeValue, name, help, value, label...)
+}
+
+func (s scrape) flag(name, help string, set bool) {
+	value := 0.0
+	if set {
+		value = 1
+	}
+	s.gauge(name, help, value)
+}
+
+func (s scrape) counter(name, help string, value uint64, label ...string) {
+	s.put(prometheus.CounterValue, name+"_total", help, float64(value), label...)
+}
+
+// collect writes the figures that replicas and agents share.
+func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *protocol.Head) scrape {
+	s := scrape{out, h.self.String()}
+	for kind, count := range h.log.totals() {
+		s.counter("events", "Events since the start: saved and refused intervals, rejected messages, proofs and so on.", count, "event", string(kind))
+	}
+	for direction, t := range map[string]*traffic{"sent": &h.sent, "received": &h.received} {
+		s.counter("messages", "Messages over links.", t.messages.Load(), "direction", direction)
+		s.counter("message_bytes", "Bytes of messages over links.", t.bytes.Load(), "direction", direction)
+	}
+	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load())
+	s.flag("disk_failing", "1 if the last write failed.", h.problem() != "")
+	s.gauge("replica_links", "Links to replicas that are up.", float64(h.replicaCount.Load()))
+	roster := h.pool.Load().Current()
+	s.gauge("roster_version", "The version of pool.json in force.", float64(roster.Version))
+	s.gauge("roster_replicas", "Replicas in the pool.", float64(len(roster.Replicas)))
+	s.gauge("roster_agents", "Agents in the pool.", float64(len(roster.Agents)))
+	s.gauge("period_seconds", "The time between intervals; 0 if they open on demand.", float64(roster.Settings.PeriodMs)/1000)
+	s.gauge("settled_interval", "The newest interval whose outcome is known here.", float64(settled))
+	if inForce != nil {
+		s.gauge("dispatch_interval", "The interval of the dispatch in force.", float64(inForce.Interval))
+		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", time.Since(time.UnixMilli(inForce.OpenedMs)).Seconds())
+		s.gauge("dispatch_absent_regions", "Regions that the dispatch in force does not cover.", float64(len(inForce.Absent)))
+	}
+	return s
+}
+
+func (as *Agents) collect(out chan<- prometheus.Metric) {
+	for _, n := range as.nodes {
+		state, inputs := n.state(), n.inputs.Status()
+		var inForce *protocol.Head
+		if state.Notice != nil && state.Notice.Dispatch() != nil {
+			inForce = state.Notice.Dispatch().Head
+		}
+		s := n.collect(out, state.Settled, inForce)
+		s.flag("held_back", "1 from a start until the party has caught up.", !state.Rejoined)
+		s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(state.Round))
+		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))
+		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
+		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")
+	}
+}

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Replica is a running replica. Its exported methods are safe for concurrent
+// use, and show nothing that is not on its disk.
+type Replica struct {
+	*group
+	*host
+	ledger  *ledger.Ledger
+	metrics *replicaMetrics
+
+	calls    chan *call
+	finished chan finishedJob
+
+	growth   sync.Mutex
+	settled  uint64
+	grown    chan struct{}
+	viewLock sync.Mutex // one caller at a time refreshes view
+	view     atomic.Pointer[view]
+
+	// These belong to the loop.
+	machine  *coordinator.Replica // nil after a failed write
+	stepping []*call              // wait for this step's write
+	reading  []*call              // wait at the read barrier, in the order of their tickets
+}
+
+// StartReplica runs the replica of this folder until ctx ends.
+func StartReplica(ctx context.Context, party *folder.Party, log *slog.Logger) (*Replica, error) {
+	return startReplica(ctx, party, log, openFolder)
+}
+
+func startReplica(ctx context.Context, party *folder.Party, log *slog.Logger, open opener) (*Replica, error) {
+	r := &Replica{
+		group: newGroup(ctx), grown: make(chan struct{}),
+		calls: make(chan *call, maxCalls), finished: make(chan finishedJob),
+	}
+	var l net.Listener
+	err := r.load(party, log, open)
+	if err == nil {
+		l, err = listen(party.Config.Listen)
+	}
+	if err != nil {
+		r.abort(err)
+		return nil, r.Wait()
+	}
+	for _, work := range []func(){r.run, r.scrub, func() { r.abort(r.serve(r.ctx, l)) }, func() { warmUp(r.Pool().Current()) }} {
+		r.running.Go(work)
+	}
+	return r, nil
+}
+
+func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error {
+	if !party.Config.Party.IsReplica() {
+		return fmt.Errorf("%s is the folder of %s; run it with 'tieline agent'", party.Dir, party.Config.Party)
+	}
+	if party.Config.Listen == "" {
+		return fmt.Errorf(`%s must say, as "listen", where to accept links`, party.Path(folder.ConfigFile))
+	}
+	p, err := party.LoadPool()
+	if err != nil {
+		return err
+	}
+	data, err := open(r.group, party.DataDir())
+	if err != nil {
+		return err
+	}
+	if r.host, err = newHost(party, p, data, log, r.running.Go); err != nil {
+		return err
+	}
+	if r.ledger, err = ledger.Open(data); err != nil {
+		return fmt.Errorf("%s: %w", party.DataDir(), err)
+	}
+	r.fromReplicas, r.fromAgents = make(chan arrival, pool.MaxReplicas*windowCredits), make(chan arrival, replicaQueue)
+	r.settled, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
+	if err := r.build(time.Now()); err != nil {
+		return fmt.Errorf("%s: %w", party.Dir, err)
+	}
+	r.look()
+	return nil
+}
+
+// ServeAPI serves the public API where the config says, until the replica stops.
+func (r *Replica) ServeAPI(handler http.Handler) error {
+	l, err := listenAPI(r.party)
+	if err == nil {
+		r.serveHTTP(l, handler, r.log.Logger)
+	}
+	return err
+}
+
+// Pool is the pool with every amendment that the replica knows of.
+func (r *Replica) Pool() *pool.Pool { return r.pool.Load() }
+
+// Metrics are the replica's figures for Prometheus.
+func (r *Replica) Metrics() prometheus.Gatherer { return r.metrics.registry }
+
+// Record returns the ledger's record that covers an interval. It fails with
+// ledger.ErrNotFound, or with ledger.ErrDamaged, which the scrub takes up.
+func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
+	stored, err := r.ledger.Get(interval)
+	if err != nil {
+		return nil, err
+	}
+	record := new(protocol.Record)
+	if err := wire.Decode(stored.Data, record); err != nil {
+		return nil, fmt.Errorf("the record of interval %d was not written by this version of tieline: %w", interval, err)
+	}
+	return record, nil
+}
+
+// Settled is the newest interval in this replica's ledger, which may be behind
+// the pool: see Sync. The channel is closed when the ledger grows.
+func (r *Replica) Settled() (latest uint64, changed <-chan struct{}) {
+	r.growth.Lock()
+	defer r.growth.Unlock()
+	return r.settled, r.grown
+}
+
+func (r *Replica) announceGrowth() {
+	r.growth.Lock()
+	defer r.growth.Unlock()
+	if last := r.ledger.Last(); last != r.settled {
+		close(r.grown)
+		r.settled, r.grown = last, make(chan struct{})
+	}
+}
+
+// scrub reads the whole ledger, slowly and for ever, so that damage is found
+// while the other replicas still have good copies. It also passes on the damage
+// that reads and the start have found.
+func (r *Replica) scrub() {
+	next, restUntil := uint64(1), time.Time{}
+	for ; r.ctx.Err() == nil; pause(r.ctx, scrubEvery) {
+		if next <= r.ledger.Last() && time.Now().After(restUntil) {
+			after, err := r.ledger.Scrub(next, scrubRecords)
+			if err != nil && !errors.Is(err, ledger.ErrDamaged) {
+				r.alarm("scrub", "the ledger fails its check: "+err.Error())
+			}
+			if next = max(next, after); next > r.ledger.Last() {
+				next, restUntil = 1, time.Now().Add(scrubRest)
+			}
+		}
+		if damaged := r.ledger.Damaged(); len(damaged) > 0 {
+			r.alarm("damage", fmt.Sprintf("the ledger is damaged from interval %d, and is being repaired from the other replicas; check the disk", damaged[0]))
+			_ = r.do(r.ctx, func(time.Time) error { // if this fails, the next pass asks again
+				for _, interval := range damaged {
+					r.machine.Repair(interval)
+				}
+				return nil
+			})
+		}
+	}
+}

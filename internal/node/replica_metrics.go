@@ -1,0 +1,63 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+type replicaMetrics struct {
+	registry               *prometheus.Registry
+	steps, seconds, rounds prometheus.Histogram
+	inForce                atomic.Pointer[protocol.Head] // saves reading it at each scrape
+}
+
+func newReplicaMetrics(r *Replica) *replicaMetrics {
+	histogram := func(name, help string, buckets ...float64) prometheus.Histogram {
+		return prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "tieline_" + name, Help: help, Buckets: buckets, ConstLabels: prometheus.Labels{"self": r.self.String()},
+		})
+	}
+	m := &replicaMetrics{
+		steps:   histogram("step_seconds", "The time that the loop takes for one batch, its disk included.", .0001, .001, .005, .02, .1, .5, 2),
+		seconds: histogram("interval_seconds", "The time from the opening to a saved dispatch.", .25, .5, 1, 2, 3, 5, 10, 20, 30, 45, 60),
+		rounds:  histogram("interval_rounds", "The rounds behind a saved dispatch.", 5, 10, 15, 20, 30, 50, 100, 200, 500),
+	}
+	m.registry = newRegistry(m.steps, m.seconds, m.rounds, collector(r.collectAll))
+	return m
+}
+
+// observe looks only at the newest of the records that a step has appended.
+// There are more only when history is fetched, and that is not news.
+func (m *replicaMetrics) observe(appended []ledger.Record) {
+	var record protocol.Record
+	if len(appended) > 0 && wire.Decode(appended[len(appended)-1].Data, &record) == nil && record.Outcome.Saved() {
+		m.seconds.Observe(float64(record.ElapsedMs) / 1000)
+		m.rounds.Observe(float64(record.Rounds))
+	}
+}
+
+func (r *Replica) collectAll(out chan<- prometheus.Metric) {
+	v := r.Snapshot()
+	if head := r.metrics.inForce.Load(); v.InForce != 0 && (head == nil || head.Interval != v.InForce) {
+		if record, err := r.Record(v.InForce); err == nil {
+			r.metrics.inForce.Store(record.Outcome.Head)
+		}
+	}
+	s := r.collect(out, v.Settled, r.metrics.inForce.Load())
+	s.flag("held_back", "1 from a start until the party has caught up.", v.HeldBack)
+	s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(v.Round))
+	s.flag("interval_running", "1 while an interval is open.", v.Phase != coordinator.Idle)
+	s.gauge("leader", "The number of the replica that leads; 0 if none does.", float64(v.Leader))
+	s.gauge("term", "The Raft term, which rises with each election.", float64(v.Term))
+	s.gauge("agent_links", "Links to agents that are up.", float64(r.agentCount.Load()))
+	s.gauge("late_regions", "Regions that are not keeping up with the open interval.", float64(len(v.Late)))
+	s.gauge("absent_regions", "Regions that the open interval goes on without.", float64(len(v.Absent)))
+	s.gauge("barred_parties", "Parties that are proven to have lied, and not yet readmitted.", float64(len(v.Barred)))
+	s.gauge("ledger_damaged_intervals", "Intervals whose records await repair.", float64(len(r.ledger.Damaged())))
+}
