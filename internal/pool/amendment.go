@@ -119,15 +119,19 @@ func (p *Pool) checkEnrolment(m *Member) error {
 	if current == nil && m.Party.IsReplica() {
 		return errors.New("replicas can be replaced, but their number cannot change")
 	}
-	// A retired key may be one that was caught lying, or stolen.
+	if err := m.Verify(p.Founding.Name); err != nil {
+		return err
+	}
+	// A retired key may be one that was caught lying, or stolen, so it may not
+	// come back under any name.
 	if current == nil || current.Keys.Message != m.Keys.Message {
 		for _, r := range p.rosters {
-			if old := r.Member(m.Party); old != nil && old.Keys.Message == m.Keys.Message {
-				return fmt.Errorf("%s: that key has been retired; make a new one", m.Party)
+			if r.messageKeys[m.Keys.Message] {
+				return fmt.Errorf("%s: that key has been retired, or is another's; make a new one", m.Party)
 			}
 		}
 	}
-	return m.Verify(p.Founding.Name)
+	return nil
 }
 
 func (a *Amendment) checkParent(r *Roster) error {
@@ -157,7 +161,7 @@ func (a *Amendment) checkConsents(r *Roster) error {
 func (a *Amendment) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &a.Version)
 	a.Parent.Code(c)
-	c.String(&a.Reason, maxNameBytes)
+	codeText(c, &a.Reason)
 	wire.Each(c, &a.Enrol, MaxAgents+MaxReplicas, wire.Ref[Member])
 	wire.Each(c, &a.Remove, MaxAgents, wire.Uint[int])
 	wire.Optional(c, &a.Settings)

@@ -145,9 +145,9 @@ func (m *Member) digest() Hash { return Digest("member", Fields(m.codeSigned)) }
 
 func (m *Member) codeSigned(c *wire.Coder) {
 	m.Party.Code(c)
-	c.String(&m.Name, maxNameBytes)
-	c.String(&m.Address, maxNameBytes)
-	c.String(&m.API, maxNameBytes)
+	codeText(c, &m.Name)
+	codeText(c, &m.Address)
+	codeText(c, &m.API)
 	for _, ids := range []*[]int{&m.Territory.Buses, &m.Territory.Gens, &m.Territory.Lines} {
 		wire.Each(c, ids, maxEquipment, wire.Uint[int])
 	}

@@ -10,9 +10,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"sync"
+	"unicode/utf8"
 
 	"tieline.dev/tieline/internal/wire"
 )
@@ -35,15 +37,25 @@ type Founding struct {
 }
 
 func (f *Founding) Code(c *wire.Coder) {
-	c.String(&f.Name, maxNameBytes)
+	codeText(c, &f.Name)
 	f.Salt.Code(c)
 	f.Settings.Code(c)
 	wire.Each(c, &f.Members, MaxAgents+MaxReplicas, wire.Ref[Member])
 }
 
+// codeText codes a name or a reason. JSON would rewrite bytes that are not
+// UTF-8, and leave a pool.json that no longer verifies.
+func codeText(c *wire.Coder, text *string) {
+	if c.String(text, maxNameBytes); !utf8.ValidString(*text) {
+		c.Fail("a text is not UTF-8")
+	}
+}
+
 // Found makes a pool from its members' enrolments, and checks them all.
 func Found(f Founding) (*Pool, error) {
-	f.Members = slices.SortedFunc(slices.Values(f.Members), byParty)
+	if !slices.Contains(f.Members, nil) {
+		f.Members = slices.SortedFunc(slices.Values(f.Members), byParty)
+	}
 	return found(f, Hash{})
 }
 
@@ -103,6 +115,9 @@ func ParseConfirmed(data []byte, fingerprint Hash) (*Pool, error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&file); err != nil {
 		return nil, fmt.Errorf("not a pool file: %w", err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, errors.New("not a pool file: it has text after its end")
 	}
 	p, err := found(file.Founding, fingerprint)
 	if err != nil {

@@ -19,18 +19,19 @@ type Roster struct {
 	Replicas []*Member // replica N is Replicas[N-1]
 	Agents   []*Member // sorted by region; an agent's index here is its position
 
-	position map[int]int
-	byLink   map[Key]*Member
-	rounds   func() (*bls.Group, error)
-	seals    *memo[*musig.Group]
-	checks   *memo[struct{}]
-	next     *memo[*Roster]
+	position    map[int]int
+	byLink      map[Key]*Member
+	messageKeys map[Key]bool
+	rounds      func() (*bls.Group, error)
+	seals       *memo[*musig.Group]
+	checks      *memo[struct{}]
+	next        *memo[*Roster]
 }
 
 func newRoster(version int, hash Hash, settings Settings, members []*Member) (*Roster, error) {
 	r := &Roster{
 		Version: version, Hash: hash, Settings: settings,
-		position: map[int]int{}, byLink: map[Key]*Member{},
+		position: map[int]int{}, byLink: map[Key]*Member{}, messageKeys: map[Key]bool{},
 		seals: newMemo[*musig.Group](2), checks: newMemo[struct{}](2*len(members) + 64), next: newMemo[*Roster](2),
 	}
 	for i, m := range members {
@@ -40,7 +41,7 @@ func newRoster(version int, hash Hash, settings Settings, members []*Member) (*R
 		if err := m.checkShape(); err != nil {
 			return nil, fmt.Errorf("%s: %w", m.Party, err)
 		}
-		r.byLink[m.Keys.Link] = m
+		r.byLink[m.Keys.Link], r.messageKeys[m.Keys.Message] = m, true
 		if m.Party.IsReplica() {
 			r.Replicas = append(r.Replicas, m)
 		} else {

@@ -15,6 +15,7 @@ const (
 	maxNameBytes = 256
 	maxEquipment = 1 << 20
 	maxMinRounds = 1000
+	maxTimeMs    = 1 << 43 // the year 2248, well within a time.Duration
 )
 
 // Settings are the rules that all parties must share.
@@ -56,6 +57,8 @@ func (s Settings) check() error {
 	switch {
 	case s.StartMs < 0 || s.PeriodMs < 0 || s.MaxAbsent < 0:
 		return errors.New("settings must not be negative")
+	case s.StartMs > maxTimeMs || s.PeriodMs > maxTimeMs:
+		return errors.New("the start or the period is centuries away: both are in milliseconds")
 	case s.DeadlineMs < 500 || s.DeadlineMs > 24*3600*1000:
 		return errors.New("the deadline must be between half a second and a day")
 	case !s.OnDemand() && s.PeriodMs < s.DeadlineMs:
