@@ -16,8 +16,11 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-// DefaultPort is where a whole pool's ports begin: see Loopback.
-const DefaultPort = 7100
+// Where a whole pool's ports begin, and how many of them the replicas take.
+const (
+	DefaultPort       = 7100
+	PortsBeforeAgents = 20
+)
 
 // InitOptions describe a whole pool on one machine.
 type InitOptions struct {
@@ -44,7 +47,7 @@ func (o *InitOptions) Loopback(port int) {
 		position[r.ID] = i
 	}
 	o.Addresses = func(n int) (listen, public, api string) { return at(10 + n), at(10 + n), at(n) }
-	o.AgentAPI = func(region int) string { return at(21 + position[region]) }
+	o.AgentAPI = func(region int) string { return at(PortsBeforeAgents + 1 + position[region]) }
 }
 
 // Init founds a pool whose parties all live in dir, which must be new or empty.

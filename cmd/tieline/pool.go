@@ -1,0 +1,124 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tieline.dev/tieline/internal/pool"
+)
+
+func init() { commands = append(commands, poolCommand) }
+
+func poolCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "pool",
+		Short: "Found a pool, and change who is in it",
+		Long: `To try a whole pool on one machine:   init, then 'tieline up'
+To found one without sharing secrets: each party enrols, anyone assembles, each confirms
+To change it:                         enrol or rotate, propose, each operator consents, amend
+
+docs/deployment.md goes through every step.`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 {
+				return fmt.Errorf("there is no command 'pool %s' (see 'tieline pool --help')", args[0])
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(poolInitCommand(), poolCutCommand(), poolEnrolCommand(), poolAssembleCommand(), poolConfirmCommand(),
+		poolShowCommand(), poolRotateCommand(), poolProposeCommand(), poolConsentCommand(), poolAmendCommand())
+	return cmd
+}
+
+// settingsFlags are the flags for a pool's settings.
+type settingsFlags struct {
+	flags            *pflag.FlagSet
+	period, deadline time.Duration
+	start            string
+	maxAbsent        int
+}
+
+// addChangeable adds the flags for the settings that an amendment may change.
+func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
+	s.flags = f
+	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or the period if shorter)")
+	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: any number below a third)")
+}
+
+func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
+	f.DurationVar(&s.period, "period", 5*time.Minute, "the time between intervals; with 0, each opens when its inputs are given")
+	f.StringVar(&s.start, "start", "", "the `time` at which interval 1 opens, such as 2030-01-01T00:00:00Z (default: "+defaultStart+")")
+	s.addChangeable(f)
+}
+
+// over returns base with the flags that were given.
+func (s *settingsFlags) over(base pool.Settings) pool.Settings {
+	if s.flags.Changed("deadline") {
+		base.DeadlineMs = s.deadline.Milliseconds()
+	}
+	if s.flags.Changed("max-absent") {
+		base.MaxAbsent = s.maxAbsent
+	}
+	return base
+}
+
+// founding returns a new pool's settings.
+func (s *settingsFlags) founding(start time.Time) (settings pool.Settings, err error) {
+	if s.start != "" {
+		if start, err = time.Parse(time.RFC3339, s.start); err != nil {
+			return settings, errors.New("write --start as a date and time with its zone, such as 2030-01-01T00:00:00Z")
+		}
+	}
+	deadline := time.Minute
+	if s.period > 0 {
+		deadline = min(deadline, s.period)
+	}
+	return s.over(pool.Settings{
+		StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), DeadlineMs: deadline.Milliseconds(), MaxAbsent: pool.MaxAgents,
+	}), nil
+}
+
+// needFlags names the first of these flags that was not given.
+func needFlags(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := cmd.Flags().Lookup(name); flag.Value.String() == flag.DefValue {
+			_, usage := pflag.UnquoteUsage(flag)
+			return fmt.Errorf("add --%s: %s", name, usage)
+		}
+	}
+	return nil
+}
+
+func atLeastArgs(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error { return exactArgs(max(n, len(args)))(cmd, args) }
+}
+
+// A poolReport is what a pool command has to say, to a person or to a script.
+type poolReport struct {
+	asJSON bool
+	words  strings.Builder
+}
+
+func (r *poolReport) addFlag(f *pflag.FlagSet) {
+	f.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
+}
+
+func (r *poolReport) say(format string, args ...any) { fmt.Fprintf(&r.words, format+"\n", args...) }
+
+func (r *poolReport) print(cmd *cobra.Command, facts any) error {
+	if !r.asJSON {
+		_, err := io.WriteString(cmd.OutOrStdout(), r.words.String())
+		return err
+	}
+	encoder := json.NewEncoder(cmd.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(facts)
+}

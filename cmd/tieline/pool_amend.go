@@ -1,0 +1,252 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+)
+
+func poolProposeCommand() *cobra.Command {
+	var (
+		reason, out        string
+		enrolments, remove []string
+		settings           settingsFlags
+		report             poolReport
+	)
+	cmd := &cobra.Command{
+		Use:   "propose POOL.json --reason TEXT --out FILE",
+		Short: "Draft an amendment: new keys, a new or leaving operator, other rules",
+		Long: `Write an amendment for the operators to consent to. Anyone may propose one, and it
+may make several changes at once. An enrolment for a party that is in the pool takes
+the place of its old one: that rotates a key, readmits a party or replaces a replica.`,
+		Example: `  tieline pool propose pool.json --enrol north.json --reason "yearly rotation" --out amendment.json
+  tieline pool propose pool.json --remove agent-4 --max-absent 2 --reason "merger" --out amendment.json`,
+		Args: exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := cmp.Or(needFlags(cmd, "reason", "out"), checkLabel("reason", reason)); err != nil {
+				return err
+			}
+			p, err := folder.ReadPool(args[0], pool.Hash{})
+			if err != nil {
+				return err
+			}
+			now := p.Current()
+			a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Reason: reason, Consents: []pool.Consent{}}
+			if _, a.Enrol, err = readEnrolments(p.Founding.Name, enrolments); err != nil {
+				return err
+			}
+			if a.Remove, err = leavingRegions(remove); err != nil {
+				return err
+			}
+			if s := settings.over(now.Settings); s != now.Settings {
+				a.Settings = &s
+			}
+			next, err := p.Preview(a)
+			if err != nil {
+				return err
+			}
+			facts := report.amendment(p, a, next)
+			if len(facts.Changes) == 0 {
+				return errors.New("this would change nothing: give a new --enrol, or --remove, --deadline or --max-absent")
+			}
+			if err := folder.WriteAmendment(out, a); err != nil {
+				return err
+			}
+			report.say("\nSend %s to every operator, for 'tieline pool consent'.", out)
+			return report.print(cmd, facts)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&reason, "reason", "", "why, in a few words that stay in pool.json")
+	f.StringArrayVar(&enrolments, "enrol", nil, "an enrolment `file` to put in; may be repeated")
+	f.StringSliceVar(&remove, "remove", nil, "an `agent-N` that leaves; may be repeated")
+	settings.addChangeable(f)
+	f.StringVar(&out, "out", "", "the `file` to write")
+	report.addFlag(f)
+	return cmd
+}
+
+func leavingRegions(names []string) (regions []int, err error) {
+	for _, name := range names {
+		party, err := pool.ParseParty(name)
+		if err != nil {
+			return nil, err
+		}
+		if party.IsReplica() {
+			return nil, errors.New("a replica cannot be removed, only replaced: --enrol a new one with the same number")
+		}
+		regions = append(regions, party.ID)
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions), nil
+}
+
+// readProposal reads an amendment that is still to be made to p, and returns
+// the roster that it would make.
+func readProposal(p *pool.Pool, poolPath, path string) (*pool.Amendment, *pool.Roster, error) {
+	a, err := folder.ReadAmendment(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	version := p.Current().Version
+	if _, err := p.Roster(a.Digest()); err == nil {
+		return a, nil, fmt.Errorf("%s %w, as version %d", path, errAlreadyMade, a.Version)
+	} else if a.Version <= version {
+		return nil, nil, fmt.Errorf("%s amends version %d, and %s is at %d: propose it again", path, a.Version-1, poolPath, version)
+	} else if a.Version > version+1 {
+		return nil, nil, fmt.Errorf("%s amends version %d, and %s is only at %d: get the newest from a replica's /v1/pool", path, a.Version-1, poolPath, version)
+	}
+	next, err := p.Preview(a)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return a, next, nil
+}
+
+var errAlreadyMade = errors.New("has been made already")
+
+func poolConsentCommand() *cobra.Command {
+	var out string
+	var report poolReport
+	cmd := &cobra.Command{
+		Use:   "consent DIR AMENDMENT --out FILE",
+		Short: "Sign an amendment as one region's operator",
+		Long: `Sign an amendment with the key in an agent's folder. Read it first, with 'tieline
+pool show DIR/pool.json AMENDMENT'. A consent cannot be taken back, and DIR gives
+only one for each version of the pool.`,
+		Example: `  tieline pool consent north amendment.json --out north.consent`,
+		Args:    exactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			party, p, err := openMember(args[0])
+			if err := cmp.Or(err, needFlags(cmd, "out")); err != nil {
+				return err
+			}
+			a, next, err := readProposal(p, party.PoolPath(), args[1])
+			if err != nil {
+				return err
+			}
+			c, err := party.Consent(p, a)
+			if err != nil {
+				return err
+			}
+			if err := c.Write(out); err != nil {
+				return err
+			}
+			facts := report.amendment(p, a, next)
+			report.say("\n%s has consented. Send %s to whoever collects the consents.", party.Config.Party, out)
+			return report.print(cmd, facts)
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "the `file` to write")
+	report.addFlag(cmd.Flags())
+	return cmd
+}
+
+func poolAmendCommand() *cobra.Command {
+	var (
+		offline   bool
+		urls      []string
+		tokenFile string
+		report    poolReport
+	)
+	cmd := &cobra.Command{
+		Use:   "amend POOL.json AMENDMENT CONSENT...",
+		Short: "Collect the consents, and make an amendment",
+		Long: `Check the consents, submit the amendment to the running pool, which adopts it between
+two intervals and tells every party, and add it to POOL.json. It is safe to repeat.
+
+If the pool is stopped or has no majority, --offline changes only POOL.json. Give that
+file to the replicas ('tieline pool confirm DIR --pool FILE') and start them.`,
+		Example: `  tieline pool amend pool.json amendment.json *.consent`,
+		Args:    atLeastArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			p, a, err := collectConsents(args[0], args[1], args[2:])
+			if err != nil {
+				return err
+			}
+			if !offline {
+				if err := submitAmendment(cmd.Context(), p, a, urls, tokenFile); err != nil {
+					return err
+				}
+			}
+			if err := folder.SavePool(args[0], p); err != nil {
+				return err
+			}
+			report.pool(p)
+			if offline {
+				report.say("\nOnly %s has changed. Each replica takes it with: tieline pool confirm DIR --pool %[1]s", args[0])
+			} else {
+				report.say("\nA majority of the replicas have adopted version %d, and %s holds it.", a.Version, args[0])
+			}
+			return report.print(cmd, poolFactsOf(p))
+		},
+	}
+	f := cmd.Flags()
+	f.BoolVar(&offline, "offline", false, "change only the file, for a pool that is stopped")
+	f.StringSliceVar(&urls, "url", nil, "the replicas' APIs (default: those in the pool)")
+	f.StringVar(&tokenFile, "token-file", "", "a `file` with a bearer token for the replicas' APIs")
+	report.addFlag(f)
+	return cmd
+}
+
+// collectConsents returns the amended pool, and the amendment with its consents.
+func collectConsents(poolPath, path string, consents []string) (*pool.Pool, *pool.Amendment, error) {
+	p, err := folder.ReadPool(poolPath, pool.Hash{})
+	if err != nil {
+		return nil, nil, err
+	}
+	a, _, err := readProposal(p, poolPath, path)
+	if errors.Is(err, errAlreadyMade) {
+		return p, p.Since(a.Version - 1)[0], nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	if err := folder.Collect(p.Current(), a, consents); err != nil {
+		return nil, nil, err
+	}
+	if needs := p.Current().Quorum(); len(a.Consents) < needs {
+		return nil, nil, fmt.Errorf("it has %s and needs %d: collect more", plural(len(a.Consents), "consent", "consents"), needs)
+	}
+	p, err = p.Amend(a)
+	return p, a, err
+}
+
+func submitAmendment(ctx context.Context, p *pool.Pool, a *pool.Amendment, urls []string, tokenFile string) error {
+	config := client.Config{Pool: p.Marshal(), Fingerprint: p.Fingerprint().String(), URLs: urls}
+	if tokenFile != "" {
+		token, err := os.ReadFile(tokenFile)
+		if err != nil {
+			return err
+		}
+		config.Token = strings.TrimSpace(string(token))
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	body, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	// A replica may wait for the running interval to end.
+	ctx, cancel := context.WithTimeout(ctx, p.Current().Settings.Deadline()+time.Minute)
+	defer cancel()
+	if err := c.Amend(ctx, body); err != nil {
+		return fmt.Errorf("run this again, or with --offline if the pool is stopped: %w", err)
+	}
+	return nil
+}

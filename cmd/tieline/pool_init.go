@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/workload"
+)
+
+func poolInitCommand() *cobra.Command {
+	var (
+		o        folder.InitOptions
+		load     workload.Options
+		settings settingsFlags
+		report   poolReport
+		from     string
+		port     int
+	)
+	cmd := &cobra.Command{
+		Use:   "init DIR",
+		Short: "Make a whole pool in one folder, to try it out",
+		Long: `Make the folders of every replica and agent in DIR, from a workload, a MATPOWER
+case or the synthetic Westmark grid. Each region gets its own part of the loads,
+offers and outages. 'tieline up DIR' then runs them all.
+
+DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead.`,
+		Example: `  tieline pool init westmark --period 10s
+  tieline pool init trial --from case118.m --regions 4`,
+		Args: exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := loadOrSynthesise(from, load)
+			if err != nil {
+				return err
+			}
+			o.Name, o.Regions, o.Schedule = cmp.Or(o.Name, filepath.Base(args[0])), w.Base(), w.Schedule
+			if !cmd.Flags().Changed("replicas") {
+				o.Replicas = w.Scenario.Replicas
+			}
+			if o.Settings, err = settings.founding(time.Now().Truncate(time.Second).Add(time.Second)); err != nil {
+				return err
+			}
+			if highest := 65535 - folder.PortsBeforeAgents - len(o.Regions); port < 1024 || port > highest {
+				return fmt.Errorf("--port must be from 1024 to %d", highest)
+			}
+			o.Loopback(port)
+			p, err := folder.Init(args[0], o)
+			if err != nil {
+				return err
+			}
+			report.pool(p)
+			report.say("\nStart it with: tieline up %s", args[0])
+			return report.print(cmd, poolFactsOf(p))
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&from, "from", "", "a workload folder or a case `file` (default: the synthetic Westmark grid)")
+	addRegionFlags(cmd, &load)
+	f.StringVar(&o.Name, "name", "", "the pool's name (default: DIR's)")
+	f.IntVar(&o.Replicas, "replicas", 0, "how many replicas (default: the workload's, or 3)")
+	settings.addAll(f, "now")
+	f.IntVar(&port, "port", folder.DefaultPort, "the loopback ports begin after this one")
+	report.addFlag(f)
+	return cmd
+}
+
+func addRegionFlags(cmd *cobra.Command, load *workload.Options) {
+	load.IgnoreFaults = true
+	cmd.Flags().IntVar(&load.Regions, "regions", 0, "partition the grid into this many regions")
+	cmd.Flags().StringVar(&load.RegionsFile, "regions-file", "", "read bus,region lines from this `file`")
+}
+
+func loadOrSynthesise(from string, load workload.Options) (*workload.Workload, error) {
+	switch {
+	case from != "":
+		return workload.Load(from, load)
+	case load.RegionsFile != "":
+		return nil, errors.New("--regions-file needs the case that it divides: add --from")
+	}
+	return synth.Generate(synth.Options{Regions: load.Regions, Seed: workload.DefaultScenario(1).Seed})
+}
+
+func poolCutCommand() *cobra.Command {
+	var load workload.Options
+	var id int
+	var out string
+	cmd := &cobra.Command{
+		Use:   "cut CASE --region N --out FILE",
+		Short: "Cut one region's own data out of a case",
+		Long: `Write one region's buses, generators, lines and ties to a file for 'tieline pool
+enrol'. CASE is a MATPOWER case or a workload folder. The file holds the region's
+loads and offers, so keep it private; it holds nothing of any other region's.`,
+		Example: `  tieline pool cut planning-case.m --region 7 --out region.json`,
+		Args:    exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := needFlags(cmd, "region", "out"); err != nil {
+				return err
+			}
+			w, err := workload.Load(args[0], load)
+			if err != nil {
+				return err
+			}
+			regions := w.Base()
+			i := slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == id })
+			if i < 0 {
+				return fmt.Errorf("%s has no region %d: its regions run from %d to %d", args[0], id, regions[0].ID, regions[len(regions)-1].ID)
+			}
+			if err := folder.WriteRegion(out, regions[i]); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s holds region %d, with its loads and offers. Keep it private.\n", out, id)
+			return nil
+		},
+	}
+	cmd.Flags().IntVar(&id, "region", 0, "the `number` of the region")
+	cmd.Flags().StringVar(&out, "out", "", "the `file` to write")
+	addRegionFlags(cmd, &load)
+	return cmd
+}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+)
+
+func poolShowCommand() *cobra.Command {
+	var report poolReport
+	var onlyFingerprint bool
+	cmd := &cobra.Command{
+		Use:   "show POOL.json [AMENDMENT]",
+		Short: "Check a pool.json and list its members, or say what an amendment would do",
+		Example: `  tieline pool show pool.json
+  tieline pool show north/pool.json amendment.json`,
+		Args: func(cmd *cobra.Command, args []string) error { return exactArgs(min(max(1, len(args)), 2))(cmd, args) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			p, err := folder.ReadPool(args[0], pool.Hash{})
+			if err != nil {
+				return err
+			}
+			switch {
+			case onlyFingerprint:
+				report.say("%s", p.Fingerprint())
+			case len(args) == 2:
+				a, next, err := readProposal(p, args[0], args[1])
+				if err != nil {
+					return err
+				}
+				return report.print(cmd, report.amendment(p, a, next))
+			default:
+				report.pool(p)
+				report.members(p)
+			}
+			return report.print(cmd, poolFactsOf(p))
+		},
+	}
+	cmd.Flags().BoolVar(&onlyFingerprint, "fingerprint", false, "print only the pool's fingerprint")
+	report.addFlag(cmd.Flags())
+	return cmd
+}
+
+type poolFacts struct {
+	Name        string        `json:"name"`
+	Fingerprint pool.Hash     `json:"fingerprint"`
+	Version     int           `json:"version"`
+	Quorum      int           `json:"quorum"`
+	Settings    pool.Settings `json:"settings"`
+	Members     []memberFacts `json:"members"`
+}
+
+type memberFacts struct {
+	Party   pool.Party `json:"party"`
+	Name    string     `json:"name,omitempty"`
+	Key     pool.Key   `json:"key"`
+	Address string     `json:"address,omitempty"`
+	URL     string     `json:"url,omitempty"`
+}
+
+func poolFactsOf(p *pool.Pool) poolFacts {
+	r := p.Current()
+	facts := poolFacts{p.Founding.Name, p.Fingerprint(), r.Version, r.Quorum(), r.Settings, nil}
+	for _, m := range r.Members() {
+		facts.Members = append(facts.Members, memberFactsOf(m))
+	}
+	return facts
+}
+
+func memberFactsOf(m *pool.Member) memberFacts {
+	return memberFacts{m.Party, m.Name, m.Keys.Message, m.Address, m.API}
+}
+
+// Whatever another party wrote is printed with %q, here and for amendments, so
+// that it cannot forge a line or steer the terminal.
+func (r *poolReport) pool(p *pool.Pool) {
+	now := p.Current()
+	r.say("Pool %q, version %d: %s and %s", p.Founding.Name, now.Version,
+		plural(len(now.Replicas), "replica", "replicas"), plural(len(now.Agents), "region", "regions"))
+	r.say("  fingerprint  %s", p.Fingerprint())
+	if s := now.Settings; s.OnDemand() {
+		r.say("  intervals    on demand")
+	} else {
+		r.say("  intervals    every %s from %s", time.Duration(s.PeriodMs)*time.Millisecond, s.Opening(1).UTC().Format(time.RFC3339))
+	}
+	r.say("  rules        %s", rulesOf(now))
+}
+
+func rulesOf(r *pool.Roster) string {
+	rules := fmt.Sprintf("a deadline of %s, at most %s absent, %d to consent to a change",
+		r.Settings.Deadline(), plural(r.MaxAbsent(), "region", "regions"), r.Quorum())
+	if r.Settings.MinRounds > 0 {
+		rules += fmt.Sprintf(", at least %d rounds", r.Settings.MinRounds)
+	}
+	return rules
+}
+
+func (r *poolReport) members(p *pool.Pool) {
+	r.say("")
+	for _, m := range p.Current().Members() {
+		r.say("%s: %s\n  key %s", memberTitle(m), memberOutline(m), pool.Hash(m.Keys.Message))
+	}
+	for _, a := range p.Amendments {
+		r.say("Version %d, with %s: %q", a.Version, plural(len(a.Consents), "consent", "consents"), a.Reason)
+	}
+	r.looseTies(p.Current())
+}
+
+// looseTies warns of what may be a forgotten enrolment.
+func (r *poolReport) looseTies(roster *pool.Roster) {
+	outside := map[int]bool{}
+	for _, m := range roster.Agents {
+		for _, tie := range m.Territory.Ties {
+			if roster.Member(pool.Agent(tie.Neighbour)) == nil {
+				outside[tie.Neighbour] = true
+			}
+		}
+	}
+	if len(outside) > 0 {
+		r.say("Ties to regions outside the pool count as open: %s.", listSome(slices.Sorted(maps.Keys(outside))))
+	}
+}
+
+func memberTitle(m *pool.Member) string {
+	if m.Name == "" {
+		return m.Party.String()
+	}
+	return fmt.Sprintf("%s (%q)", m.Party, m.Name)
+}
+
+func memberOutline(m *pool.Member) string {
+	if m.Party.IsReplica() {
+		return fmt.Sprintf("links at %q, API at %q", m.Address, m.API)
+	}
+	t := &m.Territory
+	return strings.Join([]string{plural(len(t.Buses), "bus", "buses"), plural(len(t.Gens), "generator", "generators"),
+		plural(len(t.Lines), "line", "lines"), plural(len(t.Ties), "tie", "ties")}, ", ")
+}
+
+func listSome(ids []int) string {
+	const most = 20
+	text := strings.ReplaceAll(strings.Trim(fmt.Sprint(ids[:min(len(ids), most)]), "[]"), " ", ", ")
+	if len(ids) > most {
+		text += fmt.Sprintf(" and %d more", len(ids)-most)
+	}
+	return text
+}

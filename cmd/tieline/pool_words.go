@@ -1,0 +1,98 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/pool"
+)
+
+type amendmentFacts struct {
+	Amendment pool.Hash `json:"amendment"`
+	Version   int       `json:"version"`
+	Reason    string    `json:"reason"`
+	Changes   []string  `json:"changes"`
+	Needs     int       `json:"consents_needed"`
+}
+
+// amendment says what a would do. It compares the two rosters rather than
+// reading a's fields, so nothing that takes effect can go unmentioned.
+func (r *poolReport) amendment(p *pool.Pool, a *pool.Amendment, next *pool.Roster) amendmentFacts {
+	now := p.Current()
+	facts := amendmentFacts{a.Digest(), a.Version, a.Reason, rosterChanges(now, next), now.Quorum()}
+	r.say("Amendment %s makes version %d of pool %q.\nIts author's reason: %q", facts.Amendment.Short(), a.Version, p.Founding.Name, a.Reason)
+	for _, change := range facts.Changes {
+		r.say("  - %s", change)
+	}
+	r.looseTies(next)
+	r.say("It needs the consent of %d of the %s.", now.Quorum(), plural(len(now.Agents), "operator", "operators"))
+	if len(a.Enrol) > 0 {
+		r.say("Anyone can make a key in another's name: check each new one with its owner.")
+	}
+	return facts
+}
+
+func rosterChanges(now, next *pool.Roster) []string {
+	var changes []string
+	for _, m := range now.Members() {
+		if next.Member(m.Party) == nil {
+			changes = append(changes, memberTitle(m)+" leaves the pool")
+		}
+	}
+	for _, m := range next.Members() {
+		old := now.Member(m.Party)
+		if old == nil {
+			changes = append(changes, fmt.Sprintf("%s joins with %s, and key %s", memberTitle(m), memberOutline(m), pool.Hash(m.Keys.Message)))
+			continue
+		}
+		for _, change := range memberChanges(old, m) {
+			changes = append(changes, memberTitle(old)+" "+change)
+		}
+	}
+	if now.Settings != next.Settings || rulesOf(now) != rulesOf(next) {
+		changes = append(changes, fmt.Sprintf("the rules become: %s (they were: %s)", rulesOf(next), rulesOf(now)))
+	}
+	return changes
+}
+
+func memberChanges(old, m *pool.Member) (changes []string) {
+	note := func(happens bool, format string, args ...any) {
+		if happens {
+			changes = append(changes, fmt.Sprintf(format, args...))
+		}
+	}
+	newKey := old.Keys.Message != m.Keys.Message
+	note(newKey, "gets the new key %s, and is readmitted if it was barred", pool.Hash(m.Keys.Message))
+	note(!newKey && old.Keys != m.Keys, "changes its link, round or seal key")
+	note(old.Name != m.Name, "is renamed %q", m.Name)
+	note(old.Address != m.Address, "moves from %q to %q", old.Address, m.Address)
+	note(old.API != m.API, "serves its API at %q instead of %q", m.API, old.API)
+	was, is := equipmentOf(&old.Territory), equipmentOf(&m.Territory)
+	for i, kind := range []string{"buses", "generators", "lines", "ties"} {
+		gained, lost := without(is[i], was[i]), without(was[i], is[i])
+		note(len(gained) > 0, "gains %s %s", kind, listSome(gained))
+		note(len(lost) > 0, "gives up %s %s", kind, listSome(lost))
+	}
+	for _, tie := range m.Territory.Ties {
+		altered := slices.ContainsFunc(old.Territory.Ties, func(t pool.Tie) bool { return t.Branch == tie.Branch && t != tie })
+		note(altered, "restates tie %d: bus %d to %d, with region %d, %g MW/rad, a shift of %g MW",
+			tie.Branch, tie.From, tie.To, tie.Neighbour, tie.MWPerRad, tie.ShiftMW)
+	}
+	return changes
+}
+
+func equipmentOf(t *pool.Territory) [4][]int {
+	var ties []int
+	for _, tie := range t.Ties {
+		ties = append(ties, tie.Branch)
+	}
+	return [4][]int{t.Buses, t.Gens, t.Lines, ties}
+}
+
+// without returns the ids that are not in sorted.
+func without(ids, sorted []int) []int {
+	return slices.DeleteFunc(slices.Clone(ids), func(id int) bool {
+		_, found := slices.BinarySearch(sorted, id)
+		return found
+	})
+}
