@@ -163,6 +163,9 @@ func (c *Client) observe(o *Outcome) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if n := c.newest; n != nil {
+		if o.First > n.Interval && o.Version < n.Version {
+			return fmt.Errorf("interval %d is signed with keys that the pool had retired", o.Interval)
+		}
 		if err := errors.Join(consistent(n, o), consistent(o, n)); err != nil || o.Interval <= n.Interval {
 			return err
 		}
@@ -181,13 +184,15 @@ func (c *Client) seen() uint64 {
 	return c.newest.Interval
 }
 
-// consistent checks b against a, if it overlaps a or comes right after it.
+// consistent checks b against a, as far as two outcomes alone allow.
 func consistent(a, b *Outcome) error {
 	switch {
 	case a.covers(b.First) && a.Saved != b.Saved, a.covers(b.First) && a.InForceDigest() != b.InForceDigest():
 		return fmt.Errorf("%w: interval %d has two outcomes", ErrForked, b.First)
 	case b.First == a.Interval+1 && (b.Previous != a.InForceDigest() || !b.Saved && b.InForce != a.InForce):
 		return fmt.Errorf("%w: interval %d does not follow from interval %d", ErrForked, b.First, a.Interval)
+	case b.First > a.Interval && b.InForce < a.InForce:
+		return fmt.Errorf("%w: interval %d passes over the dispatch of interval %d", ErrForked, b.First, a.InForce)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ type Outcome struct {
 	Digest          string
 	Previous        string // the digest of the dispatch saved before; zeros if none
 	Reason          string // of a refusal
+	Version         int    // of the roster that it was signed under
 
 	Opened      time.Time
 	CostPerH    float64
@@ -92,10 +93,10 @@ func readOutcome(p *pool.Pool, raw []byte) (*Outcome, error) {
 	o.InForce, _ = v.Outcome.InForce()
 	d := v.Dispatch
 	if d == nil {
-		o.Reason = v.Refusal.Reason
+		o.Reason, o.Version = v.Refusal.Reason, v.Refusal.Certificate.Version
 		return o, nil
 	}
-	o.Opened, o.CostPerH, o.Absent = time.UnixMilli(d.OpenedMs), d.CostPerH, d.Absent
+	o.Version, o.Opened, o.CostPerH, o.Absent = d.Certificate.Version, time.UnixMilli(d.OpenedMs), d.CostPerH, d.Absent
 	o.Generators = convert(d.Generators, func(g document.Generator) Generator { return Generator(g) })
 	o.Buses = convert(d.Buses, func(b document.Bus) Bus { return Bus(b) })
 	o.Constraints = convert(d.Constraints, func(c document.Constraint) Constraint { return Constraint(c) })

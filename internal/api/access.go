@@ -1,13 +1,8 @@
 package api
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/subtle"
-	"crypto/tls"
-	"errors"
-	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -75,43 +70,4 @@ func isLoopback(address string) bool {
 		host = strings.Trim(address, "[]")
 	}
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
-// CheckAddress refuses to put the API on a network without TLS.
-func CheckAddress(address string, hasTLS bool) error {
-	if !hasTLS && !isLoopback(address) {
-		return fmt.Errorf(`the API at %s would be open to the network without TLS: set "tls_cert" and "tls_key", or listen on 127.0.0.1`, address)
-	}
-	return nil
-}
-
-// Serve answers on a listener, with TLS if the PEM files are named, until ctx
-// ends. It then lets the requests in flight finish, and returns nil.
-func (s *Server) Serve(ctx context.Context, listener net.Listener, certFile, keyFile string) error {
-	defer listener.Close()
-	server := &http.Server{
-		Handler: s, ReadTimeout: ioTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		TLSConfig:   &tls.Config{MinVersion: tls.VersionTLS12},
-		ErrorLog:    slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
-		BaseContext: func(net.Listener) context.Context { return ctx }, // ends streams and long polls
-	}
-	failed := make(chan error, 1)
-	go func() {
-		if certFile == "" {
-			failed <- server.Serve(listener)
-		} else {
-			failed <- server.ServeTLS(listener, certFile, keyFile)
-		}
-	}()
-	select {
-	case err := <-failed:
-		return fmt.Errorf("the API: %w", err)
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(grace); errors.Is(err, context.DeadlineExceeded) {
-		server.Close()
-	}
-	return nil
 }

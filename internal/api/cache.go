@@ -68,20 +68,20 @@ func (s *Server) outcome(ctx context.Context, interval uint64) (*settled, error)
 	if latest, _ := s.replica.Settled(); interval+1 >= latest {
 		return s.cached(interval)
 	}
-	return inTurn(ctx, s, interval, s.load)
+	return inTurn(ctx, s, func() (*settled, error) { return s.load(interval) })
 }
 
 // record is outcome without the document.
 func (s *Server) record(ctx context.Context, interval uint64) (*protocol.Record, error) {
-	return inTurn(ctx, s, interval, s.replica.Record)
+	return inTurn(ctx, s, func() (*protocol.Record, error) { return s.replica.Record(interval) })
 }
 
-func inTurn[T any](ctx context.Context, s *Server, interval uint64, read func(uint64) (*T, error)) (*T, error) {
+func inTurn[T any](ctx context.Context, s *Server, work func() (T, error)) (none T, err error) {
 	select {
 	case s.encoders <- struct{}{}:
 		defer s.encoders.release()
-		return read(interval)
+		return work()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return none, ctx.Err()
 	}
 }

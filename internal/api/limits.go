@@ -23,7 +23,6 @@ const (
 	defaultSummaries = 48
 
 	maxAmendmentBytes = 32 << 20
-	maxHeaderBytes    = 16 << 10
 
 	maxWait     = time.Minute
 	syncTimeout = 2 * time.Second
@@ -31,9 +30,7 @@ const (
 	keepAlive = 15 * time.Second
 	// ioTimeout is how long a client may take to send its request, or to
 	// accept one write.
-	ioTimeout       = 30 * time.Second
-	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = 2 * time.Second
+	ioTimeout = 30 * time.Second
 )
 
 type semaphore chan struct{}

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -44,12 +45,14 @@ func (s *Server) pool(w http.ResponseWriter, _ *http.Request) error {
 // amend needs no more than a member's token: the amendment's authority is the
 // consents that it carries.
 func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
+	http.NewResponseController(w).SetReadDeadline(time.Now().Add(ioTimeout))
 	var a pool.Amendment
 	decoder := json.NewDecoder(http.MaxBytesReader(w, req.Body, maxAmendmentBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&a); err != nil {
 		return badRequest("the body is not an amendment: %.200s", err)
 	}
+	http.NewResponseController(w).SetReadDeadline(time.Time{}) // adopting it may take an interval
 	if _, err := s.replica.Pool().Amend(&a); err != nil {
 		return &failure{http.StatusConflict, "rejected", err.Error()}
 	}

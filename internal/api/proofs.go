@@ -25,8 +25,8 @@ func noteOf(in protocol.Incident) proofNote {
 	return proofNote{in.Proof.Digest(), in.Proof.Offence.String(), in.Proof.Accused(), interval, round, in.DetectedRound, in.DetectedMs}
 }
 
-// incidents are those that the replica holds in memory or, if the request has
-// a range, those filed in the ledger under its intervals.
+// incidents are the first proof against each key ever convicted or, if the
+// request has a range, those filed in the ledger under its intervals.
 func (s *Server) incidents(req *http.Request) (list []protocol.Incident, err error) {
 	if query := req.URL.Query(); !query.Has("from") && !query.Has("to") {
 		return s.replica.Incidents(), nil
@@ -53,22 +53,43 @@ func (s *Server) proofs(w http.ResponseWriter, req *http.Request) error {
 	return writeJSON(w, http.StatusOK, map[string]any{"proofs": notes})
 }
 
-func (s *Server) proof(w http.ResponseWriter, req *http.Request) error {
+func (s *Server) proofParam(req *http.Request) (*protocol.Proof, error) {
 	var digest pool.Hash
 	if err := digest.UnmarshalText([]byte(req.PathValue("digest"))); err != nil {
-		return badRequest("the proof's digest: %v", err)
+		return nil, badRequest("the proof's digest: %v", err)
 	}
 	list, err := s.incidents(req)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	i := slices.IndexFunc(list, func(in protocol.Incident) bool { return in.Proof.Digest() == digest })
 	if i < 0 {
-		return &failure{http.StatusNotFound, "not_found", "this replica holds no such proof; for an old one, give the from and to under which it is listed"}
+		return nil, &failure{http.StatusNotFound, "not_found", "this replica holds no such proof; for one in the ledger, give the from and to under which it is listed"}
 	}
-	body, err := document.WriteProof(s.replica.Pool(), list[i].Proof)
+	return list[i].Proof, nil
+}
+
+func (s *Server) proof(w http.ResponseWriter, req *http.Request) error {
+	proof, err := s.proofParam(req)
+	if err != nil {
+		return err
+	}
+	body, err := inTurn(req.Context(), s, func() ([]byte, error) { return document.WriteProof(s.replica.Pool(), proof) })
 	if err == nil {
 		writeBody(w, http.StatusOK, "application/json", body)
 	}
 	return err
+}
+
+// contrast takes its turn, since it solves a miscomputed round again.
+func (s *Server) contrast(w http.ResponseWriter, req *http.Request) error {
+	proof, err := s.proofParam(req)
+	if err != nil {
+		return err
+	}
+	c, err := inTurn(req.Context(), s, func() (*document.Contrast, error) { return document.NewContrast(s.replica.Pool(), proof) })
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, c)
 }

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/market"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func init() { commands = append(commands, exportCommand) }
+
+func exportCommand() *cobra.Command {
+	var flags readingFlags
+	var from, to uint64
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "export prices|setpoints|constraints|regions",
+		Short: "Print verified market data as CSV",
+		Long: `Print one table for a range of intervals, by default the newest. Every dispatch
+is verified first. With --json each row is an object on a line of its own.
+
+  prices       each bus's LMP, in gridstatus's columns. Energy is the pool's
+               load-weighted mean price, Congestion the rest, and Loss 0.
+  setpoints    each generator's MW
+  constraints  the binding branches, and their shadow prices
+  regions      each region's net interchange (positive if it exports), and its
+               payments in $/h
+
+A refused interval repeats the dispatch that stayed in force, as carried_over.`,
+		Example: `  tieline export prices --pool westmark > prices.csv
+  tieline export regions --from 1 --to 288 --pool westmark --folder westmark/replica-1`,
+		ValidArgs: []string{"prices", "setpoints", "constraints", "regions"},
+		Args:      exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			table, err := market.Lookup(args[0])
+			if err != nil {
+				return err
+			}
+			source, err := flags.source(cmd.Context(), dir)
+			if err != nil {
+				return err
+			}
+			last := min(cmp.Or(to, source.Last), source.Last)
+			switch first := cmp.Or(from, last); {
+			case dir == "" && !source.Confirmed && last != to:
+				return fmt.Errorf("too few replicas answer to tell what is newest; --to %d exports what is known", source.Last)
+			case last == 0:
+				return errors.New("no interval is settled yet")
+			case first > last:
+				return fmt.Errorf("--from must be at most %d", last)
+			}
+			format := market.CSV
+			if flags.json {
+				format = market.JSONLines
+			}
+			out := format(cmd.OutOrStdout(), table)
+			err = table.Walk(source.Pool().Current().Settings, cmp.Or(from, last), last, func(n uint64) (*protocol.Outcome, error) {
+				record, err := source.Get(cmd.Context(), n)
+				if err != nil {
+					return nil, fmt.Errorf("interval %d: %w", n, err)
+				}
+				return &record.Outcome, nil
+			}, out.Row)
+			return errors.Join(err, out.Flush())
+		},
+	}
+	f := cmd.Flags()
+	flags.add(f)
+	f.Uint64Var(&from, "from", 0, "the first `interval` (default: the same as --to)")
+	f.Uint64Var(&to, "to", 0, "the last `interval` (default: the newest)")
+	f.StringVar(&dir, "folder", "", "read a replica's `folder` or a backup, not the API")
+	return cmd
+}

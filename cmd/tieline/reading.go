@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/audit"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// readingFlags are shared by the commands that read a pool.
+type readingFlags struct {
+	pool, tokenFile, caFile string
+	urls                    []string
+	json                    bool
+}
+
+func (r *readingFlags) addOffline(f *pflag.FlagSet) {
+	f.StringVar(&r.pool, "pool", folder.PoolFile, "the pool's `file`, or the folder that holds it")
+	f.BoolVar(&r.json, "json", false, "print JSON, for scripts")
+}
+
+func (r *readingFlags) add(f *pflag.FlagSet) {
+	r.addOffline(f)
+	f.StringSliceVar(&r.urls, "url", nil, "a replica's API; repeat it for several (default: those in the pool's file)")
+	f.StringVar(&r.tokenFile, "token-file", "", "a `file` with the bearer token, or with a line 'URL TOKEN' for each replica")
+	f.StringVar(&r.caFile, "ca-file", "", "a PEM `file` of the authorities that sign the replicas' TLS certificates")
+}
+
+func (r *readingFlags) readPool() (*pool.Pool, error) {
+	path := r.pool
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, folder.PoolFile)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("name the pool's file with --pool: %w", err)
+	}
+	p, err := pool.Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
+}
+
+func (r *readingFlags) client(p *pool.Pool) (*client.Client, error) {
+	config := client.Config{Pool: p.Marshal(), Fingerprint: p.Fingerprint().String(), URLs: r.urls, Tokens: map[string]string{}}
+	if r.tokenFile != "" {
+		text, err := os.ReadFile(r.tokenFile)
+		if err != nil {
+			return nil, err
+		}
+		for line := range strings.Lines(string(text)) {
+			if words := strings.Fields(line); len(words) == 1 {
+				config.Token = words[0]
+			} else if len(words) > 1 {
+				config.Tokens[words[0]] = words[1]
+			}
+		}
+	}
+	if r.caFile != "" {
+		pem, err := os.ReadFile(r.caFile)
+		if err != nil {
+			return nil, err
+		}
+		authorities := x509.NewCertPool()
+		if !authorities.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s must hold a certificate in PEM form", r.caFile)
+		}
+		config.HTTPClient = &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: authorities}, ForceAttemptHTTP2: true,
+		}}
+	}
+	return client.New(config)
+}
+
+// source opens the ledger in a folder or, if dir is empty, behind the API.
+func (r *readingFlags) source(ctx context.Context, dir string) (*audit.Source, error) {
+	p, err := r.readPool()
+	if err != nil {
+		return nil, err
+	}
+	if dir == "" {
+		c, err := r.client(p)
+		if err != nil {
+			return nil, err
+		}
+		return audit.API(ctx, p, c)
+	}
+	if len(r.urls) > 0 {
+		return nil, errors.New("give a folder or --url, not both")
+	}
+	if _, err := os.Stat(filepath.Join(dir, folder.ConfigFile)); err == nil {
+		dir = (&folder.Party{Dir: dir}).DataDir()
+	}
+	s, err := audit.Folder(p, dir)
+	if err == nil && s.Last == 0 {
+		return nil, fmt.Errorf("%s holds no settled interval: name a replica's folder, its data folder or a backup", dir)
+	}
+	return s, err
+}
+
+func printIndented(out io.Writer, v any) error {
+	encoder := json.NewEncoder(out)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(v)
+}

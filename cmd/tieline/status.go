@@ -1,0 +1,208 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/pool"
+)
+
+func init() { commands = append(commands, statusCommand) }
+
+// statusPatience leaves a replica without a majority time to say so.
+const statusPatience = 5 * time.Second
+
+func statusCommand() *cobra.Command {
+	var flags readingFlags
+	cmd := &cobra.Command{
+		Use:   "status --pool pool.json",
+		Short: "Show the dispatch in force, the running interval and the replicas",
+		Long: `Show how the pool is. The dispatch in force is verified; the rest is the
+replicas' own word. The exit status is 1 unless a majority confirms what is in force.`,
+		Example: "  tieline status --pool westmark",
+		Args:    exactArgs(0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			p, err := flags.readPool()
+			if err != nil {
+				return err
+			}
+			c, err := flags.client(p)
+			if err != nil {
+				return err
+			}
+			s := askStatus(cmd.Context(), p, c)
+			if flags.json {
+				err = printIndented(cmd.OutOrStdout(), s)
+			} else {
+				s.print(cmd.OutOrStdout())
+			}
+			if len(s.Replicas) == 0 {
+				return errors.New("the pool's file lists no replica's API: give --url")
+			} else if !s.Confirmed {
+				return errors.New("no majority of replicas confirms the dispatch in force")
+			}
+			return err
+		},
+	}
+	flags.add(cmd.Flags())
+	return cmd
+}
+
+type poolStatus struct {
+	Pool        string          `json:"pool"`
+	Fingerprint pool.Hash       `json:"fingerprint"`
+	Confirmed   bool            `json:"confirmed"`
+	State       client.State    `json:"state,omitempty"`
+	Latest      uint64          `json:"latest"`
+	Reason      string          `json:"reason,omitempty"` // why the latest was refused
+	InForce     *inForceStatus  `json:"in_force,omitempty"`
+	Replicas    []replicaStatus `json:"replicas"`
+}
+
+type inForceStatus struct {
+	Interval uint64  `json:"interval"`
+	Digest   string  `json:"digest"`
+	AgeMs    int64   `json:"age_ms"`
+	CostPerH float64 `json:"cost"`
+	Absent   []int   `json:"absent"`
+}
+
+type replicaStatus struct {
+	URL      string                `json:"url"`
+	Error    string                `json:"error,omitempty"`
+	Snapshot *coordinator.Snapshot `json:"snapshot,omitempty"`
+}
+
+func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	statuses := make(chan []client.Status, 1)
+	go func() { statuses <- c.Status(ctx) }()
+
+	now, err := c.InForce(ctx)
+	s := &poolStatus{Pool: p.Founding.Name, Fingerprint: p.Fingerprint(), Confirmed: err == nil}
+	if unconfirmed, ok := errors.AsType[*client.UnconfirmedError](err); ok {
+		now = unconfirmed.LastKnown
+	}
+	if now != nil {
+		if s.State = now.State; now.Latest != nil {
+			s.Latest, s.Reason = now.Latest.Interval, now.Latest.Reason
+		}
+		if d := now.Dispatch; d != nil {
+			s.InForce = &inForceStatus{d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent}
+		}
+	}
+	for _, status := range <-statuses {
+		s.Replicas = append(s.Replicas, replicaStatusOf(status, p))
+	}
+	return s
+}
+
+func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
+	var answer struct {
+		Fingerprint pool.Hash            `json:"fingerprint"`
+		Snapshot    coordinator.Snapshot `json:"snapshot"`
+	}
+	switch network, unreachable := errors.AsType[*net.OpError](status.Err); {
+	case unreachable:
+		return replicaStatus{URL: status.URL, Error: network.Err.Error()}
+	case errors.Is(status.Err, context.DeadlineExceeded):
+		return replicaStatus{URL: status.URL, Error: "it does not answer"}
+	case status.Err != nil:
+		return replicaStatus{URL: status.URL, Error: status.Err.Error()}
+	case json.Unmarshal(status.Raw, &answer) != nil || answer.Fingerprint != p.Fingerprint():
+		return replicaStatus{URL: status.URL, Error: "it is not a replica of this pool"}
+	}
+	return replicaStatus{URL: status.URL, Snapshot: &answer.Snapshot}
+}
+
+func (s *poolStatus) print(out io.Writer) {
+	fmt.Fprintf(out, "pool        %q (%s)\n", s.Pool, s.Fingerprint.Short())
+	heading := "in force  "
+	if !s.Confirmed {
+		heading = "UNCONFIRMED: too few replicas answer, so a newer dispatch may exist.\nlast known"
+	}
+	switch d := s.InForce; {
+	case s.State == "":
+		fmt.Fprintln(out, "in force    unknown: no replica serves the ledger")
+	case d == nil:
+		fmt.Fprintln(out, heading, " no dispatch has been saved")
+	default:
+		fmt.Fprintf(out, "%s  interval %d, %s, opened %s ago, $%.2f/h\n", heading, d.Interval,
+			strings.ReplaceAll(string(s.State), "_", " "), (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
+		printRegions(out, "held", d.Absent)
+	}
+	if s.Reason != "" {
+		fmt.Fprintf(out, "refused     interval %d: %q\n", s.Latest, s.Reason)
+	}
+	if now := s.bestInformed(); now != nil {
+		printRunning(out, now)
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nAPI\treplica\tsettled\tterm\troster\tstate")
+	for _, r := range s.Replicas {
+		if now := r.Snapshot; now != nil {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\n", r.URL, now.Replica, now.Settled, now.Term, now.Version, roleOf(now))
+		} else {
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
+		}
+	}
+	table.Flush()
+}
+
+// bestInformed is the leader's snapshot, or else that of any active replica.
+func (s *poolStatus) bestInformed() (best *coordinator.Snapshot) {
+	for _, r := range s.Replicas {
+		if now := r.Snapshot; now != nil && !now.HeldBack && (best == nil || now.Leader == now.Replica && now.Term >= best.Term) {
+			best = now
+		}
+	}
+	return best
+}
+
+func printRunning(out io.Writer, now *coordinator.Snapshot) {
+	switch wait := time.Until(now.Opened).Round(time.Second); {
+	case now.Phase != coordinator.Idle:
+		fmt.Fprintf(out, "running     interval %d, %s, round %d, with %d agents\n", now.Interval, strings.Trim(strconv.Quote(string(now.Phase)), `"`), now.Round, now.Reported)
+		printRegions(out, "late", now.Late)
+	case wait >= 0:
+		fmt.Fprintf(out, "next        interval %d opens in %s\n", now.Interval, wait)
+	default:
+		fmt.Fprintf(out, "next        interval %d has not opened\n", now.Interval)
+	}
+	printRegions(out, "absent", now.Absent)
+	printRegions(out, "no link", now.Disconnected)
+	if len(now.Barred) > 0 {
+		fmt.Fprintf(out, "barred      %s\n", strings.Trim(fmt.Sprint(now.Barred), "[]"))
+	}
+}
+
+func printRegions(out io.Writer, label string, regions []int) {
+	if len(regions) > 0 {
+		fmt.Fprintf(out, "%-11s %s: %s\n", label, plural(len(regions), "region", "regions"), listSome(regions))
+	}
+}
+
+func roleOf(now *coordinator.Snapshot) string {
+	switch {
+	case now.HeldBack:
+		return "held back"
+	case now.Leader == now.Replica:
+		return "leader"
+	case now.Leader == 0:
+		return "without a leader"
+	}
+	return "witness"
+}

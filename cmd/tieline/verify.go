@@ -1,0 +1,194 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/market"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func init() { commands = append(commands, verifyCommand) }
+
+func verifyCommand() *cobra.Command {
+	var flags readingFlags
+	cmd := &cobra.Command{
+		Use:   "verify --pool pool.json FILE...",
+		Short: "Check dispatches, refusals and proofs, offline",
+		Long: `Check files as the API returned them, against the pool's public keys alone. A
+FILE of - is standard input. Reformatting a file is harmless; changing, adding
+or repeating any value is not. The exit status is 1 unless every file is genuine.`,
+		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
+  curl -s http://127.0.0.1:7400/v1/intervals/3 | tieline verify -`,
+		Args: atLeastArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			p, err := flags.readPool()
+			if err != nil {
+				return err
+			}
+			return verifyFiles(cmd, p, files, flags.json)
+		},
+	}
+	flags.addOffline(cmd.Flags())
+	return cmd
+}
+
+// A verdict is what became of one file.
+type verdict struct {
+	File     string             `json:"file"`
+	Genuine  bool               `json:"genuine"`
+	Error    string             `json:"error,omitempty"`
+	Kind     string             `json:"kind,omitempty"`
+	Interval uint64             `json:"interval,omitempty"`
+	Digest   pool.Hash          `json:"digest,omitzero"`
+	Party    pool.Party         `json:"party,omitzero"`
+	Round    uint32             `json:"round,omitempty"`
+	Offence  string             `json:"offence,omitempty"`
+	Contrast *document.Contrast `json:"contrast,omitempty"`
+
+	words strings.Builder
+}
+
+func (v *verdict) say(format string, args ...any) { fmt.Fprintf(&v.words, format+"\n", args...) }
+
+func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool) error {
+	var verdicts []*verdict
+	failed := 0
+	for _, file := range files {
+		v := &verdict{File: file, Genuine: true}
+		if err := v.check(p, cmd.InOrStdin()); err != nil {
+			v, failed = &verdict{File: file, Error: strings.ReplaceAll(err.Error(), "\n", "; ")}, failed+1
+			v.say("REJECTED: %s", v.Error)
+		}
+		if verdicts = append(verdicts, v); !asJSON {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %s", file, &v.words)
+		}
+	}
+	if asJSON {
+		if err := printIndented(cmd.OutOrStdout(), verdicts); err != nil {
+			return err
+		}
+	}
+	if failed > 0 {
+		return fmt.Errorf("%d of %s did not verify", failed, plural(len(files), "file", "files"))
+	}
+	return nil
+}
+
+func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
+	var data []byte
+	if v.File == "-" {
+		data, err = io.ReadAll(stdin)
+	} else {
+		data, err = os.ReadFile(v.File)
+	}
+	if err != nil {
+		return err
+	}
+	if v.Kind, err = document.Kind(data); err != nil {
+		return err
+	}
+	if v.Kind == document.KindProof {
+		return v.proof(p, data)
+	}
+	read, err := document.ReadOutcome(p, data)
+	if err != nil {
+		return err
+	}
+	o := read.Outcome
+	roster, _ := o.Roster(p) // it has been verified under that roster
+	if v.Interval, v.Digest = o.Last(), o.Digest(); o.Saved() {
+		v.dispatch(read.Dispatch, market.Sum(o.Parts...))
+	} else {
+		v.refusal(o)
+	}
+	v.say("  receipts  from %d of %d replicas", len(o.Receipts), len(roster.Replicas))
+	v.say("  pool      %q (%s), version %d", p.Founding.Name, p.Fingerprint().Short(), roster.Version)
+	return nil
+}
+
+func (v *verdict) dispatch(d *document.Dispatch, t market.Totals) {
+	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
+	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
+		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding branch", "binding branches"))
+	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
+	v.say("  digest    %s", d.Digest)
+	if !d.Previous.IsZero() {
+		v.say("  follows   %s", d.Previous)
+	}
+	if len(d.Absent) == 0 {
+		v.say("  seal      by all %d agents", len(d.Regions))
+	} else {
+		v.say("  seal      by %d of %d agents; absent, and held at their last outputs: %s", len(d.Regions)-len(d.Absent), len(d.Regions), listSome(d.Absent))
+	}
+}
+
+func (v *verdict) refusal(o *protocol.Outcome) {
+	f := o.Refusal
+	if f.First == f.Last {
+		v.say("a genuine refusal of interval %d", f.Last)
+	} else {
+		v.say("a genuine refusal of intervals %d to %d", f.First, f.Last)
+	}
+	v.say("  reason    %q", f.Reason)
+	if f.InForce == 0 {
+		v.say("  in force  no dispatch")
+	} else {
+		v.say("  in force  the dispatch of interval %d (%s)", f.InForce, f.Previous.Short())
+	}
+	if o.Pledges != nil {
+		v.say("  pledges   from %d agents, never to seal it", o.Pledges.Signers.Count())
+	}
+	for _, proof := range o.Excused {
+		v.say("  excused   %s, which is proven to have lied", proof.Accused())
+	}
+}
+
+func (v *verdict) proof(p *pool.Pool, data []byte) error {
+	proof, err := document.ReadProof(p, data)
+	if err != nil {
+		return err
+	}
+	if v.Contrast, err = document.NewContrast(p, proof); err != nil {
+		return err
+	}
+	_, v.Interval, v.Round = proof.When()
+	v.Digest, v.Party, v.Offence = proof.Digest(), proof.Accused(), proof.Offence.String()
+	v.say("a genuine proof against %s (%s)\n  %s\n", v.Party, v.Offence, v.Contrast.Finding)
+	printContrast(&v.words, v.Contrast)
+	if proof.Bars(p, p.Current()) {
+		v.say("\n  %s is barred until the pool readmits it with a new key.", v.Party)
+	} else {
+		v.say("\n  The pool has since retired the key that signed this.")
+	}
+	return nil
+}
+
+// printContrast prints two statements side by side, and marks where they differ.
+func printContrast(out io.Writer, c *document.Contrast) {
+	const width = 32
+	short := func(text string) string {
+		if len(text) > width && !strings.Contains(text, " ") {
+			return text[:width-3] + "..."
+		}
+		return text
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	fmt.Fprintf(table, "\t%s\t%s\n", c.Left, c.Right)
+	for _, row := range c.Rows {
+		mark := " "
+		if row.Differs {
+			mark = "*"
+		}
+		fmt.Fprintf(table, "  %s %s\t%s\t%s\n", mark, row.Field, short(row.Left), short(row.Right))
+	}
+	table.Flush()
+}

@@ -1,0 +1,166 @@
+package document
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Contrast sets a proof's two statements side by side, for people. It is no
+// part of the proof: a recomputed update differs in its last digits from one
+// processor to another.
+type Contrast struct {
+	Finding string `json:"finding"`
+	Left    string `json:"left"`
+	Right   string `json:"right"`
+	Rows    []Row  `json:"rows"`
+}
+
+// A Row is one field of both statements.
+type Row struct {
+	Field   string `json:"field"`
+	Left    string `json:"left"`
+	Right   string `json:"right"`
+	Differs bool   `json:"differs"`
+}
+
+// maxGaps is how many of the numbers that differ most are shown.
+const maxGaps = 8
+
+func (c *Contrast) add(field string, left, right any) {
+	l, r := fmt.Sprint(left), fmt.Sprint(right)
+	c.Rows = append(c.Rows, Row{field, l, r, l != r})
+}
+
+// NewContrast explains a proof that has been verified.
+func NewContrast(p *pool.Pool, proof *protocol.Proof) (*Contrast, error) {
+	hash, interval, round := proof.When()
+	r, err := p.Roster(hash)
+	if err != nil {
+		return nil, err
+	}
+	c := &Contrast{}
+	deed := ""
+	switch {
+	case proof.Offence == protocol.Equivocation:
+		deed = "two different headers"
+		c.headers(&proof.Headers[0], &proof.Headers[1])
+	case proof.Offence == protocol.DoubleReport:
+		deed = "two different reports"
+		c.reports(proof.Reports[0], proof.Reports[1])
+	case proof.Round.Header.Final:
+		deed = "a dispatch with a part that its region never signed"
+		c.draft(r, proof.Round.Draft)
+	default:
+		deed = "an update that does not follow from the signed reports that it names"
+		err = c.update(r, proof)
+	}
+	c.Finding = fmt.Sprintf("%s signed %s, in round %d of interval %d.", proof.Accused(), deed, round, interval)
+	return c, err
+}
+
+func (c *Contrast) headers(a, b *protocol.Header) {
+	c.Left, c.Right = "one header", "the other"
+	c.add("leader", pool.Replica(a.Leader), pool.Replica(b.Leader))
+	c.add("interval", a.Interval, b.Interval)
+	c.add("term", a.Term.Raft(), b.Term.Raft())
+	c.add("round", a.Round, b.Round)
+	c.add("final", a.Final, b.Final)
+	c.add("previous dispatch", a.Previous, b.Previous)
+	c.add("parent round", a.Parent, b.Parent)
+	c.add("reports used", a.Inputs, b.Inputs)
+	c.add("update", a.Update, b.Update)
+	c.add("signature", fmt.Sprintf("%x", a.Signature), fmt.Sprintf("%x", b.Signature))
+}
+
+func (c *Contrast) reports(a, b *protocol.Report) {
+	c.Left, c.Right = "one report", "the other"
+	c.add("agent", pool.Agent(a.Region), pool.Agent(b.Region))
+	c.add("interval", a.Interval, b.Interval)
+	c.add("round", a.Round, b.Round)
+	c.add("answers header", a.Answers, b.Answers)
+	c.addWidest(gaps(a.Values.BaseMW, b.Values.BaseMW, func(i int) string { return fmt.Sprintf("boundary value %d, MW", i+1) }))
+	c.add("whole report", a.Digest(), b.Digest())
+	c.add("signature", fmt.Sprintf("%x", a.Signature), fmt.Sprintf("%x", b.Signature))
+}
+
+// draft can show only one side. The proof holds no genuine part to compare.
+func (c *Contrast) draft(r *pool.Roster, d *protocol.Draft) {
+	c.Left, c.Right = "the leader signed", "the region signed"
+	for i := range d.Parts {
+		p := &d.Parts[i]
+		if len(c.Rows) < maxGaps && d.Head.Covers(p.Region) && p.Leaf().Endorsed(r, d.Endorsements[i]) != nil {
+			c.add(fmt.Sprintf("region %d's outputs", p.Region), p.Leaf().Outputs, "not these")
+		}
+	}
+}
+
+func (c *Contrast) update(r *pool.Roster, proof *protocol.Proof) error {
+	c.Left, c.Right = "the leader signed", "its own reports give"
+	problem, err := proof.Materials.Problem(r, proof.Round.Header.Interval, proof.Round.Inputs)
+	if err != nil {
+		return err
+	}
+	right, err := admm.NewSolver().Solve(problem)
+	if err != nil {
+		c.add("update", proof.Round.Header.Update, "none: "+err.Error())
+		return nil
+	}
+	var prices, others []gap
+	for i, in := range problem {
+		network, signed, due := in.Equivalent, &proof.Round.Update.Slices[i], &right.Slices[i]
+		if in.StandIn != nil {
+			network = &in.StandIn.Equivalent
+		}
+		at := func(format string) func(int) string {
+			return func(k int) string { return fmt.Sprintf(format, in.Region, network.Buses[k]) }
+		}
+		nth := func(format string) func(int) string {
+			return func(k int) string { return fmt.Sprintf(format, in.Region, k+1) }
+		}
+		prices = append(prices, gaps(signed.Prices, due.Prices, at("region %d, bus %d, $/MWh"))...)
+		others = append(others, gaps(signed.Angles, due.Angles, at("region %d, bus %d, radians"))...)
+		others = append(others, gaps(signed.TieShadows, due.TieShadows, nth("region %d, its tie no. %d, $/MWh"))...)
+		others = append(others, gaps(signed.LineShadows, due.LineShadows, nth("region %d, its limit no. %d, $/MWh"))...)
+	}
+	if c.addWidest(prices); len(c.Rows) == 0 {
+		c.addWidest(others)
+	}
+	if len(c.Rows) == 0 {
+		c.add("update", proof.Round.Header.Update, "other signals, or another shape")
+	}
+	return nil
+}
+
+// A gap is a number on which the two statements differ visibly.
+type gap struct {
+	field       string
+	left, right float64
+}
+
+const shownDecimals = 6
+
+func gaps(left, right []float64, name func(int) string) (found []gap) {
+	for i := range min(len(left), len(right)) {
+		if math.Abs(left[i]-right[i]) >= math.Pow10(-shownDecimals) {
+			found = append(found, gap{name(i), left[i], right[i]})
+		}
+	}
+	return found
+}
+
+func (c *Contrast) addWidest(all []gap) {
+	slices.SortStableFunc(all, func(a, b gap) int { return cmp.Compare(math.Abs(b.left-b.right), math.Abs(a.left-a.right)) })
+	for _, g := range all[:min(len(all), maxGaps)] {
+		c.add(g.field, strconv.FormatFloat(g.left, 'f', shownDecimals, 64), strconv.FormatFloat(g.right, 'f', shownDecimals, 64))
+	}
+	if more := len(all) - maxGaps; more > 0 {
+		c.add(fmt.Sprintf("and %d more that differ", more), "", "")
+	}
+}
