@@ -1,0 +1,138 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/transport"
+)
+
+func anyKey(transport.Key) bool { return true }
+
+func (p *testPool) address(replica int) string { return p.replicas[replica].party.Config.Listen }
+
+// flood sends a frame over and over, as fast as it is read, until the test ends.
+func (p *testPool) flood(from pool.Party, replica int, frame []byte) {
+	key, address := p.party(from).Keys[0].Link, p.address(replica)
+	var running sync.WaitGroup
+	p.Cleanup(running.Wait)
+	running.Go(func() {
+		transport.Maintain(p.Context(), address, func() privateKey { return key }, anyKey, transport.Limits{}, func(l *transport.Link) {
+			running.Go(func() {
+				for _, err := l.Receive(); err == nil; _, err = l.Receive() {
+				}
+			})
+			for sent := 1; l.Send(frame); sent++ {
+				if sent%100 == 0 {
+					time.Sleep(time.Millisecond)
+				}
+			}
+		}, nil)
+	})
+}
+
+func TestStrangersGetNoLinkAndStallNothing(t *testing.T) {
+	p := runningPool(t)
+	stranger := must(pool.NewSecret(rand.Reader))
+	for id := 1; id <= testReplicas; id++ {
+		if _, err := transport.Dial(t.Context(), p.address(id), stranger.Link, anyKey, transport.Limits{}); !errors.Is(err, transport.ErrRefused) {
+			t.Fatalf("a stranger's dial ended with %v", err)
+		}
+		for i := range 40 {
+			conn := must(net.Dial("tcp", p.address(id)))
+			defer conn.Close()
+			if i%2 == 0 { // the rest just sit there
+				must(conn.Write([]byte(rand.Text())))
+			}
+		}
+	}
+	p.stop(pool.Agent(1))
+	p.start(pool.Agent(1))
+	p.checkBalance(p.save(2), 2)
+}
+
+func TestFloodingAgentOnlyLosesItsOwnPlace(t *testing.T) {
+	p := runningPool(t)
+	p.stop(pool.Agent(4))
+	forged := &protocol.Report{Roster: p.replicas[1].Pool().Current().Hash, Interval: 2, Region: 4}
+	p.flood(pool.Agent(4), 1, protocol.Encode(&protocol.Standing{Challenge: 1, Version: 1}))
+	p.flood(pool.Agent(4), 2, protocol.Encode(forged))
+	p.flood(pool.Agent(4), 3, bytes.Repeat([]byte{0xff}, 100))
+	if o := p.save(2); !slices.Equal(o.Head.Absent, []int{4}) {
+		t.Fatalf("the absent regions are %v", o.Head.Absent)
+	}
+	for _, r := range p.replicas[2:] {
+		if r.log.totals()[protocol.Rejected] == 0 || len(r.Incidents()) > 0 {
+			t.Errorf("%s did not count the bad frames, or took them for proof", r.self)
+		}
+	}
+	p.start(pool.Agent(4))
+	p.until("the region was told that it is held", func() bool {
+		d := p.dispatch(4)
+		return d.InForce.Interval == 2 && d.InForce.Absent && d.InForce.Covered == 1
+	})
+}
+
+func TestFloodingReplicaDoesNotShutOutAgents(t *testing.T) {
+	p := runningPool(t)
+	p.stop(pool.Replica(1))
+	for _, victim := range []int{2, 3} {
+		p.flood(pool.Replica(1), victim, protocol.Encode(&protocol.Challenge{Nonce: 1}))
+		p.until("the flood began", func() bool { return p.replicas[victim].received.messages.Load() > 5000 })
+	}
+	p.checkBalance(p.save(2), 2)
+}
+
+func TestSecondLinkReplacesTheFirst(t *testing.T) {
+	p := newPool(t, onDemand())
+	p.start(pool.Replica(1))
+	dial := func() *transport.Link {
+		return must(transport.Dial(t.Context(), p.address(1), p.party(pool.Agent(1)).Keys[0].Link, anyKey, transport.Limits{}))
+	}
+	first := dial()
+	p.until("the link was up", func() bool { return p.replicas[1].agentCount.Load() == 1 })
+	second := dial()
+	defer second.Close()
+	if _, err := first.Receive(); err == nil || p.replicas[1].agentCount.Load() != 1 {
+		t.Fatalf("the first link got %v, and %d are counted", err, p.replicas[1].agentCount.Load())
+	}
+}
+
+func TestRetiredKeyLosesItsLink(t *testing.T) {
+	p := runningPool(t)
+	p.stop(pool.Agent(1))
+	old := p.party(pool.Agent(1)).Keys[0].Link
+	thief := must(transport.Dial(t.Context(), p.address(1), old, anyKey, transport.Limits{}))
+	check(p.replicas[1].Amend(t.Context(), must(folder.Readmit(p.dir, pool.Agent(1)))))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	context.AfterFunc(ctx, thief.Close)
+	for _, err := thief.Receive(); err == nil; _, err = thief.Receive() {
+	}
+	if _, err := transport.Dial(ctx, p.address(1), old, anyKey, transport.Limits{}); !errors.Is(err, transport.ErrRefused) {
+		t.Fatalf("the link stayed up, or a new one was let in: %v", err)
+	}
+}
+
+func TestRejectionsAreAllCountedButNotAllLogged(t *testing.T) {
+	var text strings.Builder
+	log := newEventLog(slog.New(slog.NewTextHandler(&text, nil)), pool.Replica(1))
+	for i := range 1000 {
+		log.event(protocol.Event{Kind: protocol.Rejected, Party: pool.Agent(1 + i%2)})
+	}
+	if lines := strings.Count(text.String(), "\n"); log.totals()[protocol.Rejected] != 1000 || lines > 10 || !strings.Contains(text.String(), "party=agent-2") {
+		t.Fatalf("counted %d, and logged:\n%s", log.totals()[protocol.Rejected], &text)
+	}
+}

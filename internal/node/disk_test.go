@@ -1,0 +1,159 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestEmptyDisksCatchUpAndTakePart(t *testing.T) {
+	p := runningPool(t)
+	second := p.save(2)
+	for _, party := range []pool.Party{pool.Replica(2), pool.Agent(3)} {
+		p.stop(party)
+		p.wipe(party)
+		p.start(party)
+	}
+	p.until("the empty replica answered a read", func() bool {
+		latest, err := p.replicas[2].Sync(t.Context())
+		if err == nil && latest != 2 {
+			t.Fatalf("it vouched that interval %d is the newest", latest)
+		}
+		return err == nil
+	})
+	if p.read(2, 1).Digest() != second.Previous() {
+		t.Fatal("the fetched history differs")
+	}
+	p.stop(pool.Replica(1)) // so that the majority needs replica-2
+	p.checkBalance(p.save(3), 3)
+}
+
+func TestEmptyDisksStartNoSecondHistory(t *testing.T) {
+	p := runningPool(t)
+	p.stopAll()
+	for party := range p.full {
+		p.wipe(party)
+	}
+	p.startAll()
+	p.until("the replicas had heard each other many times", func() bool { return p.replicas[1].received.messages.Load() > 80 })
+	for _, r := range p.replicas[1:] {
+		if s := r.Snapshot(); !s.HeldBack || s.Settled != 0 {
+			t.Fatalf("a replica went on from nothing: %+v", s)
+		}
+	}
+}
+
+// flip damages the one file in dir that holds these bytes.
+func flip(t *testing.T, dir string, content []byte) {
+	for _, entry := range must(os.ReadDir(dir)) {
+		path := filepath.Join(dir, entry.Name())
+		data := must(os.ReadFile(path))
+		if at := bytes.Index(data, content); at >= 0 {
+			f := must(os.OpenFile(path, os.O_WRONLY, 0))
+			defer f.Close()
+			at += len(content) / 2
+			must(f.WriteAt([]byte{data[at] ^ 4}, int64(at)))
+			return
+		}
+	}
+	t.Fatal("no file holds that content")
+}
+
+func TestFlippedBitsAreRepairedAndNeverServed(t *testing.T) {
+	p := runningPool(t)
+	second := p.save(2)
+	dir := p.party(pool.Replica(1)).DataDir()
+	flip(t, dir, must(p.replicas[1].ledger.Get(1)).Data)
+	if p.read(1, 1).Digest() != second.Previous() { // read verifies whatever is served
+		t.Fatal("the repaired record differs")
+	}
+
+	// The newest record and the state are damaged while the replica is stopped.
+	newest := must(p.replicas[1].ledger.Get(2)).Data
+	p.stop(pool.Replica(1))
+	flip(t, dir, newest)
+	flip(t, dir, []byte("founded"))
+	p.start(pool.Replica(1))
+	if p.replicas[1].diskErrors.Load() == 0 {
+		t.Error("the damaged state went unnoticed")
+	}
+	if p.read(1, 2).Digest() != second.Digest() || p.save(3).Previous() != second.Digest() {
+		t.Fatal("history changed")
+	}
+}
+
+func TestFullDiskPromisesNothingAndRecovers(t *testing.T) {
+	p := runningPool(t)
+	full := p.replicas[3]
+	p.full[pool.Replica(3)].Store(true)
+	second := p.save(2)
+	if second.HasReceipt(3) {
+		t.Fatal("a replica signed a receipt for what it could not write")
+	}
+	p.until("the failure was shown", func() bool { return full.problem() != "" && full.log.totals()[protocol.Trouble] > 0 })
+	if latest, err := full.Sync(t.Context()); err == nil {
+		t.Fatalf("the replica vouched that interval %d is the newest", latest)
+	}
+	p.full[pool.Replica(3)].Store(false)
+	p.read(3, 2)
+	p.until("it rejoined", func() bool { return !full.Snapshot().HeldBack && full.problem() == "" })
+	p.stop(pool.Replica(1))
+	p.save(3)
+}
+
+func TestAgentWithFullDiskSealsNothing(t *testing.T) {
+	p := runningPool(t)
+	ctx, client, agent := t.Context(), p.operator(4), p.agents[4].nodes[0]
+	check(client.PutInputs(ctx, 2, p.workload.Inputs(4, 2)))
+	p.full[pool.Agent(4)].Store(true)
+	if client.PutInputs(ctx, 3, p.workload.Inputs(4, 3)) == nil {
+		t.Fatal("inputs were confirmed that could not be written")
+	}
+	p.give(2)
+	p.until("the write failed", func() bool { return agent.diskErrors.Load() > 0 })
+	if d := p.dispatch(4); d.InForce.Interval != 1 || d.DiskProblem == "" || agent.log.totals()[protocol.Sealed] > 1 {
+		t.Fatalf("the agent went on without its disk: %+v", d)
+	}
+	if record, _ := p.replicas[1].Record(2); record != nil && record.Outcome.Saved() && !slices.Contains(record.Outcome.Head.Absent, 4) {
+		t.Fatal("a seal share left before its promise was written")
+	}
+	p.full[pool.Agent(4)].Store(false)
+	p.read(1, 2)
+	p.save(3)
+}
+
+func TestBackupsBringBackAPoolThatLostEveryDisk(t *testing.T) {
+	p := runningPool(t)
+	backups := t.TempDir()
+	backupOf := func(id int) string { return filepath.Join(backups, pool.Replica(id).String()) }
+	must(Backup(p.party(pool.Replica(1)), backupOf(1)))
+	second := p.save(2)
+	for id := 1; id <= testReplicas; id++ {
+		if last := must(Backup(p.party(pool.Replica(id)), backupOf(id))); last != 2 {
+			t.Fatalf("the backup ends at interval %d", last)
+		}
+	}
+	if _, err := Backup(p.party(pool.Replica(1)), backupOf(2)); err == nil {
+		t.Error("one replica's backup was written over another's")
+	}
+	p.stopAll()
+	if _, err := Restore(p.party(pool.Replica(1)), backupOf(1)); err == nil {
+		t.Error("a restore went over live data")
+	}
+	for id := 1; id <= testReplicas; id++ {
+		p.wipe(pool.Replica(id))
+		if _, err := Restore(p.party(pool.Replica(id)), backupOf(id%testReplicas+1)); err == nil {
+			t.Fatal("a replica was given another's votes")
+		}
+		must(Restore(p.party(pool.Replica(id)), backupOf(id)))
+	}
+	p.startAll()
+	if p.save(3).Previous() != second.Digest() {
+		t.Fatal("the restored pool has another history")
+	}
+}

@@ -1,0 +1,217 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/launch"
+	"tieline.dev/tieline/internal/operator"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/workload"
+)
+
+const testRegions, testReplicas = 4, 3
+
+// A testPool is a whole pool in this process, on real sockets and disks.
+type testPool struct {
+	*testing.T
+	dir      string
+	workload *workload.Workload
+	replicas [testReplicas + 1]*Replica
+	agents   [testRegions + 1]*Agents
+	full     map[pool.Party]*atomic.Bool // whose disk is full
+}
+
+func onDemand() pool.Settings { return pool.Settings{DeadlineMs: 120_000, MaxAbsent: 1} }
+
+func newPool(t *testing.T, settings pool.Settings) *testPool {
+	t.Parallel()
+	p := &testPool{T: t, dir: filepath.Join(t.TempDir(), "pool"), full: map[pool.Party]*atomic.Bool{}}
+	p.workload = must(synth.Generate(synth.Options{Buses: 80, Regions: testRegions, Intervals: 8, Seed: 1}))
+	ports := must(launch.FreePorts(testReplicas))
+	t.Cleanup(ports.Release)
+	founded := must(folder.Init(p.dir, folder.InitOptions{
+		Name: "test", Regions: p.workload.Base(), Replicas: testReplicas, Settings: settings,
+		Addresses: func(id int) (listen, public, api string) {
+			return ports.Addresses[id-1], ports.Addresses[id-1], "127.0.0.1:1"
+		},
+		AgentAPI: func(int) string { return "127.0.0.1:0" },
+	}))
+	for _, m := range founded.Current().Members() {
+		p.full[m.Party] = new(atomic.Bool)
+	}
+	t.Cleanup(p.stopAll)
+	return p
+}
+
+// runningPool has saved its first interval.
+func runningPool(t *testing.T) *testPool {
+	p := newPool(t, onDemand())
+	p.startAll()
+	p.save(1)
+	return p
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (p *testPool) party(party pool.Party) *folder.Party {
+	return must(folder.Open(folder.Dir(p.dir, party)))
+}
+
+func (p *testPool) start(party pool.Party) {
+	p.startAs(p.party(party))
+}
+
+func (p *testPool) startAs(f *folder.Party) {
+	party, log := f.Config.Party, slog.New(slog.NewTextHandler(p.Output(), nil))
+	open := func(g *group, dir string) (disk.FS, error) {
+		real, err := openFolder(g, dir)
+		return fillable{real, p.full[party]}, err
+	}
+	if party.IsReplica() {
+		p.replicas[party.ID] = must(startReplica(context.Background(), f, log, open))
+	} else {
+		p.agents[party.ID] = must(startAgents(context.Background(), []*folder.Party{f}, log, open))
+	}
+}
+
+func (p *testPool) stop(party pool.Party) {
+	var g *group
+	if party.IsReplica() && p.replicas[party.ID] != nil {
+		g, p.replicas[party.ID] = p.replicas[party.ID].group, nil
+	} else if !party.IsReplica() && p.agents[party.ID] != nil {
+		g, p.agents[party.ID] = p.agents[party.ID].group, nil
+	}
+	if g != nil {
+		g.stop()
+		check(g.Wait())
+	}
+}
+
+func (p *testPool) startAll() {
+	for party := range p.full {
+		p.start(party)
+	}
+}
+
+func (p *testPool) stopAll() {
+	for party := range p.full {
+		p.stop(party)
+	}
+}
+
+func (p *testPool) wipe(party pool.Party) { check(os.RemoveAll(p.party(party).DataDir())) }
+
+func (p *testPool) operator(region int) *operator.Client {
+	as := p.agents[region]
+	return &operator.Client{URL: "http://" + as.APIAddr().String(), Region: region, Token: as.nodes[0].party.Token}
+}
+
+func (p *testPool) dispatch(region int) *operator.Dispatch {
+	return must(p.operator(region).Dispatch(p.Context()))
+}
+
+// until waits far longer than anything should take: it asserts no timing.
+func (p *testPool) until(what string, happened func() bool) {
+	p.Helper()
+	for end := time.Now().Add(90 * time.Second); !happened(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(end) {
+			p.Fatal("it never happened that", what)
+		}
+	}
+}
+
+// give hands each running agent its inputs.
+func (p *testPool) give(interval int) {
+	for region, as := range p.agents {
+		if as != nil && !p.full[pool.Agent(region)].Load() {
+			check(p.operator(region).PutInputs(p.Context(), uint64(interval), p.workload.Inputs(region, interval)))
+		}
+	}
+}
+
+// save plays an interval, and returns it once every healthy party has it.
+func (p *testPool) save(interval int) *protocol.Outcome {
+	p.Helper()
+	p.give(interval)
+	return p.await(interval)
+}
+
+func (p *testPool) await(interval int) (saved *protocol.Outcome) {
+	p.Helper()
+	for id, r := range p.replicas {
+		if r == nil || p.full[pool.Replica(id)].Load() {
+			continue
+		}
+		o := p.read(id, interval)
+		if !o.Saved() || saved != nil && o.Digest() != saved.Digest() {
+			p.Fatalf("replica-%d has another outcome of interval %d: %+v", id, interval, o.Refusal)
+		}
+		saved = o
+	}
+	for region, as := range p.agents {
+		if as != nil && !p.full[pool.Agent(region)].Load() {
+			p.until("an agent heard the outcome", func() bool { return as.nodes[0].state().Settled >= uint64(interval) })
+		}
+	}
+	return saved
+}
+
+// read waits until a replica can serve an interval, and verifies what it serves.
+func (p *testPool) read(replica, interval int) *protocol.Outcome {
+	p.Helper()
+	var record *protocol.Record
+	p.until("a replica served the interval", func() bool {
+		record, _ = p.replicas[replica].Record(uint64(interval))
+		return record != nil
+	})
+	check(record.Verify(p.replicas[replica].Pool()))
+	return &record.Outcome
+}
+
+// fillable is a real folder whose disk can be made full.
+type fillable struct {
+	disk.FS
+	full *atomic.Bool
+}
+
+func (d fillable) Create(name string) (disk.File, error) {
+	f, err := d.FS.Create(name)
+	return fillableFile{f, d.full}, err
+}
+
+func (d fillable) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	return fillableFile{f, d.full}, err
+}
+
+type fillableFile struct {
+	disk.File
+	full *atomic.Bool
+}
+
+func (f fillableFile) WriteAt(b []byte, offset int64) (int, error) {
+	if f.full.Load() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(b, offset)
+}

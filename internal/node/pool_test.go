@@ -1,0 +1,196 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/operator"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// checkBalance sees that the operators were told a dispatch for these loads.
+func (p *testPool) checkBalance(o *protocol.Outcome, inputsOf int) {
+	p.Helper()
+	excessMW := 0.0
+	for _, r := range p.workload.Regions(inputsOf) {
+		d := p.dispatch(r.ID)
+		if d.InForce.Digest != o.Digest() || d.InForce.Absent || !d.CaughtUp || len(d.InForce.Buses) != len(r.Buses) {
+			p.Fatalf("region %d was told %+v", r.ID, d)
+		}
+		for _, g := range d.InForce.Generators {
+			excessMW += g.MW
+		}
+		for _, b := range r.Buses {
+			excessMW -= b.LoadMW + b.ShuntMW
+		}
+	}
+	if math.Abs(excessMW) > 0.01 {
+		p.Fatalf("the set points miss the load by %g MW", excessMW)
+	}
+}
+
+func TestStoppingTheWholePoolKeepsEveryDispatch(t *testing.T) {
+	p := runningPool(t)
+	first, second := p.read(1, 1), p.save(2)
+	p.checkBalance(second, 2)
+	p.stopAll()
+
+	p.start(pool.Agent(1))
+	if d := p.dispatch(1); d.CaughtUp || d.Connected || d.InForce.Digest != second.Digest() || d.InForce.AgeSeconds <= 0 {
+		t.Fatalf("with no replica up, the operator was told %+v", d)
+	}
+	if p.operator(1).Ready(t.Context()) == nil {
+		t.Fatal("an agent with no replica says that it is ready")
+	}
+	p.start(pool.Replica(1))
+	if _, err := p.replicas[1].Sync(t.Context()); !errors.Is(err, ErrHeldBack) {
+		t.Fatalf("a lone replica that has just started answered a read with %v", err)
+	}
+	p.stopAll()
+
+	p.startAll()
+	third := p.save(3)
+	p.checkBalance(third, 3)
+	for id := 1; id <= testReplicas; id++ {
+		if p.read(id, 1).Digest() != first.Digest() || p.read(id, 2).Digest() != second.Digest() || third.Previous() != second.Digest() {
+			t.Fatalf("replica-%d has changed history", id)
+		}
+	}
+}
+
+func TestReadBarrierNeedsAMajority(t *testing.T) {
+	p := runningPool(t)
+	p.until("a read passed", func() bool {
+		latest, err := p.replicas[1].Sync(t.Context())
+		return err == nil && latest == 1
+	})
+	p.stop(pool.Replica(2))
+	p.stop(pool.Replica(3))
+	if latest, err := p.replicas[1].Sync(t.Context()); err == nil {
+		t.Fatalf("a lone replica vouched that interval %d is the newest", latest)
+	}
+}
+
+func TestBadInputsLeaveTheLastGoodOnes(t *testing.T) {
+	p := runningPool(t)
+	ctx, client, bus := t.Context(), p.operator(1), p.workload.Base()[0].Buses[0].ID
+	check(client.PutInputs(ctx, 2, p.workload.Inputs(1, 2)))
+	p.until("interval 2 opened", func() bool { return p.dispatch(1).Open == 2 })
+	for interval, c := range map[uint64]struct {
+		load grid.Load
+		want error
+	}{
+		1: {grid.Load{Bus: bus, MW: 1}, operator.ErrOpened},
+		2: {grid.Load{Bus: bus, MW: 1}, operator.ErrOpened},
+		3: {grid.Load{Bus: 999999}, operator.ErrInvalid},
+	} {
+		if err := client.PutInputs(ctx, interval, grid.Inputs{Loads: []grid.Load{c.load}}); !errors.Is(err, c.want) {
+			t.Fatalf("interval %d: got %v, want %v", interval, err, c.want)
+		}
+	}
+	p.checkBalance(p.save(2), 2)
+}
+
+func TestFilesFeedAPoolOnTheClock(t *testing.T) {
+	p := newPool(t, pool.Settings{StartMs: time.Now().UnixMilli(), PeriodMs: 3000, DeadlineMs: 3000})
+	for _, r := range p.workload.Base() {
+		own := p.workload.Schedule.Only(r)
+		check(own.Write(p.party(pool.Agent(r.ID)).InputsDir()))
+	}
+	p.startAll()
+	var saved uint64
+	p.until("an interval was saved", func() bool {
+		saved = p.replicas[1].Snapshot().InForce
+		return saved > 0
+	})
+	loadMW := 0.0
+	for _, part := range p.read(1, int(saved)).Parts {
+		loadMW += part.Outputs.LoadMW
+	}
+	for _, r := range p.workload.Regions(int(saved)) {
+		for _, b := range r.Buses {
+			loadMW -= b.LoadMW + b.ShuntMW
+		}
+	}
+	if math.Abs(loadMW) > 0.01 {
+		t.Fatalf("interval %d was dispatched for other loads than the files', by %g MW", saved, loadMW)
+	}
+}
+
+func TestKeysRotateWhileRunningAndWhileAway(t *testing.T) {
+	p := newPool(t, onDemand())
+	for party := range p.full { // as in production, each has a pool.json of its own
+		f := p.party(party)
+		check(folder.SavePool(f.Path(folder.PoolFile), must(f.LoadPool())))
+		f.Config.Pool = folder.PoolFile
+		check(f.SaveConfig())
+	}
+	p.startAll()
+	p.save(1)
+	p.stop(pool.Agent(2))
+	amendment := must(folder.Readmit(p.dir, pool.Agent(1), pool.Agent(2), pool.Replica(3)))
+	check(p.replicas[1].Amend(t.Context(), amendment))
+	p.start(pool.Agent(2))
+	for party := range p.full {
+		p.until("a pool.json was rewritten", func() bool { return must(p.party(party).LoadPool()).Current().Version == 2 })
+	}
+	p.until("replica-3 took part with its new key", func() bool { return !p.replicas[3].Snapshot().HeldBack })
+	if o := p.save(2); o.Head.Roster != amendment.Digest() || len(o.Head.Absent) > 0 {
+		t.Fatalf("the dispatch after the amendment has the head %+v", o.Head)
+	}
+}
+
+func TestMetricsShowWhatOperatorsAlertOn(t *testing.T) {
+	p := runningPool(t)
+	have := map[string]bool{}
+	for _, family := range must(p.replicas[1].Metrics().Gather()) {
+		have[family.GetName()] = true
+	}
+	for _, name := range []string{"dispatch_age_seconds", "events_total", "held_back", "leader", "barred_parties", "disk_errors_total", "agent_links"} {
+		if !have["tieline_"+name] {
+			t.Errorf("a replica has no metric %s", name)
+		}
+	}
+	response := must(http.Get(p.operator(2).URL + "/metrics"))
+	defer response.Body.Close()
+	if text := string(must(io.ReadAll(response.Body))); !strings.Contains(text, `tieline_dispatch_interval{self="agent-2"} 1`) {
+		t.Errorf("an agent's metrics are:\n%s", text)
+	}
+}
+
+func TestUnsafeStartsAreRefused(t *testing.T) {
+	p := newPool(t, onDemand())
+	start := func(parties ...*folder.Party) error {
+		as, err := StartAgents(t.Context(), parties, slog.New(slog.DiscardHandler))
+		if err == nil {
+			t.Cleanup(func() { check(as.Wait()) })
+		}
+		return err
+	}
+	exposed := p.party(pool.Agent(1))
+	exposed.Config.API = "0.0.0.0:0"
+	if err := start(exposed); err == nil || !strings.Contains(err.Error(), "without TLS") {
+		t.Errorf("plain HTTP on every interface: %v", err)
+	}
+	twin := filepath.Join(p.dir, "twin")
+	check(os.Symlink(exposed.Dir, twin))
+	if start(p.party(pool.Agent(1)), must(folder.Open(twin))) == nil {
+		t.Error("one region ran twice in a process")
+	}
+	check(start(p.party(pool.Agent(1)))) // so the failed starts have let go of the folder
+	if err := start(p.party(pool.Agent(1))); !errors.Is(err, disk.ErrLocked) {
+		t.Errorf("two processes on one folder: %v", err)
+	}
+}
