@@ -40,10 +40,10 @@ func (l *lie) forgeryFor(h *protocol.Header) *forgery {
 	if f := l.find(h); f != nil {
 		return f
 	}
-	if !l.due(h.Interval, h.Round, h.Final) || l.strike != nil && l.fault.StrikesOnce() {
+	leader := pool.Replica(h.Leader)
+	if !l.due(h.Interval, h.Round, h.Final) || l.strike != nil && (l.fault.StrikesOnce() || l.strike.Party != leader) {
 		return nil
 	}
-	leader := pool.Replica(h.Leader)
 	secret, roster := l.secret(leader, h.Roster)
 	if secret == nil {
 		return nil

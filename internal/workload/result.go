@@ -11,6 +11,13 @@ import (
 // A Report is report.json: what became of each interval.
 type Report struct {
 	Intervals []IntervalReport `json:"intervals"`
+
+	// CPUSeconds are for each replica, for all "agents", and for the "drill".
+	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
+	// PeakMemoryBytes are of the largest "replica", "agent" and "drill" process.
+	PeakMemoryBytes map[string]int64 `json:"peak_memory_bytes,omitempty"`
+	// Crashes lists the processes that ended without a fault asking for it.
+	Crashes []string `json:"crashes,omitempty"`
 }
 
 // A Status is an interval's one outcome.
@@ -84,7 +91,7 @@ func NewResultFolder(dir string) (*ResultFolder, error) {
 			}
 		}
 	}
-	f := &ResultFolder{dir, Report{[]IntervalReport{}}}
+	f := &ResultFolder{dir, Report{Intervals: []IntervalReport{}}}
 	return f, writeJSON(filepath.Join(dir, reportFile), f.report)
 }
 
@@ -93,6 +100,12 @@ func (f *ResultFolder) Record(r IntervalReport) error {
 	// Outside tools expect lists, even empty ones, and not null.
 	r.Absent, r.Accused = append([]int{}, r.Absent...), append([]Accusation{}, r.Accused...)
 	f.report.Intervals = append(f.report.Intervals, r)
+	return writeJSON(filepath.Join(f.dir, reportFile), f.report)
+}
+
+// Revise changes report.json, for what comes to light after its interval.
+func (f *ResultFolder) Revise(change func(*Report)) error {
+	change(&f.report)
 	return writeJSON(filepath.Join(f.dir, reportFile), f.report)
 }
 

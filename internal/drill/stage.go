@@ -1,0 +1,183 @@
+package drill
+
+import (
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/workload"
+)
+
+// A stage watches the links (tap.go), decides from what it sees when each of
+// the scenario's faults starts and ends (this file), and has them take effect
+// (fault.go).
+type stage struct {
+	*cluster
+	attacked atomic.Bool // there are attackers on the links
+	pending  atomic.Bool // a fault of the open interval has yet to start
+	ending   sync.WaitGroup
+
+	mu         sync.Mutex
+	faults     []*fault
+	attackers  []*fault
+	tamperOnce map[pool.Party]bool // agents whose next update is to be spoiled
+	interval   int                 // the newest opened
+	lastSaved  int
+	sights     map[uint64]*sight // by interval
+	claims     map[pool.Party]claim
+	// outage is when a majority of replicas was last seen not to be up.
+	outage time.Time
+}
+
+func newStage(c *cluster) *stage {
+	s := &stage{cluster: c, tamperOnce: map[pool.Party]bool{}, sights: map[uint64]*sight{}, claims: map[pool.Party]claim{}}
+	loot := attack.Loot{Pool: c.pool, Keys: func(p pool.Party) pool.Keyring { return c.membership.Load().keys[p] }}
+	for i, f := range c.scenario.Faults {
+		staged := &fault{Fault: f, number: i + 1}
+		staged.attack, _ = attack.New(f, loot) // nil for the kinds that need no keys
+		s.faults = append(s.faults, staged)
+	}
+	return s
+}
+
+// open puts the interval's attackers on the links, and starts the faults that
+// start with it. One that needs a leader while there is none waits for round 1.
+func (s *stage) open(interval int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.interval, s.attackers = interval, nil
+	delete(s.sights, uint64(interval-sightsKept))
+	clear(s.tamperOnce)
+	leader := s.claimant()
+	for _, f := range s.faults {
+		if f.attack != nil && f.state != over && (f.Interval <= interval || f.Kind == workload.Replay) {
+			s.attackers = append(s.attackers, f)
+		}
+		switch {
+		case f.state == suspended:
+			s.begin(f, f.targets, 0)
+		case f.Interval != interval || f.Round > 1 || f.Round == workload.Final || leader == 0 && f.needsLeader():
+		case f.Kind == workload.Censor:
+			f.attack.Open(leader)
+			s.begin(f, []pool.Party{pool.Replica(leader)}, 0)
+		case f.attack == nil && f.Kind != workload.Tamper:
+			s.begin(f, s.targets(f, leader), 0)
+		}
+	}
+	s.attacked.Store(len(s.attackers) > 0)
+	s.reach(interval, 0, false, leader)
+}
+
+// sightsKept is for how many intervals a proof that comes late can be placed.
+const sightsKept = 64
+
+// reach starts the faults that wait for a round, or for an earlier one.
+// Attackers watch for their rounds themselves.
+func (s *stage) reach(interval int, round uint32, final bool, leader int) {
+	pending := false
+	for _, f := range s.faults {
+		if f.state != waiting || f.attack != nil || f.Interval > s.interval {
+			continue
+		}
+		due := interval > f.Interval || interval == f.Interval && (final || f.Round != workload.Final && int(round) >= max(1, int(f.Round)))
+		if due && round > 0 && (leader != 0 || !f.needsLeader()) {
+			s.begin(f, s.targets(f, leader), round)
+		} else {
+			pending = true
+		}
+	}
+	s.pending.Store(pending)
+}
+
+// close ends the faults that end with an interval, and returns the processes
+// that it has restarted. It may be called early, at the deadline.
+func (s *stage) close(interval int, saved bool) []*process {
+	s.mu.Lock()
+	if saved {
+		s.lastSaved = interval
+	}
+	s.reach(interval, s.sight(uint64(interval)).newest+1, true, s.claimant())
+	s.mu.Unlock()
+	return s.end(over, func(f *fault) bool { return f.ForS == 0 && f.LastInterval() <= interval })
+}
+
+// suspend lifts, until the next interval opens, the faults that end with a
+// later one. No later interval opens until this one is settled, so a fault that
+// keeps it from being settled would otherwise never end.
+func (s *stage) suspend() []*process {
+	return s.end(suspended, func(f *fault) bool { return f.state == active && f.ForS == 0 && f.attack == nil })
+}
+
+// finish ends the run: no fault starts or ends after it.
+func (s *stage) finish() {
+	s.mu.Lock()
+	for _, f := range s.faults {
+		if f.state = over; f.timer != nil && f.timer.Stop() {
+			s.ending.Done()
+		}
+	}
+	s.mu.Unlock()
+	s.ending.Wait()
+}
+
+// lastOutage is when a majority of replicas was last not up. A barred replica
+// is no better than one that is down.
+func (s *stage) lastOutage() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteOutage()
+	return s.outage
+}
+
+func (s *stage) noteOutage() {
+	up := 0
+	for _, p := range s.replicas() {
+		if _, barred := s.sight(uint64(s.interval)).proofs[p.party()]; !barred && s.reachable(p.party()) {
+			up++
+		}
+	}
+	if up < s.roster().Majority() {
+		s.outage = time.Now()
+	}
+}
+
+// hampers reports whether a fault in force has this party as its target.
+func (s *stage) hampers(party pool.Party) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.targeted(party)
+}
+
+func (s *stage) targeted(party pool.Party) bool {
+	return slices.ContainsFunc(s.faults, func(f *fault) bool { return f.state == active && slices.Contains(f.targets, party) })
+}
+
+// copyDisks keeps, before an interval opens, the disks that a fault may soon
+// want old. Before interval 0, at the founding, it keeps those of every fault.
+func (s *stage) copyDisks(before int) error {
+	const soon = 3 // leaves room for two refusals in between
+	var wanted []*process
+	for _, f := range s.faults {
+		if f.Disk != workload.DiskOld || before > 0 && (f.Interval <= before || f.Interval > before+soon) {
+			continue
+		}
+		if f.Replica != 0 {
+			wanted = append(wanted, s.replicas()...)
+		}
+		for _, region := range f.Agents {
+			wanted = append(wanted, s.hosts[pool.Agent(region)])
+		}
+	}
+	for _, p := range s.processes {
+		if slices.Contains(wanted, p) {
+			if err := p.copyDisk(filepath.Join(s.dir, "old-disks"), before); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

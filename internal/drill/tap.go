@@ -1,0 +1,181 @@
+package drill
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/drill/proxy"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A sight is what the drill has seen on the links of one interval.
+type sight struct {
+	rounds map[protocol.Slot]bool
+	newest uint32
+	proofs map[pool.Party]detection
+	// resumed is when a leader that is not named first began a round after a proof.
+	resumed time.Time
+}
+
+// A detection is when an honest party first sent out a proof against another.
+type detection struct {
+	round uint32 // the newest begun
+	at    time.Time
+}
+
+// A claim is a replica's word that it leads.
+type claim struct {
+	term uint64
+	at   time.Time
+}
+
+// claimLasts is how long a leader may go unheard and still count as the leader.
+const claimLasts = 5 * protocol.Heartbeat
+
+// tap sees every frame. It runs thousands of times a round, so it reads only
+// the few kinds that tell it something, and the rest only for an attacker.
+func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
+	switch protocol.PeekName(f.Data) {
+	case "Update", "Final", "Round":
+		if h, ok := protocol.PeekHeader(f.Data); ok && f.From == pool.Replica(h.Leader) {
+			f.Tampered = s.sawHeader(&h, f.To)
+		}
+	case "Status":
+		if status, ok := decode(f).(*protocol.Status); ok {
+			s.sawStatus(f.From, status)
+		}
+	case "View":
+		if s.pending.Load() {
+			if view, ok := decode(f).(*protocol.View); ok && view.Refusing != nil {
+				s.sawRefusal(view)
+			}
+		}
+	case "Proof":
+		if proof, ok := decode(f).(*protocol.Proof); ok && proof.Accused() != f.From {
+			s.sawProof(proof)
+		}
+	}
+	if s.attacked.Load() && s.concerns(f) {
+		if m := decode(f); m != nil {
+			s.intercept(f, m, forward)
+			return
+		}
+	}
+	forward(f)
+}
+
+// decode returns a frame's message, or nil if it is malformed.
+func decode(f proxy.Frame) protocol.Message {
+	m, _ := protocol.Decode(f.Data, f.From.Role, f.To.Role)
+	return m
+}
+
+func (s *stage) sight(interval uint64) *sight {
+	seen := s.sights[interval]
+	if seen == nil {
+		seen = &sight{rounds: map[protocol.Slot]bool{}, proofs: map[pool.Party]detection{}}
+		s.sights[interval] = seen
+	}
+	return seen
+}
+
+// sawHeader notes a round, starts the faults that wait for it before any of it
+// is forwarded, and reports whether this copy is to be tampered with.
+func (s *stage) sawHeader(h *protocol.Header, to pool.Party) (tamper bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seen := s.sight(h.Interval); !seen.rounds[h.Slot()] {
+		seen.rounds[h.Slot()], seen.newest = true, max(seen.newest, h.Round)
+		if _, named := seen.proofs[pool.Replica(h.Leader)]; len(seen.proofs) > 0 && !named && seen.resumed.IsZero() {
+			seen.resumed = time.Now()
+		}
+		s.reach(int(h.Interval), h.Round, h.Final, h.Leader)
+	}
+	tamper = s.tamperOnce[to]
+	delete(s.tamperOnce, to)
+	return tamper
+}
+
+func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.claims, from); status.Leads {
+		s.claims[from] = claim{status.Term, time.Now()}
+	}
+}
+
+// sawRefusal treats the signing of a refusal as the interval's final signing.
+func (s *stage) sawRefusal(view *protocol.View) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reach(int(view.Refusing.Last), s.sight(view.Refusing.Last).newest+1, true, view.Leader)
+}
+
+func (s *stage) sawProof(proof *protocol.Proof) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, interval, _ := proof.When()
+	if seen := s.sight(interval); seen.proofs[proof.Accused()].at.IsZero() {
+		seen.proofs[proof.Accused()] = detection{seen.newest, time.Now()}
+	}
+}
+
+// leader is the replica that has lately claimed the newest term, or 0.
+func (s *stage) leader() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.claimant()
+}
+
+func (s *stage) claimant() (leader int) {
+	if s.scenario.Replicas == 1 {
+		return 1
+	}
+	var term uint64
+	for party, c := range s.claims {
+		if c.term > term && time.Since(c.at) < claimLasts && s.reachable(party) {
+			leader, term = party.ID, c.term
+		}
+	}
+	return leader
+}
+
+func (s *stage) concerns(f proxy.Frame) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, staged := range s.attackers {
+		if staged.attack.Concerns(f.From, f.To) {
+			return true
+		}
+	}
+	return false
+}
+
+// intercept hands a frame to the attackers. It forwards their packets before
+// it lets go of the lock, so that each link keeps their order.
+func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.Frame)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var chain attack.Chain
+	for _, staged := range s.attackers {
+		chain = append(chain, staged.attack)
+	}
+	genuine, withheld := attack.Packet{From: f.From, To: f.To, Message: m}, true
+	for _, p := range chain.Intercept(genuine) {
+		if p == genuine {
+			withheld = false
+			forward(f)
+		} else {
+			forward(proxy.Frame{From: p.From, To: p.To, Data: protocol.Encode(p.Message), Sent: f.Sent, Forged: true, Tampered: f.Tampered && p.To == f.To})
+		}
+	}
+	if withheld {
+		s.record.withheld(f)
+	}
+	for _, staged := range s.attackers {
+		if strike, ok := staged.attack.Struck(); ok && staged.state == waiting {
+			s.begin(staged, []pool.Party{strike.Party}, strike.Round)
+		}
+	}
+}
