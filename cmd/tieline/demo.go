@@ -1,0 +1,101 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/drill"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/workload"
+)
+
+func init() { commands = append(commands, demoCommand) }
+
+// demoLie is what the demo's leader does.
+var demoLie = workload.Fault{Kind: workload.Equivocate, Interval: 2, Round: 4, Agents: []int{3, 12}}
+
+func demoCommand() *cobra.Command {
+	demo := drill.Demo{Name: "Westmark"}
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run a whole pool on this machine, and watch it catch a liar",
+		Long: `Run the synthetic Westmark pool: 9,000 buses, 3 replicas and 40 agents, each a
+process with its own keys and disk, on a fast clock. In the second interval an
+attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
+		Args: exactArgs(0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if demo.Intervals < 0 || demo.Period < time.Second {
+				return errors.New("--intervals must not be negative, and --period must be 1s or more")
+			}
+			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1})
+			if err != nil {
+				return err
+			}
+			w.Scenario.Faults = []workload.Fault{demoLie}
+			if demo.Out == "" {
+				if demo.Out, err = os.MkdirTemp("", "tieline-demo-"); err != nil {
+					return err
+				}
+			}
+			out := cmd.OutOrStdout()
+			describeWorkload(out, demo.Name, w)
+			fmt.Fprintf(out, "Starting %d replicas and %d agents. An interval opens every %v; Ctrl-C stops the pool.\n", w.Scenario.Replicas, synth.DefaultRegions, demo.Period)
+			narrate(out, &demo)
+			if err := demo.Run(cmd.Context(), w); err != nil {
+				return err
+			}
+			fmt.Fprintf(out, "\nThe pool has stopped. Its last dispatch, proofs and logs are in %s\n", demo.Out)
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.IntVar(&demo.Intervals, "intervals", 0, "stop after this many intervals")
+	f.DurationVar(&demo.Period, "period", 6*time.Second, "the time from one interval to the next")
+	f.StringVar(&demo.Out, "out", "", "the `folder` for proofs and logs (default a new temporary one)")
+	return cmd
+}
+
+func narrate(out io.Writer, demo *drill.Demo) {
+	demo.Progress = out
+	demo.Ready = func(consoleURL string) { fmt.Fprintf(out, "\nConsole: %s\n\n", consoleURL) }
+	demo.Settled = func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
+		if !o.Saved {
+			fmt.Fprintf(out, "interval %d  refused after %.2f s, so interval %d stays in force: %q\n", n, elapsed.Seconds(), o.InForce, o.Reason)
+			return
+		}
+		prices := make([]float64, len(o.Buses))
+		for i, b := range o.Buses {
+			prices[i] = b.LMP
+		}
+		slices.Sort(prices)
+		fmt.Fprintf(out, "interval %d  saved in %.2f s  %2d rounds  $%.0f/h  prices $%.2f to $%.2f/MWh, median $%.2f  digest %.8s\n",
+			n, elapsed.Seconds(), rounds, o.CostPerH, prices[0], prices[len(prices)-1], prices[len(prices)/2], o.Digest)
+	}
+	demo.Caught = func(s drill.Story) {
+		fmt.Fprintf(out, `
+  That interval had a liar in it. In round %d the leader, %s, used its real key to sign
+  two updates: the true one, and for regions %v one with prices $%.4f/MWh higher.
+  It was caught in round %d, %v later, before any agent had acted on the lie.
+  Another replica was leading %v after the lie, and finished the interval.
+  The proof is the liar's own two signatures. Anyone can check it:
+
+    tieline verify --pool %s %s
+
+`, s.Round, s.Liar, s.Victims, attack.SkewPerMWh, s.DetectedRound, s.ToProof.Round(time.Millisecond),
+			s.ToRecovery.Round(time.Millisecond), filepath.Join(demo.Out, "pool.json"), s.ProofFile)
+	}
+	demo.Readmitted = func(party pool.Party, version int) {
+		fmt.Fprintf(out, "  %s's key is barred for good. The agents have readmitted it with a new one (version %d of pool.json).\n\n", party, version)
+	}
+}

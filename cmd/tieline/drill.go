@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/drill"
+	"tieline.dev/tieline/internal/drill/proxy"
+	"tieline.dev/tieline/internal/workload"
+)
+
+func init() { commands = append(commands, drillCommand, relayCommand) }
+
+func drillCommand() *cobra.Command {
+	var options drill.Options
+	cmd := &cobra.Command{
+		Use:   "drill WORKLOAD --out DIR",
+		Short: "Play a workload, with its faults, on a real cluster",
+		Long: `Play a workload on this machine: the same processes as in production, with real
+keys, sockets and disks, behind a network that adds the scenario's delays, faults
+and attackers. DIR gets report.json, pool.json, each saved dispatch, each proof
+and the logs. The exit status is 0 once every interval has been played, whatever
+became of it.`,
+		Example: `  tieline synth --out westmark && tieline drill westmark --out result
+  tieline verify --pool result/pool.json result/dispatches/*.json`,
+		Args: exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if options.Out == "" {
+				return errors.New("say where to write the results, with --out DIR")
+			}
+			w, err := workload.Load(args[0], workload.Options{})
+			if err != nil {
+				return err
+			}
+			options.Progress = cmd.OutOrStdout()
+			return drill.Run(cmd.Context(), w, options)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&options.Out, "out", "", "the result `folder`")
+	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see docs/record.md)")
+	f.BoolVar(&options.Keep, "keep", false, "leave the pool's keys and disks in the result folder")
+	return cmd
+}
+
+// relayCommand is run by a drill whose links are too many for one process.
+func relayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    proxy.RelayCommand + " ADDRESS",
+		Hidden: true,
+		Args:   exactArgs(1),
+		RunE:   func(cmd *cobra.Command, args []string) error { return proxy.ServeRelay(cmd.Context(), args[0]) },
+	}
+}
