@@ -33,9 +33,10 @@ its term, and a witness that is shown two terms deposes the leader at once. The 
 attack above works is 2^-24 each time that it can be staged.
 
 An agent answers an update only if it is based on a report of its present life, which it knows by
-the report's digest; an opening report holds 32 random bytes. A round has one certificate, and that
-names one report. So only one life can ever answer a round, and two reports for a round from 1 on
-are proof with no exception. Opening reports are never proof. An agent that sends different ones to
+the report's digest; an opening report holds 32 random bytes. So only one life can ever answer a
+header, and two reports for a round from 1 on are proof if they are of one life or answer one header.
+We first took the round number alone for enough, until the [simulator](simulator.md) restarted every
+party at once: the numbers then start over, and honest agents answered round 1 twice. Opening reports are never proof. An agent that sends different ones to
 different replicas achieves nothing, since the witness fetches the one that the leader used.
 
 ## Rounding

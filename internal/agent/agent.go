@@ -105,7 +105,9 @@ func (a *Agent) Connected(now time.Time, replica int) {
 
 // Receive hands the agent a message from a replica. Call Step afterwards.
 func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
-	a.now = now
+	if a.now = now; a.pool.Current().Member(pool.Replica(replica)) == nil {
+		return
+	}
 	var err error
 	switch m := m.(type) {
 	case *protocol.View:

@@ -97,7 +97,7 @@ func (r *Replica) admit(m *protocol.Report, e *protocol.Equivalent) (*report, er
 		return known, nil
 	}
 	s := it.seat(m.Region)
-	if other := s.reportsRound[m.Round]; other != nil && m.Round > 0 && other.Digest() != m.Digest() {
+	if other := s.reportsRound[m.Round]; other != nil && m.Contradicts(other.Report) {
 		r.convict(protocol.ProveDoubleReport(other.Report, m))
 	}
 	if err := m.Fits(it.roster, e); err != nil {

@@ -136,7 +136,7 @@ func (p *Proof) verifyEquivocation(r *pool.Roster) error {
 
 func (p *Proof) verifyDoubleReport(r *pool.Roster) error {
 	a, b := p.Reports[0], p.Reports[1]
-	if a.Interval != b.Interval || a.Region != b.Region || a.Round != b.Round || a.Round == 0 || !sorted(a.Digest(), b.Digest()) {
+	if !a.Contradicts(b) || !sorted(a.Digest(), b.Digest()) {
 		return errors.New("these are not two different reports, in order, by one agent for one round")
 	}
 	_, errA := a.VerifySignature(r)

@@ -14,9 +14,8 @@ import (
 // round or, as round 0, its opening of the interval.
 //
 // An agent that restarts has forgotten what it signed, so it opens again, in a
-// new Life. Two opening reports therefore prove nothing. Two for a later round
-// do: a round's update is based on a report of one life, and only that life
-// can answer it.
+// new Life. Two opening reports therefore prove nothing; for later ones, see
+// Contradicts.
 type Report struct {
 	Roster   Hash
 	Interval uint64
@@ -61,6 +60,15 @@ func (rep *Report) Digest() Hash {
 		return rep.verified
 	}
 	return pool.Digest("report", pool.Fields(rep.codeSigned))
+}
+
+// Contradicts reports whether no honest agent would sign both reports. One life
+// answers a round number once, and a header is based on a report of one life,
+// which alone can answer it. The round number by itself is not enough: if all
+// parties restart at once, nobody remembers which numbers were used.
+func (rep *Report) Contradicts(other *Report) bool {
+	return rep.Region == other.Region && rep.Interval == other.Interval && rep.Round == other.Round && rep.Round > 0 &&
+		(rep.Life == other.Life || rep.Answers == other.Answers) && rep.Digest() != other.Digest()
 }
 
 // Sign signs the report, and endorses its result.
