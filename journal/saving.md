@@ -52,7 +52,7 @@ two more hops between replicas, on refusals only. [model.md](model.md) checks it
 Two things remain, both costs of having only a majority of honest replicas:
 
 - If an agent dies while sealing **and** a replica is down, the interval stays "unknown" until that
-  replica is back or replaced, and the next cannot be saved. We tried to let the next one go ahead.
+  replica is back or replaced, and the next cannot be saved. We tried, on paper, to let the next go ahead.
   It forks the chain: the liar and A have saved interval n, the liar and B then save n+1 on n-1.
 - A proof excuses a barred replica's receipt, so a liar that has been caught cannot hold this up.
   One that only falls silent can.

@@ -16,7 +16,7 @@ The ledger keeps the outputs, and only the digests of the other two.
 - Stand-ins are kept for the dispatch in force and the one being sealed, in each replica's store,
   written when the dispatch is committed and so before the receipt. A replica that lacks one asks
   its peers by digest.
-- Each agent signs its own leaf by itself (the *endorsement*). We had first let the agent compare
+- Each agent signs its own leaf by itself (the *endorsement*). Our first sketch had the agent compare
   the leaf with what it remembered. A restarted agent remembers nothing, and would either have to
   decline a committed dispatch, which costs the interval, or accept a stand-in that is not its own,
   with which bad replicas could later call it absent and move its power.

@@ -181,6 +181,10 @@ func (a *Agent) givePledge() {
 	if err != nil || a.pledge != nil && a.pledge.Digest == digest {
 		return
 	}
+	// A pledge is for ever, so not even a majority gets one for the future.
+	if refusal.Last > max(a.latest().Last()+1, roster.Settings.IntervalAt(a.now)) {
+		return
+	}
 	secret := a.cfg.Keys.For(roster, a.self)
 	if secret == nil {
 		return

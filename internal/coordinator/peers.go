@@ -111,7 +111,7 @@ func (r *Replica) sendStatus() {
 	s := protocol.Status{
 		Version: r.roster().Version, HeldBack: !r.active(), Settled: r.latest.Last(),
 		Barred: slices.SortedFunc(maps.Keys(r.barred), pool.Party.Compare),
-		Term:   state.Term, Leads: r.leads(), Voted: r.vote.Last(), Resolved: r.isResolved(), Probe: r.probe,
+		Term:   state.Term, Leads: r.leads(), Voted: r.voted(), Resolved: r.isResolved(), Probe: r.probe,
 	}
 	s.LastIndex, s.LastTerm = state.Last()
 	if r.active() {
@@ -120,6 +120,9 @@ func (r *Replica) sendStatus() {
 		}
 		if f := r.agreedRefusal(); f != nil {
 			s.Refusing = f.Digest()
+		}
+		if it := r.interval; it.signedFor != nil && it.number > r.refusedThrough {
+			s.Wavering = it.number
 		}
 	}
 	news := r.clock >= r.sendAt || !reflect.DeepEqual(s, r.sent)
@@ -142,12 +145,16 @@ func (r *Replica) Read() (ticket uint64) {
 	return r.probe
 }
 
+// voted is the newest interval that the replica may have signed a receipt for.
+func (r *Replica) voted() uint64 { return max(r.vote.Last(), r.mayHaveVoted) }
+
 // confirmReads passes the reads that a majority has echoed. An outcome is
 // settled by a majority's receipts, so one of those who echoed has signed for
-// it, and counts only once this replica has caught up with what it signed.
+// it, and counts only once this replica has caught up with what it signed. If
+// that one lies, a read can be stale, though never wrong.
 func (r *Replica) confirmReads() {
 	settled := r.latest.Last()
-	if r.confirmed == r.probe || !r.active() || max(r.vote.Last(), r.proven) > settled {
+	if r.confirmed == r.probe || !r.active() || max(r.voted(), r.proven) > settled {
 		return
 	}
 	echoes := []uint64{r.probe}

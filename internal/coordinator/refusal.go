@@ -21,6 +21,10 @@ type refusing struct {
 
 	refusal *protocol.Entry // the one that it agrees with
 
+	signedFor *protocol.Outcome // the dispatch, if a peer has signed for it
+	wary      bool              // it may have resolved to refuse, and forgotten
+	waverAt   time.Duration
+
 	newPledges bool
 	pledges    *protocol.Aggregate
 	pledged    protocol.Hash // what those are for
@@ -221,7 +225,12 @@ func (r *Replica) refusalVote() *protocol.Outcome {
 		r.resolved = f
 		r.out.Put(resolvedKey, f)
 	}
-	if r.isResolved() && all(true) {
+	if r.interval.signedFor != nil {
+		// It wavers, and peers may count on that, unless all have signed this.
+		if r.countPeers(func(p *peer) bool { return p.vote != nil && p.vote.Digest() == digest }) == len(r.honestPeers()) {
+			return &protocol.Outcome{Refusal: f}
+		}
+	} else if r.isResolved() && all(true) {
 		return &protocol.Outcome{Refusal: f}
 	}
 	return nil

@@ -21,6 +21,8 @@ type rejoining struct {
 	nonce       uint64
 	challengeAt time.Duration
 	adopted     bool // it has taken over what the answers held
+
+	mayHaveVoted uint64 // see adoptVotes
 }
 
 // An answer is a peer's protocol.Answer, checked.
@@ -144,8 +146,15 @@ func (r *Replica) adoptLog() {
 	r.log.Replace(best)
 }
 
-// adoptVotes takes back the receipts and the resolve that the others remember.
+// adoptVotes takes back the receipts that the others remember. One may be on its
+// way to a replica that did not answer, and settle the interval there; so if the
+// log shows that the interval was ending, reads do not count on this replica
+// until it is over.
 func (r *Replica) adoptVotes() {
+	r.readLog()
+	if it := r.interval; it.proposal != nil || it.proposedRefusal != nil {
+		r.mayHaveVoted = it.number
+	}
 	for _, p := range r.honestPeers() {
 		if p.answer == nil {
 			continue
@@ -154,9 +163,8 @@ func (r *Replica) adoptVotes() {
 		case o == nil || !r.follows(o) || r.vote != nil:
 		case o.HasReceipt(r.self.ID) && r.whole(o) != nil:
 			r.setVote(r.whole(o))
-		case !o.Saved() && o.Refusal.First == r.interval.number:
-			r.resolved = o.Refusal // the peer signed because this replica had resolved to
-			r.out.Put(resolvedKey, r.resolved)
+		case !o.Saved():
+			r.interval.wary = true // which is no agreement: the peer may be lying
 		}
 		p.answer = nil
 	}

@@ -119,12 +119,9 @@ func (r *Replica) castVote() {
 	if r.vote != nil && r.vote.Saved() {
 		return
 	}
-	o := r.peerVote()
-	if o == nil && r.interval.number > r.refusedThrough && !r.isResolved() && r.interval.committed {
-		if seal := r.combine(); seal != nil {
-			draft := r.interval.proposal.body.Draft
-			o = &protocol.Outcome{Head: &draft.Head, Seal: *seal, Parts: draft.Parts}
-		}
+	o := r.dispatchVote()
+	if o == nil {
+		o = r.pledgedVote()
 	}
 	if o == nil {
 		o = r.refusalVote()
@@ -139,18 +136,58 @@ func (r *Replica) castVote() {
 	r.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Digest: o.Digest()})
 }
 
-// peerVote is a peer's outcome that speaks for itself: a sealed dispatch, or a
-// refusal with pledges.
-func (r *Replica) peerVote() *protocol.Outcome {
+// dispatchVote returns the sealed dispatch if this replica may sign its receipt.
+func (r *Replica) dispatchVote() *protocol.Outcome {
+	it := r.interval
+	if it.number <= r.refusedThrough {
+		return nil
+	}
 	for _, p := range r.honestPeers() {
-		switch o := p.vote; {
-		case o == nil || !r.follows(o):
-		case o.Saved() && o.Last() > r.refusedThrough:
-			if full := r.whole(o); full != nil {
-				return full
+		if o := p.vote; o != nil && o.Saved() && r.follows(o) {
+			if it.signedFor == nil {
+				it.signedFor = r.whole(o)
+			} else {
+				r.pooled(it.signedFor, []*protocol.Outcome{o})
 			}
-		case o.Pledges != nil && r.agreedRefusal() == nil && (r.vote == nil || r.vote.Pledges == nil),
-			o.Pledges != nil && r.agreedRefusal() != nil && *r.agreedRefusal() == *o.Refusal:
+		}
+	}
+	if r.isResolved() || it.wary {
+		return r.waver()
+	}
+	if it.signedFor == nil && it.committed && r.combine() != nil {
+		draft := it.proposal.body.Draft
+		return &protocol.Outcome{Head: &draft.Head, Seal: *it.seal, Parts: draft.Parts}
+	}
+	return it.signedFor
+}
+
+// waver is for a replica that has resolved to refuse, and is then shown a
+// receipt for the dispatch. Others may have signed the refusal on the strength
+// of its resolve, and that receipt may be a liar's. So it passes the receipt on,
+// and adds its own only when, with those who waver too, it makes a majority.
+func (r *Replica) waver() *protocol.Outcome {
+	it := r.interval
+	o := it.signedFor
+	if o == nil {
+		return nil
+	}
+	wavering := r.countPeers(func(p *peer) bool { return p.status.Wavering == it.number && !o.HasReceipt(p.party.ID) })
+	if len(o.Receipts)+wavering+1 >= it.roster.Majority() || o.HasReceipt(r.self.ID) {
+		return o
+	}
+	if r.every(&it.waverAt, protocol.Retry) {
+		r.toPeers(o)
+	}
+	return nil
+}
+
+// pledgedVote is a peer's refusal with the agents' pledges, which speaks for
+// itself. A replica that agrees with other words for it keeps to those.
+func (r *Replica) pledgedVote() *protocol.Outcome {
+	agreed := r.agreedRefusal()
+	for _, p := range r.honestPeers() {
+		if o := p.vote; o != nil && o.Pledges != nil && r.follows(o) &&
+			(agreed != nil && *agreed == *o.Refusal || agreed == nil && (r.vote == nil || r.vote.Pledges == nil)) {
 			return r.whole(o)
 		}
 	}

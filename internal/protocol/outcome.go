@@ -52,8 +52,8 @@ func (f *Refusal) PledgeDigest() Hash {
 	}))
 }
 
-// A Receipt is a replica's word that an outcome is on its disk, and that it
-// will never sign the opposite. It names its own roster, since a replica may
+// A Receipt is a replica's word that an outcome is on its disk. Unless that
+// disk is lost, it never signs the opposite. It names its own roster, since a replica may
 // have changed keys since the interval opened.
 type Receipt struct {
 	Replica   int

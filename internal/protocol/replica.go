@@ -25,7 +25,8 @@ type Status struct {
 	// signs it while another replica may still sign the dispatch.
 	Refusing Hash
 	Resolved bool
-	Voted    uint64 // the newest interval that it has signed a receipt for
+	Wavering uint64 // an interval whose dispatch it would sign for after all
+	Voted    uint64 // the newest interval that it may have signed a receipt for
 
 	// A replica answers a new Probe at once, with that number as its Echo. The
 	// asker then knows that the status is newer than the read that it serves.
@@ -95,6 +96,7 @@ func (s *Status) Code(c *wire.Coder) {
 	wire.Uint(c, &s.LastTerm)
 	s.Refusing.Code(c)
 	c.Bool(&s.Resolved)
+	wire.Uint(c, &s.Wavering)
 	wire.Uint(c, &s.Voted)
 	wire.Uint(c, &s.Probe)
 	wire.Uint(c, &s.Echo)
