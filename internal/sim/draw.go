@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/workload"
 )
 
 // Calm is a small on-demand pool at 40 ms round trips, in which nothing fails.
@@ -37,7 +38,51 @@ func Mixed(seed uint64) Scenario {
 	for range 1 + d.IntN(8) {
 		d.Faults = append(d.Faults, d.fault())
 	}
+	for range pick(d.Rand, 0, 0, 1, 1, 2) {
+		d.Faults = append(d.Faults, d.attack(true))
+	}
 	return d.Scenario
+}
+
+// Attack draws a pool in which one attacker strikes and nothing else goes wrong.
+// The first interval is left alone, so that there is a dispatch to hold an
+// absent region at.
+func Attack(seed uint64) Scenario {
+	d := drawer{rand.New(rand.NewPCG(seed, 3)), Calm(seed)}
+	d.Regions, d.Replicas, d.Punctual = pick(d.Rand, 4, 4, 5, 7, 7, 10, 13), pick(d.Rand, 3, 3, 5), true
+	d.Latency, d.Jitter = d.span(200*time.Microsecond, 40*time.Millisecond), d.span(time.Millisecond, 10*time.Millisecond)
+	d.Faults = []Fault{d.attack(false)}
+	return d.Scenario
+}
+
+func (d *drawer) attack(mixed bool) Fault {
+	interval, round := d.Intervals, pick(d.Rand, 1, 2, 3, 1+d.IntN(10), 1000)
+	if mixed {
+		interval = 1 + d.Uint64N(d.Intervals)
+	}
+	some, few := d.Perm(d.Regions)[:1+d.IntN(d.Regions)], d.Perm(d.Regions)[:1+d.IntN((d.Regions-1)/3)]
+	drill := func(kind workload.Kind, victims []int) Fault {
+		return Fault{At: Moment{Interval: interval - 1}, Whom: Leader, What: Drill(kind, interval, workload.Round(round), victims...)}
+	}
+	leader := func(harms ...Harm) Fault {
+		return Fault{At: Moment{Interval: interval, Message: "Round", Round: uint32(round)}, Whom: Sender, What: pick(d.Rand, harms...)}
+	}
+	other := func(whom Target, harms ...Harm) Fault {
+		return Fault{At: Moment{Interval: interval}, Whom: whom, What: pick(d.Rand, harms...)}
+	}
+	faults := []Fault{
+		drill(workload.Equivocate, some), drill(workload.Equivocate, some[:1]), drill(workload.Skew, nil),
+		drill(pick(d.Rand, workload.Censor, workload.Replay), few),
+		drill(pick(d.Rand, workload.FalseReport, workload.DoubleSign, workload.BadShare), few),
+		leader(OtherRounds, OtherSalts, OtherTerms), leader(OneRoot, AlteredReport), leader(Collusion),
+		leader(DroppedReports, SplitLog, FalseOutcome, TwoFaced), leader(Passing(pick(d.Rand, Counterfeits...))),
+		other(Witness, Framing, FalseOutcome, TwoFaced), other(Agents(few...), Decliner, Parrot, Absurd, Flood),
+	}
+	if mixed {
+		fuzzer := Fuzzer(pick(d.Rand, 0.01, 0.1))
+		faults = append(faults, other(Agents(few...), Spoiler, fuzzer), other(Leader, fuzzer, SplitLog, TwoFaced), other(Witness, fuzzer))
+	}
+	return pick(d.Rand, faults...)
 }
 
 type drawer struct {

@@ -136,16 +136,10 @@ func (w *world) sendAll(n *node, envelopes []protocol.Envelope) {
 	for _, e := range envelopes {
 		if _, routine := e.Message.(*protocol.Status); e.Message != last && !routine {
 			w.observe(referee.Said{From: n.party, Message: e.Message, Clock: w.clock(n)})
+			w.wiretap.record(e.Message)
 		}
 		last = e.Message
-		packet := attack.Packet{From: n.party, To: e.To, Message: e.Message}
-		if len(w.attackers) == 0 {
-			w.transmit(packet)
-			continue
-		}
-		for _, p := range w.attackers.Intercept(packet) {
-			w.transmit(p)
-		}
+		w.intercept(attack.Packet{From: n.party, To: e.To, Message: e.Message}, w.attackers)
 	}
 }
 

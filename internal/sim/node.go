@@ -177,18 +177,16 @@ func (w *world) step(n *node, p *process) {
 	for _, e := range out.Events {
 		w.log(n, e)
 	}
-	w.sendAll(n, out.Send)
-	if n.process != p {
+	if p.agent != nil {
+		w.obey(n)
+	}
+	if w.sendAll(n, out.Send); n.process != p {
 		return
 	}
 	for _, job := range out.Jobs {
 		w.after(w.upTo(w.SlowJobs), func() { w.input(n, p, job()) })
 	}
-	if p.replica != nil {
-		w.answerReads(n, out.Read)
-	} else {
-		w.obey(n)
-	}
+	w.answerReads(n, out.Read)
 }
 
 // write makes an output durable. If that fails, the process starts afresh.

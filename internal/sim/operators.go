@@ -148,10 +148,7 @@ func (w *world) readmit(parties ...pool.Party) {
 	}
 	w.pool = must(w.pool.Amend(a))
 	for _, party := range parties {
-		n := w.byParty[party]
-		n.poolFile = w.pool
-		w.stop(n, false)
-		w.start(n)
+		w.reinstall(w.byParty[party])
 	}
 	if w.calm {
 		w.mended = max(w.mended, w.now+convalescence)
@@ -159,8 +156,18 @@ func (w *world) readmit(parties ...pool.Party) {
 	w.announce(w.pool)
 }
 
+// reinstall restarts a node with the newest pool.json.
+func (w *world) reinstall(n *node) {
+	n.poolFile = w.pool
+	w.stop(n, false)
+	w.start(n)
+}
+
 // announce posts amendments to one replica after another, until all have them.
 func (w *world) announce(p *pool.Pool) {
+	if p != w.pool {
+		return
+	}
 	for _, i := range w.rng.Perm(len(w.replicas)) {
 		n := w.replicas[i]
 		if n.up() && n.pool().Current().Version < p.Current().Version {
@@ -170,9 +177,16 @@ func (w *world) announce(p *pool.Pool) {
 			}
 		}
 	}
-	if p == w.pool {
-		w.after(time.Second, func() { w.announce(p) })
+	// An agent whose pool.json lists none of the replicas' keys can learn nothing.
+	for _, n := range w.agents {
+		if n.up() && !slices.ContainsFunc(w.pool.Current().Replicas, func(m *pool.Member) bool {
+			return n.pool().Current().Member(m.Party).Keys == m.Keys && !w.result.Dishonest[m.Party]
+		}) {
+			w.after(respawn, w.trouble(n))
+			w.reinstall(n)
+		}
 	}
+	w.after(time.Second, func() { w.announce(p) })
 }
 
 // readSomewhere is a client. It reads most eagerly just after an outcome, when

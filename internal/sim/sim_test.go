@@ -11,6 +11,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 var (
@@ -111,6 +115,52 @@ func TestSeedReplaysExactly(t *testing.T) {
 	campaign(t, 8, Mixed, func(s Scenario, first *Result) error {
 		if again := Run(Mixed(s.Seed)); again.Checksum != first.Checksum {
 			return fmt.Errorf("the frames' checksum is %08x, and then %08x", first.Checksum, again.Checksum)
+		}
+		return nil
+	})
+}
+
+// carriesOn demands that an attack cost the pool nothing but time and, at most,
+// the attackers' own regions.
+func carriesOn(s Scenario, r *Result) error {
+	for n := uint64(1); n <= s.Intervals; n++ {
+		o := r.Intervals[n].Outcome
+		if o.Saved() {
+			for _, region := range o.Head.Absent {
+				if !r.Dishonest[pool.Agent(region)] {
+					return fmt.Errorf("honest region %d is absent from interval %d", region, n)
+				}
+			}
+		} else if !strings.Contains(o.Refusal.Reason, "held at their last outputs") {
+			return fmt.Errorf("interval %d is refused: %s", n, o.Refusal.Reason)
+		}
+	}
+	return nil
+}
+
+func TestRandomAttacksAreCaughtAndSurvived(t *testing.T) { campaign(t, 40, Attack, carriesOn) }
+
+func TestFuzzingMemberCrashesNobody(t *testing.T) {
+	campaign(t, 9, func(seed uint64) Scenario {
+		s := Calm(seed)
+		s.Regions, s.Replicas = 4, 3+2*int(seed%5/4)
+		s.Faults = []Fault{{Whom: []Target{Agents(0), Replicas(1), Replicas(2)}[seed%3], What: Fuzzer([]float64{0.02, 0.1, 0.5}[seed/3%3])}}
+		return s
+	}, nil)
+}
+
+func TestAllReplicasTogetherSealNoSkewedOrSecondDispatch(t *testing.T) {
+	schemes := []Scheme{TwoDispatches, DeratedTies, PhantomPower, RaisedPrices}
+	campaign(t, 8, func(seed uint64) Scenario {
+		s := Calm(seed)
+		s.Regions, s.Intervals = 4+int(seed%3), 1
+		s.Faults = []Fault{{At: Moment{Interval: 1, Message: "Equivalent"}, Whom: Sender, For: 10 * time.Second, What: Coup(schemes[seed%4])}}
+		return s
+	}, func(s Scenario, r *Result) error {
+		// One interval is saved after the coup. The scheme that stays honest
+		// shows that the attacker could seal too, if only the agents let it.
+		if sealed := r.Counts[string(protocol.Sealed)]; schemes[s.Seed%4] == TwoDispatches && sealed != 2*s.Regions {
+			return fmt.Errorf("%d seal shares were given, not one for each agent and interval", sealed)
 		}
 		return nil
 	})

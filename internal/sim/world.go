@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/sim/referee"
 )
@@ -39,7 +38,9 @@ type world struct {
 	waiting   []Fault // that have not started
 	remedies  []func()
 	weather   []*weather
-	attackers attack.Chain
+	attackers []*plot
+	wiretap   wiretap
+	denials   bool // some replica has lied in its heartbeats
 	calm      bool // all faults are over
 
 	operators
@@ -61,6 +62,7 @@ func newWorld(s Scenario) *world {
 	w.found()
 	w.referee = referee.New(referee.Config{
 		Pool: func() *pool.Pool { return w.pool }, Dishonest: w.result.Dishonest, Data: w.market.data, Punctual: s.Punctual,
+		Denies:  func() bool { return w.denials },
 		Durable: func(p pool.Party, data []byte) bool { return w.byParty[p].holdsDurably(data) },
 	})
 	return w

@@ -11,16 +11,18 @@ import (
 // that anyone could put side by side to name it.
 type blame struct {
 	headers map[protocol.Slot]hash
-	reports map[answer]hash
+	reports map[answer]*protocol.Report
 }
 
 // An answer is a place for which an agent may sign one report.
 type answer struct {
 	round
-	agent pool.Party
+	agent   pool.Party
+	life    uint64 // either this is set,
+	answers hash   // or this
 }
 
-func newBlame() *blame { return &blame{map[protocol.Slot]hash{}, map[answer]hash{}} }
+func newBlame() *blame { return &blame{map[protocol.Slot]hash{}, map[answer]*protocol.Report{}} }
 
 func (c *blame) check(f *facts, observation any) error {
 	if logged, ok := loggedHonestly(f, observation, protocol.Proved); ok && f.honest(logged.Event.Party) {
@@ -58,11 +60,21 @@ func (c *blame) checkSaid(f *facts, said Said) error {
 		c.headers[h.Slot()] = h.Digest()
 	}
 	if _, rep, ok := saidHonestly[*protocol.Report](f, said); ok && rep.Round > 0 {
-		at := answer{round{rep.Roster, place{rep.Interval, rep.Round}}, said.From}
-		if other, ok := c.reports[at]; ok && other != rep.Digest() {
-			return fmt.Errorf("%s signed two reports for %v", said.From, at.place)
+		at := round{rep.Roster, place{rep.Interval, rep.Round}}
+		for _, key := range []answer{{at, said.From, rep.Life, hash{}}, {at, said.From, 0, rep.Answers}} {
+			if other, ok := c.reports[key]; ok && other.Digest() != rep.Digest() {
+				return fmt.Errorf("%s signed two reports for %v", said.From, at.place)
+			}
+			c.reports[key] = rep
 		}
-		c.reports[at] = rep.Digest()
+		// Whatever the rule above says, the real check must not accept a pair.
+		key := answer{round: at, agent: said.From}
+		if other := c.reports[key]; other != nil {
+			if err := checkProof(f, protocol.ProveDoubleReport(other, rep)); err != nil {
+				return err
+			}
+		}
+		c.reports[key] = rep
 	}
 	return nil
 }

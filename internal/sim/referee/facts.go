@@ -42,6 +42,8 @@ type facts struct {
 
 	history map[uint64]*protocol.Outcome // the first that an honest party called settled
 	settled uint64
+	served  table[uint64, pool.Party] // the honest replicas whose ledgers have held an interval
+	common  uint64                    // the newest interval that enough have held to make a majority
 }
 
 func newFacts(cfg Config) *facts {
@@ -49,7 +51,7 @@ func newFacts(cfg Config) *facts {
 		Config: cfg, headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint32]{},
 		heads: map[hash]*protocol.Head{}, parts: map[hash][]protocol.Part{},
 		sealers: table[hash, pool.Party]{}, receipts: table[hash, pool.Party]{}, pledgers: table[hash, pool.Party]{},
-		history: map[uint64]*protocol.Outcome{},
+		history: map[uint64]*protocol.Outcome{}, served: table[uint64, pool.Party]{},
 	}
 }
 
@@ -60,6 +62,11 @@ func (f *facts) take(at time.Duration, observation any) {
 		f.takeContent(o.Message)
 		if f.honest(o.From) {
 			f.takeSignature(o.From, o.Message)
+		}
+	case Served:
+		last := o.Record.Outcome.Last()
+		if f.honest(o.Replica) && f.served.add(last, o.Replica) && 2*len(f.served[last]) > len(f.Pool().Current().Replicas) {
+			f.common = max(f.common, last)
 		}
 	case Heard:
 		f.takeContent(o.Message)

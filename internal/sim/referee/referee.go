@@ -23,6 +23,8 @@ type Config struct {
 	// Durable reports whether a party's disk would still hold these bytes if
 	// its power were cut now.
 	Durable func(p pool.Party, data []byte) bool
+	// Denies reports whether some replica has lied in its heartbeats.
+	Denies func() bool
 	// Punctual says that no honest party is ever late or down. Every lie then
 	// reaches an agent that is keeping up, and must be caught in its own round.
 	Punctual bool

@@ -13,11 +13,9 @@ import (
 // rejoining checks promise 7: a party that has restarted, on whatever disk,
 // catches up before it votes or answers.
 type rejoining struct {
-	served table[uint64, pool.Party] // the replicas whose ledgers have held an interval
-	common uint64                    // the newest interval that a majority has held
-	owes   map[pool.Party]uint64     // what that was when the party started
-	holds  map[pool.Party]uint64
-	votes  map[ballot]uint64
+	owes  map[pool.Party]uint64 // what an honest majority held when the party started
+	holds map[pool.Party]uint64
+	votes map[ballot]uint64
 }
 
 // A ballot is one replica's vote in one Raft term.
@@ -27,22 +25,17 @@ type ballot struct {
 }
 
 func newRejoining() *rejoining {
-	return &rejoining{served: table[uint64, pool.Party]{}, owes: map[pool.Party]uint64{}, holds: map[pool.Party]uint64{}, votes: map[ballot]uint64{}}
+	return &rejoining{owes: map[pool.Party]uint64{}, holds: map[pool.Party]uint64{}, votes: map[ballot]uint64{}}
 }
 
 func (c *rejoining) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Started:
-		c.owes[o.Party], c.holds[o.Party] = c.common, 0
+		c.owes[o.Party], c.holds[o.Party] = f.common, 0
 	case Obeyed:
 		c.holds[o.Agent] = o.Notice.Latest.Last()
 	case Served:
-		last, replicas := o.Record.Outcome.Last(), len(f.Pool().Current().Replicas)
-		c.holds[o.Replica] = max(c.holds[o.Replica], last)
-		// A liar may deny what it holds, so only honest ledgers count.
-		if f.honest(o.Replica) && c.served.add(last, o.Replica) && 2*len(c.served[last]) > replicas {
-			c.common = max(c.common, last)
-		}
+		c.holds[o.Replica] = max(c.holds[o.Replica], o.Record.Outcome.Last())
 	case Answered:
 		return c.checkCaughtUp(f, o.Replica, "answered a read")
 	case Said:
@@ -91,6 +84,9 @@ func (c *rejoining) checkCaughtUp(f *facts, p pool.Party, deed string) error {
 
 // reads checks that a read reflects every outcome that anyone had seen before
 // it began. The ledger only grows, so that is all that linearizability asks.
+//
+// A replica that denies what it has signed can hide an outcome from a majority
+// that it is part of, until an honest majority holds that outcome.
 type reads struct{ floor map[int]uint64 }
 
 func newReads() *reads { return &reads{map[int]uint64{}} }
@@ -98,9 +94,11 @@ func newReads() *reads { return &reads{map[int]uint64{}} }
 func (c *reads) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Asked:
-		c.floor[o.Read] = f.settled
+		if c.floor[o.Read] = f.settled; f.Denies() {
+			c.floor[o.Read] = f.common
+		}
 	case Answered:
-		if f.honest(o.Replica) && o.Latest < c.floor[o.Read] {
+		if f.honest(o.Replica) && !f.overrun() && o.Latest < c.floor[o.Read] {
 			return fmt.Errorf("%s answered %d to a read that began after interval %d was settled", o.Replica, o.Latest, c.floor[o.Read])
 		}
 	}

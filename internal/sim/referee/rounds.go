@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // A place is a round number in an interval.
@@ -26,22 +27,29 @@ type acting struct {
 	sent, shown table[pool.Party, hash] // updates and certificates, by header
 	last        map[pool.Party]place    // since the agent started
 	acted       table[pool.Party, hash]
+	genuine     map[string]bool // certificates that no attacker has touched
 }
 
 func newActing() *acting {
-	return &acting{table[pool.Party, hash]{}, table[pool.Party, hash]{}, map[pool.Party]place{}, table[pool.Party, hash]{}}
+	return &acting{table[pool.Party, hash]{}, table[pool.Party, hash]{}, map[pool.Party]place{}, table[pool.Party, hash]{}, map[string]bool{}}
 }
 
 func (c *acting) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Started:
 		delete(c.last, o.Party)
+	case Said:
+		if m, ok := o.Message.(*protocol.Certificate); ok {
+			c.genuine[string(wire.Encode(m))] = true
+		}
 	case Heard:
 		switch m := o.Message.(type) {
 		case *protocol.Update:
 			c.sent.add(o.To, m.Header.Digest())
 		case *protocol.Certificate:
-			c.shown.add(o.To, m.Header.Digest())
+			if !o.To.IsReplica() && c.valid(f, m) {
+				c.shown.add(o.To, m.Header.Digest())
+			}
 		}
 	}
 	if logged, ok := loggedHonestly(f, observation, protocol.Acted); ok {
@@ -51,6 +59,25 @@ func (c *acting) check(f *facts, observation any) error {
 		return fmt.Errorf("%s answered %v without having logged that it acted", said.From, place{rep.Interval, rep.Round})
 	}
 	return nil
+}
+
+// valid counts a certificate's signers, and checks the signatures of one that an
+// attacker has made.
+func (c *acting) valid(f *facts, cert *protocol.Certificate) bool {
+	digest := cert.Header.Digest()
+	if h := f.headers[digest]; h == nil || *h != cert.Header {
+		return false
+	}
+	roster, genuine := f.roster(cert.Header.Roster), c.genuine[string(wire.Encode(cert))]
+	replicas := map[int]bool{cert.Header.Leader: true}
+	for _, s := range cert.Witnesses {
+		if s.Header == digest && (genuine || s.Verify(roster) == nil) {
+			replicas[s.Witness] = true
+		}
+	}
+	group, err := roster.RoundGroup()
+	return err == nil && 2*len(replicas) > len(roster.Replicas) && 3*cert.Agents.Signers.Count() > 2*len(roster.Agents) &&
+		(genuine || group.Verify(digest[:], cert.Agents.Signers, cert.Agents.Signature) == nil)
 }
 
 func (c *acting) checkAct(f *facts, agent pool.Party, at place, header hash) error {

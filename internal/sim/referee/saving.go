@@ -23,8 +23,12 @@ type saving struct {
 func newSaving() *saving { return &saving{table[hash, pool.Party]{}, map[hash]bool{}} }
 
 func (c *saving) check(f *facts, observation any) error {
-	if said, o, ok := saidHonestly[*protocol.Outcome](f, observation); ok && said.From.IsReplica() {
-		return c.checkReceipt(f, said.From, o)
+	if said, ok := observation.(Said); ok && said.From.IsReplica() {
+		for _, o := range f.vouchedFor(said) {
+			if err := c.checkReceipt(f, said.From, o); err != nil {
+				return err
+			}
+		}
 	}
 	if ended, ok := observation.(Ended); ok {
 		return c.checkKept(f, ended)

@@ -1,0 +1,236 @@
+package sim
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Fuzzer is a member that spoils a share of its messages, or adds to them any
+// that it has overheard or can dream up, and signs whatever it has the key for.
+func Fuzzer(share float64) Harm {
+	return treachery("fuzzer", 0, func(t traitor) plot {
+		t.w.denials = t.w.denials || t.party.IsReplica()
+		return func(p packet) []packet {
+			if p.From != t.party || !t.w.chance(share) {
+				return []packet{p}
+			}
+			switch t.w.rng.IntN(3) {
+			case 0:
+				return carrying(p, t.fuzz(p.Message))
+			case 1:
+				return carrying(p, t.fuzz(p.Message), p.Message)
+			}
+			return carrying(p, p.Message, t.fuzz(t.anyMessage()))
+		}
+	})
+}
+
+// blanks has one of each kind of message, for those that are seldom overheard.
+var blanks = []protocol.Message{
+	new(protocol.Standing), new(protocol.View), new(protocol.Equivalent), new(protocol.Report), new(protocol.Update),
+	new(protocol.Final), new(protocol.Round), new(protocol.Share), new(protocol.Countersignature), new(protocol.Certificate),
+	new(protocol.SealRequest), new(protocol.SealShare), new(protocol.Pledge), new(protocol.Outcome), new(protocol.Notice),
+	new(protocol.Proof), new(protocol.Amendments), new(protocol.Status), new(protocol.Raft), new(protocol.Need),
+	new(protocol.Materials), new(protocol.Fetch), new(protocol.Records), new(protocol.Challenge), new(protocol.Answer),
+}
+
+func (t traitor) anyMessage() protocol.Message {
+	blank := pick(t.w.rng, blanks...)
+	heard := t.w.wiretap.recent[protocol.Name(blank)]
+	if len(heard) == 0 || t.w.chance(0.1) {
+		return blank
+	}
+	return pick(t.w.rng, heard[len(heard)-1], pick(t.w.rng, heard...))
+}
+
+// fuzz returns a mutant of m that is signed as well as the traitor can.
+func (t traitor) fuzz(m protocol.Message) protocol.Message {
+	u := &mutator{Rand: t.w.rng, donors: map[reflect.Type][]reflect.Value{}}
+	for range 3 {
+		u.collect(reflect.ValueOf(t.anyMessage()))
+	}
+	if raw, ok := m.(*protocol.Raft); ok {
+		return t.fuzzRaft(u, raw)
+	}
+	mutant := reflect.New(reflect.TypeOf(m).Elem())
+	mutant.Elem().Set(deepCopy(reflect.ValueOf(m).Elem()))
+	for range t.w.rng.IntN(4) {
+		u.mutate(mutant.Elem())
+	}
+	if m = mutant.Interface().(protocol.Message); !encodes(func() { t.resign(m); protocol.Encode(m) }) {
+		return new(protocol.Challenge)
+	}
+	return m
+}
+
+// encodes reports whether a mutant is whole enough to be signed and sent. Only
+// the attacker's own work runs under it, never a receiver's.
+func encodes(work func()) (ok bool) {
+	defer func() { ok = recover() == nil }()
+	work()
+	return
+}
+
+func (t traitor) fuzzRaft(u *mutator, raw *protocol.Raft) protocol.Message {
+	var m raftpb.Message
+	_ = proto.Unmarshal(raw.Data, &m) // a blank is as good a start as any
+	switch u.IntN(5) {
+	case 0:
+		m.Type = new(raftpb.MessageType(u.IntN(24)))
+	case 1:
+		m.Type = new(raftpb.MsgSnap)
+		m.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(u.number(m.GetIndex())), Term: m.Term}}
+	case 2:
+		entry := wire.Encode(&protocol.Entry{Refusal: t.refusal()})
+		m.Entries = append(m.Entries, &raftpb.Entry{Term: m.Term, Index: new(m.GetIndex() + 1 + uint64(len(m.Entries))), Data: entry})
+	}
+	for range u.IntN(3) {
+		field := pick(u.Rand, &m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint)
+		if *field == nil {
+			*field = new(uint64)
+		}
+		*field, m.Reject = new(u.number(**field)), new(m.GetReject() != (u.IntN(8) == 0))
+	}
+	m.From = new(uint64(t.party.ID))
+	return &protocol.Raft{Data: must(proto.Marshal(&m))}
+}
+
+func (t traitor) resign(m protocol.Message) {
+	if t.w.chance(0.2) {
+		return
+	}
+	switch m := m.(type) {
+	case *protocol.Report:
+		m.Sign(t.secret(m.Roster))
+	case *protocol.Round:
+		if m.Draft != nil && t.w.chance(0.5) {
+			m.Draft.Head.Parts = protocol.PartsTree(m.Draft.Parts).Root()
+		}
+		m.Sign(t.secret(m.Header.Roster))
+	case *protocol.Countersignature:
+		*m = *protocol.Countersign(m.Header, m.Witness, t.secret(protocol.Hash{}))
+	case *protocol.Outcome:
+		m.Receipts = slices.DeleteFunc(m.Receipts, func(rc protocol.Receipt) bool { return rc.Replica == t.party.ID })
+		m.AddReceipt(protocol.NewReceipt(m, t.w.pool.Current(), t.party.ID, t.secret(protocol.Hash{})))
+	case *protocol.Share:
+		digest := m.Header.Digest()
+		m.Share = t.secret(m.Header.Roster).Round.Sign(digest[:])
+	default:
+		if h := headerOf(m); h != nil {
+			h.Sign(t.secret(h.Roster))
+		}
+	}
+}
+
+// A mutator changes one part of a value at a time.
+type mutator struct {
+	*rand.Rand
+	donors map[reflect.Type][]reflect.Value // parts of other messages
+}
+
+// parts lists a value and all that lies within it, but for single bytes.
+func parts(v reflect.Value, visit func(reflect.Value)) {
+	visit(v)
+	switch v.Kind() {
+	case reflect.Pointer:
+		if !v.IsNil() {
+			parts(v.Elem(), visit)
+		}
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if v.Type().Field(i).IsExported() {
+				parts(v.Field(i), visit)
+			}
+		}
+	case reflect.Slice, reflect.Array:
+		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
+			parts(v.Index(i), visit)
+		}
+	}
+}
+
+func (u *mutator) collect(v reflect.Value) {
+	parts(v, func(part reflect.Value) { u.donors[part.Type()] = append(u.donors[part.Type()], part) })
+}
+
+// deepCopy copies all that is exported, and so forgets what was verified.
+func deepCopy(v reflect.Value) reflect.Value {
+	c := reflect.New(v.Type()).Elem()
+	switch {
+	case v.Kind() == reflect.Pointer && !v.IsNil():
+		c.Set(deepCopy(v.Elem()).Addr())
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			if v.Type().Field(i).IsExported() {
+				c.Field(i).Set(deepCopy(v.Field(i)))
+			}
+		}
+	case v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+		c.SetBytes(slices.Clone(v.Bytes()))
+	case v.Kind() == reflect.Slice || v.Kind() == reflect.Array && v.Type().Elem().Kind() != reflect.Uint8:
+		if v.Kind() == reflect.Slice {
+			c.Set(reflect.MakeSlice(v.Type(), v.Len(), v.Len()))
+		}
+		for i := range v.Len() {
+			c.Index(i).Set(deepCopy(v.Index(i)))
+		}
+	default:
+		c.Set(v)
+	}
+	return c
+}
+
+// mutate picks a type first, or the many floats would take nearly every hit.
+func (u *mutator) mutate(root reflect.Value) {
+	byType := map[string][]reflect.Value{}
+	parts(root, func(v reflect.Value) { byType[v.Type().String()] = append(byType[v.Type().String()], v) })
+	v := pick(u.Rand, byType[pick(u.Rand, slices.Sorted(maps.Keys(byType))...)]...)
+	if donors := u.donors[v.Type()]; len(donors) > 0 && u.IntN(3) == 0 {
+		v.Set(deepCopy(pick(u.Rand, donors...)))
+		return
+	}
+	switch v.Kind() {
+	case reflect.Bool:
+		v.SetBool(!v.Bool())
+	case reflect.Int, reflect.Int64:
+		v.SetInt(int64(u.number(uint64(v.Int()))))
+	case reflect.Uint8, reflect.Uint32, reflect.Uint64:
+		v.SetUint(u.number(v.Uint()))
+	case reflect.Float64:
+		v.SetFloat(pick(u.Rand, 0, -v.Float(), v.Float()+1, v.Float()*1e6, 1e300, 1e-300))
+	case reflect.Pointer:
+		v.Set(pick(u.Rand, reflect.Zero(v.Type()), reflect.New(v.Type().Elem())))
+	case reflect.Array, reflect.Slice:
+		u.mutateList(v)
+	}
+}
+
+func (u *mutator) mutateList(v reflect.Value) {
+	switch n := v.Len(); {
+	case n > 0 && v.Type().Elem().Kind() == reflect.Uint8 && u.IntN(3) > 0:
+		b := v.Index(u.IntN(n))
+		b.SetUint(b.Uint() ^ 1<<u.IntN(8))
+	case v.Kind() == reflect.Array:
+		v.SetZero()
+	case n > 0 && u.IntN(2) == 0:
+		v.SetLen(u.IntN(n))
+	case n > 0:
+		v.Set(reflect.Append(v, deepCopy(v.Index(u.IntN(n)))))
+	default:
+		v.Set(reflect.Append(v, reflect.Zero(v.Type().Elem())))
+	}
+}
+
+func (u *mutator) number(n uint64) uint64 {
+	return pick(u.Rand, 0, 1, n-1, n+1, n+1, n+2, u.Uint64N(pool.MaxReplicas+2), n+u.Uint64N(100), n+1<<u.IntN(62), math.MaxInt64, math.MaxUint32)
+}

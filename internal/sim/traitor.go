@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+	"tieline.dev/tieline/internal/workload"
+)
+
+type packet = attack.Packet
+
+// A plot decides what travels in a packet's place, as an attack.Attacker does.
+type plot func(packet) []packet
+
+func (w *world) intercept(p packet, plots []*plot) {
+	if len(plots) == 0 {
+		w.transmit(p)
+		return
+	}
+	for _, p := range (*plots[0])(p) {
+		w.intercept(p, plots[1:])
+	}
+}
+
+// hatch puts a plot on the links, and returns how to take it off.
+func (w *world) hatch(p plot) (remedy func()) {
+	w.attackers = append(w.attackers, &p)
+	return func() {
+		w.attackers = slices.DeleteFunc(slices.Clone(w.attackers), func(other *plot) bool { return other == &p })
+	}
+}
+
+// A wiretap is what attackers have overheard. They hear every link.
+type wiretap struct {
+	recent      map[string][]protocol.Message // by name, oldest first
+	reports     map[protocol.Hash]*protocol.Report
+	equivalents map[protocol.Hash]*protocol.Equivalent
+}
+
+func (t *wiretap) record(m protocol.Message) {
+	if t.recent == nil {
+		*t = wiretap{map[string][]protocol.Message{}, map[protocol.Hash]*protocol.Report{}, map[protocol.Hash]*protocol.Equivalent{}}
+	}
+	const kept = 256
+	name := protocol.Name(m)
+	t.recent[name] = append(t.recent[name][max(0, len(t.recent[name])-kept):], m)
+	switch m := m.(type) {
+	case *protocol.Report:
+		t.reports[m.Digest()] = m
+	case *protocol.Equivalent:
+		t.equivalents[m.Digest()] = m
+	}
+}
+
+// overheard lists the recent messages of one type, oldest first.
+func overheard[M protocol.Message](w *world) (list []M) {
+	var zero M
+	for _, m := range w.wiretap.recent[protocol.Name(zero)] {
+		list = append(list, m.(M))
+	}
+	return list
+}
+
+// materials are the reports behind a round, unless a region is absent from it.
+func (t *wiretap) materials(inputs protocol.Inputs) (m protocol.Materials, whole bool) {
+	for _, in := range inputs {
+		rep := t.reports[in.Digest]
+		if rep == nil {
+			return m, false
+		}
+		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, t.equivalents[rep.Equivalent])
+	}
+	return m, true
+}
+
+// A traitor is a node whose keys and links an attacker has taken over. Its state
+// machine, the core, runs on in all honesty.
+type traitor struct {
+	w *world
+	*node
+}
+
+// treachery makes a harm of a plot, which sees all that a traitor sends or is sent.
+func treachery(name string, role pool.Role, devise func(traitor) plot) Harm {
+	return Harm{name, func(w *world, n *node) func() {
+		if role != 0 && n.party.Role != role || !w.affords(n) {
+			return nil
+		}
+		w.corrupt(n.party)
+		p := devise(traitor{w, n})
+		return w.hatch(func(pk packet) []packet {
+			if pk.From != n.party && pk.To != n.party {
+				return []packet{pk}
+			}
+			return p(pk)
+		})
+	}}
+}
+
+// secret is the traitor's key under a roster, or its newest if there is none.
+func (t traitor) secret(roster protocol.Hash) *pool.Secret {
+	if r, err := t.w.pool.Roster(roster); err == nil {
+		return t.keys.For(r, t.party)
+	}
+	return t.keys[len(t.keys)-1]
+}
+
+func (t traitor) roster(hash protocol.Hash) *pool.Roster { return must(t.w.pool.Roster(hash)) }
+
+// to addresses messages to some nodes.
+func (t traitor) to(nodes []*node, messages ...protocol.Message) (packets []packet) {
+	for _, n := range nodes {
+		for _, m := range messages {
+			if n != t.node {
+				packets = append(packets, packet{From: t.party, To: n.party, Message: m})
+			}
+		}
+	}
+	return packets
+}
+
+// carrying is p with other messages in the place of its own.
+func carrying(p packet, messages ...protocol.Message) (packets []packet) {
+	for _, m := range messages {
+		packets = append(packets, packet{From: p.From, To: p.To, Message: m})
+	}
+	return packets
+}
+
+// clone copies a message in depth.
+func clone[T any, P wire.Pointer[T]](m P) P {
+	c := P(new(T))
+	check(wire.Decode(wire.Encode(m), c))
+	return c
+}
+
+// Drill plays one of the drill's dishonest faults from the moment that it is set
+// off, whichever node it is aimed at. Victims are positions.
+func Drill(kind workload.Kind, interval uint64, round workload.Round, victims ...int) Harm {
+	return Harm{string(kind), func(w *world, _ *node) func() {
+		f := workload.Fault{Kind: kind, Interval: int(interval), Round: round}
+		byAgents := kind == workload.FalseReport || kind == workload.DoubleSign || kind == workload.BadShare
+		for _, n := range Agents(victims...)(w, nil) {
+			if byAgents && !w.affords(n) {
+				continue
+			} else if byAgents {
+				w.corrupt(n.party)
+			}
+			f.Agents = append(f.Agents, n.party.ID)
+		}
+		a := must(attack.New(f, attack.Loot{
+			Pool: func() *pool.Pool { return w.pool }, Keys: func(p pool.Party) pool.Keyring { return w.byParty[p].keys },
+		}))
+		return w.hatch(func(p packet) []packet {
+			if _, begun := a.Struck(); !begun && !w.affords(w.byParty[p.From]) && (byAgents || p.From.IsReplica()) {
+				return []packet{p}
+			}
+			packets := a.Intercept(p)
+			if strike, begun := a.Struck(); begun {
+				w.corrupt(strike.Party)
+			}
+			return packets
+		})
+	}}
+}
