@@ -133,7 +133,7 @@ func (p *Party) create(schedule *workload.Schedule) error {
 			return err
 		}
 		if schedule != nil {
-			if err := schedule.Only(p.Region).Write(p.InputsDir()); err != nil {
+			if err := ownSchedule(schedule, p.Region).Write(p.InputsDir()); err != nil {
 				return err
 			}
 		}
@@ -218,4 +218,16 @@ func each(n int, do func(i int) error) error {
 	}
 	wg.Wait()
 	return cmp.Or(errs...)
+}
+
+// ownSchedule is a region's part of a schedule, and reaches as far as the whole.
+// On demand an agent waits for files that reach the interval, so a region in
+// which nothing changes restates one load.
+func ownSchedule(whole *workload.Schedule, r *grid.Region) *workload.Schedule {
+	own := whole.Only(r)
+	if last := whole.Last(); own.Last() < last {
+		unchanged := append(own.Inputs(r, last).Loads, grid.Load{Bus: r.Buses[0].ID, MW: r.Buses[0].LoadMW})
+		own.Add(last, grid.Inputs{Loads: unchanged[:1]})
+	}
+	return own
 }
