@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -118,7 +117,5 @@ func (r *poolReport) print(cmd *cobra.Command, facts any) error {
 		_, err := io.WriteString(cmd.OutOrStdout(), r.words.String())
 		return err
 	}
-	encoder := json.NewEncoder(cmd.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(facts)
+	return printIndented(cmd.OutOrStdout(), facts)
 }

@@ -6,14 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/pool"
 )
@@ -157,16 +154,16 @@ only one for each version of the pool.`,
 
 func poolAmendCommand() *cobra.Command {
 	var (
-		offline   bool
-		urls      []string
-		tokenFile string
-		report    poolReport
+		offline bool
+		remote  readingFlags
+		report  poolReport
 	)
 	cmd := &cobra.Command{
 		Use:   "amend POOL.json AMENDMENT CONSENT...",
 		Short: "Collect the consents, and make an amendment",
 		Long: `Check the consents, submit the amendment to the running pool, which adopts it between
-two intervals and tells every party, and add it to POOL.json. It is safe to repeat.
+two intervals and tells every party, and add it to POOL.json. It is safe to repeat,
+and one replica (--url) is enough.
 
 If the pool is stopped or has no majority, --offline changes only POOL.json. Give that
 file to the replicas ('tieline pool confirm DIR --pool FILE') and start them.`,
@@ -178,7 +175,7 @@ file to the replicas ('tieline pool confirm DIR --pool FILE') and start them.`,
 				return err
 			}
 			if !offline {
-				if err := submitAmendment(cmd.Context(), p, a, urls, tokenFile); err != nil {
+				if err := submitAmendment(cmd.Context(), p, a, remote); err != nil {
 					return err
 				}
 			}
@@ -189,15 +186,14 @@ file to the replicas ('tieline pool confirm DIR --pool FILE') and start them.`,
 			if offline {
 				report.say("\nOnly %s has changed. Each replica takes it with: tieline pool confirm DIR --pool %[1]s", args[0])
 			} else {
-				report.say("\nA majority of the replicas have adopted version %d, and %s holds it.", a.Version, args[0])
+				report.say("\nThe pool has adopted version %d, and %s holds it.", a.Version, args[0])
 			}
 			return report.print(cmd, poolFactsOf(p))
 		},
 	}
 	f := cmd.Flags()
 	f.BoolVar(&offline, "offline", false, "change only the file, for a pool that is stopped")
-	f.StringSliceVar(&urls, "url", nil, "the replicas' APIs (default: those in the pool)")
-	f.StringVar(&tokenFile, "token-file", "", "a `file` with a bearer token for the replicas' APIs")
+	remote.addRemote(f)
 	report.addFlag(f)
 	return cmd
 }
@@ -224,16 +220,13 @@ func collectConsents(poolPath, path string, consents []string) (*pool.Pool, *poo
 	return p, a, err
 }
 
-func submitAmendment(ctx context.Context, p *pool.Pool, a *pool.Amendment, urls []string, tokenFile string) error {
-	config := client.Config{Pool: p.Marshal(), Fingerprint: p.Fingerprint().String(), URLs: urls}
-	if tokenFile != "" {
-		token, err := os.ReadFile(tokenFile)
-		if err != nil {
-			return err
+func submitAmendment(ctx context.Context, p *pool.Pool, a *pool.Amendment, remote readingFlags) error {
+	if parent, err := p.Roster(a.Parent); err == nil && len(remote.urls) == 0 && p.Current().Version == a.Version {
+		for _, m := range parent.Replicas { // one that moves is still at its old place
+			remote.urls = append(remote.urls, m.API)
 		}
-		config.Token = strings.TrimSpace(string(token))
 	}
-	c, err := client.New(config)
+	c, err := remote.client(p)
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,8 @@ func poolRotateCommand() *cobra.Command {
 to put in place of the old one. This is how to rotate a key, to ask for readmission
 after being barred, to move a replica, and to announce a change in DIR/region.json.
 
-Restart the party afterwards, so that it holds both keys when the amendment arrives.`,
+The party goes on with its old keys until the amendment is made, and then turns to
+the new ones by itself. A new address or region.json takes a restart.`,
 		Example: `  tieline pool rotate north
   tieline pool rotate site-2 --address new.example.net:7111`,
 		Args: exactArgs(1),
@@ -104,7 +105,6 @@ Restart the party afterwards, so that it holds both keys when the amendment arri
 			if err := party.SaveConfig(); err != nil {
 				return err
 			}
-			report.say("Restart %s before the amendment is made, so that it reads its new keys.", m.Party)
 			return report.enrolled(cmd, args[0], e)
 		},
 	}
@@ -167,7 +167,9 @@ func (d *memberFlags) apply(m *pool.Member, config *folder.Config) error {
 		if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return errors.New("write --url as an http or https URL, such as https://one.example.net:7101")
 		}
-		m.API, config.API = d.url, net.JoinHostPort(loopbackOr(u.Hostname(), "127.0.0.1"), cmp.Or(u.Port(), "7101"))
+		// Opening the API to other machines takes a certificate, and so is a step of its own.
+		host, _, _ := net.SplitHostPort(cmp.Or(config.API, "127.0.0.1:"))
+		m.API, config.API = d.url, net.JoinHostPort(loopbackOr(u.Hostname(), host), cmp.Or(u.Port(), "7101"))
 	}
 	m.Name, config.Listen, config.API = cmp.Or(d.name, m.Name), cmp.Or(d.listen, config.Listen), cmp.Or(d.api, config.API)
 	return nil

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/launch"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// TestDeploymentGuideWorksAsWritten runs every sh block of the guide in one
+// shell, with real processes. It changes nothing but the port numbers.
+func TestDeploymentGuideWorksAsWritten(t *testing.T) {
+	t.Parallel()
+	for _, tool := range []string{"bash", "curl", "jq"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skipf("the guide needs %s", tool)
+		}
+	}
+	home := t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	// TestMain has put this program on the PATH as tieline.
+	shell := exec.CommandContext(ctx, "bash", "-euxc", guideScript(t))
+	shell.Dir, shell.Env = "../..", append(os.Environ(), "HOME="+home, "no_proxy=*")
+	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
+	output, err := shell.CombinedOutput()
+	if shell.Process != nil {
+		syscall.Kill(-shell.Process.Pid, syscall.SIGKILL)
+	}
+	root := filepath.Join(home, "rehearsal")
+	if err != nil {
+		for name, log := range filesUnder(t, filepath.Join(root, "logs")) {
+			t.Logf("%s:\n%s", name, log[max(len(log)-2000, 0):])
+		}
+		t.Fatalf("%v after:\n%s", err, output[max(len(output)-3000, 0):])
+	}
+	checkOnlyPublicFilesWerePosted(t, root)
+}
+
+func guideScript(t *testing.T) string {
+	guide, err := os.ReadFile("../../docs/deployment.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := ""
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
+		script += string(block[1])
+	}
+	address := regexp.MustCompile(`127\.0\.0\.1:\d+`)
+	written := slices.Compact(slices.Sorted(slices.Values(address.FindAllString(script, -1))))
+	ports, err := launch.FreePorts(len(written))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ports.Release)
+	return address.ReplaceAllStringFunc(script, func(a string) string { return ports.Addresses[slices.Index(written, a)] })
+}
+
+func checkOnlyPublicFilesWerePosted(t *testing.T, root string) {
+	secrets := []string{`"pmax"`, `"c1"`}
+	for _, name := range strings.Fields("north east south west delta site-1 site-2 site-3b") {
+		party, err := folder.Open(filepath.Join(root, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		secrets = append(secrets, party.Token)
+		for _, key := range party.Keys {
+			secrets = append(secrets, pool.Hash(key.Seed).String())
+		}
+	}
+	for name, data := range filesUnder(t, filepath.Join(root, "post")) {
+		if slices.ContainsFunc(secrets, func(secret string) bool { return bytes.Contains(data, []byte(secret)) }) {
+			t.Errorf("post/%s holds a key, a token or an offer", name)
+		}
+	}
+}
+
+func filesUnder(t *testing.T, dir string) map[string][]byte {
+	files := map[string][]byte{}
+	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[name], err = os.ReadFile(filepath.Join(dir, name))
+		}
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	return files
+}

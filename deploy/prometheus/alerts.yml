@@ -1,0 +1,155 @@
+# Example alerts for a pool with 5-minute intervals, one pool to a Prometheus.
+# docs/runbook.md has a section for each. Check changes with:
+#   promtool test rules alerts_test.yml
+groups:
+  - name: tieline
+    rules:
+      - alert: TielinePartyBarred
+        expr: tieline_barred_parties > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A party is proven to have lied, and is barred until it is readmitted."
+          runbook: docs/runbook.md#tielinepartybarred
+
+      - alert: TielineProofSeen
+        expr: >-
+          increase(tieline_events_total{event="proved"}[15m]) > 0
+          or tieline_events_total{event="proved"} > 0 unless tieline_events_total{event="proved"} offset 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.self }} has come to hold a proof that a party lied."
+          runbook: docs/runbook.md#tielineproofseen
+
+      - alert: TielineIntervalUnknown
+        expr: >-
+          tieline_period_seconds > 0 and changes(tieline_settled_interval[7m]) == 0
+          and tieline_settled_interval offset 7m
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.self }} has seen no interval settled, saved or refused, for 8 minutes."
+          runbook: docs/runbook.md#tielineintervalunknown
+
+      - alert: TielineDispatchStale
+        expr: tieline_period_seconds > 0 and tieline_dispatch_age_seconds > 2 * tieline_period_seconds + 60
+        labels: {severity: critical}
+        annotations:
+          summary: "The dispatch in force at {{ $labels.self }} has been carried over twice or more."
+          runbook: docs/runbook.md#tielinedispatchstale
+
+      - alert: TielineIntervalRefused
+        expr: >-
+          tieline_settled_interval > tieline_dispatch_interval
+          or tieline_settled_interval > 0 unless tieline_dispatch_interval
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest interval was refused, so no fresh dispatch is in force."
+          runbook: docs/runbook.md#tielineintervalrefused
+
+      - alert: TielineDown
+        expr: up{job=~"tieline.*"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbook.md#tielinedown
+
+      - alert: TielineHeldBack
+        expr: tieline_held_back == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.self }} takes no part: it is catching up, barred, or without its key."
+          runbook: docs/runbook.md#tielineheldback
+
+      - alert: TielineNoLeader
+        expr: tieline_leader == 0 and tieline_held_back == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.self }} follows no leader."
+          runbook: docs/runbook.md#tielinenoleader
+
+      - alert: TielineLeaderUnsteady
+        expr: delta(tieline_term[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader has changed more than three times in 15 minutes."
+          runbook: docs/runbook.md#tielineleaderunsteady
+
+      - alert: TielineReplicaUnreachable
+        expr: >-
+          tieline_replica_links{self=~"agent-.*"} < tieline_roster_replicas
+          or tieline_replica_links{self=~"replica-.*"} < tieline_roster_replicas - 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.self }} has no link to some replica."
+          runbook: docs/runbook.md#tielinereplicaunreachable
+
+      - alert: TielineAgentsUnreachable
+        expr: tieline_agent_links < tieline_roster_agents
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some agents have no link to {{ $labels.self }}."
+          runbook: docs/runbook.md#tielineagentsunreachable
+
+      - alert: TielineRegionsAbsent
+        expr: tieline_dispatch_absent_regions{self=~"replica-.*"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The dispatch in force holds some regions at their last outputs."
+          runbook: docs/runbook.md#tielineregionsabsent
+
+      - alert: TielineOwnRegionAbsent
+        expr: tieline_region_absent == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The dispatch in force does not cover the region of {{ $labels.self }}."
+          runbook: docs/runbook.md#tielineownregionabsent
+
+      - alert: TielineInputsRejected
+        expr: tieline_inputs_rejected == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.self }} bids older loads and offers, because the new ones are not valid."
+          runbook: docs/runbook.md#tielineinputsrejected
+
+      - alert: TielineSlowIntervals
+        expr: increase(tieline_interval_seconds_sum[30m]) / increase(tieline_interval_seconds_count[30m]) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: "Intervals take over 20 s on average."
+          runbook: docs/runbook.md#tielineslowintervals
+
+      - alert: TielineMessagesRejected
+        expr: increase(tieline_events_total{event="rejected"}[10m]) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.self }} keeps getting bad messages, which prove nothing against anyone."
+          runbook: docs/runbook.md#tielinemessagesrejected
+
+      - alert: TielineDiskFailing
+        expr: tieline_disk_failing == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.self }} cannot write to its disk, and is silent until it can."
+          runbook: docs/runbook.md#tielinediskfailing
+
+      - alert: TielineDiskDamaged
+        expr: tieline_ledger_damaged_intervals > 0 or increase(tieline_disk_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.self }} has found damage on its disk, or a write has failed."
+          runbook: docs/runbook.md#tielinediskdamaged
+
+      - alert: TielineRosterBehind
+        expr: tieline_roster_version < on() group_left() max(tieline_roster_version)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.self }} has not learned of the newest amendment."
+          runbook: docs/runbook.md#tielinerosterbehind

@@ -1,0 +1,52 @@
+# The rules whose logic is more than one comparison. Each case lists every alert
+# that fires, so a false alarm fails it too.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a pool settles intervals 1 to 3, refuses 4, and then sticks
+    interval: 1m
+    input_series:
+      - {series: 'tieline_period_seconds{self="replica-1"}', values: 300x30}
+      - {series: 'tieline_settled_interval{self="replica-1"}', values: 1x4 2x4 3x4 4x15}
+      - {series: 'tieline_dispatch_interval{self="replica-1"}', values: 1x4 2x4 3x20}
+      - {series: 'tieline_dispatch_age_seconds{self="replica-1"}', values: 5+60x4 5+60x4 5+60x20}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 14m, exp_samples: []}
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="TielineIntervalRefused"}', value: 1}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TielineIntervalRefused"}', value: 1}
+          - {labels: '{alertname="TielineDispatchStale"}', value: 1}
+          - {labels: '{alertname="TielineIntervalUnknown"}', value: 1}
+
+  - name: the first proof counts, though its series only then appears
+    interval: 1m
+    input_series:
+      - {series: 'tieline_events_total{self="agent-1",event="proved"}', values: _x20 1x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 22m
+        exp_samples:
+          - {labels: '{alertname="TielineProofSeen"}', value: 1}
+      - {expr: *firing, eval_time: 40m, exp_samples: []}
+
+  - name: a replica needs no link to itself, but an agent needs one to each
+    interval: 1m
+    input_series:
+      - {series: 'tieline_roster_replicas{self="replica-1"}', values: 3x20}
+      - {series: 'tieline_replica_links{self="replica-1"}', values: 2x20}
+      - {series: 'tieline_roster_version{self="replica-1"}', values: 2x20}
+      - {series: 'tieline_roster_replicas{self="agent-1"}', values: 3x20}
+      - {series: 'tieline_replica_links{self="agent-1"}', values: 2x20}
+      - {series: 'tieline_roster_version{self="agent-1"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TielineReplicaUnreachable"}', value: 1}
+          - {labels: '{alertname="TielineRosterBehind"}', value: 1}
