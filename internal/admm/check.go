@@ -1,6 +1,9 @@
 package admm
 
-import "math"
+import (
+	"errors"
+	"math"
+)
 
 // A Verdict is what a witness makes of an update.
 type Verdict int
@@ -32,7 +35,10 @@ const (
 // inputs. Its verdict does not depend on what the solver has seen before.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
 	m, err := s.market(in)
-	if err != nil || !m.fits(u) { // an honest leader issues no update for such inputs
+	if errors.Is(err, errInputs) {
+		return Doubtful
+	}
+	if err != nil || !m.fits(u) { // an honest leader issues no update if ties do not match
 		return Contradicts
 	}
 	p, ok := m.read(u)
@@ -45,7 +51,7 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	if len(u.Slices) > 0 {
 		got = u.Slices[0].Signals
 	}
-	excess := max(m.faultOf(p, mismatchMW, sizeMW).excess, math.Abs(got.ErrorMW-want.ErrorMW)/m.errorToleranceMW(p, sizeMW))
+	excess := max(m.faultOf(p, mismatchMW, sizeMW).excess, math.Abs(got.ErrorMW-want.ErrorMW)/m.errorToleranceMW(sizeMW))
 	got.ErrorMW = want.ErrorMW
 	switch {
 	case got != want && len(u.Slices) > 0 || !(excess <= provenExcess):
@@ -99,115 +105,4 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 		ok = ok && p.angles[root] == 0
 	}
 	return p, ok && priced == 0 && within(m.ceiling, p.multipliers...)
-}
-
-// A fault is the equation that a point misses by the most tolerances.
-type fault struct {
-	excess float64
-	what   string
-	input  int
-}
-
-func (f *fault) note(residual, tolerance float64, what string, input int) {
-	excess := math.Abs(residual) / tolerance
-	if math.IsNaN(excess) {
-		excess = math.Inf(1)
-	}
-	if excess > f.excess {
-		*f = fault{excess, what, input}
-	}
-}
-
-// sizes holds the size of the terms behind each of a point's supplies.
-type sizes struct {
-	buses, rows  []float64
-	total        float64
-	price, angle float64 // the largest of each
-}
-
-func (m *market) sizesMW(p *point) *sizes {
-	s := &sizes{buses: make([]float64, len(m.island)), rows: make([]float64, len(m.rows)),
-		price: max(1, largest(p.prices, p.multipliers)), angle: largest(p.angles)}
-	var size []float64
-	for i, in := range m.in {
-		if in.StandIn != nil {
-			size = append(size[:0], in.StandIn.InjectionsMW...)
-		} else {
-			size = append(size[:0], in.Report.BaseMW...)
-		}
-		for k := range size {
-			size[k] = math.Abs(size[k])
-		}
-		for _, v := range in.slopes() {
-			length, tail := 0.0, size[len(size)-len(v):]
-			for _, x := range v {
-				length += math.Abs(x)
-			}
-			for k, x := range v {
-				tail[k] += math.Abs(x) * length * s.price
-			}
-		}
-		copy(m.lines(s.rows, i), size[copy(m.buses(s.buses, i), size):])
-	}
-	for bus := range s.buses {
-		s.buses[bus] += math.Abs(m.shiftMW[bus])
-		s.rows[m.island[bus]] += s.buses[bus]
-		s.total += s.buses[bus]
-	}
-	return s
-}
-
-func (m *market) fault(p *point) fault { return m.faultOf(p, m.mismatchMW(p), m.sizesMW(p)) }
-
-func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fault) {
-	stiffness := own(m.stiffness)
-	for j := range m.rows {
-		r := &m.rows[j]
-		if j < len(m.roots) {
-			worst.note(m.breachMW(p, j), exactMW+relativeError*size.rows[j], "an island is out of balance", r.input)
-			continue
-		}
-		weight := 0.0
-		for _, t := range r.terms {
-			weight += math.Abs(t.MWPerRad)
-		}
-		if p.multipliers[j] != 0 {
-			for _, t := range r.terms {
-				stiffness[r.start+t.Bus] += weight
-			}
-		}
-		tolerance := 2*admitMW + relativeError*(size.total+size.rows[j]+weight*size.angle+math.Abs(r.shiftMW))
-		worst.note(m.breachMW(p, j), tolerance, "a line is over its limit, or priced though under it", r.input)
-	}
-	strain := m.strain(p)
-	for i := range m.in {
-		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
-			if m.roots[m.island[bus]] == bus { // its equations follow from the others'
-				continue
-			}
-			worst.note(mismatchMW[bus], exactMW+relativeError*(size.buses[bus]+m.stiffness[bus]*size.angle), "a bus is out of balance", i)
-			worst.note(strain[bus], relativeError*stiffness[bus]*size.price, "a price does not follow from the shadow prices", i)
-		}
-	}
-	return worst
-}
-
-// errorToleranceMW bounds the rounding in errorMW, a hundred times over.
-func (m *market) errorToleranceMW(p *point, size *sizes) float64 {
-	worst := 0.0
-	for i := range m.in {
-		sum := 0.0
-		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
-			sum += size.buses[bus] + m.stiffness[bus]*size.angle
-		}
-		worst = max(worst, sum)
-	}
-	for j := len(m.roots); j < len(m.rows); j++ {
-		weight := 0.0
-		for _, t := range m.rows[j].terms {
-			weight += math.Abs(t.MWPerRad)
-		}
-		worst = max(worst, size.rows[j]+weight*size.angle+math.Abs(m.rows[j].shiftMW))
-	}
-	return exactMW + relativeError*worst
 }

@@ -24,7 +24,6 @@ type clearing struct {
 	members []int       // the market's row behind each of the dual's
 	member  []bool      // by the market's row
 	images  [][]float64 // see image
-	work    int
 }
 
 // clear solves the market, starting from the multipliers of an earlier one. If
@@ -34,7 +33,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 	var start []int
 	for j := range m.rows {
 		r := &m.rows[j]
-		if multiplier := warm[r.key]; (multiplier != 0 || r.lowMW == r.highMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
+		if multiplier := warm[r.key]; (multiplier != 0 || j < len(m.roots) && r.highMW != idleIslandMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
 			start, c.point.multipliers[j] = append(start, j), min(max(multiplier, -m.ceiling), m.ceiling)
 		}
 	}
@@ -47,7 +46,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 	for range maxPasses {
 		c.step()
 		breached, worstMW := c.survey()
-		if c.work > maxDualWork || len(c.members)+len(breached) > maxWorkingSet {
+		if c.dual.work >= maxDualWork || len(c.members)+len(breached) > maxWorkingSet {
 			break
 		}
 		if len(breached) > 0 {
@@ -70,7 +69,7 @@ func (c *clearing) step() {
 	for i, j := range c.members {
 		c.dual.rows[i].flowMW, c.dual.rows[i].change = c.flowMW(p, j), 0
 	}
-	c.work += c.dual.solve()
+	c.dual.solve()
 	change := make([]float64, len(c.rows))
 	for i, j := range c.members {
 		p.multipliers[j], change[j] = c.dual.rows[i].multiplier, c.dual.rows[i].change
@@ -152,56 +151,4 @@ func (c *clearing) image(j int, factors []float64) []float64 {
 		}
 	}
 	return image
-}
-
-// shiftFactors caches, for rows that were lately in a working set, how the
-// row's value follows each bus's injection. Each costs a sparse solve.
-type shiftFactors struct {
-	rows   map[rowKey]*shiftFactor
-	solves int
-}
-
-type shiftFactor struct {
-	terms  []Term
-	values []float64
-	used   int // the solve that last did
-}
-
-// cachedValues bounds the cache's memory between solves, at 64 MB, unless the
-// last working set alone needs more.
-const cachedValues = 8 << 20
-
-func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
-	values := make([][]float64, len(rows))
-	inParallel(len(rows), func(k int) {
-		j := rows[k]
-		r := &m.rows[j]
-		if f := s.rows[r.key]; f != nil && j >= len(m.roots) && slices.Equal(f.terms, r.terms) {
-			values[k] = f.values
-			return
-		}
-		values[k] = make([]float64, len(m.island))
-		atRoots := make([]float64, len(m.roots))
-		if j < len(m.roots) {
-			atRoots[j] = 1
-		}
-		pullOn(values[k][r.start:], r.terms, -1)
-		m.factor.Solve(values[k], atRoots)
-	})
-	for k, j := range rows {
-		s.rows[m.rows[j].key] = &shiftFactor{m.rows[j].terms, values[k], s.solves}
-	}
-	return values
-}
-
-// trim ends a solve, and drops the rows that it did not use if there are many.
-func (s *shiftFactors) trim(buses int) {
-	if len(s.rows)*(buses+100) > cachedValues {
-		for key, f := range s.rows {
-			if f.used < s.solves {
-				delete(s.rows, key)
-			}
-		}
-	}
-	s.solves++
 }

@@ -7,12 +7,13 @@
 // [Solver] clears that market exactly, over all ties and all the lines that
 // regions have asked it to watch, and gives each region a [Slice] of prices
 // and angles. Generators slide back onto their curves and change their slopes:
-// steeper if they are marginal, flatter if they are held at a limit. After 10
+// steeper if they are marginal, flatter if they are held at a limit. After 5
 // to 25 rounds nothing moves, and [Progress] says so.
 //
 // Nobody has to trust the solver. [Solver.Check] tells whether an update
 // follows from the reports, [Solver.CheckInfeasible] whether a refusal is
 // proven, and [CheckResult] whether a region's part of a dispatch is optimal.
 //
-// Units are MW, $/MWh and radians. Every tolerance and bound is in limits.go.
+// Units are MW, $/MWh and radians. The stopping rule and the bounds on
+// messages are in limits.go.
 package admm

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-var (
+const (
 	// Lines in series or parallel make the rows dependent. Each row therefore
 	// resists a change of its own multiplier a little more than it really does.
 	// That only slows a step down, and the next pass makes up for it.
@@ -24,6 +24,9 @@ type dual struct {
 	response [][]float64
 	active   []int // the rows held at a bound, in the order of factor
 	factor   cholesky
+
+	work       int64     // multiplications so far
+	step, fall []float64 // scratch
 }
 
 type dualRow struct {
@@ -33,7 +36,7 @@ type dualRow struct {
 	change        float64 // of the multiplier, including what was too small to alter it
 	side          float64 // the sign that the multiplier has, or is about to take
 	active        bool
-	refused       bool // see solve
+	refused       bool // see advance
 }
 
 func (r *dualRow) targetMW() float64 {
@@ -86,49 +89,57 @@ func (d *dual) deactivate(k int) {
 	d.active, d.factor = slices.Delete(d.active, k, k+1), d.factor.shrink(k)
 }
 
-// solve moves the multipliers to the optimum for the rows' present flows. It
-// gives up after a bounded number of changes, and returns the work done.
-func (d *dual) solve() (work int) {
+// solve moves the multipliers to the optimum for the rows' present flows, or
+// as near as its bounds on work allow.
+func (d *dual) solve() {
 	for j := range d.rows {
 		d.rows[j].refused = false
 	}
-	step, fall := make([]float64, len(d.rows)), make([]float64, len(d.rows))
-	for range 4*len(d.rows) + 200 {
-		work += len(d.active) * len(d.rows)
-		step = step[:0]
-		for _, j := range d.active {
-			step = append(step, d.rows[j].flowMW-d.rows[j].targetMW())
-		}
-		d.factor.solve(step)
-		share, blocker, stop := 1.0, -1, 0.0
-		for k, j := range d.active {
-			if room, at := d.rows[j].room(step[k], d.ceiling); room < share {
-				share, blocker, stop = room, k, at
-			}
-		}
-		clear(fall)
-		for k, j := range d.active {
-			r := &d.rows[j]
-			r.multiplier = min(max(r.multiplier+share*step[k], -d.ceiling), d.ceiling)
-			r.change += share * step[k]
-			addScaled(fall, share*step[k], d.response[j])
-		}
-		for j := range d.rows {
-			d.rows[j].flowMW -= fall[j]
-		}
-		if blocker >= 0 {
-			// Only rounding makes a row leave as soon as it came. Letting it
-			// try again would go round in a circle.
-			r := &d.rows[d.active[blocker]]
-			r.multiplier, r.refused = stop, share == 0 && blocker == len(d.active)-1
-			d.deactivate(blocker)
+	for changes := 0; changes < 4*len(d.rows)+200 && d.work < maxDualWork; changes++ {
+		d.work += int64(len(d.active) * len(d.rows))
+		if k := d.advance(); k >= 0 {
+			d.deactivate(k)
 		} else if j, side := d.keenest(); j >= 0 {
 			d.activate(j, side)
 		} else {
-			break
+			return
 		}
 	}
-	return work
+}
+
+// advance moves the active rows towards their bounds. If a multiplier meets
+// zero or the ceiling on the way, it stops there and returns that row's
+// position in active; otherwise -1.
+func (d *dual) advance() (blocker int) {
+	step := d.step[:0]
+	for _, j := range d.active {
+		step = append(step, d.rows[j].flowMW-d.rows[j].targetMW())
+	}
+	d.factor.solve(step)
+	share, blocker, stop := 1.0, -1, 0.0
+	for k, j := range d.active {
+		if room, at := d.rows[j].room(step[k], d.ceiling); room < share {
+			share, blocker, stop = room, k, at
+		}
+	}
+	fall := append(d.fall[:0], make([]float64, len(d.rows))...)
+	for k, j := range d.active {
+		r := &d.rows[j]
+		r.multiplier = min(max(r.multiplier+share*step[k], -d.ceiling), d.ceiling)
+		r.change += share * step[k]
+		addScaled(fall, share*step[k], d.response[j])
+	}
+	for j := range d.rows {
+		d.rows[j].flowMW -= fall[j]
+	}
+	if blocker >= 0 {
+		// Only rounding makes a row leave as soon as it came. Letting it try
+		// again would go round in a circle.
+		r := &d.rows[d.active[blocker]]
+		r.multiplier, r.refused = stop, share == 0 && blocker == len(d.active)-1
+	}
+	d.step, d.fall = step, fall
+	return blocker
 }
 
 // keenest returns the inactive row that would gain most from being active.

@@ -76,8 +76,6 @@ func (f finding) cause(missMW float64) string {
 	return "no feasible dispatch: " + f.words + " " + strconv.FormatFloat(missMW, 'f', max(decimals, 2), 64) + " MW"
 }
 
-var spareShare = 0.25
-
 // infeasible looks for a proof, trying the multipliers of the last update.
 func (m *market) infeasible(last map[rowKey]float64) *Infeasible {
 	if !m.probed() {
@@ -96,7 +94,7 @@ func (m *market) infeasible(last map[rowKey]float64) *Infeasible {
 	// The first proof may show a sliver of the real miss. One more round then
 	// gives the operator a figure to act on.
 	f := m.overloadedLines(weights, echoError)
-	if f.missMW > provenMissMW && (f.spareMW <= spareShare*f.missMW || heaviest >= maxMultiplier/100) {
+	if f.missMW > provenMissMW && (f.spareMW <= f.missMW/4 || heaviest >= maxMultiplier/100) {
 		return &Infeasible{f.cause(f.missMW), f.missMW, weights}
 	}
 	return nil
@@ -130,7 +128,7 @@ func (m *market) unbalancedIsland() (worst finding) {
 		if leastMW[island] > missMW {
 			missMW, words = leastMW[island], "the least that generators can produce exceeds the load by"
 		}
-		if missMW > worst.missMW {
+		if missMW -= m.rows[island].highMW; missMW > worst.missMW {
 			if len(m.roots) > 1 {
 				words = fmt.Sprintf("in the island of bus %d, %s", m.rows[island].key.root, words)
 			}
@@ -167,7 +165,7 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 			excessPerH -= dot(m.buses(p.prices, i), in.StandIn.InjectionsMW)
 			continue
 		}
-		x, reach := m.offered(nil, p, i), in.Report.Reach
+		x, reach := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i)), in.Report.Reach
 		addScaled(x, -1, reach.Prices) // lines watched since then had no price
 		if !within(tolerance, x...) {
 			return finding{}
@@ -183,14 +181,19 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 
 // blame names the branches that weigh most in a proof.
 func (m *market) blame(weights []Weight, heaviest float64) string {
-	const named = 8
+	const named = 6
 	weights = slices.DeleteFunc(slices.Clone(weights), func(w Weight) bool {
 		return w.Row < len(m.roots) || math.Abs(w.Multiplier) < heaviest/20
 	})
 	slices.SortStableFunc(weights, func(a, b Weight) int { return cmp.Compare(math.Abs(b.Multiplier), math.Abs(a.Multiplier)) })
 	var names []string
 	for _, w := range weights[:min(named, len(weights))] {
-		names = append(names, strconv.Itoa(m.rows[w.Row].key.branch))
+		key := m.rows[w.Row].key
+		if key.region == 0 {
+			names = append(names, fmt.Sprintf("%d (a tie)", key.branch))
+		} else {
+			names = append(names, fmt.Sprintf("%d (region %d)", key.branch, key.region))
+		}
 	}
 	list := strings.Join(names, ", ")
 	if len(weights) > named {

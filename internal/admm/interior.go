@@ -1,7 +1,6 @@
 package admm
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -23,16 +22,12 @@ type interior struct {
 	bundled []*bundle // see bundles
 }
 
-// newInterior factors a region's lines. The ends of its ties, and any bus whose
+// newInterior factors a valid region's lines. The ends of its ties, and any bus whose
 // ID is in promoted, become boundary buses.
 func newInterior(data *grid.Region, promoted []int) (*interior, error) {
 	n := &interior{buses: busIDs(data), lines: linesInService(data)}
 	for _, l := range n.lines {
-		from, to := n.position(l.From), n.position(l.To)
-		if from < 0 || to < 0 {
-			return nil, fmt.Errorf("branch %d ends at a bus that is not in region %d", l.ID, data.ID)
-		}
-		n.edges = append(n.edges, sparse.Edge{From: from, To: to, Weight: l.MWPerRad})
+		n.edges = append(n.edges, sparse.Edge{From: n.position(l.From), To: n.position(l.To), Weight: l.MWPerRad})
 	}
 	keep := make([]bool, len(n.buses))
 	for i := range data.Ties {
@@ -121,6 +116,16 @@ func (n *interior) spread(x, boundary []float64) []float64 {
 	}
 	n.factor.Extend(x)
 	return reduced
+}
+
+// atBoundaryMW is the total size of the equivalent injections of x, which it
+// uses up. Series capacitors can make it far larger than x's own.
+func (n *interior) atBoundaryMW(x []float64) (mw float64) {
+	n.factor.Reduce(x)
+	for _, bus := range n.factor.Kept {
+		mw += math.Abs(x[bus])
+	}
+	return mw
 }
 
 func (n *interior) flowMW(l int, angles []float64) float64 {
@@ -215,11 +220,11 @@ func breachMW(flow, low, high, shadow float64) float64 {
 }
 
 // boundMW is a branch's limit with its slack, or infinity if it has none.
-func boundMW(limitMW float64, relaxed bool) float64 {
+func boundMW(limitMW, slackMW float64) float64 {
 	if limitMW == 0 {
 		return math.Inf(1)
 	}
-	return limitMW + lineSlackMW(relaxed)
+	return limitMW + slackMW
 }
 
 // largest returns the largest size among the values of all the lists.

@@ -36,45 +36,32 @@ const (
 )
 
 // An absent region's outputs are fixed, and may pin a line at its limit or be
-// all that feeds an island. The last dispatch met those only within the
-// stopping rule, so they must give a little, or the next would be infeasible.
+// all that feeds an island. The dispatch that it left met those only within the
+// stopping rule, so they must give a little more than they did then, or the
+// next dispatch would be infeasible.
 const (
-	relaxedLineMW   = 1e-3
-	relaxedIslandMW = 2e-5
-	idleIslandMW    = 2e-7 // the imbalance allowed in any island where nothing can move
-	maxInheritedMW  = 3e-3 // a stand-in forgives an overload that it was left with, up to this
+	slackStepMW  = 2.5e-4
+	maxSlackMW   = 5e-3 // reached only by a chain of 20 overlapping absences
+	islandShare  = 0.1  // of the slack, by which an island may be out of balance
+	idleIslandMW = 2e-7 // the imbalance allowed in any island where nothing can move
 )
 
 // Runaway prices.
 const (
-	probePrice    = 1e5  // from here on, regions help to look for a proof of infeasibility
-	maxMultiplier = 1e11 // see market.ceiling
-	ceilingStep   = 30
-	provenMissMW  = 1e-6 // a smaller miss could be rounding
+	probePrice        = 1e5  // from here on, regions help to look for a proof of infeasibility
+	maxMultiplier     = 1e11 // see market.ceiling
+	maxPublishedPrice = 1e8  // a dispatch has room for only 15 digits
+	ceilingStep       = 30
+	provenMissMW      = 1e-6 // a smaller miss could be rounding
 )
 
 // Bounds on work and memory.
 const (
-	keptRounds    = 64   // reports that a region can still be answered on
+	maxLead       = 8    // rounds that are worth sending ahead of the slowest region's answer
+	keptRounds    = 256  // reports that a region can still be answered on
 	trackedRounds = 256  // rounds that Progress remembers
 	maxPasses     = 100  // over all limits, in one solve
 	rowsPerPass   = 100  // limits that a pass adds to the working set
 	maxWorkingSet = 4000 // limits
 	maxWorkers    = 8
 )
-
-// lineSlackMW is how far every line's limit gives way.
-func lineSlackMW(relaxed bool) float64 {
-	if relaxed {
-		return relaxedLineMW
-	}
-	return 0
-}
-
-// islandSlackMW is the imbalance allowed in an island where nothing can move.
-func islandSlackMW(relaxed bool) float64 {
-	if relaxed {
-		return relaxedIslandMW
-	}
-	return idleIslandMW
-}

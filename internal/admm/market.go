@@ -1,19 +1,12 @@
 package admm
 
-import (
-	"math"
-	"slices"
-
-	"tieline.dev/tieline/internal/sparse"
-)
-
 // A market is the coordinator's problem in one round: find a multiplier for
 // each row such that, at the prices they imply, the regions' linear models keep
 // every row within its bounds, and at a bound wherever its multiplier is not 0.
 type market struct {
 	*network
 	in      []Input
-	relaxed bool
+	slackMW float64
 	// At a multiplier of ceiling, a row gives way, so that every market clears.
 	// It rises only as fast as prices do: far above them, the linear models
 	// would promise absurd outputs, and thousands of lines would bind.
@@ -38,36 +31,33 @@ type row struct {
 // and goes by the ID of its root bus.
 type rowKey struct{ region, branch, root int }
 
-// A point is a candidate solution of a market, and how far it is from balance.
-type point struct {
-	multipliers    []float64 // by row
-	prices, angles []float64 // by bus
-
-	supplyMW []float64 // each bus's injection at those prices
-	localMW  []float64 // by row: the part of its flow that does not follow from angles
-}
-
 func newMarket(n *network, in []Input) *market {
-	m := &market{network: n, in: in, relaxed: slices.ContainsFunc(in, func(in Input) bool { return in.StandIn != nil })}
+	m := &market{network: n, in: in}
+	for i := range in {
+		if s := in[i].StandIn; s != nil {
+			m.slackMW = min(max(m.slackMW, s.SlackMW+slackStepMW), maxSlackMW)
+		}
+	}
 	m.ceiling = min(max(probePrice, ceilingStep*m.echo(func(r *Report) float64 { return r.Peak })), maxMultiplier)
 	m.rows = make([]row, 0, len(n.roots)+len(n.ties)+8*len(in))
 	for island, movable := range m.movableIslands() {
-		r := row{key: rowKey{root: n.busID(n.roots[island])}, input: n.owner(n.roots[island])}
+		root, bound := n.roots[island], islandShare*m.slackMW
 		if !movable { // no price could remove rounding here, so none is set for it
-			r.lowMW, r.highMW = -islandSlackMW(m.relaxed), islandSlackMW(m.relaxed)
+			bound = max(bound, idleIslandMW)
 		}
+		r := row{key: rowKey{root: n.busID(root)}, input: n.owner(root), lowMW: -bound, highMW: bound}
 		m.rows = append(m.rows, r)
 	}
 	for i := range n.ties {
 		t := &n.ties[i]
-		bound := boundMW(t.LimitMW, m.relaxed)
+		bound := boundMW(t.LimitMW, m.slackMW)
 		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0})
 	}
-	slack := lineSlackMW(m.relaxed)
 	for i := range in {
 		m.firstLine = append(m.firstLine, len(m.rows))
 		for _, l := range in[i].lines() {
-			m.rows = append(m.rows, row{rowKey{region: in[i].Region, branch: l.Branch}, i, l.LowMW - slack, l.HighMW + slack, 0, l.Terms, n.start[i]})
+			key := rowKey{region: in[i].Region, branch: l.Branch}
+			m.rows = append(m.rows, row{key, i, l.LowMW - m.slackMW, l.HighMW + m.slackMW, 0, l.Terms, n.start[i]})
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))
@@ -109,159 +99,3 @@ func (m *market) buses(list []float64, i int) []float64 { return list[m.start[i]
 
 // lines returns region i's part of a list by row.
 func (m *market) lines(list []float64, i int) []float64 { return list[m.firstLine[i]:m.firstLine[i+1]] }
-
-func (m *market) newPoint() *point {
-	buses, rows := len(m.island), len(m.rows)
-	return &point{multipliers: make([]float64, rows), prices: make([]float64, buses), angles: make([]float64, buses),
-		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
-}
-
-// offered appends to x the prices that region i's model is a function of.
-func (m *market) offered(x []float64, p *point, i int) []float64 {
-	x = append(x, m.buses(p.prices, i)...)
-	for _, shadow := range m.lines(p.multipliers, i) {
-		x = append(x, -shadow)
-	}
-	return x
-}
-
-// supply evaluates every region's model at the point's prices.
-func (m *market) supply(p *point) {
-	var x, mw []float64
-	for i, in := range m.in {
-		if in.StandIn != nil {
-			copy(m.buses(p.supplyMW, i), in.StandIn.InjectionsMW)
-			continue
-		}
-		x, mw = m.offered(x[:0], p, i), append(mw[:0], in.Report.BaseMW...)
-		for _, v := range in.Report.Slopes {
-			skip := len(x) - len(v)
-			addScaled(mw[skip:], dot(v, x[skip:]), v)
-		}
-		copy(m.lines(p.localMW, i), mw[copy(m.buses(p.supplyMW, i), mw):])
-	}
-	clear(p.localMW[:len(m.roots)])
-	for bus, shiftMW := range m.shiftMW {
-		p.supplyMW[bus] += shiftMW
-		p.localMW[m.island[bus]] += p.supplyMW[bus]
-	}
-}
-
-// flowMW is the value of row j: an island's surplus, or a branch's flow.
-func (m *market) flowMW(p *point, j int) float64 {
-	r := &m.rows[j]
-	return flowOf(r.terms, p.angles[r.start:]) + r.shiftMW + p.localMW[j]
-}
-
-// breachMW is how far row j is from where its multiplier says it should be.
-// At the ceiling, a row is allowed past its bound.
-func (m *market) breachMW(p *point, j int) float64 {
-	r, flow, multiplier := &m.rows[j], m.flowMW(p, j), p.multipliers[j]
-	if multiplier == m.ceiling && flow > r.highMW || multiplier == -m.ceiling && flow < r.lowMW {
-		return 0
-	}
-	return breachMW(flow, r.lowMW, r.highMW, multiplier)
-}
-
-// mismatchMW returns what is left at each bus once the angles' flows are gone.
-func (m *market) mismatchMW(p *point) []float64 {
-	x := slices.Clone(p.supplyMW)
-	sparse.Drain(x, m.edges, p.angles)
-	return x
-}
-
-// strain is mismatchMW's twin for prices: it is zero at every bus if and only
-// if they follow from the shadow prices.
-func (m *market) strain(p *point) []float64 {
-	x := m.pull(p.multipliers)
-	sparse.Drain(x, m.edges, p.prices)
-	return x
-}
-
-// pull returns how hard the lines' multipliers pull on each bus's price.
-func (m *market) pull(multipliers []float64) []float64 {
-	x := make([]float64, len(m.island))
-	for j, shadow := range multipliers {
-		if r := &m.rows[j]; shadow != 0 {
-			pullOn(x[r.start:], r.terms, shadow)
-		}
-	}
-	return x
-}
-
-// reprice makes the point's prices follow from its multipliers. It solves for
-// the correction, twice, which is iterative refinement.
-func (m *market) reprice(p *point) {
-	atRoots := make([]float64, len(m.roots))
-	for range 2 {
-		for island, root := range m.roots {
-			atRoots[island] = -p.multipliers[island] - p.prices[root]
-		}
-		x := m.strain(p)
-		m.factor.Solve(x, atRoots)
-		addScaled(p.prices, 1, x)
-	}
-	m.pinRoots(p)
-}
-
-// nudge moves the prices by a small change of the multipliers. reprice would
-// round them afresh, and a steep supply line turns that 14th digit into watts.
-func (m *market) nudge(p *point, change []float64) {
-	x, atRoots := m.pull(change), make([]float64, len(m.roots))
-	addScaled(atRoots, -1, change[:len(m.roots)])
-	m.factor.Solve(x, atRoots)
-	addScaled(p.prices, 1, x)
-	m.pinRoots(p)
-}
-
-func (m *market) pinRoots(p *point) {
-	for island, root := range m.roots {
-		p.prices[root] = -p.multipliers[island]
-	}
-}
-
-// flow makes the point's supplies and angles follow from its prices.
-func (m *market) flow(p *point) {
-	m.supply(p)
-	x := m.mismatchMW(p)
-	m.factor.Solve(x, nil)
-	addScaled(p.angles, 1, x)
-}
-
-// errorMW is what a point leaves over that no region could see for itself: the
-// worst region's mismatch, plus any breach beyond the stopping rule's.
-func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
-	regionMW, rowMW := make([]float64, len(m.in)), 0.0
-	for i := range m.in {
-		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
-			mw := math.Abs(mismatchMW[bus])
-			if island := m.island[bus]; m.roots[island] == bus {
-				mw = max(0, mw-m.rows[island].highMW)
-			}
-			regionMW[i] += mw
-		}
-	}
-	for j := len(m.roots); j < len(m.rows); j++ {
-		r := &m.rows[j]
-		rowMW = max(rowMW, breachMW(m.flowMW(p, j), r.lowMW, r.highMW, p.multipliers[j])-settledOverloadMW)
-	}
-	return min(largest(regionMW)+rowMW, maxMW)
-}
-
-// update cuts a point into slices.
-func (m *market) update(p *point) *Update {
-	u, signals := &Update{make([]Slice, len(m.in))}, m.signals(p, m.mismatchMW(p))
-	for i, e := range m.equivalents {
-		u.Slices[i] = Slice{own(m.buses(p.prices, i)), own(m.buses(p.angles, i)),
-			own(make([]float64, len(e.Ties))), own(m.lines(p.multipliers, i)), signals}
-	}
-	for k := range m.ties {
-		for _, end := range m.ties[k].ends {
-			u.Slices[end.input].TieShadows[end.position] = p.multipliers[len(m.roots)+k]
-		}
-	}
-	return u
-}
-
-// own copies a list as decoding would give it: nil if empty.
-func own(list []float64) []float64 { return append([]float64(nil), list...) }

@@ -91,7 +91,7 @@ type Signals struct {
 	ErrorMW float64 // what the coordinator's own solve left over, in the worst region
 	Peak    float64 // the largest multiplier; once it runs away, regions report their Reach
 	Closing bool    // this round may be the last, so settled regions may show their results
-	Relaxed bool    // a region is absent, so every limit gives way by a kilowatt
+	SlackMW float64 // by how much every limit gives way; 0 unless a region is absent
 }
 
 // An Input is what the coordinator holds of one region: an Equivalent and a
@@ -195,7 +195,7 @@ func (s *Slice) Code(c *wire.Coder) {
 	c.Float(&s.Eps)
 	c.Float(&s.Peak)
 	c.Bool(&s.Closing)
-	c.Bool(&s.Relaxed)
+	codeMostlyZero(c, &s.SlackMW)
 }
 
 // Code implements wire.Value.

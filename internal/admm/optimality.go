@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/sparse"
 )
 
 // What a region tolerates in a dispatch that it signs. Each is a small multiple
@@ -33,17 +32,14 @@ const (
 // not. A tie to any other counts as open.
 func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
 	b := &own.Boundary
-	if err := errors.Join(validateData(data), own.Outputs.Validate(), b.Validate()); err != nil {
+	if err := errors.Join(data.Validate(), own.Outputs.Validate(), b.Validate()); err != nil {
 		return err
 	}
 	n, err := newInterior(data, b.Buses)
 	if err != nil {
 		return err
 	}
-	units, err := unitsOf(data, n)
-	if err != nil {
-		return err
-	}
+	units := unitsOf(data, n)
 	lines, shadows := make([]int, len(b.Binding)), make([]float64, len(b.Binding))
 	for i, c := range b.Binding {
 		l, ok := n.line(c.Branch)
@@ -73,12 +69,14 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 			return err
 		}
 		if angles[u.bus] += mw; mw != u.MinMW && mw != u.MaxMW {
-			roundingMW += step / 2
+			x := make([]float64, len(angles))
+			x[u.bus] = step / 2
+			roundingMW += n.atBoundaryMW(x)
 		}
 	}
 	injectionsMW := n.spread(angles, b.Angles)
 	for l, line := range n.lines {
-		bound := boundMW(line.LimitMW, b.Relaxed)
+		bound := boundMW(line.LimitMW, b.SlackMW)
 		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
 			return err
 		}
@@ -95,7 +93,7 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 	if !own.isOf(&s.Equivalent) {
 		return errors.New("the boundary values do not list the stand-in's buses and ties")
 	}
-	pull, priced, slack := make([]float64, len(own.Buses)), 0, lineSlackMW(own.Relaxed)
+	pull, priced, slack := make([]float64, len(own.Buses)), 0, own.SlackMW
 	for _, g := range s.Guards {
 		shadow := own.shadow(g.Branch)
 		if err := checkLimit(g.Branch, flowOf(g.Terms, own.Angles), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
@@ -164,83 +162,4 @@ func checkLimit(branch int, flowMW, lowMW, highMW, shadow float64) error {
 		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, breach)
 	}
 	return nil
-}
-
-// checkBorder checks the ties, and that both power and prices balance at each
-// boundary bus. surplusMW and pull come from inside the region, and are used up.
-func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, roundingMW float64, neighbours map[int]*Boundary) error {
-	sparse.Drain(surplusMW, links, b.Angles)
-	sparse.Drain(pull, links, b.Prices)
-	stiffness, dear := stiffnessOf(links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))
-	for _, l := range b.Binding {
-		dear = max(dear, math.Abs(l.Shadow)/ordinaryPrice)
-	}
-	for i := range b.Ties {
-		tie, far, farBus, err := b.acrossTie(i, neighbours)
-		if err != nil {
-			return err
-		}
-		if !tie.InService {
-			continue
-		}
-		bus, isFrom := ownEnd(b.Buses, &b.Ties[i])
-		outward := -1.0
-		if isFrom {
-			outward = 1
-		}
-		exportMW := tie.MWPerRad*(b.Angles[bus]-far.Angles[farBus]) + outward*tie.ShiftMW
-		bound := boundMW(tie.LimitMW, b.Relaxed)
-		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i]); err != nil {
-			return err
-		}
-		surplusMW[bus] -= exportMW
-		pull[bus] -= tie.MWPerRad * (b.Prices[bus] - far.Prices[farBus] + outward*b.TieShadows[i])
-		stiffness[bus] += math.Abs(tie.MWPerRad)
-	}
-	mismatchMW := 0.0
-	for bus, id := range b.Buses {
-		mismatchMW += math.Abs(surplusMW[bus])
-		// An island's root, whose angle is zero, gathers the rounding of all its
-		// other buses. Its equation follows from theirs.
-		tolerance := signedStrain * dear * (stiffness[bus] + 100)
-		if b.Angles[bus] == 0 {
-			tolerance *= 1e4
-		}
-		if !within(tolerance, pull[bus]) {
-			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)
-		}
-	}
-	if !within(signedMismatchMW+roundingMW+islandSlackMW(b.Relaxed), mismatchMW) {
-		return fmt.Errorf("the region's boundary buses are out of balance by %.3g MW", mismatchMW)
-	}
-	return nil
-}
-
-// stiffnessOf sums the sizes of the weights at each of n nodes.
-func stiffnessOf(edges []sparse.Edge, n int) []float64 {
-	stiffness := make([]float64, n)
-	for _, e := range edges {
-		stiffness[e.From] += math.Abs(e.Weight)
-		stiffness[e.To] += math.Abs(e.Weight)
-	}
-	return stiffness
-}
-
-// acrossTie returns b's i-th tie as both ends have it, and its far end.
-func (b *Boundary) acrossTie(i int, neighbours map[int]*Boundary) (tie grid.Branch, far *Boundary, farBus int, err error) {
-	own, shadow := &b.Ties[i], 0.0
-	if far = neighbours[own.Neighbour]; far != nil {
-		if err := far.Validate(); err != nil {
-			return tie, nil, 0, fmt.Errorf("region %d: %w", own.Neighbour, err)
-		}
-		if j, ok := findTie(far.Ties, own.ID); ok {
-			tie, err = joinTie(b.Region, own, far.Region, &far.Ties[j])
-			farBus, _ = ownEnd(far.Buses, &far.Ties[j])
-			shadow = far.TieShadows[j]
-		}
-	}
-	if err == nil && (shadow != b.TieShadows[i] || shadow != 0 && !tie.InService || far != nil && far.Relaxed != b.Relaxed) {
-		err = fmt.Errorf("tie %d is priced though open, or its two ends were told different things", own.ID)
-	}
-	return tie, far, farBus, err
 }

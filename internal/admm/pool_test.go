@@ -26,9 +26,9 @@ type testPool struct {
 
 	absent    map[int]bool
 	minRounds uint32
-	unjudged  bool
 	lateness  func(region int, round uint32) int // ticks by which an answer is late
 	before    func(iv *interval)                 // runs before each solve
+	judge     func(data []*grid.Region)          // adapts the data for the independent check
 	observe   func(iv *interval, u *Update)      // sees each update before the regions do
 }
 
@@ -225,8 +225,10 @@ func (iv *interval) finish() (err error) {
 			return fmt.Errorf("region %d will not sign: %w", in.Region, err)
 		}
 	}
-	if iv.unjudged {
-	} else if len(iv.absent) > 0 {
+	if iv.judge != nil {
+		iv.judge(judged)
+	}
+	if len(iv.absent) > 0 {
 		err = gridtest.CheckFeasible(judged, iv.dispatch.MW)
 	} else {
 		err = gridtest.CheckOptimal(judged, iv.dispatch)

@@ -15,6 +15,7 @@ type Progress struct {
 // A trail is what has been heard from one region.
 type trail struct {
 	newest  uint32
+	opened  uint32   // the round in which its opening report came
 	report  *Report  // of that round
 	fresh   bool     // no update has used that report yet
 	settled []uint32 // the latest rounds that it settled in, ascending
@@ -47,7 +48,7 @@ func (p *Progress) Heard(region int, round uint32, r *Report) {
 		return
 	}
 	if round == 0 {
-		t.settled = nil
+		t.settled, t.opened = nil, p.issued
 	}
 	if round == 0 || round > t.newest {
 		t.newest, t.report, t.fresh = round, r, true
@@ -95,10 +96,10 @@ func (p *Progress) allSettled(round uint32) bool {
 func (p *Progress) Worthwhile() bool {
 	behind, news, probing := false, false, false
 	for _, t := range p.regions {
-		if t.report == nil {
+		if t.report == nil || max(t.newest, t.opened)+maxLead <= p.issued {
 			return false
 		}
-		behind = behind || t.newest < p.issued
+		behind = behind || max(t.newest, t.opened) < p.issued
 		news = news || t.fresh && !t.report.Settled()
 		probing = probing || t.report.Reach != nil
 	}

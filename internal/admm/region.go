@@ -9,13 +9,6 @@ import (
 	"tieline.dev/tieline/internal/grid"
 )
 
-// Which of its lines a region asks the coordinator to watch.
-var (
-	watchLoading    = 0.9 // of a line's limit
-	keepLoading     = 0.9
-	newLinesAtLeast = 20 // a round may add this many, or one for every 20 buses
-)
-
 // A Region is one operator's side of the optimisation. One goroutine at a time
 // may use it. What it returns is never modified afterwards.
 type Region struct {
@@ -33,9 +26,9 @@ type state struct {
 	round    uint32
 	steps    int // since the interval opened, along the reports that led here
 	supplies []supply
-	watching int
+	steepest float64 // see easeSlopes
+	report   *Report
 	slice    *Slice // the one answered; nil in the opening state
-	settled  bool
 }
 
 type watched struct {
@@ -59,24 +52,24 @@ func NewRegion() *Region { return &Region{} }
 // branches are unchanged. The caller must not modify data during the interval.
 func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
 	r.states, r.watch = nil, nil
-	err := validateData(data)
-	if err == nil && (r.interior == nil || !r.interior.describes(data)) {
-		r.interior, err = newInterior(data, nil)
+	if err := data.Validate(); err != nil {
+		return nil, nil, err
 	}
-	if err == nil {
-		r.units, err = unitsOf(data, r.interior)
+	var err error
+	if r.interior == nil || !r.interior.describes(data) {
+		r.interior, err = newInterior(data, nil)
 	}
 	if err != nil {
 		r.interior = nil
 		return nil, nil, fmt.Errorf("region %d: %w", data.ID, err)
 	}
-	r.data, r.idle = data, r.interior.withdrawals(data)
+	r.data, r.units, r.idle = data, unitsOf(data, r.interior), r.interior.withdrawals(data)
 
 	start, eps := &memory{}, coldEps
 	if r.kept != nil {
 		start, eps = r.kept, warmEps
 	}
-	s := &state{supplies: make([]supply, len(r.units))}
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
 	for i := range r.units {
 		s.supplies[i] = r.units[i].warm(start.supplies[r.units[i].ID])
 	}
@@ -88,18 +81,13 @@ func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
 	return r.interior.equivalent, r.report(s, eps), nil
 }
 
-func unitsOf(data *grid.Region, n *interior) ([]unit, error) {
-	var units []unit
+func unitsOf(data *grid.Region, n *interior) (units []unit) {
 	for _, g := range data.Gens {
-		bus := n.position(g.Bus)
-		if bus < 0 {
-			return nil, fmt.Errorf("generator %d is at bus %d, which is not in the region", g.ID, g.Bus)
-		}
 		if g.InService {
-			units = append(units, newUnit(g, bus))
+			units = append(units, newUnit(g, n.position(g.Bus)))
 		}
 	}
-	return units, nil
+	return units
 }
 
 // Step answers the update of a round, which the coordinator computed from this
@@ -114,34 +102,70 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	if round <= r.states[len(r.states)-1].round {
 		return nil, errors.New("rounds must move forward")
 	}
-	if err := slice.validate(r.interior.equivalent, from.watching); err != nil {
+	if err := slice.validate(r.interior.equivalent, len(from.report.Watched)); err != nil {
 		return nil, err
 	}
 	prices := r.prices(slice)
-	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
-	pace, residuals := newPace(slice, next.steps, prices), &Residuals{MismatchMW: slice.ErrorMW}
-	for i, s := range from.supplies {
-		if u := &r.units[i]; u.movable() {
-			next.supplies[i] = u.step(s, prices[u.bus], pace)
-			gapMW := next.supplies[i].mw - s.scheduled(prices[u.bus])
-			residuals.MismatchMW += math.Abs(gapMW)
-			residuals.Energy += gapMW * gapMW / s.slope
-			residuals.Price = max(residuals.Price, math.Abs(next.supplies[i].price-prices[u.bus]))
-		}
-	}
-	residuals.Price /= min(pace.dearness, maxPriceLeeway) * roundingOf(prices)
+	next, residuals := r.slide(from, slice, prices)
+	next.round = round
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(prices[u.bus]) })
-	r.interior.spread(angles, slice.Angles)
+	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
+	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.Angles), promisedMW))
+	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
+	// grow there. Both must be small.
+	_, boundaryMW := r.powerFlow(next)
+	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW)) + slice.ErrorMW
 	residuals.OverloadMW = r.inspectLines(angles, slice)
 
 	report := r.report(next, slice.Eps)
 	report.Peak, report.Residuals = slice.Peak, residuals
-	next.settled = report.Settled()
 	if slice.Peak >= probePrice {
 		report.Reach = r.reach(next, prices)
 	}
 	r.forget(from)
 	return report, nil
+}
+
+// slide moves every generator from its supply line back onto its offer curve,
+// and measures how far that was.
+func (r *Region) slide(from *state, slice *Slice, prices []float64) (*state, *Residuals) {
+	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
+	pace, x := newPace(slice, next.steps, prices), &Residuals{}
+	for i, s := range from.supplies {
+		if u := &r.units[i]; u.movable() {
+			next.supplies[i] = u.step(s, prices[u.bus], pace)
+			gapMW := next.supplies[i].mw - s.scheduled(prices[u.bus])
+			x.MismatchMW += math.Abs(gapMW)
+			x.Energy += gapMW * gapMW / s.slope
+			x.Price = max(x.Price, math.Abs(next.supplies[i].price-prices[u.bus]))
+		}
+	}
+	x.Price /= min(pace.dearness, maxPriceLeeway) * roundingOf(prices)
+	return next, x
+}
+
+// easeSlopes caps a new state's slopes if those of the last magnified rounding
+// so much (noiseMW) that the region could never settle.
+func (s *state) easeSlopes(from *state, noiseMW float64) {
+	s.steepest = min(2*from.steepest, steepest)
+	if excess := noiseMW / (settledMismatchMW / 4); excess > 1 {
+		used := 0.0
+		for _, old := range from.supplies {
+			used = max(used, old.slope)
+		}
+		s.steepest = max(used/excess, steepest/1e3)
+	}
+	for i := range s.supplies {
+		s.supplies[i].slope = min(s.supplies[i].slope, s.steepest)
+	}
+}
+
+// distanceMW sums the differences between a and the start of b.
+func distanceMW(a, b []float64) (mw float64) {
+	for i := range a {
+		mw += math.Abs(a[i] - b[i])
+	}
+	return mw
 }
 
 // Settled reports whether the round that r answers may be the last, as far as
@@ -164,7 +188,7 @@ func (r *Region) Keep(round uint32) {
 	}
 	angles, _ := r.powerFlow(s)
 	for l, line := range r.interior.lines {
-		if line.LimitMW > 0 && math.Abs(r.interior.flowMW(l, angles)) > keepLoading*line.LimitMW {
+		if line.LimitMW > 0 && math.Abs(r.interior.flowMW(l, angles)) > watchLoading*line.LimitMW {
 			r.kept.loaded = append(r.kept.loaded, line.ID)
 		}
 	}

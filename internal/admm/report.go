@@ -8,11 +8,15 @@ import (
 	"tieline.dev/tieline/internal/sparse"
 )
 
+// A region asks the coordinator to watch a line that is nearly full, so that it
+// is known before it is overloaded. That costs the coordinator next to nothing.
+const (
+	watchLoading    = 0.9 // of the line's limit
+	newLinesAtLeast = 20  // a round may add this many, or one for every 20 buses
+)
+
 // report sums a state's supply lines at the boundary, and records the state.
 func (r *Region) report(s *state, eps float64) *Report {
-	s.watching = len(r.watch)
-	r.states = append(r.states, s)
-
 	angles := r.injections(s, func(_ *unit, s supply) float64 { return s.scheduled(0) })
 	report := &Report{BaseMW: r.interior.spread(angles, nil), Eps: eps}
 	for _, w := range r.watch {
@@ -37,7 +41,27 @@ func (r *Region) report(s *state, eps float64) *Report {
 			report.Slopes = append(report.Slopes, row)
 		}
 	}
+	s.report, r.states = report, append(r.states, s)
 	return report
+}
+
+// offered appends to x the prices that a region's model is a function of.
+func offered(x, prices, lineShadows []float64) []float64 {
+	x = append(x, prices...)
+	for _, shadow := range lineShadows {
+		x = append(x, -shadow)
+	}
+	return x
+}
+
+// at evaluates the model at those prices, reusing the memory of mw.
+func (r *Report) at(x, mw []float64) []float64 {
+	mw = append(mw[:0], r.BaseMW...)
+	for _, v := range r.Slopes {
+		skip := len(x) - len(v)
+		addScaled(mw[skip:], dot(v, x[skip:]), v)
+	}
+	return mw
 }
 
 // footprint is what an injection at a bus adds to each entry of a report.
@@ -69,10 +93,10 @@ func (r *Region) inspectLines(angles []float64, slice *Slice) (worstMW float64) 
 			shadows[w.line] = slice.LineShadows[i]
 		}
 	}
-	loading := func(l int) float64 { return math.Abs(n.flowMW(l, angles)) / boundMW(n.lines[l].LimitMW, slice.Relaxed) }
+	loading := func(l int) float64 { return math.Abs(n.flowMW(l, angles)) / boundMW(n.lines[l].LimitMW, slice.SlackMW) }
 	var loaded []int
 	for l, line := range n.lines {
-		bound := boundMW(line.LimitMW, slice.Relaxed)
+		bound := boundMW(line.LimitMW, slice.SlackMW)
 		worstMW = max(worstMW, breachMW(n.flowMW(l, angles), -bound, bound, shadows[l]))
 		if !isWatched[l] && loading(l) > watchLoading {
 			loaded = append(loaded, l)
@@ -90,9 +114,8 @@ func (r *Region) inspectLines(angles []float64, slice *Slice) (worstMW float64) 
 // generator runs flat out where the price is positive, and least where not.
 func (r *Region) reach(s *state, prices []float64) *Reach {
 	n := r.interior
-	reach := &Reach{Prices: slices.Clone(s.slice.Prices)}
+	reach := &Reach{Prices: offered(nil, s.slice.Prices, s.slice.LineShadows)}
 	for i, shadow := range s.slice.LineShadows {
-		reach.Prices = append(reach.Prices, -shadow)
 		reach.PerH -= shadow * n.lines[r.watch[i].line].ShiftMW
 	}
 	for bus, mw := range r.idle {

@@ -24,9 +24,9 @@ type Boundary struct {
 	Ties       []grid.Tie   // as this region lists them
 	TieShadows []float64    // one for each
 	Binding    []Constraint // the region's own lines that have a shadow price, ascending
-	// Relaxed says that limits gave way because some region is absent. Whoever
-	// signs a dispatch with nobody absent must insist that it is false.
-	Relaxed bool
+	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch
+	// with nobody absent must insist that it is 0.
+	SlackMW float64
 }
 
 // Code implements wire.Value.
@@ -47,7 +47,7 @@ func (b *Boundary) Code(c *wire.Coder) {
 		wire.Uint(c, &l.Branch)
 		c.Float(&l.Shadow)
 	})
-	c.Bool(&b.Relaxed)
+	codeMostlyZero(c, &b.SlackMW)
 }
 
 // Validate checks boundary values from a sender who may be hostile.
@@ -57,7 +57,7 @@ func (b *Boundary) Validate() error {
 	}
 	ok := len(b.Angles) == len(b.Buses) && len(b.Prices) == len(b.Buses) && len(b.TieShadows) == len(b.Ties) &&
 		within(maxAngle, b.Angles...) && within(maxPrice, b.Prices...) && within(maxMultiplier, b.TieShadows...) &&
-		ascending(b.Binding, func(l Constraint) int { return l.Branch })
+		validSlack(b.SlackMW) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
 	for _, l := range b.Binding {
 		ok = ok && l.Shadow != 0 && within(maxMultiplier, l.Shadow)
 	}
@@ -73,13 +73,13 @@ func (b *Boundary) Validate() error {
 func (b *Boundary) Matches(e *Equivalent, s *Slice) bool {
 	return b.Region == e.Region && slices.Equal(b.Buses, e.Buses) && slices.Equal(b.Ties, e.Ties) &&
 		slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
-		slices.Equal(b.TieShadows, s.TieShadows) && b.Relaxed == s.Relaxed
+		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW
 }
 
 // newBoundary reads a valid slice, whose lines have the IDs that branch gives.
 func newBoundary(e *Equivalent, s *Slice, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
-		Ties: e.Ties, TieShadows: s.TieShadows, Relaxed: s.Relaxed}
+		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW}
 	for i, shadow := range s.LineShadows {
 		if shadow != 0 {
 			b.Binding = append(b.Binding, Constraint{branch(i), shadow})
@@ -119,7 +119,7 @@ func (b *Boundary) Constraints() []Constraint {
 // trace out its offers.
 func (r *Region) Result(round uint32) (*Result, *StandIn, bool) {
 	s := r.state(round)
-	if s == nil || !s.settled || !s.slice.Closing {
+	if s == nil || !s.report.Settled() || !s.slice.Closing {
 		return nil, nil, false
 	}
 	b := newBoundary(r.interior.equivalent, s.slice, func(i int) int { return r.watch[i].limit.Branch })

@@ -3,7 +3,7 @@ package admm
 import "slices"
 
 // closingEnergy is the mean energy below which a round may be the last.
-var closingEnergy = 1e-3
+const closingEnergy = 1e-3
 
 // echo returns the median of a value that reports echo, or 0 if there are
 // none. That is the previous update's value, whatever a few late or hostile
@@ -26,12 +26,15 @@ func (m *market) echo(value func(*Report) float64) float64 {
 // sums, quotients and comparisons alone, which every processor rounds alike, so
 // a witness can insist on the exact values.
 func (m *market) signals(p *point, mismatchMW []float64) Signals {
-	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), Relaxed: m.relaxed}
+	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), SlackMW: m.slackMW}
 	s.Eps = max(m.echo(func(r *Report) float64 { return r.Eps }), leastEps)
 	energy, movable, answered := 0.0, 0, false
 	for _, in := range m.in {
 		if in.Report != nil && in.Report.Residuals != nil {
-			energy, movable, answered = energy+in.Report.Residuals.Energy, movable+in.Report.Movable, true
+			// A region can hold up the closing only by being seen not to settle.
+			if movable, answered = movable+in.Report.Movable, true; !in.Report.Settled() {
+				energy += in.Report.Residuals.Energy
+			}
 		}
 	}
 	if answered {

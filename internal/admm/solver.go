@@ -25,6 +25,8 @@ type Failure struct {
 
 func (f *Failure) Error() string { return fmt.Sprintf("%s (look at regions %v)", f.Cause, f.Suspects) }
 
+var errInputs = errors.New("inputs must be ascending by region, each with its own equivalent and report, or its stand-in")
+
 // NewSolver returns a solver with empty caches.
 func NewSolver() *Solver { return &Solver{} }
 
@@ -33,7 +35,7 @@ func (s *Solver) market(in []Input) (*market, error) {
 		x := &in[i]
 		if (x.StandIn == nil) == (x.Report == nil) || x.equivalent() == nil || x.equivalent().Region != x.Region ||
 			i > 0 && x.Region <= in[i-1].Region {
-			return nil, errors.New("inputs must be ascending by region, each with its own equivalent and report, or its stand-in")
+			return nil, errInputs
 		}
 	}
 	if s.network == nil || !s.network.describes(in) {

@@ -15,7 +15,8 @@ type StandIn struct {
 	// Guards bound the boundary's angles so that every line of the region stays
 	// within its limit. They are ascending by Branch. A line is left out if
 	// those angles cannot move its flow, or if another would always bind first.
-	Guards []Limit
+	Guards  []Limit
+	SlackMW float64 // that of the dispatch that it was left by
 }
 
 // Code implements wire.Value.
@@ -23,6 +24,7 @@ func (s *StandIn) Code(c *wire.Coder) {
 	s.Equivalent.Code(c)
 	c.Floats(&s.InjectionsMW)
 	wire.List(c, &s.Guards, maxGuards)
+	codeMostlyZero(c, &s.SlackMW)
 }
 
 // Boundary returns the absent region's boundary values under its slice.
@@ -93,28 +95,39 @@ func proportion(a, b []Term) (ratio float64, ok bool) {
 func (r *Region) standIn(s *state) *StandIn {
 	n := r.interior
 	angles, injectionsMW := r.powerFlow(s)
-	standIn := &StandIn{Equivalent: *n.equivalent, InjectionsMW: injectionsMW}
+	standIn := &StandIn{Equivalent: *n.equivalent, InjectionsMW: injectionsMW, SlackMW: s.slice.SlackMW}
 	for _, b := range n.bundles() {
-		var up, down Limit // the first to bind as the bundle's flow rises, and falls
-		highest, lowest := math.Inf(1), math.Inf(-1)
-		for _, l := range b.lines {
-			flowMW, limitMW := n.flowMW(l.line, angles), n.lines[l.line].LimitMW
-			limitMW = min(max(limitMW, math.Abs(flowMW)), limitMW+maxInheritedMW)
-			localMW := flowMW - flowOf(l.terms, s.slice.Angles)
-			guard := Limit{n.lines[l.line].ID, -limitMW - localMW, limitMW - localMW, l.terms}
-			// Guards are used with slack, so that is how they are compared.
-			from, to := (guard.LowMW-relaxedLineMW)/l.ratio, (guard.HighMW+relaxedLineMW)/l.ratio
-			if high := max(from, to); high < highest {
-				up, highest = guard, high
-			}
-			if low := min(from, to); low > lowest {
-				down, lowest = guard, low
-			}
+		guards := make([]Limit, len(b.lines))
+		for i, l := range b.lines {
+			line, localMW := n.lines[l.line], n.flowMW(l.line, angles)-flowOf(l.terms, s.slice.Angles)
+			guards[i] = Limit{line.ID, -line.LimitMW - localMW, line.LimitMW - localMW, l.terms}
 		}
-		if standIn.Guards = append(standIn.Guards, up); down.Branch != up.Branch {
-			standIn.Guards = append(standIn.Guards, down)
+		up, down := b.firstToBind(guards, 1), b.firstToBind(guards, -1)
+		for i, guard := range guards {
+			if up[i] || down[i] {
+				standIn.Guards = append(standIn.Guards, guard)
+			}
 		}
 	}
 	slices.SortFunc(standIn.Guards, func(a, b Limit) int { return a.Branch - b.Branch })
 	return standIn
+}
+
+// firstToBind marks the guards that could be the first to bind as the bundle's
+// flow moves one way, whatever slack they are later given.
+func (b *bundle) firstToBind(guards []Limit, way float64) []bool {
+	at := func(i int, slackMW float64) float64 {
+		ratio := way * b.lines[i].ratio
+		return max((guards[i].LowMW-slackMW)/ratio, (guards[i].HighMW+slackMW)/ratio)
+	}
+	first, marked := 0, make([]bool, len(guards))
+	for i := range guards {
+		if at(i, maxSlackMW) < at(first, maxSlackMW) {
+			first = i
+		}
+	}
+	for i := range guards {
+		marked[i] = i == first || at(i, 0) < at(first, 0)
+	}
+	return marked
 }

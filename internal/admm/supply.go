@@ -8,7 +8,7 @@ import (
 
 // How generators choose their slopes, which are in MW per $/MWh. The values
 // are from a search over many grids; none is delicate.
-var (
+const (
 	neutralSweep = 7.0    // $/MWh over which a neutral line sweeps a generator's range
 	neutralMW    = 3000.0 // larger ranges count as this much
 	marginalGain = 8.0    // a marginal generator is at least this much steeper than neutral

@@ -46,6 +46,8 @@ func ownEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 	return to, false
 }
 
+func validSlack(mw float64) bool { return mw >= 0 && mw <= maxSlackMW }
+
 func validBranch(b *grid.Branch) bool {
 	return within(maxMWPerRad, b.MWPerRad, b.ShiftMW, b.LimitMW) && b.LimitMW >= 0 &&
 		(!b.InService || math.Abs(b.MWPerRad) >= 1/maxMWPerRad)
@@ -146,8 +148,8 @@ func (s *StandIn) Validate() error {
 	if err := s.Equivalent.Validate(); err != nil {
 		return err
 	}
-	if len(s.InjectionsMW) != len(s.Equivalent.Buses) || !within(maxMWPerRad, s.InjectionsMW...) {
-		return errors.New("a stand-in needs one sane injection for each boundary bus")
+	if len(s.InjectionsMW) != len(s.Equivalent.Buses) || !within(maxMWPerRad, s.InjectionsMW...) || !validSlack(s.SlackMW) {
+		return errors.New("a stand-in needs one sane injection for each boundary bus, and a slack of a few kW at most")
 	}
 	if len(s.Guards) > maxGuards || !ascending(s.Guards, func(l Limit) int { return l.Branch }) {
 		return fmt.Errorf("a stand-in may have at most %d guards, in ascending order", maxGuards)
@@ -163,33 +165,8 @@ func (s *Slice) validate(e *Equivalent, lines int) error {
 	}
 	if !within(maxPrice, s.Prices...) || !within(maxAngle, s.Angles...) ||
 		!within(maxMultiplier, s.TieShadows...) || !within(maxMultiplier, s.LineShadows...) ||
-		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 {
+		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {
 		return errors.New("a number in the slice is out of range")
-	}
-	return nil
-}
-
-// validateData checks a region's own inputs, apart from which buses they name.
-func validateData(data *grid.Region) error {
-	if !ascending(data.Buses, func(b grid.Bus) int { return b.ID }) ||
-		!ascending(data.Gens, func(g grid.Gen) int { return g.ID }) ||
-		!ascending(data.Lines, func(l grid.Branch) int { return l.ID }) {
-		return errors.New("buses, generators and lines must be listed in ascending order")
-	}
-	for _, b := range data.Buses {
-		if !within(maxMW, b.LoadMW, b.ShuntMW) {
-			return fmt.Errorf("bus %d: the load must be within %g MW", b.ID, float64(maxMW))
-		}
-	}
-	for _, g := range data.Gens {
-		if g.InService && !(within(maxMWPerRad, g.MinMW, g.MaxMW, g.C2, g.C1, g.C0) && g.MinMW <= g.MaxMW && g.C2 >= 0) {
-			return fmt.Errorf("generator %d: the offer must be finite and convex, with pmin at most pmax", g.ID)
-		}
-	}
-	for i := range data.Lines {
-		if !validBranch(&data.Lines[i]) {
-			return fmt.Errorf("branch %d: the reactance, shift or limit is out of range", data.Lines[i].ID)
-		}
 	}
 	return nil
 }

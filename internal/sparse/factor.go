@@ -58,9 +58,10 @@ func Eliminate(edges []Edge, keep []bool) (*Factor, error) {
 			f.share = append(f.share, a.weight/pivot)
 		}
 		f.removals = append(f.removals, removal{node, int32(len(f.to)), 1 / pivot})
-		if g.remove(node, pivot); g.work > maxWork || g.fill > maxFill {
+		if degree := int64(len(g.arcs[node])); g.work > maxWork || g.fill+degree*degree > maxFill {
 			return nil, ErrTooDense
 		}
+		g.remove(node, pivot)
 	}
 	for node, arcs := range g.arcs {
 		if g.removed[node] {
@@ -120,9 +121,6 @@ func (f *Factor) Solve(x, held []float64) {
 	}
 	f.Extend(x)
 }
-
-// Size is the number of entries in L, which sets the cost of a solve.
-func (f *Factor) Size() int { return len(f.to) }
 
 // Drain subtracts from x what the edges carry away from each node at the
 // given potentials.

@@ -1,0 +1,94 @@
+package admm
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// FuzzMessages decodes its input as each kind of message. Whatever decodes must
+// have that one encoding, and is then put to every use that a hostile sender
+// could cause, among honest messages.
+func FuzzMessages(f *testing.F) {
+	data := ring()
+	data[1].Lines[0].LimitMW = 40
+	p := newTestPool()
+	iv := p.solve(f, data)
+	last := iv.updates[len(iv.updates)-1]
+	short := ring()
+	shortages["branch 2 (region 2)"](short, 1)
+	refused, proof := newTestPool().refuse(f, short)
+	for _, v := range []wire.Value{iv.in[1].Equivalent, iv.in[1].Report, refused.in[1].Report, last,
+		&last.Slices[1], iv.results[2], p.standIns[2], proof} {
+		f.Add(wire.Encode(v))
+	}
+	solveWith := func(t *testing.T, honest []Input, hostile Input) {
+		in := slices.Clone(honest)
+		in[1] = hostile
+		NewSolver().CheckInfeasible(in, proof)
+		if u, err := NewSolver().Solve(in); err == nil && NewSolver().Check(in, resend(t, u)) != Follows {
+			t.Error("the solver's own update does not follow")
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		decodes := func(v wire.Value) bool {
+			err := wire.Decode(input, v)
+			if err == nil && !bytes.Equal(wire.Encode(v), input) {
+				t.Errorf("a %T has two encodings", v)
+			}
+			return err == nil
+		}
+		if e := new(Equivalent); decodes(e) && e.Validate() == nil && iv.in[1].Report.Validate(e) == nil {
+			solveWith(t, iv.in, Input{Region: 2, Equivalent: e, Report: iv.in[1].Report})
+		}
+		if r := new(Report); decodes(r) && r.Validate(iv.in[1].Equivalent) == nil {
+			solveWith(t, iv.in, Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})
+			solveWith(t, refused.in, Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})
+		}
+		if s := new(StandIn); decodes(s) && s.Validate() == nil {
+			solveWith(t, iv.in, Input{Region: 2, StandIn: s})
+			_ = CheckStandIn(s, iv.boundaries[2], iv.boundaries)
+		}
+		if u := new(Update); decodes(u) {
+			NewSolver().Check(iv.in, u)
+		}
+		if s := new(Slice); decodes(s) {
+			r := NewRegion()
+			if _, _, err := r.Open(data[2]); err == nil {
+				_, _ = r.Step(1, 0, s)
+				r.Result(1)
+			}
+			_, _ = p.standIns[2].Boundary(s)
+		}
+		if r := new(Result); decodes(r) {
+			_ = CheckResult(data[1], r, iv.boundaries)
+			_ = CheckResult(data[0], iv.results[1], map[int]*Boundary{2: &r.Boundary, 3: iv.boundaries[3]})
+			_ = CheckStandIn(p.standIns[2], &r.Boundary, iv.boundaries)
+		}
+		if proof := new(Infeasible); decodes(proof) {
+			NewSolver().CheckInfeasible(refused.in, proof)
+		}
+	})
+}
+
+func TestOutputsSurviveTheWireAndJSONExactly(t *testing.T) {
+	size := 0
+	for _, r := range newTestPool().solve(t, synthetic(t, 900, 4, 1).Regions(1)).results {
+		var read Outputs
+		text, err := json.Marshal(r.Outputs)
+		if err != nil || json.Unmarshal(text, &read) != nil || !reflect.DeepEqual(*resend(t, &read), r.Outputs) {
+			t.Errorf("region %d's outputs changed on the way", r.Boundary.Region)
+		}
+		size += len(wire.Encode(&read))
+		if read.Prices[0].LMP += 1e-9; read.Validate() == nil {
+			t.Error("a price with nine decimals is valid")
+		}
+	}
+	if size > 6500 {
+		t.Errorf("the outputs of 900 buses take %d bytes", size)
+	}
+}

@@ -1,0 +1,165 @@
+package admm
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/sparse"
+)
+
+// A point is a candidate solution of a market, and how far it is from balance.
+type point struct {
+	multipliers    []float64 // by row
+	prices, angles []float64 // by bus
+
+	supplyMW []float64 // each bus's injection at those prices
+	localMW  []float64 // by row: the part of its flow that does not follow from angles
+}
+
+func (m *market) newPoint() *point {
+	buses, rows := len(m.island), len(m.rows)
+	return &point{multipliers: make([]float64, rows), prices: make([]float64, buses), angles: make([]float64, buses),
+		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
+}
+
+// supply evaluates every region's model at the point's prices.
+func (m *market) supply(p *point) {
+	var x, mw []float64
+	for i, in := range m.in {
+		if in.StandIn != nil {
+			copy(m.buses(p.supplyMW, i), in.StandIn.InjectionsMW)
+			continue
+		}
+		x = offered(x[:0], m.buses(p.prices, i), m.lines(p.multipliers, i))
+		mw = in.Report.at(x, mw)
+		copy(m.lines(p.localMW, i), mw[copy(m.buses(p.supplyMW, i), mw):])
+	}
+	clear(p.localMW[:len(m.roots)])
+	for bus, shiftMW := range m.shiftMW {
+		p.supplyMW[bus] += shiftMW
+		p.localMW[m.island[bus]] += p.supplyMW[bus]
+	}
+}
+
+// flowMW is the value of row j: an island's surplus, or a branch's flow.
+func (m *market) flowMW(p *point, j int) float64 {
+	r := &m.rows[j]
+	return flowOf(r.terms, p.angles[r.start:]) + r.shiftMW + p.localMW[j]
+}
+
+// breachMW is how far row j is from where its multiplier says it should be.
+// At the ceiling, a row is allowed past its bound.
+func (m *market) breachMW(p *point, j int) float64 {
+	r, flow, multiplier := &m.rows[j], m.flowMW(p, j), p.multipliers[j]
+	if multiplier == m.ceiling && flow > r.highMW || multiplier == -m.ceiling && flow < r.lowMW {
+		return 0
+	}
+	return breachMW(flow, r.lowMW, r.highMW, multiplier)
+}
+
+// mismatchMW returns what is left at each bus once the angles' flows are gone.
+func (m *market) mismatchMW(p *point) []float64 {
+	x := slices.Clone(p.supplyMW)
+	sparse.Drain(x, m.edges, p.angles)
+	return x
+}
+
+// strain is mismatchMW's twin for prices: it is zero at every bus if and only
+// if they follow from the shadow prices.
+func (m *market) strain(p *point) []float64 {
+	x := m.pull(p.multipliers)
+	sparse.Drain(x, m.edges, p.prices)
+	return x
+}
+
+// pull returns how hard the lines' multipliers pull on each bus's price.
+func (m *market) pull(multipliers []float64) []float64 {
+	x := make([]float64, len(m.island))
+	for j, shadow := range multipliers {
+		if r := &m.rows[j]; shadow != 0 {
+			pullOn(x[r.start:], r.terms, shadow)
+		}
+	}
+	return x
+}
+
+// reprice makes the point's prices follow from its multipliers. It solves for
+// the correction, twice, which is iterative refinement.
+func (m *market) reprice(p *point) {
+	atRoots := make([]float64, len(m.roots))
+	for range 2 {
+		for island, root := range m.roots {
+			atRoots[island] = -p.multipliers[island] - p.prices[root]
+		}
+		x := m.strain(p)
+		m.factor.Solve(x, atRoots)
+		addScaled(p.prices, 1, x)
+	}
+	m.pinRoots(p)
+}
+
+// nudge moves the prices by a small change of the multipliers. reprice would
+// round them afresh, and a steep supply line turns that 14th digit into watts.
+func (m *market) nudge(p *point, change []float64) {
+	x, atRoots := m.pull(change), make([]float64, len(m.roots))
+	addScaled(atRoots, -1, change[:len(m.roots)])
+	m.factor.Solve(x, atRoots)
+	addScaled(p.prices, 1, x)
+	m.pinRoots(p)
+}
+
+func (m *market) pinRoots(p *point) {
+	for island, root := range m.roots {
+		p.prices[root] = -p.multipliers[island]
+	}
+}
+
+// flow makes the point's supplies and angles follow from its prices.
+func (m *market) flow(p *point) {
+	m.supply(p)
+	x := m.mismatchMW(p)
+	m.factor.Solve(x, nil)
+	addScaled(p.angles, 1, x)
+}
+
+// errorMW is what a point leaves over that no region could see for itself: the
+// worst region's mismatch, plus any breach beyond the stopping rule's.
+func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
+	regionMW, rowMW := make([]float64, len(m.in)), 0.0
+	for i := range m.in {
+		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
+			mw := math.Abs(mismatchMW[bus])
+			if island := m.island[bus]; m.roots[island] == bus {
+				mw = max(0, mw-m.rows[island].highMW)
+			}
+			regionMW[i] += mw
+		}
+	}
+	for j := range m.rows {
+		r := &m.rows[j]
+		mw := breachMW(m.flowMW(p, j), r.lowMW, r.highMW, p.multipliers[j])
+		if math.Abs(p.multipliers[j]) >= min(m.ceiling, maxPublishedPrice) { // not a real price, so never the last round
+			mw += 2 * settledOverloadMW
+		}
+		rowMW = max(rowMW, mw-settledOverloadMW)
+	}
+	return min(largest(regionMW)+rowMW, maxMW)
+}
+
+// update cuts a point into slices.
+func (m *market) update(p *point) *Update {
+	u, signals := &Update{make([]Slice, len(m.in))}, m.signals(p, m.mismatchMW(p))
+	for i, e := range m.equivalents {
+		u.Slices[i] = Slice{own(m.buses(p.prices, i)), own(m.buses(p.angles, i)),
+			own(make([]float64, len(e.Ties))), own(m.lines(p.multipliers, i)), signals}
+	}
+	for k := range m.ties {
+		for _, end := range m.ties[k].ends {
+			u.Slices[end.input].TieShadows[end.position] = p.multipliers[len(m.roots)+k]
+		}
+	}
+	return u
+}
+
+// own copies a list as decoding would give it: nil if empty.
+func own(list []float64) []float64 { return append([]float64(nil), list...) }

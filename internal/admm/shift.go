@@ -1,0 +1,55 @@
+package admm
+
+import "slices"
+
+// shiftFactors caches, for rows that were lately in a working set, how the
+// row's value follows each bus's injection. Each costs a sparse solve.
+type shiftFactors struct {
+	rows   map[rowKey]*shiftFactor
+	solves int
+}
+
+type shiftFactor struct {
+	terms  []Term
+	values []float64
+	used   int // the solve that last did
+}
+
+// cachedValues bounds the cache's memory between solves, at 64 MB, unless the
+// last working set alone needs more.
+const cachedValues = 8 << 20
+
+func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
+	values := make([][]float64, len(rows))
+	inParallel(len(rows), func(k int) {
+		j := rows[k]
+		r := &m.rows[j]
+		if f := s.rows[r.key]; f != nil && j >= len(m.roots) && slices.Equal(f.terms, r.terms) {
+			values[k] = f.values
+			return
+		}
+		values[k] = make([]float64, len(m.island))
+		atRoots := make([]float64, len(m.roots))
+		if j < len(m.roots) {
+			atRoots[j] = 1
+		}
+		pullOn(values[k][r.start:], r.terms, -1)
+		m.factor.Solve(values[k], atRoots)
+	})
+	for k, j := range rows {
+		s.rows[m.rows[j].key] = &shiftFactor{m.rows[j].terms, values[k], s.solves}
+	}
+	return values
+}
+
+// trim ends a solve, and drops the rows that it did not use if there are many.
+func (s *shiftFactors) trim(buses int) {
+	if len(s.rows)*(buses+100) > cachedValues {
+		for key, f := range s.rows {
+			if f.used < s.solves {
+				delete(s.rows, key)
+			}
+		}
+	}
+	s.solves++
+}

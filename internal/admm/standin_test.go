@@ -1,0 +1,70 @@
+package admm
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAStandInGuardsItsOwnLines(t *testing.T) {
+	data, p := ring(), newTestPool()
+	data[1].Lines[0].LimitMW, data[2].Buses[0].LoadMW = 50, 100
+	p.solve(t, data)
+
+	p.absent = map[int]bool{2: true}
+	data = ring()
+	data[2].Buses[0].LoadMW = 220
+	iv := p.solve(t, data)
+	if binding := iv.boundaries[2].Constraints(); len(binding) != 1 || binding[0].Branch != 2 {
+		t.Errorf("the absent region's line should bind, not %v", binding)
+	}
+	tighter := *p.standIns[2]
+	tighter.Guards = []Limit{tighter.Guards[0]}
+	tighter.Guards[0].HighMW -= 0.01
+	if CheckStandIn(&tighter, iv.boundaries[2], iv.boundaries) == nil {
+		t.Error("an overload of 0.01 MW in the absent region passed the check")
+	}
+
+	data = ring()
+	data[2].Buses[0].LoadMW = 290
+	if _, proof := p.refuse(t, data); !strings.Contains(proof.Cause, "branch 2 (region 2)") {
+		t.Errorf("the cause is %v", proof)
+	}
+}
+
+// Held outputs leave lines exactly at their limits, and islands exactly in
+// balance, with nothing free to take up the rounding.
+func TestHeldOutputsThatPinALineAreNotRefused(t *testing.T) {
+	for seed := range 200 {
+		p, data := newTestPool(), awkward(seed)
+		p.solve(t, data)
+		for turn := 0; turn < 7 && len(data) > 1; turn++ {
+			p.absent = map[int]bool{}
+			for i, r := range data {
+				if i%3 == turn%3 {
+					p.absent[r.ID] = true
+				}
+			}
+			if iv, err := p.play(data); err != nil {
+				t.Fatalf("seed %d, turn %d, round %d: %v", seed, turn, iv.round, err)
+			}
+		}
+		p.absent = nil
+		p.solve(t, data)
+	}
+}
+
+func TestARegionMayBecomeAbsentInMidInterval(t *testing.T) {
+	w, p := synthetic(t, 500, 10, 2), newTestPool()
+	p.solve(t, w.Regions(1))
+	p.before = func(iv *interval) {
+		if iv.round != 2 {
+			return
+		}
+		iv.absent, iv.in[9] = map[int]bool{10: true}, Input{Region: 10, StandIn: iv.standIns[10]}
+		iv.progress = NewProgress([]int{1, 2, 3, 4, 5, 6, 7, 8, 9})
+		for _, in := range iv.in[:9] {
+			iv.progress.Heard(in.Region, 2, in.Report)
+		}
+	}
+	p.solve(t, w.Regions(2))
+}
