@@ -44,6 +44,10 @@ type presence struct {
 	defended    int // how many leaders this witness has deposed for shutting it out
 }
 
+// reopened reports whether the agent's newest report is an opening that no
+// certified round has used yet.
+func (s *seat) reopened() bool { return s.newest() != nil && s.newest().Round == 0 && s.firstUse == 0 }
+
 // A roll is one wait for all agents: for their shares, or their reports.
 type roll struct {
 	heard             []bool
@@ -136,7 +140,7 @@ func (r *Replica) noteUse(rd *round) {
 	}
 	for i, in := range rd.body.Inputs {
 		s := r.interval.seats[i]
-		if rep := s.newest(); rep != nil && rep.Round == 0 && s.firstUse == 0 && rep.Digest() == in.Digest {
+		if s.reopened() && s.newest().Digest() == in.Digest {
 			s.firstUse = rd.header.Round
 		}
 	}
@@ -230,7 +234,7 @@ func (r *Replica) silence(s *seat, final *round) (silence time.Duration) {
 	}
 	var owed uint32
 	switch rep := s.newest(); {
-	case it.proposal != nil || rep != nil && rep.Round == 0 && s.firstUse == 0:
+	case it.proposal != nil || s.reopened():
 		return silence
 	case rep != nil:
 		owed = max(rep.Round+1, s.firstUse)

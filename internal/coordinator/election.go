@@ -46,7 +46,7 @@ func (r *Replica) onRaft(p *peer, raw *protocol.Raft) error {
 	err = r.log.Step(m)
 	switch term := r.log.State().Term; {
 	case err != nil:
-		p.resyncAt = 0
+		r.resyncAt = 0
 	case m.Kind == raftlog.FromLeader && m.Term == term && !r.log.Leads():
 		r.follow(p.party.ID)
 	case term > before:
@@ -130,18 +130,24 @@ func (r *Replica) loseLeader() {
 // checkLeader notices that this replica has won or lost, or that its leader is
 // gone. A barred leader is dropped at once, with no timeout.
 func (r *Replica) checkLeader() {
+	term := r.log.State().Term
 	switch {
-	case r.log.Leads():
+	case r.log.Leads() && r.countPeers(func(p *peer) bool { return p.status.Term > term }) < r.roster().Majority():
 		r.follow(r.self.ID)
 	case r.leader == 0:
-	case r.leader == r.self.ID || r.followed.term != r.log.State().Term:
+	case r.leader == r.self.ID || r.followed.term != term:
 		r.loseLeader()
 	case r.barred[pool.Replica(r.leader)]:
 		r.event(protocol.Event{Kind: protocol.Deposed, Party: pool.Replica(r.leader), Detail: "it is barred"})
 		r.loseLeader()
-	case r.peers[r.leader].down || r.peers[r.leader].status.HeldBack || r.since(r.heardAt) > protocol.LeaderTimeout:
+	case r.peers[r.leader].resigned(term) || r.since(r.heardAt) > protocol.LeaderTimeout:
 		r.loseLeader()
 	}
+}
+
+// resigned reports whether the leader of a term is known to lead no longer.
+func (p *peer) resigned(term uint64) bool {
+	return p.down || p.status.HeldBack || p.status.Term >= term && !p.status.Leads
 }
 
 func (r *Replica) elect() {

@@ -94,7 +94,9 @@ func (r *Replica) convict(proof *protocol.Proof) {
 		detected = max(round, r.interval.highestRound())
 	}
 	if r.fileIncident(protocol.Incident{Proof: proof, DetectedRound: detected, DetectedMs: max(r.now.UnixMilli(), 0)}, 0) {
-		r.toPeers(proof)
+		if r.toPeers(proof); r.peer(proof.Accused()) != nil {
+			r.out.Post(proof.Accused(), proof) // so that its operator learns that its key is abused
+		}
 		r.event(protocol.Event{
 			Kind: protocol.Proved, Interval: interval, Round: round, Party: proof.Accused(),
 			Digest: proof.Digest(), Detail: proof.Offence.String(),

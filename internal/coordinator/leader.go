@@ -183,9 +183,11 @@ func (r *Replica) gathered(resumed bool) bool {
 	return r.since(last.certifiedAt) > protocol.ShutOutAfter
 }
 
+// allAnswered reports whether there is nobody left to wait for. An agent that
+// has started over cannot answer until an update is based on its new opening.
 func (r *Replica) allAnswered(rd *round) bool {
 	return !slices.ContainsFunc(r.interval.seats, func(s *seat) bool {
-		return !rd.body.Absent(s.position) && !rd.answering.has(s.position)
+		return !rd.body.Absent(s.position) && !rd.answering.has(s.position) && !s.reopened()
 	})
 }
 

@@ -22,10 +22,8 @@ type peer struct {
 	vote  *protocol.Outcome // the last that it signed for
 	asked map[protocol.Hash]bool
 
-	answer   *answer // to this start's challenge
-	resyncAt time.Duration
-	resynced uint64 // the last index of this replica's log, when it last moved
-	serving  bool   // a job is reading history for it
+	answer  *answer // to this start's challenge
+	serving bool    // a job is reading history for it
 
 	shunnedUntil, standAt, disruptAt, helpAt time.Duration
 	echoed                                   uint64
@@ -86,10 +84,8 @@ func (r *Replica) hears(p *peer) bool {
 }
 
 func (r *Replica) toPeers(m protocol.Message) {
-	for _, p := range r.peers {
-		if p != nil {
-			r.out.Post(p.party, m)
-		}
+	for _, p := range r.honestPeers() {
+		r.out.Post(p.party, m)
 	}
 }
 

@@ -23,6 +23,9 @@ type rejoining struct {
 	adopted     bool // it has taken over what the answers held
 
 	mayHaveVoted uint64 // see adoptVotes
+
+	lastIndex uint64 // of its Raft log: see resync
+	resyncAt  time.Duration
 }
 
 // An answer is a peer's protocol.Answer, checked.
@@ -175,9 +178,9 @@ func (r *Replica) adoptVotes() {
 // differ, or if the leader remembers entries that this disk has lost.
 func (r *Replica) resync(leader *peer) {
 	index, term := r.log.State().Last()
-	if index != leader.resynced || index == leader.status.LastIndex && term == leader.status.LastTerm {
-		leader.resynced, leader.resyncAt = index, r.clock+protocol.LeaderTimeout
-	} else if r.every(&leader.resyncAt, protocol.LeaderTimeout) {
+	if index != r.lastIndex || index == leader.status.LastIndex && term == leader.status.LastTerm {
+		r.lastIndex, r.resyncAt = index, r.clock+protocol.LeaderTimeout
+	} else if r.since(r.ledSince) > protocol.LeaderTimeout && r.every(&r.resyncAt, protocol.LeaderTimeout) {
 		r.nonce = r.random()
 		r.out.Post(leader.party, &protocol.Challenge{Nonce: r.nonce})
 	}

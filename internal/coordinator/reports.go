@@ -139,11 +139,12 @@ func (r *Replica) file(rep *report, direct bool) {
 	if old != nil && rep.compare(old) <= 0 && !(direct && reborn) || reborn && s.lives >= protocol.MaxLives {
 		return
 	}
-	keep := protocol.RoundWindow - 1
 	if reborn {
-		keep, s.lives = 0, s.lives+1
+		// The old life's reports stay known by digest, since a round under way
+		// may name one, and no witness could check it otherwise.
+		s.reports, s.lives = nil, s.lives+1
 	}
-	for len(s.reports) > keep {
+	for len(s.reports) >= protocol.RoundWindow {
 		delete(it.reports, s.reports[0].Digest())
 		s.reports = slices.Delete(s.reports, 0, 1)
 	}
