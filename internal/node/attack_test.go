@@ -95,21 +95,6 @@ func TestFloodingReplicaDoesNotShutOutAgents(t *testing.T) {
 	p.checkBalance(p.save(2), 2)
 }
 
-func TestSecondLinkReplacesTheFirst(t *testing.T) {
-	p := newPool(t, onDemand())
-	p.start(pool.Replica(1))
-	dial := func() *transport.Link {
-		return must(transport.Dial(t.Context(), p.address(1), p.party(pool.Agent(1)).Keys[0].Link, anyKey, transport.Limits{}))
-	}
-	first := dial()
-	p.until("the link was up", func() bool { return p.replicas[1].agentCount.Load() == 1 })
-	second := dial()
-	defer second.Close()
-	if _, err := first.Receive(); err == nil || p.replicas[1].agentCount.Load() != 1 {
-		t.Fatalf("the first link got %v, and %d are counted", err, p.replicas[1].agentCount.Load())
-	}
-}
-
 func TestRetiredKeyLosesItsLink(t *testing.T) {
 	p := runningPool(t)
 	p.stop(pool.Agent(1))

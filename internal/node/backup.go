@@ -47,7 +47,7 @@ func Backup(party *folder.Party, dir string) (last uint64, err error) {
 		return 0, fmt.Errorf("%s holds data that is not a backup of %s; use an empty folder", dir, party.Config.Party)
 	}
 	// The state is read before the ledger, the reverse of how they are written,
-	// so the pair is one that a crash could have left.
+	// so the copy never forgets a vote whose outcome its ledger lacks.
 	state, err := readState(from)
 	if err != nil {
 		return 0, err

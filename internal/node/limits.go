@@ -14,8 +14,8 @@ const (
 	// So a flood delays the other links by one window, however fast it is.
 	windowCredits = 32
 	creditBytes   = 64 << 10
-	// badFramePause follows a frame that fails its checks, which no honest party
-	// sends. Forged signatures then cost a tenth of a core at most.
+	// badFramePause follows a frame that fails its checks, so that forgeries
+	// cannot be sent as fast as they can be checked.
 	badFramePause = 20 * time.Millisecond
 	// linger lets a party whose key was retired receive the amendment that says so.
 	linger      = 100 * time.Millisecond

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"io"
 	"log/slog"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -168,6 +171,24 @@ func TestMetricsShowWhatOperatorsAlertOn(t *testing.T) {
 	if text := string(must(io.ReadAll(response.Body))); !strings.Contains(text, `tieline_dispatch_interval{self="agent-2"} 1`) {
 		t.Errorf("an agent's metrics are:\n%s", text)
 	}
+}
+
+func TestAnAPIWithACertificateSpeaksOnlyTLS(t *testing.T) {
+	p := newPool(t, onDemand())
+	lender := httptest.NewTLSServer(nil) // for its certificate, and a client that trusts it
+	defer lender.Close()
+	f, certificate := p.party(pool.Agent(1)), lender.TLS.Certificates[0]
+	check(os.WriteFile(f.Path("api.pem"), append(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))})...), 0o600))
+	f.Config.TLSCert, f.Config.TLSKey = "api.pem", "api.pem"
+	p.startAs(f)
+	client := p.operator(1)
+	if _, err := client.Dispatch(t.Context()); err == nil {
+		t.Fatal("it answered in the clear")
+	}
+	client.URL, client.HTTP = "https://"+p.agents[1].APIAddr().String(), lender.Client()
+	must(client.Dispatch(t.Context()))
 }
 
 func TestUnsafeStartsAreRefused(t *testing.T) {

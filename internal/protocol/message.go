@@ -127,6 +127,18 @@ func Precheck(p *pool.Pool, m Message) error {
 	case *Proof:
 		hash, _, _ := m.When()
 		return under(hash, func(*pool.Roster) error { return m.Verify(p) })
+	case *Outcome:
+		if _, err := m.Roster(p); err == nil {
+			return m.VerifySignatures(p)
+		}
+	case *Notice:
+		if err := Precheck(p, m.Latest); err != nil || m.InForce == nil {
+			return err
+		}
+		return Precheck(p, m.InForce)
+	case *Amendments:
+		_, err := p.Amend(m.List...)
+		return err
 	case *Materials:
 		for _, rep := range m.Reports {
 			if err := Precheck(p, rep); err != nil {

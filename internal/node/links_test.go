@@ -1,0 +1,86 @@
+package node
+
+import (
+	"log/slog"
+	"testing"
+
+	"tieline.dev/tieline/internal/disk/disktest"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/transport"
+)
+
+// idleLinks are replica-1's links with no loop behind them: the test is the loop.
+func (p *testPool) idleLinks() (ls *links, dial func(region int) *transport.Link) {
+	party, g := p.party(pool.Replica(1)), newGroup(p.Context())
+	p.Cleanup(func() { check(g.Wait()) })
+	h := must(newHost(party, must(party.LoadPool()), disktest.New(), slog.New(slog.DiscardHandler), g.running.Go))
+	h.fromAgents = make(chan arrival, replicaQueue)
+	l := must(listen(party.Config.Listen))
+	g.running.Go(func() { g.abort(h.serve(g.ctx, l)) })
+	return &h.links, func(region int) *transport.Link {
+		link := must(transport.Dial(p.Context(), party.Config.Listen, p.party(pool.Agent(region)).Keys[0].Link, anyKey, transport.Limits{}))
+		p.Cleanup(link.Close)
+		return link
+	}
+}
+
+func TestAFloodHoldsOneWindowOfTheQueue(t *testing.T) {
+	p := newPool(t, onDemand())
+	ls, dial := p.idleLinks()
+	const floodFrames = 1000
+	flooder := dial(1)
+	for i := range floodFrames {
+		flooder.Send(protocol.Encode(&protocol.Standing{Challenge: uint64(i)}))
+	}
+	p.until("the window was full", func() bool { return ls.received.messages.Load() > windowCredits })
+	dial(2).Send(protocol.Encode(&protocol.Standing{}))
+	p.until("the other agent's message was queued", func() bool { return len(ls.fromAgents) >= windowCredits+3 })
+
+	// Nothing of the flood is lost or out of order, either.
+	for flooded := 0; flooded < floodFrames; {
+		a := <-ls.fromAgents
+		switch {
+		case !ls.admit(a) || a.message == nil:
+		case a.link.party == pool.Agent(2) && flooded > windowCredits:
+			t.Fatalf("the other agent waited behind %d frames", flooded)
+		case a.link.party == pool.Agent(1):
+			if a.message.(*protocol.Standing).Challenge != uint64(flooded) {
+				t.Fatalf("frame %d is missing", flooded)
+			}
+			flooded++
+		}
+	}
+}
+
+func TestCostlyForgeriesNeverReachTheLoop(t *testing.T) {
+	p := newPool(t, onDemand())
+	ls, dial := p.idleLinks()
+	roster, forger := ls.pool.Load().Current(), dial(1)
+	for _, m := range []protocol.Message{
+		&protocol.Report{Roster: roster.Hash, Region: 1},
+		&protocol.Outcome{Head: &protocol.Head{Roster: roster.Hash, Interval: 9, Absent: []int{2}}},
+		&protocol.Amendments{List: []*pool.Amendment{{Version: 2, Parent: roster.Hash}}},
+		&protocol.Standing{},
+	} {
+		forger.Send(protocol.Encode(m))
+	}
+	<-ls.fromAgents // the link has come up
+	if a := <-ls.fromAgents; protocol.Name(a.message) != "Standing" {
+		t.Fatalf("the loop was handed a forged %s", protocol.Name(a.message))
+	}
+}
+
+// A restarted peer must not be judged by what it said in its earlier life.
+func TestAReplacedLinkIsNotHeardAgain(t *testing.T) {
+	p := newPool(t, onDemand())
+	ls, dial := p.idleLinks()
+	dial(1).Send(protocol.Encode(&protocol.Standing{}))
+	ls.admit(<-ls.fromAgents)
+	stale := <-ls.fromAgents
+	dial(1)
+	ls.admit(<-ls.fromAgents)
+	if ls.admit(stale) || ls.admit(<-ls.fromAgents) || ls.agentCount.Load() != 1 {
+		t.Fatal("the old link's message, or its end, was taken for the new one's")
+	}
+}
