@@ -16,12 +16,18 @@ type lie struct {
 	*Attack
 	key       pool.Key   // that signed the newest forgery
 	forgeries []*forgery // the newest RoundWindow
+	caught    bool       // it has heard that it is accused
 }
 
 func (l *lie) Intercept(p Packet) []Packet {
 	if h := issued(p); h != nil {
 		if f := l.forgeryFor(h); f != nil {
 			return l.mislead(p, f)
+		}
+		// The core never learns that it is barred, and would go on leading.
+		// That is no part of a single lie; one that lasts does cling on.
+		if l.caught && l.fault.StrikesOnce() && p.From == l.strike.Party && l.exposed() {
+			return nil
 		}
 	}
 	switch {
@@ -129,11 +135,12 @@ func (l *lie) shield(p Packet) []Packet {
 	case *protocol.Status:
 		if i := slices.Index(m.Barred, p.To); i >= 0 && l.exposed() {
 			s := *m
-			s.Barred = slices.Delete(slices.Clone(m.Barred), i, i+1)
+			s.Barred, l.caught = slices.Delete(slices.Clone(m.Barred), i, i+1), true
 			return p.carrying(&s)
 		}
 	default:
 		if l.incriminates(m) {
+			l.caught = true
 			return nil
 		}
 	}

@@ -13,6 +13,7 @@ import (
 type sight struct {
 	rounds map[protocol.Slot]bool
 	newest uint32
+	term   uint64 // the newest Raft term in a header
 	proofs map[pool.Party]detection
 	// resumed is when a leader that is not named first began a round after a proof.
 	resumed time.Time
@@ -37,10 +38,6 @@ const claimLasts = 5 * protocol.Heartbeat
 // the few kinds that tell it something, and the rest only for an attacker.
 func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 	switch protocol.PeekName(f.Data) {
-	case "Update", "Final", "Round":
-		if h, ok := protocol.PeekHeader(f.Data); ok && f.From == pool.Replica(h.Leader) {
-			f.Tampered = s.sawHeader(&h, f.To)
-		}
 	case "Status":
 		if status, ok := decode(f).(*protocol.Status); ok {
 			s.sawStatus(f.From, status)
@@ -62,6 +59,11 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 			return
 		}
 	}
+	if h, ok := protocol.PeekHeader(f.Data); ok {
+		s.mu.Lock()
+		s.sawHeader(&h, &f)
+		s.mu.Unlock()
+	}
 	forward(f)
 }
 
@@ -81,20 +83,23 @@ func (s *stage) sight(interval uint64) *sight {
 }
 
 // sawHeader notes a round, starts the faults that wait for it before any of it
-// is forwarded, and reports whether this copy is to be tampered with.
-func (s *stage) sawHeader(h *protocol.Header, to pool.Party) (tamper bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// is forwarded, and marks the frame if it is to be tampered with. A forged twin
+// is the same round, and a leader that has been replaced starts no fault.
+func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
+	if f.From != pool.Replica(h.Leader) {
+		return
+	}
 	if seen := s.sight(h.Interval); !seen.rounds[h.Slot()] {
 		seen.rounds[h.Slot()], seen.newest = true, max(seen.newest, h.Round)
-		if _, named := seen.proofs[pool.Replica(h.Leader)]; len(seen.proofs) > 0 && !named && seen.resumed.IsZero() {
-			seen.resumed = time.Now()
+		if _, named := seen.proofs[f.From]; !named && h.Term.Raft() >= seen.term {
+			if seen.term = h.Term.Raft(); len(seen.proofs) > 0 && seen.resumed.IsZero() {
+				seen.resumed = time.Now()
+			}
+			s.reach(int(h.Interval), h.Round, h.Final, h.Leader)
 		}
-		s.reach(int(h.Interval), h.Round, h.Final, h.Leader)
 	}
-	tamper = s.tamperOnce[to]
-	delete(s.tamperOnce, to)
-	return tamper
+	f.Tampered = s.tamperOnce[f.To]
+	delete(s.tamperOnce, f.To)
 }
 
 func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
@@ -157,18 +162,27 @@ func (s *stage) concerns(f proxy.Frame) bool {
 func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.Frame)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// Those that have struck come first, so that the rest see only what they let by.
 	var chain attack.Chain
-	for _, staged := range s.attackers {
-		chain = append(chain, staged.attack)
+	for _, struck := range []bool{true, false} {
+		for _, staged := range s.attackers {
+			if _, ok := staged.attack.Struck(); ok == struck {
+				chain = append(chain, staged.attack)
+			}
+		}
 	}
 	genuine, withheld := attack.Packet{From: f.From, To: f.To, Message: m}, true
 	for _, p := range chain.Intercept(genuine) {
+		out := f
 		if p == genuine {
 			withheld = false
-			forward(f)
 		} else {
-			forward(proxy.Frame{From: p.From, To: p.To, Data: protocol.Encode(p.Message), Sent: f.Sent, Forged: true, Tampered: f.Tampered && p.To == f.To})
+			out = proxy.Frame{From: p.From, To: p.To, Data: protocol.Encode(p.Message), Sent: f.Sent, Forged: true}
 		}
+		if h, ok := protocol.PeekHeader(out.Data); ok {
+			s.sawHeader(&h, &out)
+		}
+		forward(out)
 	}
 	if withheld {
 		s.record.withheld(f)
