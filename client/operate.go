@@ -38,7 +38,7 @@ func (c *Client) Status(ctx context.Context) []Status {
 	for i, r := range c.replicas {
 		wg.Go(func() {
 			s := Status{URL: r.url}
-			if s.Raw, _, s.Err = c.do(ctx, r, http.MethodGet, "/v1/status", nil); s.Err == nil {
+			if s.Raw, _, s.Err = c.do(ctx, r, http.MethodGet, "/v1/status", nil, 0); s.Err == nil {
 				s.Err = json.Unmarshal(s.Raw, &s)
 			}
 			if s.Err != nil {
@@ -54,7 +54,8 @@ func (c *Client) Status(ctx context.Context) []Status {
 // Amend submits an amendment that has its consents, in the JSON form that it
 // has in pool.json. It returns once a majority of replicas have adopted it.
 func (c *Client) Amend(ctx context.Context, amendment []byte) error {
-	if err := c.post(ctx, "/v1/amendments", amendment); err != nil {
+	// A replica waits for the running interval to end.
+	if err := c.post(ctx, "/v1/amendments", amendment, c.pool.Load().Current().Settings.Deadline()); err != nil {
 		return err
 	}
 	return c.Refresh(ctx)
@@ -64,12 +65,12 @@ func (c *Client) Amend(ctx context.Context, amendment []byte) error {
 // agents have their inputs. It needs the replicas' own tokens, and returns
 // once a majority have done so.
 func (c *Client) Open(ctx context.Context, interval uint64) error {
-	return c.post(ctx, fmt.Sprintf("/v1/intervals/%d/open", interval), nil)
+	return c.post(ctx, fmt.Sprintf("/v1/intervals/%d/open", interval), nil, 0)
 }
 
-func (c *Client) post(ctx context.Context, path string, body []byte) error {
+func (c *Client) post(ctx context.Context, path string, body []byte, wait time.Duration) error {
 	_, err := gatherPatiently(ctx, c, c.enough(), stragglerGrace, func(ctx context.Context, r replica) ([]byte, error) {
-		answer, _, err := c.do(ctx, r, http.MethodPost, path, body)
+		answer, _, err := c.do(ctx, r, http.MethodPost, path, body, wait)
 		return answer, err
 	})
 	return err

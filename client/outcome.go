@@ -121,7 +121,7 @@ func (c *Client) accept(ctx context.Context, r replica, interval uint64, raw []b
 
 func (c *Client) fetch(ctx context.Context, r replica, interval uint64, wait time.Duration) (*Outcome, error) {
 	seen := c.seen()
-	raw, header, err := c.do(ctx, r, http.MethodGet, fmt.Sprintf("/v1/intervals/%d?wait=%g", interval, wait.Seconds()), nil)
+	raw, header, err := c.do(ctx, r, http.MethodGet, fmt.Sprintf("/v1/intervals/%d?wait=%g", interval, wait.Seconds()), nil, wait)
 	switch {
 	case code(err) == "unknown" && interval <= seen:
 		return nil, fmt.Errorf("it denies interval %d, which is settled", interval)

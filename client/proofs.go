@@ -61,7 +61,7 @@ func (c *Client) proofs(ctx context.Context, r replica) ([]*Proof, error) {
 			continue
 		}
 		fetched[note.Digest] = true
-		raw, _, err := c.do(ctx, r, http.MethodGet, "/v1/proofs/"+note.Digest.String(), nil)
+		raw, _, err := c.do(ctx, r, http.MethodGet, "/v1/proofs/"+note.Digest.String(), nil, 0)
 		if err != nil {
 			return nil, err
 		}

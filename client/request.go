@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"tieline.dev/tieline/internal/document"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	hedgeAfter = 100 * time.Millisecond
 	// stragglerGrace is how long a question to all waits for the last few.
 	stragglerGrace = 100 * time.Millisecond
+	// hopeless is how long it goes on once it cannot succeed: long enough for
+	// a replica that is alone to say what it last knew.
+	hopeless = 3 * time.Second
 	// requestTimeout bounds one request, and so what a silent replica can cost.
 	requestTimeout = 30 * time.Second
 	// pollWait is how long Await asks a replica to hold its request.
@@ -23,7 +28,9 @@ const (
 	// Await's pause before it asks a replica again doubles between these.
 	firstRetry, lastRetry = 10 * time.Millisecond, 100 * time.Millisecond
 
-	maxBodyBytes = 256 << 20
+	// A proof may hold a whole round. Other JSON is parsed without the pool to
+	// bound its lists, so it must be smaller.
+	maxBodyBytes, maxPlainBytes = 256 << 20, 32 << 20
 )
 
 var errNoURLs = errors.New("pool.json lists no replica's API; give the URLs")
@@ -48,9 +55,10 @@ func code(err error) string {
 	return ""
 }
 
-// do makes one request and reads the whole answer.
-func (c *Client) do(ctx context.Context, r replica, method, path string, body []byte) ([]byte, http.Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// do makes one request and reads the whole answer, which the replica may hold
+// back for as long as wait.
+func (c *Client) do(ctx context.Context, r replica, method, path string, body []byte, wait time.Duration) ([]byte, http.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, r.url+path, bytes.NewReader(body))
 	if err != nil {
@@ -80,11 +88,14 @@ func (c *Client) do(ctx context.Context, r replica, method, path string, body []
 }
 
 func (c *Client) getJSON(ctx context.Context, r replica, path string, v any) error {
-	body, _, err := c.do(ctx, r, http.MethodGet, path, nil)
+	body, _, err := c.do(ctx, r, http.MethodGet, path, nil, 0)
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(body, v)
+	if len(body) > maxPlainBytes {
+		return fmt.Errorf("its %s is over %d MiB", path, maxPlainBytes>>20)
+	}
+	return document.Parse(body, v)
 }
 
 // A question is put to one replica.
@@ -163,16 +174,17 @@ func gatherPatiently[T any](ctx context.Context, c *Client, need int, grace time
 	var values []T
 	var failures []error
 	for range c.replicas {
-		if r := <-replies; errors.Is(r.err, ErrForked) {
+		switch r := <-replies; {
+		case errors.Is(r.err, ErrForked):
 			return nil, r.err
-		} else if r.err != nil {
-			failures = append(failures, r.err)
-		} else if values = append(values, r.value); len(values) == need {
-			defer time.AfterFunc(grace, cancel).Stop()
-		}
-		if len(failures) == len(c.replicas)-need+1 && len(failures) < len(c.replicas) && need > 1 {
-			// Too few are left, so a silent one is not worth the full wait.
-			defer time.AfterFunc(max(grace, hopeless), cancel).Stop()
+		case r.err != nil:
+			if failures = append(failures, r.err); len(c.replicas)-len(failures) == need-1 {
+				time.AfterFunc(hopeless, cancel)
+			}
+		default:
+			if values = append(values, r.value); len(values) == need {
+				time.AfterFunc(grace, cancel)
+			}
 		}
 	}
 	if len(values) < need {
@@ -180,10 +192,6 @@ func gatherPatiently[T any](ctx context.Context, c *Client, need int, grace time
 	}
 	return values, nil
 }
-
-// hopeless is how long a question to all goes on once it cannot succeed: long
-// enough for a replica that is alone to say what it last knew.
-const hopeless = 3 * time.Second
 
 func tooFew(failures []error) error {
 	return fmt.Errorf("too few replicas gave a good answer:\n%w", errors.Join(failures...))

@@ -1,1 +1,659 @@
 openapi: 3.0.3
+info:
+  title: Tieline public API
+  version: "1"
+  description: |
+    Every replica serves this API, and none need be trusted. Dispatches,
+    refusals and proofs are *documents*: they verify offline against
+    `pool.json`, as `docs/protocol.md` specifies. Everything else is one
+    replica's word.
+
+    **Time never goes back.** A settled outcome never changes. Before an honest
+    replica says what is newest, or that an interval is not settled, it checks
+    with a majority. No signature can show that nothing is newer, so to rule out
+    a lying replica, ask a majority and take the newest, as the Go client does.
+
+    **When a replica cannot answer** the status is 503, and another may. One
+    that has restarted or is barred is *held back*, and serves only `/v1/status`,
+    `/metrics`, `/livez` and this file.
+
+    **Access.** A request from the replica's own machine, to a loopback name and
+    not through a proxy, needs no token. Any other needs TLS, and a token unless
+    the replica sets `public_read`. A browser gives the token as the password.
+
+    Large answers are compressed if the request accepts gzip. Money is in $/h,
+    prices in $/MWh, and times in Unix milliseconds.
+servers:
+  - url: /
+security: [{}, {bearer: []}, {browser: []}]
+
+paths:
+  /v1/dispatch:
+    get:
+      operationId: getDispatchInForce
+      summary: The dispatch in force, its age, and whether it is fresh, partial or carried over
+      responses:
+        "200":
+          description: A majority knows of nothing newer.
+          content: {application/json: {schema: {$ref: "#/components/schemas/InForce"}}}
+        "503":
+          description: With the code `no_majority`, the body also says what this replica last knew, as unconfirmed.
+          content:
+            application/json:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/InForce"}, {$ref: "#/components/schemas/Error"}]
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/intervals/{n}:
+    get:
+      operationId: getOutcome
+      summary: One interval's dispatch or refusal
+      description: The body is the bare document, which `tieline verify` accepts. An interval that is not settled is 404, with the code `unknown`.
+      parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/wait"}]
+      responses:
+        "200":
+          description: The interval is settled, for ever.
+          headers:
+            Tieline-State: {required: true, schema: {$ref: "#/components/schemas/State"}}
+            Tieline-Rounds: {required: true, schema: {type: integer}, description: The last certified round.}
+            Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica settled it.}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/intervals:
+    get:
+      operationId: listOutcomes
+      summary: A page of history
+      description: Up to 100 outcomes or about 32 MB, oldest first. Without `from`, only the last of the range.
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
+      responses:
+        "200":
+          description: The settled part of the range, or its start.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [outcomes, next, more]
+                properties:
+                  outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+                  next: {type: integer, description: The `from` of the next page.}
+                  more: {type: boolean, description: More of the range is settled.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/stream:
+    get:
+      operationId: streamOutcomes
+      summary: Every outcome, in order, as server-sent events
+      description: |
+        An event is a `dispatch` or a `refusal` with its document as the data, or
+        with `view=summary` a `summary`. Its ID is its last interval, so the
+        stream resumes at any replica. A replica that loses its majority ends it.
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet settled.}
+        - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/Interval"}, description: Resume after this interval. It overrides `from`.}
+        - {name: view, in: query, schema: {type: string, enum: [full, summary]}}
+      responses:
+        "200": {description: The stream., content: {text/event-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/summaries:
+    get:
+      operationId: listSummaries
+      summary: Outcomes at a glance, unsigned
+      description: Oldest first, and at most 288 intervals. Without `from`, the last 48 of the range.
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
+      responses:
+        "200":
+          description: It is answered without a majority too.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [confirmed, summaries]
+                properties:
+                  confirmed: {type: boolean, description: "If false, more of the range may be settled."}
+                  summaries: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/intervals/{n}/regions:
+    get:
+      operationId: getRegions
+      summary: Region by region, the dispatch in force after an interval, unsigned
+      parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/wait"}]
+      responses:
+        "200":
+          description: There are no regions if no dispatch is in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [summary, regions]
+                properties:
+                  summary: {$ref: "#/components/schemas/Summary"}
+                  regions: {type: array, items: {$ref: "#/components/schemas/RegionSummary"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/market/{table}:
+    get:
+      operationId: getMarketData
+      summary: Market data as CSV, unsigned
+      description: |
+        At most 288 intervals; without `from`, only the last of the range.
+        `tieline export` gives the same tables from dispatches that it has verified.
+
+        Each table starts with `Interval Start` and `Interval End` (UTC; a pool
+        that runs on demand has no end), and ends with `Region`, `Interval`,
+        `State` and `Source Interval`. A refused interval repeats the dispatch
+        that stayed in force. `Source Interval` is when the row's region computed
+        its values, which for an absent region is earlier too. Between them:
+
+        - `prices`: `Market`, `Location` (the bus), `Location Type`, `LMP`,
+          `Energy` (the pool's load-weighted mean price), `Congestion` (`LMP` less
+          `Energy`) and `Loss` (0).
+        - `setpoints`: `Generator` and `MW`.
+        - `constraints`: `Branch`, `Direction` and `Shadow Price`.
+        - `regions`: `Generation MW`, `Load MW`, `Net Interchange MW` (positive if
+          it exports), `Mean LMP`, and in $/h `Cost`, `Load Payment`,
+          `Generator Revenue` and `Net Payment` (the first less the second).
+      parameters:
+        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, regions]}}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+      responses:
+        "200": {description: "The table. If it cannot be finished, the connection is broken.", content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/proofs:
+    get:
+      operationId: listProofs
+      summary: The proofs that this replica holds
+      description: The first against each key ever convicted or, with a range, those that the ledger files under its intervals. Replicas may hold different proofs of one lie.
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [proofs]
+                properties:
+                  proofs: {type: array, items: {$ref: "#/components/schemas/ProofNote"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/proofs/{digest}:
+    get:
+      operationId: getProof
+      summary: One proof
+      parameters: &proofParameters
+        - {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+      responses:
+        "200":
+          description: The bare document, which `tieline verify` accepts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/proofs/{digest}/contrast:
+    get:
+      operationId: getContrast
+      summary: A proof's two statements side by side, for people, unsigned
+      parameters: *proofParameters
+      responses:
+        "200":
+          description: For a miscomputation, what the leader signed beside what its own reports give.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Contrast"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/pool:
+    get:
+      operationId: getPool
+      summary: pool.json, with every amendment that this replica has
+      description: Believe it only if its fingerprint is the one that you have confirmed.
+      responses:
+        "200":
+          description: See `docs/protocol.md` for the members and amendments.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [founding, amendments]
+                properties:
+                  founding: {type: object, required: [name, salt, settings, members]}
+                  amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/amendments:
+    post:
+      operationId: amend
+      summary: Submit an amendment that has its consents
+      description: The replica waits for a running interval to end, adopts it and spreads it. Repeating this is harmless. `public_read` does not allow it.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}}
+      responses:
+        "200":
+          description: This replica has adopted it.
+          content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/intervals/{n}/open:
+    post:
+      operationId: open
+      summary: Start an interval's clock, in a pool that runs on demand
+      description: An interval otherwise opens when the agents have its inputs. This needs the replica's own token, even on loopback.
+      security: [{bearer: []}]
+      parameters: [{$ref: "#/components/parameters/n"}]
+      responses:
+        "200":
+          description: The clock is running.
+          content: {application/json: {schema: {type: object, required: [interval], properties: {interval: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: How this replica is, by its own account
+      responses:
+        "200":
+          description: Nothing in it is confirmed by another replica.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: This file
+      responses:
+        "200": {description: This file., content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Metrics for Prometheus
+      responses:
+        "200": {description: The text format., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether this replica can serve the dispatch in force
+      security: []
+      responses:
+        "200": {description: It can., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /livez:
+    get:
+      operationId: live
+      summary: Whether the process is up
+      security: []
+      responses:
+        "200": {description: It is., content: {text/plain: {}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    browser: {type: http, scheme: basic, description: "Any name, and the token as the password."}
+
+  parameters:
+    n: {name: "n", in: path, required: true, schema: {$ref: "#/components/schemas/Interval"}}
+    from: {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The first interval.}
+    to: {name: to, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The last interval. The default is the newest.}
+    wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be settled."}
+
+  responses:
+    Error:
+      description: Programs should go by the code.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, error]
+      properties:
+        code:
+          type: string
+          enum: [bad_request, unauthorized, not_found, unknown, rejected, held_back, no_majority, busy, unavailable]
+          description: "`unknown` is an interval that is not settled yet. The last four come with 503: ask another replica."
+        error: {type: string}
+
+    Interval: {type: integer, minimum: 1}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$", description: A digest or a public key.}
+    Signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+    Party: {type: string, pattern: "^(replica|agent)-[1-9][0-9]*$"}
+    Regions: {type: array, items: {type: integer}}
+    Offence: {type: string, enum: [equivocation, miscomputation, double-report]}
+    State:
+      type: string
+      enum: [none, fresh, partial, carried_over]
+      description: The dispatch in force is the interval's own (`fresh`), its own with regions absent (`partial`), an earlier one (`carried_over`), or there is `none`.
+
+    InForce:
+      type: object
+      additionalProperties: false
+      required: [confirmed, latest, in_force, state]
+      properties:
+        confirmed: {type: boolean}
+        code: {type: string, enum: [no_majority]}
+        error: {type: string}
+        latest: {type: integer, description: "The newest settled interval, or 0."}
+        in_force: {type: integer, description: "The newest saved interval, or 0."}
+        state: {$ref: "#/components/schemas/State"}
+        age_ms: {type: integer, description: Since the interval of the dispatch opened.}
+        refusal: {$ref: "#/components/schemas/Refusal"}
+        dispatch: {$ref: "#/components/schemas/Dispatch"}
+
+    Outcome:
+      oneOf: [{$ref: "#/components/schemas/Dispatch"}, {$ref: "#/components/schemas/Refusal"}]
+
+    Dispatch:
+      type: object
+      additionalProperties: false
+      required: [kind, interval, digest, previous, opened_ms, cost, absent, generators, buses, constraints, regions, certificate]
+      properties:
+        kind: {type: string, enum: [dispatch]}
+        interval: {$ref: "#/components/schemas/Interval"}
+        digest: {$ref: "#/components/schemas/Hash"}
+        previous: {$ref: "#/components/schemas/Hash"}
+        opened_ms: {type: integer}
+        cost: {type: number}
+        absent: {$ref: "#/components/schemas/Regions"}
+        generators:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, mw, region]
+            properties: {gen: {type: integer}, mw: {type: number}, region: {type: integer}}
+        buses:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [bus, lmp, region]
+            properties: {bus: {type: integer}, lmp: {type: number}, region: {type: integer}}
+        constraints:
+          type: array
+          description: A shadow price is positive if the branch binds from→to.
+          items:
+            type: object
+            additionalProperties: false
+            required: [branch, shadow_price, region]
+            properties: {branch: {type: integer}, shadow_price: {type: number}, region: {type: integer}}
+        regions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, covered, cost, load_mw, load_payment, generator_revenue, boundary, stand_in]
+            properties:
+              region: {type: integer}
+              covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is absent."}
+              cost: {type: number}
+              load_mw: {type: number}
+              load_payment: {type: number}
+              generator_revenue: {type: number}
+              boundary: {$ref: "#/components/schemas/Hash"}
+              stand_in: {$ref: "#/components/schemas/Hash"}
+        certificate:
+          type: object
+          additionalProperties: false
+          required: [pool, version, roster, rounds, parts, seal_key, seal, receipts]
+          properties:
+            pool: {$ref: "#/components/schemas/Hash"}
+            version: {type: integer}
+            roster: {$ref: "#/components/schemas/Hash"}
+            rounds: {$ref: "#/components/schemas/Hash"}
+            parts: {$ref: "#/components/schemas/Hash"}
+            seal_key: {$ref: "#/components/schemas/Hash"}
+            seal: {$ref: "#/components/schemas/Signature"}
+            receipts: {$ref: "#/components/schemas/Receipts"}
+
+    Receipts:
+      type: array
+      items:
+        type: object
+        additionalProperties: false
+        required: [replica, roster, signature]
+        properties:
+          replica: {type: integer}
+          roster: {$ref: "#/components/schemas/Hash"}
+          signature: {$ref: "#/components/schemas/Signature"}
+
+    Refusal:
+      type: object
+      additionalProperties: false
+      required: [kind, interval, first_interval, digest, in_force, previous, reason, certificate]
+      properties:
+        kind: {type: string, enum: [refusal]}
+        interval: {$ref: "#/components/schemas/Interval"}
+        first_interval: {$ref: "#/components/schemas/Interval"}
+        digest: {$ref: "#/components/schemas/Hash"}
+        in_force: {type: integer}
+        previous: {$ref: "#/components/schemas/Hash"}
+        reason: {type: string}
+        reason_bytes: {type: string, format: byte, description: "The signed reason, only if it is not UTF-8."}
+        certificate:
+          type: object
+          additionalProperties: false
+          required: [pool, version, roster, excused, receipts]
+          properties:
+            pool: {$ref: "#/components/schemas/Hash"}
+            version: {type: integer}
+            roster: {$ref: "#/components/schemas/Hash"}
+            pledges:
+              type: object
+              additionalProperties: false
+              required: [signers, signature]
+              properties: {signers: {type: string}, signature: {type: string}}
+            excused: {type: array, items: {$ref: "#/components/schemas/Proof"}}
+            receipts: {$ref: "#/components/schemas/Receipts"}
+
+    Proof:
+      type: object
+      additionalProperties: false
+      required: [kind, offence, party, interval, round, digest, pool, version, roster, key]
+      properties:
+        kind: {type: string, enum: [proof]}
+        offence: {$ref: "#/components/schemas/Offence"}
+        party: {$ref: "#/components/schemas/Party"}
+        interval: {type: integer}
+        round: {type: integer}
+        digest: {$ref: "#/components/schemas/Hash"}
+        pool: {$ref: "#/components/schemas/Hash"}
+        version: {type: integer}
+        roster: {$ref: "#/components/schemas/Hash"}
+        key: {$ref: "#/components/schemas/Hash"}
+        headers:
+          type: array
+          description: Two for an equivocation, and one for a miscomputation.
+          items:
+            type: object
+            additionalProperties: false
+            required: [roster, interval, term, round, leader, final, previous, parent, inputs, update, signature]
+            properties:
+              roster: {$ref: "#/components/schemas/Hash"}
+              interval: {type: integer}
+              term: {type: string, pattern: "^[0-9]+$"}
+              round: {type: integer}
+              leader: {type: integer}
+              final: {type: boolean}
+              previous: {$ref: "#/components/schemas/Hash"}
+              parent: {$ref: "#/components/schemas/Hash"}
+              inputs: {$ref: "#/components/schemas/Hash"}
+              update: {$ref: "#/components/schemas/Hash"}
+              signature: {$ref: "#/components/schemas/Signature"}
+        reports:
+          type: array
+          description: The two of a double report.
+          items:
+            type: object
+            additionalProperties: false
+            required: [interval, region, round, life, answers, base_mw, digest, signature, encoding]
+            properties:
+              interval: {type: integer}
+              region: {type: integer}
+              round: {type: integer}
+              life: {type: string, pattern: "^[0-9]+$"}
+              answers: {$ref: "#/components/schemas/Hash"}
+              base_mw: {type: array, maxItems: 256, items: {type: number}}
+              digest: {$ref: "#/components/schemas/Hash"}
+              signature: {$ref: "#/components/schemas/Signature"}
+              encoding: {type: string, format: byte}
+        evidence: {type: string, format: byte, description: "A miscomputation's round, and the reports that it names."}
+
+    ProofNote:
+      type: object
+      additionalProperties: false
+      required: [digest, offence, party, interval, round, detected_round, detected_ms]
+      properties:
+        digest: {$ref: "#/components/schemas/Hash"}
+        offence: {$ref: "#/components/schemas/Offence"}
+        party: {$ref: "#/components/schemas/Party"}
+        interval: {type: integer}
+        round: {type: integer}
+        detected_round: {type: integer, description: The newest round that the replica had seen begin when it got the proof.}
+        detected_ms: {type: integer}
+
+    Contrast:
+      type: object
+      additionalProperties: false
+      required: [finding, left, right, rows]
+      properties:
+        finding: {type: string}
+        left: {type: string}
+        right: {type: string}
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [field, left, right, differs]
+            properties: {field: {type: string}, left: {type: string}, right: {type: string}, differs: {type: boolean}}
+
+    Summary:
+      type: object
+      additionalProperties: false
+      required: [interval, first_interval, status, state, in_force, digest, absent, rounds, elapsed_ms, proofs]
+      properties:
+        interval: {$ref: "#/components/schemas/Interval"}
+        first_interval: {$ref: "#/components/schemas/Interval"}
+        status: {type: string, enum: [saved, refused]}
+        state: {$ref: "#/components/schemas/State"}
+        in_force: {type: integer}
+        digest: {$ref: "#/components/schemas/Hash"}
+        reason: {type: string}
+        opened_ms: {type: integer}
+        absent: {$ref: "#/components/schemas/Regions"}
+        totals: {$ref: "#/components/schemas/Totals"}
+        rounds: {type: integer}
+        elapsed_ms: {type: integer}
+        proofs: {type: array, items: {$ref: "#/components/schemas/ProofNote"}}
+
+    Totals:
+      type: object
+      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints]
+      properties:
+        generation_mw: {type: number}
+        load_mw: {type: number}
+        net_export_mw: {type: number}
+        cost: {type: number}
+        load_payment: {type: number}
+        generator_revenue: {type: number}
+        min_lmp: {type: number}
+        mean_lmp: {type: number, description: "Weighted by load, if there is any."}
+        max_lmp: {type: number}
+        constraints: {type: integer}
+
+    RegionSummary:
+      allOf:
+        - {$ref: "#/components/schemas/Totals"}
+        - type: object
+          required: [region, absent, covered, binding]
+          properties:
+            region: {type: integer}
+            absent: {type: boolean}
+            covered: {type: integer}
+            binding:
+              type: array
+              items:
+                type: object
+                required: [branch, shadow_price]
+                properties: {branch: {type: integer}, shadow_price: {type: number}}
+
+    Amendment:
+      type: object
+      additionalProperties: false
+      required: [version, parent, reason, consents]
+      properties:
+        version: {type: integer}
+        parent: {$ref: "#/components/schemas/Hash"}
+        reason: {type: string}
+        enrol: {type: array, items: {type: object, required: [party, keys, signature]}}
+        remove: {$ref: "#/components/schemas/Regions"}
+        settings: {type: object}
+        consents:
+          type: array
+          items:
+            type: object
+            required: [region, signature]
+            properties: {region: {type: integer}, signature: {$ref: "#/components/schemas/Signature"}}
+
+    Status:
+      type: object
+      additionalProperties: false
+      required: [replica, pool, fingerprint, version, held_back, leader, term, settled, snapshot]
+      properties:
+        replica: {type: integer}
+        pool: {type: string}
+        fingerprint: {$ref: "#/components/schemas/Hash"}
+        version: {type: integer}
+        held_back: {type: boolean}
+        leader: {type: integer, description: 0 if it follows none.}
+        term: {type: integer}
+        settled: {type: integer}
+        last_known:
+          type: object
+          description: What this replica's own ledger ends on. It is missing if that is damaged.
+          additionalProperties: false
+          required: [latest, in_force, state]
+          properties:
+            latest: {type: integer}
+            in_force: {type: integer}
+            state: {$ref: "#/components/schemas/State"}
+            age_ms: {type: integer}
+        snapshot:
+          type: object
+          description: The running interval and the other parties. It may gain fields.
+          required: [peers, interval, phase, round, progress, reported, late, absent, disconnected, barred]
+          properties:
+            peers:
+              type: array
+              items:
+                type: object
+                required: [replica, up, held_back, settled]
+                properties: {replica: {type: integer}, up: {type: boolean}, held_back: {type: boolean}, settled: {type: integer}}
+            interval: {type: integer, description: The oldest that is not settled.}
+            phase: {type: string, enum: [idle, collecting, optimising, sealing, refusing]}
+            opened: {type: string, format: date-time, description: In the future while it is idle.}
+            round: {type: integer, description: The last certified.}
+            progress:
+              type: array
+              description: How far each round was from the optimum.
+              items:
+                type: object
+                required: [round, mismatch_mw, price, overload_mw]
+                properties: {round: {type: integer}, mismatch_mw: {type: number}, price: {type: number}, overload_mw: {type: number}}
+            reported: {type: integer, description: How many agents have opened the interval.}
+            late: {$ref: "#/components/schemas/Regions"}
+            absent: {$ref: "#/components/schemas/Regions"}
+            disconnected: {$ref: "#/components/schemas/Regions"}
+            barred: {type: array, items: {$ref: "#/components/schemas/Party"}}

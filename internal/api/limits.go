@@ -22,14 +22,13 @@ const (
 	// defaultSummaries is how many of the newest are listed if no range is given.
 	defaultSummaries = 48
 
-	maxAmendmentBytes = 32 << 20
+	maxAmendmentBytes = 4 << 20
 
 	maxWait     = time.Minute
 	syncTimeout = 2 * time.Second
 	// keepAlive is how often an idle stream shows that it is still there.
 	keepAlive = 15 * time.Second
-	// ioTimeout is how long a client may take to send its request, or to
-	// accept one write.
+	// ioTimeout is how long a client may take to accept one write.
 	ioTimeout = 30 * time.Second
 )
 

@@ -1,14 +1,14 @@
 package api
 
 import (
-	"encoding/json"
+	"io"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -45,18 +45,24 @@ func (s *Server) pool(w http.ResponseWriter, _ *http.Request) error {
 // amend needs no more than a member's token: the amendment's authority is the
 // consents that it carries.
 func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
-	http.NewResponseController(w).SetReadDeadline(time.Now().Add(ioTimeout))
-	var a pool.Amendment
-	decoder := json.NewDecoder(http.MaxBytesReader(w, req.Body, maxAmendmentBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&a); err != nil {
-		return badRequest("the body is not an amendment: %.200s", err)
+	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxAmendmentBytes))
+	if err != nil {
+		return badRequest("the body cannot be read: %v", err)
 	}
-	http.NewResponseController(w).SetReadDeadline(time.Time{}) // adopting it may take an interval
-	if _, err := s.replica.Pool().Amend(&a); err != nil {
-		return &failure{http.StatusConflict, "rejected", err.Error()}
+	a, err := inTurn(req.Context(), s, func() (*pool.Amendment, error) {
+		a := new(pool.Amendment)
+		if err := document.Parse(body, a); err != nil {
+			return nil, badRequest("the body is not an amendment: %v", err)
+		}
+		if _, err := s.replica.Pool().Amend(a); err != nil {
+			return nil, &failure{http.StatusConflict, "rejected", err.Error()}
+		}
+		return a, nil
+	})
+	if err != nil {
+		return err
 	}
-	if err := s.replica.Amend(req.Context(), &a); err != nil {
+	if err := s.replica.Amend(req.Context(), a); err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"version": s.replica.Pool().Current().Version})

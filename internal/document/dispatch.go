@@ -2,7 +2,6 @@ package document
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 
@@ -152,9 +151,6 @@ func (d *Dispatch) add(part *protocol.Part) {
 }
 
 func (d *Dispatch) outcome() (*protocol.Outcome, error) {
-	if len(d.Regions) > pool.MaxAgents {
-		return nil, fmt.Errorf("it lists over %d regions", pool.MaxAgents)
-	}
 	c := &d.Certificate
 	o := &protocol.Outcome{
 		Head: &protocol.Head{

@@ -35,7 +35,7 @@ func Kind(data []byte) (string, error) {
 	var top struct {
 		Kind string `json:"kind"`
 	}
-	if err := parse(data, &top); err != nil {
+	if err := Parse(data, &top); err != nil {
 		return "", err
 	}
 	if top.Kind != KindDispatch && top.Kind != KindRefusal && top.Kind != KindProof {
@@ -110,8 +110,11 @@ type signed[S any] interface {
 
 // read is the one way in which a document comes to be believed.
 func read[D, S any, P signed[S]](p *pool.Pool, data []byte, rebuild func(*D) (P, error), show func(*pool.Pool, P) (*D, error)) (P, *D, error) {
+	if bytes.Count(data, []byte(",")) > maxValues(p) {
+		return nil, nil, fmt.Errorf("it holds too many values: %w", pool.ErrUnknownRoster)
+	}
 	var claimed D
-	if err := parse(data, &claimed); err != nil {
+	if err := Parse(data, &claimed); err != nil {
 		return nil, nil, err
 	}
 	rough, err := rebuild(&claimed)
@@ -136,11 +139,4 @@ func read[D, S any, P signed[S]](p *pool.Pool, data []byte, rebuild func(*D) (P,
 		return nil, nil, err
 	}
 	return object, doc, nil
-}
-
-func parse(data []byte, v any) error {
-	if err := json.Unmarshal(data, v); err != nil {
-		return fmt.Errorf("it is not a Tieline document: %.200s", err)
-	}
-	return nil
 }

@@ -47,7 +47,7 @@ type Report struct {
 	Round     uint32         `json:"round"`
 	Life      uint64         `json:"life,string"`
 	Answers   pool.Hash      `json:"answers"`
-	BaseMW    []float64      `json:"base_mw"`
+	BaseMW    []float64      `json:"base_mw"` // the first maxShown
 	Digest    pool.Hash      `json:"digest"`
 	Signature pool.Signature `json:"signature"`
 	Encoding  []byte         `json:"encoding"` // of the whole report
@@ -77,7 +77,7 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 
 func showReport(rep *protocol.Report) Report {
 	// Adding zero turns a negative zero into the zero that was signed.
-	baseMW := convert(rep.Values.BaseMW, func(mw float64) float64 { return mw + 0 })
+	baseMW := convert(rep.Values.BaseMW[:min(len(rep.Values.BaseMW), maxShown)], func(mw float64) float64 { return mw + 0 })
 	return Report{rep.Interval, rep.Region, rep.Round, rep.Life, rep.Answers, baseMW, rep.Digest(), rep.Signature, wire.Encode(rep)}
 }
 

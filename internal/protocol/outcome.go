@@ -221,7 +221,10 @@ func (o *Outcome) verifyRefusal(p *pool.Pool, r *pool.Roster) error {
 	if f := o.Refusal; f.First == 0 || f.Last < f.First || f.InForce >= f.First {
 		return errors.New("the refusal's intervals are out of order")
 	}
-	for _, proof := range o.Excused {
+	for i, proof := range o.Excused {
+		if slices.ContainsFunc(o.Excused[:i], func(q *Proof) bool { return q.Accused() == proof.Accused() }) {
+			return fmt.Errorf("%s is excused twice", proof.Accused())
+		}
 		if err := proof.Verify(p); err != nil {
 			return err
 		}

@@ -1,0 +1,348 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A misbehaviour stands between the client and a replica's real API.
+type misbehaviour func(w http.ResponseWriter, req *http.Request, honest http.Handler)
+
+func silent(_ http.ResponseWriter, req *http.Request, _ http.Handler) { <-req.Context().Done() }
+
+func crashed(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }
+
+func rewriting(old, new string) misbehaviour {
+	return func(w http.ResponseWriter, req *http.Request, honest http.Handler) {
+		answer := httptest.NewRecorder()
+		honest.ServeHTTP(answer, req)
+		w.WriteHeader(answer.Code)
+		io.WriteString(w, strings.Replace(answer.Body.String(), old, new, 1))
+	}
+}
+
+func substituting(path string) misbehaviour {
+	return func(w http.ResponseWriter, req *http.Request, honest http.Handler) {
+		req.URL.Path = path
+		honest.ServeHTTP(w, req)
+	}
+}
+
+// slow lets the other replicas answer first.
+func slow(w http.ResponseWriter, req *http.Request, honest http.Handler) {
+	time.Sleep(30 * time.Millisecond)
+	honest.ServeHTTP(w, req)
+}
+
+type cluster struct {
+	replicas [3]*pooltest.Replica
+	faults   [3]atomic.Pointer[misbehaviour]
+	config   Config
+	ctx      context.Context
+}
+
+func newCluster(t testing.TB, p *pooltest.Pool) *cluster {
+	// The deadline is under requestTimeout, so waiting out a silent replica fails.
+	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout*2/3)
+	t.Cleanup(cancel)
+	c := &cluster{config: Config{Pool: p.Pool.Marshal()}, ctx: ctx}
+	for i := range c.replicas {
+		c.replicas[i] = pooltest.NewReplica(p)
+		honest := api.New(api.Config{Replica: c.replicas[i], ID: i + 1})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			if fault := c.faults[i].Load(); fault != nil && *fault != nil {
+				(*fault)(w, req, honest)
+			} else {
+				honest.ServeHTTP(w, req)
+			}
+		}))
+		t.Cleanup(server.Close)
+		c.config.URLs = append(c.config.URLs, server.URL)
+	}
+	return c
+}
+
+func (c *cluster) client() *Client { return must(New(c.config)) }
+
+func (c *cluster) misbehave(faults ...misbehaviour) {
+	for i := range faults {
+		c.faults[i].Store(&faults[i])
+	}
+}
+
+func (c *cluster) show(p *pooltest.Pool) {
+	for _, r := range c.replicas {
+		r.Show(p)
+	}
+}
+
+func TestOneBadReplicaNeverChangesAnAnswer(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	stale := *p
+	want := p.Save(2).Digest().String()
+	p.Refuse(1, "infeasible")
+	for name, fault := range map[string]misbehaviour{
+		"silent": silent, "crashed": crashed, "stale": nil,
+		"another price":     rewriting(`"lmp":`, `"lmp":1`),
+		"nobody absent":     rewriting(`"absent":[2]`, `"absent":[]`),
+		"an invented later": rewriting(`"latest":3`, `"latest":9`),
+		"another interval":  substituting("/v1/intervals/1"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, p)
+			if c.misbehave(fault, slow, slow); fault == nil {
+				c.replicas[0].Show(&stale)
+			}
+			now := must(c.client().InForce(c.ctx))
+			if now.State != CarriedOver || now.Latest.Interval != 3 {
+				t.Errorf("in force: %s after %d", now.State, now.Latest.Interval)
+			}
+			for _, o := range []*Outcome{now.Dispatch, must(c.client().Outcome(c.ctx, 2)), must(c.client().Await(c.ctx, 2))} {
+				if o.Digest != want || must(c.client().Verify(o.Raw)).Digest != want || !slices.Equal(o.Absent, []int{2}) {
+					t.Errorf("got interval %d, %s", o.Interval, o.Digest)
+				}
+			}
+			if _, err := c.client().Outcome(c.ctx, 4); !errors.Is(err, ErrUnknown) {
+				t.Errorf("interval 4: %v", err)
+			}
+		})
+	}
+}
+
+func TestTimeDoesNotGoBackEvenIfEveryReplicaLies(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	stale := *p
+	p.Save()
+	c := newCluster(t, p)
+	reader := c.client()
+	must(reader.Outcome(c.ctx, 2))
+	c.show(&stale)
+	if now, err := reader.InForce(c.ctx); err == nil {
+		t.Errorf("back at interval %d", now.Latest.Interval)
+	}
+	if _, err := reader.Outcome(c.ctx, 2); err == nil || errors.Is(err, ErrUnknown) {
+		t.Errorf("a settled interval: %v", err)
+	}
+}
+
+func TestOneReplicasWordIsUnconfirmed(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	c := newCluster(t, p)
+	c.misbehave(nil, crashed, crashed)
+	for _, admitsIt := range []bool{false, true} {
+		c.replicas[0].Change(func(s *pooltest.State) { s.Alone = admitsIt })
+		_, err := c.client().InForce(c.ctx)
+		if e, ok := errors.AsType[*UnconfirmedError](err); !ok || e.LastKnown.Dispatch.Interval != 1 {
+			t.Errorf("got %v", err)
+		}
+		if _, err := c.client().Outcome(c.ctx, 2); err == nil || errors.Is(err, ErrUnknown) {
+			t.Errorf("interval 2: %v", err)
+		}
+	}
+}
+
+func TestWatchLastsThroughOutagesAndAmendments(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	c := newCluster(t, p)
+	reader := c.client()
+	steps := []func(){
+		func() { p.Refuse(3, "down"); c.misbehave(silent, crashed, nil) },
+		func() { p.Rotate(pool.Agent(2)); p.Save(); c.misbehave(nil, silent, silent) },
+		func() {
+			p.Save()
+			c.misbehave(crashed, crashed, crashed)
+			time.AfterFunc(50*time.Millisecond, func() { c.misbehave(crashed, nil) })
+		},
+	}
+	var got []uint64
+	for o, err := range reader.Watch(c.ctx, 1) {
+		if got = append(got, must(o, err).Interval); len(got) > len(steps) {
+			break
+		}
+		steps[len(got)-1]()
+		c.show(p)
+	}
+	if !slices.Equal(got, []uint64{1, 4, 5, 6}) || !bytes.Equal(reader.Pool(), p.Pool.Marshal()) {
+		t.Errorf("got intervals %v, or the pool is out of date", got)
+	}
+}
+
+func TestAReplicaCannotSwapThePool(t *testing.T) {
+	c := newCluster(t, pooltest.New(4, 2))
+	other := pooltest.New(5, 2)
+	other.Rotate(pool.Agent(1))
+	other.Save()
+	c.show(other)
+	reader := c.client()
+	if _, err := reader.Outcome(c.ctx, 1); err == nil || !bytes.Equal(reader.Pool(), c.config.Pool) {
+		t.Errorf("another pool's dispatch: %v", err)
+	}
+	if _, err := New(Config{Pool: c.config.Pool, Fingerprint: other.Pool.Fingerprint().String()}); err == nil {
+		t.Error("the fingerprint is not checked")
+	}
+}
+
+func TestRetiredKeysCannotExtendHistory(t *testing.T) {
+	p := pooltest.New(4, 2)
+	founding := p.Pool
+	p.Rotate(pool.Agent(1))
+	p.Save()
+	c := newCluster(t, p)
+	reader := c.client()
+	must(reader.Outcome(c.ctx, 1))
+	p.Pool = founding
+	p.Save()
+	c.show(p)
+	if _, err := reader.Outcome(c.ctx, 2); err == nil {
+		t.Error("accepted")
+	}
+}
+
+func TestHistoryNoticesABrokenChain(t *testing.T) {
+	p := pooltest.New(4, 2)
+	fork := *p
+	for range 4 {
+		p.Save()
+		fork.Save()
+	}
+	c := newCluster(t, p)
+	reader := c.client()
+	var count int
+	for o, err := range reader.History(c.ctx, 1, 99) {
+		count = int(must(o, err).Interval)
+	}
+	if count != 4 {
+		t.Fatalf("history ends at %d", count)
+	}
+	// The client has seen interval 4, which says nothing of 2 by itself.
+	p.Records = slices.Replace(slices.Clone(p.Records), 1, 2, fork.Records[1])
+	c.show(p)
+	var last error
+	for _, last = range reader.History(c.ctx, 1, 2) {
+	}
+	if !errors.Is(last, ErrForked) {
+		t.Errorf("a spliced history: %v", last)
+	}
+	forked := newCluster(t, &fork)
+	forked.config.URLs[0] = c.config.URLs[0]
+	forked.misbehave(nil, slow, slow)
+	if _, err := forked.client().InForce(c.ctx); !errors.Is(err, ErrForked) {
+		t.Errorf("two dispatches for one interval: %v", err)
+	}
+}
+
+func TestALiarCanNeitherHideNorInventAProof(t *testing.T) {
+	p := pooltest.New(4, 2)
+	c := newCluster(t, p)
+	incidents := []protocol.Incident{{Proof: p.Equivocation(), DetectedRound: 4}}
+	for _, r := range c.replicas[1:] {
+		r.Change(func(s *pooltest.State) { s.Incidents = incidents })
+	}
+	check := func() {
+		t.Helper()
+		proofs := must(c.client().Proofs(c.ctx))
+		if len(proofs) != 1 || proofs[0].Party != "replica-1" || proofs[0].Round != 4 || proofs[0].DetectedRound != 4 {
+			t.Errorf("got %+v", proofs)
+		}
+	}
+	c.misbehave(nil, slow, slow)
+	check()
+	framed := p.Equivocation()
+	framed.Headers[0].Leader, framed.Headers[1].Leader = 2, 2
+	c.replicas[0].Change(func(s *pooltest.State) { s.Incidents = []protocol.Incident{{Proof: framed}} })
+	check()
+}
+
+// FuzzAnswers has every replica answer everything with the same bytes.
+func FuzzAnswers(f *testing.F) {
+	p := pooltest.New(3, 2)
+	saved := p.Save().Digest().String()
+	p.Refuse(1, "late")
+	c := newCluster(f, p)
+	for _, path := range []string{"/v1/dispatch", "/v1/intervals/1", "/v1/pool", "/v1/proofs", "/v1/status"} {
+		resp := must(http.Get(c.config.URLs[0] + path))
+		f.Add(must(io.ReadAll(resp.Body)), true)
+		resp.Body.Close()
+	}
+	f.Add([]byte(`{"code":"no_majority","latest":1,"dispatch":null,"amendments":[null]}`), false)
+	c.config.Fingerprint = p.Pool.Fingerprint().String()
+	f.Fuzz(func(t *testing.T, body []byte, ok bool) {
+		config := c.config
+		config.HTTPClient = &http.Client{Transport: canned{body, ok}}
+		reader := must(New(config))
+		if o, err := reader.Outcome(t.Context(), 1); err == nil && o.Digest != saved {
+			t.Error("a forged outcome")
+		}
+		if now, err := reader.InForce(t.Context()); err == nil && now.Dispatch != nil && now.Dispatch.Digest != saved {
+			t.Error("a forged dispatch in force")
+		}
+		if proofs, _ := reader.Proofs(t.Context()); len(proofs) > 0 {
+			t.Error("a forged proof")
+		}
+		reader.Status(t.Context())
+		if reader.Refresh(t.Context()); !bytes.Equal(reader.Pool(), config.Pool) {
+			t.Error("a forged amendment")
+		}
+	})
+}
+
+type canned struct {
+	body []byte
+	ok   bool
+}
+
+func (c canned) RoundTrip(*http.Request) (*http.Response, error) {
+	resp := &http.Response{StatusCode: http.StatusServiceUnavailable, Body: io.NopCloser(bytes.NewReader(c.body))}
+	if c.ok {
+		resp.StatusCode = http.StatusOK
+	}
+	return resp, nil
+}
+
+// BenchmarkSettledToVerified times a 10,000-bus dispatch from the moment that
+// three replicas have it until a waiting client has verified it.
+func BenchmarkSettledToVerified(b *testing.B) {
+	for name, fault := range map[string]misbehaviour{"healthy": nil, "one-silent": silent} {
+		b.Run(name, func(b *testing.B) {
+			p := pooltest.New(40, 250)
+			c := newCluster(b, p)
+			c.misbehave(fault)
+			reader := c.client()
+			for b.Loop() {
+				b.StopTimer()
+				got := make(chan *Outcome)
+				go func(n int) { got <- must(reader.Await(b.Context(), uint64(n))) }(len(p.Records) + 1)
+				want := p.Save().Digest().String()
+				b.StartTimer()
+				if c.show(p); (<-got).Digest != want {
+					b.Fatal("another dispatch")
+				}
+			}
+		})
+	}
+}

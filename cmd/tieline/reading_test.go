@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// TestReadingScripts runs testdata/reading/*.txtar on a history that has every
+// kind of outcome and proof: as files, as the folder data, and at $API. The
+// replica at $ALONE has no majority.
+func TestReadingScripts(t *testing.T) {
+	p := pooltest.New(4, 2)
+	files := map[string][]byte{"founding.json": p.Pool.Marshal()}
+	var errs [7]error
+	files["1.json"], errs[0] = document.WriteOutcome(p.Pool, p.Save())
+	for i, proof := range []*protocol.Proof{p.Equivocation(), p.Miscomputation(), p.DoubleReport()} {
+		files[proof.Offence.String()+".json"], errs[1+i] = document.WriteProof(p.Pool, proof)
+	}
+	p.Rotate(pool.Agent(2))
+	files["2.json"], errs[4] = document.WriteOutcome(p.Pool, p.Save(3))
+	files["3.json"], errs[5] = document.WriteOutcome(p.Pool, p.Refuse(2, "infeasible"))
+	if files["pool.json"] = p.Pool.Marshal(); errors.Join(errs[:]...) != nil {
+		t.Fatal(errs)
+	}
+	serve := func(alone bool) string {
+		replica := pooltest.NewReplica(p)
+		replica.Change(func(s *pooltest.State) { s.Alone = alone })
+		server := httptest.NewServer(api.New(api.Config{Replica: replica, ID: 1}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	urls := []string{"API=" + serve(false), "ALONE=" + serve(true)}
+	testscript.Run(t, testscript.Params{Dir: "testdata/reading", RequireExplicitExec: true, Setup: func(env *testscript.Env) (err error) {
+		env.Vars = append(env.Vars, urls...)
+		p.WriteLedger(filepath.Join(env.WorkDir, "data"))
+		for name, data := range files {
+			err = errors.Join(err, os.WriteFile(filepath.Join(env.WorkDir, name), data, 0o600))
+		}
+		return err
+	}})
+}

@@ -1,0 +1,72 @@
+package market
+
+import (
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// Region 1 exports 50 MW over a full tie, from $20 to region 2's $30. Interval 1
+// is refused, 2 is saved, 3 is saved without region 2, and 4 is refused.
+func history(n uint64) (*protocol.Outcome, error) {
+	parts := []protocol.Part{
+		{Region: 1, Covered: n, Outputs: admm.Outputs{
+			Gens: []admm.Output{{Gen: 1, MW: 150}}, Prices: []admm.Price{{Bus: 7, LMP: 20}}, Constraints: []admm.Constraint{{Branch: 3, Shadow: -10}},
+			CostPerH: 2500, LoadMW: 100, LoadPaymentPerH: 2000, GenRevenuePerH: 3000,
+		}},
+		{Region: 2, Covered: 2, Outputs: admm.Outputs{
+			Gens: []admm.Output{{Gen: 2, MW: 250}, {Gen: 3, MW: 0}}, Prices: []admm.Price{{Bus: 9, LMP: 30}},
+			CostPerH: 6000, LoadMW: 300, LoadPaymentPerH: 9000, GenRevenuePerH: 7500,
+		}},
+	}
+	return []*protocol.Outcome{
+		{Refusal: &protocol.Refusal{First: 1, Last: 1}},
+		{Head: &protocol.Head{Interval: 2}, Parts: parts},
+		{Head: &protocol.Head{Interval: 3, Absent: []int{2}}, Parts: parts},
+		{Refusal: &protocol.Refusal{First: 4, Last: 4, InForce: 3}},
+	}[n-1], nil
+}
+
+func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
+	const second, fourth = "1970-01-01T00:05:00Z,1970-01-01T00:10:00Z,", "1970-01-01T00:15:00Z,1970-01-01T00:20:00Z,"
+	for _, c := range []struct {
+		table    string
+		from, to uint64
+		want     []string
+	}{
+		{"prices", 1, 2, []string{
+			"Interval Start,Interval End,Market,Location,Location Type,LMP,Energy,Congestion,Loss,Region,Interval,State,Source Interval",
+			second + "REAL_TIME_5_MIN,7,Node,20,27.5,-7.5,0,1,2,fresh,2",
+			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2\n",
+		}},
+		{"regions", 2, 2, []string{
+			second + "150,100,50,20,2500,2000,3000,-1000,1,2,fresh,2",
+			second + "250,300,-50,30,6000,9000,7500,1500,2,2,fresh,2\n",
+		}},
+		{"constraints", 3, 3, []string{",3,to-from,-10,1,3,partial,3\n"}},
+		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3", fourth + "2,250,2,4,carried_over,2", fourth + "3,0,2,4,carried_over,2\n"}},
+	} {
+		table, err := Lookup(c.table)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var text strings.Builder
+		out := CSV(&text, table)
+		if err := table.Walk(pool.Settings{PeriodMs: 300000}, c.from, c.to, history, out.Row); err != nil || out.Flush() != nil {
+			t.Fatal(err)
+		}
+		if !strings.HasSuffix(text.String(), strings.Join(c.want, "\n")) {
+			t.Errorf("%s:\n%s", c.table, &text)
+		}
+	}
+}
+
+func TestARegionWithoutLoadStillHasAPrice(t *testing.T) {
+	part := protocol.Part{Outputs: admm.Outputs{Prices: []admm.Price{{Bus: 1, LMP: -4}, {Bus: 2, LMP: -2}}}}
+	if got := Sum(part); got.MinLMP != -4 || got.MeanLMP != -3 || got.MaxLMP != -2 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -1,0 +1,77 @@
+package pooltest
+
+import (
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// header is replica 1's for round 4 of the next interval, not yet signed.
+func (p *Pool) header() protocol.Header {
+	_, previous := p.latest().InForce()
+	return protocol.Header{
+		Roster: p.Pool.Current().Hash, Interval: p.latest().Last() + 1, Term: protocol.NewTerm(2, 0x5a17), Round: 4, Leader: 1, Previous: previous,
+	}
+}
+
+// Equivocation proves that replica 1 signed two updates for one round.
+func (p *Pool) Equivocation() *protocol.Proof {
+	a := p.header()
+	a.Parent, a.Inputs = protocol.RandomHash(p.random), protocol.RandomHash(p.random)
+	b := a
+	for _, h := range []*protocol.Header{&a, &b} {
+		h.Update = protocol.RandomHash(p.random)
+		h.Sign(p.secret(pool.Replica(1)))
+	}
+	return protocol.ProveEquivocation(a, b)
+}
+
+// DoubleReport proves that agent 2 signed two reports for one round.
+func (p *Pool) DoubleReport() *protocol.Proof {
+	h := p.header()
+	report := func(mw float64) *protocol.Report {
+		rep := &protocol.Report{
+			Roster: h.Roster, Interval: h.Interval, Region: 2, Life: 1<<63 + 1, Round: h.Round, Answers: h.Digest(),
+			Values: admm.Report{BaseMW: []float64{-12.5, mw}},
+		}
+		rep.Sign(p.secret(pool.Agent(2)))
+		return rep
+	}
+	return protocol.ProveDoubleReport(report(40), report(47.25))
+}
+
+// Miscomputation proves that replica 1 solved the regions' real reports, and
+// then raised region 2's prices by $5/MWh.
+func (p *Pool) Miscomputation() *protocol.Proof {
+	round := protocol.Round{Header: p.header()}
+	var m protocol.Materials
+	for _, region := range p.Regions {
+		network, values, err := admm.NewRegion().Open(region)
+		e := &protocol.Equivalent{Network: *must(network, err)}
+		rep := &protocol.Report{Roster: round.Header.Roster, Interval: round.Header.Interval, Region: region.ID, Equivalent: e.Digest(), Values: *values}
+		rep.Sign(p.secret(pool.Agent(region.ID)))
+		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, e)
+		round.Inputs = append(round.Inputs, protocol.Input{Digest: rep.Digest()})
+	}
+	round.Update = must(admm.NewSolver().Solve(must(m.Problem(p.Pool.Current(), round.Header.Interval, round.Inputs))))
+	for i := range round.Update.Slices[1].Prices {
+		round.Update.Slices[1].Prices[i] += 5
+	}
+	round.Sign(p.secret(pool.Replica(1)))
+	return protocol.ProveMiscomputation(round, m)
+}
+
+// Forgery proves that replica 1 put forward a dispatch that no region endorsed.
+func (p *Pool) Forgery() *protocol.Proof {
+	head, parts := p.draft(nil)
+	n := len(parts)
+	for i := range parts {
+		parts[i].Boundary = protocol.BoundaryDigest(&admm.Boundary{})
+	}
+	head.Parts = protocol.PartsTree(parts).Root()
+	round := protocol.Round{Header: p.header(), Inputs: make(protocol.Inputs, n), Draft: &protocol.Draft{
+		Head: *head, Parts: parts, Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+	}}
+	round.Sign(p.secret(pool.Replica(1)))
+	return protocol.ProveMiscomputation(round, protocol.Materials{})
+}

@@ -1,0 +1,100 @@
+package pooltest
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Replica shows the API whatever history a test gives it. That lets a test
+// stage what no honest node would do, such as vouching for a stale ledger.
+type Replica struct {
+	mu      sync.Mutex
+	state   State
+	changed chan struct{}
+}
+
+// A State is what a Replica shows.
+type State struct {
+	History Pool
+	// Ahead, if set, is what it catches up with in its next read barrier.
+	Ahead     *Pool
+	Incidents []protocol.Incident
+	Damaged   uint64 // an interval that it cannot read
+	HeldBack  bool
+	Alone     bool // its read barrier fails
+}
+
+// NewReplica shows the history that p has signed up to now.
+func NewReplica(p *Pool) *Replica {
+	return &Replica{state: State{History: *p}, changed: make(chan struct{})}
+}
+
+// Change alters what the replica shows, and wakes those who wait on it.
+func (r *Replica) Change(change func(*State)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.state)
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// Show catches the replica up with p.
+func (r *Replica) Show(p *Pool) { r.Change(func(s *State) { s.History = *p }) }
+
+func (r *Replica) now() *State {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return new(r.state)
+}
+
+func (r *Replica) Pool() *pool.Pool               { return r.now().History.Pool }
+func (r *Replica) Incidents() []protocol.Incident { return r.now().Incidents }
+func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistry() }
+func (r *Replica) Open(uint64) error              { return nil }
+
+func (r *Replica) Snapshot() coordinator.Snapshot {
+	return coordinator.Snapshot{HeldBack: r.now().HeldBack}
+}
+
+func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
+	s := r.now()
+	if interval == s.Damaged {
+		return nil, ledger.ErrDamaged
+	}
+	if record := s.History.Record(interval); record != nil {
+		return record, nil
+	}
+	return nil, ledger.ErrNotFound
+}
+
+func (r *Replica) Settled() (uint64, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state.History.latest().Last(), r.changed
+}
+
+func (r *Replica) Sync(context.Context) (uint64, error) {
+	if s := r.now(); s.Alone || s.HeldBack {
+		return 0, errors.New("no majority")
+	} else if s.Ahead != nil {
+		r.Show(s.Ahead)
+	}
+	latest, _ := r.Settled()
+	return latest, nil
+}
+
+func (r *Replica) Amend(_ context.Context, a *pool.Amendment) error {
+	amended, err := r.Pool().Amend(a)
+	if err == nil {
+		r.Change(func(s *State) { s.History.Pool = amended })
+	}
+	return err
+}
