@@ -13,8 +13,8 @@ import (
 // fetching is a replica's search for the history that it lacks. Records carry
 // their own signatures, so it does not matter which peer supplies them.
 type fetching struct {
-	proven   uint64 // the newest interval that it has seen shown to be settled
-	unread   uint64 // a record that it needs, and cannot read from its own ledger
+	shown    *protocol.Outcome // the newest that anyone has shown to be settled
+	unread   uint64            // a record that it needs, and cannot read from its own ledger
 	damaged  []uint64
 	fetchAt  time.Duration
 	repairAt time.Duration
@@ -26,6 +26,14 @@ const (
 	fetchTimeout = 2 * time.Second
 	maxDamaged   = 1024
 )
+
+// show notes an outcome that has been checked to be settled. It is kept, since
+// whoever showed it may be the only one who has its receipts.
+func (r *Replica) show(o *protocol.Outcome) {
+	if o.Last() > r.shown.Last() {
+		r.shown = o
+	}
+}
 
 // Repair asks the peers for a record that the ledger has found damaged.
 func (r *Replica) Repair(interval uint64) {
@@ -47,7 +55,7 @@ func (r *Replica) catchUp() {
 		r.fetch(&protocol.Fetch{From: r.damaged[len(r.damaged)-1], Repair: true})
 	}
 	settled := r.latest.Last()
-	behind := r.proven > settled || r.countPeers(func(p *peer) bool { return p.status.Settled > settled }) > 0
+	behind := r.shown.Last() > settled || r.countPeers(func(p *peer) bool { return p.status.Settled > settled }) > 0
 	switch {
 	case !behind:
 		r.fetchAt = r.clock + protocol.InFlight // the receipts are usually just behind the status

@@ -117,8 +117,8 @@ func (r *Replica) sendStatus() {
 		if f := r.agreedRefusal(); f != nil {
 			s.Refusing = f.Digest()
 		}
-		if it := r.interval; it.signedFor != nil && it.number > r.refusedThrough {
-			s.Wavering = it.number
+		if r.wavers() && r.interval.number > r.refusedThrough {
+			s.Wavering = r.interval.number
 		}
 	}
 	news := r.clock >= r.sendAt || !reflect.DeepEqual(s, r.sent)
@@ -150,7 +150,7 @@ func (r *Replica) voted() uint64 { return max(r.vote.Last(), r.mayHaveVoted) }
 // that one lies, a read can be stale, though never wrong.
 func (r *Replica) confirmReads() {
 	settled := r.latest.Last()
-	if r.confirmed == r.probe || !r.active() || max(r.voted(), r.proven) > settled {
+	if r.confirmed == r.probe || !r.active() || max(r.voted(), r.shown.Last()) > settled {
 		return
 	}
 	echoes := []uint64{r.probe}

@@ -21,9 +21,8 @@ type refusing struct {
 
 	refusal *protocol.Entry // the one that it agrees with
 
-	signedFor *protocol.Outcome // the dispatch, if a peer has signed for it
-	wary      bool              // it may have resolved to refuse, and forgotten
-	waverAt   time.Duration
+	wary    bool // it may have resolved to refuse, and forgotten
+	waverAt time.Duration
 
 	newPledges bool
 	pledges    *protocol.Aggregate
@@ -162,7 +161,7 @@ func (r *Replica) weighCause(e *protocol.Entry) {
 // nobody has shown it that the interval is settled already.
 func (r *Replica) agreedRefusal() *protocol.Refusal {
 	it := r.interval
-	if it.refusal == nil || r.vote != nil && r.vote.Saved() || r.proven >= it.number {
+	if it.refusal == nil || r.vote != nil && r.vote.Saved() || r.shown.Last() >= it.number {
 		return nil
 	}
 	f := it.refusal.Refusal
@@ -225,7 +224,7 @@ func (r *Replica) refusalVote() *protocol.Outcome {
 		r.resolved = f
 		r.out.Put(resolvedKey, f)
 	}
-	if r.interval.signedFor != nil {
+	if r.wavers() {
 		// It wavers, and peers may count on that, unless all have signed this.
 		if r.countPeers(func(p *peer) bool { return p.vote != nil && p.vote.Digest() == digest }) == len(r.honestPeers()) {
 			return &protocol.Outcome{Refusal: f}

@@ -35,6 +35,7 @@ type answer struct {
 }
 
 func (r *Replica) onChallenge(p *peer, c *protocol.Challenge) {
+	p.status.Resolved, p.status.Wavering = false, 0 // it may have forgotten both
 	r.out.Post(p.party, &protocol.Answer{
 		Nonce: c.Nonce, HeldBack: r.heldBack, Founded: r.founded, Leads: r.leads(),
 		Log: wire.Encode(r.log.State()), Latest: r.latest.Summary(), Vote: r.vote,
@@ -58,7 +59,8 @@ func (r *Replica) onAnswer(p *peer, m *protocol.Answer) error {
 	if m.Latest != nil && m.Latest.VerifySummary(r.pool) != nil || m.Vote != nil && m.Vote.VerifySignatures(r.pool) != nil {
 		return nil // perhaps an amendment is on its way; it will be asked again
 	}
-	p.answer, r.proven = a, max(r.proven, m.Latest.Last())
+	p.answer = a
+	r.show(m.Latest)
 	if m.Vote != nil {
 		return r.onVote(p, m.Vote)
 	}
@@ -78,7 +80,7 @@ func (r *Replica) rejoin() {
 		r.adoptLog()
 		r.adopted = true
 	}
-	if r.unread != 0 || r.latest.Last() < r.proven {
+	if r.readLog(); r.unread != 0 || r.latest.Last() < r.shown.Last() {
 		return
 	}
 	r.adoptVotes()
@@ -154,7 +156,6 @@ func (r *Replica) adoptLog() {
 // log shows that the interval was ending, reads do not count on this replica
 // until it is over.
 func (r *Replica) adoptVotes() {
-	r.readLog()
 	if it := r.interval; it.proposal != nil || it.proposedRefusal != nil {
 		r.mayHaveVoted = it.number
 	}

@@ -10,6 +10,7 @@
 //	round.go       shares and countersignatures make a certificate
 //	seal.go        the dispatch goes through Raft, and all agents seal it
 //	refusal.go     or else the interval is refused
+//	receipt.go     each replica signs for one outcome
 //	settle.go      receipts settle the outcome, and it enters the ledger
 //
 // What goes wrong:
@@ -103,6 +104,7 @@ const (
 	raftKey     = "raft"
 	voteKey     = "vote"
 	resolvedKey = "resolved"
+	waveringKey = "wavering"
 	proofKeys   = "proof/"
 	standInKeys = "stand-ins/"
 )
@@ -243,7 +245,8 @@ func (r *Replica) Step(now time.Time) Output {
 		r.keepStandIns()
 		r.considerRefusal()
 		r.castVote()
-		r.tally()
+	}
+	if r.tally(); r.active() {
 		r.sendViews()
 	}
 	r.sendStatus()

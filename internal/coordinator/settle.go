@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
@@ -25,6 +26,7 @@ type chain struct {
 	// refusedThrough is the newest interval that any of its refusals covered.
 	refusedThrough uint64
 	resolved       *protocol.Refusal // on disk: see refusalVote
+	wavering       *protocol.Outcome // on disk: see waver
 
 	standIns map[protocol.Hash]*admm.StandIn
 	standInFiles
@@ -74,21 +76,30 @@ func (r *Replica) onVote(p *peer, o *protocol.Outcome) error {
 		p.vote = o
 	}
 	if o.Settled(roster) == nil {
-		r.proven = max(r.proven, o.Last())
+		r.show(o)
 	}
 	return nil
 }
 
 // onSettled takes an agent's evidence that the ledger is longer than this one.
 func (r *Replica) onSettled(o *protocol.Outcome) error {
-	if o.Last() <= max(r.latest.Last(), r.proven) {
+	if o.Last() <= max(r.latest.Last(), r.shown.Last()) {
 		return nil
 	}
 	if err := o.VerifySummary(r.pool); err != nil {
 		return err
 	}
-	r.proven = o.Last()
+	r.show(o)
 	return nil
+}
+
+// votes are the outcomes with receipts that the replica holds.
+func (r *Replica) votes() []*protocol.Outcome {
+	votes := []*protocol.Outcome{r.vote, r.wavering, r.shown}
+	for _, p := range r.honestPeers() {
+		votes = append(votes, p.vote)
+	}
+	return slices.DeleteFunc(votes, func(o *protocol.Outcome) bool { return o.Last() <= r.latest.Last() })
 }
 
 // whole returns a copy of a peer's outcome with its parts, or nil if this
@@ -99,9 +110,11 @@ func (r *Replica) whole(o *protocol.Outcome) *protocol.Outcome {
 		return &full
 	}
 	digest := o.Digest()
-	if r.vote != nil && r.vote.Digest() == digest {
-		full.Parts = r.vote.Parts
-		return &full
+	for _, v := range r.votes() {
+		if v.Parts != nil && v.Digest() == digest {
+			full.Parts = v.Parts
+			return &full
+		}
 	}
 	for _, rd := range r.interval.rounds {
 		if rd.body != nil && rd.header.Final && rd.header.Update == digest {
@@ -112,118 +125,24 @@ func (r *Replica) whole(o *protocol.Outcome) *protocol.Outcome {
 	return nil
 }
 
-// castVote signs a receipt if there is an outcome to sign for. Having signed
-// for a dispatch, a replica signs nothing else for that interval. Having signed
-// a refusal, it may sign the same in other words, but never a dispatch.
-func (r *Replica) castVote() {
-	if r.vote != nil && r.vote.Saved() {
-		return
-	}
-	o := r.dispatchVote()
-	if o == nil {
-		o = r.pledgedVote()
-	}
-	if o == nil {
-		o = r.refusalVote()
-	}
-	if o == nil || r.vote != nil && r.vote.Digest() == o.Digest() && (o.Pledges == nil || r.vote.Pledges != nil) {
-		return
-	}
-	o.AddReceipt(protocol.NewReceipt(o, r.roster(), r.self.ID, r.secret))
-	r.setVote(o)
-	r.toPeers(o.Summary())
-	r.repeatAt = r.clock + protocol.Retry
-	r.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Digest: o.Digest()})
-}
-
-// dispatchVote returns the sealed dispatch if this replica may sign its receipt.
-func (r *Replica) dispatchVote() *protocol.Outcome {
-	it := r.interval
-	if it.number <= r.refusedThrough {
-		return nil
-	}
-	for _, p := range r.honestPeers() {
-		if o := p.vote; o != nil && o.Saved() && r.follows(o) {
-			if it.signedFor == nil {
-				it.signedFor = r.whole(o)
-			} else {
-				r.pooled(it.signedFor, []*protocol.Outcome{o})
-			}
-		}
-	}
-	if r.isResolved() || it.wary {
-		return r.waver()
-	}
-	if it.signedFor == nil && it.committed && r.combine() != nil {
-		draft := it.proposal.body.Draft
-		return &protocol.Outcome{Head: &draft.Head, Seal: *it.seal, Parts: draft.Parts}
-	}
-	return it.signedFor
-}
-
-// waver is for a replica that has resolved to refuse, and is then shown a
-// receipt for the dispatch. Others may have signed the refusal on the strength
-// of its resolve, and that receipt may be a liar's. So it passes the receipt on,
-// and adds its own only when, with those who waver too, it makes a majority.
-func (r *Replica) waver() *protocol.Outcome {
-	it := r.interval
-	o := it.signedFor
-	if o == nil {
-		return nil
-	}
-	wavering := r.countPeers(func(p *peer) bool { return p.status.Wavering == it.number && !o.HasReceipt(p.party.ID) })
-	if len(o.Receipts)+wavering+1 >= it.roster.Majority() || o.HasReceipt(r.self.ID) {
-		return o
-	}
-	if r.every(&it.waverAt, protocol.Retry) {
-		r.toPeers(o)
-	}
-	return nil
-}
-
-// pledgedVote is a peer's refusal with the agents' pledges, which speaks for
-// itself. A replica that agrees with other words for it keeps to those.
-func (r *Replica) pledgedVote() *protocol.Outcome {
-	agreed := r.agreedRefusal()
-	for _, p := range r.honestPeers() {
-		if o := p.vote; o != nil && o.Pledges != nil && r.follows(o) &&
-			(agreed != nil && *agreed == *o.Refusal || agreed == nil && (r.vote == nil || r.vote.Pledges == nil)) {
-			return r.whole(o)
-		}
-	}
-	return nil
-}
-
-// setVote writes a vote down. The store's write is one with the step's sends,
-// so no receipt leaves before it is durable.
-func (r *Replica) setVote(o *protocol.Outcome) {
-	if !o.Saved() {
-		r.refusedThrough = max(r.refusedThrough, o.Last())
-	}
-	r.vote = o
-	r.out.Put(voteKey, &storedVote{o, r.refusedThrough})
-}
-
 // tally pools the receipts that the replica has seen, and settles the interval
-// if they are enough.
+// if they are enough. That takes no signature, so one that is held back may too.
 func (r *Replica) tally() {
-	votes := []*protocol.Outcome{r.vote}
-	for _, p := range r.honestPeers() {
-		votes = append(votes, p.vote)
-	}
+	votes := r.votes()
 	for _, v := range votes {
-		if v == nil || !r.follows(v) {
+		if r.unread != 0 || !r.follows(v) {
 			continue
 		}
 		if o := r.whole(v); o != nil && r.pooled(o, votes) {
 			r.settle(&protocol.Record{Outcome: *o, Rounds: r.interval.floor, ElapsedMs: max(r.age().Milliseconds(), 0)})
-			r.toPeers(o.Summary())
-			r.nextInterval()
-			r.sendNotices()
+			if r.nextInterval(); r.active() {
+				r.toPeers(o.Summary())
+				r.sendNotices()
+			}
 			return
 		}
 	}
-	if r.vote != nil && r.every(&r.chain.repeatAt, protocol.Retry) {
+	if r.active() && r.vote != nil && r.every(&r.chain.repeatAt, protocol.Retry) {
 		r.toPeers(r.vote) // whole, in case they lack the parts
 	}
 }
@@ -234,7 +153,7 @@ func (r *Replica) pooled(o *protocol.Outcome, votes []*protocol.Outcome) bool {
 	digest := o.Digest()
 	roster, _ := o.Roster(r.pool)
 	for _, v := range votes {
-		if v == nil || v.Digest() != digest {
+		if v.Digest() != digest {
 			continue
 		}
 		for _, receipt := range v.Receipts {
@@ -272,23 +191,17 @@ func (r *Replica) settle(record *protocol.Record) {
 	r.event(e)
 }
 
-// storedVote is a replica's last receipt, and how far its refusals reach.
-type storedVote struct {
-	outcome        *protocol.Outcome
-	refusedThrough uint64
-}
-
-func (v *storedVote) Code(c *wire.Coder) {
-	wire.Ref(c, &v.outcome)
-	wire.Uint(c, &v.refusedThrough)
-}
-
 // loadChain reads the replica's promises, and the end of its ledger.
 func (r *Replica) loadChain(stored map[string][]byte) error {
 	var vote storedVote
 	var resolved protocol.Refusal
-	if err := errors.Join(protocol.Load(stored, voteKey, &vote), protocol.Load(stored, resolvedKey, &resolved), r.loadStandIns(stored)); err != nil {
+	var wavering protocol.Outcome
+	if err := errors.Join(protocol.Load(stored, voteKey, &vote), protocol.Load(stored, resolvedKey, &resolved),
+		protocol.Load(stored, waveringKey, &wavering), r.loadStandIns(stored)); err != nil {
 		return err
+	}
+	if wavering.Saved() {
+		r.wavering = &wavering
 	}
 	r.vote, r.refusedThrough = vote.outcome, vote.refusedThrough
 	if resolved.First > 0 {
