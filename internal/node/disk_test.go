@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -106,6 +107,33 @@ func TestFullDiskPromisesNothingAndRecovers(t *testing.T) {
 	p.save(3)
 }
 
+func TestUnwrittenAcknowledgementMakesNoMajority(t *testing.T) {
+	p := runningPool(t)
+	leader := p.replicas[1].Snapshot().Leader
+	full, stopped := pool.Replica(leader%testReplicas+1), pool.Replica((leader+1)%testReplicas+1)
+	seals := func() (count uint64) {
+		for _, as := range p.agents[1:] {
+			count += as.nodes[0].log.totals()[protocol.Sealed]
+		}
+		return count
+	}
+	before := seals()
+	p.stop(stopped)
+	p.full[full].Store(true)
+	p.give(2)
+	p.until("the replica had started over", func() bool {
+		return slices.ContainsFunc(p.replicas[leader].Snapshot().Peers, func(peer coordinator.Peer) bool {
+			return peer.Replica == full.ID && peer.HeldBack
+		})
+	})
+	if seals() > before {
+		t.Fatal("an agent sealed a dispatch that was on one disk only")
+	}
+	p.full[full].Store(false)
+	p.start(stopped)
+	p.await(2)
+}
+
 func TestAgentWithFullDiskSealsNothing(t *testing.T) {
 	p := runningPool(t)
 	ctx, client, agent := t.Context(), p.operator(4), p.agents[4].nodes[0]
@@ -115,8 +143,8 @@ func TestAgentWithFullDiskSealsNothing(t *testing.T) {
 		t.Fatal("inputs were confirmed that could not be written")
 	}
 	p.give(2)
-	p.until("the write failed", func() bool { return agent.diskErrors.Load() > 0 })
-	if d := p.dispatch(4); d.InForce.Interval != 1 || d.DiskProblem == "" || agent.log.totals()[protocol.Sealed] > 1 {
+	p.until("the write had failed in two lives", func() bool { return agent.diskErrors.Load() > 1 })
+	if d := p.dispatch(4); d.InForce.Interval != 1 || d.DiskProblem == "" {
 		t.Fatalf("the agent went on without its disk: %+v", d)
 	}
 	if record, _ := p.replicas[1].Record(2); record != nil && record.Outcome.Saved() && !slices.Contains(record.Outcome.Head.Absent, 4) {

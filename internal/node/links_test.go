@@ -38,13 +38,15 @@ func TestAFloodHoldsOneWindowOfTheQueue(t *testing.T) {
 	p.until("the other agent's message was queued", func() bool { return len(ls.fromAgents) >= windowCredits+3 })
 
 	// Nothing of the flood is lost or out of order, either.
-	for flooded := 0; flooded < floodFrames; {
+	for flooded, heard := 0, false; flooded < floodFrames || !heard; {
 		a := <-ls.fromAgents
 		switch {
 		case !ls.admit(a) || a.message == nil:
 		case a.link.party == pool.Agent(2) && flooded > windowCredits:
 			t.Fatalf("the other agent waited behind %d frames", flooded)
-		case a.link.party == pool.Agent(1):
+		case a.link.party == pool.Agent(2):
+			heard = true
+		default:
 			if a.message.(*protocol.Standing).Challenge != uint64(flooded) {
 				t.Fatalf("frame %d is missing", flooded)
 			}
