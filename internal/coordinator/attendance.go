@@ -149,10 +149,10 @@ func (r *Replica) noteUse(rd *round) {
 // welcomeBack takes an absent region in again: once, so that it cannot come and
 // go until the deadline, or whenever the pool cannot do without it.
 func (r *Replica) welcomeBack(s *seat) {
-	if !s.absent || s.suspended {
+	if !s.absent {
 		return
 	}
-	if _, err := r.absentees(); s.returns == 0 || err != nil {
+	if _, err := r.absentees(); s.returns == 0 && !s.suspended || err != nil {
 		s.absent, s.returns = false, s.returns+1
 		r.event(protocol.Event{Kind: protocol.Returned, Party: pool.Agent(s.region)})
 	}
@@ -202,6 +202,7 @@ func (r *Replica) takeAttendance() {
 	if r.age() > protocol.LateAfter {
 		patience = min(patience, protocol.LatePatience)
 	}
+	r.noteHoldouts()
 	final := r.awaitedFinal()
 	for _, s := range it.seats {
 		s.silence = r.silence(s, final)

@@ -49,6 +49,7 @@ type seat struct {
 	nonce     *musig.PublicNonce // the newest that it offered, unless seen used
 	sealShare *protocol.SealShare
 	spoiled   bool // one of its seal shares was bad
+	holdsOut  bool // the seal is waiting for it
 	pledge    *protocol.Pledge
 }
 

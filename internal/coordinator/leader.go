@@ -270,6 +270,9 @@ func (r *Replica) issue(body *protocol.Round, p problem) {
 	body.Header = protocol.Header{
 		Roster: it.roster.Hash, Interval: it.number, Term: l.term, Round: it.highestRound() + 1, Leader: r.self.ID, Previous: previous,
 	}
+	if l.round != nil && l.round == it.certified {
+		body.Header.Round = it.floor + 1 // the agents follow it, whatever numbers others sign
+	}
 	if l.round != nil {
 		body.Header.Round = max(body.Header.Round, l.round.header.Round+1) // never two headers for one slot
 	}

@@ -115,7 +115,7 @@ func (l *Log) Campaign() error { return l.run(func() { _ = l.node.Campaign() }) 
 
 // Propose appends an entry, if this replica leads and the log has room.
 func (l *Log) Propose(data []byte) error {
-	if len(l.state.Entries) >= maxEntries/2 {
+	if last, _ := l.state.Last(); len(l.state.Entries) >= maxEntries/2 || last >= maxIndex(l.state.Term) {
 		return nil
 	}
 	return l.run(func() { _ = l.node.Propose(data) })

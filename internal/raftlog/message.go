@@ -49,7 +49,8 @@ func (l *Log) Parse(from int, data []byte) (*Message, error) {
 		return nil, fmt.Errorf("a peer may not send Raft's %v", raw.GetType())
 	}
 	if raw.GetFrom() != uint64(from) || raw.GetTo() != l.id || m.Term == 0 || m.Term > maxTerm ||
-		raw.GetLogTerm() > m.Term || raw.GetIndex() > maxIndex || len(raw.Context) > 0 || len(raw.Responses) > 0 {
+		raw.GetLogTerm() > m.Term || raw.GetIndex() > maxIndex(m.Term)-uint64(len(raw.Entries)) ||
+		len(raw.Entries) > maxEntries || len(raw.Context) > 0 || len(raw.Responses) > 0 {
 		return nil, errors.New("a Raft message is misaddressed or out of range")
 	}
 	term := raw.GetLogTerm()
@@ -61,7 +62,7 @@ func (l *Log) Parse(from int, data []byte) (*Message, error) {
 	}
 	if raw.GetType() == raftpb.MsgSnap {
 		meta := raw.GetSnapshot().GetMetadata()
-		if meta.GetIndex() > maxIndex/2 || meta.GetTerm() == 0 || meta.GetTerm() > m.Term {
+		if meta.GetIndex() > maxIndex(m.Term) || meta.GetTerm() == 0 || meta.GetTerm() > m.Term {
 			return nil, errors.New("a Raft snapshot is out of range")
 		}
 		raw.Snapshot = l.snapshot(meta.GetIndex(), meta.GetTerm())

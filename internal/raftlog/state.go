@@ -10,9 +10,13 @@ import (
 const (
 	maxEntries = 1024
 	maxBytes   = 128 << 20
-	maxIndex   = 1 << 60
 	maxTerm    = 1 << 39
 )
+
+// maxIndex is as far as a log may reach in a term. The bound rises with the
+// term, so a liar that takes a log right up to it costs one election. A fixed
+// bound would stop the pool for good.
+func maxIndex(term uint64) uint64 { return min(term, maxTerm) << 24 }
 
 // State is all of Raft's durable state. It is small enough to be stored, and
 // handed to a peer, in one piece.
@@ -48,7 +52,7 @@ func (s *State) Ahead(t *State) bool {
 
 func (s *State) check() error {
 	last, lastTerm := s.Last()
-	if s.BaseIndex == 0 || s.BaseTerm == 0 || s.BaseIndex > maxIndex || s.Term > maxTerm ||
+	if s.BaseIndex == 0 || s.BaseTerm == 0 || max(s.BaseIndex, last) > maxIndex(s.Term) || s.Term > maxTerm ||
 		s.Commit < s.BaseIndex || s.Commit > last || lastTerm > s.Term {
 		return errors.New("its indexes or terms are out of range")
 	}
