@@ -7,15 +7,41 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// Spoiler is an agent that does all but give its share of the seal.
-var Spoiler = treachery("withheld seal share", pool.AgentRole, func(traitor) plot {
-	return func(p packet) []packet {
-		if _, share := p.Message.(*protocol.SealShare); share {
-			return nil
+// Spoilers are agents that do all but give a good share of the seal.
+var Spoilers = []Harm{
+	spoiler("withheld seal share", func(protocol.SealShare) []protocol.Message { return nil }),
+	spoiler("seal share of another session", func(s protocol.SealShare) []protocol.Message {
+		s.Sum = s.Nonce
+		return []protocol.Message{&s}
+	}),
+	spoiler("bad seal share", func(s protocol.SealShare) []protocol.Message {
+		s.Share[0] ^= 1
+		return []protocol.Message{&s}
+	}),
+	// This one takes back each nonce as it offers it, so that nobody is asked to seal.
+	treachery("withdrawn nonce", pool.AgentRole, func(traitor) plot {
+		return func(p packet) []packet {
+			if share, ok := p.Message.(*protocol.Share); ok && share.Approved {
+				return carrying(p, share, &protocol.SealShare{SealRequest: protocol.SealRequest{Nonce: share.Nonce}})
+			}
+			if _, share := p.Message.(*protocol.SealShare); share {
+				return nil
+			}
+			return []packet{p}
 		}
-		return []packet{p}
-	}
-})
+	}),
+}
+
+func spoiler(name string, spoil func(protocol.SealShare) []protocol.Message) Harm {
+	return treachery(name, pool.AgentRole, func(traitor) plot {
+		return func(p packet) []packet {
+			if share, ok := p.Message.(*protocol.SealShare); ok {
+				return carrying(p, spoil(*share)...)
+			}
+			return []packet{p}
+		}
+	})
+}
 
 // Decliner is an agent that finds fault with every dispatch.
 var Decliner = treachery("declines everything", pool.AgentRole, func(traitor) plot {

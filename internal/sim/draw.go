@@ -76,11 +76,12 @@ func (d *drawer) attack(mixed bool) Fault {
 		drill(pick(d.Rand, workload.FalseReport, workload.DoubleSign, workload.BadShare), few),
 		leader(OtherRounds, OtherSalts, OtherTerms), leader(OneRoot, AlteredReport), leader(Collusion),
 		leader(DroppedReports, SplitLog, FalseOutcome, TwoFaced), leader(Passing(pick(d.Rand, Counterfeits...))),
-		other(Witness, Framing, FalseOutcome, TwoFaced), other(Agents(few...), Decliner, Parrot, Absurd, Flood),
+		other(Witness, Framing, FalseOutcome, TwoFaced, BurntRounds), other(Agents(few...), Decliner, Parrot, Absurd, Flood),
 	}
 	if mixed {
 		fuzzer := Fuzzer(pick(d.Rand, 0.01, 0.1))
-		faults = append(faults, other(Agents(few...), Spoiler, fuzzer), other(Leader, fuzzer, SplitLog, TwoFaced), other(Witness, fuzzer))
+		faults = append(faults, other(Agents(few...), pick(d.Rand, Spoilers...), fuzzer),
+			other(Leader, fuzzer, SplitLog, TwoFaced, FalseLog), other(Witness, fuzzer, FalseLog))
 	}
 	return pick(d.Rand, faults...)
 }

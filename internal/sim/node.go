@@ -174,6 +174,9 @@ func (w *world) step(n *node, p *process) {
 	for _, record := range out.Append {
 		w.serve(n, record)
 	}
+	if len(out.Repair) > 0 {
+		w.serveLedger(n)
+	}
 	for _, e := range out.Events {
 		w.log(n, e)
 	}

@@ -83,6 +83,7 @@ func (w *world) settled(n uint64) {
 	case !w.calm || w.fresh > 0:
 	case o.Saved() && len(o.Head.Absent) == 0:
 		w.fresh = n
+	case o.Saved() && w.suspended(n, o.Head.Absent):
 	case interval.Opened >= w.mended && o.Saved():
 		w.fail("liveness", fmt.Errorf("regions %v are absent from interval %d although all faults are over", o.Head.Absent, n))
 	case interval.Opened >= w.mended:
@@ -91,6 +92,12 @@ func (w *world) settled(n uint64) {
 	if w.calm || w.Punctual || w.chance(0.5) {
 		w.readmitBarred()
 	}
+}
+
+// suspended reports whether absent regions may still be sitting out the intervals
+// that spoiling seals has cost them: two, doubled for each further seal.
+func (w *world) suspended(interval uint64, regions []int) bool {
+	return !slices.ContainsFunc(regions, func(region int) bool { return !w.referee.Suspended(region, interval) })
 }
 
 // release hands out the next interval's inputs, and starts its clock.

@@ -6,9 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/raftlog"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -154,88 +154,42 @@ var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
 	}
 })
 
-// A Counterfeit is what a leader sends in the place of a round's certificate.
-type Counterfeit struct {
-	name string
-	make func(t traitor, genuine *protocol.Certificate) []protocol.Message
-}
-
-// Passing makes a leader send counterfeits to one agent, and so leave it to the
-// witnesses to tell that agent the truth. The other agents get them first, and
-// then the real thing, in case they spoil the checks that agents share.
-func Passing(c Counterfeit) Harm {
-	return treachery("counterfeit: "+c.name, pool.ReplicaRole, func(t traitor) plot {
-		victim := t.w.agents[len(t.w.agents)-1].party
-		return func(p packet) []packet {
-			genuine, ok := p.Message.(*protocol.Certificate)
-			if !ok || p.From != t.party || p.To.IsReplica() {
-				return []packet{p}
-			}
-			packets := carrying(p, c.make(t, clone(genuine))...)
-			if p.To == victim {
-				return packets
-			}
-			return append(packets, p)
+// BurntRounds is a witness that signs headers of its own, some way ahead of the
+// leader's, in the hope that the interval runs out of round numbers.
+var BurntRounds = treachery("burnt round numbers", pool.ReplicaRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		round, ok := p.Message.(*protocol.Round)
+		if !ok || p.To != t.party {
+			return []packet{p}
 		}
-	})
-}
+		own := clone(round)
+		own.Header.Leader, own.Header.Round = t.party.ID, own.Header.Round+protocol.MaxRoundJump/2
+		own.Sign(t.secret(own.Header.Roster))
+		return append(t.to(t.w.replicas, own), p)
+	}
+})
 
-// Counterfeits lists them all.
-var Counterfeits = []Counterfeit{
-	{"unattested", func(traitor, *protocol.Certificate) []protocol.Message { return nil }},
-	{"short of a quorum", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		t.shorten(c)
-		return []protocol.Message{c}
-	}},
-	{"a share counted twice", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		all := c.Agents.Signers
-		t.shorten(c)
-		padded := *c
-		padded.Agents.Signers = append(slices.Clone(c.Agents.Signers), 0xff)
-		c.Agents.Signers = all
-		return []protocol.Message{c, &padded}
-	}},
-	{"short of witnesses", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		own, twice := *c, *c
-		own.Witnesses = slices.Repeat([]protocol.Countersignature{*protocol.Countersign(c.Header.Digest(), t.party.ID, t.secret(c.Header.Roster))}, 2)
-		c.Witnesses = c.Witnesses[:t.w.Replicas/2-1]
-		twice.Witnesses = slices.Repeat(c.Witnesses, 2)
-		return []protocol.Message{c, &own, &twice}
-	}},
-	{"an earlier round's signatures", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		old := clone(overheard[*protocol.Certificate](t.w)[0])
-		if old.Header == c.Header {
-			return nil
+// FalseLog answers a replica that has restarted with a Raft log that seems far
+// ahead, and has little room left to grow.
+var FalseLog = treachery("false Raft log", pool.ReplicaRole, func(t traitor) plot {
+	t.w.denials = true
+	return func(p packet) []packet {
+		genuine, ok := p.Message.(*protocol.Answer)
+		if !ok || p.From != t.party {
+			return []packet{p}
 		}
-		c.Agents, old.Header = old.Agents, c.Header
-		return []protocol.Message{c, old}
-	}},
-	{"every earlier round again", func(t traitor, c *protocol.Certificate) (replays []protocol.Message) {
-		for _, old := range overheard[*protocol.Certificate](t.w) {
-			for _, r := range overheard[*protocol.Round](t.w) {
-				if r.Header == old.Header && r.Header != c.Header && t.w.chance(0.3) {
-					replays = append(replays, cut(t.roster(r.Header.Roster), r, t.w.agents[len(t.w.agents)-1].party), old)
+		var log raftlog.State
+		check(wire.Decode(genuine.Log, &log))
+		answer, term := *genuine, log.Term+pick[uint64](t.w.rng, 0, 1, 1000, 1<<19)
+		for index := uint64(1) << 63; index > 0; index /= 2 {
+			for _, index := range []uint64{index * term, index} {
+				answer.Log = wire.Encode(&raftlog.State{Term: term, Commit: index, BaseIndex: index, BaseTerm: term})
+				if wire.Decode(answer.Log, new(raftlog.State)) == nil {
+					answer.Latest, answer.Vote = nil, nil
+					return carrying(p, &answer)
 				}
 			}
 		}
-		return replays
-	}},
-	{"a round's certificate for the final one", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		list := overheard[*protocol.Certificate](t.w)
-		if !c.Header.Final || len(list) < 2 || list[len(list)-2].Header.Final {
-			return []protocol.Message{c}
-		}
-		last, relabelled := list[len(list)-2], clone(list[len(list)-2])
-		relabelled.Header = c.Header
-		return []protocol.Message{last, relabelled}
-	}},
-}
-
-// shorten makes a certificate's aggregate a valid one of one agent too few.
-func (t traitor) shorten(c *protocol.Certificate) {
-	roster, digest, shares := t.roster(c.Header.Roster), c.Header.Digest(), map[int]bls.Share{}
-	for i, n := range t.w.agents[:2*t.w.Regions/3] {
-		shares[i] = n.keys.For(roster, n.party).Round.Sign(digest[:]) // as that agent has sent it
+		return nil
 	}
-	c.Agents.Signature, c.Agents.Signers, _ = must(roster.RoundGroup()).Aggregate(digest[:], shares)
-}
+})

@@ -62,6 +62,9 @@ type Interval struct {
 	Messages, Bytes int
 }
 
+// Took is the time from the opening until the first party held the outcome.
+func (i *Interval) Took() time.Duration { return i.Settled - i.Opened }
+
 // Run plays a scenario to its end, or to the first broken promise.
 func Run(s Scenario) *Result { return newWorld(s).run() }
 

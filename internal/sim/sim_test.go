@@ -86,6 +86,40 @@ func campaign(t *testing.T, usual uint64, draw func(seed uint64) Scenario, judge
 	}
 }
 
+// play runs one scenario, which must keep every promise and meet the demands.
+func play(t *testing.T, s Scenario, demands ...func(Scenario, *Result) error) *Result {
+	t.Helper()
+	r := Run(traced(s))
+	if r.Failure != nil {
+		t.Fatal(r.Failure)
+	}
+	for _, f := range s.Faults {
+		if r.Counts["fault: "+f.What.name] == 0 {
+			t.Fatalf("the fault %q never struck", f.What.name)
+		}
+	}
+	for _, demand := range demands {
+		if err := demand(s, r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return r
+}
+
+func namesTheLiars(_ Scenario, r *Result) error {
+	if len(r.Named) == 0 || !maps.Equal(r.Named, r.Dishonest) {
+		return fmt.Errorf("%v lied, and %v were named", r.Dishonest, r.Named)
+	}
+	return nil
+}
+
+func namesNobody(_ Scenario, r *Result) error {
+	if len(r.Named) > 0 {
+		return fmt.Errorf("%v were named", r.Named)
+	}
+	return nil
+}
+
 // allSaved demands a dispatch with no region absent for every interval.
 func allSaved(s Scenario, r *Result) error {
 	for n := uint64(1); n <= s.Intervals; n++ {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
@@ -107,63 +106,4 @@ func add(d gridtest.Dispatch, o *admm.Outputs) {
 	for _, c := range o.Constraints {
 		d.Shadow[c.Branch] = c.Shadow
 	}
-}
-
-// absence checks that a region is left out only if it is dishonest, or if it,
-// or most replicas, were really hindered for some seconds.
-type absence struct {
-	spells map[pool.Party][]spell
-	opened map[uint64]time.Duration // when anyone first opened the interval
-}
-
-// A spell of trouble has no end while it lasts.
-type spell struct{ from, to time.Duration }
-
-const (
-	// briefTrouble must never make a region absent.
-	briefTrouble = 2 * time.Second
-	// aftermath is how far back before an interval trouble still counts, since
-	// a party needs a moment to catch up.
-	aftermath = time.Second
-)
-
-func newAbsence() *absence { return &absence{map[pool.Party][]spell{}, map[uint64]time.Duration{}} }
-
-func (c *absence) check(f *facts, observation any) error {
-	switch o := observation.(type) {
-	case Troubled:
-		if spells := c.spells[o.Party]; o.Is {
-			c.spells[o.Party] = append(spells, spell{from: f.now})
-		} else {
-			spells[len(spells)-1].to = f.now
-		}
-	case Logged:
-		if _, ok := c.opened[o.Event.Interval]; !ok && o.Event.Kind == protocol.Opened {
-			c.opened[o.Event.Interval] = f.now
-		}
-	}
-	o := f.calledSettled(observation)
-	if o == nil || !o.Saved() || f.history[o.Last()] != o {
-		return nil
-	}
-	since, hindered := c.opened[o.Last()]-aftermath, map[pool.Party]bool{}
-	for party := range c.spells {
-		hindered[party] = c.trouble(f, party, since) > briefTrouble
-	}
-	for _, region := range o.Head.Absent {
-		if agent := pool.Agent(region); f.honest(agent) && !hindered[agent] && !f.majority(f.roster(o.Head.Roster), hindered) {
-			return fmt.Errorf("region %d is absent from interval %d after only %v of trouble", region, o.Last(), c.trouble(f, agent, since))
-		}
-	}
-	return nil
-}
-
-func (c *absence) trouble(f *facts, p pool.Party, since time.Duration) (total time.Duration) {
-	for _, s := range c.spells[p] {
-		if s.to == 0 {
-			s.to = f.now
-		}
-		total += max(s.to-max(s.from, since), 0)
-	}
-	return total
 }

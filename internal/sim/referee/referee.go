@@ -101,12 +101,14 @@ type named struct {
 // A Referee judges one run.
 type Referee struct {
 	facts    *facts
+	absence  *absence
 	checkers []named
 }
 
 // New returns a referee that has seen nothing yet.
 func New(cfg Config) *Referee {
-	return &Referee{newFacts(cfg), []named{
+	absence := newAbsence()
+	return &Referee{newFacts(cfg), absence, []named{
 		{"promise 1 (saved by all, for ever)", newSaving()},
 		{"promise 2 (only fresh, attested updates)", newActing()},
 		{"promise 3 (differing updates are caught)", newEquivocation()},
@@ -118,7 +120,7 @@ func New(cfg Config) *Referee {
 		{"one outcome", newOneOutcome()},
 		{"one seal", newOneSeal()},
 		{"fresh nonces", newNonces()},
-		{"justified absence", newAbsence()},
+		{"justified absence", absence},
 		{"linearizable reads", newReads()},
 	}}
 }
@@ -139,6 +141,11 @@ func (r *Referee) Settled() uint64 { return r.facts.settled }
 
 // Outcome is what honest parties call the interval's outcome, or nil.
 func (r *Referee) Outcome(interval uint64) *protocol.Outcome { return r.facts.history[interval] }
+
+// Suspended reports whether a region may be left out for the seals that it spoiled.
+func (r *Referee) Suspended(region int, interval uint64) bool {
+	return r.absence.suspended(pool.Agent(region), interval)
+}
 
 // Rounds counts the round numbers for which agents were sent a header.
 func (r *Referee) Rounds(interval uint64) int { return len(r.facts.rounds[interval]) }

@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/disk/disktest"
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sim/referee"
+)
+
+func faulty(faults ...Fault) Scenario {
+	s := Calm(1)
+	s.Regions, s.Faults = 4, faults
+	return s
+}
+
+func TestRoundTakesAtMostTenMessagesAnAgent(t *testing.T) {
+	perRound := func(regions int) float64 {
+		s := punctual()
+		s.Regions, s.Intervals, s.Settings.MinRounds = regions, 1, 25
+		short := play(t, s).Intervals[1]
+		s.Settings.MinRounds += 10
+		long := play(t, s).Intervals[1]
+		if all := float64(short.Messages) / float64(short.Rounds*regions); all > 10 {
+			t.Errorf("%d agents: %.1f messages an agent a round, with opening and sealing", regions, all)
+		}
+		return float64(long.Messages-short.Messages) / float64((long.Rounds-short.Rounds)*regions)
+	}
+	if few, many := perRound(4), perRound(40); few > 10 || many > 10 {
+		t.Errorf("a round takes %.1f messages an agent with 4 agents, and %.1f with 40", few, many)
+	}
+}
+
+func TestSlowOrBrieflyGoneAgentIsNotAbsent(t *testing.T) {
+	for _, f := range []Fault{
+		{What: Slow(Outbound, time.Second)},
+		{What: Cut(Both), For: 2 * time.Second},
+		{What: Pause, For: 2 * time.Second},
+		{What: Crash(PowerLost, EmptyDisk), For: 2 * time.Second},
+	} {
+		for _, message := range []string{"Report", "Certificate", "Final", "SealRequest"} {
+			t.Run(f.What.name+" at "+message, func(t *testing.T) {
+				t.Parallel()
+				f := f
+				f.At, f.Whom = Moment{Interval: 2, Message: message}, Agents(1)
+				play(t, faulty(f), allSaved)
+			})
+		}
+	}
+}
+
+func TestLeaderThatDiesAtAnyStepCostsUnderTwoSeconds(t *testing.T) {
+	clean := play(t, faulty()).Intervals[2].Took()
+	for _, message := range []string{"Update", "Certificate", "Final", "SealRequest", "Outcome"} {
+		for _, death := range []Death{Killed, InSend} {
+			t.Run(fmt.Sprintf("%s at %s", death, message), func(t *testing.T) {
+				t.Parallel()
+				r := play(t, faulty(Fault{At: Moment{Interval: 2, Message: message}, Whom: Leader, What: Crash(death, OldDisk)}), allSaved)
+				if lost := r.Intervals[2].Took() - clean; lost > 2*time.Second {
+					t.Errorf("it cost %v of simulated time", lost)
+				}
+			})
+		}
+	}
+}
+
+func TestAgentThatDiesWhileSealingCostsOneInterval(t *testing.T) {
+	s := faulty(Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), What: Crash(Killed, KeptDisk)})
+	s.Intervals = 3
+	r := play(t, s)
+	if second := r.Intervals[2]; second.Outcome.Saved() || second.Took() > s.Settings.Deadline() {
+		t.Errorf("interval 2 should be refused by its deadline; it took %v", second.Took())
+	}
+	if third := r.Intervals[3].Outcome; !third.Saved() || len(third.Head.Absent) != 1 {
+		t.Errorf("interval 3 should be saved without the dead agent: %+v", third)
+	}
+}
+
+// The others have sealed and cannot pledge, and the missing replica may hold the
+// last share. So the only true answer is "unknown" until one of the two is back.
+func TestAgentThatDiesWhileSealingWithAReplicaDownLeavesTheOutcomeOpen(t *testing.T) {
+	const outage = 40 * time.Second
+	r := play(t, faulty(
+		Fault{At: Moment{Interval: 2}, Whom: Witness, For: outage, What: Crash(Killed, KeptDisk)},
+		Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), What: Crash(Killed, KeptDisk)}))
+	if second := r.Intervals[2]; second.Outcome.Saved() || second.Took() < outage || second.Took() > outage+3*time.Second {
+		t.Errorf("interval 2 should be refused just after the replica's return; it took %v", second.Took())
+	}
+}
+
+func TestInfeasibleIntervalIsRefusedFastWithAReplicaDown(t *testing.T) {
+	s := faulty(Fault{At: Moment{Interval: 2}, Whom: Witness, What: Crash(Killed, KeptDisk)})
+	s.Twists = map[uint64]Twist{2: Shortage}
+	second := play(t, s).Intervals[2]
+	if o := second.Outcome; o.Saved() || o.Pledges == nil || o.Refusal.InForce != 1 || second.Took() > 5*time.Second {
+		t.Errorf("after %v: %+v", second.Took(), o)
+	}
+}
+
+func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
+	for _, message := range []string{"Certificate", "SealShare", "Outcome", "Notice"} {
+		at := Moment{Interval: 2, Message: message, Round: 3}
+		play(t, faulty(Fault{At: at, Whom: Everyone, For: time.Second, What: Crash(PowerLost, KeptDisk)}), allSaved, namesNobody)
+	}
+}
+
+func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
+	for name, whom := range map[string]Target{"replicas": AllReplicas, "all parties": Everyone} {
+		var rejoinedBefore int
+		wipe := Harm{"wipe", func(w *world, n *node) func() {
+			rejoinedBefore = w.result.Counts[string(protocol.Following)] + w.result.Counts[string(protocol.Receipted)]
+			w.stop(n, true)
+			n.disk = disktest.New()
+			w.after(time.Second, func() { w.start(n) })
+			return func() {}
+		}}
+		w := newWorld(traced(faulty(Fault{At: Moment{Interval: 2}, Whom: whom, What: wipe})))
+		r := w.run()
+		if v, _ := r.Failure.(*referee.Violation); v == nil || v.Check != "liveness" {
+			t.Fatalf("%s: the pool should wait for ever, but: %v", name, r.Failure)
+		}
+		if r.Counts[string(protocol.Following)]+r.Counts[string(protocol.Receipted)] > rejoinedBefore ||
+			slices.ContainsFunc(w.replicas, func(n *node) bool { return n.ledger.Last() > 0 || !n.replica.Snapshot().HeldBack }) {
+			t.Errorf("%s: replicas with empty disks went to work", name)
+		}
+	}
+}
+
+// A member sends thousands of well-signed mutants of every kind, while a cut keeps
+// the interval open, since its end would clear most of what they pile up.
+func TestFloodDoesNotMakeANodeGrowWithoutBound(t *testing.T) {
+	for _, flooder := range []Target{Agents(0), Leader} {
+		var sizes []int
+		flood := Harm{"flood of mutants", func(w *world, n *node) func() {
+			w.corrupt(n.party)
+			for range 4 {
+				for range 3000 {
+					tr := traitor{w, n}
+					frame, to := protocol.Encode(tr.fuzz(tr.anyMessage())), pick(w.rng, w.replicas[2], w.agents[1])
+					if to.party.Role != n.party.Role || to.replica != nil {
+						w.receive(n.party, to, frame)
+						w.step(to, to.process)
+					}
+				}
+				sizes = append(sizes, weigh(w.replicas[2].replica)+weigh(w.agents[1].agent))
+			}
+			return func() {}
+		}}
+		play(t, faulty(Fault{At: Moment{Interval: 2, Message: "Certificate", Round: 2, Delay: 1}, Whom: flooder, What: flood}))
+		if first, last := sizes[0], sizes[len(sizes)-1]; last > 2*first {
+			t.Errorf("a replica and an agent together grow to %v bytes", sizes)
+		}
+	}
+}
+
+// weigh estimates the memory that a state machine holds, but for what it shares.
+func weigh(machine any) (bytes int) {
+	shared := []reflect.Type{reflect.TypeFor[*pool.Pool](), reflect.TypeFor[*pool.Roster](), reflect.TypeFor[*ledger.Ledger]()}
+	seen := map[uintptr]bool{}
+	var walk func(v reflect.Value)
+	walk = func(v reflect.Value) {
+		switch v.Kind() {
+		case reflect.Pointer:
+			if !v.IsNil() && !seen[v.Pointer()] && !slices.Contains(shared, v.Type()) {
+				seen[v.Pointer()], bytes = true, bytes+int(v.Type().Elem().Size())
+				walk(v.Elem())
+			}
+		case reflect.Interface:
+			walk(v.Elem())
+		case reflect.Struct:
+			for i := range v.NumField() {
+				walk(v.Field(i))
+			}
+		case reflect.Slice, reflect.Array:
+			if v.Kind() == reflect.Slice {
+				bytes += v.Len() * int(v.Type().Elem().Size())
+			}
+			for i := 0; i < v.Len() && v.Type().Elem().Size() > 1; i++ {
+				walk(v.Index(i))
+			}
+		case reflect.Map:
+			bytes += v.Len() * int(v.Type().Key().Size()+v.Type().Elem().Size())
+			for it := v.MapRange(); it.Next(); {
+				walk(it.Value())
+			}
+		}
+	}
+	walk(reflect.ValueOf(machine))
+	return bytes
+}
