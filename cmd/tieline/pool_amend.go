@@ -184,7 +184,7 @@ file to the replicas ('tieline pool confirm DIR --pool FILE') and start them.`,
 			}
 			report.pool(p)
 			if offline {
-				report.say("\nOnly %s has changed. Each replica takes it with: tieline pool confirm DIR --pool %[1]s", args[0])
+				report.say("\nOnly %s has changed. Start each replica afresh after: tieline pool confirm DIR --pool %[1]s", args[0])
 			} else {
 				report.say("\nThe pool has adopted version %d, and %s holds it.", a.Version, args[0])
 			}

@@ -157,7 +157,7 @@ func OpenPool(dir string) (*pool.Pool, error) {
 
 // Readmit gives parties of a whole-pool folder new keys, with the consent of
 // every agent, and rewrites pool.json. A running pool must still be sent the
-// amendment, and the parties' processes restarted to read their new keys.
+// amendment.
 func Readmit(dir string, parties ...pool.Party) (*pool.Amendment, error) {
 	p, err := OpenPool(dir)
 	if err != nil {
