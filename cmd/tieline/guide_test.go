@@ -33,7 +33,8 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	defer cancel()
 	// TestMain has put this program on the PATH as tieline.
 	shell := exec.CommandContext(ctx, "bash", "-euxc", guideScript(t))
-	shell.Dir, shell.Env = "../..", append(os.Environ(), "HOME="+home, "no_proxy=*")
+	// Under the race detector each command would otherwise idle for a second at its end.
+	shell.Dir, shell.Env = "../..", append(os.Environ(), "HOME="+home, "no_proxy=*", "GORACE=atexit_sleep_ms=0")
 	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	output, err := shell.CombinedOutput()
 	if shell.Process != nil {
