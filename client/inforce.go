@@ -27,7 +27,8 @@ type InForce struct {
 	Latest   *Outcome // Dispatch, or a later refusal; nil if nothing is settled
 }
 
-func (f *InForce) latest() uint64 {
+// Settled is the newest settled interval, or 0.
+func (f *InForce) Settled() uint64 {
 	if f.Latest == nil {
 		return 0
 	}
@@ -42,7 +43,7 @@ type UnconfirmedError struct {
 }
 
 func (e *UnconfirmedError) Error() string {
-	return fmt.Sprintf("what followed interval %d is unconfirmed: %v", e.LastKnown.latest(), e.Cause)
+	return fmt.Sprintf("what followed interval %d is unconfirmed: %v", e.LastKnown.Settled(), e.Cause)
 }
 
 func (e *UnconfirmedError) Unwrap() error { return e.Cause }
@@ -56,8 +57,8 @@ func (c *Client) InForce(ctx context.Context) (*InForce, error) {
 	heard := make(chan *InForce, len(c.replicas)) // confirmed or not
 	_, err := gather(ctx, c, c.enough(), func(ctx context.Context, r replica) (struct{}, error) {
 		f, err := c.inForce(ctx, r)
-		if f != nil && f.latest() < seen {
-			return struct{}{}, fmt.Errorf("it stops at interval %d, but %d is settled", f.latest(), seen)
+		if f != nil && f.Settled() < seen {
+			return struct{}{}, fmt.Errorf("it stops at interval %d, but %d is settled", f.Settled(), seen)
 		} else if f != nil {
 			heard <- f
 		}
@@ -65,7 +66,7 @@ func (c *Client) InForce(ctx context.Context) (*InForce, error) {
 	})
 	var newest *InForce
 	for range len(heard) {
-		if f := <-heard; newest == nil || f.latest() > newest.latest() {
+		if f := <-heard; newest == nil || f.Settled() > newest.Settled() {
 			newest = f
 		}
 	}

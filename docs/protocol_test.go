@@ -1,0 +1,208 @@
+package docs_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+var update = flag.Bool("update", false, "write the vectors afresh, and the steps in protocol.md")
+
+const changed = "A change of format makes old ledgers unverifiable. If it is meant, describe it in protocol.md and run: go test ./docs -update"
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func vector(name string) []byte { return must(os.ReadFile(filepath.Join("vectors", name+".json"))) }
+
+func write(path string, data []byte) { must(0, os.WriteFile(path, data, 0o644)) }
+
+// block finds the fenced block of a language in protocol.md.
+func block(language string) *regexp.Regexp {
+	return regexp.MustCompile("(?s)```" + language + "\n(.*?)```")
+}
+
+func page() []byte { return must(os.ReadFile("protocol.md")) }
+
+func writeVectors() {
+	p := pooltest.New(4, 2)
+	outcomes := map[string]*protocol.Outcome{"dispatch-1": p.Save()}
+	p.Rotate(pool.Agent(2))
+	outcomes["dispatch-2"], outcomes["refusal-4"] = p.Save(3), p.Refuse(2, "too few agents or replicas were up")
+	outcomes["refusal-5"] = p.RefuseExcusing("the dispatch was not sealed by all in time")
+	for name, o := range outcomes {
+		var indented bytes.Buffer
+		must(0, json.Indent(&indented, must(document.WriteOutcome(p.Pool, o)), "", "  "))
+		write("vectors/"+name+".json", append(indented.Bytes(), '\n'))
+	}
+	for name, proof := range map[string]*protocol.Proof{
+		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
+	} {
+		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
+	}
+	write("vectors/pool.json", p.Pool.Marshal())
+	write("protocol.md", block("steps").ReplaceAllLiteral(page(), []byte("```steps\n"+steps()+"```")))
+}
+
+// steps works out the example at the end of protocol.md.
+func steps() string {
+	p := must(pool.Parse(vector("pool")))
+	v := must(document.ReadOutcome(p, vector("dispatch-1")))
+	o, header := v.Outcome, must(document.ReadProof(p, vector("equivocation"))).Headers[0]
+	leaf := o.Parts[0].Leaf()
+	var out strings.Builder
+	show := func(name string, value []byte) {
+		for ; len(value) > 0; name, value = "", value[min(len(value), 32):] {
+			fmt.Fprintf(&out, "%-18s %x\n", name, value[:min(len(value), 32)])
+		}
+	}
+	hash := func(name string, h pool.Hash) { show(name, h[:]) }
+	show("uint 300", wire.Encode(pool.Fields(func(c *wire.Coder) { wire.Uint(c, new(300)) })))
+	show("int -300", wire.Encode(pool.Fields(func(c *wire.Coder) { wire.Int(c, new(-300)) })))
+	show("Settings", wire.Encode(&p.Founding.Settings))
+	hash("fingerprint", p.Fingerprint())
+	hash("roster 2", p.Current().Hash)
+	show("Outputs", wire.Encode(&o.Parts[0].Outputs))
+	hash("its digest", leaf.Outputs)
+	show("Leaf", wire.Encode(&leaf))
+	hash("its digest", pool.Digest("leaf", &leaf))
+	hash("parts", o.Head.Parts)
+	show("Head", wire.Encode(o.Head))
+	hash("its digest", o.Digest())
+	show("seal key", v.Dispatch.Certificate.SealKey[:])
+	hash("pledge, refusal 4", must(document.ReadOutcome(p, vector("refusal-4"))).Outcome.Refusal.PledgeDigest())
+	hash("header's digest", header.Digest())
+	return out.String()
+}
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); *update {
+		writeVectors()
+	}
+	os.Exit(m.Run())
+}
+
+func TestTheVectorsStillVerify(t *testing.T) {
+	p, err := pool.Parse(vector("pool"))
+	if err != nil {
+		t.Fatalf("pool.json: %v\n%s", err, changed)
+	}
+	for _, name := range []string{"equivocation", "double-report", "miscomputation", "miscomputation-final"} {
+		if _, err := document.ReadProof(p, vector(name)); err != nil {
+			t.Errorf("%s: %v\n%s", name, err, changed)
+		}
+	}
+	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5"} {
+		if _, err := document.ReadOutcome(p, vector(name)); err != nil {
+			t.Fatalf("%s: %v\n%s", name, err, changed)
+		}
+	}
+	if want := steps(); string(block("steps").FindSubmatch(page())[1]) != want {
+		t.Errorf("the steps in protocol.md should be\n%s%s", want, changed)
+	}
+}
+
+func need(t *testing.T, programs ...string) {
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not installed", program)
+		}
+	}
+}
+
+func TestOpenSSLChecksASealAsThePageSays(t *testing.T) {
+	need(t, "sh", "openssl", "jq", "xxd")
+	if version, _ := exec.Command("openssl", "version").Output(); !regexp.MustCompile(`^OpenSSL [3-9]`).Match(version) {
+		t.Skipf("it needs OpenSSL 3, not %s", version)
+	}
+	run := func(dispatch []byte) (string, error) {
+		cmd := exec.Command("sh", "-ec", string(block("sh").FindSubmatch(page())[1]))
+		cmd.Dir = t.TempDir()
+		write(filepath.Join(cmd.Dir, "dispatch-1.json"), dispatch)
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	genuine := vector("dispatch-1")
+	if out, err := run(genuine); err != nil || !strings.Contains(out, "Signature Verified Successfully") {
+		t.Errorf("%v: %s", err, out)
+	}
+	if _, err := run(flip(genuine, `"digest": "`)); err == nil {
+		t.Error("it accepts the seal on another digest")
+	}
+}
+
+// flip changes the digit after the first marker.
+func flip(data []byte, marker string) []byte {
+	data = bytes.Clone(data)
+	i := bytes.Index(data, []byte(marker)) + len(marker)
+	if data[i] == '1' {
+		data[i] = '2'
+	} else {
+		data[i] = '1'
+	}
+	return data
+}
+
+func TestThePythonExampleAgrees(t *testing.T) {
+	need(t, "python3")
+	run := func(poolFile []byte, fingerprint pool.Hash, dispatch []byte, url string) (string, error) {
+		dir := t.TempDir()
+		write(filepath.Join(dir, "pool.json"), poolFile)
+		if url == "" {
+			url = filepath.Join(dir, "dispatch.json")
+			write(url, dispatch)
+		}
+		out, err := exec.Command("python3", "../examples/python/verify.py", filepath.Join(dir, "pool.json"), fingerprint.String(), url).CombinedOutput()
+		return string(out), err
+	}
+	poolFile, second := vector("pool"), vector("dispatch-2")
+	fingerprint := must(pool.Parse(poolFile)).Fingerprint()
+	if !bytes.Contains(must(os.ReadFile("../examples/README.md")), []byte(fingerprint.String())) {
+		t.Error("examples/README.md should give the fingerprint", fingerprint)
+	}
+	for _, dispatch := range [][]byte{vector("dispatch-1"), second} {
+		if out, err := run(poolFile, fingerprint, dispatch, ""); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	for _, marker := range []string{`"cost": `, `"mw": `, `"lmp": `, `"previous": "`, `"seal_key": "`, `"seal": "`, `"signature": "`} {
+		if out, err := run(poolFile, fingerprint, flip(second, marker), ""); err == nil || !strings.Contains(out, "REJECTED") {
+			t.Errorf("with another %s %s", marker, out)
+		}
+	}
+	for _, marker := range []string{`"seal":"`, `{"region":1,"signature":"`} {
+		forged := flip(flip(poolFile, marker), `{"region":2,"signature":"`)
+		if out, err := run(forged, fingerprint, second, ""); err == nil || !strings.Contains(out, "REJECTED") {
+			t.Errorf("with another %s in pool.json: %s", marker, out)
+		}
+	}
+
+	// Eleven regions give the Merkle tree nodes without a partner.
+	p := pooltest.New(11, 30)
+	p.Save()
+	p.Save(2, 11)
+	server := httptest.NewServer(api.New(api.Config{Replica: pooltest.NewReplica(p)}))
+	defer server.Close()
+	if out, err := run(p.Pool.Marshal(), p.Pool.Fingerprint(), nil, server.URL+"/v1/dispatch"); err != nil {
+		t.Errorf("over the API: %v: %s", err, out)
+	}
+}

@@ -1,0 +1,212 @@
+#!/usr/bin/env python3
+"""Check a Tieline dispatch with nothing but Python, following docs/protocol.md.
+
+usage: verify.py POOL.json FINGERPRINT DISPATCH.json|URL
+
+It checks the pool's fingerprint and amendments, and the dispatch's content,
+digest, seal and receipts. It is short rather than strict: `tieline verify` also
+rejects unknown fields and lists out of order, and checks proofs of possession.
+"""
+import json
+import struct
+import sys
+import urllib.request
+from decimal import Decimal
+from hashlib import sha256, sha512
+
+raw = bytes.fromhex
+
+
+def need(condition, complaint):
+    if not condition:
+        sys.exit("REJECTED: " + complaint)
+
+
+# Encoding
+
+def uint(n):
+    need(type(n) is int and 0 <= n < 2**64, f"{n} is not a whole number")
+    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uint(n >> 7)
+
+def sint(n): return uint(2 * n if n >= 0 else -2 * n - 1)
+def real(x): return struct.pack(">d", float(x) + 0.0)
+def text(s): return uint(len(s.encode())) + s.encode()
+def each(code, items): return uint(len(items or [])) + b"".join(map(code, items or []))
+def digest(label, data): return sha256(b"tieline/v1/" + label.encode() + b"\0" + data).digest()
+
+def steps(x, decimals):
+    numerator, denominator = Decimal(x).as_integer_ratio()
+    need(numerator * 10**decimals % denominator == 0, f"{x} has too many decimals")
+    return numerator * 10**decimals // denominator
+
+
+# Ed25519 (RFC 8032), with points in extended coordinates
+
+P = 2**255 - 19
+L = 2**252 + 27742317777372353535851937790883648493
+D = -121665 * pow(121666, -1, P) % P
+NEUTRAL = (0, 1, 1, 0)
+
+def number(data): return int.from_bytes(data, "little")
+
+def add(p, q):
+    a, b = (p[1] - p[0]) * (q[1] - q[0]) % P, (p[1] + p[0]) * (q[1] + q[0]) % P
+    c, d = 2 * p[3] * q[3] * D % P, 2 * p[2] * q[2] % P
+    e, f, g, h = b - a, d - c, d + c, b + a
+    return e * f % P, g * h % P, f * g % P, e * h % P
+
+def times(k, p):
+    total = NEUTRAL
+    while k:
+        total, p, k = add(total, p) if k & 1 else total, add(p, p), k >> 1
+    return total
+
+def pack(p):
+    z = pow(p[2], -1, P)
+    return (p[1] * z % P | (p[0] * z % P & 1) << 255).to_bytes(32, "little")
+
+def unpack(data):
+    y = number(data) % 2**255
+    square = (y * y - 1) * pow(D * y * y + 1, -1, P) % P
+    x = pow(square, (P + 3) // 8, P)
+    if x * x % P != square:
+        x = x * pow(2, (P - 1) // 4, P) % P
+    need(y < P and x * x % P == square, "a key is not on the curve")
+    x = x if x & 1 == data[31] >> 7 else P - x
+    return x, y, 1, x * y % P
+
+BASE = unpack(raw("58" + "66" * 31))
+
+def signed(key, message, signature):
+    r, s = signature[:32], number(signature[32:])
+    k = number(sha512(r + key + message).digest()) % L
+    return len(signature) == 64 and s < L and pack(add(times(s, BASE), times(-k % L, unpack(key)))) == r
+
+def seal_key(keys):
+    everyone = sha512(b"tieline/musig/list/v1\0" + b"".join(keys)).digest()
+    total = NEUTRAL
+    for key in keys:
+        weight = number(sha512(b"tieline/musig/coefficient/v1\0" + everyone + key).digest()) % L
+        total = add(total, times(weight, unpack(key)))
+    return pack(total)
+
+
+# The pool
+
+KEY_BYTES = {"message": 32, "link": 32, "link_proof": 64, "round": 96, "round_proof": 48, "seal": 32, "seal_proof": 64}
+
+def settings(s):
+    return b"".join(uint(s.get(k, 0)) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds"))
+
+def tie(t):
+    return b"".join(uint(t[k]) for k in ("branch", "from", "to", "neighbour")) + real(t["mw_per_rad"]) + real(t.get("shift_mw", 0))
+
+def member(m):
+    role, n = m["party"].split("-")
+    land = m.get("territory", {})
+    keys = [raw(m["keys"].get(k, "00" * size)) for k, size in KEY_BYTES.items()]
+    need([len(k) for k in keys] == list(KEY_BYTES.values()), "a key has the wrong length")
+    return (uint({"replica": 1, "agent": 2}[role]) + uint(int(n))
+            + b"".join(text(m.get(k, "")) for k in ("name", "address", "api"))
+            + b"".join(each(uint, land.get(k)) for k in ("buses", "generators", "lines")) + each(tie, land.get("ties"))
+            + b"".join(keys) + raw(m["signature"]))
+
+def role(roster, name):
+    """The members of one role, by number, in rising order."""
+    return dict(sorted((int(party.split("-")[1]), m) for party, m in roster["members"].items() if party.startswith(name)))
+
+def quorum(roster): return 2 * len(role(roster, "agent")) // 3 + 1
+
+def rosters(pool, fingerprint):
+    """Every version of the roster, by its hash."""
+    f = pool["founding"]
+    name = digest("pool", text(f["name"]) + raw(f["salt"]) + settings(f["settings"]) + each(member, f["members"])).hex()
+    need(name == fingerprint, "this is the file of pool " + name)
+    now = {"version": 1, "settings": f["settings"], "members": {m["party"]: m for m in f["members"]}}
+    found = {name: now}
+    for a in pool["amendments"]:
+        need(a["version"] == now["version"] + 1 and a["parent"] == name, "an amendment is out of line")
+        name = digest("amendment", uint(a["version"]) + raw(a["parent"]) + text(a["reason"]) + each(member, a.get("enrol"))
+                      + each(uint, a.get("remove")) + (b"\1" + settings(a["settings"]) if "settings" in a else b"\0")).hex()
+        agents = role(now, "agent")
+        consents = {c["region"] for c in a["consents"]
+                    if signed(raw(agents[c["region"]]["keys"]["message"]), raw(name), raw(c["signature"]))}
+        need(len(consents) >= quorum(now), "an amendment lacks consent")
+        members = {p: m for p, m in now["members"].items() if p not in [f"agent-{r}" for r in a.get("remove", [])]}
+        members.update({m["party"]: m for m in a.get("enrol", [])})
+        now = found[name] = {"version": a["version"], "settings": a.get("settings", now["settings"]), "members": members}
+    return found
+
+
+# The dispatch
+
+def series(entries, id_key, value_key, differences=False):
+    out, last_id, base = uint(len(entries)), 0, 0
+    for e in entries:
+        value = steps(e[value_key], 6)
+        out += uint(e[id_key] - last_id) + sint(value - base)
+        last_id, base = e[id_key], value if differences else 0
+    return out
+
+def leaves(d):
+    own = {r["region"]: {"generators": [], "buses": [], "constraints": []} for r in d["regions"]}
+    for kind in ("generators", "buses", "constraints"):
+        for entry in d[kind]:
+            own[entry["region"]][kind].append(entry)
+    for r in d["regions"]:
+        mine = own[r["region"]]
+        outputs = (series(mine["generators"], "gen", "mw") + series(mine["buses"], "bus", "lmp", True)
+                   + series(mine["constraints"], "branch", "shadow_price") + sint(steps(r["cost"], 4)) + sint(steps(r["load_mw"], 6))
+                   + sint(steps(r["load_payment"], 4)) + sint(steps(r["generator_revenue"], 4)))
+        yield digest("leaf", uint(r["region"]) + uint(r["covered"]) + digest("outputs", outputs) + raw(r["boundary"]) + raw(r["stand_in"]))
+
+def merkle_root(entries):
+    level = [sha256(b"tieline/merkle/leaf/v1" + e).digest() for e in entries]
+    while len(level) > 1:
+        pairs = [level[i:i + 2] for i in range(0, len(level), 2)]
+        level = [sha256(b"tieline/merkle/node/v1" + p[0] + p[1]).digest() if len(p) == 2 else p[0] for p in pairs]
+    return sha256(b"tieline/merkle/root/v1" + len(entries).to_bytes(8, "big") + level[0]).digest()
+
+def verify(known, d):
+    c = d["certificate"]
+    need(c["roster"] in known, "it is of another pool, or of a newer pool.json")
+    roster = known[c["roster"]]
+    agents = role(roster, "agent")
+    need([r["region"] for r in d["regions"]] == list(agents), "its regions are not the roster's")
+    need(d["absent"] == [r["region"] for r in d["regions"] if r["covered"] != d["interval"]], "it misstates who is absent")
+    need(len(d["absent"]) <= min(roster["settings"]["max_absent"], len(agents) - quorum(roster)), "too many regions are absent")
+    need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "the cost is not the sum of the regions'")
+
+    head = digest("dispatch", raw(c["roster"]) + uint(d["interval"]) + uint(d["opened_ms"]) + raw(d["previous"]) + raw(c["rounds"])
+                  + each(uint, d["absent"]) + merkle_root(list(leaves(d))))
+    need(head.hex() == d["digest"], "the content does not give the digest")
+    key = seal_key([raw(m["keys"]["seal"]) for region, m in agents.items() if region not in d["absent"]])
+    need(key.hex() == c["seal_key"] and signed(key, head, raw(c["seal"])), "the seal is not the agents' signature")
+
+    for r in c["receipts"]:
+        then = known[r["roster"]]
+        replica_key = raw(role(then, "replica")[r["replica"]]["keys"]["message"])
+        need(then["version"] >= roster["version"] and signed(replica_key, digest("receipt", raw(r["roster"]) + head), raw(r["signature"])),
+             "a receipt is not genuine")
+    need(2 * len({r["replica"] for r in c["receipts"]}) > len(role(roster, "replica")), "it lacks a majority's receipts")
+
+
+def load(place):
+    def once(pairs):
+        need(len(dict(pairs)) == len(pairs), "a key is repeated")
+        return dict(pairs)
+    with urllib.request.urlopen(place) if "://" in place else open(place, "rb") as f:
+        return json.load(f, parse_float=Decimal, object_pairs_hook=once)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 4:
+        sys.exit(__doc__)
+    dispatch = load(sys.argv[3])
+    dispatch = dispatch.get("dispatch", dispatch)  # /v1/dispatch wraps it
+    need(dispatch.get("kind") == "dispatch", "it is not a dispatch")
+    try:
+        verify(rosters(load(sys.argv[1]), sys.argv[2]), dispatch)
+    except (KeyError, TypeError, ValueError) as e:
+        need(False, f"it is malformed: {e!r}")
+    print(f"interval {dispatch['interval']} is genuine: digest {dispatch['digest']}, ${dispatch['cost']}/h")

@@ -1,0 +1,57 @@
+// Command watch follows a pool with package client, and prints one bus's price
+// in each interval as soon as it is saved.
+//
+//	go run ./examples/watch pool.json BUS
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+
+	"tieline.dev/tieline/client"
+)
+
+func main() {
+	if len(os.Args) != 3 {
+		log.Fatal("usage: watch pool.json BUS")
+	}
+	if err := watch(context.Background(), os.Args[1], os.Args[2]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func watch(ctx context.Context, poolPath, busNumber string) error {
+	bus, err := strconv.Atoi(busNumber)
+	if err != nil {
+		return err
+	}
+	poolFile, err := os.ReadFile(poolPath)
+	if err != nil {
+		return err
+	}
+	c, err := client.New(client.Config{Pool: poolFile, Token: os.Getenv("TIELINE_TOKEN")})
+	if err != nil {
+		return err
+	}
+	now, err := c.InForce(ctx)
+	if err != nil {
+		return err
+	}
+	for o, err := range c.Watch(ctx, max(now.Settled(), 1)) {
+		if err != nil {
+			return err
+		}
+		if !o.Saved {
+			fmt.Printf("interval %d: refused (%q); interval %d stays in force\n", o.Interval, o.Reason, o.InForce)
+		}
+		for _, b := range o.Buses {
+			if b.Bus == bus {
+				fmt.Printf("interval %d: %.2f $/MWh\n", o.Interval, b.LMP)
+			}
+		}
+	}
+	return nil
+}
