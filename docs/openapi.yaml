@@ -652,6 +652,13 @@ components:
                 type: object
                 required: [round, mismatch_mw, price, overload_mw]
                 properties: {round: {type: integer}, mismatch_mw: {type: number}, price: {type: number}, overload_mw: {type: number}}
+            last_progress:
+              description: The same for the interval just settled, if this replica took part in it.
+              type: array
+              items:
+                type: object
+                required: [round, mismatch_mw, price, overload_mw]
+                properties: {round: {type: integer}, mismatch_mw: {type: number}, price: {type: number}, overload_mw: {type: number}}
             reported: {type: integer, description: How many agents have opened the interval.}
             late: {$ref: "#/components/schemas/Regions"}
             absent: {$ref: "#/components/schemas/Regions"}

@@ -79,6 +79,10 @@ type round struct {
 
 // nextInterval moves on to the oldest interval that is not settled.
 func (r *Replica) nextInterval() {
+	r.lastTrace = nil
+	if it := r.interval; it != nil && it.number == r.latest.Last() {
+		r.lastTrace = it.trace
+	}
 	r.interval = r.newInterval(r.latest.Last() + 1)
 	r.interval.opened = r.openedOnDemand[r.interval.number]
 	clear(r.openedOnDemand)

@@ -96,6 +96,8 @@ type Replica struct {
 	interval *interval // the oldest that is not settled
 	solver   *admm.Solver
 	solving  bool // a job has the solver
+
+	lastTrace []Progress // of the interval just settled, for snapshots
 }
 
 // Keys of what a replica stores.

@@ -25,6 +25,8 @@ type Snapshot struct {
 	Opened   time.Time  `json:"opened,omitzero"` // in the future while it is idle
 	Round    uint32     `json:"round"`           // the last certified
 	Progress []Progress `json:"progress"`
+	// LastProgress is that of the interval just settled, if this replica saw it.
+	LastProgress []Progress `json:"last_progress"`
 
 	Reported     int          `json:"reported"` // agents that have opened the interval
 	Late         []int        `json:"late"`
@@ -84,6 +86,7 @@ func (r *Replica) Snapshot() Snapshot {
 		Barred: append([]pool.Party{}, slices.SortedFunc(maps.Keys(r.barred), pool.Party.Compare)...),
 	}
 	s.InForce, _ = r.latest.InForce()
+	s.LastProgress = append([]Progress{}, r.lastTrace...)
 	for _, p := range r.peers {
 		if p != nil {
 			s.Peers = append(s.Peers, Peer{p.party.ID, r.hears(p) && !r.barred[p.party], p.status.HeldBack, p.status.Settled})
