@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/console"
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/node"
 )
@@ -68,7 +69,7 @@ func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) er
 }
 
 func servePublicAPI(replica *node.Replica, party *folder.Party, log *slog.Logger) error {
-	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Token: party.Token, PublicRead: party.Config.PublicRead, Log: log}
+	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Token: party.Token, PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log}
 	if name := party.Config.ReadTokens; name != "" {
 		tokens, err := os.ReadFile(party.Path(name))
 		if err != nil {

@@ -1,0 +1,29 @@
+// Numbers, times and names as the console writes them. All times are UTC, since
+// a pool spans time zones.
+
+const formats = [0, 1, 2].map((digits) => new Intl.NumberFormat('en-US', {
+  minimumFractionDigits: digits, maximumFractionDigits: digits, signDisplay: 'negative',
+}));
+
+export const number = (x, digits = 0) => formats[digits].format(x).replace('-', '−');
+export const signed = (x, digits = 0) => (x >= 0.5 * 10 ** -digits ? '+' : '') + number(x, digits);
+export const dollars = (x, digits = 2) => number(x, digits).replace(/^(−?)/, '$1$$');
+export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
+
+// A leader chooses an interval's time, and it may be one that no Date can hold.
+const iso = (ms) => new Date(ms).toJSON() ?? '';
+export const clock = (ms) => iso(ms).slice(11, 19);
+export const moment = (ms) => `${iso(ms).slice(0, 10)} ${clock(ms)}`;
+
+export const seconds = (ms) => `${number(ms / 1000, 2)} s`;
+
+export function duration(ms) {
+  const s = Math.max(0, Math.floor(ms / 1000));
+  if (s < 60) return `${s} s`;
+  if (s < 3600) return `${Math.floor(s / 60)} min ${s % 60} s`;
+  if (s < 86400) return `${Math.floor(s / 3600)} h ${Math.floor(s / 60) % 60} min`;
+  return `${Math.floor(s / 86400)} d ${Math.floor(s / 3600) % 24} h`;
+}
+
+export const span = (summary) =>
+  summary.first_interval < summary.interval ? `${summary.first_interval}–${summary.interval}` : `${summary.interval}`;

@@ -1,0 +1,22 @@
+// A region's figures, as they appear over the map.
+
+import { facts, h, tag } from '../dom.js';
+import { count, dollars, number, signed } from '../format.js';
+
+export function card(roster, id, figures, trouble) {
+  const { buses, ties } = roster.region(id);
+  const neighbours = new Set(ties.map((t) => t.neighbour)).size;
+  return [
+    h('h3', h('span', roster.title(id)), trouble && tag(trouble === 'Barred' ? 'bad' : 'warn', trouble)),
+    h('p.quiet', `${number(buses)} ${buses === 1 ? 'bus' : 'buses'} · ${count(ties.length, 'tie')} to ${count(neighbours, 'region')}`),
+    figures ? facts(
+      ['Mean price', `${dollars(figures.mean_lmp)}/MWh`],
+      ['Bus prices', `${dollars(figures.min_lmp)} to ${dollars(figures.max_lmp)}`],
+      ['Load', `${number(figures.load_mw, 1)} MW`],
+      ['Generation', `${number(figures.generation_mw, 1)} MW`],
+      ['Net export', `${signed(figures.net_export_mw, 1)} MW`],
+      ['Net payment', `${dollars(figures.load_payment - figures.generator_revenue, 0)}/h`],
+      figures.absent && ['Held since', `interval ${figures.covered}`],
+    ) : h('p.quiet', 'No dispatch covers this region.'),
+  ];
+}

@@ -1,0 +1,160 @@
+// The map of a dispatch: regions by price, their ties, and the lines that bind.
+
+import { empty, h, patch, svg } from '../dom.js';
+import { number } from '../format.js';
+import { atlas } from './atlas.js';
+import { card } from './card.js';
+import { height, width } from './land.js';
+import { priceScale } from './scale.js';
+import { Zoom } from './zoom.js';
+
+const maxLinksShown = 2500; // more would hide the prices, so they start switched off
+const labelRadiusPx = { number: 12, price: 21 };
+
+function arc(a, b) {
+  const bow = 0.08;
+  const numbers = [a.x, a.y, (a.x + b.x) / 2 + bow * (b.y - a.y), (a.y + b.y) / 2 - bow * (b.x - a.x), b.x, b.y].map((v) => v.toFixed(1));
+  return `M${numbers.slice(0, 2)}Q${numbers.slice(2)}`;
+}
+
+const diamond = (x, y, r) => `M${x - r} ${y}L${x} ${y - r}L${x + r} ${y}L${x} ${y + r}Z`;
+
+const key = (text, ...marks) => h('span.key', svg('svg', { viewBox: '0 0 20 12', width: 20, height: 12 }, marks), text);
+
+const keys = () => [
+  key('Ties', svg('path.ties', { d: 'M0 6H20' })),
+  key('Binding tie', svg('path.binding', { d: 'M2 6H18' })),
+  key('Binding inside', svg('path.inside', { d: diamond(10, 6, 5) })),
+  key('Late', svg('path.late', { d: 'M1 1H19V11H1Z' })),
+  key('Absent or barred', svg('path.out', { d: 'M1 1H19V11H1Z' })),
+];
+
+export class MapPanel {
+  #layers = Object.fromEntries(['land', 'cells', 'trouble', 'ties', 'binding', 'focus', 'labels'].map((name) => [name, svg('g', { 'data-layer': name })]));
+  #hatch = svg('pattern', { id: 'hatch', patternUnits: 'userSpaceOnUse', width: 5, height: 5 }, svg('path', { d: 'M1 0V5' }));
+  #image = svg('svg.chart', { role: 'img', 'aria-label': 'Map of regions by price. Each interval has the same figures as a table.' }, this.#hatch, Object.values(this.#layers));
+  #zoom = new Zoom(this.#image, width, height, () => this.#drawMarks());
+  #ties = h('input', { type: 'checkbox' });
+  #card = h('div.card');
+  #title = h('span.quiet');
+  #notice = h('div.notice');
+  #legend = h('div.legend');
+  #shown = {};
+  #hovered;
+  #selected;
+
+  constructor() {
+    const find = h('input', { type: 'search', placeholder: 'Find a region', 'aria-label': 'Find a region by number or name', size: 13 });
+    const button = (label, text, change) => Object.assign(h('button', { type: 'button', 'aria-label': label }, text), { onclick: () => this.#zoom.by(change) });
+    this.element = h('section.panel.map',
+      h('div.heading', h('h2', 'Prices by region'), this.#title,
+        h('div.aside', h('label', this.#ties, 'Ties'), find, h('span.buttons', button('Zoom out', '−', 0.5), button('Zoom in', '+', 2)))),
+      h('div.stage', this.#image, this.#notice, this.#card), this.#legend);
+
+    const regionAt = (event) => Number(event.target.dataset.region) || undefined;
+    this.#image.onpointerover = (event) => this.#focus(regionAt(event), this.#selected);
+    this.#image.onpointerleave = () => this.#focus(undefined, this.#selected);
+    this.#image.onclick = (event) => this.#zoom.dragged || this.#focus(this.#hovered, regionAt(event) === this.#selected ? undefined : regionAt(event));
+    this.#ties.onchange = () => this.#drawMarks();
+    find.oninput = () => this.#find(find.value.trim().toLowerCase());
+    new ResizeObserver(() => this.#drawMarks()).observe(this.#image);
+  }
+
+  // show draws a dispatch's regions. trouble maps a region to what ails it now,
+  // and notice is what to say if there are no prices.
+  show(roster, market, trouble, notice) {
+    patch(this.#notice, !market && empty(notice));
+    const ailing = JSON.stringify([...trouble]);
+    const before = this.#shown;
+    if (!roster || (roster === before.roster && market === before.market && ailing === before.ailing)) return;
+    const regions = market?.regions ?? [];
+    this.#shown = { roster, market, trouble, ailing, figures: new Map(regions.map((r) => [r.region, r])), binding: roster.binding(regions) };
+    if (roster !== before.roster) this.#drawLand();
+    if (roster !== before.roster || market !== before.market) this.#colour();
+    this.#drawTrouble();
+    this.#focus(this.#hovered, this.#selected);
+  }
+
+  #cell(region) {
+    return this.atlas.cells[this.#shown.roster.position.get(region)];
+  }
+
+  #drawLand() {
+    const { roster } = this.#shown;
+    if (!this.atlas) this.#ties.checked = roster.links.length <= maxLinksShown;
+    this.atlas = atlas(roster);
+    const { coast, cells } = this.atlas;
+    this.element.dataset.crowded = cells.length > 120;
+    patch(this.#layers.land, svg('path.shore', { d: coast }));
+    patch(this.#layers.cells, cells.map((cell, i) => svg('path', { d: cell.path, 'data-region': roster.regions[i].id })));
+  }
+
+  #colour() {
+    const { roster, market, figures } = this.#shown;
+    const scale = market && priceScale(market.regions.map((r) => r.mean_lmp));
+    [...this.#layers.cells.children].forEach((path, i) => {
+      const region = figures.get(roster.regions[i].id);
+      path.setAttribute('class', region ? scale.classOf(region.mean_lmp) : '');
+    });
+    patch(this.#title, market && `Interval ${market.summary.interval} · load-weighted, $/MWh · `, 'placed by ties, not by geography');
+    patch(this.#legend, scale?.legend(), h('div.keys', keys()));
+    this.#drawMarks();
+  }
+
+  #troubleOf(region) {
+    const now = this.#shown.trouble.get(region);
+    return now !== 'Barred' && this.#shown.figures.get(region)?.absent ? 'Absent' : now;
+  }
+
+  #drawTrouble() {
+    const paths = (...kinds) => this.#shown.roster.regions.filter((r) => kinds.includes(this.#troubleOf(r.id))).map((r) => this.#cell(r.id).path).join('');
+    patch(this.#layers.trouble, svg('path.out', { d: paths('Absent', 'Barred') }), svg('path.late', { d: paths('Late', 'No link') }));
+  }
+
+  // Marks keep their size on the screen, so they are drawn again after a zoom.
+  #drawMarks() {
+    if (!this.atlas) return;
+    const { roster, figures, binding } = this.#shown;
+    const { cells } = this.atlas;
+    const px = this.#zoom.unit;
+    this.#hatch.setAttribute('patternTransform', `rotate(45) scale(${px})`);
+    patch(this.#layers.ties, this.#ties.checked && svg('path.ties', { d: roster.links.map(({ a, b }) => arc(cells[a], cells[b])).join('') }));
+
+    const ends = binding.filter((line) => line.neighbour).map((line) => [line.region, line.neighbour].sort((a, b) => a - b).map((r) => this.#cell(r)));
+    const ties = ends.filter(([a, b]) => a && b).map(([a, b]) => arc(a, b)).join('');
+    const lift = (cell) => (cell.radius >= labelRadiusPx.price * px ? 19 : cell.radius >= labelRadiusPx.number * px ? 11 : 0) * px;
+    const inside = [...new Set(binding.filter((line) => !line.neighbour).map((line) => this.#cell(line.region)))].filter(Boolean);
+    patch(this.#layers.binding, svg('path.casing', { d: ties }), svg('path.binding', { d: ties }),
+      svg('path.inside', { d: inside.map((cell) => diamond(cell.x, cell.y - lift(cell), 5 * px)).join('') }));
+
+    this.#layers.labels.setAttribute('font-size', 11 * px);
+    this.#layers.labels.setAttribute('stroke-width', 3 * px);
+    patch(this.#layers.labels, cells.map(({ x, y, radius }, i) => {
+      if (radius < labelRadiusPx.number * px) return false;
+      const { id } = roster.regions[i];
+      const price = radius >= labelRadiusPx.price * px && figures.has(id) && number(figures.get(id).mean_lmp, 2);
+      return svg('g', { class: this.#layers.cells.children[i].getAttribute('class') },
+        svg('text.id', { x, y: y + (price ? -2 : 3.5) * px }, id), price && svg('text.price', { x, y: y + 11 * px }, price));
+    }));
+  }
+
+  #find(text) {
+    const regions = (text && this.#shown.roster?.regions) || [];
+    const found = regions.find((r) => `${r.id}` === text) ?? regions.find((r) => r.name?.toLowerCase().includes(text));
+    if (found) this.#zoom.centre(this.#cell(found.id));
+    this.#focus(undefined, found?.id);
+  }
+
+  #focus(hovered, selected) {
+    [this.#hovered, this.#selected] = [hovered, selected];
+    const id = hovered ?? selected;
+    const cell = this.atlas && this.#cell(id);
+    if (!cell) return [this.#card, this.#layers.focus].forEach((element) => patch(element));
+    const { roster, figures } = this.#shown;
+    const own = roster.links.filter(({ a, b }) => [a, b].includes(roster.position.get(id)));
+    patch(this.#layers.focus, svg('path.outline', { d: cell.path }),
+      svg('path.own', { d: own.map(({ a, b }) => arc(this.atlas.cells[a], this.atlas.cells[b])).join('') }));
+    patch(this.#card, card(roster, id, figures.get(id), this.#troubleOf(id)));
+    this.#card.dataset.side = cell.x > this.#zoom.x ? 'left' : 'right';
+  }
+}

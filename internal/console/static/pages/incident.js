@@ -1,0 +1,91 @@
+// Proofs of lying: the list of them, and a page for each.
+
+import { get, lasting } from '../api.js';
+import { empty, facts, h, heading, patch, table, tag } from '../dom.js';
+import { count, moment, seconds, span } from '../format.js';
+import { check, deed, incidentLink, outcomeTag } from '../panels/ledger.js';
+import { figure } from '../panels/standing.js';
+import { known, trust } from '../watch.js';
+
+const meanings = {
+  equivocation: 'An honest leader signs one header for a round, so that every region acts on the same update. Both of these carry its signature.',
+  miscomputation: 'A header names the signed reports that its update was worked out from. Anyone who works it out again gets another answer.',
+  'double-report': 'An honest agent signs one report for a round, so that every replica sees the same boundary values. Both of these carry its signature.',
+};
+
+export function incidents(main) {
+  const list = h('section.panel');
+  main.append(h('div.title', h('h1', 'Incidents')), list);
+  return () => patch(list,
+    heading('Proven by the party’s own signatures', 'Silence, tampering and bad shares prove nothing, and are not listed'),
+    known.proofs.length === 0 ? empty(trust() === 'live' ? 'No party has been caught lying.' : 'No incident is known here.') : table([
+      { title: 'Detected, UTC', cell: (p) => moment(p.detected_ms) },
+      { title: 'Finding', cell: (p) => incidentLink(p), kind: 'wide' },
+      { title: 'Interval', cell: (p) => h('a', { href: `#/intervals/${p.interval}` }, p.interval), kind: 'figure' },
+      { title: 'Round', cell: (p) => p.round, kind: 'figure' },
+      { title: 'Caught in round', cell: (p) => p.detected_round, kind: 'figure' },
+      { title: 'Proof', cell: (p) => h('code', p.digest.slice(0, 16)) },
+    ], known.proofs.toReversed()));
+}
+
+// marked highlights a value from the first character at which the other differs.
+function marked(text, other) {
+  const from = [...text].findIndex((c, i) => c !== other[i]);
+  return from < 0 ? text : [text.slice(0, from), h('mark', text.slice(from))];
+}
+
+function sideBySide({ left, right, rows }) {
+  const capital = (text) => text[0].toUpperCase() + text.slice(1);
+  return h('table.contrast',
+    h('thead', h('tr', h('th', 'Field'), h('th', capital(left)), h('th'), h('th', capital(right)))),
+    h('tbody', rows.map((row) => h(`tr.${row.differs ? 'differs' : ''}`,
+      h('th', capital(row.field)), h('td', h('code', marked(row.left, row.right))),
+      h('td.sign', row.differs ? '≠' : row.left && '='), h('td', h('code', marked(row.right, row.left)))))));
+}
+
+// A proof bars a key. The party comes back only by enrolling another.
+function sentence(proof) {
+  const member = known.roster?.members.get(proof.party);
+  if (!known.roster) return [false, ''];
+  if (!member) return [tag('plain', 'Removed'), 'It is no longer in the pool'];
+  if (member.keys.message === proof.key) return [tag('bad', 'Barred'), 'Until the pool readmits it with a new key'];
+  return [tag('plain', 'Readmitted'), 'With a new key; the old one is barred for good'];
+}
+
+function aftermath(proof, s) {
+  const title = h('a', { href: `#/intervals/${proof.interval}` }, `Interval ${s ? span(s) : proof.interval}`);
+  if (!s) return figure('What became of the interval', title, 'Not known to be settled');
+  const note = s.status === 'saved' ? s.elapsed_ms > 0 && `In ${seconds(s.elapsed_ms)} and ${count(s.rounds, 'round')}` : 'The dispatch before it stayed in force';
+  return figure('What became of the interval', [title, outcomeTag(s)], note);
+}
+
+export function incident(main, digest, filedIn) {
+  const query = filedIn ? `?from=${filedIn}&to=${filedIn}` : '';
+  const path = `v1/proofs/${digest}`;
+  const read = lasting(() => Promise.all([path, `${path}/contrast`, 'v1/proofs'].map((p) => get(p + query))));
+  let outcome;
+  main.className = 'columns';
+
+  return () => {
+    const { value, error } = read();
+    if (!value) return patch(main, h('div.title', h('h1', 'Incident')), h('section.panel.strip', empty(error ? `This proof cannot be shown: ${error.message}.` : 'Reading…')));
+    const [proof, contrast, { proofs }] = value;
+    const note = proofs.find((p) => p.digest === digest);
+    outcome ??= lasting(async () => (await get(`v1/intervals/${proof.interval}/regions`)).summary);
+    const [standing, terms] = sentence(proof);
+    patch(main,
+      h('div.title', h('h1', `Incident: ${deed(proof)}`)),
+      h('section.panel.strip.even',
+        figure('Named', [proof.party, standing], terms),
+        figure('Lied in', `Round ${proof.round}`, `of interval ${proof.interval}`),
+        figure('Caught in', `Round ${note.detected_round}`, `by this replica at ${moment(note.detected_ms)} UTC`),
+        aftermath(proof, outcome().value)),
+      h('section.panel', heading('The two statements', `${contrast.rows.filter((r) => r.differs).length} of ${count(contrast.rows.length, 'field')} differ`),
+        h('div.body.finding', h('p', h('strong', contrast.finding)), h('p.quiet', meanings[proof.offence])), sideBySide(contrast)),
+      h('div.stack',
+        h('section.panel', heading('Check it yourself'), check(path + query, `proof-${digest.slice(0, 8)}.json`, 'Download the proof')),
+        h('section.panel', heading('Record'), facts(
+          ['Offence', proof.offence], ['Proof', h('code', digest)], ['Barred key', h('code', proof.key)],
+          known.status && ['Pool', h('code', known.status.fingerprint)]))));
+  };
+}

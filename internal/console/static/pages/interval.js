@@ -1,0 +1,98 @@
+// One settled interval: its outcome, and the dispatch that held after it.
+
+import { get, lasting } from '../api.js';
+import { empty, facts, foreign, h, heading, patch, table, tag } from '../dom.js';
+import { count, moment, number, seconds, signed, span } from '../format.js';
+import { MapPanel } from '../map/panel.js';
+import { regionList } from '../panels/health.js';
+import { bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
+import { explanation, figure, marketFigures } from '../panels/standing.js';
+import { known } from '../watch.js';
+
+const rowsAtOnce = 100;
+
+const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => show(value(r)) });
+const price = (x) => number(x, 2);
+const columns = [
+  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [known.roster?.title(r.region) ?? r.region, r.absent && [' ', tag('warn', `Held since ${r.covered}`)]] },
+  numeric('Mean $/MWh', (r) => r.mean_lmp, price),
+  numeric('Lowest', (r) => r.min_lmp, price),
+  numeric('Highest', (r) => r.max_lmp, price),
+  numeric('Load, MW', (r) => r.load_mw, (x) => number(x, 1)),
+  numeric('Generation, MW', (r) => r.generation_mw, (x) => number(x, 1)),
+  numeric('Net export, MW', (r) => r.net_export_mw, (x) => signed(x, 1)),
+  numeric('Net payment, $/h', (r) => r.load_payment - r.generator_revenue, signed),
+];
+
+// regionTable lists the regions, in the order of whichever heading was clicked.
+function regionTable(element) {
+  let [regions, by, direction, most] = [[], 0, 1, rowsAtOnce];
+  const draw = (given = regions) => {
+    regions = given;
+    const { value } = columns[by];
+    const sorted = regions.toSorted((a, b) => direction * (value(b) - value(a)));
+    const titled = columns.map((c, i) => ({ ...c, title: h('button.sort', { type: 'button', 'data-column': i, 'aria-pressed': `${i === by}` }, c.name) }));
+    patch(element, heading('Regions', count(regions.length, 'region')), table(titled, sorted.slice(0, most)),
+      regions.length > most && h('div.body', h('button', { type: 'button', 'data-more': '' }, 'Show more')));
+  };
+  element.onclick = ({ target: { dataset } }) => {
+    if ('more' in dataset) most *= 4;
+    if ('column' in dataset) [by, direction] = [Number(dataset.column), Number(dataset.column) === by ? -direction : 1];
+    draw();
+  };
+  return draw;
+}
+
+function record(s) {
+  return [
+    heading('Record'),
+    facts(
+      s.opened_ms && ['Opened', `${moment(s.opened_ms)} UTC`],
+      s.reason && ['Reason', foreign(s.reason)],
+      ['In force after', s.in_force ? h('a', { href: `#/intervals/${s.in_force}` }, `Interval ${s.in_force}`) : 'No dispatch'],
+      s.absent.length > 0 && ['Absent', h('span.chips', regionList(s.absent, 60))],
+      s.proofs.length > 0 && ['Incidents', s.proofs.map((proof) => h('div', incidentLink(proof, s.interval)))],
+      ['Digest', h('code', s.digest)]),
+  ];
+}
+
+// A refused interval shows the figures of the dispatch that it carried over.
+async function load(n) {
+  const { summary, regions } = await get(`v1/intervals/${n}/regions`);
+  const carried = summary.status === 'refused' && summary.in_force > 0 && await get(`v1/intervals/${summary.in_force}/regions`);
+  return { summary, market: carried || (regions.length > 0 ? { summary, regions } : undefined) };
+}
+
+export function interval(main, n) {
+  const read = lasting(() => load(n));
+  const map = new MapPanel();
+  const title = h('div.title');
+  const [strip, about, verify, regions, binding] = ['.strip', '', '', '', ''].map((kind) => h(`section.panel${kind}`));
+  const drawRegions = regionTable(regions);
+  let drawn = {};
+  main.className = 'columns';
+  main.append(title, strip);
+
+  return () => {
+    const { value, error } = read();
+    const [first, last] = [value?.summary.first_interval ?? Number(n), value?.summary.interval ?? Number(n)];
+    patch(title, h('h1', `Interval ${value ? span(value.summary) : n}`), value?.market && downloads(n, n), h('span.buttons',
+      h('a.button', { href: first > 1 && `#/intervals/${first - 1}` }, '← Earlier'),
+      h('a.button', { href: last < known.status?.settled && `#/intervals/${last + 1}` }, 'Later →')));
+    if (!value) return patch(strip, empty(error ? `This interval cannot be shown: ${error.message}.` : 'Reading…'));
+    if (drawn.value && drawn.roster === known.roster) return;
+    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), regions, binding);
+    drawn = { value, roster: known.roster };
+
+    const { summary: s, market } = value;
+    patch(strip,
+      figure('Outcome', [s.status === 'saved' ? 'Dispatch' : s.in_force ? `Interval ${s.in_force} holds` : 'No dispatch', outcomeTag(s)], explanation(s)),
+      figure('Took', s.elapsed_ms ? seconds(s.elapsed_ms) : '–', s.rounds > 0 && count(s.rounds, 'round')),
+      marketFigures(market, known.roster));
+    patch(about, record(s));
+    patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
+    patch(binding, bindingLines(market, rowsAtOnce));
+    drawRegions(market?.regions ?? []);
+    map.show(known.roster, market, new Map(), 'No dispatch was in force.');
+  };
+}

@@ -1,0 +1,32 @@
+// The page for a wall: all that matters now, on one screen.
+
+import { h, heading, patch } from '../dom.js';
+import { MapPanel } from '../map/panel.js';
+import { attendance, replicas, trouble } from '../panels/health.js';
+import { bindingLines, downloads, intervalTable, timeline } from '../panels/ledger.js';
+import { running } from '../panels/running.js';
+import { standing } from '../panels/standing.js';
+import { known, trust } from '../watch.js';
+
+const rows = 6;
+
+function recent() {
+  const inForce = known.market?.summary.interval;
+  return [
+    heading(h('a', { href: '#/intervals' }, 'Intervals'), timeline(known.summaries), inForce && downloads(inForce, inForce)),
+    intervalTable(known.summaries.slice(-rows)),
+  ];
+}
+
+export function overview(main) {
+  const map = new MapPanel();
+  const panels = { standing, running, attendance, replicas, recent, binding: () => bindingLines(known.market, rows) };
+  const boxes = Object.fromEntries(Object.keys(panels).map((id) => [id, h('section.panel', { id })]));
+  boxes.standing.classList.add('strip');
+  main.className = 'columns overview';
+  main.append(boxes.standing, map.element, h('div.stack', boxes.running, boxes.attendance, boxes.replicas), boxes.recent, boxes.binding);
+  return () => {
+    for (const [id, draw] of Object.entries(panels)) patch(boxes[id], draw());
+    map.show(known.roster, known.market, trouble(), trust() === 'live' ? 'No dispatch has been saved yet.' : 'No prices have come from this replica yet.');
+  };
+}

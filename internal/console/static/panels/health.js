@@ -1,0 +1,73 @@
+// Who is taking part: the regions and the replicas, as this replica hears them.
+
+import { empty, foreign, h, heading, table, tag } from '../dom.js';
+import { number } from '../format.js';
+import { known } from '../watch.js';
+
+const maxNamed = 7;
+const kinds = [
+  ['Barred', 'bad', 'Proven to have lied'],
+  ['Absent', 'bad', 'Left out, and held at the last set points'],
+  ['No link', 'warn', 'Not connected to this replica'],
+  ['Late', 'warn', 'Slower than the rounds'],
+];
+
+// trouble maps each region that needs attention to the worst that ails it.
+export function trouble() {
+  const s = known.status?.snapshot;
+  if (!s) return new Map();
+  const each = (regions, kind) => regions.map((region) => [region, kind]);
+  const barred = s.barred.filter((p) => p.startsWith('agent-')).map((p) => Number(p.slice('agent-'.length)));
+  // Between intervals nobody is absent yet, so the dispatch in force says who was.
+  const absent = s.phase === 'idle' ? [...s.absent, ...(known.market?.summary.absent ?? [])] : s.absent;
+  return new Map([...each(s.late, 'Late'), ...each(s.disconnected, 'No link'), ...each(absent, 'Absent'), ...each(barred, 'Barred')]);
+}
+
+export function regionList(regions, most = maxNamed) {
+  const chip = (id) => h('span.chip', { title: known.roster?.region(id)?.name }, id);
+  return [regions.slice(0, most).map(chip), regions.length > most && h('span.quiet', `+${number(regions.length - most)} more`)];
+}
+
+export function attendance() {
+  if (!known.status) return heading('Regions');
+  const ailing = trouble();
+  const total = known.roster?.regions.length;
+  const row = ([kind, tone, meaning]) => {
+    const regions = [...ailing.keys()].filter((r) => ailing.get(r) === kind).sort((a, b) => a - b);
+    return regions.length > 0 && h('li', { title: meaning }, tag(tone, `${number(regions.length)} ${kind.toLowerCase()}`), h('span.chips', regionList(regions)));
+  };
+  return [
+    heading('Regions', total && `${number(total - ailing.size)} of ${number(total)} keeping up`),
+    ailing.size > 0 ? h('ul.attendance', kinds.map(row)) : empty('None is late, absent or barred.'),
+  ];
+}
+
+function condition(r, s) {
+  if (s.barred.includes(`replica-${r.replica}`)) return tag('bad', 'Barred');
+  if (r.replica === s.replica && known.failure) return tag('bad', 'No answer');
+  if (known.failure) return tag('plain', 'Unknown');
+  if (!r.up) return tag('bad', 'Not heard');
+  if (r.held_back) return tag('warn', 'Held back');
+  return r.settled + 1 < s.settled ? tag('warn', 'Behind') : tag('good', 'Up');
+}
+
+export function replicas() {
+  const s = known.status?.snapshot;
+  if (!s) return heading('Replicas');
+  const all = [{ ...s, up: true }, ...s.peers].sort((a, b) => a.replica - b.replica);
+  const serving = all.filter((r) => r.up && !r.held_back).length;
+  const name = ({ replica }) => {
+    const href = replica !== s.replica && known.roster?.consoleOf(replica);
+    const given = known.roster?.members.get(`replica-${replica}`)?.name;
+    return [h(href ? 'a' : 'span', { href }, `Replica ${replica}`), given && h('span.quiet', ' ', foreign(given))];
+  };
+  return [
+    heading('Replicas', !known.failure && `${serving} of ${all.length} up, ${Math.floor(all.length / 2) + 1} needed · ${s.leader ? `term ${s.term}` : 'no leader'}`),
+    table([
+      { title: 'Replica', cell: name, kind: 'wide' },
+      { title: 'Role', cell: (r) => (r.replica === s.leader ? 'Leader' : s.leader && r.up && !r.held_back ? 'Witness' : '–') },
+      { title: 'Ledger at', cell: (r) => r.settled || '–', kind: 'figure' },
+      { title: 'State', cell: (r) => condition(r, s) },
+    ], all),
+  ];
+}

@@ -1,0 +1,76 @@
+// Tables of settled intervals, of binding lines, and of what can be downloaded.
+
+import { empty, foreign, h, heading, table, tag } from '../dom.js';
+import { clock, count, dollars, moment, number, seconds, span } from '../format.js';
+import { known } from '../watch.js';
+
+export function outcomeTag(summary) {
+  if (summary.status === 'refused') return tag('bad', 'Refused');
+  return summary.absent.length > 0 ? tag('warn', 'Partial') : tag('good', 'Saved');
+}
+
+const offences = { equivocation: 'signed two updates', miscomputation: 'signed a wrong update', 'double-report': 'signed two reports' };
+
+export const deed = (proof) => `${proof.party} ${offences[proof.offence] ?? 'lied'}`;
+
+// The API finds a later proof against one key only by the interval that it is filed under.
+export const incidentLink = (proof, filedIn) =>
+  h('a.incident', { href: `#/incidents/${proof.digest}${filedIn ? `?in=${filedIn}` : ''}` }, deed(proof));
+
+function notes(s) {
+  return h('span.notes', s.proofs.map((proof) => incidentLink(proof, s.interval)),
+    s.absent.length > 0 && h('span', `${count(s.absent.length, 'region')} absent`), s.reason && foreign(s.reason));
+}
+
+// intervalTable lists summaries, newest first. A long one has more columns.
+export function intervalTable(summaries, long) {
+  if (summaries.length === 0) return empty('No settled interval is known.');
+  const total = (title, show) => ({ title, kind: 'figure', cell: (s) => (s.totals ? show(s.totals) : '–') });
+  const opened = (s) => s.opened_ms ?? known.roster?.opensMs(s.first_interval);
+  return table([
+    { title: 'Interval', cell: (s) => h('a', { href: `#/intervals/${s.interval}` }, span(s)) },
+    { title: 'Opened, UTC', cell: (s) => (opened(s) ? (long ? moment : clock)(opened(s)) : '–') },
+    { title: 'Outcome', cell: outcomeTag },
+    { title: 'Took', kind: 'figure', cell: (s) => (s.elapsed_ms ? seconds(s.elapsed_ms) : '–') },
+    { title: 'Rounds', kind: 'figure', cell: (s) => s.rounds || '–' },
+    total('Load, MW', (t) => number(t.load_mw)),
+    total('Mean $/MWh', (t) => number(t.mean_lmp, 2)),
+    long && total('Highest $/MWh', (t) => number(t.max_lmp, 2)),
+    long && total('Cost, $/h', (t) => number(t.cost)),
+    total('Binding', (t) => number(t.constraints)),
+    { title: 'Notes', kind: 'wide', cell: notes },
+  ].filter(Boolean), summaries.toReversed());
+}
+
+// timeline has a mark for each interval, oldest first.
+export const timeline = (summaries) => h('span.timeline', summaries.map((s) => {
+  const label = `Interval ${span(s)}: ${outcomeTag(s).textContent.toLowerCase()}${s.proofs.length > 0 ? ', with an incident' : ''}`;
+  return h(`a.${s.status}.${s.absent.length > 0 ? 'partial' : ''}.${s.proofs.length > 0 ? 'proved' : ''}`,
+    { href: `#/intervals/${s.interval}`, title: label, 'aria-label': label, tabindex: -1 });
+}));
+
+export function bindingLines(market, most) {
+  if (!market || !known.roster) return heading('Binding lines');
+  const lines = known.roster.binding(market.regions);
+  // A positive shadow price means that a line is full in its own direction.
+  const where = (l) => (!l.neighbour ? `Inside region ${l.region}` : `Tie ${(l.shadow_price > 0 ? [l.region, l.neighbour] : [l.neighbour, l.region]).join(' → ')}`);
+  return [
+    heading('Binding lines', lines.length > most && `the dearest ${most} of ${number(lines.length)}`),
+    lines.length === 0 ? empty('No line is at its limit.') : table([
+      { title: 'Branch', cell: (l) => l.branch },
+      { title: 'Where', cell: where, kind: 'wide' },
+      { title: 'Shadow price', cell: (l) => dollars(Math.abs(l.shadow_price)), kind: 'figure' },
+    ], lines.slice(0, most)),
+  ];
+}
+
+const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding lines', regions: 'Regions' };
+
+export const downloads = (from, to) => h('span.downloads', 'CSV', Object.entries(tables).map(([name, title]) =>
+  h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}`, download: '' }, title)));
+
+// check says how to verify a file without trusting this replica.
+export const check = (href, file, label) => h('div.body.check',
+  h('p', h('a.button.main', { href, download: file }, label), h('a.button', { href: 'v1/pool', download: 'pool.json' }, 'pool.json')),
+  h('pre', `tieline verify --pool pool.json ${file}`),
+  h('p.quiet', 'This page checks no signature. The command does, offline. Compare the pool’s fingerprint with your own copy.'));

@@ -1,0 +1,70 @@
+// The interval that is being worked out, round by round.
+
+import { now } from '../api.js';
+import { h, heading, svg } from '../dom.js';
+import { duration, number } from '../format.js';
+import { known, trust } from '../watch.js';
+
+const series = [
+  ['mismatch_mw', 'Imbalance', 'MW'],
+  ['overload_mw', 'Overload', 'MW'],
+  ['price', 'Price gap', '$/MWh'],
+];
+const plot = { left: 38, right: 392, top: 8, bottom: 122 };
+const leastExponent = -6; // the optimiser stops at about this
+
+const brief = (x) => (x < 10 ** leastExponent ? '< 1e−6' : x < 0.01 || x >= 1e6 ? x.toExponential(0).replace('-', '−') : number(x, x < 100 ? 2 : 0));
+const powerOfTen = (e) => ['10', svg('tspan', { dy: -4 }, number(e))];
+
+function chart(progress) {
+  const exponent = (x) => Math.max(leastExponent, Math.log10(x || Number.MIN_VALUE));
+  const highest = Math.max(3, ...progress.flatMap((p) => series.map(([key]) => exponent(p[key]))));
+  const stride = 3 * Math.ceil((highest - leastExponent) / 15);
+  const [first, last] = [progress[0]?.round ?? 1, progress.at(-1)?.round ?? 1];
+  const rounds = Math.max(10, last - first);
+  const x = (round) => plot.left + ((round - first) / rounds) * (plot.right - plot.left);
+  const y = (e) => plot.bottom - ((e - leastExponent) / (highest - leastExponent)) * (plot.bottom - plot.top);
+  const steps = (from, to, by) => Array.from({ length: Math.floor((to - from) / by) + 1 }, (_, i) => from + i * by);
+  return svg('svg.convergence', { viewBox: '0 0 400 142', role: 'img', 'aria-label': 'Distance from the optimum by round' },
+    steps(leastExponent, highest, stride).map((e) => [
+      svg('path.rule', { d: `M${plot.left} ${y(e)}H${plot.right}` }),
+      svg('text', { x: 4, y: y(e) + 4 }, e ? powerOfTen(e) : '1')]),
+    steps(first, first + rounds, Math.ceil(rounds / 6)).map((round, i) =>
+      svg('text', { x: x(round), y: 138, 'text-anchor': i ? 'middle' : 'start' }, i ? round : `Round ${round}`)),
+    progress.length > 0 && series.map(([key]) => [
+      svg(`polyline.${key}`, { points: progress.map((p) => `${x(p.round).toFixed(1)},${y(exponent(p[key])).toFixed(1)}`).join(' ') }),
+      svg(`circle.${key}`, { cx: x(last), cy: y(exponent(progress.at(-1)[key])), r: 2.5 })]));
+}
+
+function phases(s) {
+  const total = known.roster ? ` of ${number(known.roster.regions.length)}` : '';
+  const at = ['idle', 'collecting', 'optimising', 'sealing'].indexOf(s.phase);
+  const list = [
+    ['Waiting'], ['Collecting', `${number(s.reported)}${total}`], ['Optimising', `round ${s.round}`], ['Sealing'],
+  ].map(([name, detail], i) => h(`li.${i < at ? 'done' : i === at ? 'now' : ''}`, name, i === at && detail && h('span.quiet', ` ${detail}`)));
+  return h('ol.phases', at < 0 ? h('li.refusing', 'Refusing: the dispatch in force will be carried over') : list);
+}
+
+function timing(s) {
+  if (['unreachable', 'unauthorized', 'held_back'].includes(trust())) return 'not known now';
+  const sinceMs = now() - Date.parse(s.opened);
+  if (s.phase === 'idle') return sinceMs < 0 ? `opens in ${duration(999 - sinceMs)}` : 'not yet open';
+  return `open for ${duration(sinceMs)}${known.roster ? ` of ${duration(known.roster.settings.deadline_ms)}` : ''}`;
+}
+
+export function running() {
+  const s = known.status?.snapshot;
+  if (!s) return heading('Next interval');
+  // Most of the time a pool is waiting, so the last interval's rounds stay up.
+  const past = s.phase === 'idle' && s.last_progress.length > 0;
+  const progress = past ? s.last_progress : s.progress;
+  return [
+    heading(`${s.phase === 'idle' ? 'Next' : 'Running'}: interval ${s.interval}`, timing(s)),
+    h('div.body', phases(s),
+      h('p.caption', past ? `How interval ${s.settled} converged` : 'Distance from the optimum'),
+      chart(progress),
+      h('div.series', series.map(([key, name, unit]) => h('div',
+        h('span.quiet', svg('svg', { width: 18, height: 8 }, svg(`polyline.${key}`, { points: '0,4 18,4' })), name),
+        h('span', progress.length > 0 ? `${brief(progress.at(-1)[key])} ${unit}` : '–'))))),
+  ];
+}

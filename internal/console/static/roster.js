@@ -1,0 +1,59 @@
+// The roster in force, from pool.json.
+
+import { foreign } from './dom.js';
+
+export class Roster {
+  constructor({ founding, amendments }) {
+    this.settings = founding.settings;
+    this.version = 1;
+    this.members = new Map(founding.members.map((m) => [m.party, m]));
+    for (const a of amendments ?? []) {
+      for (const region of a.remove ?? []) this.members.delete(`agent-${region}`);
+      for (const m of a.enrol ?? []) this.members.set(m.party, m);
+      this.settings = a.settings ?? this.settings;
+      this.version = a.version;
+    }
+    this.regions = [...this.members.values()].filter((m) => m.party.startsWith('agent-'))
+      .map((m) => ({ id: Number(m.party.slice('agent-'.length)), name: m.name, buses: m.territory.buses.length, ties: m.territory.ties ?? [] }))
+      .sort((a, b) => a.id - b.id);
+    this.position = new Map(this.regions.map((r, i) => [r.id, i]));
+    this.links = this.#links();
+  }
+
+  // A link stands for all the ties between the regions at two positions.
+  #links() {
+    return this.regions.flatMap((region, a) =>
+      [...Map.groupBy(region.ties, (tie) => this.position.get(tie.neighbour))]
+        .filter(([b]) => b > a).map(([b, ties]) => ({ a, b, ties: ties.length })));
+  }
+
+  region(id) {
+    return this.regions[this.position.get(id)];
+  }
+
+  // title always has the number, as a member may take any name it likes.
+  title(id) {
+    const name = this.region(id)?.name;
+    return [`Region ${id}`, name ? [' · ', foreign(name)] : []];
+  }
+
+  // consoleOf is a replica's own console, if it has enrolled a web address.
+  consoleOf(replica) {
+    const address = this.members.get(`replica-${replica}`)?.api;
+    return /^https?:\/\//.test(address) ? address : undefined;
+  }
+
+  // opensMs is when the clock opens an interval; undefined if it runs on demand.
+  opensMs(interval) {
+    const { start_ms, period_ms } = this.settings;
+    return period_ms ? start_ms + (interval - 1) * period_ms : undefined;
+  }
+
+  // binding lists a dispatch's binding lines, dearest first. A tie is listed by
+  // the region that it starts in, and has a neighbour.
+  binding(regions) {
+    return regions.flatMap((r) => r.binding.map((line) => ({
+      ...line, region: r.region, neighbour: this.region(r.region)?.ties.find((t) => t.branch === line.branch)?.neighbour,
+    }))).sort((a, b) => Math.abs(b.shadow_price) - Math.abs(a.shadow_price));
+  }
+}

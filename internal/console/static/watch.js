@@ -1,0 +1,89 @@
+// Keeps what the replica last said. A failed request erases nothing: it lowers
+// the trust in what is known, and every page shows that.
+
+import { get, now } from './api.js';
+import { Roster } from './roster.js';
+
+export const pageIntervals = 48;
+const statusMs = { running: 150, idle: 500 };
+const ledgerMs = 1000;
+const patienceMs = 4000;
+
+export const known = {
+  status: undefined, // /v1/status
+  heardMs: undefined,
+  failure: undefined, // the code with which the last request for it failed
+  confirmed: undefined, // whether a majority vouches that nothing newer is settled
+  roster: undefined,
+  summaries: [], // of the newest intervals, oldest first
+  market: undefined, // /v1/intervals/{n}/regions for the dispatch in force
+  proofs: [],
+};
+
+// trust says how far the page can be believed. Only "live" is current.
+export function trust() {
+  if (known.failure) return known.failure === 'unauthorized' ? 'unauthorized' : 'unreachable';
+  if (known.status?.held_back) return 'held_back';
+  if (!known.status || known.confirmed === undefined) return 'connecting';
+  return known.confirmed ? 'live' : 'unconfirmed';
+}
+
+async function readStatus() {
+  try {
+    const status = await get('v1/status', patienceMs);
+    // Another pool has taken over this address, and nothing known applies to it.
+    if (known.status && status.fingerprint !== known.status.fingerprint) return location.reload();
+    Object.assign(known, { status, heardMs: now(), failure: undefined });
+  } catch (error) {
+    known.failure = error.code;
+  }
+}
+
+const newest = () => known.summaries.at(-1)?.interval ?? 0;
+
+async function readLedger() {
+  const { settled, version } = known.status;
+  if (version > (known.roster?.version ?? 0)) known.roster = new Roster(await get('v1/pool'));
+
+  // An open-ended range passes the read barrier, even when it is empty.
+  const follows = newest() > 0 && settled - newest() < pageIntervals;
+  const { confirmed, summaries } = await get(follows ? `v1/summaries?from=${newest() + 1}` : 'v1/summaries');
+  const all = [...(follows ? known.summaries : []), ...summaries].slice(-pageIntervals);
+  const inForce = all.at(-1)?.in_force;
+  const market = inForce && inForce !== known.market?.summary.interval ? await get(`v1/intervals/${inForce}/regions`) : known.market;
+  // These change together, so that no page has one interval's number over
+  // another's prices.
+  Object.assign(known, { confirmed, summaries: all, market });
+  known.proofs = (await get('v1/proofs')).proofs;
+}
+
+const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+const refresh = () => dispatchEvent(new Event('refresh'));
+
+async function followStatus() {
+  for (;;) {
+    await readStatus();
+    refresh();
+    await sleep(trust() === 'live' && known.status.snapshot.phase !== 'idle' ? statusMs.running : statusMs.idle);
+  }
+}
+
+// This has its own loop, because without a majority each read takes seconds.
+async function followLedger() {
+  for (;;) {
+    if (known.status && !known.failure && !known.status.held_back) {
+      await readLedger().catch(() => { known.confirmed = false; });
+      refresh();
+    } else if (known.confirmed) {
+      known.confirmed = false; // until a majority has said so again
+    }
+    const due = performance.now() + ledgerMs;
+    const behind = () => known.confirmed !== false && (known.confirmed === undefined || known.status.settled > newest());
+    do await sleep(50); while (performance.now() < due && !behind());
+  }
+}
+
+export function watch() {
+  followStatus();
+  followLedger();
+}
