@@ -9,7 +9,7 @@ const (
 	// Lines in series or parallel make the rows dependent. Each row therefore
 	// resists a change of its own multiplier a little more than it really does.
 	// That only slows a step down, and the next pass makes up for it.
-	relativeDamping = 1e-12
+	relativeDamping = 1e-14
 	absoluteDamping = 1e-14
 
 	activateMW = 1e-7 // a smaller breach is left alone

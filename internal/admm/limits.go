@@ -50,7 +50,7 @@ const (
 const (
 	probePrice        = 1e5  // from here on, regions help to look for a proof of infeasibility
 	maxMultiplier     = 1e11 // see market.ceiling
-	maxPublishedPrice = 1e8  // a dispatch has room for only 15 digits
+	maxPublishedPrice = 5e8  // a dispatch has room for only 15 digits
 	ceilingStep       = 30
 	provenMissMW      = 1e-6 // a smaller miss could be rounding
 )

@@ -13,6 +13,10 @@ const (
 	stepsPerUnit   = 1e6  // MW and $/MWh
 	stepsPerDollar = 1e4  // $/h
 	maxSteps       = 1e15 // 15 digits, which a float64 always carries
+
+	// At the very edge of feasibility prices reach millions. Payments, which
+	// only summarise them, stop here rather than cost the pool its dispatch.
+	maxPaymentPerH = 9e10
 )
 
 // Outputs are a region's public part of a dispatch. Each list is ascending by

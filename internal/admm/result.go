@@ -155,8 +155,9 @@ func publish(data *grid.Region, units []unit, outputMW, prices []float64, b *Bou
 		o.Gens = append(o.Gens, Output{g.ID, mw})
 	}
 	o.LoadMW = rounded(o.LoadMW, stepsPerUnit)
-	for _, sum := range []*float64{&o.CostPerH, &o.LoadPaymentPerH, &o.GenRevenuePerH} {
-		*sum = rounded(*sum, stepsPerDollar)
+	o.CostPerH = rounded(o.CostPerH, stepsPerDollar)
+	for _, sum := range []*float64{&o.LoadPaymentPerH, &o.GenRevenuePerH} {
+		*sum = rounded(min(max(*sum, -maxPaymentPerH), maxPaymentPerH), stepsPerDollar)
 	}
 	return o
 }

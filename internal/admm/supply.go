@@ -91,7 +91,7 @@ type pace struct {
 func newPace(s *Slice, steps int, prices []float64) pace {
 	calm := math.Pow(min(1, float64(calmAfter)/float64(steps)), 2)
 	return pace{s.Eps, math.Pow(stepFromLimit, calm), math.Pow(stepFromMargin, calm), math.Pow(stepBack, calm),
-		max(dearness(prices), s.Peak/(10*ordinaryPrice))}
+		max(dearness(prices), s.Peak/probePrice)}
 }
 
 func dearness(prices []float64) float64 { return max(1, largest(prices)/ordinaryPrice) }
