@@ -112,6 +112,9 @@ func (r *Replica) onShare(s *seat, m *protocol.Share) error {
 	}
 	rd.declined = rd.declined || m.Declined
 	if m.Approved && rd.header.Final {
+		if m.Signed && rd.certificate != nil && !rd.approved[s.position] && !r.goodShare(rd, s.position, m.Share) {
+			return errors.New("its share of the aggregate signature is invalid")
+		}
 		if s.nonce == nil || *s.nonce != m.Nonce {
 			if err := musig.CheckNonce(m.Nonce); err != nil {
 				return err
@@ -165,6 +168,13 @@ func (r *Replica) sum(roster *pool.Roster, digest protocol.Hash, shares map[int]
 		}
 	}
 	return nil
+}
+
+// goodShare checks a share of a certified round by itself, unless the
+// certificate shows that its agent gave a good one.
+func (r *Replica) goodShare(rd *round, position int, share bls.Share) bool {
+	group, err := r.interval.roster.RoundGroup()
+	return rd.certificate.Agents.Signers.Has(position) || err == nil && group.VerifyShare(position, rd.digest[:], share)
 }
 
 func (r *Replica) onCountersignature(m *protocol.Countersignature) error {
@@ -224,7 +234,15 @@ func (r *Replica) onCertificate(c *protocol.Certificate) error {
 
 func (r *Replica) noteCertificate(rd *round, c *protocol.Certificate) {
 	it := r.interval
-	rd.certificate, rd.certifiedAt, rd.shares = c, r.clock, nil
+	rd.certificate, rd.certifiedAt = c, r.clock
+	// An approval that came with a bad share is silence too. Otherwise its agent
+	// would be asked to seal, and could spoil that when it is too late to go on
+	// without it.
+	maps.DeleteFunc(rd.approved, func(position int, _ bool) bool {
+		share, signed := rd.shares[position]
+		return rd.spoiled[position] || signed && !r.goodShare(rd, position, share)
+	})
+	rd.shares = nil
 	if it.certified != nil && rd.header.Round <= it.certified.header.Round {
 		return
 	}
