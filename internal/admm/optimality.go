@@ -61,18 +61,14 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 	if !own.Outputs.agree(publish(data, units, outputMW, prices, b)) {
 		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
-	angles, roundingMW := n.withdrawals(data), 0.0
+	angles, roundingMW := n.withdrawals(data), min(b.RoundingMW, 10*step*float64(len(units)))
 	tolerance := signedPrice * roundingOf(prices)
 	for i, mw := range outputMW {
 		u := &units[i]
 		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
 			return err
 		}
-		if angles[u.bus] += mw; mw != u.MinMW && mw != u.MaxMW {
-			x := make([]float64, len(angles))
-			x[u.bus] = step / 2
-			roundingMW += n.atBoundaryMW(x)
-		}
+		angles[u.bus] += mw
 	}
 	injectionsMW := n.spread(angles, b.Angles)
 	for l, line := range n.lines {

@@ -141,13 +141,7 @@ func (r *Region) injections(s *state, outputMW func(*unit, supply) float64) []fl
 // powerFlow returns every bus's angle, and the equivalent injections at the
 // boundary, with generators at the outputs of a state.
 func (r *Region) powerFlow(s *state) (angles, boundaryMW []float64) {
-	angles = r.injections(s, func(u *unit, s supply) float64 {
-		// CheckResult allows for rounding only in outputs that are off their limits.
-		if mw := rounded(s.mw, stepsPerUnit); mw == u.MinMW || mw == u.MaxMW {
-			return mw
-		}
-		return s.mw
-	})
+	angles = r.injections(s, func(_ *unit, s supply) float64 { return s.mw })
 	return angles, r.interior.spread(angles, s.slice.Angles)
 }
 

@@ -27,6 +27,9 @@ type Boundary struct {
 	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch
 	// with nobody absent must insist that it is 0.
 	SlackMW float64
+	// RoundingMW is how far the rounding of the region's own outputs moved its
+	// injections at the boundary. Only that region's check uses it.
+	RoundingMW float64
 }
 
 // Code implements wire.Value.
@@ -48,6 +51,7 @@ func (b *Boundary) Code(c *wire.Coder) {
 		c.Float(&l.Shadow)
 	})
 	codeMostlyZero(c, &b.SlackMW)
+	codeMostlyZero(c, &b.RoundingMW)
 }
 
 // Validate checks boundary values from a sender who may be hostile.
@@ -123,10 +127,12 @@ func (r *Region) Result(round uint32) (*Result, *StandIn, bool) {
 		return nil, nil, false
 	}
 	b := newBoundary(r.interior.equivalent, s.slice, func(i int) int { return r.watch[i].limit.Branch })
-	outputMW := make([]float64, len(r.units))
-	for i := range outputMW {
+	outputMW, roundingMW := make([]float64, len(r.units)), make([]float64, len(r.idle))
+	for i, u := range r.units {
 		outputMW[i] = rounded(s.supplies[i].mw, stepsPerUnit)
+		roundingMW[u.bus] += outputMW[i] - s.supplies[i].mw
 	}
+	b.RoundingMW = r.interior.atBoundaryMW(roundingMW)
 	result := &Result{publish(r.data, r.units, outputMW, r.prices(s.slice), b), *b}
 	if result.Outputs.Validate() != nil {
 		return nil, nil, false

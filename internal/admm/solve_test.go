@@ -234,3 +234,13 @@ func BenchmarkInterval(b *testing.B) {
 		})
 	}
 }
+
+// Tied offers share a sliver of load, so each output rounds to its lower limit.
+func TestOutputsThatRoundAwayAreStillSigned(t *testing.T) {
+	data := ring()
+	data[0].Gens, data[2].Gens, data[1].Buses[0].LoadMW, data[2].Buses[0].LoadMW = nil, nil, 0, 2e-5
+	for id := 1; id <= 50; id++ {
+		data[0].Gens = append(data[0].Gens, grid.Gen{ID: id, Bus: 1, InService: true, MaxMW: 10})
+	}
+	newTestPool().solve(t, data)
+}
