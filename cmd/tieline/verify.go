@@ -27,7 +27,7 @@ func verifyCommand() *cobra.Command {
 FILE of - is standard input. Reformatting a file is harmless; changing, adding
 or repeating any value is not. The exit status is 1 unless every file is genuine.`,
 		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
-  curl -s http://127.0.0.1:7400/v1/intervals/3 | tieline verify -`,
+  curl -s http://127.0.0.1:7101/v1/intervals/3 | tieline verify -`,
 		Args: atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
 			p, err := flags.readPool()
