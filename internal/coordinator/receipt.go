@@ -59,9 +59,15 @@ func (r *Replica) dispatchVote() *protocol.Outcome {
 // of its resolve, and that receipt may be a liar's. So it passes the receipt on,
 // and adds its own only when, with those who waver too, it makes a majority.
 func (r *Replica) waver(o *protocol.Outcome) *protocol.Outcome {
-	it := r.interval
+	it, others := r.interval, len(o.Receipts)
+	if o.HasReceipt(r.self.ID) {
+		others-- // an old disk forgot it, and the replica may have resolved since
+	}
+	if others == 0 {
+		return nil // or it and the waverer who passed that on would wait for each other
+	}
 	wavering := r.countPeers(func(p *peer) bool { return p.status.Wavering == it.number && !o.HasReceipt(p.party.ID) })
-	if len(o.Receipts)+wavering+1 >= it.roster.Majority() || o.HasReceipt(r.self.ID) {
+	if others+wavering+1 >= it.roster.Majority() {
 		return o
 	}
 	if !r.wavers() {
