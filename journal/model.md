@@ -8,8 +8,8 @@ modelled it from the code, in `model/`.
 ## What it found
 
 Safety (one seal, one outcome, a sound disk) held from the first run. Everything else had holes. The
-first three below and the fifth came from reading the code closely enough to model it, and Spin
-confirmed them; Spin found the others. Each is now a case that must break.
+fourth and the last below were found by Spin. The others came from reading the code closely enough to
+model it, and Spin confirmed them. Each is now a case that must break.
 
 | switch | faults | what happened | the cure |
 | --- | --- | --- | --- |
