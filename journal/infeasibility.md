@@ -42,7 +42,7 @@ step had to end in an answer that passed an independent check, or in a proof tha
 accepted.
 
 - 1,500 random grids, to within 1 MW: none undecided. The slowest refusal on a grid took 5.3 rounds on
-  average. One step, a feasible one, took over 40 (136).
+  average. On one grid a feasible step took over 40 (136).
 - 400 random grids, to within 0.01 MW: three ended at the 200-round cap, and six more had a step over
   40 rounds.
 - The 10,000-bus grids, to within 0.5 MW: refusals took at most 33 rounds. With all loads raised on
