@@ -40,7 +40,8 @@ one restart, on a busy machine:
 
 Getting stuck is checked as a state with no step left, not with fairness and a temporal formula.
 Every step makes progress, so the two are the same, and no search for cycles is needed. All 53 cases
-took 53 s, 8 at a time, and the largest 1.7 GB.
+took 53 s, 8 at a time, and the largest 1.7 GB. With two restarts, `safe` for a liar and an old
+disk among five also holds, but takes 131.7 million states, 14 GB and 229 s, so CI leaves it out.
 
 ## Wrong guesses
 
