@@ -36,7 +36,7 @@ function warning() {
     unreachable: ['bad', `${self} does not answer.`, since],
     unauthorized: ['bad', `${self} no longer accepts your token.`, `${since} Reload the page and give a token as the password.`],
     held_back: ['warn', `${self} is held back.`, ' It is catching up after a start, barred, or unable to write. What is shown may be out of date.'],
-    unconfirmed: ['warn', `${self} cannot confirm this with a majority.`, ' This is the last known state; a newer dispatch may be in force.'],
+    unconfirmed: ['warn', `${self} cannot confirm that it is up to date.`, ' That takes a majority of the replicas. This is its last known state; a newer dispatch may be in force.'],
   }[trust()];
 }
 

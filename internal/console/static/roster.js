@@ -49,11 +49,13 @@ export class Roster {
     return period_ms ? start_ms + (interval - 1) * period_ms : undefined;
   }
 
-  // binding lists a dispatch's binding lines, dearest first. A tie is listed by
-  // the region that it starts in, and has a neighbour.
+  // binding lists a dispatch's binding lines, dearest first. A tie has a flow:
+  // the regions that the power goes from and to.
   binding(regions) {
-    return regions.flatMap((r) => r.binding.map((line) => ({
-      ...line, region: r.region, neighbour: this.region(r.region)?.ties.find((t) => t.branch === line.branch)?.neighbour,
-    }))).sort((a, b) => Math.abs(b.shadow_price) - Math.abs(a.shadow_price));
+    return regions.flatMap(({ region, binding }) => binding.map((line) => {
+      // A tie is listed where it starts, and a positive price means full from there.
+      const neighbour = this.region(region)?.ties.find((t) => t.branch === line.branch)?.neighbour;
+      return { ...line, region, flow: neighbour && (line.shadow_price > 0 ? [region, neighbour] : [neighbour, region]) };
+    })).sort((a, b) => Math.abs(b.shadow_price) - Math.abs(a.shadow_price));
   }
 }

@@ -40,6 +40,7 @@ async function readStatus() {
 }
 
 const newest = () => known.summaries.at(-1)?.interval ?? 0;
+let proofsAsOf;
 
 async function readLedger() {
   const { settled, version } = known.status;
@@ -54,7 +55,11 @@ async function readLedger() {
   // These change together, so that no page has one interval's number over
   // another's prices.
   Object.assign(known, { confirmed, summaries: all, market });
-  known.proofs = (await get('v1/proofs')).proofs;
+
+  // A new proof bars someone, or is filed with a new interval.
+  const news = JSON.stringify([newest(), known.status.snapshot.barred]);
+  if (news !== proofsAsOf) known.proofs = (await get('v1/proofs')).proofs;
+  proofsAsOf = news;
 }
 
 const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));

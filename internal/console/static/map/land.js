@@ -5,7 +5,7 @@
 import { place } from './place.js';
 
 export const width = 1000;
-export const height = 560;
+export const height = 480;
 export const sea = -1;
 const unclaimed = -2;
 const relaxations = 14;
@@ -29,12 +29,12 @@ function noise(x, y, seed, octaves) {
 // isLand takes coordinates from -1 to 1.
 function isLand(u, v) {
   const out = Math.cbrt(Math.abs(u) ** 3 + Math.abs(v) ** 3);
-  return out < 0.6 || (out < 0.985 && out + 0.2 * noise(u * 3.6, v * 2.1, 11, 6) < 0.87);
+  return out < 0.6 || out < 0.88 + 0.105 * Math.tanh(2.2 * noise(u * 4.2, v * 2.1, 11, 5));
 }
 
 // A lattice has an owner for each point, and the point's place once bent by noise.
 function lattice(regions) {
-  const columns = regions > 1000 ? 750 : 500;
+  const columns = regions > 1000 ? 800 : 500;
   const rows = (columns * height) / width;
   const grain = Math.min(60, Math.sqrt((columns * rows) / regions));
   const bend = 0.3 * grain;
@@ -135,6 +135,25 @@ function annex(l) {
   for (const p of l.points) l.owner[p] = Math.max(l.owner[p], sea);
 }
 
+// rescue gives land to any region that was crowded out, so that none is missing
+// from the map. It takes the nearest points of regions that can spare them.
+function rescue(l, sites) {
+  const areas = sites.map(() => 0);
+  for (const p of l.points) if (l.owner[p] !== sea) areas[l.owner[p]]++;
+  sites.forEach(({ x, y, area }, site) => {
+    if (areas[site] > 0) return;
+    const cost = (p) => (areas[l.owner[p]] > 1 ? (l.x[p] - x) ** 2 + (l.y[p] - y) ** 2 : Infinity);
+    const queue = [l.points.reduce((best, p) => (cost(p) < cost(best) ? p : best))];
+    for (const p of queue) {
+      if (areas[site] > area / 2 || l.owner[p] === site || cost(p) === Infinity) continue;
+      areas[l.owner[p]]--;
+      areas[site]++;
+      l.owner[p] = site;
+      queue.push(p - 1, p + 1, p - l.columns, p + l.columns);
+    }
+  });
+}
+
 // divide returns the lattice with its owners, and each region's cell in map units.
 export function divide(buses, links) {
   const l = lattice(buses.length);
@@ -153,6 +172,7 @@ export function divide(buses, links) {
       Object.assign(sites[i], { x: cell.x, y: cell.y, start: sites[i].start + (sites[i].radius - cell.radius) / 2 }));
   }
   annex(l);
+  rescue(l, sites);
   const unit = width / l.columns;
   const cells = measure(l, sites, (p) => (p % l.columns) + 0.5, (p) => Math.floor(p / l.columns) + 0.5);
   return { lattice: l, cells: cells.map((c) => ({ x: c.x * unit, y: c.y * unit, radius: c.radius * unit })) };

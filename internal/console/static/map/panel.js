@@ -1,29 +1,21 @@
 // The map of a dispatch: regions by price, their ties, and the lines that bind.
 
 import { empty, h, patch, svg } from '../dom.js';
-import { number } from '../format.js';
 import { atlas } from './atlas.js';
 import { card } from './card.js';
 import { height, width } from './land.js';
+import { Marks, diamond } from './marks.js';
 import { priceScale } from './scale.js';
 import { Zoom } from './zoom.js';
 
 const maxLinksShown = 2500; // more would hide the prices, so they start switched off
-const labelRadiusPx = { number: 12, price: 21 };
-
-function arc(a, b) {
-  const bow = 0.08;
-  const numbers = [a.x, a.y, (a.x + b.x) / 2 + bow * (b.y - a.y), (a.y + b.y) / 2 - bow * (b.x - a.x), b.x, b.y].map((v) => v.toFixed(1));
-  return `M${numbers.slice(0, 2)}Q${numbers.slice(2)}`;
-}
-
-const diamond = (x, y, r) => `M${x - r} ${y}L${x} ${y - r}L${x + r} ${y}L${x} ${y + r}Z`;
+const crowd = 120; // with more regions than this, fewer are labelled
 
 const key = (text, ...marks) => h('span.key', svg('svg', { viewBox: '0 0 20 12', width: 20, height: 12 }, marks), text);
 
 const keys = () => [
   key('Ties', svg('path.ties', { d: 'M0 6H20' })),
-  key('Binding tie', svg('path.binding', { d: 'M2 6H18' })),
+  key('Binding tie', svg('path.binding', { d: 'M2 6H18M14 3L18 6L14 9' })),
   key('Binding inside', svg('path.inside', { d: diamond(10, 6, 5) })),
   key('Late', svg('path.late', { d: 'M1 1H19V11H1Z' })),
   key('Absent or barred', svg('path.out', { d: 'M1 1H19V11H1Z' })),
@@ -84,7 +76,7 @@ export class MapPanel {
     if (!this.atlas) this.#ties.checked = roster.links.length <= maxLinksShown;
     this.atlas = atlas(roster);
     const { coast, cells } = this.atlas;
-    this.element.dataset.crowded = cells.length > 120;
+    this.element.dataset.crowded = cells.length > crowd;
     patch(this.#layers.land, svg('path.shore', { d: coast }));
     patch(this.#layers.cells, cells.map((cell, i) => svg('path', { d: cell.path, 'data-region': roster.regions[i].id })));
   }
@@ -117,25 +109,21 @@ export class MapPanel {
     const { roster, figures, binding } = this.#shown;
     const { cells } = this.atlas;
     const px = this.#zoom.unit;
+    const marks = (this.marks = new Marks(px, cells.length > crowd));
     this.#hatch.setAttribute('patternTransform', `rotate(45) scale(${px})`);
-    patch(this.#layers.ties, this.#ties.checked && svg('path.ties', { d: roster.links.map(({ a, b }) => arc(cells[a], cells[b])).join('') }));
+    patch(this.#layers.ties, this.#ties.checked && svg('path.ties', { d: roster.links.map(({ a, b }) => marks.tie(cells[a], cells[b])).join('') }));
 
-    const ends = binding.filter((line) => line.neighbour).map((line) => [line.region, line.neighbour].sort((a, b) => a - b).map((r) => this.#cell(r)));
-    const ties = ends.filter(([a, b]) => a && b).map(([a, b]) => arc(a, b)).join('');
-    const lift = (cell) => (cell.radius >= labelRadiusPx.price * px ? 19 : cell.radius >= labelRadiusPx.number * px ? 11 : 0) * px;
-    const inside = [...new Set(binding.filter((line) => !line.neighbour).map((line) => this.#cell(line.region)))].filter(Boolean);
-    patch(this.#layers.binding, svg('path.casing', { d: ties }), svg('path.binding', { d: ties }),
-      svg('path.inside', { d: inside.map((cell) => diamond(cell.x, cell.y - lift(cell), 5 * px)).join('') }));
+    const flows = binding.filter((line) => line.flow).map((line) => line.flow.map((r) => this.#cell(r))).filter(([a, b]) => a && b);
+    const arrows = flows.map(([from, to]) => marks.arrow(from, to)).join('');
+    const inside = [...new Set(binding.filter((line) => !line.flow).map((line) => this.#cell(line.region)))].filter(Boolean);
+    patch(this.#layers.binding, svg('path.casing', { d: arrows }), svg('path.binding', { d: arrows }),
+      svg('path.inside', { d: inside.map((cell) => marks.inside(cell)).join('') }));
 
     this.#layers.labels.setAttribute('font-size', 11 * px);
     this.#layers.labels.setAttribute('stroke-width', 3 * px);
-    patch(this.#layers.labels, cells.map(({ x, y, radius }, i) => {
-      if (radius < labelRadiusPx.number * px) return false;
-      const { id } = roster.regions[i];
-      const price = radius >= labelRadiusPx.price * px && figures.has(id) && number(figures.get(id).mean_lmp, 2);
-      return svg('g', { class: this.#layers.cells.children[i].getAttribute('class') },
-        svg('text.id', { x, y: y + (price ? -2 : 3.5) * px }, id), price && svg('text.price', { x, y: y + 11 * px }, price));
-    }));
+    patch(this.#layers.labels, roster.regions.map(({ id }, i) =>
+      marks.label(cells[i], id, figures.get(id)?.mean_lmp, this.#layers.cells.children[i].getAttribute('class'))));
+    this.#focus(this.#hovered, this.#selected);
   }
 
   #find(text) {
@@ -153,7 +141,7 @@ export class MapPanel {
     const { roster, figures } = this.#shown;
     const own = roster.links.filter(({ a, b }) => [a, b].includes(roster.position.get(id)));
     patch(this.#layers.focus, svg('path.outline', { d: cell.path }),
-      svg('path.own', { d: own.map(({ a, b }) => arc(this.atlas.cells[a], this.atlas.cells[b])).join('') }));
+      svg('path.own', { d: own.map(({ a, b }) => this.marks.tie(this.atlas.cells[a], this.atlas.cells[b])).join('') }));
     patch(this.#card, card(roster, id, figures.get(id), this.#troubleOf(id)));
     this.#card.dataset.side = cell.x > this.#zoom.x ? 'left' : 'right';
   }

@@ -27,8 +27,10 @@ export function priceScale(prices) {
     ...side(median - at(outlierShare)).map((d) => median - d).reverse(),
     ...side(at(1 - outlierShare) - median).map((d) => median + d),
   ];
-  const digits = bounds.every((b, i) => i === 0 || b - bounds[i - 1] >= 2) ? 0 : 2;
-  const rounded = bounds.map((b) => Number(b.toFixed(digits)));
+  const narrowest = Math.min(...bounds.slice(1).map((b, i) => b - bounds[i]));
+  const grain = [10, 1, 0.5, 0.1].find((g) => g <= narrowest) ?? 0.01;
+  const digits = grain < 1 ? 2 : 0;
+  const rounded = bounds.map((b) => Math.round(b / grain) * grain);
   return {
     classOf: (price) => `p${rounded.filter((b) => price >= b).length}`,
     legend: () => h('div.ramp', Array.from({ length: 2 * stepsEachWay + 1 }, (_, i) =>

@@ -8,7 +8,7 @@ import { running } from '../panels/running.js';
 import { standing } from '../panels/standing.js';
 import { known, trust } from '../watch.js';
 
-const rows = 6;
+const rows = 5;
 
 function recent() {
   const inForce = known.market?.summary.interval;

@@ -52,8 +52,7 @@ export const timeline = (summaries) => h('span.timeline', summaries.map((s) => {
 export function bindingLines(market, most) {
   if (!market || !known.roster) return heading('Binding lines');
   const lines = known.roster.binding(market.regions);
-  // A positive shadow price means that a line is full in its own direction.
-  const where = (l) => (!l.neighbour ? `Inside region ${l.region}` : `Tie ${(l.shadow_price > 0 ? [l.region, l.neighbour] : [l.neighbour, l.region]).join(' → ')}`);
+  const where = (l) => (l.flow ? `Tie ${l.flow.join(' → ')}` : `Inside region ${l.region}`);
   return [
     heading('Binding lines', lines.length > most && `the dearest ${most} of ${number(lines.length)}`),
     lines.length === 0 ? empty('No line is at its limit.') : table([

@@ -21,7 +21,7 @@ function chart(progress) {
   const highest = Math.max(3, ...progress.flatMap((p) => series.map(([key]) => exponent(p[key]))));
   const stride = 3 * Math.ceil((highest - leastExponent) / 15);
   const [first, last] = [progress[0]?.round ?? 1, progress.at(-1)?.round ?? 1];
-  const rounds = Math.max(10, last - first);
+  const rounds = Math.max(6, last - first);
   const x = (round) => plot.left + ((round - first) / rounds) * (plot.right - plot.left);
   const y = (e) => plot.bottom - ((e - leastExponent) / (highest - leastExponent)) * (plot.bottom - plot.top);
   const steps = (from, to, by) => Array.from({ length: Math.floor((to - from) / by) + 1 }, (_, i) => from + i * by);

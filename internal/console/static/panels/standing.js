@@ -13,7 +13,7 @@ export const unit = (text) => h('small', text);
 export function marketFigures(market, roster) {
   const t = market?.summary.totals;
   if (!t) return ['Load', 'Mean price', 'Cost', 'Binding lines'].map((name) => figure(name, '–'));
-  const ties = roster?.binding(market.regions).filter((line) => line.neighbour).length ?? 0;
+  const ties = roster?.binding(market.regions).filter((line) => line.flow).length ?? 0;
   return [
     figure('Load', [number(t.load_mw), unit('MW')], `in ${count(market.regions.length, 'region')}`),
     figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),

@@ -1,0 +1,103 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// patience only ends a test that would otherwise hang.
+const patience = 2 * time.Minute
+
+// A browser is a real Chromium with one tab. Any uncaught exception, and any
+// breach of the content security policy, fails its test.
+type browser struct {
+	*testing.T
+	ctx context.Context
+}
+
+func newBrowser(t *testing.T) *browser {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("there is no chromium on PATH; install Debian's chromium package to test the console")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1600, 1000), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	messages, read := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(read)
+		for m, err := range messages {
+			if err != nil {
+				return
+			} else if m.Source != "network" { // the tests make requests fail
+				t.Errorf("the browser says: %s", m)
+			}
+		}
+	}()
+	t.Cleanup(func() { closeTab(); stop(); <-read })
+	return &browser{t, ctx}
+}
+
+func (b *browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b *browser) open(url string)       { b.Helper(); b.do(chromedp.Navigate(url)) }
+func (b *browser) click(selector string) { b.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
+
+func evaluate[T any](b *browser, format string, args ...any) T {
+	b.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, args...), chromedp.EvalAwaitPromise))
+	if err != nil {
+		b.Fatal(err)
+	}
+	return value
+}
+
+// until waits for a JavaScript expression to become true.
+func (b *browser) until(format string, args ...any) {
+	b.Helper()
+	condition := fmt.Sprintf(format, args...)
+	for end := time.Now().Add(patience); !evaluate[bool](b, "Boolean(%s)", condition); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(end) || b.Failed() {
+			b.Fatalf("never true: %s\nThe page says:\n%s", condition, evaluate[string](b, "document.body.innerText"))
+		}
+	}
+}
+
+// shows waits until one element that the selector matches holds all the texts.
+func (b *browser) shows(selector string, texts ...string) {
+	b.Helper()
+	condition := "true"
+	for _, text := range texts {
+		condition += fmt.Sprintf(" && e.textContent.includes(%q)", text)
+	}
+	b.until("[...document.querySelectorAll(%q)].some((e) => %s)", selector, condition)
+}
+
+func (b *browser) counts(selector string, n int) {
+	b.Helper()
+	b.until("document.querySelectorAll(%q).length === %d", selector, n)
+}
+
+// download fetches what a link points to, as the page's user.
+func (b *browser) download(selector string) string {
+	b.Helper()
+	b.shows(selector)
+	return evaluate[string](b, `fetch(location.origin + '/' + document.querySelector(%q).getAttribute('href')).then((r) => r.text())`, selector)
+}
+
+const pricedCells = `[data-layer="cells"] path[class^="p"]`
