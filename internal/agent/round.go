@@ -62,15 +62,30 @@ func (a *Agent) onUpdate(u *protocol.Update) error {
 	return nil
 }
 
-// take keeps an offer if it is the newest that its leader has signed.
+// rescued is the place, which no replica's number takes, of a certified offer
+// that is not its leader's newest. Without it a leader could shut an agent out
+// by sending it alone a header that seems newer.
+const rescued = 0
+
+func (it *interval) isCertified(h *protocol.Header) bool {
+	return it.certificate != nil && it.certificate.Header == *h || h.Final && it.attested[h.Update]
+}
+
+// take keeps an offer if it is the newest that its leader has signed, or certified.
 func (a *Agent) take(o *offer, first bool) {
 	it, h := a.interval, &o.header
 	old := it.offers[h.Leader]
+	o.digest = h.Digest()
 	if old != nil && !after(h, old.header.Term.Raft(), old.header.Round) {
-		a.showOnly(h, first)
+		held := func(other *offer) bool { return other != nil && other.digest == o.digest }
+		if it.isCertified(h) && !slices.ContainsFunc(it.offers[:], held) {
+			it.offers[rescued] = o
+		} else {
+			a.showOnly(h, first)
+		}
 		return
 	}
-	if o.digest, o.earlier = h.Digest(), old; old != nil {
+	if o.earlier = old; old != nil {
 		old.earlier = nil
 		a.showOnly(&old.header, !old.shown)
 	}
@@ -188,7 +203,10 @@ func (a *Agent) act() {
 	if h.Final || h.Round <= it.acted || h.Roster != it.roster.Hash || !a.follows(h) {
 		return
 	}
-	digest, o := h.Digest(), it.offers[h.Leader]
+	digest, o := h.Digest(), it.offers[rescued]
+	if o == nil || o.digest != digest {
+		o = it.offers[h.Leader]
+	}
 	for o != nil && o.digest != digest {
 		o = o.earlier
 	}

@@ -68,8 +68,8 @@ func (r *Replica) onStanding(s *seat, m *protocol.Standing) error {
 func (r *Replica) help(s *seat, m *protocol.Standing) {
 	it, to := r.interval, pool.Agent(s.region)
 	if rd := it.certified; rd != nil && !rd.header.Final && m.Acted < rd.header.Round && r.since(rd.certifiedAt) >= protocol.InFlight {
+		r.out.Post(to, rd.certificate) // first, so that the agent knows to keep what follows
 		r.relay(s, rd)
-		r.out.Post(to, rd.certificate)
 	}
 	rd := it.proposal
 	if rd == nil {
@@ -83,11 +83,11 @@ func (r *Replica) help(s *seat, m *protocol.Standing) {
 	// An approval that the replica holds may date from before the agent restarted.
 	certified := m.Certificate != nil && m.Certificate.Header == rd.header
 	_, signed := rd.shares[s.position]
-	if rd.header.Final && !(certified && rd.approved[s.position] && s.nonce != nil) || rd.certificate == nil && !signed {
-		r.relay(s, rd)
-	}
 	if rd.header.Final && rd.certificate != nil && !certified {
 		r.out.Post(to, rd.certificate)
+	}
+	if rd == it.proposal || rd.header.Final && !(certified && rd.approved[s.position] && s.nonce != nil) || rd.certificate == nil && !signed {
+		r.relay(s, rd)
 	}
 	if l := it.leading; l != nil && l.attempt != nil && it.proposal != nil && s.nonce != nil && *s.nonce == l.attempt.nonces[s.region] {
 		r.out.Post(to, l.attempt.request(rd.header.Update, s.region))

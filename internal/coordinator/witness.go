@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
@@ -48,6 +49,10 @@ func (r *Replica) witness() {
 		return
 	}
 	rd := w.round
+	if slices.ContainsFunc(it.rounds, rd.disguises) {
+		r.depose(errors.New("it signs under two terms at once"))
+		return
+	}
 	if !w.checked {
 		r.check(leader, w)
 	}
@@ -61,6 +66,13 @@ func (r *Replica) witness() {
 		w.signed = protocol.Countersign(rd.digest, r.self.ID, r.secret)
 		r.out.Post(leader.party, w.signed)
 	}
+}
+
+// disguises reports whether one leader has signed both rounds in one Raft term
+// with different salts, which is how it could equivocate and leave no proof.
+func (rd *round) disguises(other *round) bool {
+	a, b := &rd.header, &other.header
+	return a.Leader == b.Leader && a.Term.Raft() == b.Term.Raft() && a.Term != b.Term
 }
 
 // takeRound makes the checks that need nothing but the round. An error is
@@ -273,8 +285,5 @@ func (r *Replica) watchLeader() {
 	case newest != nil && newest.body == nil && newest.certificate == nil && min(reign, r.since(newest.seen)) > protocol.ShutOutAfter &&
 		newest.header.Term.Raft() >= r.log.State().Term:
 		r.depose(errors.New("it sends agents a header that it does not show the witnesses"))
-	case newest != nil && it.witnessing != nil && newest.header.Term != it.witnessing.round.header.Term &&
-		newest.header.Term.Raft() == it.witnessing.round.header.Term.Raft() && it.witnessing.round.header.Leader == r.leader:
-		r.depose(errors.New("it signs under two terms at once"))
 	}
 }

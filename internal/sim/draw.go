@@ -75,7 +75,7 @@ func (d *drawer) attack(mixed bool) Fault {
 		drill(pick(d.Rand, workload.Censor, workload.Replay), few),
 		drill(pick(d.Rand, workload.FalseReport, workload.DoubleSign, workload.BadShare), few),
 		leader(OtherRounds, OtherSalts, OtherTerms), leader(OneRoot, AlteredReport), leader(Collusion),
-		leader(DroppedReports, SplitLog, FalseOutcome, TwoFaced), leader(Passing(pick(d.Rand, Counterfeits...))),
+		leader(Decoy, DroppedReports, SplitLog, FalseOutcome, TwoFaced), leader(Passing(pick(d.Rand, Counterfeits...))),
 		other(Witness, Framing, FalseOutcome, TwoFaced, BurntRounds), other(Agents(few...), Decliner, Parrot, Absurd, Flood),
 	}
 	if mixed {

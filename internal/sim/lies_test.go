@@ -192,3 +192,12 @@ func TestAgentThatSpoilsEverySealCannotVetoEveryInterval(t *testing.T) {
 		})
 	}
 }
+
+// The victim is first sent a header that seems newer than any that will follow.
+func TestLeaderCannotShutAnAgentOutWithADecoy(t *testing.T) {
+	for _, message := range []string{"Certificate", "SealRequest"} {
+		s := punctual(Fault{At: Moment{Interval: 2, Message: message, Round: 2}, Whom: Leader, What: Decoy})
+		s.Punctual = false
+		play(t, s, allSaved)
+	}
+}

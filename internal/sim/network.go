@@ -135,7 +135,7 @@ func (w *world) sendAll(n *node, envelopes []protocol.Envelope) {
 	var last protocol.Message
 	for _, e := range envelopes {
 		if _, routine := e.Message.(*protocol.Status); e.Message != last && !routine {
-			w.observe(referee.Said{From: n.party, Message: e.Message, Clock: w.clock(n)})
+			w.observe(referee.Said{From: n.party, Message: e.Message})
 			w.wiretap.record(e.Message)
 		}
 		last = e.Message

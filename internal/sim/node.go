@@ -163,10 +163,11 @@ func (w *world) step(n *node, p *process) {
 		return
 	}
 	var out coordinator.Output
+	clock := w.clock(n)
 	if p.replica != nil {
-		out = p.replica.Step(w.clock(n))
+		out = p.replica.Step(clock)
 	} else {
-		out.Output = p.agent.Step(w.clock(n))
+		out.Output = p.agent.Step(clock)
 	}
 	if w.watch(n, &out); n.process != p || !w.write(n, &out) {
 		return
@@ -178,7 +179,7 @@ func (w *world) step(n *node, p *process) {
 		w.serveLedger(n)
 	}
 	for _, e := range out.Events {
-		w.log(n, e)
+		w.log(n, e, clock)
 	}
 	if p.agent != nil {
 		w.obey(n)
@@ -274,7 +275,7 @@ func (w *world) obey(n *node) {
 	}
 }
 
-func (w *world) log(n *node, e protocol.Event) {
+func (w *world) log(n *node, e protocol.Event, clock time.Time) {
 	w.traceEvent(n, e)
 	w.result.Counts[string(e.Kind)]++
 	switch e.Kind {
@@ -290,8 +291,8 @@ func (w *world) log(n *node, e protocol.Event) {
 		w.interval(e.Interval)
 	case protocol.Proved:
 		if !w.result.Dishonest[n.party] {
-			w.result.Named[e.Party], w.barred = true, append(w.barred, e.Party)
+			w.result.Named[e.Party] = true
 		}
 	}
-	w.observe(referee.Logged{Party: n.party, Event: e, Clock: w.clock(n)})
+	w.observe(referee.Logged{Party: n.party, Event: e, Clock: clock})
 }

@@ -28,7 +28,6 @@ type operators struct {
 	released uint64 // the newest interval that an on-demand pool has inputs for
 	seen     uint64 // the newest interval that they have seen settled
 	progress time.Duration
-	barred   []pool.Party // named, and not yet readmitted
 	mended   time.Duration
 	fresh    uint64 // the full dispatch saved after the calm, or 0
 	reads    int
@@ -58,6 +57,9 @@ func (w *world) operate() {
 		w.finish()
 	case w.calm && w.now > max(w.mended, w.progress)+w.Settings.Deadline()+time.Duration(w.Settings.PeriodMs)*time.Millisecond:
 		w.fail("liveness", fmt.Errorf("interval %d is not settled although all faults are over", w.seen+1))
+	}
+	if w.calm {
+		w.readmitBarred()
 	}
 	// After one try that came to nothing, they let the pool convalesce.
 	if waiting := w.calm && w.released > w.Intervals && w.now < w.mended; w.Settings.OnDemand() && w.released == w.seen && w.fresh == 0 && w.now >= firstOpening && !waiting {
@@ -89,7 +91,7 @@ func (w *world) settled(n uint64) {
 	case interval.Opened >= w.mended:
 		w.fail("liveness", fmt.Errorf("interval %d is refused although all faults are over: %s", n, o.Refusal.Reason))
 	}
-	if w.calm || w.Punctual || w.chance(0.5) {
+	if w.Punctual || w.chance(0.5) {
 		w.readmitBarred()
 	}
 }
@@ -121,7 +123,6 @@ func (w *world) release() {
 	open()
 }
 
-// becalm ends every fault, and replaces the keys of all who were named.
 func (w *world) becalm() {
 	w.tracef("all faults end")
 	w.calm, w.waiting, w.attackers = true, nil, nil
@@ -129,15 +130,23 @@ func (w *world) becalm() {
 	for _, remedy := range w.remedies {
 		remedy()
 	}
-	w.readmitBarred()
 }
 
 func (w *world) readmitBarred() {
-	slices.SortFunc(w.barred, pool.Party.Compare)
-	if barred := slices.Compact(w.barred); len(barred) > 0 {
-		w.readmit(barred...)
+	var barred []pool.Party
+	for _, n := range w.replicas {
+		if !n.up() {
+			continue
+		}
+		for _, incident := range n.replica.Incidents() {
+			if incident.Proof.Bars(w.pool, w.pool.Current()) {
+				barred = append(barred, incident.Proof.Accused())
+			}
+		}
 	}
-	w.barred = nil
+	if slices.SortFunc(barred, pool.Party.Compare); len(barred) > 0 {
+		w.readmit(slices.Compact(barred)...)
+	}
 }
 
 // readmit gives parties new keys, restarts them, and tells the replicas.

@@ -193,3 +193,27 @@ var FalseLog = treachery("false Raft log", pool.ReplicaRole, func(t traitor) plo
 		return nil
 	}
 })
+
+// Decoy is a leader that sends one agent, ahead of each message, two headers of
+// rounds far ahead, so that the true round looks stale.
+var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
+	victim := pick(t.w.rng, t.w.agents...).party
+	ahead := uint32(protocol.MaxRounds)
+	return func(p packet) []packet {
+		rounds := overheard[*protocol.Round](t.w)
+		if p.To != victim || len(rounds) == 0 || rounds[len(rounds)-1].Header.Leader != t.party.ID {
+			return []packet{p}
+		}
+		var decoys []protocol.Message
+		for range 2 {
+			decoy := clone(rounds[len(rounds)-1])
+			decoy.Header.Round, ahead = ahead, ahead+1
+			if decoy.Draft != nil {
+				decoy.Draft.Head.OpenedMs++
+			}
+			decoy.Sign(t.secret(decoy.Header.Roster))
+			decoys = append(decoys, cut(t.roster(decoy.Header.Roster), decoy, victim))
+		}
+		return append(carrying(p, decoys...), p)
+	}
+})

@@ -38,7 +38,6 @@ type (
 	Said struct {
 		From    pool.Party
 		Message protocol.Message
-		Clock   time.Time // the sender's own
 	}
 	// Heard is a message as it arrived.
 	Heard struct {
@@ -49,7 +48,7 @@ type (
 	Logged struct {
 		Party pool.Party
 		Event protocol.Event
-		Clock time.Time
+		Clock time.Time // the party's own
 	}
 	// Served is a record that a replica's ledger would give to a client.
 	Served struct {
