@@ -1,8 +1,6 @@
 package attack
 
 import (
-	"slices"
-
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -30,8 +28,12 @@ func (c *censor) Intercept(p Packet) []Packet {
 	}
 	if m, ok := p.Message.(*protocol.Materials); ok && p.To == c.strike.Party {
 		// Witnesses forward the reports that the leader has not used.
-		kept := *m
-		kept.Reports = slices.DeleteFunc(slices.Clone(m.Reports), func(r *protocol.Report) bool { return c.names(pool.Agent(r.Region)) })
+		kept := protocol.Materials{StandIns: m.StandIns}
+		for i, report := range m.Reports {
+			if !c.names(pool.Agent(report.Region)) {
+				kept.Reports, kept.Equivalents = append(kept.Reports, report), append(kept.Equivalents, m.Equivalents[i])
+			}
+		}
 		return p.carrying(&kept)
 	}
 	return []Packet{p}
