@@ -1,0 +1,135 @@
+// Measure plays a workload in one process, with whichever optimiser is in the
+// place of internal/admm, and prints its rounds and the time of each side's
+// step. With -late, one region's answers come that many rounds behind.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/wire"
+	"tieline.dev/tieline/internal/workload"
+)
+
+const maxTicks = 300
+
+var (
+	late = flag.Int("late", 0, "the region that straggles")
+	lag  = flag.Int("lag", 5, "by how many rounds")
+)
+
+// A pool holds every side's warm state, and what has been measured.
+type pool struct {
+	regions         []*admm.Region
+	leader, witness *admm.Solver
+
+	solveMs, checkMs, stepMs []float64 // for each round
+	reportBytes              []float64
+}
+
+type answer struct {
+	input  int
+	round  uint32
+	report *admm.Report
+}
+
+func main() {
+	flag.Parse()
+	w := must(workload.Load(flag.Arg(0), workload.Options{}))
+	p := &pool{leader: admm.NewSolver(), witness: admm.NewSolver()}
+	for range w.Base() {
+		p.regions = append(p.regions, admm.NewRegion())
+	}
+	var ticks []int
+	for n := 1; n <= w.Scenario.Intervals; n++ {
+		ticks = append(ticks, p.interval(w.Regions(n)))
+	}
+	fmt.Printf("solve %s ms, check %s ms, all regions %s ms, reports %.0f kB, rounds %v\n",
+		spread(p.solveMs), spread(p.checkMs), spread(p.stepMs), mean(p.reportBytes)/1e3, ticks)
+}
+
+// interval returns how many rounds' time it took, waits for a straggler included.
+func (p *pool) interval(data []*grid.Region) int {
+	inputs, ids, basedOn := make([]admm.Input, len(data)), make([]int, len(data)), map[int]uint32{}
+	due := map[int][]answer{}
+	for i, d := range data {
+		e, report, err := p.regions[i].Open(d)
+		ids[i], inputs[i] = d.ID, admm.Input{Region: d.ID, Equivalent: must(e, err)}
+		due[0] = append(due[0], answer{i, 0, report})
+	}
+	progress, round := admm.NewProgress(ids), uint32(0)
+	for tick := range maxTicks {
+		for _, a := range due[tick] {
+			inputs[a.input].Report, basedOn[ids[a.input]] = a.report, a.round
+			progress.Heard(ids[a.input], a.round, a.report)
+		}
+		if final, ok := progress.Converged(p.allHaveResults); ok {
+			for _, r := range p.regions {
+				r.Keep(final)
+			}
+			return tick
+		}
+		if !progress.Worthwhile() {
+			continue
+		}
+		round++
+		progress.Issued(round, basedOn)
+		for _, a := range p.round(round, inputs, basedOn) {
+			at := tick + 1
+			if ids[a.input] == *late {
+				at += *lag
+			}
+			due[at] = append(due[at], a)
+		}
+	}
+	return maxTicks
+}
+
+func (p *pool) allHaveResults(round uint32) bool {
+	return !slices.ContainsFunc(p.regions, func(r *admm.Region) bool { _, _, ok := r.Result(round); return !ok })
+}
+
+func (p *pool) round(round uint32, inputs []admm.Input, basedOn map[int]uint32) (answers []answer) {
+	var update *admm.Update
+	timed(&p.solveMs, func() { update = must(p.leader.Solve(inputs)) })
+	timed(&p.checkMs, func() { p.witness.Check(inputs, update) })
+	timed(&p.stepMs, func() {
+		for i, r := range p.regions {
+			answers = append(answers, answer{i, round, must(r.Step(round, basedOn[inputs[i].Region], &update.Slices[i]))})
+		}
+	})
+	size := 0
+	for _, a := range answers {
+		size += len(wire.Encode(a.report))
+	}
+	p.reportBytes = append(p.reportBytes, float64(size))
+	return answers
+}
+
+func timed(ms *[]float64, f func()) {
+	start := time.Now()
+	f()
+	*ms = append(*ms, time.Since(start).Seconds()*1e3)
+}
+
+func mean(values []float64) (m float64) {
+	for _, v := range values {
+		m += v / float64(len(values))
+	}
+	return m
+}
+
+// spread gives the mean and the maximum.
+func spread(ms []float64) string { return fmt.Sprintf("%.1f/%.0f", mean(ms), slices.Max(ms)) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}

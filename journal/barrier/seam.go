@@ -1,0 +1,63 @@
+package barrier
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// What does not depend on the method is shared with the product.
+type (
+	Constraint = admm.Constraint
+	Infeasible = admm.Infeasible
+	Output     = admm.Output
+	Outputs    = admm.Outputs
+	Price      = admm.Price
+	Residuals  = admm.Residuals
+	Verdict    = admm.Verdict
+)
+
+// A witness's verdicts.
+const (
+	Follows     = admm.Follows
+	Contradicts = admm.Contradicts
+)
+
+// A Result is a region's part of a dispatch.
+type Result struct {
+	Outputs  Outputs
+	Boundary Boundary
+}
+
+// Code implements wire.Value.
+func (r *Result) Code(c *wire.Coder) { r.Outputs.Code(c) }
+
+// The rest of this file is what the rival was excused from: catching a lie, and
+// doing without a region. It costs the product time and bytes, and the rival none.
+
+var errAbsent = errors.New("the barrier method has no stand-in for an absent region")
+
+// A Boundary is empty, because no region checks its neighbours.
+type Boundary struct{}
+
+// A StandIn is empty, and cannot be used.
+type StandIn struct{ Equivalent Equivalent }
+
+func (*Boundary) Code(*wire.Coder)                 {}
+func (*Boundary) Matches(*Equivalent, *Slice) bool { return true }
+func (*Boundary) Constraints() []Constraint        { return nil }
+
+func (*StandIn) Code(*wire.Coder)                   {}
+func (*StandIn) Validate() error                    { return nil }
+func (*StandIn) Boundary(*Slice) (*Boundary, error) { return nil, errAbsent }
+
+// Check accepts every update.
+func (*Solver) Check([]Input, *Update) Verdict { return Follows }
+
+// CheckResult accepts every result.
+func CheckResult(*grid.Region, *Result, map[int]*Boundary) error { return nil }
+
+// CheckStandIn accepts no stand-in.
+func CheckStandIn(*StandIn, *Boundary, map[int]*Boundary) error { return errAbsent }
