@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -40,6 +41,41 @@ func Mixed(seed uint64) Scenario {
 	}
 	for range pick(d.Rand, 0, 0, 1, 1, 2) {
 		d.Faults = append(d.Faults, d.attack(true))
+	}
+	return d.Scenario
+}
+
+// Endgame draws a pool whose seal is held up until the very moment at which the
+// replicas give up, so that saving races refusing. Short faults crowd in then.
+func Endgame(seed uint64) Scenario {
+	d := drawer{rand.New(rand.NewPCG(seed, 4)), Calm(seed)}
+	d.Regions, d.Replicas, d.Intervals, d.Settings.DeadlineMs = 4, pick(d.Rand, 3, 3, 5), 1, 10_000
+	d.Latency, d.Jitter = d.span(time.Millisecond, 40*time.Millisecond), d.span(time.Millisecond, 40*time.Millisecond)
+	giveUp, steps := protocol.GiveUp(d.Settings.Deadline()), 10*(d.Latency+d.Jitter)
+	within := func(span time.Duration) time.Duration { return time.Duration(d.Int64N(int64(span))) }
+	for _, agent := range d.Perm(d.Regions)[:pick(d.Rand, 1, 1, 1, 2, 3, 4)] {
+		d.Faults = append(d.Faults, Fault{
+			At: Moment{Interval: 1, Message: "SealRequest"}, Whom: Agents(agent), Until: giveUp - steps/2 + within(steps),
+			What: pick(d.Rand, Pause, Pause, Cut(Outbound), Crash(AfterWrite, pick(d.Rand, KeptDisk, EmptyDisk))),
+		})
+		if d.IntN(2) == 0 {
+			d.Faults = append(d.Faults, Fault{At: Moment{Interval: 1, Age: giveUp - 2*steps}, Whom: Agents(agent), For: d.span(steps, 4*time.Second), What: Cut(Patchy)})
+		}
+	}
+	if d.IntN(3) == 0 {
+		d.Faults = append(d.Faults, Fault{At: Moment{Interval: 1}, Whom: pick(d.Rand, Leader, Witness), What: pick(d.Rand, TwoFaced, TwoFaced, SplitLog, Fuzzer(0.05))})
+	}
+	for range d.IntN(6) {
+		way, death := pick(d.Rand, Both, Inbound, Outbound, Patchy, Patchy), pick(d.Rand, Killed, InWrite, AfterWrite, InSend, InSend)
+		d.Faults = append(d.Faults, Fault{
+			At: Moment{
+				Interval: 1, Age: giveUp - steps/2 + within(steps), Skip: d.IntN(3),
+				Message: pick(d.Rand, "", "Raft", "View", "SealShare", "Pledge", "Outcome", "Outcome", "Outcome", "Answer"),
+			},
+			Whom: pick(d.Rand, Sender, Sender, Sender, Leader, Witness), For: d.span(time.Millisecond, 3*time.Second),
+			What: pick(d.Rand, Crash(death, KeptDisk), Crash(death, EmptyDisk), Crash(death, EmptyDisk), Cut(way), Cut(way),
+				Slow(way, d.span(d.Latency, time.Second)), Shuffle(way, d.span(d.Latency, time.Second)), Pause, NewKeys),
+		})
 	}
 	return d.Scenario
 }

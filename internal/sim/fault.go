@@ -16,16 +16,19 @@ type Fault struct {
 	At   Moment
 	Whom Target
 	For  time.Duration // 0 means until all faults end
-	What Harm
+	// Until, if set, ends the fault once its interval is that old.
+	Until time.Duration
+	What  Harm
 }
 
 // A Moment is when some state machine first wants to send a kind of message in
 // an interval, or in a later one. The fault strikes before the message leaves.
 type Moment struct {
 	Interval uint64
-	Message  string // as protocol.Name has it; empty for any
-	Round    uint32 // the earliest, of a message with a header that is not final
-	Skip     int    // lets so many such steps pass
+	Message  string        // as protocol.Name has it; empty for any
+	Round    uint32        // the earliest, of a message with a header that is not final
+	Age      time.Duration // the least that the interval must have
+	Skip     int           // lets so many such steps pass
 	Delay    time.Duration
 }
 
@@ -80,11 +83,16 @@ func (m *Moment) matches(e protocol.Envelope) bool {
 	return (m.Message == "" || m.Message == protocol.Name(e.Message)) && (h == nil || h.Final || h.Round >= m.Round)
 }
 
+func (w *world) reached(m *Moment) bool {
+	interval := w.result.Intervals[m.Interval]
+	return m.Interval == 0 || m.Interval <= w.referee.Settled()+1 && interval != nil && w.now-interval.Opened >= m.Age
+}
+
 // watch starts the faults whose moment has come with this output.
 func (w *world) watch(sender *node, out *coordinator.Output) {
 	for i := 0; i < len(w.waiting) && len(out.Send) > 0; i++ {
 		f := w.waiting[i]
-		if f.At.Interval > w.referee.Settled()+1 || f.At.Interval > 0 && w.result.Intervals[f.At.Interval] == nil || !slices.ContainsFunc(out.Send, f.At.matches) {
+		if !w.reached(&f.At) || !slices.ContainsFunc(out.Send, f.At.matches) {
 			continue
 		}
 		if w.waiting[i].At.Skip--; f.At.Skip > 0 {
@@ -100,6 +108,9 @@ func (w *world) watch(sender *node, out *coordinator.Output) {
 }
 
 func (w *world) strike(f Fault, sender *node) {
+	if f.Until > 0 {
+		f.For = max(w.interval(f.At.Interval).Opened+f.Until-w.now, 1)
+	}
 	for _, n := range f.Whom(w, sender) {
 		if w.calm {
 			return

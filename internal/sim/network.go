@@ -150,6 +150,9 @@ func (w *world) transmitFrame(fromParty, toParty pool.Party, frame []byte) {
 	if to == nil || !from.up() || from.links[toParty] == nil {
 		return
 	}
+	if w.Tap != nil {
+		w.Tap(fromParty, toParty, frame)
+	}
 	stamp := binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(w.now))
 	w.result.Checksum = crc32.Update(crc32.Update(w.result.Checksum, crc32.IEEETable, stamp), crc32.IEEETable, frame)
 	if interval := w.result.Intervals[w.referee.Settled()+1]; interval != nil && fromParty.Role != toParty.Role {

@@ -93,8 +93,8 @@ func (t traitor) claim(o protocol.Outcome, d *protocol.Draft) []packet {
 	return packets
 }
 
-// TwoFaced is a replica that says in every heartbeat and view that it refuses
-// the interval, and signs so, while its core goes on saving it.
+// TwoFaced is a replica that tells the agents and half of its peers that it refuses
+// the interval, and signs so, while its core goes on saving it with the rest.
 var TwoFaced = treachery("two-faced", pool.ReplicaRole, func(t traitor) plot {
 	t.w.denials = true
 	return func(p packet) []packet {
@@ -104,14 +104,24 @@ var TwoFaced = treachery("two-faced", pool.ReplicaRole, func(t traitor) plot {
 				refusal = v.Refusing
 			}
 		}
+		deceived := p.From == t.party && p.To.ID%2 == int(t.w.Seed%2)
 		switch m := p.Message.(type) {
+		case *protocol.Outcome, *protocol.Records:
+			if deceived {
+				return nil
+			}
+		case *protocol.Answer:
+			if a := *m; deceived {
+				a.Latest, a.Vote = nil, nil
+				return carrying(p, &a)
+			}
 		case *protocol.View:
 			v := *m
 			v.Refusing, v.Holding = refusal, protocol.Hash{}
 			return carrying(p, &v)
 		case *protocol.Status:
-			if s, o := *m, (protocol.Outcome{Refusal: refusal}); p.From == t.party && p.To.ID%2 == int(t.w.Seed%2) {
-				s.Refusing, s.Resolved, s.Voted = refusal.Digest(), true, 0
+			if s, o := *m, (protocol.Outcome{Refusal: refusal}); deceived {
+				s.Refusing, s.Resolved, s.Voted, s.Settled = refusal.Digest(), true, 0, 0
 				o.AddReceipt(protocol.NewReceipt(&o, t.w.pool.Current(), t.party.ID, t.secret(refusal.Roster)))
 				return carrying(p, &s, &o)
 			}

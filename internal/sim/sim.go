@@ -36,6 +36,8 @@ type Scenario struct {
 	// referee may ask for lies to be caught in their own round.
 	Punctual bool
 
+	// Tap, if set, is shown every frame that is sent.
+	Tap    func(from, to pool.Party, frame []byte)
 	Trace  io.Writer
 	Frames bool // trace each message, and not only faults and events
 }
@@ -46,6 +48,7 @@ type Result struct {
 	Failure error
 	// Checksum covers each frame and when it was sent.
 	Checksum  uint32
+	Pool      *pool.Pool // as of the end
 	Intervals map[uint64]*Interval
 	Named     map[pool.Party]bool // by honest parties, with proof
 	Dishonest map[pool.Party]bool
@@ -76,7 +79,7 @@ func (w *world) run() (result *Result) {
 		for n, interval := range w.result.Intervals {
 			interval.Outcome, interval.Rounds = w.referee.Outcome(n), w.referee.Rounds(n)
 		}
-		result = w.result
+		result, w.result.Pool = w.result, w.pool
 	}()
 	for _, n := range w.nodes {
 		w.start(n)

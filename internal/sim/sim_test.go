@@ -145,6 +145,8 @@ func TestCalmPoolSavesEveryInterval(t *testing.T) {
 
 func TestMixedFaultsBreakNoPromise(t *testing.T) { campaign(t, 60, Mixed, nil) }
 
+func TestSavingRacesRefusing(t *testing.T) { campaign(t, 40, Endgame, nil) }
+
 func TestSeedReplaysExactly(t *testing.T) {
 	campaign(t, 8, Mixed, func(s Scenario, first *Result) error {
 		if again := Run(Mixed(s.Seed)); again.Checksum != first.Checksum {

@@ -17,10 +17,13 @@ import (
 // have sealed it and a majority holds it durably, and it is then kept for ever.
 type saving struct {
 	stored   table[hash, pool.Party] // receipts whose signer's disk was inspected
+	recorded table[hash, pool.Party] // and records likewise
 	verified map[hash]bool
 }
 
-func newSaving() *saving { return &saving{table[hash, pool.Party]{}, map[hash]bool{}} }
+func newSaving() *saving {
+	return &saving{table[hash, pool.Party]{}, table[hash, pool.Party]{}, map[hash]bool{}}
+}
 
 func (c *saving) check(f *facts, observation any) error {
 	if said, ok := observation.(Said); ok && said.From.IsReplica() {
@@ -34,6 +37,9 @@ func (c *saving) check(f *facts, observation any) error {
 		return c.checkKept(f, ended)
 	}
 	o := f.calledSettled(observation)
+	if served, ok := observation.(Served); ok && o != nil && c.recorded.add(o.Digest(), served.Replica) && !f.Durable(served.Replica, wire.Encode(served.Record)) {
+		return fmt.Errorf("%s serves interval %d before it is on its disk", served.Replica, o.Last())
+	}
 	if o == nil || !o.Saved() {
 		return nil
 	}
