@@ -69,6 +69,9 @@ func (a *Agent) checkFinal(roster *pool.Roster, f *protocol.Final) error {
 		}
 	}
 	own := &admm.Result{Outputs: f.Outputs, Boundary: opened[a.self.ID].Boundary}
+	if len(f.Head.Absent) == 0 && own.Boundary.SlackMW != 0 {
+		return errors.New("limits may give way only for the sake of an absent region")
+	}
 	return admm.CheckResult(a.interval.data, own, near(a.self.ID))
 }
 

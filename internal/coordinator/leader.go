@@ -146,7 +146,9 @@ func (r *Replica) nextRound() {
 	it, l := r.interval, r.interval.leading
 	last, minRounds := it.certified, it.roster.Settings.MinRounds
 	resumed := l.round == nil || l.round != last || last.header.Final // nothing of its own is being answered
-	if !r.gathered(resumed) || !l.news && !resumed {
+	// However the optimiser would pace them, rounds do not stop for long.
+	overdue := resumed || l.unused && r.since(last.certifiedAt) > protocol.ShutOutAfter
+	if !r.gathered(resumed) || !l.news && !overdue {
 		return
 	}
 	l.news = false
@@ -164,7 +166,7 @@ func (r *Replica) nextRound() {
 		}
 	}
 	retry := l.round != nil && l.round != last && l.obstacle == ""
-	if retry || l.unused && (resumed || it.floor < minRounds || !r.sameAbsent(last) || r.allAnswered(last) || l.progress.Worthwhile()) {
+	if retry || l.unused && (overdue || it.floor < minRounds || !r.sameAbsent(last) || r.allAnswered(last) || l.progress.Worthwhile()) {
 		r.solve(inputs)
 	}
 }
