@@ -27,6 +27,7 @@ func newBrowser(t *testing.T) *browser {
 	if err != nil {
 		t.Skip("there is no chromium on PATH; install Debian's chromium package to test the console")
 	}
+	t.Parallel() // the tests mostly wait
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1600, 1000), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)

@@ -67,8 +67,10 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 		t.Errorf("the prices are not a heading and a row for each bus:\n%.300s", csv)
 	}
 
-	b.shows("#recent a.incident", "signed two updates")
-	b.click("#recent a.incident")
+	b.shows("nav .count", "1")
+	b.click(`nav a[href="#/intervals"]`)
+	b.shows("tbody tr", "signed two updates")
+	b.click("a.incident")
 	b.shows(".strip", "replica-", "Readmitted", "of interval 2")
 	b.shows(".contrast tr.differs", "Update")
 	b.counts(".contrast mark", 4) // the update and the signature, on each side

@@ -99,7 +99,7 @@ func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
 	b.shows("#banner", "held back")
 	b.counts(pricedCells, stagedRegions)
 	b.do(chromedp.Reload())
-	b.shows("#standing", "Interval 6Unconfirmed", "own ledger")
+	b.shows("#standing", "Interval 6Unconfirmed", "Last known: fresh")
 
 	s.Change(func(s *pooltest.State) { s.HeldBack = false })
 	b.counts("#banner *", 0)

@@ -10,15 +10,17 @@ export const now = () => Date.now() + clockSkewMs;
 function noteClock(response) {
   const skewMs = Date.parse(response.headers.get('Date')) + 500 - Date.now();
   // The header counts whole seconds, so a small difference means nothing.
-  if (Math.abs(skewMs - clockSkewMs) > 2000) clockSkewMs = skewMs;
+  if (Math.abs(skewMs) < 1500) clockSkewMs = 0;
+  else if (Math.abs(skewMs - clockSkewMs) > 1500) clockSkewMs = skewMs;
 }
 
 // get returns a path's JSON. Its error has the API's code, or "unreachable".
 export async function get(path, timeoutMs = 30000) {
   let response, body;
   try {
+    const askedMs = performance.now();
     response = await fetch(new URL(path, base), { signal: AbortSignal.timeout(timeoutMs) });
-    noteClock(response);
+    if (performance.now() - askedMs < 1000) noteClock(response);
     body = await response.json();
   } catch {
     body = { code: 'unreachable', error: 'this replica does not answer' };

@@ -4,7 +4,7 @@ import { empty, foreign, h, heading, table, tag } from '../dom.js';
 import { number } from '../format.js';
 import { known } from '../watch.js';
 
-const maxNamed = 7;
+const maxNamed = 12;
 const kinds = [
   ['Barred', 'bad', 'Proven to have lied'],
   ['Absent', 'bad', 'Left out, and held at the last set points'],
@@ -23,9 +23,19 @@ export function trouble() {
   return new Map([...each(s.late, 'Late'), ...each(s.disconnected, 'No link'), ...each(absent, 'Absent'), ...each(barred, 'Barred')]);
 }
 
+// regionList names sorted regions. Runs are joined, as a lost machine takes a run.
 export function regionList(regions, most = maxNamed) {
-  const chip = (id) => h('span.chip', { title: known.roster?.region(id)?.name }, id);
-  return [regions.slice(0, most).map(chip), regions.length > most && h('span.quiet', `+${number(regions.length - most)} more`)];
+  const runs = [];
+  for (const id of regions) {
+    if (runs.at(-1)?.[1] === id - 1) runs.at(-1)[1] = id;
+    else runs.push([id, id]);
+  }
+  const text = ([first, last]) => (first < last ? `${first}–${last}` : `${first}`);
+  const rest = runs.slice(most);
+  return [
+    runs.slice(0, most).map((run) => h('span.chip', text(run))),
+    rest.length > 0 && h('span.quiet', { title: rest.map(text).join(', ') }, `+${number(regions.length - regions.indexOf(rest[0][0]))} more`),
+  ];
 }
 
 export function attendance() {

@@ -39,7 +39,7 @@ function lastKnown() {
   const latest = known.summaries.at(-1);
   if (latest) return { ...latest, why: explanation(latest), openedMs: known.market?.summary.opened_ms };
   const own = known.status?.last_known;
-  return own && { ...own, interval: own.latest, why: own.in_force ? 'From this replica’s own ledger' : 'No interval has been saved', openedMs: known.heardMs - own.age_ms };
+  return own && { ...own, interval: own.latest, why: states[own.state][1], openedMs: known.heardMs - own.age_ms };
 }
 
 export function standing() {
@@ -47,7 +47,7 @@ export function standing() {
   if (!last) return [figure('Dispatch in force', '–'), figure('Age', '–'), marketFigures()];
   let [state, why] = [tag(...states[last.state]), last.why];
   if (trust() !== 'live') {
-    [state, why] = [tag(trust() === 'connecting' ? 'plain' : 'warn', 'Unconfirmed'), [`Last known as ${states[last.state][1].toLowerCase()}. `, why]];
+    [state, why] = [tag(trust() === 'connecting' ? 'plain' : 'warn', 'Unconfirmed'), ['Last known: ', last.state === 'carried_over' ? why : states[last.state][1].toLowerCase()]];
   } else if (overdue(last.interval)) {
     [state, why] = [tag('bad', 'Overdue'), `Interval ${last.interval + 1} is past its deadline, and not yet settled`];
   }

@@ -1,0 +1,47 @@
+# The console
+
+## A map without coordinates
+
+The roster says which regions are tied, and nothing about where they are. A drawing of nodes and
+edges would leave a dot to carry each price, so the console makes up a country and shares it out.
+A map is only of use if tied regions touch, or else a price area falls apart into specks.
+
+The measure is the share of ties whose two regions have a common border. Each row changes one stage
+of `internal/console/static/map`. Times are of one run in Chromium on a busy machine, without
+tracing the outlines.
+
+| | Westmark, 40 | goc2000, 40 | Westmark, 400 | goc10000, 400 | synthetic, 4,000 |
+| --- | --- | --- | --- | --- | --- |
+| a random order in place of `place` | 32% | 30% | 6% | 4% | 1% |
+| without stress descent (`relieve`) | 78% | 73% | 59% | 49% | 50% |
+| without ties pulling on the cells (`tug`) | 67% | 63% | 54% | 42% | 42% |
+| **all stages, 14 relaxations** | **79%** | **84%** | **66%** | **54%** | **55%** |
+| all stages, 30 relaxations | 78% | 78% | 68% | 60% | 58% |
+| time, with 14 | 0.34 s | 0.27 s | 0.33 s | 0.34 s | 1.8 s |
+
+More relaxation helps large pools a little and not the 40 regions of production, so it stays at 14.
+From the random order some regions were crowded out altogether (7 of 400), so a last stage, `rescue`,
+gives land to any such region. The layout runs in the browser, so that it takes nothing from a replica.
+
+With the roster of 4,000 regions and borrowed prices, the first picture took 2.5 s, a hover 59 ms and
+a routine refresh 2 ms.
+
+## What the screenshots changed
+
+- Binding ties ran from centre to centre, through the prices. They now stop short, and are arrows.
+- At 400 regions a number fitted in nearly every cell, and the numbers hid the colours. A crowded map
+  now labels only large cells, and more as one zooms in.
+- A list of absent regions showed 7 of 50. It now joins runs: 151–200.
+
+## Argued, not measured
+
+- **It polls, and does not follow the stream.** A quiet stream shows that it is alive every 15 s. A
+  poll passes the read barrier every second, so a lost majority is on the screen within a few.
+- **Trust is one value for the whole page** (`watch.js`). Only "live" may say Fresh, Partial or Carried
+  over. Otherwise the last known state stays up, faded and under a banner.
+- **The last interval's rounds stay on the chart.** An interval takes about a second in every five
+  minutes, so a chart of the running one alone would nearly always be empty.
+- **It checks no signature.** A replica that lied could also serve a page that says "verified". The
+  pages offer the files and the command instead.
+- **It reads one replica**, and links to the others. Reading them all would need cross-origin access,
+  and would hand one company's token to another's server.
