@@ -103,7 +103,12 @@ type backing struct {
 func (r *Replica) follow(id int) {
 	term := r.log.State().Term
 	if r.heardAt = r.clock; r.leader != id || r.followed.term != term {
-		r.leader, r.followed, r.ledSince, r.campaigns = id, backing{term, id}, r.clock, 0
+		// Taking a leader back does not give it more time, or witnesses that lose
+		// patience by turns would never be against it together.
+		if r.followed != (backing{term, id}) {
+			r.ledSince = r.clock
+		}
+		r.leader, r.followed, r.campaigns = id, backing{term, id}, 0
 		r.event(protocol.Event{Kind: protocol.Following, Party: pool.Replica(id)})
 	}
 }
