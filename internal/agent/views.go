@@ -79,7 +79,7 @@ func (a *Agent) rejoin() {
 func (a *Agent) nudge() {
 	wait, settled := protocol.IdleStanding, a.latest().Last()
 	if a.interval != nil || a.pledge != nil || !a.majority(func(v *protocol.View) bool { return v.Settled <= settled }) {
-		wait = protocol.NudgeAfter
+		wait = protocol.NudgeAfter(len(a.pool.Current().Agents))
 	}
 	if quiet := a.now.Sub(a.quietSince); 0 <= quiet && quiet < wait {
 		return

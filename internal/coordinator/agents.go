@@ -68,6 +68,9 @@ func (r *Replica) onStanding(s *seat, m *protocol.Standing) error {
 func (r *Replica) help(s *seat, m *protocol.Standing) {
 	it, to := r.interval, pool.Agent(s.region)
 	if rd := it.certified; rd != nil && !rd.header.Final && m.Acted < rd.header.Round && r.since(rd.certifiedAt) >= protocol.InFlight {
+		if it.leading != nil {
+			it.leading.announces = true
+		}
 		r.out.Post(to, rd.certificate) // first, so that the agent knows to keep what follows
 		r.relay(s, rd)
 	}

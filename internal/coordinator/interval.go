@@ -25,6 +25,7 @@ type interval struct {
 	certified *round   // the newest with a certificate
 	floor     uint32   // the newest round certified under any roster
 	advanced  time.Duration
+	stalls    int // leaders deposed for getting nowhere
 	trace     []Progress
 
 	attendance
@@ -63,17 +64,19 @@ type round struct {
 	checked bool            // this replica computed the body, or found it right
 	cut     func(position int) protocol.Message
 
-	showing    roll // who has shown the header
-	shares     map[int]bls.Share
-	spoiled    map[int]bool // whose share was bad
-	aggregate  *protocol.Aggregate
-	approved   map[int]bool
-	approvedAt time.Duration // when a quorum had
-	declined   bool
-	witnesses  map[int]*protocol.Countersignature
+	showing         roll // who has shown the header
+	shares          map[int]bls.Share
+	spoiled         map[int]bool // whose share was bad
+	aggregate       *protocol.Aggregate
+	approved        map[int]bool
+	approvedAt      time.Duration // when a quorum had
+	declined        bool
+	witnesses       map[int]*protocol.Countersignature
+	countersignedAt time.Duration // when the first of those came
 
 	certificate *protocol.Certificate
 	certifiedAt time.Duration
+	announced   bool // by this replica
 	answering   roll // who has reported on it
 }
 

@@ -14,10 +14,11 @@ import (
 // leading is what a leader holds, for one interval and term, beyond what the
 // witnesses hold too.
 type leading struct {
-	term     protocol.Term
-	started  bool   // it has had every region's report, and set to work
-	round    *round // the last that it issued
-	repeatAt time.Duration
+	term      protocol.Term
+	started   bool   // it has had every region's report, and set to work
+	round     *round // the last that it issued
+	repeatAt  time.Duration
+	announces bool // an agent has gone without a witness's certificate
 
 	absent   []int
 	progress *admm.Progress // of the regions that are not absent
@@ -60,7 +61,7 @@ func (r *Replica) lead() {
 	if it.refusal != nil || r.solving {
 		return
 	}
-	if rd := l.round; rd != nil && !r.certify(rd) && !r.hopeless(rd) {
+	if rd := l.round; rd != nil && !r.awaitCertificate(rd) && !r.hopeless(rd) {
 		if r.every(&l.repeatAt, protocol.Retry) {
 			r.toPeers(rd.body)
 		}
@@ -78,6 +79,25 @@ func (r *Replica) lead() {
 		return
 	}
 	r.nextRound()
+}
+
+// awaitCertificate reports whether the leader's round is certified. Of three
+// replicas a witness usually sees to that: see certifiesFirst. The leader steps
+// in if only the other witness answers, or if agents have been left without.
+func (r *Replica) awaitCertificate(rd *round) bool {
+	l := r.interval.leading
+	if rd.certificate == nil && r.roster().Majority() == 2 &&
+		(len(rd.witnesses) == 0 || !l.announces && r.since(rd.countersignedAt) < protocol.ShortGrace) {
+		r.closeRoll(&rd.showing, rd)
+		return false
+	}
+	if !r.certify(rd) {
+		return false
+	}
+	if l.announces && !rd.announced {
+		r.announce(rd)
+	}
+	return true
 }
 
 // hopeless reports whether a round can no longer be certified: a later one has

@@ -185,6 +185,9 @@ func (r *Replica) onCountersignature(m *protocol.Countersignature) error {
 	if err := m.Verify(r.interval.roster); err != nil {
 		return err
 	}
+	if len(rd.witnesses) == 0 {
+		rd.countersignedAt = r.clock
+	}
 	rd.witnesses[m.Witness] = m
 	return nil
 }
@@ -205,12 +208,18 @@ func (r *Replica) certify(rd *round) bool {
 	}
 	r.noteCertificate(rd, c)
 	r.toPeers(c)
+	r.announce(rd)
+	return true
+}
+
+// announce sends a round's certificate to its agents, who may then act.
+func (r *Replica) announce(rd *round) {
 	for _, s := range r.interval.seats {
 		if !rd.body.Absent(s.position) {
-			r.out.Post(pool.Agent(s.region), c)
+			r.out.Post(pool.Agent(s.region), rd.certificate)
 		}
 	}
-	return true
+	rd.announced = true
 }
 
 func (r *Replica) onCertificate(c *protocol.Certificate) error {

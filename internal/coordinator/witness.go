@@ -64,8 +64,23 @@ func (r *Replica) witness() {
 	// A newer header by the same leader may be this round's twin in disguise.
 	if r.closeRoll(&rd.showing, rd) && rd.checked && agreed && rd == it.newestBy(r.leader) {
 		w.signed = protocol.Countersign(rd.digest, r.self.ID, r.secret)
-		r.out.Post(leader.party, w.signed)
+		rd.witnesses[r.self.ID] = w.signed
+		if !r.certifiesFirst() || !r.certify(rd) {
+			r.out.Post(leader.party, w.signed)
+		}
 	}
+}
+
+// certifiesFirst reports whether this witness is the one to make certificates.
+// Of three replicas, the leader and one witness are a majority, and that witness
+// has all the shares; going back through the leader would cost a hop each round.
+// It is the one after the leader, unless that one is out.
+func (r *Replica) certifiesFirst() bool {
+	if r.roster().Majority() != 2 {
+		return false
+	}
+	next := r.peers[r.leader%len(r.roster().Replicas)+1]
+	return next == nil || r.barred[next.party] || !r.hears(next) || next.status.HeldBack || next.status.Backs != r.leader
 }
 
 // disguises reports whether one leader has signed both rounds in one Raft term
@@ -276,7 +291,8 @@ func (r *Replica) watchLeader() {
 	reign := r.since(r.ledSince)
 	newest := it.newestBy(r.leader)
 	switch {
-	case min(reign, r.since(it.advanced)) > protocol.StallTimeout:
+	case min(reign, r.since(it.advanced)) > protocol.StallTimeout<<it.stalls:
+		it.stalls++ // the work may just be slow, and the next leader starts it over
 		r.depose(errors.New("the interval has stalled"))
 	case min(reign, r.age()) > max(it.roster.Settings.Deadline()/2, protocol.StallTimeout):
 		r.depose(errors.New("it has spent half of the deadline"))

@@ -8,8 +8,11 @@
 //	leader   --Update (header, own slice)---> each agent
 //	leader   --Round (header, all slices)---> witnesses
 //	agents   --Share (and the header sent)--> all replicas
-//	witness  --Countersignature-------------> replicas
+//	witness  --Countersignature-------------> leader
 //	leader   --Certificate------------------> agents, who only now act
+//
+// Of three replicas, one witness completes the majority, so it makes the
+// certificate and sends it itself.
 //
 // The last round carries the dispatch itself, as a Final in place of an Update.
 // Once that is certified it is saved:

@@ -63,9 +63,7 @@ const (
 	GraceBudget = 600 * time.Millisecond
 	ShortGrace  = 10 * time.Millisecond
 
-	// NudgeAfter is how long an agent waits for the next step before it sends
-	// its Standing. IdleStanding is the pause between intervals.
-	NudgeAfter   = 400 * time.Millisecond
+	// IdleStanding is how often an agent sends its Standing between intervals.
 	IdleStanding = 3 * time.Second
 	// InFlight is the age below which a message may still be on its way, so
 	// that an agent's lacking it is no reason to send it again.
@@ -88,6 +86,13 @@ const (
 	// without proof: long enough for another to be elected.
 	Distrust = 3 * time.Second
 )
+
+// NudgeAfter is how long an agent waits for the next step before it sends its
+// Standing. Rounds take longer in a very large pool, and nudges would slow them
+// further. It stays well below the patience of a witness, which answers them.
+func NudgeAfter(agents int) time.Duration {
+	return min(max(400*time.Millisecond, time.Duration(agents)*time.Millisecond/2), 1500*time.Millisecond)
+}
 
 // GiveUp is how long after its opening an unsaved interval is refused: early
 // enough for the refusal to be read by the deadline.
