@@ -41,6 +41,7 @@ became of it.`,
 	f.SortFlags = false
 	f.StringVar(&options.Out, "out", "", "the result `folder`")
 	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see docs/record.md)")
+	f.BoolVar(&options.Quiet, "record-quietly", false, "a record for timing: no extra reads, no debug logs, and frames are described after the run")
 	f.BoolVar(&options.Keep, "keep", false, "leave the pool's keys and disks in the result folder")
 	return cmd
 }

@@ -120,7 +120,7 @@ func (c *cluster) plan(founded *pool.Pool) error {
 	m := &membership{founded, map[pool.Party]pool.Keyring{}}
 	c.hosts = map[pool.Party]*process{}
 	level := "info"
-	if c.record != nil {
+	if c.record != nil && !c.options.Quiet {
 		level = "debug"
 	}
 	for _, spec := range launch.Plan(c.dir, founded.Current(), c.scenario.AgentsPerProcess) {

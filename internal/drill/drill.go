@@ -26,6 +26,7 @@ import (
 type Options struct {
 	Out      string    // the result folder
 	Record   bool      // write the record that docs/record.md describes
+	Quiet    bool      // write it too, but without the reads and logs that slow a run down
 	Keep     bool      // leave the pool's folder, with its keys and disks, in Out
 	Binary   string    // the tieline program; by default, this one
 	Progress io.Writer // gets a line for each interval, and warnings

@@ -26,7 +26,9 @@ func (c *cluster) readThroughout(ctx context.Context) (stop func()) {
 	if c.record == nil {
 		return func() {}
 	}
-	c.record.write("start", c.describe())
+	if c.record.write("start", c.describe()); c.options.Quiet {
+		return func() {}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	repeat := func(pause time.Duration, read func(context.Context)) {

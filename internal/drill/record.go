@@ -17,7 +17,7 @@ const (
 	recordFile = "record.jsonl"
 	// framesQueued is how many frames may wait to be described before the links
 	// have to wait too.
-	framesQueued = 1 << 16
+	framesQueued = 1 << 19
 	maxLogLine   = 1 << 20
 )
 
@@ -27,6 +27,7 @@ type fields map[string]any
 // A recorder writes the record. A nil one writes nothing.
 type recorder struct {
 	frames    chan sighting
+	describe  func() // starts describing them, once
 	described sync.WaitGroup
 
 	mu   sync.Mutex
@@ -47,7 +48,7 @@ func newRecorder(options Options) (*recorder, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	if !options.Record {
+	if !options.Record && !options.Quiet {
 		return nil, nil
 	}
 	file, err := os.Create(path)
@@ -55,11 +56,16 @@ func newRecorder(options Options) (*recorder, error) {
 		return nil, err
 	}
 	r := &recorder{file: file, out: bufio.NewWriterSize(file, 1<<20), frames: make(chan sighting, framesQueued)}
-	r.described.Go(func() {
-		for s := range r.frames {
-			r.write("frame", describeFrame(s))
-		}
+	r.describe = sync.OnceFunc(func() {
+		r.described.Go(func() {
+			for s := range r.frames {
+				r.write("frame", describeFrame(s))
+			}
+		})
 	})
+	if !options.Quiet {
+		r.describe()
+	}
 	return r, nil
 }
 
@@ -87,12 +93,19 @@ func (r *recorder) frame(f proxy.Frame, delivered bool) {
 	if delivered {
 		fate = "delivered"
 	}
-	r.frames <- sighting{f, fate, time.Now()}
+	r.queue(sighting{f, fate, time.Now()})
+}
+
+func (r *recorder) queue(s sighting) {
+	if len(r.frames) > framesQueued/2 {
+		r.describe()
+	}
+	r.frames <- s
 }
 
 func (r *recorder) withheld(f proxy.Frame) {
 	if r != nil {
-		r.frames <- sighting{f, "withheld", time.Now()}
+		r.queue(sighting{f, "withheld", time.Now()})
 	}
 }
 
@@ -102,6 +115,7 @@ func (r *recorder) close(processes []*process) (err error) {
 	if r == nil {
 		return nil
 	}
+	r.describe()
 	close(r.frames)
 	r.described.Wait()
 	for _, p := range processes {
