@@ -1,0 +1,152 @@
+"""Makes workloads, plays them one at a time, and has them judged afterwards."""
+import json
+import random
+import re
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from . import judging
+from .table import MISS, Table
+
+ROOT = Path(__file__).resolve().parents[2]
+SHARED = ROOT.parent / "shared"  # optional: the public workloads and the outside judge
+WAN = {"agent_rtt_ms": 40, "replica_rtt_ms": 20, "jitter_ms": 5}
+
+
+def say(text):
+    print(time.strftime("%H:%M:%S"), text, flush=True)
+
+
+class Run:
+    """One playing of a workload. A refused, wrong or missing interval has MISS for its seconds and rounds."""
+
+    def __init__(self, name, workload, out):
+        self.name, self.workload, self.out = name, workload, out
+        self.scenario = json.loads((workload / "scenario.json").read_text())
+        report = out / "report.json"
+        self.report = json.loads(report.read_text()) if report.exists() else {"intervals": []}
+        self.entries = self.report["intervals"]
+        self.faults = {n: "it was never played" for n in range(len(self.entries) + 1, self.scenario["intervals"] + 1)}
+        expected = workload / "expected.json"
+        expected = json.loads(expected.read_text()) if expected.exists() else {}
+        for e in self.entries:
+            if e["status"] != "saved" and expected.get(str(e["interval"])) not in ("refused", "either"):
+                self.faults[e["interval"]] = f"refused: {e.get('reason')}"
+
+    def column(self, field, first=1):
+        numbers = range(first, self.scenario["intervals"] + 1)
+        return [MISS if n in self.faults else self.entries[n - 1][field] for n in numbers]
+
+
+def column(runs, field, first=1):
+    return [value for run in runs for value in run.column(field, first)]
+
+
+class Bench:
+    def __init__(self, options, scratch):
+        self.options, self.quick, self.scratch = options, options.quick, scratch.resolve()
+        self.random, self.table = random.Random(options.seed), Table()
+        self.played, self.unjudged = [], []
+        self.scratch.mkdir(parents=True, exist_ok=True)
+        self.binary = options.binary.resolve() if options.binary else self.build("./cmd/tieline")
+        self.agents, self.buses = (20, 600) if self.quick else (400, 9000)
+
+    def build(self, package):
+        binary = self.scratch / ("bin-" + Path(package).name)
+        subprocess.run(["go", "build", "-o", binary, package], cwd=ROOT, check=True)
+        return binary
+
+    def samples(self, full, quick=4):
+        return self.options.samples or (quick if self.quick else full)
+
+    def wants(self, name):
+        return re.search(self.options.only, name) is not None
+
+    def folder(self, name):
+        """A path that is not in use."""
+        return self.scratch / f"{len(list(self.scratch.iterdir())):03}-{name}"
+
+    def synth(self, intervals, agents=None, buses=None, **scenario):
+        """A grid that has never been seen, by default at 40 ms round trips."""
+        seed = self.random.randrange(1, 10**9)
+        folder = self.folder(f"synth-{seed}")
+        flags = {"out": folder, "seed": seed, "intervals": intervals, "regions": agents or self.agents, "buses": buses or self.buses}
+        subprocess.run([self.binary, "synth"] + [f"--{k}={v}" for k, v in flags.items()], check=True, stdout=subprocess.DEVNULL)
+        return self.vary(folder, **{"network": WAN, **scenario})
+
+    def grids(self, samples, each, spare=0):
+        """Synthetic grids with that many intervals in all, and some spare ones on each."""
+        return [self.synth(min(each, samples - done) + spare) for done in range(0, samples, each)]
+
+    def public_names(self):
+        folder = self.scratch / "public"
+        if not (SHARED / "workloads").is_dir():
+            self.table.note("skipped: the public workloads, as there is no ../shared/workloads")
+            return []
+        if not folder.exists():
+            subprocess.run([ROOT / "scripts/copy-workloads", SHARED / "workloads", folder], check=True)
+        return sorted(path.name for path in folder.iterdir())
+
+    def public(self, name, **scenario):
+        """A list of that public workload, or an empty one. A quick run takes a small grid in its place."""
+        if name not in self.public_names():
+            return []
+        folder = self.scratch / "public" / name
+        if self.quick and name.startswith("goc10000"):
+            network = json.loads((folder / "scenario.json").read_text()).get("network", {})
+            return [self.vary(self.scratch / "public/goc2000-40", **{"intervals": 3, "network": network, **scenario})]
+        return [self.vary(folder, **scenario)]
+
+    def vary(self, workload, **scenario):
+        """A copy of a workload with changes to its scenario."""
+        folder = shutil.copytree(workload, self.folder(re.sub(r"^\d+-", "", workload.name)))
+        path = folder / "scenario.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | scenario))
+        return folder
+
+    def has_flag(self, command, flag):
+        """Whether the program, which may be an older one, knows a flag."""
+        return flag in subprocess.run([self.binary, command, "--help"], capture_output=True, text=True).stdout
+
+    def solve(self, workload):
+        """The result folder of an untimed solve, without a cluster."""
+        out = self.folder("solved")
+        subprocess.run([self.binary, "solve", workload, "--out", out], check=True, stdout=subprocess.DEVNULL)
+        return out
+
+    def play(self, name, workloads, *flags, command="drill", watch=None):
+        """Play each in turn. watch(pid, out) is called every second. A drill that fails leaves intervals unplayed."""
+        runs = []
+        for workload in workloads if self.wants(name) else []:
+            out = self.folder(name + "-out")
+            out.mkdir()
+            with open(out / "output.txt", "w") as output:
+                process = subprocess.Popen([self.binary, command, workload, "--out", out, *flags], stdout=output, stderr=output)
+                while watch and process.poll() is None:
+                    watch(process.pid, out)
+                    time.sleep(1)
+                if process.wait() != 0:
+                    self.table.wrong.append(f"{name}: {(out / 'output.txt').read_text()[-130:].strip()}")
+            run = Run(name, workload, out)
+            self.table.wrong += [f"{name}: {crash}" for crash in run.report.get("crashes") or []]
+            say(f"{name} on {workload.name}, seconds/rounds: " + " ".join(f"{e['seconds']:.2f}/{e['rounds']}" for e in run.entries[:60]))
+            runs.append(run)
+        self.unjudged += runs
+        return runs
+
+    def judge(self):
+        """Judge all that has been played. It takes every core, so call it once the timed part is over."""
+        runs, self.unjudged = self.unjudged, []
+        if (SHARED / "judge").is_file():
+            say(f"judging {len(runs)} runs")
+            judging.judge(SHARED / "judge", runs)
+        else:
+            self.table.note("NOT JUDGED: there is no ../shared/judge, so only refusals count as misses")
+        for run in runs:
+            for n, why in sorted(run.faults.items()):
+                self.table.wrong.append(f"{run.name} interval {n}: {why}")
+                print(self.table.wrong[-1], file=sys.stderr)
+            self.played.append({"name": run.name, "workload": run.workload.name, "scenario": run.scenario, "wrong": run.faults, **run.report})
