@@ -64,12 +64,20 @@ func (r *Replica) heeds(p *peer, m *raftlog.Message) bool {
 	case m.Kind == raftlog.FromLeader:
 		return m.Term < term || r.elected(p.party.ID, m.Term)
 	case m.Term > term+protocol.MaxTermJump:
+		// An honest peer that a liar has led that far is met in steps.
+		if r.mayRaiseTerm(p) {
+			r.log.Skip(protocol.MaxTermJump / 2)
+		}
 		return false
 	case m.Kind == raftlog.FromCandidate && r.leader != 0:
 		return false
-	case m.Term <= term || !m.Binding:
-		return true
-	case r.leader == 0:
+	}
+	return m.Term <= term || !m.Binding || r.mayRaiseTerm(p)
+}
+
+// mayRaiseTerm limits how often one peer's word takes this replica to a new term.
+func (r *Replica) mayRaiseTerm(p *peer) bool {
+	if r.leader == 0 {
 		// A liar may not spoil each election by starting the next.
 		return r.every(&p.standAt, 3*r.campaignPause())
 	}

@@ -131,8 +131,9 @@ func (r *Replica) adoptLog() {
 			logs = append(logs, &p.answer.log)
 		}
 	}
-	// Terms grow by one for each election, so one far beyond the rest is a lie.
-	const implausible = 1 << 20
+	// Terms grow by one for each election, so one far beyond the rest is a lie,
+	// and would leave this replica where the others refuse to follow.
+	const implausible = protocol.MaxTermJump / 2
 	best, term, lowest := own, own.Term, own.Term
 	if len(logs) > 0 {
 		lowest = max(lowest, slices.MinFunc(logs, func(a, b *raftlog.State) int { return int(a.Term) - int(b.Term) }).Term)
