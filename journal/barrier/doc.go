@@ -12,23 +12,24 @@
 // and cannot do without an absent one (seam.go).
 package barrier
 
-// The barrier weight mu, in $/h, follows how far the last step overshot.
+// The barrier weight mu, in $/h, follows how far the last step overshot. These
+// values, keptShare and warmPenalty come from a search, and differ from the study's.
 const (
-	coldMu    = 1e3
+	coldMu    = 400.0
 	warmMu    = 3.0
 	leastMu   = 1e-16
-	muDown    = 0.1 // the most that it moves in one round
+	muDown    = 0.05 // the most that it moves in one round
 	muUp      = 3.0
-	muGain    = 100.0
+	muGain    = 18.0
 	closingMu = 1e-3 // above it, no round can be the last
 )
 
 // A region's step. Penalties are in $/MWh per MW.
 const (
-	keptShare   = 0.1 // of a slack or multiplier, whatever the step says
+	keptShare   = 0.05 // of a slack or multiplier, whatever the step says
 	maxPenalty  = 1e9
 	proximal    = 1e-8
-	warmPenalty = 0.1
+	warmPenalty = 0.003
 	angleScale  = 100 // angles are in hundredths of a radian, which is what maxPenalty was tuned for
 )
 

@@ -40,14 +40,13 @@ func (r *Result) Code(c *wire.Coder) { r.Outputs.Code(c) }
 var errAbsent = errors.New("the barrier method has no stand-in for an absent region")
 
 // A Boundary is empty, because no region checks its neighbours.
-type Boundary struct{}
+type Boundary struct{ admm.Boundary }
 
 // A StandIn is empty, and cannot be used.
 type StandIn struct{ Equivalent Equivalent }
 
 func (*Boundary) Code(*wire.Coder)                 {}
 func (*Boundary) Matches(*Equivalent, *Slice) bool { return true }
-func (*Boundary) Constraints() []Constraint        { return nil }
 
 func (*StandIn) Code(*wire.Coder)                   {}
 func (*StandIn) Validate() error                    { return nil }

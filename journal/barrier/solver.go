@@ -60,14 +60,18 @@ func (s *Solver) Solve(in []Input) (*Update, error) {
 	return u, nil
 }
 
+// nextMu heeds only answers to the newest update. A straggler's overshoot is
+// of a larger mu, and would hold everyone back.
 func nextMu(in []Input) (serial int, mu float64) {
 	violation, limits := 0.0, 0
 	for _, x := range in {
 		r := x.Report
-		if r.Serial > serial || r.Serial == serial && r.Mu > mu {
-			serial, mu = r.Serial, r.Mu
+		if r.Serial > serial {
+			serial, mu, violation = r.Serial, 0, 0
 		}
-		violation, limits = violation+r.Violation, limits+r.Limits
+		if limits += r.Limits; r.Serial == serial {
+			mu, violation = max(mu, r.Mu), violation+r.Violation
+		}
 	}
 	if serial > 0 {
 		mu = min(max(muGain*violation/float64(max(1, limits)), muDown*mu, leastMu), muUp*mu, coldMu)

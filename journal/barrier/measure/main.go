@@ -30,6 +30,7 @@ type pool struct {
 
 	solveMs, checkMs, stepMs []float64 // for each round
 	reportBytes              []float64
+	finishMs, resultBytes    []float64 // for each interval
 }
 
 type answer struct {
@@ -49,8 +50,9 @@ func main() {
 	for n := 1; n <= w.Scenario.Intervals; n++ {
 		ticks = append(ticks, p.interval(w.Regions(n)))
 	}
-	fmt.Printf("solve %s ms, check %s ms, all regions %s ms, reports %.0f kB, rounds %v\n",
-		spread(p.solveMs), spread(p.checkMs), spread(p.stepMs), mean(p.reportBytes)/1e3, ticks)
+	fmt.Printf("solve %s ms, check %s ms, all regions %s ms, reports %.0f kB, final checks %s ms, results %.0f kB, rounds %v\n",
+		spread(p.solveMs), spread(p.checkMs), spread(p.stepMs), mean(p.reportBytes)/1e3,
+		spread(p.finishMs), mean(p.resultBytes)/1e3, ticks)
 }
 
 // interval returns how many rounds' time it took, waits for a straggler included.
@@ -69,9 +71,7 @@ func (p *pool) interval(data []*grid.Region) int {
 			progress.Heard(ids[a.input], a.round, a.report)
 		}
 		if final, ok := progress.Converged(p.allHaveResults); ok {
-			for _, r := range p.regions {
-				r.Keep(final)
-			}
+			p.finish(final, data)
 			return tick
 		}
 		if !progress.Worthwhile() {
@@ -88,6 +88,23 @@ func (p *pool) interval(data []*grid.Region) int {
 		}
 	}
 	return maxTicks
+}
+
+// finish has each region show its result and stand-in, and check its own part.
+func (p *pool) finish(round uint32, data []*grid.Region) {
+	results, boundaries, size := make([]*admm.Result, len(data)), map[int]*admm.Boundary{}, 0
+	for i, r := range p.regions {
+		result, standIn, _ := r.Result(round)
+		results[i], boundaries[data[i].ID] = result, &result.Boundary
+		size += len(wire.Encode(result)) + len(wire.Encode(standIn))
+		r.Keep(round)
+	}
+	p.resultBytes = append(p.resultBytes, float64(size))
+	timed(&p.finishMs, func() {
+		for i, d := range data {
+			must(d, admm.CheckResult(d, results[i], boundaries))
+		}
+	})
 }
 
 func (p *pool) allHaveResults(round uint32) bool {
