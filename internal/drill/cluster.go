@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,7 +175,7 @@ func (c *cluster) stop() {
 	if c.http != nil {
 		c.http.Transport.(gate).next.(*http.Transport).CloseIdleConnections()
 	}
-	for _, ports := range slices.Backward(c.ports) {
+	for _, ports := range c.ports {
 		ports.Release()
 	}
 	if c.dir != "" && !c.options.Keep {

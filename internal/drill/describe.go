@@ -61,6 +61,8 @@ func describeMessage(m protocol.Message) fields {
 	case *protocol.Proof:
 		_, interval, round := m.When()
 		return fields{"party": m.Accused(), "offence": m.Offence.String(), "interval": interval, "round": round, "digest": m.Digest()}
+	case *protocol.Fetch:
+		return fields{"interval": m.From}
 	case *protocol.Standing:
 		return fields{"version": m.Version, "settled": m.Settled, "interval": m.Interval, "acted": m.Acted}
 	case *protocol.View:

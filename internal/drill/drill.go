@@ -77,10 +77,11 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 	}
 	defer r.readThroughout(ctx)()
 	r.counted = r.traffic()
+	startUp, _ := r.costs()
 	for n := 1; n <= w.Scenario.Intervals && err == nil; n++ {
 		err = r.play(ctx, n)
 	}
-	return errors.Join(err, r.summarise())
+	return errors.Join(err, r.summarise(startUp))
 }
 
 // play runs one interval, reports it, and leaves the pool fit for the next.
@@ -199,10 +200,10 @@ func (r *run) repair(ctx context.Context, n int, restarted []*process) error {
 	return errors.Join(err, context.Cause(ctx))
 }
 
-// summarise adds what the processes cost to the report.
-func (r *run) summarise() error {
+// costs are the processes' CPU seconds so far, and their peaks of memory.
+func (r *run) costs() (cpu map[string]float64, memory map[string]int64) {
 	own, _ := usageOf(os.Getpid())
-	cpu, memory := map[string]float64{"drill": own.cpuSeconds}, map[string]int64{"drill": own.peakBytes}
+	cpu, memory = map[string]float64{"drill": own.cpuSeconds}, map[string]int64{"drill": own.peakBytes}
 	for _, p := range r.processes {
 		name, kind, u := "agents", "agent", p.usage()
 		if p.party().IsReplica() {
@@ -210,8 +211,14 @@ func (r *run) summarise() error {
 		}
 		cpu[name], memory[kind] = cpu[name]+u.cpuSeconds, max(memory[kind], u.peakBytes)
 	}
+	return cpu, memory
+}
+
+// summarise adds to the report what the intervals cost, without the start-up.
+func (r *run) summarise(startUp map[string]float64) error {
+	cpu, memory := r.costs()
 	for name, seconds := range cpu {
-		cpu[name] = math.Round(seconds*100) / 100
+		cpu[name] = math.Round((seconds-startUp[name])*100) / 100
 	}
 	return errors.Join(r.results.WritePool(r.pool().Marshal()), r.results.Revise(func(report *workload.Report) {
 		report.CPUSeconds, report.PeakMemoryBytes, report.Crashes = cpu, memory, r.crashed

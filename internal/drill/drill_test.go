@@ -148,8 +148,9 @@ func TestCrashesAndOldDisksLoseNothing(t *testing.T) {
 	if len(restored) != 1 || restored[0].Before != 2 {
 		t.Fatalf("one disk should have gone back to before interval 2: %+v", restored)
 	}
+	next := filter(lines, func(l line) bool { return l.Type == "open" && l.Interval == 5 })[0]
 	refetched := func(l line) bool {
-		return l.Self == restored[0].Name && l.Event == "saved" && l.Interval == 2 && l.TimeUs > restored[0].TimeUs
+		return l.From == restored[0].Name && l.Kind == "Fetch" && l.Interval <= 2 && restored[0].TimeUs < l.StartUs && l.StartUs < next.TimeUs
 	}
 	if !slices.ContainsFunc(lines, refetched) {
 		t.Error("the old disk was not old: its replica did not have to fetch interval 2")

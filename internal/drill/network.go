@@ -35,7 +35,7 @@ func (c *cluster) startNetwork(config proxy.Config) (err error) {
 	// Attackers need the tap, so the agents that they deal with come first.
 	waiting := slices.SortedStableFunc(slices.Values(agents), func(p, q *process) int { return cmp.Compare(c.attacked(q), c.attacked(p)) })
 	waiting = waiting[fitting(waiting, room):]
-	if len(waiting) > 0 && (c.attacked(waiting[0]) > 0) {
+	if len(waiting) > 0 && c.attacked(waiting[0]) > 0 {
 		c.warn(errors.New("the limit on open files leaves some agents out of the attackers' reach"))
 	}
 	for len(waiting) > 0 {
