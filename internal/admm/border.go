@@ -10,7 +10,7 @@ import (
 
 // checkBorder checks the ties, and that both power and prices balance at each
 // boundary bus. surplusMW and pull come from inside the region, and are used up.
-func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, roundingMW float64, neighbours map[int]*Boundary) error {
+func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, allowedMW float64, neighbours map[int]*Boundary) error {
 	sparse.Drain(surplusMW, links, b.Angles)
 	sparse.Drain(pull, links, b.Prices)
 	stiffness, dear := stiffnessOf(links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))
@@ -39,7 +39,7 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, r
 		pull[bus] -= tie.MWPerRad * (b.Prices[bus] - far.Prices[farBus] + outward*b.TieShadows[i])
 		stiffness[bus] += math.Abs(tie.MWPerRad)
 	}
-	mismatchMW, allowedMW := 0.0, signedMismatchMW+roundingMW
+	mismatchMW := 0.0
 	for bus, id := range b.Buses {
 		mismatchMW += math.Abs(surplusMW[bus])
 		// An island's root, whose angle is zero, gathers the rounding of all its

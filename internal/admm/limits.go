@@ -29,10 +29,13 @@ const (
 // small enough for those of thousands of regions to add up to under 0.01 MW.
 const (
 	settledMismatchMW = 1e-6
+	unitsPerShare     = 20 // a region with more generators is allowed more, in proportion
 	settledOverloadMW = 1e-4
 	settledPrice      = 1e-6 // $/MWh, up to ordinaryPrice
 	ordinaryPrice     = 100  // above it, slopes are capped lower, so prices settle less finely:
 	maxPriceLeeway    = 30   // by up to this factor
+	sensitivePrice    = 1000 // see pricesInDoubt
+	doubtlessEps      = 1e-17
 )
 
 // An absent region's outputs are fixed, and may pin a line at its limit or be

@@ -77,7 +77,7 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 			return err
 		}
 	}
-	return b.checkBorder(n.equivalent.Links, injectionsMW, pull, roundingMW, neighbours)
+	return b.checkBorder(n.equivalent.Links, injectionsMW, pull, signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
 }
 
 // CheckStandIn is CheckResult for an absent region, which has no generator to
@@ -103,7 +103,7 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 	if priced != len(own.Binding) {
 		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
 	}
-	return own.checkBorder(s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, 0, neighbours)
+	return own.checkBorder(s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, signedMismatchMW, neighbours)
 }
 
 // pullOn adds a line's pull on the prices of the buses that drive its flow. It

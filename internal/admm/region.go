@@ -145,6 +145,16 @@ func (r *Region) powerFlow(s *state) (angles, boundaryMW []float64) {
 	return angles, r.interior.spread(angles, s.slice.Angles)
 }
 
+// changes returns how far a slice moves every bus's price from a state's anchors.
+func (r *Region) changes(from *state, slice *Slice) []float64 {
+	change := Slice{Prices: slices.Clone(slice.Prices), LineShadows: slices.Clone(slice.LineShadows)}
+	if from.slice != nil {
+		addScaled(change.Prices, -1, from.slice.Prices)
+		addScaled(change.LineShadows, -1, from.slice.LineShadows)
+	}
+	return r.prices(&change)
+}
+
 // prices returns every bus's price under a slice.
 func (r *Region) prices(slice *Slice) []float64 {
 	lines := make([]int, len(slice.LineShadows))

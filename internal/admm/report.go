@@ -41,6 +41,11 @@ func (r *Region) report(s *state, eps float64) *Report {
 			report.Slopes = append(report.Slopes, row)
 		}
 	}
+	if s.slice != nil { // so far the base is the supply at the anchor; a report's is at no price
+		x := make([]float64, len(report.BaseMW))
+		offered(x[:0], s.slice.Prices, s.slice.LineShadows)
+		addScaled(report.BaseMW, -1, (&Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).at(x, nil))
+	}
 	s.report, r.states = report, append(r.states, s)
 	return report
 }

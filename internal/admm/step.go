@@ -22,17 +22,21 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	if err := slice.validate(r.interior.equivalent, len(from.report.Watched)); err != nil {
 		return nil, err
 	}
-	prices := r.prices(slice)
-	next, residuals := r.slide(from, slice, prices)
-	next.round = round
-	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(prices[u.bus]) })
+	prices, changes := r.prices(slice), r.changes(from, slice)
+	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
 	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
-	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.Angles), promisedMW))
+	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
+	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.Angles), promisedMW)/r.size())
+	residuals, heldMW := r.slide(next, prices, changes)
 	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
 	// grow there. Both must be small.
 	_, boundaryMW := r.powerFlow(next)
-	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW)) + slice.ErrorMW
+	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/r.size() + slice.ErrorMW
 	residuals.OverloadMW = r.inspectLines(angles, slice)
+
+	if residuals.settled() && pricesInDoubt(heldMW, slice.Signals) {
+		residuals.Price, residuals.Energy = 2*settledPrice, 0
+	}
 
 	report := r.report(next, slice.Eps)
 	report.Peak, report.Residuals = slice.Peak, residuals
@@ -44,22 +48,42 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 }
 
 // slide moves every generator from its supply line back onto its offer curve,
-// and measures how far that was.
-func (r *Region) slide(from *state, slice *Slice, prices []float64) (*state, *Residuals) {
-	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
-	pace, x := newPace(slice, next.steps, prices), &Residuals{}
-	for i, s := range from.supplies {
+// and measures how far that was. heldMW is the part of the mismatch that comes
+// from generators at a limit.
+func (r *Region) slide(next *state, prices, changes []float64) (x *Residuals, heldMW float64) {
+	pace, x := newPace(next.slice, next.steps, prices, next.steepest), &Residuals{}
+	for i, s := range next.supplies {
 		if u := &r.units[i]; u.movable() {
-			next.supplies[i] = u.step(s, prices[u.bus], pace)
-			gapMW := next.supplies[i].mw - s.scheduled(prices[u.bus])
+			next.supplies[i] = u.step(s, changes[u.bus], pace)
+			next.supplies[i].anchor = prices[u.bus]
+			gapMW := next.supplies[i].mw - s.scheduled(changes[u.bus])
 			x.MismatchMW += math.Abs(gapMW)
+			if !u.marginal(next.supplies[i].mw) {
+				heldMW += math.Abs(gapMW)
+			}
 			x.Energy += gapMW * gapMW / s.slope
 			x.Price = max(x.Price, math.Abs(next.supplies[i].price-prices[u.bus]))
 		}
 	}
 	x.Price /= min(pace.dearness, maxPriceLeeway) * roundingOf(prices)
-	return next, x
+	return x, heldMW
 }
+
+// pricesInDoubt reports whether a mismatch that is small enough for the balance
+// could still show in the prices. Near the edge of feasibility they are high
+// because a generator barely moves a binding line, and what one MW does to them
+// grows with the square of that height. The doubt lapses as Eps falls, within a
+// few rounds, because prices that are not unique never come to rest.
+func pricesInDoubt(heldMW float64, s Signals) bool {
+	height := s.Peak / sensitivePrice
+	return s.Eps > doubtlessEps && heldMW*height*height > settledMismatchMW
+}
+
+func (r *Region) size() float64 { return sizeOf(r.units) }
+
+// sizeOf is how many small regions a region counts as, in sharing out the
+// mismatch that a dispatch may have: each generator brings its own rounding.
+func sizeOf(units []unit) float64 { return max(1, float64(len(units))/unitsPerShare) }
 
 // easeSlopes caps a new state's slopes if those of the last magnified rounding
 // so much (noiseMW) that the region could never settle.
@@ -70,10 +94,7 @@ func (s *state) easeSlopes(from *state, noiseMW float64) {
 		for _, old := range from.supplies {
 			used = max(used, old.slope)
 		}
-		s.steepest = max(used/excess, steepest/1e3)
-	}
-	for i := range s.supplies {
-		s.supplies[i].slope = min(s.supplies[i].slope, s.steepest)
+		s.steepest = min(max(used/excess, steepest/1e3), s.steepest)
 	}
 }
 
@@ -87,7 +108,8 @@ func distanceMW(a, b []float64) (mw float64) {
 
 // Settled reports whether the round that r answers may be the last, as far as
 // its region is concerned.
-func (r *Report) Settled() bool {
-	x := r.Residuals
-	return x != nil && x.MismatchMW <= settledMismatchMW && x.Price <= settledPrice && x.OverloadMW <= settledOverloadMW
+func (r *Report) Settled() bool { return r.Residuals != nil && r.Residuals.settled() }
+
+func (x *Residuals) settled() bool {
+	return x.MismatchMW <= settledMismatchMW && x.Price <= settledPrice && x.OverloadMW <= settledOverloadMW
 }

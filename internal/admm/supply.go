@@ -15,6 +15,8 @@ const (
 	warmSpread   = 7.0    // a new interval pulls slopes to within this factor of neutral
 	flattest     = 1e-7
 	steepest     = 1e6
+	creepGain    = 1e3 // see creeps
+	creepMW      = 1e-3
 
 	// A slope may change by these factors in a round: away from neutral if the
 	// generator was at a limit or was marginal, and back towards neutral.
@@ -45,6 +47,10 @@ type unit struct {
 // curve: it passes through the point (mw, price) of that curve.
 type supply struct {
 	mw, price, slope float64
+	// anchor is the bus's price in the update that led here. Prices are measured
+	// from it, because a steep line would magnify the rounding of whole ones.
+	anchor  float64
+	movedMW float64 // in the step that led here
 }
 
 func newUnit(g grid.Gen, bus int) unit {
@@ -58,8 +64,12 @@ func (u *unit) marginal(mw float64) bool { return mw > u.MinMW && mw < u.MaxMW }
 func (u *unit) clip(mw float64) float64  { return min(max(mw, u.MinMW), u.MaxMW) }
 func (u *unit) offer(mw float64) float64 { return u.C1 + u.rise*mw }
 
-// scheduled is the output that a supply line gives at a price.
-func (s supply) scheduled(price float64) float64 { return s.mw + s.slope*(price-s.price) }
+// above is how far the bus's price is over the line's own, once it has changed
+// by so much from the anchor.
+func (s supply) above(change float64) float64 { return s.anchor - s.price + change }
+
+// scheduled is the output that a supply line gives at that price.
+func (s supply) scheduled(change float64) float64 { return s.mw + s.slope*s.above(change) }
 
 // cold starts in the middle of the generator's range.
 func (u *unit) cold() supply {
@@ -68,7 +78,7 @@ func (u *unit) cold() supply {
 	}
 	half := spanMW(u.Gen) / 2
 	mw := u.clip(min(max(0, u.MinMW+half), u.MaxMW-half))
-	return supply{mw, u.offer(mw), u.neutral}
+	return supply{mw: mw, price: u.offer(mw), slope: u.neutral}
 }
 
 // warm starts from where the last saved interval ended.
@@ -78,7 +88,7 @@ func (u *unit) warm(last supply) supply {
 	}
 	slope := min(max(last.slope, u.neutral/warmSpread), u.neutral*warmSpread, 1/(u.rise+1/steepest))
 	mw := u.clip(last.mw)
-	return supply{mw, min(max(last.price, u.offer(mw)-probePrice), u.offer(mw)+probePrice), slope}
+	return supply{mw: mw, price: min(max(last.price, u.offer(mw)-probePrice), u.offer(mw)+probePrice), slope: slope}
 }
 
 // A pace is what all of a region's generators share in one step.
@@ -86,12 +96,13 @@ type pace struct {
 	eps                         float64
 	fromLimit, fromMargin, back float64
 	dearness                    float64 // how far above the ordinary prices are, at least 1
+	steepest                    float64 // see easeSlopes
 }
 
-func newPace(s *Slice, steps int, prices []float64) pace {
+func newPace(s *Slice, steps int, prices []float64, steepest float64) pace {
 	calm := math.Pow(min(1, float64(calmAfter)/float64(steps)), 2)
 	return pace{s.Eps, math.Pow(stepFromLimit, calm), math.Pow(stepFromMargin, calm), math.Pow(stepBack, calm),
-		max(dearness(prices), s.Peak/probePrice)}
+		max(dearness(prices), s.Peak/probePrice), steepest}
 }
 
 func dearness(prices []float64) float64 { return max(1, largest(prices)/ordinaryPrice) }
@@ -102,12 +113,13 @@ func roundingOf(prices []float64) float64 { return max(1, largest(prices)/1e6) }
 // step is the whole local problem: it slides a movable generator from its
 // supply line back onto its offer curve. It is written in differences, because
 // subtracting the scheduled output would lose every digit on a flat line.
-func (u *unit) step(s supply, price float64, p pace) supply {
-	aim, away := price, p.fromLimit
+func (u *unit) step(s supply, change float64, p pace) supply {
+	lift, away := s.above(change), p.fromLimit
 	if u.marginal(s.mw) { // over-relax, so as to land exactly on the scheduled output
-		aim, away = price+s.slope*u.rise*(price-s.price), p.fromMargin
+		lift, away = lift*(1+s.slope*u.rise), p.fromMargin
 	}
-	next := supply{mw: u.clip(s.mw + s.slope*(aim-u.offer(s.mw))/(1+s.slope*u.rise))}
+	next := supply{mw: u.clip(s.mw + s.slope*(s.price-u.offer(s.mw)+lift)/(1+s.slope*u.rise))}
+	next.movedMW = next.mw - s.mw
 	var want float64
 	if u.marginal(next.mw) {
 		next.price = u.offer(next.mw)
@@ -115,15 +127,27 @@ func (u *unit) step(s supply, price float64, p pace) supply {
 		want = max(1/(u.rise+roomWeight*p.eps/(room*room+1e-30)), marginalGain*u.neutral)
 		want = min(max(want, s.slope/p.back), s.slope*away)
 	} else {
-		next.price = aim + (s.mw-next.mw)/s.slope
+		next.price = s.price + lift - next.movedMW/s.slope
 		margin := next.price - u.offer(next.mw)
 		want = min(marginWeight*p.eps/(margin*margin+1e-30), u.neutral)
 		want = min(max(want, s.slope/away), s.slope*p.back)
 	}
 	// Both bounds fall as prices rise. Otherwise a steep line would magnify
 	// their rounding, and flat ones would go on supplying what is not there.
-	next.slope = min(max(want, flattest/p.dearness), 1/(u.rise+p.dearness/steepest))
+	most := min(steepest/p.dearness, p.steepest)
+	if u.marginal(next.mw) && creeps(s, next) {
+		most *= creepGain
+	}
+	next.slope = min(max(want, flattest/p.dearness), 1/(u.rise+1/most))
 	return next
+}
+
+// creeps reports whether a generator keeps moving one way, and is not slowing.
+// Offers that are all but tied trade output by slope times their difference in
+// each round, which at the usual bound could take thousands. While they move,
+// rounding does not matter, so the bound can wait.
+func creeps(last, next supply) bool {
+	return math.Abs(last.movedMW) > creepMW && next.movedMW/last.movedMW > 0.5
 }
 
 // A triangle accumulates a sum of v v' as a triangular factor, by rotations.
