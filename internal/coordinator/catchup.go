@@ -19,12 +19,14 @@ type fetching struct {
 	fetchAt  time.Duration
 	repairAt time.Duration
 	turn     int
-	checking bool
+	checking int // jobs that are checking a batch
 }
 
 const (
 	fetchTimeout = 2 * time.Second
 	maxDamaged   = 1024
+	checkJobs    = 16
+	longBatch    = 16
 )
 
 // show notes an outcome that has been checked to be settled. It is kept, since
@@ -59,7 +61,7 @@ func (r *Replica) catchUp() {
 	switch {
 	case !behind:
 		r.fetchAt = r.clock + protocol.InFlight // the receipts are usually just behind the status
-	case r.unread == 0 && !r.checking && r.every(&r.fetchAt, fetchTimeout):
+	case r.unread == 0 && r.checking == 0 && r.every(&r.fetchAt, fetchTimeout):
 		r.fetch(&protocol.Fetch{From: settled + 1})
 	}
 }
@@ -115,40 +117,54 @@ func readHistory(history History, f *protocol.Fetch) (records *protocol.Records,
 	return records, 0
 }
 
+// onRecords has a batch checked by several jobs at once, since signatures are
+// most of the cost of catching up. It uses the records up to the first bad one.
 func (r *Replica) onRecords(p *peer, m *protocol.Records) {
-	if r.checking || len(m.Records) == 0 {
+	if r.checking > 0 {
 		return
 	}
-	r.checking = true
-	whole := r.pool
-	r.out.Jobs = append(r.out.Jobs, func() func() {
-		var err error
-		good := 0
-		for ; good < len(m.Records) && err == nil; good++ {
-			if err = m.Records[good].Verify(whole); err != nil {
-				break
-			}
+	whole, errs := r.pool, make([]error, len(m.Records))
+	finish := func() {
+		if r.checking--; r.checking > 0 {
+			return
 		}
-		return func() {
-			r.checking = false
-			r.reject(p.party, err)
-			if m.Repair {
-				r.repair(m.Records[:good])
-			} else {
-				r.extend(m.Records[:good])
-			}
+		good := m.Records
+		if bad := slices.IndexFunc(errs, func(err error) bool { return err != nil }); bad >= 0 {
+			r.reject(p.party, errs[bad])
+			good = good[:bad]
 		}
-	})
+		if m.Repair {
+			r.repair(good)
+		} else {
+			r.extend(good)
+		}
+	}
+	r.checking = min(len(m.Records), checkJobs)
+	for first := range r.checking {
+		r.out.Jobs = append(r.out.Jobs, func() func() {
+			for i := first; i < len(errs); i += checkJobs {
+				if errs[i] = m.Records[i].Verify(whole); errs[i] != nil {
+					break // what this job skips comes later, and so is not used
+				}
+			}
+			return finish
+		})
+	}
 }
 
 // extend appends those of a peer's verified records that follow the ledger.
+// Of a long batch only the newest is an event, or years would fill the log.
 func (r *Replica) extend(records []*protocol.Record) {
-	before := r.latest
+	before, earlier := r.latest, len(r.out.Events)
 	for _, record := range records {
 		if r.unread == 0 && r.follows(&record.Outcome) {
 			r.settle(record)
 		}
 	}
+	news := slices.DeleteFunc(r.out.Events[earlier:], func(e protocol.Event) bool {
+		return len(records) > longBatch && (e.Kind == protocol.Saved || e.Kind == protocol.Refused) && e.Interval < r.latest.Last()
+	})
+	r.out.Events = r.out.Events[:earlier+len(news)]
 	if r.latest != before {
 		r.fetchAt = 0
 		r.nextInterval()
