@@ -31,9 +31,10 @@ def breakdown(bench):
                 for phase, steps in split_interval(lines):
                     phases[phase].append(steps)
             for phase, samples in phases.items():
-                means = {step: round(statistics.mean(s[step] for s in samples), 1) for step in samples[0]}
-                bench.table.figure("breakdown", f"{name} {phase}", means)
-                bench.table.note(f"{name} {phase} {sum(means.values()):.0f} ms: " + ", ".join(f"{step} {ms:.0f}" for step, ms in means.items()))
+                means = {step: statistics.mean(s[step] for s in samples) for step in samples[0]}
+                bench.table.figure("breakdown", f"{name} {phase}", {step: round(ms, 1) for step, ms in means.items()})
+                listed = ", ".join(f"{step} {ms:.0f}" for step, ms in means.items() if ms >= 0.5)
+                bench.table.note(f"{name} {phase} {sum(means.values()):.0f} ms: {listed}")
 
 
 def read_intervals(path):
@@ -106,14 +107,14 @@ def attestation(lines, frames, leader):
     shares = [f for f in of_round(lines["Share"], frames) if f["to"] == leader]
     witnesses = [f for f in of_round(lines["Countersignature"], frames) if f["to"] == leader]
     return [
-        ("send", last(updates, SENT)), ("wire", last(updates, DELIVERED)), ("share", last(shares, SENT)), ("wire", last(shares, DELIVERED)),
-        ("witness", first(witnesses, SENT)), ("wire", first(witnesses, DELIVERED)), ("certify", first(of_round(lines["Certificate"], frames), SENT)),
+        ("update", last(updates, SENT)), ("wire", last(updates, DELIVERED)), ("share", last(shares, SENT)), ("wire", last(shares, DELIVERED)),
+        ("witness", first(witnesses, SENT)), ("wire", first(witnesses, DELIVERED)), ("aggregate", first(of_round(lines["Certificate"], frames), SENT)),
     ]
 
 
 def delivery(lines, frames):
     certificates = [f for f in of_round(lines["Certificate"], frames) if f["to"].startswith("agent")]
-    return [("send", last(certificates, SENT)), ("wire", last(certificates, DELIVERED))]
+    return [("certificate", last(certificates, SENT)), ("wire", last(certificates, DELIVERED))]
 
 
 def sealing(lines, leader, interval):

@@ -53,6 +53,7 @@ class Bench:
         self.scratch.mkdir(parents=True, exist_ok=True)
         self.binary = options.binary.resolve() if options.binary else self.build("./cmd/tieline")
         self.agents, self.buses = (20, 600) if self.quick else (400, 9000)
+        self.buses = options.buses or self.buses
 
     def build(self, package):
         binary = self.scratch / ("bin-" + Path(package).name)

@@ -6,6 +6,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 CORES = os.cpu_count()
+LARGE_CASE_BYTES = 5e6  # the judge then takes a minute an interval
 
 
 def judge(program, runs):
@@ -29,11 +30,11 @@ def verdict(program, workload, out, numbers):
 
 def split(run):
     """The judge uses one core, so a long run is cut into pieces. They overlap by an interval, so that every link of
-    the chain is checked. Only a run without faults or refusals can be cut: no interval then depends on an earlier one."""
-    count = run.scenario["intervals"]
-    if count <= 20 or run.scenario.get("faults") or run.faults:
+    the chain is checked. Only a synthetic run without faults or refusals is cut: no interval then depends on another."""
+    count, large = run.scenario["intervals"], (run.workload / "case.m").stat().st_size > LARGE_CASE_BYTES
+    step = max(1 if large else 10, -(-count // CORES))
+    if count <= step + 1 or run.scenario.get("faults") or run.faults or (run.workload / "expected.json").exists():
         return [(run.workload, run.out, range(1, count + 1))]
-    step = max(10, -(-count // CORES))
     return [cut(run, range(first, min(first + step, count) + 1)) for first in range(1, count, step)]
 
 
