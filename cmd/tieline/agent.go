@@ -54,7 +54,7 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), len(dirs)+1))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
+		debug.SetGCPercent(400)
 	}
 	parties := make([]*folder.Party, len(dirs))
 	for i, dir := range dirs {

@@ -52,7 +52,7 @@ func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) er
 		party.Config.Listen = listen
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
+		debug.SetGCPercent(300)
 	}
 	replica, err := node.StartReplica(cmd.Context(), party, log)
 	if err != nil {

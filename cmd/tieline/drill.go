@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,7 @@ became of it.`,
 			if err != nil {
 				return err
 			}
+			debug.SetGCPercent(400) // the proxy's pauses would count against the pool
 			options.Progress = cmd.OutOrStdout()
 			return drill.Run(cmd.Context(), w, options)
 		},

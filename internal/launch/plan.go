@@ -2,7 +2,9 @@ package launch
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"tieline.dev/tieline/internal/folder"
@@ -24,12 +26,18 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int) []Spec {
 	for _, m := range r.Replicas {
 		add(m.Party.String(), "coordinator", m)
 	}
+	// Each process would take itself for alone on the machine, and its idle
+	// threads would spin on cores that the others need.
+	threads := max(2, 2*runtime.GOMAXPROCS(0)*agentsPerProcess/len(r.Agents))
 	for group := range slices.Chunk(r.Agents, agentsPerProcess) {
 		name := group[0].Party.String()
 		if len(group) > 1 {
 			name = fmt.Sprintf("agents-%d-%d", group[0].Party.ID, group[len(group)-1].Party.ID)
 		}
 		add(name, "agent", group...)
+		if os.Getenv("GOMAXPROCS") == "" {
+			specs[len(specs)-1].Env = []string{fmt.Sprint("GOMAXPROCS=", min(threads, len(group)+1))}
+		}
 	}
 	return specs
 }
