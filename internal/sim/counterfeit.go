@@ -69,6 +69,7 @@ var Counterfeits = []Counterfeit{
 			for _, r := range overheard[*protocol.Round](t.w) {
 				if r.Header == old.Header && r.Header != c.Header && t.w.chance(0.3) {
 					replays = append(replays, cut(t.roster(r.Header.Roster), r, t.w.agents[len(t.w.agents)-1].party), old)
+					replays = append(replays, replays[len(replays)-2]) // now that it holds the certificate
 				}
 			}
 		}

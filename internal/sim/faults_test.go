@@ -55,6 +55,26 @@ func TestSlowOrBrieflyGoneAgentIsNotAbsent(t *testing.T) {
 	}
 }
 
+func TestOneSlowLinkToTheLeaderHoldsUpNoStep(t *testing.T) {
+	const late = 2 * time.Second
+	clean := play(t, punctual()).Intervals[2].Took()
+	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(ToLeader, late)}), allSaved)
+	if lost := r.Intervals[2].Took() - clean; lost > late/2 {
+		t.Errorf("it cost %v of simulated time, although the witnesses had every answer", lost)
+	}
+}
+
+func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
+	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))
+	it := r.Intervals[2]
+	if !it.Outcome.Saved() || len(it.Outcome.Head.Absent) != 1 {
+		t.Fatal("interval 2 should be saved without the region")
+	}
+	if took := it.Took(); took < protocol.Patience || took > protocol.Patience+400*time.Millisecond {
+		t.Errorf("it took %v of simulated time; only the final round should follow the patience of %v", took, protocol.Patience)
+	}
+}
+
 func TestLeaderThatDiesAtAnyStepCostsUnderTwoSeconds(t *testing.T) {
 	clean := play(t, faulty()).Intervals[2].Took()
 	for _, message := range []string{"Update", "Certificate", "Final", "SealRequest", "Outcome"} {
@@ -193,4 +213,11 @@ func weigh(machine any) (bytes int) {
 	}
 	walk(reflect.ValueOf(machine))
 	return bytes
+}
+
+func TestAgentDoesNotSealPastTheDeadlineByItsOwnClock(t *testing.T) {
+	r := play(t, faulty(Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), For: 2 * time.Second, What: ClockJump(31 * time.Second)}))
+	if took := r.Intervals[2].Took(); took < 2*time.Second {
+		t.Errorf("interval 2 was settled after %v, while that clock was still past the deadline", took)
+	}
 }

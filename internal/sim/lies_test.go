@@ -7,6 +7,8 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/raftlog"
+	"tieline.dev/tieline/internal/wire"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -199,5 +201,58 @@ func TestLeaderCannotShutAnAgentOutWithADecoy(t *testing.T) {
 		s := punctual(Fault{At: Moment{Interval: 2, Message: message, Round: 2}, Whom: Leader, What: Decoy})
 		s.Punctual = false
 		play(t, s, allSaved)
+	}
+}
+
+func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
+	for kind, names := range map[workload.Kind]func(Scenario, *Result) error{
+		workload.Equivocate: namesTheLiars, workload.DoubleSign: namesTheLiars,
+		workload.Censor: namesNobody, workload.FalseReport: namesNobody, workload.BadShare: namesNobody,
+	} {
+		for _, round := range []workload.Round{2, workload.Final} {
+			t.Run(fmt.Sprint(kind, " in round ", round), func(t *testing.T) {
+				t.Parallel()
+				play(t, punctual(Fault{Whom: Leader, What: Drill(kind, 2, round, 1)}), carriesOn, names)
+			})
+		}
+	}
+}
+
+// Replica 1 is elected by replicas 2 and 3 alone, signs a header, and loses its
+// disk. With replica 2 cut off and replica 3 denying all, it wins the same Raft
+// term again, and signs another header for the same round.
+func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
+	denial := treachery("denial", pool.ReplicaRole, func(tr traitor) plot {
+		return func(p packet) []packet {
+			if answer, ok := p.Message.(*protocol.Answer); ok && p.From == tr.party {
+				log := raftlog.Initial()
+				return carrying(p, &protocol.Answer{Nonce: answer.Nonce, Founded: true, Log: wire.Encode(&log)})
+			}
+			if p.To == tr.party {
+				return []packet{p}
+			}
+			return nil
+		}
+	})
+	elected, signed := Moment{Message: "Raft"}, Moment{Interval: 1, Message: "Round"}
+	s := faulty(
+		Fault{At: elected, Whom: Replicas(4, 5), For: firstOpening - 200*time.Millisecond, What: Pause},
+		Fault{At: elected, Whom: Replicas(4, 5), For: firstOpening - 200*time.Millisecond, What: Cut(Both)},
+		Fault{At: signed, Whom: Replicas(1), For: time.Millisecond, What: Cut(Outbound)},
+		Fault{At: signed, Whom: Replicas(2), What: Cut(Both)},
+		Fault{At: signed, Whom: Replicas(3), What: denial})
+	signed.Delay = time.Microsecond
+	s.Faults = append(s.Faults,
+		Fault{At: signed, Whom: Replicas(1), For: time.Millisecond, What: Crash(Killed, EmptyDisk)},
+		Fault{At: signed, Whom: Agents(0), For: time.Millisecond, What: Crash(Killed, KeptDisk)})
+	s.Replicas, s.Intervals = 5, 1
+	terms := map[protocol.Term]bool{}
+	s.Tap = func(_, _ pool.Party, frame []byte) {
+		if h, ok := protocol.PeekHeader(frame); ok && h.Leader == 1 && h.Round == 1 && h.Term.Raft() == 2 {
+			terms[h.Term] = true
+		}
+	}
+	if play(t, s, allSaved, namesNobody); len(terms) != 2 {
+		t.Errorf("replica 1 should have begun round 1 twice in one Raft term: %v", terms)
 	}
 }

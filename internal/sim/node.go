@@ -105,7 +105,7 @@ func (w *world) start(n *node) {
 	}
 	w.tracef("%s starts", n.party)
 	n.process, n.rotting = p, false
-	w.observe(referee.Started{Party: n.party})
+	w.observe(referee.Started{Party: n.party, Forgetful: n.forgetful})
 	tick := agentTick
 	if n.party.IsReplica() {
 		tick = replicaTick

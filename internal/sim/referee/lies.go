@@ -17,7 +17,6 @@ type equivocation struct {
 	unsalted    table[protocol.Slot, hash] // the same, whatever the terms' salts
 	proven      []protocol.Slot            // with two offers
 	split       []protocol.Slot            // with two unsalted ones
-	named       map[pool.Party]bool
 }
 
 // A round is a place under one roster; an amendment starts the rounds over.
@@ -28,8 +27,8 @@ type round struct {
 
 func newEquivocation() *equivocation {
 	return &equivocation{
-		certifiable: map[round]hash{}, named: map[pool.Party]bool{},
-		offers: table[protocol.Slot, hash]{}, unsalted: table[protocol.Slot, hash]{},
+		certifiable: map[round]hash{},
+		offers:      table[protocol.Slot, hash]{}, unsalted: table[protocol.Slot, hash]{},
 	}
 }
 
@@ -44,9 +43,6 @@ func (c *equivocation) check(f *facts, observation any) error {
 			return fmt.Errorf("two headers can be certified for %v", at.place)
 		}
 		c.certifiable[at] = header
-	}
-	if logged, ok := loggedHonestly(f, observation, protocol.Proved); ok {
-		c.named[logged.Event.Party] = true
 	}
 	if !f.Punctual {
 		return nil
@@ -73,7 +69,7 @@ func (c *equivocation) checkCaught(f *facts, observation any) error {
 	}
 	for _, slot := range c.proven {
 		at, liar := place{slot.Interval, slot.Round}, pool.Replica(slot.Leader)
-		if !c.named[liar] && movedOn(f, observation, at) {
+		if !f.named[liar] && movedOn(f, observation, at) {
 			return fmt.Errorf("%s sent differing updates in %v, and was not named in that round", liar, at)
 		}
 	}
@@ -98,16 +94,18 @@ func movedOn(f *facts, observation any, at place) bool {
 
 // truth checks promise 6: an update that is not what the reports lead to can
 // never be certified, even if every agent is sent the same. The dishonest
-// leader's own state machine says what they lead to.
+// leader's own state machine says what they lead to. If the witnesses are shown
+// the lie in full, and are keeping up, the liar is named in that round.
 type truth struct {
 	computed map[hash]*protocol.Round // by the digest of the inputs
 	skewed   map[hash]bool            // by header
+	shown    []hash                   // forged headers whose content a witness was sent
 }
 
 // skewPerMWh is the least change of a price that counts as a lie.
 const skewPerMWh = 0.01
 
-func newTruth() *truth { return &truth{map[hash]*protocol.Round{}, map[hash]bool{}} }
+func newTruth() *truth { return &truth{computed: map[hash]*protocol.Round{}, skewed: map[hash]bool{}} }
 
 func (c *truth) check(f *facts, observation any) error {
 	if f.overrun() {
@@ -124,10 +122,19 @@ func (c *truth) check(f *facts, observation any) error {
 			header, changed = u.Header.Digest(), true
 			c.skewed[header] = true
 		}
+		if r, ok := o.Message.(*protocol.Round); ok && f.Punctual && f.honest(o.To) && !f.honest(o.From) && r.Verify(f.roster(r.Header.Roster)) == nil {
+			c.shown = append(c.shown, r.Header.Digest())
+		}
 	}
 	if changed && c.skewed[header] && f.certifiable(header) {
 		h := f.headers[header]
 		return fmt.Errorf("a skewed update can be certified in %v", place{h.Interval, h.Round})
+	}
+	for _, header := range c.shown {
+		h := f.headers[header]
+		if at, liar := (place{h.Interval, h.Round}), pool.Replica(h.Leader); c.skewed[header] && !f.named[liar] && movedOn(f, observation, at) {
+			return fmt.Errorf("%s showed the witnesses a skewed update in %v, and was not named in that round", liar, at)
+		}
 	}
 	return nil
 }

@@ -33,7 +33,10 @@ type Config struct {
 // The things that a referee observes.
 type (
 	// Started is a party's start, from whatever its disk holds.
-	Started struct{ Party pool.Party }
+	Started struct {
+		Party     pool.Party
+		Forgetful bool // its disk is not as it left it
+	}
 	// Said is a message that left a state machine, before any attacker saw it.
 	Said struct {
 		From    pool.Party
@@ -118,6 +121,7 @@ func New(cfg Config) *Referee {
 		{"right answer", newRightAnswer()},
 		{"one outcome", newOneOutcome()},
 		{"one seal", newOneSeal()},
+		{"pledges kept", newPledges()},
 		{"fresh nonces", newNonces()},
 		{"justified absence", absence},
 		{"linearizable reads", newReads()},

@@ -32,7 +32,7 @@ func (c *oneOutcome) check(f *facts, observation any) error {
 	if _, _, pledged := saidHonestly[*protocol.Pledge](f, observation); !changed && !pledged {
 		return nil
 	}
-	if o := f.calledSettled(observation); o != nil && !o.Saved() && !refusable(f, o.Refusal) {
+	if o := f.calledSettled(observation); o != nil && !o.Saved() && !(refusable(f, o.Refusal) && showsRefusal(f, o)) {
 		return fmt.Errorf("interval %d is called refused without the pledges or receipts for it", o.Last())
 	}
 	return c.checkConflicts(f)
@@ -62,6 +62,40 @@ func refusable(f *facts, r *protocol.Refusal) bool {
 	roster, receipts := f.roster(r.Roster), f.receipts[r.Digest()]
 	return f.count(roster.Replicas, receipts) == len(roster.Replicas) ||
 		f.majority(roster, receipts) && f.quorum(roster, f.pledgers[r.PledgeDigest()])
+}
+
+// showsRefusal reports whether an outcome itself carries enough signatures.
+func showsRefusal(f *facts, o *protocol.Outcome) bool {
+	roster := f.roster(o.Refusal.Roster)
+	if o.Pledges != nil {
+		return 2*len(o.Receipts) > len(roster.Replicas) && 3*o.Pledges.Signers.Count() > 2*len(roster.Agents)
+	}
+	return len(o.Receipts)+len(o.Excused) >= len(roster.Replicas)
+}
+
+// pledges checks that an agent does not both seal an interval and pledge never
+// to, unless its disk has lost the one before it does the other.
+type pledges struct {
+	sealed, pledged map[pool.Party]uint64
+}
+
+func newPledges() *pledges { return &pledges{map[pool.Party]uint64{}, map[pool.Party]uint64{}} }
+
+func (c *pledges) check(f *facts, observation any) error {
+	if o, ok := observation.(Started); ok && o.Forgetful {
+		c.sealed[o.Party], c.pledged[o.Party] = 0, 0
+	}
+	if o, ok := loggedHonestly(f, observation, protocol.Sealed); ok {
+		if c.sealed[o.Party] = o.Event.Interval; o.Event.Interval <= c.pledged[o.Party] {
+			return fmt.Errorf("%s sealed interval %d against its pledge", o.Party, o.Event.Interval)
+		}
+	}
+	if o, ok := loggedHonestly(f, observation, protocol.Pledged); ok {
+		if c.pledged[o.Party] = o.Event.Interval; o.Event.Interval == c.sealed[o.Party] {
+			return fmt.Errorf("%s pledged never to seal interval %d, which it has sealed", o.Party, o.Event.Interval)
+		}
+	}
+	return nil
 }
 
 // oneSeal checks that an agent seals one dispatch at most for an interval, only
