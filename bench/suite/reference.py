@@ -1,5 +1,6 @@
 """What is timed without a cluster: a round's cryptography, and MATPOWER's central solve."""
 import json
+import os
 import re
 import shutil
 import statistics
@@ -9,12 +10,14 @@ from .harness import ROOT, say
 from .table import MISS
 
 SOLVES = 4  # the first only warms Octave up
+ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}  # the factorisation is sparse, and more only spin
+# With its default comptol of 1e-6, MIPS reaches the optimum of the large grids, goes on, and then reports failure.
 RUNDCOPF = """
 addpath(strjoin(strcat('{matpower}/', {{'lib', 'mips/lib', 'mp-opt-model/lib', 'mptest/lib'}}), pathsep));
 mpc = loadcase('{case}');
-options = mpoption('verbose', 0, 'out.all', 0, 'opf.ignore_angle_lim', 1, 'opf.dc.solver', 'MIPS', 'mips.max_it', 500);
+options = mpoption('verbose', 0, 'out.all', 0, 'opf.ignore_angle_lim', 1, 'opf.dc.solver', 'MIPS', 'mips.max_it', 500, 'mips.comptol', 1e-3);
 for k = 1:{solves}
-  tic; result = rundcopf(mpc, options); printf('solved %d %.4f %.6f\\n', result.success, toc, result.f);
+  tic; result = rundcopf(mpc, options); printf('solved %d %.4f %.6f\\n', result.success, toc, result.f); fflush(stdout);
 end
 """
 
@@ -45,7 +48,7 @@ def matpower(bench):
         case.parent.mkdir()
         case.write_text(re.sub(r"(?m)^function .*", "function mpc = workload_case", (workload / "case.m").read_text(), count=1))
         script = RUNDCOPF.format(matpower=bench.options.matpower.resolve(), case=case, solves=SOLVES)
-        done = subprocess.run(["timeout", "300", "octave-cli", "--norc", "--eval", script], capture_output=True, text=True)
+        done = subprocess.run(["timeout", "300", "octave-cli", "--norc", "--eval", script], env=os.environ | ONE_THREAD, capture_output=True, text=True)
         solves = [tuple(map(float, found)) for found in re.findall(r"solved (\S+) (\S+) (\S+)", done.stdout)]
         say(f"rundcopf on {name}: {solves or done.stderr[-500:]}")
         bare = bench.folder("bare")
@@ -53,5 +56,7 @@ def matpower(bench):
         for file in ("case.m", "regions.csv", "scenario.json"):
             shutil.copy(workload / file, bare)
         ours = json.loads((bench.solve(bare) / "dispatches/1.json").read_text())["cost"]
-        seconds = [s if success and abs(cost / ours - 1) < 1e-5 else MISS for success, s, cost in solves[1:] or solves]
+        seconds = [s if abs(cost / ours - 1) < 1e-6 else MISS for _, s, cost in solves[1:] or solves]
+        if not all(success for success, *_ in solves):
+            bench.table.note(f"rundcopf reports failure on {name}; its time counts if its cost is right all the same")
         bench.table.add(f"rundcopf, {name}, s", seconds or [MISS], None, statistics.median)
