@@ -31,6 +31,9 @@ type interval struct {
 	certificate *protocol.Certificate        // the newest
 	acted       uint32
 
+	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see mayShow
+	showingSince time.Time
+
 	signed      map[uint32]protocol.Hash // by round
 	signedTerm  uint64
 	signedRound uint32

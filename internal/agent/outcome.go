@@ -39,6 +39,11 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	if n.Latest.Last() <= a.latest().Last() {
 		return nil
 	}
+	// The agent stores this and passes it on, so it keeps only what it checks.
+	n = &protocol.Notice{Latest: n.Latest.Summary(), InForce: n.InForce.Summary(), Part: n.Part, Path: n.Path}
+	if n.Latest.Saved() {
+		n.InForce = nil
+	}
 	if err := a.checkNotice(n); err != nil {
 		return err
 	}

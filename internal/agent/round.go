@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/pool"
@@ -95,9 +96,22 @@ func (a *Agent) take(o *offer, first bool) {
 // showOnly shows the replicas a header that the agent will not sign, if it has
 // not seen that header before.
 func (a *Agent) showOnly(h *protocol.Header, first bool) {
-	if first {
+	if first && a.mayShow(h) {
 		a.broadcast(&protocol.Share{Header: *h})
 	}
+}
+
+// mayShow rations the headers that the agent shows without signing them. A liar
+// can sign any number, and the agent's reports would queue behind them until
+// its region was absent. A header that it signs is always shown.
+func (a *Agent) mayShow(h *protocol.Header) bool {
+	it := a.interval
+	if age := a.now.Sub(it.showingSince); age < 0 || age >= time.Second {
+		it.showingSince = a.now
+		clear(it.shown[:])
+	}
+	it.shown[h.Leader]++
+	return it.shown[h.Leader] <= protocol.MaxShownPerSecond
 }
 
 func after(h *protocol.Header, term uint64, round uint32) bool {
@@ -121,8 +135,7 @@ func (a *Agent) attest() {
 			a.sign(o)
 			changed = true
 		}
-		if changed {
-			o.shown = true
+		if o.shown = true; changed && (o.share != nil || a.mayShow(&o.header)) {
 			a.broadcast(a.share(o))
 		}
 	}

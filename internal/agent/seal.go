@@ -31,7 +31,11 @@ func (a *Agent) onFinal(f *protocol.Final) error {
 	}
 	// Whoever relays a final round could spoil its content, and the agent must
 	// not decline the leader's dispatch for that.
-	if _, err := f.Open(roster, a.self.ID); err != nil {
+	opened, err := f.Open(roster, a.self.ID)
+	for k := 0; err == nil && k < len(f.Held); k++ {
+		err = f.Held[k].Opens(a.pool, a.inForce(), opened[f.Head.Absent[k]])
+	}
+	if err != nil {
 		a.showOnly(&f.Header, first)
 		return err
 	}

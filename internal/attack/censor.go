@@ -1,6 +1,8 @@
 package attack
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -35,6 +37,10 @@ func (c *censor) Intercept(p Packet) []Packet {
 			}
 		}
 		return p.carrying(&kept)
+	}
+	if m, ok := p.Message.(*protocol.Relay); ok && p.To == c.strike.Party {
+		named := func(a protocol.Relayed) bool { return c.names(pool.Agent(a.Region)) }
+		return p.carrying(&protocol.Relay{Answers: slices.DeleteFunc(slices.Clone(m.Answers), named)})
 	}
 	return []Packet{p}
 }

@@ -33,8 +33,12 @@ type presence struct {
 	firstUse uint32
 	silence  time.Duration
 
-	lapsed    bool // silent for long enough that this replica, as witness, agrees
-	absent    bool // silent for long enough that this replica, as leader, says so
+	lapsed bool // silent for long enough that this replica, as witness, agrees
+	absent bool // silent for long enough that this replica, as leader, says so
+	// The same two, sooner, for an agent that has not opened the interval. They
+	// let the rounds begin without it, but not end.
+	doubted, missing bool
+
 	suspended bool
 	returns   int
 	callers   map[int]bool // the leaders that have called it absent
@@ -113,7 +117,7 @@ func (r *Replica) closeRoll(l *roll, rd *round) bool {
 
 func (r *Replica) noteReport(s *seat, rep *report) {
 	it := r.interval
-	s.firstUse, s.silence = 0, 0
+	s.firstUse, s.silence, s.missing = 0, 0, false
 	if s.opened.IsZero() {
 		s.opened = r.now
 	}
@@ -152,17 +156,17 @@ func (r *Replica) welcomeBack(s *seat) {
 	if !s.absent {
 		return
 	}
-	if _, err := r.absentees(); s.returns == 0 && !s.suspended || err != nil {
+	if _, err := r.absentees(func(s *seat) bool { return s.absent }); s.returns == 0 && !s.suspended || err != nil {
 		s.absent, s.returns = false, s.returns+1
 		r.event(protocol.Event{Kind: protocol.Returned, Party: pool.Agent(s.region)})
 	}
 }
 
-// absentees lists the regions that this replica, as leader, would leave out,
-// and says why if the pool cannot go on without them.
-func (r *Replica) absentees() (regions []int, err error) {
+// absentees lists the regions that are barred or out, and says why if the pool
+// cannot go on without them.
+func (r *Replica) absentees(out func(*seat) bool) (regions []int, err error) {
 	for _, s := range r.interval.seats {
-		if s.absent || r.isBarred(s) {
+		if out(s) || r.isBarred(s) {
 			regions = append(regions, s.region)
 			if part := r.heldPart(s.region); err == nil && (part == nil || r.standIns[part.StandIn] == nil) {
 				err = fmt.Errorf("region %d is absent, and there is no earlier dispatch to hold it at", s.region)
@@ -207,6 +211,10 @@ func (r *Replica) takeAttendance() {
 	for _, s := range it.seats {
 		s.silence = r.silence(s, final)
 		s.lapsed = s.lapsed || s.silence >= patience*protocol.WitnessPercent/100
+		if headStart := patience * protocol.HeadStartPercent / 100; s.newest() == nil {
+			s.doubted = s.doubted || s.silence >= headStart*protocol.WitnessPercent/100
+			s.missing = s.silence >= headStart
+		}
 		if !s.absent && s.silence >= patience {
 			s.absent = true
 			r.event(protocol.Event{Kind: protocol.Absent, Party: pool.Agent(s.region)})
@@ -228,7 +236,7 @@ func (r *Replica) awaitedFinal() *round {
 func (r *Replica) silence(s *seat, final *round) (silence time.Duration) {
 	it := r.interval
 	if final != nil && !final.body.Absent(s.position) {
-		if final.approved[s.position] {
+		if final.approved[s.position] || final.untraced && final.showing.has(s.position) {
 			return 0
 		}
 		silence = r.since(final.approvedAt)

@@ -30,10 +30,11 @@ const (
 )
 
 // show notes an outcome that has been checked to be settled. It is kept, since
-// whoever showed it may be the only one who has its receipts.
+// whoever showed it may be the only one who has its receipts. Its parts are not,
+// for that check did not cover them, and they would go into the ledger.
 func (r *Replica) show(o *protocol.Outcome) {
 	if o.Last() > r.shown.Last() {
-		r.shown = o
+		r.shown = o.Summary()
 	}
 }
 
@@ -76,7 +77,9 @@ func (r *Replica) fetch(f *protocol.Fetch) {
 		return
 	}
 	r.turn++
-	r.out.Post(peers[(r.turn+int(r.random()%2))%len(peers)].party, f)
+	p := peers[(r.turn+int(r.random()%2))%len(peers)]
+	p.fetched = true
+	r.out.Post(p.party, f)
 }
 
 func (r *Replica) onFetch(p *peer, f *protocol.Fetch) {
@@ -120,9 +123,10 @@ func readHistory(history History, f *protocol.Fetch) (records *protocol.Records,
 // onRecords has a batch checked by several jobs at once, since signatures are
 // most of the cost of catching up. It uses the records up to the first bad one.
 func (r *Replica) onRecords(p *peer, m *protocol.Records) {
-	if r.checking > 0 {
-		return
+	if r.checking > 0 || !p.fetched {
+		return // or a liar could keep the jobs busy, and honest batches out
 	}
+	p.fetched = false
 	whole, errs := r.pool, make([]error, len(m.Records))
 	finish := func() {
 		if r.checking--; r.checking > 0 {

@@ -41,6 +41,10 @@ func TestNothingFromAForgedRecordOnIsAppended(t *testing.T) {
 			t.Fatal(err)
 		}
 		now, appended := time.Now(), 0
+		r.Receive(now, pool.Replica(2), &protocol.Status{Settled: count})
+		r.Step(now)
+		// Were the unasked batch checked, it would keep the other out.
+		r.Receive(now, pool.Replica(3), &protocol.Records{Records: batch.Records[count-1:]})
 		r.Receive(now, pool.Replica(2), batch)
 		for _, job := range slices.Backward(r.Step(now).Jobs) {
 			job()()

@@ -63,16 +63,20 @@ func (r *Replica) heeds(p *peer, m *raftlog.Message) bool {
 		return false
 	case m.Kind == raftlog.FromLeader:
 		return m.Term < term || r.elected(p.party.ID, m.Term)
-	case m.Term > term+protocol.MaxTermJump:
-		// An honest peer that a liar has led that far is met in steps.
-		if r.mayRaiseTerm(p) {
-			r.log.Skip(protocol.MaxTermJump / 2)
-		}
+	case m.Term > r.highestTerm(term):
 		return false
 	case m.Kind == raftlog.FromCandidate && r.leader != 0:
 		return false
 	}
 	return m.Term <= term || !m.Binding || r.mayRaiseTerm(p)
+}
+
+// highestTerm is as far as one peer's word can take a replica from a term, so
+// that a liar cannot use up the terms. The bound follows the clock, which makes
+// it nearly the same for all: if it followed only a replica's own term, a liar
+// could lead one replica away faster than the others were allowed to follow.
+func (r *Replica) highestTerm(from uint64) uint64 {
+	return max(from+protocol.MaxTermJump, uint64(max(r.now.Unix(), 0))*protocol.TermsPerSecond)
 }
 
 // mayRaiseTerm limits how often one peer's word takes this replica to a new term.

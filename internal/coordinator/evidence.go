@@ -122,19 +122,21 @@ func (r *Replica) fileIncident(in protocol.Incident, recorded uint64) bool {
 	return true
 }
 
-// recordIncidents returns the incidents for a ledger record: those that came
-// with it from a peer, and those that this replica has not recorded yet.
-func (r *Replica) recordIncidents(fetched []protocol.Incident, interval uint64) []protocol.Incident {
+// recordIncidents returns the incidents for a ledger record: those that this
+// replica has not recorded yet, counting any that came with it from a peer. A
+// record that outgrew the ledger would stop the pool, so some may have to wait.
+func (r *Replica) recordIncidents(fetched []protocol.Incident, interval uint64) (incidents []protocol.Incident) {
 	for _, in := range fetched {
-		r.fileIncident(in, interval)
+		r.fileIncident(in, 0)
 	}
+	size := 0
 	for _, f := range r.cases {
-		if _, when, _ := f.Proof.When(); f.recorded == 0 && when <= interval {
-			fetched = append(fetched, f.Incident)
+		if _, when, _ := f.Proof.When(); f.recorded == 0 && when <= interval && size < protocol.FetchBytes {
+			incidents, size = append(incidents, f.Incident), size+len(wire.Encode(f.Proof))
 			r.fileIncident(f.Incident, interval)
 		}
 	}
-	return fetched
+	return incidents
 }
 
 // sendProofs gives a peer those against barred parties that it does not list.

@@ -48,6 +48,7 @@ type seat struct {
 	badShares int
 
 	nonce     *musig.PublicNonce // the newest that it offered, unless seen used
+	approval  *protocol.Share    // its newest, to pass on
 	sealShare *protocol.SealShare
 	spoiled   bool // one of its seal shares was bad
 	holdsOut  bool // the seal is waiting for it
@@ -63,6 +64,9 @@ type round struct {
 	body    *protocol.Round // nil if the replica has only been shown the header
 	checked bool            // this replica computed the body, or found it right
 	cut     func(position int) protocol.Message
+	// untraced says that the check of a final round lacked the update behind it,
+	// so an agent that declines it may have good reason.
+	untraced bool
 
 	showing         roll // who has shown the header
 	shares          map[int]bls.Share

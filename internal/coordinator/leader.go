@@ -30,6 +30,7 @@ type leading struct {
 	finalAfter uint32 // only a later round may become the dispatch
 	proposed   protocol.Hash
 	attempt    *attempt
+	asking     asking
 }
 
 func (l *leading) heard(rep *report, reborn bool) {
@@ -54,7 +55,7 @@ func (r *Replica) lead() {
 	if it.open && r.age() >= r.giveUp() || it.refusal != nil {
 		r.proposeRefusal()
 	}
-	if it.proposal != nil {
+	if r.askAround(); it.proposal != nil {
 		r.driveSeal()
 		return
 	}
@@ -67,7 +68,7 @@ func (r *Replica) lead() {
 		}
 		return
 	}
-	absent, err := r.absentees()
+	absent, err := r.absentees(func(s *seat) bool { return s.absent || s.missing })
 	if err != nil {
 		l.obstacle = err.Error()
 		return
@@ -177,7 +178,11 @@ func (r *Replica) nextRound() {
 		return
 	}
 	if number, ok := l.progress.Converged(func(n uint32) bool { return n > l.finalAfter && r.closingRound(n) != nil }); ok {
-		r.issueFinal(r.closingRound(number))
+		if slices.ContainsFunc(it.seats, func(s *seat) bool { return s.missing && !s.absent && !r.isBarred(s) }) {
+			l.news = true // that region may still come
+		} else {
+			r.issueFinal(r.closingRound(number))
+		}
 		return
 	}
 	if !l.started {

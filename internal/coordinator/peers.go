@@ -22,11 +22,15 @@ type peer struct {
 	vote  *protocol.Outcome // the last that it signed for
 	asked map[protocol.Hash]bool
 
+	need      *protocol.Need // its newest requests, not yet answered
+	challenge *protocol.Challenge
+
 	answer  *answer // to this start's challenge
+	fetched bool    // it has been asked for history, and has not sent any since
 	serving bool    // a job is reading history for it
 
-	shunnedUntil, standAt, disruptAt, helpAt time.Duration
-	echoed                                   uint64
+	shunnedUntil, standAt, disruptAt, helpAt, answerAt, relayAt time.Duration
+	echoed                                                      uint64
 }
 
 // gossip is a replica's side of the statuses that replicas exchange.
@@ -98,6 +102,23 @@ func (r *Replica) onStatus(p *peer, s *protocol.Status) {
 		} else {
 			r.sendProofs(p)
 		}
+	}
+}
+
+// answerPeers meets each peer's newest requests. They are a few bytes and their
+// answers may be megabytes, so a liar could otherwise keep this replica busy.
+func (r *Replica) answerPeers() {
+	for _, p := range r.peers {
+		if p == nil || p.need == nil && p.challenge == nil || !r.every(&p.answerAt, protocol.AnswerEvery) {
+			continue
+		}
+		if p.need != nil {
+			r.lend(p, p.need)
+		}
+		if p.challenge != nil {
+			r.meet(p, p.challenge)
+		}
+		p.need, p.challenge = nil, nil
 	}
 }
 

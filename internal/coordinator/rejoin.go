@@ -36,6 +36,10 @@ type answer struct {
 
 func (r *Replica) onChallenge(p *peer, c *protocol.Challenge) {
 	p.status.Resolved, p.status.Wavering = false, 0 // it may have forgotten both
+	p.challenge = c
+}
+
+func (r *Replica) meet(p *peer, c *protocol.Challenge) {
 	r.out.Post(p.party, &protocol.Answer{
 		Nonce: c.Nonce, HeldBack: r.heldBack, Founded: r.founded, Leads: r.leads(),
 		Log: wire.Encode(r.log.State()), Latest: r.latest.Summary(), Vote: r.vote,
@@ -59,11 +63,13 @@ func (r *Replica) onAnswer(p *peer, m *protocol.Answer) error {
 	if m.Latest != nil && m.Latest.VerifySummary(r.pool) != nil || m.Vote != nil && m.Vote.VerifySignatures(r.pool) != nil {
 		return nil // perhaps an amendment is on its way; it will be asked again
 	}
+	if m.Vote != nil {
+		if err := r.onVote(p, m.Vote); err != nil {
+			return err
+		}
+	}
 	p.answer = a
 	r.show(m.Latest)
-	if m.Vote != nil {
-		return r.onVote(p, m.Vote)
-	}
 	return nil
 }
 
@@ -131,15 +137,12 @@ func (r *Replica) adoptLog() {
 			logs = append(logs, &p.answer.log)
 		}
 	}
-	// Terms grow by one for each election, so one far beyond the rest is a lie,
-	// and would leave this replica where the others refuse to follow.
-	const implausible = protocol.MaxTermJump / 2
 	best, term, lowest := own, own.Term, own.Term
 	if len(logs) > 0 {
 		lowest = max(lowest, slices.MinFunc(logs, func(a, b *raftlog.State) int { return int(a.Term) - int(b.Term) }).Term)
 	}
 	for _, log := range logs {
-		if log.Term < lowest+implausible {
+		if log.Term <= r.highestTerm(lowest) {
 			if term = max(term, log.Term); log.Ahead(&best) {
 				best = *log
 			}

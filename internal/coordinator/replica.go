@@ -16,6 +16,7 @@
 // What goes wrong:
 //
 //	attendance.go  who is late, and who is absent
+//	relay.go       answers that reach the leader by way of a witness
 //	evidence.go    proofs, and barring
 //	election.go    who leads, and deposing them
 //	rejoin.go      starting with a disk that may be old
@@ -211,7 +212,11 @@ func (r *Replica) fromReplica(p *peer, m protocol.Message) error {
 	case *protocol.Certificate:
 		return r.onCertificate(m)
 	case *protocol.Need:
-		r.onNeed(p, m)
+		p.need = m
+	case *protocol.Lack:
+		r.onLack(p, m)
+	case *protocol.Relay:
+		return r.onRelay(p, m)
 	case *protocol.Materials:
 		return r.onMaterials(p, m)
 	case *protocol.Outcome:
@@ -233,6 +238,7 @@ func (r *Replica) Step(now time.Time) Output {
 	r.setTime(now)
 	r.catchUp()
 	r.rejoin()
+	r.answerPeers()
 	r.takeAttendance()
 	if r.active() {
 		r.elect()

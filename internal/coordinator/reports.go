@@ -98,7 +98,9 @@ func (r *Replica) admit(m *protocol.Report, e *protocol.Equivalent) (*report, er
 	}
 	s := it.seat(m.Region)
 	if other := s.reportsRound[m.Round]; other != nil && m.Contradicts(other.Report) {
-		r.convict(protocol.ProveDoubleReport(other.Report, m))
+		if proof := protocol.ProveDoubleReport(other.Report, m); proof.Verify(r.pool) == nil { // unless too large
+			r.convict(proof)
+		}
 	}
 	if err := m.Fits(it.roster, e); err != nil {
 		return nil, err
@@ -195,8 +197,8 @@ func (r *Replica) lookUp(inputs protocol.Inputs) (p problem, missing []protocol.
 	return p, missing
 }
 
-// onNeed lends a peer the reports and stand-ins that it lacks.
-func (r *Replica) onNeed(p *peer, need *protocol.Need) {
+// lend sends a peer the reports and stand-ins that it lacks.
+func (r *Replica) lend(p *peer, need *protocol.Need) {
 	var m protocol.Materials
 	asked := map[protocol.Hash]bool{}
 	for _, digest := range need.Digests[:min(len(need.Digests), len(r.interval.seats))] {

@@ -121,6 +121,7 @@ func (r *Replica) onShare(s *seat, m *protocol.Share) error {
 			}
 			s.nonce = &m.Nonce
 		}
+		s.approval = m
 		r.noteApproval(s, rd)
 	}
 	return nil

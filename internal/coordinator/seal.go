@@ -44,7 +44,9 @@ type attempt struct {
 func (r *Replica) propose(digest protocol.Hash, e *protocol.Entry) {
 	if l := r.interval.leading; l.proposed != digest {
 		l.proposed = digest
-		r.trouble(r.log.Propose(wire.Encode(e)))
+		data := wire.Encode(e)
+		r.interval.entries = append(r.interval.entries, r.checkEntry(data, e)) // spares decoding it again
+		r.trouble(r.log.Propose(data))
 		r.readLog()
 		if e.Round != nil && r.interval.proposal != nil {
 			r.driveSeal()
@@ -105,17 +107,20 @@ func entryInterval(e *protocol.Entry) uint64 {
 }
 
 func (r *Replica) parseEntry(data []byte) parsedEntry {
-	it := r.interval
-	for _, p := range it.entries {
+	for _, p := range r.interval.entries {
 		if bytes.Equal(p.data, data) {
 			return p
 		}
 	}
-	p := parsedEntry{data: data, entry: new(protocol.Entry)}
-	if wire.Decode(data, p.entry) != nil {
-		p.entry = nil
-		return p
+	e := new(protocol.Entry)
+	if wire.Decode(data, e) != nil {
+		return parsedEntry{data: data}
 	}
+	return r.checkEntry(data, e)
+}
+
+func (r *Replica) checkEntry(data []byte, e *protocol.Entry) parsedEntry {
+	it, p := r.interval, parsedEntry{data: data, entry: e}
 	body, c := p.entry.Round, p.entry.Certificate
 	if _, previous := r.latest.InForce(); body == nil || !body.Header.Final || body.Header != c.Header ||
 		c.Header.Interval != it.number || c.Header.Previous != previous {

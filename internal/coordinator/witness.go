@@ -178,9 +178,13 @@ func (r *Replica) check(leader *peer, w *witnessing) {
 		return
 	}
 	r.solving, w.checked = true, true
-	solver, whole, last := r.solver, r.pool, r.inForceHead()
+	solver, whole, last, closing := r.solver, r.pool, r.inForceHead(), it.answered(p)
+	rd.untraced = closing == nil
 	r.out.Jobs = append(r.out.Jobs, func() func() {
 		proof, err := judge(solver, whole, it.roster, last, body, p)
+		if err == nil && body.Header.Final {
+			err = body.CheckResults(p.materials, closing)
+		}
 		return func() {
 			r.solving, rd.checked = false, err == nil
 			switch {
@@ -193,6 +197,17 @@ func (r *Replica) check(leader *peer, w *witnessing) {
 			}
 		}
 	})
+}
+
+// answered is the round that the first of some reports answers, or nil if the
+// replica does not hold its content.
+func (it *interval) answered(p problem) *protocol.Round {
+	if reports := p.materials.Reports; len(reports) > 0 {
+		if rd := it.round(reports[0].Answers); rd != nil {
+			return rd.body
+		}
+	}
+	return nil
 }
 
 // judge checks a round's content. Between what it accepts and what it can prove
@@ -233,7 +248,7 @@ func (r *Replica) agreeOnAbsent(rd *round) (bool, error) {
 			s.callers = map[int]bool{}
 		}
 		s.callers[rd.header.Leader], absent = true, absent+1
-		if barred || s.lapsed || len(s.callers) >= it.roster.Majority() {
+		if barred || s.lapsed || s.doubted && !rd.header.Final || len(s.callers) >= it.roster.Majority() {
 			continue
 		}
 		if agreed = false; s.silence == 0 && s.newest() != nil && r.since(rd.seen) > protocol.InFlight {

@@ -13,15 +13,16 @@ import (
 )
 
 // kinds is how many kinds of message there are.
-const kinds = 25
+const kinds = 27
 
 // realFrames returns a few frames of each kind, from a pool that suffers a lie,
-// an empty disk, an absent region and an infeasible interval.
+// a slow link, an empty disk, an absent region and an infeasible interval.
 func realFrames(tb testing.TB) (*pool.Pool, [][]byte) {
 	s := sim.Calm(1)
 	s.Regions, s.Intervals, s.Twists = 4, 4, map[uint64]sim.Twist{4: sim.Shortage}
 	s.Faults = []sim.Fault{
 		{Whom: sim.Leader, What: sim.Drill(workload.Skew, 1, 2)},
+		{At: sim.Moment{Interval: 2}, Whom: sim.Agents(1), For: 2 * time.Second, What: sim.Slow(sim.ToLeader, time.Second)},
 		{At: sim.Moment{Interval: 3}, Whom: sim.Agents(0), For: 7 * time.Second, What: sim.Cut(sim.Both)},
 		{At: sim.Moment{Interval: 4}, Whom: sim.Replicas(1), For: time.Second, What: sim.Crash(sim.Killed, sim.EmptyDisk)},
 	}

@@ -9,6 +9,9 @@ const (
 	// MaxAgentFrameBytes bounds what an agent sends. A report holds a matrix
 	// over the region's boundary, and a stand-in a row for each of its lines.
 	MaxAgentFrameBytes = 32 << 20
+	// MaxProofBytes bounds a proof. A liar chooses the size of its own lie, and
+	// a record with the proofs that excuse a minority must still fit a frame.
+	MaxProofBytes = 48 << 20
 	// MaxReasonBytes bounds the text of a refusal.
 	MaxReasonBytes = 1024
 	// MaxRounds is the most rounds that a leader runs for one interval.
@@ -26,9 +29,14 @@ const (
 	// MaxFinalTries is how often a leader goes back to the rounds because an
 	// agent declined the dispatch. After that, declining counts as silence.
 	MaxFinalTries = 3
-	// MaxTermJump is how far past its own a Raft term may lie for a replica to
-	// adopt it on the word of one other, so that a liar cannot use up terms.
-	MaxTermJump = 1 << 12
+	// A replica adopts a Raft term on the word of one other if it is at most
+	// TermsPerSecond times the Unix time, or at most MaxTermJump past its own.
+	// Such jumps come twice a second at most, so the clock outruns them.
+	TermsPerSecond = 64
+	MaxTermJump    = 8
+	// MaxShownPerSecond is how many headers of one replica an agent shows the
+	// others without signing them.
+	MaxShownPerSecond = 32
 	// HeadersKept is how many headers of each replica a party remembers, to
 	// compare with those that turn up late.
 	HeadersKept = 4096
@@ -52,6 +60,10 @@ const (
 	// that is always nearly that late cannot run out the deadline.
 	LatePatience = 3 * time.Second
 	LateAfter    = 20 * time.Second
+	// HeadStartPercent is the part of its patience after which a leader begins
+	// the rounds without a region that has not opened the interval, so that the
+	// dispatch is ready if the region does turn out to be absent.
+	HeadStartPercent = 55
 	// WitnessPercent is the part of the leader's patience after which a
 	// witness agrees, so that it has made up its mind when it is asked.
 	WitnessPercent = 80
@@ -70,6 +82,10 @@ const (
 	InFlight = 150 * time.Millisecond
 	// Retry is how often a replica repeats itself to other replicas.
 	Retry = 250 * time.Millisecond
+	// AskAgain is how often a leader asks witnesses for answers that it lacks.
+	AskAgain = 50 * time.Millisecond
+	// AnswerEvery is how often a replica meets one peer's requests.
+	AnswerEvery = 20 * time.Millisecond
 
 	// Heartbeat is how often replicas send their Status.
 	Heartbeat = 100 * time.Millisecond

@@ -57,6 +57,8 @@ var kinds = []struct {
 	{reflect.TypeFor[Records](), across},
 	{reflect.TypeFor[Challenge](), across},
 	{reflect.TypeFor[Answer](), across},
+	{reflect.TypeFor[Lack](), across},
+	{reflect.TypeFor[Relay](), across},
 }
 
 // Name is the name of a message's type, for logs and records.

@@ -222,8 +222,8 @@ func (o *Outcome) verifyRefusal(p *pool.Pool, r *pool.Roster) error {
 		return errors.New("the refusal's intervals are out of order")
 	}
 	for i, proof := range o.Excused {
-		if slices.ContainsFunc(o.Excused[:i], func(q *Proof) bool { return q.Accused() == proof.Accused() }) {
-			return fmt.Errorf("%s is excused twice", proof.Accused())
+		if !proof.Accused().IsReplica() || slices.ContainsFunc(o.Excused[:i], func(q *Proof) bool { return q.Accused() == proof.Accused() }) {
+			return fmt.Errorf("%s is excused twice, or owes no receipt", proof.Accused())
 		}
 		if err := proof.Verify(p); err != nil {
 			return err

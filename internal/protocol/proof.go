@@ -116,6 +116,9 @@ func (p *Proof) Verify(of *pool.Pool) error {
 		return err
 	}
 	return r.Once(p.Digest(), func() error {
+		if len(wire.Encode(p)) > MaxProofBytes {
+			return errors.New("the proof is too large to keep")
+		}
 		switch p.Offence {
 		case Equivocation:
 			return p.verifyEquivocation(r)

@@ -55,6 +55,36 @@ type Need struct {
 	Digests []Hash
 }
 
+// A Lack asks the witnesses for agents' answers that have not reached the
+// leader. They send reports as Materials, and the rest as a Relay.
+type Lack struct {
+	Interval uint64
+	Want     Want
+	Round    uint32 // that the reports or approvals must answer
+	Regions  []int  // sorted
+}
+
+// A Want is a kind of answer.
+type Want uint8
+
+const (
+	WantReports Want = iota
+	WantApprovals
+	WantSealShares
+)
+
+// A Relay passes on answers that agents sent to a witness.
+type Relay struct {
+	Answers []Relayed
+}
+
+// Relayed is one agent's approval of the final round, or its share of the seal.
+type Relayed struct {
+	Region    int
+	Approval  *Share
+	SealShare *SealShare
+}
+
 // A Fetch asks for history from an interval on. The answer is a Records.
 type Fetch struct {
 	From   uint64
@@ -115,6 +145,21 @@ func (e *Entry) Code(c *wire.Coder) {
 }
 
 func (n *Need) Code(c *wire.Coder) { wire.List(c, &n.Digests, maxBlobs) }
+
+func (l *Lack) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Interval)
+	wire.Uint(c, &l.Want)
+	wire.Uint(c, &l.Round)
+	wire.Each(c, &l.Regions, pool.MaxAgents, wire.Uint[int])
+}
+
+func (r *Relay) Code(c *wire.Coder) { wire.List(c, &r.Answers, pool.MaxAgents) }
+
+func (r *Relayed) Code(c *wire.Coder) {
+	wire.Uint(c, &r.Region)
+	wire.Optional(c, &r.Approval)
+	wire.Optional(c, &r.SealShare)
+}
 
 func (f *Fetch) Code(c *wire.Coder) {
 	wire.Uint(c, &f.From)

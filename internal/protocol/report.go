@@ -102,7 +102,7 @@ func (rep *Report) Verify(r *pool.Roster) error {
 	}
 	if res := rep.Result; res != nil {
 		rep.part = rep.Part()
-		if err := errors.Join(rep.part.checkTerritory(r), res.StandIn.Validate(), rep.part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
+		if err := errors.Join(rep.part.checkTerritory(r), res.Validate(), res.StandIn.Validate(), rep.part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
 			return err
 		}
 	}
@@ -111,7 +111,8 @@ func (rep *Report) Verify(r *pool.Roster) error {
 }
 
 // Fits checks the report's values against the equivalent that it names, and
-// that against the roster. What passes is safe to hand to the optimiser.
+// that against the roster. What passes is safe to hand to the optimiser, and no
+// larger than an honest report of that territory could be.
 func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := e.Verify(); err != nil {
 		return err
@@ -121,7 +122,21 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
 		return errors.New("the region's ties or buses are not those of the roster")
 	}
+	if !ownLines(territory, rep.Values.Watched) {
+		return errors.New("the report watches lines that are not the region's")
+	}
+	if res := rep.Result; res != nil && (!e.Network.Describes(&res.Boundary, &res.StandIn) ||
+		!ownLines(territory, res.StandIn.Guards) || len(res.Boundary.Binding) > len(territory.Lines)) {
+		return errors.New("the result is for another network than the report")
+	}
 	return rep.Values.Validate(&e.Network)
+}
+
+func ownLines(t *pool.Territory, limits []admm.Limit) bool {
+	return len(limits) <= len(t.Lines) && !slices.ContainsFunc(limits, func(l admm.Limit) bool {
+		_, own := slices.BinarySearch(t.Lines, l.Branch)
+		return !own
+	})
 }
 
 func (rep *Report) codeSigned(c *wire.Coder) {

@@ -110,14 +110,6 @@ func (l *Log) Tick() error {
 // Forget lets a follower vote for another leader at once.
 func (l *Log) Forget() error { return l.run(func() { _ = l.node.ForgetLeader() }) }
 
-// Skip moves on by some terms, as a follower that has not voted.
-func (l *Log) Skip(terms uint64) {
-	if s := l.state; s.Term+terms <= maxTerm {
-		s.Term, s.Vote = s.Term+terms, 0
-		l.Replace(s)
-	}
-}
-
 // Campaign sounds out the others, and stands for election if enough agree.
 func (l *Log) Campaign() error { return l.run(func() { _ = l.node.Campaign() }) }
 

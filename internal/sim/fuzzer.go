@@ -40,7 +40,7 @@ var blanks = []protocol.Message{
 	new(protocol.Standing), new(protocol.View), new(protocol.Equivalent), new(protocol.Report), new(protocol.Update),
 	new(protocol.Final), new(protocol.Round), new(protocol.Share), new(protocol.Countersignature), new(protocol.Certificate),
 	new(protocol.SealRequest), new(protocol.SealShare), new(protocol.Pledge), new(protocol.Outcome), new(protocol.Notice),
-	new(protocol.Proof), new(protocol.Amendments), new(protocol.Status), new(protocol.Raft), new(protocol.Need),
+	new(protocol.Proof), new(protocol.Amendments), new(protocol.Status), new(protocol.Raft), new(protocol.Need), new(protocol.Lack), new(protocol.Relay),
 	new(protocol.Materials), new(protocol.Fetch), new(protocol.Records), new(protocol.Challenge), new(protocol.Answer),
 }
 

@@ -159,6 +159,8 @@ const (
 	Outbound Way = "outbound"
 	// Patchy hits each of the node's links, each way, with even odds.
 	Patchy Way = "patchy"
+	// ToLeader hits only what the node sends to whoever leads at the start.
+	ToLeader Way = "to the leader"
 )
 
 // Cut lets no frame through, and keeps the links open.
@@ -181,6 +183,11 @@ func storm(name string, way Way, model weather) Harm {
 		for _, peer := range w.peers(n) {
 			inbound[peer.party] = way == Both || way == Inbound || way == Patchy && w.chance(0.5)
 			outbound[peer.party] = way == Both || way == Outbound || way == Patchy && w.chance(0.5)
+		}
+		if way == ToLeader {
+			for _, leader := range Leader(w, nil) {
+				outbound[leader.party] = true
+			}
 		}
 		c.hits = func(from, to pool.Party) bool {
 			return from == n.party && outbound[to] || to == n.party && inbound[from]

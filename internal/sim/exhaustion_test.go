@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// Simulated links and processors have no limits, so most of these tests count
+// the work that an attacker draws from honest parties.
+
+// Replicas read only so many frames a second from an agent. If a liar could make
+// it send more, its reports would queue behind them and its region be absent.
+func TestReplicaCannotMakeAnAgentFloodTheOthers(t *testing.T) {
+	const decoysEach = 100
+	victim, liar := pool.Agent(1), pool.Replica(3)
+	reflector := treachery("reflected headers", pool.ReplicaRole, func(t traitor) plot {
+		number := uint32(protocol.MaxRounds)
+		return func(p packet) []packet {
+			packets := []packet{p}
+			if round, ok := p.Message.(*protocol.Round); ok && p.To == t.party {
+				for range decoysEach {
+					number++
+					h := protocol.Header{Roster: round.Header.Roster, Interval: round.Header.Interval, Round: number, Leader: liar.ID}
+					h.Sign(t.secret(h.Roster))
+					packets = append(packets, packet{From: liar, To: victim, Message: &protocol.Update{Header: h}})
+				}
+			}
+			return packets
+		}
+	})
+	s, reflected := punctual(Fault{Whom: Replicas(liar.ID), What: reflector}), 0
+	s.Intervals, s.Tap = 1, func(from, to pool.Party, frame []byte) {
+		if m, _ := protocol.Decode(frame, from.Role, to.Role); from == victim && to == pool.Replica(1) {
+			if share, ok := m.(*protocol.Share); ok && share.Header.Leader == liar.ID {
+				reflected++
+			}
+		}
+	}
+	if play(t, s, allSaved); reflected == 0 || reflected > 2*decoysEach {
+		t.Errorf("the agent passed on %d of the liar's headers", reflected)
+	}
+}
+
+func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
+	liar, asked, answered := pool.Replica(3), 0, 0
+	beggar := treachery("endless requests", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			packets := []packet{p}
+			if round, ok := p.Message.(*protocol.Round); ok && p.To == t.party {
+				need := &protocol.Need{Digests: []protocol.Hash{round.Inputs[0].Digest}}
+				for range 100 {
+					packets, asked = append(packets, t.to(t.w.replicas, need, &protocol.Challenge{})...), asked+4
+				}
+			}
+			return packets
+		}
+	})
+	s := punctual(Fault{At: Moment{Interval: 1}, Whom: Replicas(liar.ID), What: beggar})
+	s.Tap = func(_, to pool.Party, frame []byte) {
+		if name := protocol.PeekName(frame); to == liar && (name == "Materials" || name == "Answer") {
+			answered++
+		}
+	}
+	if play(t, s, allSaved); answered == 0 || answered > asked/10 {
+		t.Errorf("%d requests drew %d answers", asked, answered)
+	}
+}
+
+// The liar takes one replica as far ahead in terms as it will go, again and
+// again, and takes no other part in elections.
+func TestLiarCannotDriveTheHonestReplicasTermsApart(t *testing.T) {
+	for _, longest := range []uint64{1, 1 << 4, 1 << 12, 1 << 38} {
+		s := punctual(Fault{At: Moment{Interval: 1, Message: "Round"}, Whom: Replicas(3), What: pumpedTerms(longest)})
+		s.Punctual, s.Intervals = false, 4
+		play(t, s, allSaved)
+	}
+}
+
+func pumpedTerms(longest uint64) Harm {
+	return treachery("pumped terms", pool.ReplicaRole, func(t traitor) plot {
+		t.w.denials = true
+		return func(p packet) []packet {
+			if _, raft := p.Message.(*protocol.Raft); raft {
+				return nil
+			}
+			packets := []packet{p}
+			status, ok := p.Message.(*protocol.Status)
+			for jump := longest; ok && p.From == pool.Replica(1) && jump > 0; jump /= 2 {
+				m := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(t.party.ID)), To: new(uint64(1)), Term: new(status.Term + jump)}
+				packets = append(packets, packet{From: t.party, To: p.From, Message: &protocol.Raft{Data: must(proto.Marshal(m))}})
+			}
+			return packets
+		}
+	})
+}
