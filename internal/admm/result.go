@@ -71,6 +71,31 @@ func (b *Boundary) Validate() error {
 	return nil
 }
 
+// Validate checks a result from a sender who may be hostile, as far as that can
+// be done without the region's data: what it publishes for its boundary buses,
+// ties and binding lines must be what it shows its neighbours.
+func (r *Result) Validate() error {
+	b, prices := &r.Boundary, r.Outputs.Prices
+	if err := errors.Join(r.Outputs.Validate(), b.Validate()); err != nil {
+		return err
+	}
+	ok := slices.Equal(r.Outputs.Constraints, b.Constraints())
+	for i, bus := range b.Buses {
+		at, found := slices.BinarySearchFunc(prices, bus, func(p Price, bus int) int { return p.Bus - bus })
+		ok = ok && found && within(1.5*step, prices[at].LMP-b.Prices[i])
+	}
+	if !ok {
+		return errors.New("the published prices or constraints are not those of the boundary values")
+	}
+	return nil
+}
+
+// Describes reports whether the boundary values and the stand-in are both for
+// the network of this equivalent.
+func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
+	return b.isOf(e) && b.isOf(&s.Equivalent) && slices.Equal(e.Links, s.Equivalent.Links)
+}
+
 // Matches reports whether b repeats the equivalent and slice that it came from.
 // A region that misstates its boundary makes its neighbours' checks fail, and
 // this tells whose fault that is.

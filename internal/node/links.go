@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -115,7 +116,10 @@ func (ls *links) send(envelopes []protocol.Envelope) {
 			frame = protocol.Encode(e.Message)
 			ls.frames[e.Message] = frame
 		}
-		if l.Send(frame) {
+		// The peer would close the link on a frame that is too large, each time.
+		if len(frame) > limitsFrom(ls.self.Role, e.To.Role).MaxFrameBytes {
+			ls.log.complain("not sent", e.To, fmt.Errorf("a %s of %d bytes is too large", protocol.Name(e.Message), len(frame)))
+		} else if l.Send(frame) {
 			ls.sent.add(frame)
 		}
 	}

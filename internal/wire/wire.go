@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 )
 
 // A Value lists its fields to a Coder. While encoding, Code must not modify
@@ -26,7 +27,17 @@ type Coder struct {
 	buf      []byte
 	decoding bool
 	err      error
+	// room is how much memory the lists being decoded may still take. An entry
+	// of one byte can fill dozens, so the data's length alone is a poor bound.
+	room int
 }
+
+// The room for decoding. Real data that is large is mostly floats, whose lists
+// take under three times their length.
+const (
+	roomBytes   = 64 << 20
+	roomPerByte = 3
+)
 
 var errShort = errors.New("the data ends early")
 
@@ -44,7 +55,7 @@ func Append(buf []byte, v Value) []byte {
 // Decode fills v, which must be zero, from all of data. Byte strings in v
 // share memory with data.
 func Decode(data []byte, v Value) error {
-	c := Coder{buf: data, decoding: true}
+	c := Coder{buf: data, decoding: true, room: roomBytes + roomPerByte*len(data)}
 	v.Code(&c)
 	if c.err == nil && len(c.buf) > 0 {
 		return fmt.Errorf("%d bytes follow the last field", len(c.buf))
@@ -72,6 +83,14 @@ func (c *Coder) take(n uint64) ([]byte, bool) {
 	head := c.buf[:n:n]
 	c.buf = c.buf[n:]
 	return head, true
+}
+
+// spend takes some of the room, and reports whether decoding may go on.
+func (c *Coder) spend(bytes int) bool {
+	if c.room -= bytes; c.room < 0 {
+		c.Fail("the data would take too much memory for its length")
+	}
+	return c.err == nil
 }
 
 // Uint codes a non-negative integer as a minimal unsigned LEB128 varint.
@@ -202,7 +221,8 @@ func Each[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
 	if n > limit {
 		c.Fail("a list has %d entries, over the limit of %d", n, limit)
 	}
-	for i := 0; i < n && c.err == nil; i++ {
+	size := int(reflect.TypeFor[T]().Size())
+	for i := 0; i < n && c.spend(size); i++ {
 		var zero T
 		*v = append(*v, zero)
 		code(c, &(*v)[i])
@@ -223,6 +243,7 @@ func List[T any, P Pointer[T]](c *Coder, v *[]T, limit int) {
 // Ref codes the value behind a pointer that is never nil.
 func Ref[T any, P Pointer[T]](c *Coder, v **T) {
 	if c.decoding {
+		c.spend(int(reflect.TypeFor[T]().Size()))
 		*v = new(T)
 	}
 	P(*v).Code(c)
