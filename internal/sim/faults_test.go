@@ -21,6 +21,7 @@ func faulty(faults ...Fault) Scenario {
 }
 
 func TestRoundTakesAtMostTenMessagesAnAgent(t *testing.T) {
+	t.Parallel()
 	perRound := func(regions int) float64 {
 		s := punctual()
 		s.Regions, s.Intervals, s.Settings.MinRounds = regions, 1, 25
@@ -38,6 +39,7 @@ func TestRoundTakesAtMostTenMessagesAnAgent(t *testing.T) {
 }
 
 func TestSlowOrBrieflyGoneAgentIsNotAbsent(t *testing.T) {
+	t.Parallel()
 	for _, f := range []Fault{
 		{What: Slow(Outbound, time.Second)},
 		{What: Cut(Both), For: 2 * time.Second},
@@ -56,6 +58,7 @@ func TestSlowOrBrieflyGoneAgentIsNotAbsent(t *testing.T) {
 }
 
 func TestOneSlowLinkToTheLeaderHoldsUpNoStep(t *testing.T) {
+	t.Parallel()
 	const late = 2 * time.Second
 	clean := play(t, punctual()).Intervals[2].Took()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(ToLeader, late)}), allSaved)
@@ -65,6 +68,7 @@ func TestOneSlowLinkToTheLeaderHoldsUpNoStep(t *testing.T) {
 }
 
 func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
+	t.Parallel()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))
 	it := r.Intervals[2]
 	if !it.Outcome.Saved() || len(it.Outcome.Head.Absent) != 1 {
@@ -76,6 +80,7 @@ func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
 }
 
 func TestLeaderThatDiesAtAnyStepCostsUnderTwoSeconds(t *testing.T) {
+	t.Parallel()
 	clean := play(t, faulty()).Intervals[2].Took()
 	for _, message := range []string{"Update", "Certificate", "Final", "SealRequest", "Outcome"} {
 		for _, death := range []Death{Killed, InSend} {
@@ -91,6 +96,7 @@ func TestLeaderThatDiesAtAnyStepCostsUnderTwoSeconds(t *testing.T) {
 }
 
 func TestAgentThatDiesWhileSealingCostsOneInterval(t *testing.T) {
+	t.Parallel()
 	s := faulty(Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), What: Crash(Killed, KeptDisk)})
 	s.Intervals = 3
 	r := play(t, s)
@@ -105,6 +111,7 @@ func TestAgentThatDiesWhileSealingCostsOneInterval(t *testing.T) {
 // The others have sealed and cannot pledge, and the missing replica may hold the
 // last share. So the only true answer is "unknown" until one of the two is back.
 func TestAgentThatDiesWhileSealingWithAReplicaDownLeavesTheOutcomeOpen(t *testing.T) {
+	t.Parallel()
 	const outage = 40 * time.Second
 	r := play(t, faulty(
 		Fault{At: Moment{Interval: 2}, Whom: Witness, For: outage, What: Crash(Killed, KeptDisk)},
@@ -115,6 +122,7 @@ func TestAgentThatDiesWhileSealingWithAReplicaDownLeavesTheOutcomeOpen(t *testin
 }
 
 func TestInfeasibleIntervalIsRefusedFastWithAReplicaDown(t *testing.T) {
+	t.Parallel()
 	s := faulty(Fault{At: Moment{Interval: 2}, Whom: Witness, What: Crash(Killed, KeptDisk)})
 	s.Twists = map[uint64]Twist{2: Shortage}
 	second := play(t, s).Intervals[2]
@@ -124,6 +132,7 @@ func TestInfeasibleIntervalIsRefusedFastWithAReplicaDown(t *testing.T) {
 }
 
 func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
+	t.Parallel()
 	for _, message := range []string{"Certificate", "SealShare", "Outcome", "Notice"} {
 		at := Moment{Interval: 2, Message: message, Round: 3}
 		play(t, faulty(Fault{At: at, Whom: Everyone, For: time.Second, What: Crash(PowerLost, KeptDisk)}), allSaved, namesNobody)
@@ -131,6 +140,7 @@ func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
 }
 
 func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
+	t.Parallel()
 	for name, whom := range map[string]Target{"replicas": AllReplicas, "all parties": Everyone} {
 		var rejoinedBefore int
 		wipe := Harm{"wipe", func(w *world, n *node) func() {
@@ -155,6 +165,7 @@ func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
 // A member sends thousands of well-signed mutants of every kind, while a cut keeps
 // the interval open, since its end would clear most of what they pile up.
 func TestFloodDoesNotMakeANodeGrowWithoutBound(t *testing.T) {
+	t.Parallel()
 	for _, flooder := range []Target{Agents(0), Leader} {
 		var sizes []int
 		flood := Harm{"flood of mutants", func(w *world, n *node) func() {
@@ -216,6 +227,7 @@ func weigh(machine any) (bytes int) {
 }
 
 func TestAgentDoesNotSealPastTheDeadlineByItsOwnClock(t *testing.T) {
+	t.Parallel()
 	r := play(t, faulty(Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), For: 2 * time.Second, What: ClockJump(31 * time.Second)}))
 	if took := r.Intervals[2].Took(); took < 2*time.Second {
 		t.Errorf("interval 2 was settled after %v, while that clock was still past the deadline", took)

@@ -27,6 +27,7 @@ func byLeader(round uint32, what Harm) Fault {
 const finalRound = 1000
 
 func TestLieCostsAtMostFourRoundsAndASecond(t *testing.T) {
+	t.Parallel()
 	for _, round := range []int{2, 140} {
 		s := Calm(1)
 		s.Regions, s.Intervals, s.Punctual = 10, 1, true
@@ -53,6 +54,7 @@ func TestLieCostsAtMostFourRoundsAndASecond(t *testing.T) {
 }
 
 func TestDishonestLeader(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		harm  Harm
 		named bool // a proof exists
@@ -73,6 +75,7 @@ func TestDishonestLeader(t *testing.T) {
 }
 
 func TestCollusionWithJustUnderAThirdCertifiesNoLie(t *testing.T) {
+	t.Parallel()
 	s := punctual(byLeader(2, Collusion))
 	s.Regions, s.Replicas = 10, 5
 	if r := play(t, s, allSaved); len(r.Dishonest) != 4 || len(r.Named) != 1 {
@@ -81,6 +84,7 @@ func TestCollusionWithJustUnderAThirdCertifiesNoLie(t *testing.T) {
 }
 
 func TestLieToAnAgentLeftOutOfTheCertificateIsProvenOnceItIsHeard(t *testing.T) {
+	t.Parallel()
 	s := punctual(
 		Fault{Whom: Leader, What: Drill(workload.Equivocate, 2, 3, 0)},
 		Fault{At: Moment{Interval: 2, Message: "Round", Round: 3}, Whom: Agents(0), For: 2 * time.Second, What: Cut(Outbound)})
@@ -89,6 +93,7 @@ func TestLieToAnAgentLeftOutOfTheCertificateIsProvenOnceItIsHeard(t *testing.T) 
 }
 
 func TestAgentIgnoresCounterfeitCertificates(t *testing.T) {
+	t.Parallel()
 	for _, c := range Counterfeits {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -100,6 +105,7 @@ func TestAgentIgnoresCounterfeitCertificates(t *testing.T) {
 }
 
 func TestAgentIgnoresReplayedRounds(t *testing.T) {
+	t.Parallel()
 	for _, round := range []workload.Round{1, 3, workload.Final} { // round 1 replays the interval before
 		play(t, punctual(Fault{Whom: Leader, What: Drill(workload.Replay, 2, round, 0)}), allSaved, namesNobody)
 	}
@@ -107,6 +113,7 @@ func TestAgentIgnoresReplayedRounds(t *testing.T) {
 
 // The other pool has the same members, keys and grid, and differs in a setting.
 func TestNobodyHeedsAnotherPoolOrAStranger(t *testing.T) {
+	t.Parallel()
 	s := punctual()
 	s.Settings.DeadlineMs++
 	other := newWorld(s)
@@ -140,6 +147,7 @@ func hand(w *world, m protocol.Message, senders ...pool.Party) {
 }
 
 func TestWitnessCannotFrameTheLeader(t *testing.T) {
+	t.Parallel()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1}, Whom: Witness, What: Framing}), allSaved, namesNobody)
 	if r.Counts[string(protocol.Rejected)] == 0 || r.Counts[string(protocol.Deposed)] > 0 {
 		t.Errorf("the false proofs should be rejected, and depose nobody: %v", r.Counts)
@@ -147,6 +155,7 @@ func TestWitnessCannotFrameTheLeader(t *testing.T) {
 }
 
 func TestWitnessCannotUseUpTheRoundNumbers(t *testing.T) {
+	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1}, Whom: Witness, What: BurntRounds})
 	s.Intervals, s.Settings.MinRounds = 1, 20
 	r := play(t, s, allSaved)
@@ -156,6 +165,7 @@ func TestWitnessCannotUseUpTheRoundNumbers(t *testing.T) {
 }
 
 func TestFalseLogDoesNotWedgeRaft(t *testing.T) {
+	t.Parallel()
 	campaign(t, 6, func(seed uint64) Scenario {
 		s := Calm(seed)
 		s.Regions, s.Intervals = 4, 3
@@ -168,6 +178,7 @@ func TestFalseLogDoesNotWedgeRaft(t *testing.T) {
 }
 
 func TestDishonestAgentCostsOnlyItsOwnRegion(t *testing.T) {
+	t.Parallel()
 	for _, harm := range []Harm{Decliner, Parrot, Absurd, Flood} {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
@@ -177,6 +188,7 @@ func TestDishonestAgentCostsOnlyItsOwnRegion(t *testing.T) {
 }
 
 func TestAgentThatSpoilsEverySealCannotVetoEveryInterval(t *testing.T) {
+	t.Parallel()
 	for _, harm := range Spoilers {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
@@ -197,6 +209,7 @@ func TestAgentThatSpoilsEverySealCannotVetoEveryInterval(t *testing.T) {
 
 // The victim is first sent a header that seems newer than any that will follow.
 func TestLeaderCannotShutAnAgentOutWithADecoy(t *testing.T) {
+	t.Parallel()
 	for _, message := range []string{"Certificate", "SealRequest"} {
 		s := punctual(Fault{At: Moment{Interval: 2, Message: message, Round: 2}, Whom: Leader, What: Decoy})
 		s.Punctual = false
@@ -205,6 +218,7 @@ func TestLeaderCannotShutAnAgentOutWithADecoy(t *testing.T) {
 }
 
 func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
+	t.Parallel()
 	for kind, names := range map[workload.Kind]func(Scenario, *Result) error{
 		workload.Equivocate: namesTheLiars, workload.DoubleSign: namesTheLiars,
 		workload.Censor: namesNobody, workload.FalseReport: namesNobody, workload.BadShare: namesNobody,
@@ -222,6 +236,7 @@ func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
 // disk. With replica 2 cut off and replica 3 denying all, it wins the same Raft
 // term again, and signs another header for the same round.
 func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
+	t.Parallel()
 	denial := treachery("denial", pool.ReplicaRole, func(tr traitor) plot {
 		return func(p packet) []packet {
 			if answer, ok := p.Message.(*protocol.Answer); ok && p.From == tr.party {

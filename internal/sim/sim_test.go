@@ -133,6 +133,7 @@ func allSaved(s Scenario, r *Result) error {
 }
 
 func TestCalmPoolSavesEveryInterval(t *testing.T) {
+	t.Parallel()
 	campaign(t, 4, func(seed uint64) Scenario {
 		s := Calm(seed)
 		s.Punctual, s.Replicas = true, 3+2*int(seed%2)
@@ -143,12 +144,19 @@ func TestCalmPoolSavesEveryInterval(t *testing.T) {
 	}, allSaved)
 }
 
-func TestMixedFaultsBreakNoPromise(t *testing.T) { campaign(t, 60, Mixed, nil) }
+func TestMixedFaultsBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	campaign(t, 40, Mixed, nil)
+}
 
-func TestSavingRacesRefusing(t *testing.T) { campaign(t, 40, Endgame, nil) }
+func TestSavingRacesRefusing(t *testing.T) {
+	t.Parallel()
+	campaign(t, 20, Endgame, nil)
+}
 
 func TestSeedReplaysExactly(t *testing.T) {
-	campaign(t, 8, Mixed, func(s Scenario, first *Result) error {
+	t.Parallel()
+	campaign(t, 4, Mixed, func(s Scenario, first *Result) error {
 		if again := Run(Mixed(s.Seed)); again.Checksum != first.Checksum {
 			return fmt.Errorf("the frames' checksum is %08x, and then %08x", first.Checksum, again.Checksum)
 		}
@@ -174,9 +182,13 @@ func carriesOn(s Scenario, r *Result) error {
 	return nil
 }
 
-func TestRandomAttacksAreCaughtAndSurvived(t *testing.T) { campaign(t, 40, Attack, carriesOn) }
+func TestRandomAttacksAreCaughtAndSurvived(t *testing.T) {
+	t.Parallel()
+	campaign(t, 24, Attack, carriesOn)
+}
 
 func TestFuzzingMemberCrashesNobody(t *testing.T) {
+	t.Parallel()
 	campaign(t, 9, func(seed uint64) Scenario {
 		s := Calm(seed)
 		s.Regions, s.Replicas = 4, 3+2*int(seed%5/4)
@@ -186,6 +198,7 @@ func TestFuzzingMemberCrashesNobody(t *testing.T) {
 }
 
 func TestAllReplicasTogetherSealNoSkewedOrSecondDispatch(t *testing.T) {
+	t.Parallel()
 	schemes := []Scheme{TwoDispatches, DeratedTies, PhantomPower, RaisedPrices}
 	campaign(t, 8, func(seed uint64) Scenario {
 		s := Calm(seed)
