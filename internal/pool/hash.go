@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"sync"
 
 	"tieline.dev/tieline/internal/wire"
 )
@@ -28,10 +29,15 @@ type BLSSignature [48]byte
 // byte and v's encoding. Every signature in Tieline is over such a digest, so
 // what is signed for one use means nothing in another.
 func Digest(label string, v wire.Value) Hash {
-	buf := append(make([]byte, 0, 512), "tieline/v1/"...)
-	buf = append(append(buf, label...), 0)
-	return sha256.Sum256(wire.Append(buf, v))
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = append(append(append((*buf)[:0], "tieline/v1/"...), label...), 0)
+	*buf = wire.Append(*buf, v)
+	return sha256.Sum256(*buf)
 }
+
+// scratch holds buffers for Digest, which a round calls thousands of times.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 // Fields lets a function that lists some fields stand as a wire.Value.
 type Fields func(c *wire.Coder)

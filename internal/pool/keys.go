@@ -2,6 +2,7 @@ package pool
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"io"
 
@@ -33,7 +34,7 @@ func NewSecret(random io.Reader) (*Secret, error) {
 // SecretFromSeed rebuilds the keys that a key file holds.
 func SecretFromSeed(seed [32]byte) *Secret {
 	derive := func(use string) []byte {
-		h := Digest("key/"+use, (*Hash)(&seed))
+		h := sha256.Sum256(append([]byte("tieline/v1/key/"+use+"\x00"), seed[:]...)) // as Digest, whose buffers are shared
 		return h[:]
 	}
 	return &Secret{

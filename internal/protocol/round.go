@@ -18,6 +18,8 @@ type Round struct {
 	Inputs Inputs       // if the round is final, the reports that hold its results
 	Update *admm.Update // unless the round is final
 	Draft  *Draft       // if it is
+
+	signed *merkle.Tree // kept by Sign, for Updates
 }
 
 // Inputs say what an update was computed from, region by region.
@@ -50,32 +52,34 @@ func sliceLeaf(in Input, s *admm.Slice) merkle.Hash {
 	return merkle.Leaf(digest[:])
 }
 
-// tree has a leaf for each region, and one more for the update as a whole, so
-// that the root also covers what only the witnesses need.
+// An update is its slices and nothing else, so their tree covers all of it.
+var _ = struct{ Slices []admm.Slice }(admm.Update{})
+
 func (r *Round) tree() *merkle.Tree {
-	leaves := make([]merkle.Hash, 0, len(r.Inputs)+1)
+	leaves := make([]merkle.Hash, len(r.Inputs))
 	for i, in := range r.Inputs {
-		leaves = append(leaves, sliceLeaf(in, &r.Update.Slices[i]))
+		leaves[i] = sliceLeaf(in, &r.Update.Slices[i])
 	}
-	whole := pool.Digest("update", r.Update)
-	return merkle.New(append(leaves, merkle.Leaf(whole[:])))
+	return merkle.New(leaves)
 }
 
-// roots are what the header's Inputs and Update must be.
-func (r *Round) roots() (inputs, update Hash) {
+// roots are what the header's Inputs and Update must be. Unless the round is
+// final, the second is that of a tree.
+func (r *Round) roots() (inputs, update Hash, tree *merkle.Tree) {
 	if r.Draft == nil {
-		return pool.Digest("inputs", &r.Inputs), r.tree().Root()
+		tree = r.tree()
+		return pool.Digest("inputs", &r.Inputs), tree.Root(), tree
 	}
 	return pool.Digest("final-inputs", pool.Fields(func(c *wire.Coder) {
 		r.Inputs.Code(c)
 		wire.List(c, &r.Draft.Endorsements, pool.MaxAgents)
-	})), r.Draft.Head.Digest()
+	})), r.Draft.Head.Digest(), nil
 }
 
 // Sign commits the header to the round's content, and signs it.
 func (r *Round) Sign(secret *pool.Secret) {
 	r.Header.Final = r.Draft != nil
-	r.Header.Inputs, r.Header.Update = r.roots()
+	r.Header.Inputs, r.Header.Update, r.signed = r.roots()
 	r.Header.Sign(secret)
 }
 
@@ -93,7 +97,7 @@ func (r *Round) Verify(roster *pool.Roster) error {
 			return err
 		}
 	}
-	if inputs, update := r.roots(); inputs != r.Header.Inputs || update != r.Header.Update {
+	if inputs, update, _ := r.roots(); inputs != r.Header.Inputs || update != r.Header.Update {
 		return errors.New("the round's content is not what its header commits to")
 	}
 	return nil
@@ -109,7 +113,10 @@ func (r *Round) Absent(position int) bool {
 
 // Updates cuts a round that is not final into what each agent is sent.
 func (r *Round) Updates() func(position int) *Update {
-	tree := r.tree()
+	tree := r.signed
+	if tree == nil {
+		tree = r.tree()
+	}
 	return func(i int) *Update {
 		return &Update{r.Header, r.Inputs[i].Digest, r.Update.Slices[i], tree.Path(i)}
 	}
@@ -118,7 +125,7 @@ func (r *Round) Updates() func(position int) *Update {
 // Opens checks that the slice is the one that the header holds for a position.
 func (u *Update) Opens(r *pool.Roster, position int) bool {
 	leaf := sliceLeaf(Input{Digest: u.BasedOn}, &u.Slice)
-	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, position, len(r.Agents)+1, u.Path)
+	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, position, len(r.Agents), u.Path)
 }
 
 // Materials are the things that Inputs and reports name by digest.
