@@ -1,0 +1,203 @@
+"""A verifier of pools, dispatches, refusals, headers and proofs, written from part 2 of docs/protocol.md."""
+import base64
+import struct
+from decimal import Decimal
+from hashlib import sha256
+
+import ed25519
+
+raw = bytes.fromhex
+NONE = "00" * 32
+
+
+class Invalid(Exception):
+    pass
+
+
+def need(condition, complaint):
+    if not condition:
+        raise Invalid(complaint)
+
+
+def uint(*numbers):
+    out = bytearray()
+    for n in numbers:
+        need(type(n) is int and n >= 0, f"{n} is not a whole number")
+        while n > 127:
+            out.append(n & 127 | 128)
+            n >>= 7
+        out.append(n)
+    return bytes(out)
+
+
+def signed_int(n):
+    return uint(2 * n if n >= 0 else -2 * n - 1)
+
+
+def sized(data):
+    return uint(len(data)) + data
+
+
+def listed(items, code=uint):
+    return uint(len(items)) + b"".join(map(code, items))
+
+
+def digest(label, *parts):
+    return sha256(f"tieline/v1/{label}\0".encode() + b"".join(parts)).hexdigest()
+
+
+def steps(value, decimals):
+    count = Decimal(repr(value)).scaleb(decimals)  # exact, since a value has 15 digits at most
+    need(count == int(count), f"{value} is not a whole number of steps")
+    return int(count)
+
+
+def number(party):
+    return int(party.split("-")[1])
+
+
+def encode_settings(s):
+    return uint(*(s.get(k, 0) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds")))
+
+
+def encode_member(m):
+    def tie(t):
+        return uint(t["branch"], t["from"], t["to"], t["neighbour"]) + struct.pack(">dd", t["mw_per_rad"], t.get("shift_mw", 0))
+
+    land = m.get("territory", {})
+    sizes = dict(message=32, link=32, link_proof=64, round=96, round_proof=48, seal=32, seal_proof=64)
+    return b"".join([uint(1 + m["party"].startswith("agent"), number(m["party"])),
+                     *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
+                     *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
+                     *(raw(m["keys"].get(k, "00" * size)) for k, size in sizes.items()), raw(m["signature"])])
+
+
+class Roster:
+    def __init__(self, version, settings, members):
+        self.version, self.settings, self.members = version, settings, members
+        self.regions = sorted(number(p) for p in members if p.startswith("agent"))
+        self.replicas = [p for p in members if p.startswith("replica")]
+        self.quorum, self.majority = 2 * len(self.regions) // 3 + 1, len(self.replicas) // 2 + 1
+
+    def keys(self, kind, regions):
+        return tuple(self.members[f"agent-{r}"]["keys"][kind] for r in regions)
+
+    def signed(self, party, message, signature):
+        return ed25519.verify(self.members[party]["keys"]["message"], message, signature)
+
+    def quorum_keys(self, bitmap):
+        bits = int.from_bytes(raw(bitmap), "little")
+        need(bits >> len(self.regions) == 0 and bits.bit_count() >= self.quorum, "its signers are not a quorum")
+        return self.keys("round", [r for i, r in enumerate(self.regions) if bits >> i & 1])
+
+
+class Pool:
+    """Every version of the roster. BLS signatures pile up in `claims`, to be checked in one batch."""
+
+    def __init__(self, file):
+        f = file["founding"]
+        name = digest("pool", sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member))
+        now = self.founding = Roster(1, f["settings"], {m["party"]: m for m in f["members"]})
+        self.rosters, self.claims = {name: now}, set()
+        for a in file["amendments"]:
+            need((a["version"], a["parent"]) == (now.version + 1, name), "an amendment does not follow the last")
+            name = digest("amendment", uint(a["version"]), raw(name), sized(a["reason"].encode()), listed(a.get("enrol", []), encode_member),
+                          listed(a.get("remove", [])), b"\1" + encode_settings(a["settings"]) if "settings" in a else b"\0")
+            consents = {c["region"] for c in a["consents"] if now.signed(f"agent-{c['region']}", name, c["signature"])}
+            need(len(consents) >= now.quorum, "an amendment lacks a quorum's consent")
+            kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}
+            now = self.rosters[name] = Roster(a["version"], a.get("settings", now.settings), kept | {m["party"]: m for m in a.get("enrol", [])})
+
+    def receipted(self, outcome, receipts):
+        """The replicas that these receipts are by."""
+        for r in receipts:
+            need(self.rosters[r["roster"]].signed(f"replica-{r['replica']}", digest("receipt", raw(r["roster"]), raw(outcome)), r["signature"]),
+                 "a receipt is not genuine")
+        return {f"replica-{r['replica']}" for r in receipts}
+
+    def outcome(self, d):
+        """Checks a dispatch, with or without its lists, or a refusal."""
+        c = d["certificate"]
+        roster, receipts = self.rosters[c["roster"]], self.receipted(d["digest"], c["receipts"])
+        need(len(receipts) >= roster.majority, "it lacks a majority's receipts")
+        need(all(self.rosters[r["roster"]].version >= roster.version for r in c["receipts"]), "a receipt is under an older roster")
+        if d["kind"] == "refusal":
+            return self.refusal(d, roster, receipts)
+        need(d["digest"] == digest("dispatch", raw(c["roster"]), uint(d["interval"], d["opened_ms"]), raw(d["previous"]),
+                                   raw(c["rounds"]), listed(d["absent"]), raw(c["parts"])), "its head does not give its digest")
+        need(len(d["absent"]) <= min(roster.settings["max_absent"], len(roster.regions) - roster.quorum), "too many are absent")
+        key = ed25519.seal_key(roster.keys("seal", [r for r in roster.regions if r not in d["absent"]]))
+        need(key == c["seal_key"] and ed25519.verify(key, d["digest"], c["seal"]), "its seal is not by all who took part")
+        if "regions" in d:
+            need([r["region"] for r in d["regions"]] == roster.regions, "its regions are not the roster's")
+            need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "its cost is not the regions' sum")
+            need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
+
+    def refusal(self, d, roster, receipts):
+        c, span = d["certificate"], uint(d["first_interval"], d["interval"])
+        reason = base64.b64decode(d["reason_bytes"]) if "reason_bytes" in d else d["reason"].encode()
+        need(d["digest"] == digest("refusal", raw(c["roster"]), span, uint(d["in_force"]), raw(d["previous"]), sized(reason)),
+             "its content does not give its digest")
+        need(reason and d["in_force"] < d["first_interval"] <= d["interval"], "it has no reason, or a wrong range")
+        for proof in c["excused"]:
+            self.proof(proof)
+            need(roster.members[proof["party"]]["keys"]["message"] == proof["key"], "it excuses a key that has been replaced")
+        if "pledges" in c:
+            self.claims.add((roster.quorum_keys(c["pledges"]["signers"]), digest("pledge", raw(c["roster"]), span), c["pledges"]["signature"]))
+        else:
+            need(receipts | {p["party"] for p in c["excused"]} >= set(roster.replicas), "it has neither pledges nor every replica's receipt")
+
+    def header(self, h):
+        """Returns the digest of a genuine header."""
+        name = digest("header", raw(h["roster"]), uint(h["interval"], int(h["term"]), h["round"], h["leader"], int(h["final"])),
+                      *(raw(h[k]) for k in ("previous", "parent", "inputs", "update")))
+        need(h.get("digest", name) == name and self.rosters[h["roster"]].signed(f"replica-{h['leader']}", name, h["signature"]),
+             "a header is not genuine")
+        return name
+
+    def proof(self, d):
+        """A miscomputation's arithmetic is left to `tieline verify`, as docs/protocol.md leaves it to the code."""
+        if d["offence"] == "double-report":
+            a, b = (self.report(base64.b64decode(r["encoding"]), d) for r in d["reports"])
+            need(a["digest"] < b["digest"] and (a["life"] == b["life"] or a["answers"] == b["answers"]), "its reports do not conflict")
+            return
+        names = [self.header(h) for h in d["headers"]]
+        need(all(f"replica-{h['leader']}" == d["party"] for h in d["headers"]), "it names another party than the signer")
+        if d["offence"] == "equivocation":
+            need(names[0] < names[1] and slot(d["headers"][0]) == slot(d["headers"][1]), "its headers do not conflict")
+
+    def report(self, data, proof):
+        start, name = raw(proof["roster"]) + uint(proof["interval"], number(proof["party"])), digest("report", data[:-64])
+        life_end = next(i for i in range(len(start), len(data)) if data[i] < 128) + 1
+        rest, round_ = data[life_end:], uint(proof["round"])
+        need(data.startswith(start) and proof["round"] and rest.startswith(round_), "a report is of another round")
+        need(self.rosters[proof["roster"]].signed(proof["party"], name, data[-64:].hex()), "a report is not genuine")
+        return {"digest": name, "life": data[len(start):life_end], "answers": rest[len(round_):][:32]}
+
+
+def slot(header):
+    return tuple(header[k] for k in ("roster", "interval", "term", "round", "leader"))
+
+
+def leaf(d, r, roster):
+    region, outputs = r["region"], b""
+    land = roster.members[f"agent-{region}"]["territory"]
+    need(r["covered"] < d["interval"] if region in d["absent"] else r["covered"] == d["interval"], "it misstates who is absent")
+    for name, key, field in (("generators", "gen", "mw"), ("buses", "bus", "lmp"), ("constraints", "branch", "shadow_price")):
+        own = [e for e in d[name] if e["region"] == region]
+        ids, values = [0] + [e[key] for e in own], [0] + [steps(e[field], 6) for e in own]
+        need(name == "constraints" or region in d["absent"] or ids[1:] == land.get(name, []), f"region {region}'s {name} are not its own")
+        outputs += uint(len(own)) + b"".join(uint(ids[i + 1] - ids[i]) + signed_int(values[i + 1] - values[i] * (name == "buses"))
+                                             for i in range(len(own)))
+    sums = [signed_int(steps(r[k], n)) for k, n in (("cost", 4), ("load_mw", 6), ("load_payment", 4), ("generator_revenue", 4))]
+    return raw(digest("leaf", uint(region, r["covered"]), raw(digest("outputs", outputs, *sums)), raw(r["boundary"]), raw(r["stand_in"])))
+
+
+def merkle_root(entries):
+    def top(nodes):
+        if len(nodes) == 1:
+            return sha256(b"tieline/merkle/leaf/v1" + nodes[0]).digest()
+        half = 1 << (len(nodes) - 1).bit_length() - 1
+        return sha256(b"tieline/merkle/node/v1" + top(nodes[:half]) + top(nodes[half:])).digest()
+
+    return sha256(b"tieline/merkle/root/v1" + len(entries).to_bytes(8, "big") + top(entries)).hexdigest()

@@ -1,0 +1,141 @@
+"""The promises that a client can check from its reads alone."""
+import bisect
+import json
+from itertools import accumulate
+
+import bls
+from documents import NONE
+from record import check, valid
+
+RECOVERY_US = 12_000_000
+
+
+@check("documents", needs="reads")
+def genuine(run):
+    """Every dispatch served is sealed by every region that it covers, and has a majority's receipts. Every refusal has a majority's receipts, and a quorum's pledges or every unbarred replica's receipt. The newest `pool.json` verifies them all."""
+    run.pool.claims.clear()
+    for d in {json.dumps(d): d for d in run.dispatches + [d for _, d in run.served]}.values():
+        yield valid(run.pool.outcome, d)
+    yield bls.verify_all(run.pool.claims), "some refusal's pledges are not genuine"
+
+
+def claims(run):
+    """(who, interval, saved, digest) for all that anyone said of an interval."""
+    for r, d in run.served:
+        for n in range(d.get("first_interval", d["interval"]), d["interval"] + 1):
+            yield r["party"], n, d["kind"] == "dispatch", d["digest"]
+    for d in run.dispatches:
+        yield "a file", d["interval"], True, d["digest"]
+    for o in run.of("outcome") + [c["latest"] for c in run.of("client") if c.get("latest")]:
+        yield "a client", o["last"], o["saved"], o["digest"]
+    for e in run.of("saved", "refused"):
+        yield e["self"], e["interval"], e["event"] == "saved", e["digest"]
+    for r in agent_answers(run):
+        if latest := r["body"].get("latest"):
+            yield r["party"], latest["interval"], latest["status"] == "saved", latest["digest"]
+        if in_force := r["body"].get("in_force"):
+            yield r["party"], in_force["interval"], True, in_force["digest"]
+
+
+def agent_answers(run):
+    return [r for r in run.of("read") if r["party"].startswith("agent") and r.get("status") == 200]
+
+
+@check("claims", needs="reads")
+def one_outcome(run):
+    """An interval has one outcome for ever, at every replica, agent and client. A saved dispatch never changes."""
+    first, lists = {}, {}
+    for who, n, *outcome in claims(run):
+        yield first.setdefault(n, outcome) == outcome, f"interval {n} is {outcome} to {who}, but was {first[n]}"
+    for r, d in run.served:
+        content = {k: v for k, v in d.items() if k != "certificate"}
+        yield lists.setdefault(d["digest"], content) == content, f"{r['party']} served other content for interval {d['interval']}"
+
+
+def last_saved(run):
+    """For each interval, the interval and digest of the dispatch in force after it."""
+    in_force = {0: (0, NONE)}
+    known = {n: (True, d["digest"]) if d["kind"] == "dispatch" else (False, None) for n, d in run.history.items()}
+    known |= {n: (o["saved"], o["digest"]) for n, o in run.outcomes.items()}
+    while (n := len(in_force)) in known:
+        in_force[n] = (n, known[n][1]) if known[n][0] else in_force[n - 1]
+    return in_force
+
+
+@check("answers", needs="reads")
+def in_force(run):
+    """Each outcome follows the last saved dispatch. After a refusal that dispatch stays in force, and replicas and agents say so."""
+    after = last_saved(run)
+    yield len(after) > max(run.history, default=0), f"nobody served interval {len(after)}"
+    for n, d in run.history.items():
+        yield after.get(n - 1) == (d.get("in_force", after.get(n - 1, [0])[0]), d["previous"]), f"interval {n} does not follow the last saved"
+    for n, o in run.outcomes.items():
+        yield (o["in_force"], o["previous"]) == (after[n][0], after[n - 1][1]), f"the client's interval {n} does not follow the last saved"
+    for r in run.answers:
+        b = r["body"]
+        if r["path"] == "/v1/dispatch":
+            d = b.get("dispatch", {"interval": 0, "digest": NONE})
+            state = "none" if not d["interval"] else "carried_over" if d["interval"] < b["latest"] else "partial" if d["absent"] else "fresh"
+            yield (after.get(b["latest"]) == (d["interval"], d["digest"]) and (b["in_force"], b["state"]) == (d["interval"], state),
+                   f"{r['party']} has {b['in_force']} in force ({b['state']}) after interval {b['latest']}")
+        elif "kind" in b:
+            yield (b.get("first_interval", b["interval"]) <= int(r["path"].split("/")[-1]) <= b["interval"],
+                   f"{r['party']} answered {r['path']} with interval {b['interval']}")
+    for r in agent_answers(run):
+        latest, held = ((r["body"].get(k) or {}).get("interval", 0) for k in ("latest", "in_force"))
+        if r["body"]["caught_up"]:
+            yield after.get(latest, [None])[0] == held, f"{r['party']} has {held} in force after interval {latest}, at {r['time_us']}"
+
+
+def newest_before(sightings):
+    """Returns a function from a time to the newest interval that had been seen by then."""
+    times, newest = [t for t, _ in sightings], [0, *accumulate((n for _, n in sightings), max)]
+    return lambda time_us: newest[bisect.bisect_left(times, time_us)]
+
+
+@check("reads", needs="reads")
+def linearizable(run):
+    """Reads are linearizable: once any client has seen an interval settled, no later read, at any replica, shows an older one as the newest or calls it unknown."""
+    # The history only grows, and one_outcome fixes its content. So it is a counter, and this is all that there is to check.
+    seen = newest_before(run.sightings)
+    for r in run.answers:
+        if r["path"] == "/v1/dispatch" or r["status"] == 404:
+            shows = r["body"]["latest"] if r["status"] == 200 else int(r["path"].split("/")[-1]) - 1
+            yield shows >= seen(r["start_us"]), f"{r['party']} {r['path']} at {r['start_us']} shows {shows} after {seen(r['start_us'])} was read"
+    for c in run.of("client"):
+        if "error" not in c:
+            shows = (c.get("latest") or {}).get("last", 0)
+            yield shows >= seen(c["start_us"]), f"the client at {c['start_us']} shows {shows} after {seen(c['start_us'])} was read"
+
+
+@check("reads", needs="reads")
+def agents_never_go_back(run):
+    """An agent that says it has caught up never shows an older outcome than it has shown before, whatever became of its disk."""
+    shown = {}
+    for r in agent_answers(run):
+        n, (most, when) = (r["body"].get("latest") or {}).get("interval", 0), shown.get(r["party"], (0, 0))
+        if r["body"]["caught_up"]:
+            yield n >= most or r["start_us"] < when, f"{r['party']} went back from interval {most} to {n} at {r['time_us']}"
+        if n > most:
+            shown[r["party"]] = n, r["time_us"]
+
+
+@check("ledger entries", needs="watch")
+def nothing_lost(run):
+    """After power loss, old disks and machines replaced by empty ones, every replica serves every outcome that was ever read."""
+    swept = {(r["party"], r["path"]) for r in run.answers if r.get("sweep") and r["status"] == 200}
+    for n in range(1, max(d["interval"] for r, d in run.served if not r.get("sweep")) + 1):
+        for replica in run.pool.founding.replicas:
+            yield (replica, f"/v1/intervals/{n}") in swept, f"at the end, {replica} does not serve interval {n}"
+
+
+@check("intervals", needs="watch")
+def recovers(run):
+    """On separate machines, once no fault has been active for 12 s, every interval is saved with no region absent."""
+    settings = run.pool.founding.settings
+    calm_from = run.start["time_us"] + RECOVERY_US
+    for n, d in run.history.items():
+        opened = (settings["start_ms"] + (n - 1) * settings["period_ms"]) * 1000
+        due = opened + settings["deadline_ms"] * 1000
+        if opened > calm_from and not any(f["from_us"] <= due and opened < f["to_us"] + RECOVERY_US for f in run.faults):
+            yield d["kind"] == "dispatch" and not d["absent"], f"calm interval {n}: {d.get('reason') or d['absent']}"

@@ -1,0 +1,139 @@
+"""Loads a record (docs/record.md), and holds the list of checks that are run on it."""
+import gzip
+import json
+from collections import defaultdict
+from functools import cached_property
+
+import documents
+from workloads import AGENT_LIES, LEADER_LIES
+
+FOR_EVER = float("inf")
+LOG_LAG_US = 50_000  # an event is logged after the frames of its step have left; the machine may be crowded
+CHECKS = []
+
+
+def check(unit, needs="drill"):
+    """Lists a check. Its docstring is the promise. It yields (holds, complaint) for each `unit` that it looks at.
+
+    `needs` is "drill" for frames and a report, "watch" for a record by check/watch, or "reads" for either.
+    """
+    def add(function):
+        CHECKS.append((function, unit, needs))
+        return function
+    return add
+
+
+def valid(verify, *arguments):
+    try:
+        verify(*arguments)
+    except (documents.Invalid, KeyError, ValueError) as e:
+        return False, f"{e} in {json.dumps(arguments)[:200]}"
+    return True, ""
+
+
+def read_text(path):
+    return gzip.decompress(path.read_bytes()).decode() if path.suffix == ".gz" else path.read_text()
+
+
+class Record:
+    def __init__(self, folder, workload=None, tieline=None, judge=None):
+        self.folder, self.workload, self.tieline, self.judge = folder, workload, tieline, judge
+        self.pool = documents.Pool(json.loads((folder / "pool.json").read_text()))
+        self.majority = self.pool.founding.majority
+        self.dispatches = [json.loads(read_text(path)) for path in sorted(folder.glob("dispatches/*"))]
+        self.report = json.loads((folder / "report.json").read_text()) if (folder / "report.json").exists() else None
+        lines = [json.loads(line) for path in sorted(folder.glob("*.jsonl*")) for line in read_text(path).splitlines()]
+        self.lines = sorted(lines, key=lambda line: line["time_us"])
+
+    @cached_property
+    def index(self):
+        index = defaultdict(list)
+        for line in self.lines:
+            index[line["type"]].append(line)
+            if line["type"] in ("frame", "event"):
+                index[line.get("kind") or line["event"]].append(line)
+        return index
+
+    def of(self, *names):
+        """The lines of some types, kinds of frame or events, in the order in which they ended."""
+        return sorted((line for name in names for line in self.index[name]), key=lambda line: line["time_us"])
+
+    def sent(self, *kinds):
+        """Frames as honest cores made them, in the order in which they left."""
+        return sorted((f for f in self.of(*kinds) if not f.get("forged")), key=lambda f: f["start_us"])
+
+    def delivered(self, *kinds):
+        return [f for f in self.of(*kinds) if f["fate"] == "delivered" and not f.get("tampered")]
+
+    @cached_property
+    def start(self):
+        return self.of("start")[0]
+
+    @cached_property
+    def opened(self):
+        return {line["interval"]: line["time_us"] for line in self.of("open")}
+
+    @cached_property
+    def outcomes(self):
+        return {line["interval"]: line for line in self.of("outcome")}
+
+    def process_times(self, party, *what):
+        name = next(name for name, parties in self.start["processes"].items() if party in parties)
+        return [line["time_us"] for line in self.index["process"] if line["name"] == name and line["what"] in what]
+
+    def life(self, party, time_us):
+        """How often the party's process had been started by then."""
+        return sum(t <= time_us for t in self.process_times(party, "started"))
+
+    def forgot(self, party, n):
+        """Whether it lost its disk while interval n was open, which makes it count as faulty."""
+        return any(self.opened[n] <= t <= self.outcomes[n]["time_us"] for t in self.process_times(party, "disk emptied"))
+
+    @cached_property
+    def faults(self):
+        """Each fault that started: the scenario's fields, with `targets`, `hit`, `from_us`, `to_us` and the line `started`."""
+        ends = {line["number"]: line["time_us"] for line in self.of("fault") if line["what"] == "ended"}
+        faults = []
+        for line in self.of("fault"):
+            if line["what"] == "started":
+                f = line["fault"] | {"started": line, "targets": line.get("targets") or [],
+                                     "from_us": line["time_us"], "to_us": ends.get(line["number"], FOR_EVER)}
+                f["hit"] = {f"agent-{a}" for a in f.get("agents", [])}
+                if f["kind"] in ("kill", "pause"):
+                    f["hit"] = {p for parties in self.start.get("processes", {}).values() if f["hit"] & set(parties) for p in parties}
+                faults.append(f)
+        return faults
+
+    def during(self, n):
+        """The faults that were active at some time in interval n."""
+        return [f for f in self.faults if f["from_us"] <= self.outcomes[n]["time_us"] and f["to_us"] >= self.opened[n]]
+
+    def liars(self, n, kinds=LEADER_LIES + AGENT_LIES):
+        return {party for f in self.during(n) if f["kind"] in kinds for party in (f["hit"] if f["kind"] in AGENT_LIES else f["targets"])}
+
+    @cached_property
+    def answers(self):
+        """Replicas' reads that claim something."""
+        return [r for r in self.of("read") if r["party"].startswith("replica")
+                and (r.get("status") == 200 or r.get("status") == 404 and r["body"].get("code") == "unknown")]
+
+    @cached_property
+    def served(self):
+        """Each document that a replica served, with the read."""
+        return [(r, d) for r in self.answers for d in (r["body"], r["body"].get("dispatch"), r["body"].get("refusal")) if d and "kind" in d]
+
+    @cached_property
+    def history(self):
+        """Each interval's document, as it was first read."""
+        history = {}
+        for d in [d for _, d in self.served] + self.dispatches:
+            for n in range(d.get("first_interval", d["interval"]), d["interval"] + 1):
+                history.setdefault(n, d)
+        return history
+
+    @cached_property
+    def sightings(self):
+        """(time_us, interval): by then some client had been shown that this interval is settled."""
+        seen = [(r["time_us"], d["interval"]) for r, d in self.served]
+        seen += [(c["time_us"], c["latest"]["last"]) for c in self.of("client") if c.get("latest")]
+        return sorted(seen + [(o["time_us"], o["last"]) for o in self.of("outcome")])

@@ -1,0 +1,160 @@
+"""Makes a nasty workload from a seed. The format is that of `tieline drill`.
+
+Three seeds in four mean to stay within the design's assumptions, with faults that
+overlap up to the limit. The fourth goes beyond them. Nothing relies on that
+intent: progress.py works out from the record where progress was due.
+"""
+import json
+import random
+import re
+import subprocess
+
+LEADER_LIES = ("equivocate", "skew")
+AGENT_LIES = ("false_report", "double_sign", "bad_share")
+OUTAGES = ("cut", "pause", "kill")
+
+
+def read_case(folder, table):
+    text = re.sub(r"%.*", "", (folder / "case.m").read_text())
+    rows = re.search(rf"mpc\.{table}\s*=\s*\[(.*?)\]", text, re.S)[1]
+    return [[float(v) for v in row.split()] for row in re.split(r"[;\n]", rows) if row.strip()]
+
+
+def read_rows(path):
+    return [[json.loads(v) for v in line.split(",")] for line in path.read_text().splitlines()[1:]]
+
+
+def write_rows(path, header, rows):
+    path.write_text("\n".join([header] + [",".join(map(str, row)) for row in rows]) + "\n")
+
+
+class Faults:
+    """Draws faults. Whole processes that hold under a third of the agents are `frail`, and take the lasting ones.
+
+    The rest take brief ones, once each, so that none adds up to an absence. One process
+    is `spared`, so that each lie has a victim who is there to show it.
+    """
+
+    def __init__(self, rng, regions, scenario, beyond):
+        self.rng, self.scenario, self.beyond, self.drawn = rng, scenario, beyond, []
+        size = scenario["agents_per_process"]
+        self.everyone = list(range(1, regions + 1))
+        self.processes = [self.everyone[i:i + size] for i in range(0, regions, size)]
+        rng.shuffle(self.processes)
+        self.spared, self.frail = self.processes.pop(), []
+        while self.processes and len(self.frail + self.processes[-1]) <= (regions * 2 // 3 if beyond else (regions - 1) // 3):
+            self.frail += self.processes.pop()
+
+    def some(self, agents):
+        return sorted(self.rng.sample(agents, self.rng.choice([1, 1, self.rng.randint(1, len(agents)), len(agents)])))
+
+    def lasting(self, n):
+        last = min(n + self.rng.randint(1, 2), self.scenario["intervals"])
+        return self.rng.choice([{}, {}, {"until_interval": last}])
+
+    def outage(self):
+        kind = self.rng.choice(OUTAGES + ("kill",))
+        return {"kind": kind} | ({"disk": self.rng.choice(["kept", "old", "empty"])} if kind == "kill" else {})
+
+    def frail_agents(self, n):
+        rng = self.rng
+        if not self.frail or n == 1 and not self.beyond:
+            return None
+        if rng.random() < 0.5:
+            return {"kind": rng.choice(AGENT_LIES), "agents": self.some(self.frail)} | rng.choice([{}, {}, self.lasting(n)])
+        return self.outage() | {"agents": self.some(self.frail)} | rng.choice([self.lasting(n), {"for_s": rng.choice([3, 4, 5, 7])}])
+
+    def brief_agents(self, n):
+        if self.processes:
+            return self.outage() | {"agents": self.some(self.processes.pop()), "for_s": self.rng.choice([0.1, 0.5, 1, 2])}
+
+    def stragglers(self, n):
+        rng, others = self.rng, [a for a in self.everyone if a not in self.spared]
+        if not any(f["kind"] == "slow" and f.get("until_interval", f["interval"]) >= n for f in self.drawn):
+            who = {"agents": self.some(self.some(others))} if others and rng.random() < 0.7 else {"share": rng.choice([0.01, 0.05])}
+            return {"kind": "slow", "delay_ms": rng.choice([100, 500, 1000] if "agents" in who else [100, 500])} | who | self.lasting(n)
+
+    def on_the_path(self, n):
+        return {"kind": self.rng.choice(["tamper", "replay"]), "agents": self.some(self.everyone)}
+
+    def replica_to_spare(self, n):
+        busy = sum(f.get("until_interval", f["interval"]) >= n for f in self.drawn
+                   if f["kind"] in LEADER_LIES + ("censor",) or "replica" in f)
+        return busy < self.scenario["replicas"] // 2 + self.beyond
+
+    def lying_leader(self, n):
+        if self.replica_to_spare(n):
+            kind = self.rng.choice(["equivocate", "equivocate", "skew", "censor"])
+            victims = sorted({self.spared[0], *self.some(self.some(self.everyone)[1:] or self.spared)})
+            return {"kind": kind} | ({} if kind == "skew" else {"agents": victims})
+
+    def replica(self, n):
+        rng = self.rng
+        if not self.replica_to_spare(n):
+            return None
+        who = rng.choice(["leader", "leader", "leader", "follower", "follower", "all", rng.randint(1, self.scenario["replicas"])])
+        fault = self.outage() if rng.random() < 0.85 else {"kind": "slow", "delay_ms": rng.choice([100, 500])}
+        if who == "all":  # with every disk lost, not even safety is promised
+            return {"kind": fault["kind"].replace("slow", "kill"), "replica": who, "for_s": rng.choice([0.2, 1, 2])}
+        return fault | {"replica": who} | rng.choice([self.lasting(n), {"for_s": rng.choice([0.1, 0.5, 1, 2, 3])}])
+
+    def draw(self, n, feasible):
+        makers = [self.frail_agents, self.brief_agents, self.stragglers, self.on_the_path, self.replica, self.replica]
+        makers += [self.frail_agents, self.lying_leader, self.lying_leader] * feasible
+        together = self.rng.choice([1, 2, 3, "final"])
+        for _ in range(self.rng.choice([0, 1, 1, 2, 2, 3, 4])):
+            fault = self.rng.choice(makers)(n)
+            if fault and (feasible or fault["kind"] not in AGENT_LIES):
+                self.drawn.append(fault | {"interval": n, "round": self.rng.choice([together, together, 1, 2, 4, 9, "final"])})
+
+
+def reshape_regions(rng, folder, regions):
+    """Shrinks some regions to a bus or two, and gives the rest of them to one that is then huge and in pieces."""
+    rows, (giant, *small) = read_rows(folder / "regions.csv"), rng.sample(range(1, regions + 1), rng.randint(1, regions // 2))
+    for region in small:
+        own = [row for row in rows if row[1] == region]
+        for row in rng.sample(own, max(0, len(own) - rng.randint(1, 2))):
+            row[1] = giant
+    write_rows(folder / "regions.csv", "bus,region", rows)
+    return dict(rows)
+
+
+def overload(rng, folder, n):
+    """For one interval, gives a bus more load than its lines and generators could ever bring it."""
+    supply, rows = {int(b[0]): 0 for b in read_case(folder, "bus")}, read_rows(folder / "loads.csv")
+    for line in read_case(folder, "branch"):
+        for end in line[:2]:
+            supply[int(end)] += line[5] or float("inf")
+    for gen in read_case(folder, "gen"):
+        supply[int(gen[0])] = float("inf")
+    bus = rng.choice([b for b in supply if supply[b] < float("inf")])
+    after = [b[2] for b in read_case(folder, "bus") if b[0] == bus] + [mw for at, b, mw in rows if b == bus and at <= n + 1]
+    rows = [row for row in rows if row[1] != bus or row[0] not in (n, n + 1)]
+    rows += [[n, bus, supply[bus] + rng.choice([1, 50, 100000])], [n + 1, bus, after[-1]]]
+    write_rows(folder / "loads.csv", "interval,bus,mw", sorted(rows))
+
+
+def make(tieline, seed, folder):
+    rng, beyond = random.Random(seed), seed % 4 == 3
+    regions, intervals = rng.choice([8, 10, 13, 16, 24, 40]), 8
+    subprocess.run([tieline, "synth", "--out", folder, "--seed", str(seed), "--buses", str(rng.choice([300, 600, 1000, 2000])),
+                    "--regions", str(regions), "--intervals", str(intervals + 1)], check=True, stdout=subprocess.DEVNULL)
+    scenario = {"intervals": intervals, "seed": seed, "deadline_s": 20 if beyond else 60, "replicas": rng.choice([3, 5]),
+                "agents_per_process": rng.choice([1, 1, 2, max(2, regions // 4)])}
+    if rng.random() < 0.6:
+        scenario["network"] = {"agent_rtt_ms": rng.choice([10, 40, 40]), "replica_rtt_ms": rng.choice([2, 20, 40]), "jitter_ms": 5}
+    if rng.random() < 0.15:
+        scenario["min_rounds"] = 20
+    region_of, faults = reshape_regions(rng, folder, regions), Faults(rng, regions, scenario, beyond)
+    infeasible = rng.sample(range(2, intervals + 1), rng.choice([0, 1, 1]))
+    for n in infeasible:
+        overload(rng, folder, n)
+    for n in range(1, intervals + 1):
+        faults.draw(n, n not in infeasible)
+    safe = [i for i, line in enumerate(read_case(folder, "branch"), 1) if not {region_of[int(b)] for b in line[:2]} & set(faults.frail)]
+    if safe and not beyond and rng.random() < 0.5:  # no branch may be switched while its region is absent
+        n, branch = rng.randint(2, intervals - 1), rng.choice(safe)
+        write_rows(folder / "outages.csv", "interval,branch,status", [[n, branch, 0], [n + 1, branch, 1]])
+    lines = ",\n  ".join(map(json.dumps, faults.drawn))
+    (folder / "scenario.json").write_text(f'{json.dumps(scenario)[:-1]},\n "faults": [\n  {lines}]}}\n')
+    (folder / "expected.json").write_text(json.dumps({n: "either" for n in range(1, intervals + 1)}))
