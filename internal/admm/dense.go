@@ -26,8 +26,13 @@ func dot(a, b []float64) float64 {
 // addScaled adds scale times v to the start of sum.
 func addScaled(sum []float64, scale float64, v []float64) {
 	sum = sum[:len(v)]
-	for i, x := range v {
-		sum[i] += scale * x
+	i := 0
+	for ; i < len(v)-3; i += 4 {
+		s, x := sum[i:i+4:i+4], v[i:i+4:i+4]
+		s[0], s[1], s[2], s[3] = s[0]+scale*x[0], s[1]+scale*x[1], s[2]+scale*x[2], s[3]+scale*x[3]
+	}
+	for ; i < len(v); i++ {
+		sum[i] += scale * v[i]
 	}
 }
 

@@ -166,7 +166,7 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 			continue
 		}
 		x, reach := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i)), in.Report.Reach
-		addScaled(x, -1, reach.Prices) // lines watched since then had no price
+		addScaled(x, -1, reach.Prices)
 		if !within(tolerance, x...) {
 			return finding{}
 		}

@@ -15,7 +15,7 @@ type Region struct {
 	interior *interior
 	units    []unit
 	idle     []float64 // each bus's injection with no generator running
-	watch    []watched // only grows within an interval, so older states use a prefix
+	released []bool    // by line: it was watched and let go in this interval
 	states   []*state  // ascending by round
 	kept     *memory
 }
@@ -27,13 +27,9 @@ type state struct {
 	supplies []supply
 	steepest float64 // see easeSlopes
 	report   *Report
-	slice    *Slice // the one answered; nil in the opening state
-}
-
-type watched struct {
-	line        int
-	limit       Limit
-	sensitivity []float64
+	slice    *Slice     // the one answered; nil in the opening state
+	watch    []*watched // the report's lines, which include all that the slice priced
+	shadows  []float64  // the slice's, for those lines
 }
 
 // A memory is the end of a saved interval, by ID so that it outlives a change
@@ -50,7 +46,7 @@ func NewRegion() *Region { return &Region{} }
 // returns report 0. The equivalent is the same pointer while the region's
 // branches are unchanged. The caller must not modify data during the interval.
 func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
-	r.states, r.watch = nil, nil
+	r.states = nil
 	if err := data.Validate(); err != nil {
 		return nil, nil, err
 	}
@@ -63,6 +59,7 @@ func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
 		return nil, nil, fmt.Errorf("region %d: %w", data.ID, err)
 	}
 	r.data, r.units, r.idle = data, unitsOf(data, r.interior), r.interior.withdrawals(data)
+	r.released = make([]bool, len(r.interior.lines))
 
 	start, eps := &memory{}, coldEps
 	if r.kept != nil {
@@ -73,8 +70,8 @@ func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
 		s.supplies[i] = r.units[i].warm(start.supplies[r.units[i].ID])
 	}
 	for _, id := range start.loaded {
-		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && len(r.watch) < maxWatched/2 {
-			r.startWatching(l)
+		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && len(s.watch) < maxWatched {
+			s.watch = append(s.watch, r.newWatched(l))
 		}
 	}
 	return r.interior.equivalent, r.report(s, eps), nil
@@ -145,22 +142,23 @@ func (r *Region) powerFlow(s *state) (angles, boundaryMW []float64) {
 	return angles, r.interior.spread(angles, s.slice.Angles)
 }
 
-// changes returns how far a slice moves every bus's price from a state's anchors.
-func (r *Region) changes(from *state, slice *Slice) []float64 {
-	change := Slice{Prices: slices.Clone(slice.Prices), LineShadows: slices.Clone(slice.LineShadows)}
-	if from.slice != nil {
-		addScaled(change.Prices, -1, from.slice.Prices)
-		addScaled(change.LineShadows, -1, from.slice.LineShadows)
+// prices returns every bus's price, given those at the boundary and the shadow
+// prices of the lines that a state watches.
+func (r *Region) prices(s *state, boundary, shadows []float64) []float64 {
+	lines := make([]int, len(s.watch))
+	for i, w := range s.watch {
+		lines[i] = w.line
 	}
-	return r.prices(&change)
+	prices, _ := r.interior.prices(boundary, lines, shadows)
+	return prices
 }
 
-// prices returns every bus's price under a slice.
-func (r *Region) prices(slice *Slice) []float64 {
-	lines := make([]int, len(slice.LineShadows))
-	for i := range lines {
-		lines[i] = r.watch[i].line
+// changes returns how far a slice moves every bus's price from a state's anchors.
+func (r *Region) changes(from *state, slice *Slice) []float64 {
+	boundary, shadows := slices.Clone(slice.Prices), slices.Clone(slice.LineShadows)
+	if from.slice != nil {
+		addScaled(boundary, -1, from.slice.Prices)
+		addScaled(shadows, -1, from.shadows)
 	}
-	prices, _ := r.interior.prices(slice.Prices, lines, slice.LineShadows)
-	return prices
+	return r.prices(from, boundary, shadows)
 }

@@ -105,11 +105,12 @@ func (b *Boundary) Matches(e *Equivalent, s *Slice) bool {
 		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW
 }
 
-// newBoundary reads a valid slice, whose lines have the IDs that branch gives.
-func newBoundary(e *Equivalent, s *Slice, branch func(i int) int) *Boundary {
+// newBoundary reads a valid slice. Its lines have these shadow prices, and the
+// IDs that branch gives.
+func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW}
-	for i, shadow := range s.LineShadows {
+	for i, shadow := range shadows {
 		if shadow != 0 {
 			b.Binding = append(b.Binding, Constraint{branch(i), shadow})
 		}
@@ -151,14 +152,14 @@ func (r *Region) Result(round uint32) (*Result, *StandIn, bool) {
 	if s == nil || !s.report.Settled() || !s.slice.Closing {
 		return nil, nil, false
 	}
-	b := newBoundary(r.interior.equivalent, s.slice, func(i int) int { return r.watch[i].limit.Branch })
+	b := newBoundary(r.interior.equivalent, s.slice, s.shadows, func(i int) int { return s.watch[i].limit.Branch })
 	outputMW, roundingMW := make([]float64, len(r.units)), make([]float64, len(r.idle))
 	for i, u := range r.units {
 		outputMW[i] = rounded(s.supplies[i].mw, stepsPerUnit)
 		roundingMW[u.bus] += outputMW[i] - s.supplies[i].mw
 	}
 	b.RoundingMW = r.interior.atBoundaryMW(roundingMW)
-	result := &Result{publish(r.data, r.units, outputMW, r.prices(s.slice), b), *b}
+	result := &Result{publish(r.data, r.units, outputMW, r.prices(s, s.slice.Prices, s.shadows), b), *b}
 	if result.Outputs.Validate() != nil {
 		return nil, nil, false
 	}

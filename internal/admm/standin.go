@@ -32,7 +32,7 @@ func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
 	if err := slice.validate(&s.Equivalent, len(s.Guards)); err != nil {
 		return nil, err
 	}
-	return newBoundary(&s.Equivalent, slice, func(i int) int { return s.Guards[i].Branch }), nil
+	return newBoundary(&s.Equivalent, slice, slice.LineShadows, func(i int) int { return s.Guards[i].Branch }), nil
 }
 
 // A bundle is the lines whose flows move in proportion, as those in series or

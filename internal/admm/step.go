@@ -22,7 +22,7 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	if err := slice.validate(r.interior.equivalent, len(from.report.Watched)); err != nil {
 		return nil, err
 	}
-	prices, changes := r.prices(slice), r.changes(from, slice)
+	prices, changes := r.prices(from, slice.Prices, slice.LineShadows), r.changes(from, slice)
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
 	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
 	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
@@ -32,7 +32,7 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	// grow there. Both must be small.
 	_, boundaryMW := r.powerFlow(next)
 	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/r.size() + slice.ErrorMW
-	residuals.OverloadMW = r.inspectLines(angles, slice)
+	residuals.OverloadMW = r.inspectLines(from, next, angles)
 
 	if residuals.settled() && pricesInDoubt(heldMW, slice.Signals) {
 		residuals.Price, residuals.Energy = 2*settledPrice, 0
@@ -89,6 +89,9 @@ func sizeOf(units []unit) float64 { return max(1, float64(len(units))/unitsPerSh
 // so much (noiseMW) that the region could never settle.
 func (s *state) easeSlopes(from *state, noiseMW float64) {
 	s.steepest = min(2*from.steepest, steepest)
+	if mw := s.slice.ErrorMW; mw > settledMismatchMW/2 && mw < settledOverloadMW { // a larger error is not rounding
+		s.steepest = max(from.steepest/4, steepest/1e3)
+	}
 	if excess := noiseMW / (settledMismatchMW / 4); excess > 1 {
 		used := 0.0
 		for _, old := range from.supplies {

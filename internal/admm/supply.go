@@ -149,25 +149,3 @@ func (u *unit) step(s supply, change float64, p pace) supply {
 func creeps(last, next supply) bool {
 	return math.Abs(last.movedMW) > creepMW && next.movedMW/last.movedMW > 0.5
 }
-
-// A triangle accumulates a sum of v v' as a triangular factor, by rotations.
-// Row i is nil or starts at column i.
-type triangle [][]float64
-
-// add adds v v', and takes v for itself.
-func (t triangle) add(v []float64) {
-	for i, row := range t {
-		if v[i] == 0 {
-			continue
-		}
-		if row == nil {
-			t[i] = v[i:]
-			return
-		}
-		length := math.Hypot(row[0], v[i])
-		cos, sin, rest := row[0]/length, v[i]/length, v[i:]
-		for j, a := range row {
-			row[j], rest[j] = cos*a+sin*rest[j], cos*rest[j]-sin*a
-		}
-	}
-}

@@ -1,0 +1,92 @@
+package admm
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// A region asks the coordinator to watch a line that is nearly full, so that it
+// is known before it is overloaded. A few lines cost next to nothing, but a
+// report grows with the square of their number, so a region that has many lets
+// go of those that have emptied.
+const (
+	watchLoading    = 0.9 // of the line's limit
+	newLinesAtLeast = 20  // a round may add this many, or one for every 20 buses
+	manyWatched     = 150
+	releaseLoading  = 0.75
+)
+
+// A watched line is never modified, so states share it.
+type watched struct {
+	line        int
+	limit       Limit
+	sensitivity []float64
+}
+
+func (r *Region) newWatched(l int) *watched {
+	line := r.interior.lines[l]
+	return &watched{l, Limit{line.ID, -line.LimitMW, line.LimitMW, r.interior.terms(l)}, r.interior.sensitivity(l)}
+}
+
+// inspectLines chooses the lines that a new state watches, given the angles
+// that were scheduled on the state before. It returns the worst breach of a limit.
+func (r *Region) inspectLines(from, next *state, angles []float64) (worstMW float64) {
+	n := r.interior
+	shadows, loading := make([]float64, len(n.lines)), make([]float64, len(n.lines))
+	for i, w := range from.watch {
+		shadows[w.line] = next.slice.LineShadows[i]
+	}
+	for l, line := range n.lines {
+		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, next.slice.SlackMW)
+		worstMW, loading[l] = max(worstMW, breachMW(flow, -bound, bound, shadows[l])), math.Abs(flow)/bound
+	}
+	next.watch = r.startWatching(r.keepWatching(from, shadows, loading), loading)
+	for _, w := range next.watch {
+		next.shadows = append(next.shadows, shadows[w.line])
+	}
+	return worstMW
+}
+
+// keepWatching returns the lines that have a shadow price, and then those of the
+// newest state, which may know more than the one answered. A line is let go only
+// once, so that it cannot come and go for ever, unless there is no room.
+func (r *Region) keepWatching(from *state, shadows, loading []float64) (watch []*watched) {
+	for _, w := range from.watch {
+		if shadows[w.line] != 0 {
+			watch = append(watch, w)
+		}
+	}
+	newest := r.states[len(r.states)-1].watch
+	for _, w := range newest {
+		switch l := w.line; {
+		case shadows[l] != 0, len(watch) == maxWatched:
+		case len(newest) == maxWatched && loading[l] < 1:
+		case len(newest) > manyWatched && loading[l] < releaseLoading && !r.released[l]:
+			r.released[l] = true
+		default:
+			watch = append(watch, w)
+		}
+	}
+	return watch
+}
+
+// startWatching adds the most loaded of the other lines.
+func (r *Region) startWatching(watch []*watched, loading []float64) []*watched {
+	known := make([]bool, len(loading))
+	for _, w := range watch {
+		known[w.line] = true
+	}
+	var loaded []int
+	for l := range loading {
+		if !known[l] && loading[l] > watchLoading {
+			loaded = append(loaded, l)
+		}
+	}
+	slices.SortStableFunc(loaded, func(a, b int) int { return cmp.Compare(loading[b], loading[a]) })
+	room := min(max(newLinesAtLeast, len(r.interior.buses)/20), maxWatched-len(watch))
+	for _, l := range loaded[:min(room, len(loaded))] {
+		watch = append(watch, r.newWatched(l))
+	}
+	return watch
+}
