@@ -54,7 +54,15 @@ func New(id, replicas int, s State) *Log {
 }
 
 // Replace starts over, as a follower, from a state that passed decoding.
+//
+// A log that is overfull loses all its entries, as if to a snapshot, which a
+// liar could have sent anyway. That may cost an interval. Refusing more entries
+// would cost them all, since it takes a new entry to be rid of the old.
 func (l *Log) Replace(s State) {
+	if s.overfull() {
+		s.BaseIndex, s.BaseTerm = s.Last()
+		s.Commit, s.Entries = s.BaseIndex, nil
+	}
 	l.storage = raft.NewMemoryStorage()
 	must(l.storage.ApplySnapshot(l.snapshot(s.BaseIndex, s.BaseTerm)))
 	must(l.storage.SetHardState(&raftpb.HardState{Term: new(s.Term), Vote: new(s.Vote), Commit: new(s.Commit)}))
@@ -115,7 +123,7 @@ func (l *Log) Campaign() error { return l.run(func() { _ = l.node.Campaign() }) 
 
 // Propose appends an entry, if this replica leads and the log has room.
 func (l *Log) Propose(data []byte) error {
-	if last, _ := l.state.Last(); len(l.state.Entries) >= maxEntries/2 || last >= maxIndex(l.state.Term) {
+	if last, _ := l.state.Last(); last >= maxIndex(l.state.Term) {
 		return nil
 	}
 	return l.run(func() { _ = l.node.Propose(data) })
@@ -179,6 +187,9 @@ func (l *Log) run(call func()) (err error) {
 	}
 	if changed || sync {
 		l.readState()
+	}
+	if l.state.overfull() {
+		l.Replace(l.state)
 	}
 	l.outgoing, l.unsaved = append(l.outgoing, send...), l.unsaved || sync
 	return nil

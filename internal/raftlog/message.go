@@ -70,8 +70,7 @@ func (l *Log) Parse(from int, data []byte) (*Message, error) {
 	return m, nil
 }
 
-// admit keeps from the library what it would take for impossible, or what
-// would make the log grow without bound.
+// admit keeps from the library what it would take for impossible.
 func (l *Log) admit(m *raftpb.Message) bool {
 	last, _ := l.state.Last()
 	switch m.GetType() {
@@ -81,17 +80,6 @@ func (l *Log) admit(m *raftpb.Message) bool {
 		}
 	case raftpb.MsgAppResp:
 		return m.GetIndex() <= last
-	case raftpb.MsgApp:
-		entries, bytes := len(m.Entries), 0
-		for i, e := range l.state.Entries {
-			if l.state.BaseIndex+1+uint64(i) <= m.GetIndex() {
-				entries, bytes = entries+1, bytes+len(e.Data)
-			}
-		}
-		for _, e := range m.Entries {
-			bytes += len(e.Data)
-		}
-		return entries <= maxEntries/2 && bytes <= maxBytes
 	}
 	return true
 }

@@ -8,7 +8,7 @@ import (
 
 // Bounds on a log. An honest one holds a few entries, all for one interval.
 const (
-	maxEntries = 1024
+	maxEntries = 512
 	maxBytes   = 128 << 20
 	maxTerm    = 1 << 39
 )
@@ -48,6 +48,15 @@ func (s *State) Ahead(t *State) bool {
 	sIndex, sTerm := s.Last()
 	tIndex, tTerm := t.Last()
 	return sTerm > tTerm || sTerm == tTerm && sIndex > tIndex
+}
+
+// overfull reports whether the log has outgrown its bounds.
+func (s *State) overfull() bool {
+	bytes := 0
+	for _, e := range s.Entries {
+		bytes += len(e.Data)
+	}
+	return len(s.Entries) > maxEntries || bytes > maxBytes
 }
 
 func (s *State) check() error {

@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // Simulated links and processors have no limits, so most of these tests count
@@ -95,6 +96,45 @@ func pumpedTerms(longest uint64) Harm {
 				packets = append(packets, packet{From: t.party, To: p.From, Message: &protocol.Raft{Data: must(proto.Marshal(m))}})
 			}
 			return packets
+		}
+	})
+}
+
+// The leader fills the others' logs to the brim and falls silent. Its entries
+// cannot be compacted: they are not committed, or lie behind a refusal that is.
+func TestLeaderCannotLeaveTheLogTooFullToUse(t *testing.T) {
+	for _, committed := range []bool{true, false} {
+		for _, count := range []uint64{511, 512, 1024} {
+			s := punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Leader, What: stuffedLog(count, committed)})
+			s.Punctual = false
+			play(t, s, allSaved)
+		}
+	}
+}
+
+func stuffedLog(count uint64, committed bool) Harm {
+	return treachery("stuffed log", pool.ReplicaRole, func(t traitor) plot {
+		t.w.denials = true
+		stuffed := map[pool.Party]bool{}
+		return func(p packet) []packet {
+			status, ok := p.Message.(*protocol.Status)
+			if !ok || p.From != t.party || stuffed[p.To] {
+				return nil
+			}
+			stuffed[p.To] = true
+			m := &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), From: new(uint64(t.party.ID)), To: new(uint64(p.To.ID)),
+				Term: &status.Term, Index: &status.LastIndex, LogTerm: &status.LastTerm,
+			}
+			for i := range count {
+				m.Entries = append(m.Entries, &raftpb.Entry{Term: &status.Term, Index: new(status.LastIndex + 1 + i)})
+			}
+			anchor := t.refusal()
+			anchor.Last += 1000 // so that nobody ever agrees with it
+			if m.Entries[0].Data = wire.Encode(&protocol.Entry{Refusal: anchor}); committed {
+				m.Commit = m.Entries[count-1].Index
+			}
+			return carrying(p, status, &protocol.Raft{Data: must(proto.Marshal(m))})
 		}
 	})
 }
