@@ -30,7 +30,8 @@ type Report struct {
 	Limits              int
 	Residuals           *Residuals
 	Ray                 Ray
-	Check               *Check // only if the region has settled
+	Check               *Check  // only if the region has settled
+	Watched             []Limit // always empty: every limit is in S
 }
 
 // A Ray is a region's part of a proof of infeasibility: the move of its prices

@@ -12,6 +12,7 @@ import (
 type (
 	Constraint = admm.Constraint
 	Infeasible = admm.Infeasible
+	Limit      = admm.Limit
 	Output     = admm.Output
 	Outputs    = admm.Outputs
 	Price      = admm.Price
@@ -34,6 +35,9 @@ type Result struct {
 // Code implements wire.Value.
 func (r *Result) Code(c *wire.Coder) { r.Outputs.Code(c) }
 
+// Validate checks that the outputs can be encoded.
+func (r *Result) Validate() error { return r.Outputs.Validate() }
+
 // The rest of this file is what the rival was excused from: catching a lie, and
 // doing without a region. It costs the product time and bytes, and the rival none.
 
@@ -43,7 +47,10 @@ var errAbsent = errors.New("the barrier method has no stand-in for an absent reg
 type Boundary struct{ admm.Boundary }
 
 // A StandIn is empty, and cannot be used.
-type StandIn struct{ Equivalent Equivalent }
+type StandIn struct {
+	Equivalent Equivalent
+	Guards     []Limit
+}
 
 func (*Boundary) Code(*wire.Coder)                 {}
 func (*Boundary) Matches(*Equivalent, *Slice) bool { return true }
@@ -51,6 +58,9 @@ func (*Boundary) Matches(*Equivalent, *Slice) bool { return true }
 func (*StandIn) Code(*wire.Coder)                   {}
 func (*StandIn) Validate() error                    { return nil }
 func (*StandIn) Boundary(*Slice) (*Boundary, error) { return nil, errAbsent }
+
+// Describes accepts every boundary and stand-in.
+func (*Equivalent) Describes(*Boundary, *StandIn) bool { return true }
 
 // Check accepts every update.
 func (*Solver) Check([]Input, *Update) Verdict { return Follows }
