@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -231,6 +232,7 @@ func (a *Agent) act() {
 		return // it is for an earlier life, which may have answered it already
 	}
 	it.acted = h.Round
+	maps.DeleteFunc(it.signed, func(round uint32, _ protocol.Hash) bool { return round <= it.acted }) // never signed again
 	values, err := a.optimiser.Step(h.Round, it.sent[base].round, &o.update.Slice)
 	if err != nil {
 		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})

@@ -12,6 +12,7 @@ type agentLink struct {
 	connected  bool
 	challenge  uint64
 	helpAt     time.Duration
+	restartAt  time.Duration // a restart is helped at once, but anyone can claim one
 	equivalent *protocol.Equivalent
 	early      *protocol.Report // for an interval whose turn has not come
 
@@ -43,7 +44,7 @@ func (r *Replica) onStanding(s *seat, m *protocol.Standing) error {
 			err = r.onCertificate(m.Certificate)
 		}
 	}
-	mayHelp := r.every(&link.helpAt, protocol.InFlight) || restarted
+	mayHelp := r.every(&link.helpAt, protocol.InFlight) || restarted && r.every(&link.restartAt, protocol.InFlight)
 	if mayHelp && m.Version < it.roster.Version {
 		r.out.Post(to, &protocol.Amendments{List: r.pool.Since(m.Version)})
 	}

@@ -17,6 +17,7 @@ type leading struct {
 	term      protocol.Term
 	started   bool   // it has had every region's report, and set to work
 	round     *round // the last that it issued
+	issued    int    // how many; their numbers may have been run up by a liar
 	repeatAt  time.Duration
 	announces bool // an agent has gone without a witness's certificate
 
@@ -174,7 +175,7 @@ func (r *Replica) nextRound() {
 	}
 	l.news = false
 	inputs, ok := r.newestInputs()
-	if !ok || it.highestRound() >= protocol.MaxRounds {
+	if !ok || l.issued >= protocol.MaxRounds {
 		return
 	}
 	if number, ok := l.progress.Converged(func(n uint32) bool { return n > l.finalAfter && r.closingRound(n) != nil }); ok {
@@ -309,7 +310,7 @@ func (r *Replica) issue(body *protocol.Round, p problem) {
 	body.Sign(r.secret)
 	rd := r.addRound(&body.Header)
 	rd.body, rd.checked, rd.cut = body, true, cutter(it.roster, body)
-	l.round, l.repeatAt = rd, r.clock+protocol.Retry
+	l.round, l.repeatAt, l.issued = rd, r.clock+protocol.Retry, l.issued+1
 	if !body.Header.Final {
 		basedOn := map[int]uint32{}
 		for _, rep := range p.materials.Reports {

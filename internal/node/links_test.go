@@ -86,3 +86,22 @@ func TestAReplacedLinkIsNotHeardAgain(t *testing.T) {
 		t.Fatal("the old link's message, or its end, was taken for the new one's")
 	}
 }
+
+// An agent repeats some messages on every new link, so one that closed the link
+// would cut it off for good.
+func TestFrameThatThePeerWouldRefuseIsNotSent(t *testing.T) {
+	p := newPool(t, onDemand())
+	ls, dial := p.idleLinks()
+	dial(1)
+	ls.admit(<-ls.fromAgents)
+	// An agent's links, with that one standing for its link to a replica.
+	ls = &links{
+		self: pool.Agent(2), log: ls.log, frames: map[protocol.Message][]byte{},
+		open: map[pool.Party]*link{pool.Replica(1): ls.open[pool.Agent(1)]},
+	}
+	large := &protocol.Raft{Data: make([]byte, protocol.MaxAgentFrameBytes)}
+	ls.send([]protocol.Envelope{{To: pool.Replica(1), Message: large}, {To: pool.Replica(1), Message: &protocol.Standing{}}})
+	if sent := ls.sent.bytes.Load(); sent == 0 || sent > protocol.MaxAgentFrameBytes {
+		t.Errorf("%d bytes were sent, where only the small frame should be", sent)
+	}
+}

@@ -21,7 +21,7 @@ func (p *Pool) Equivocation() *protocol.Proof {
 	b := a
 	for _, h := range []*protocol.Header{&a, &b} {
 		h.Update = protocol.RandomHash(p.random)
-		h.Sign(p.secret(pool.Replica(1)))
+		h.Sign(p.Secret(pool.Replica(1)))
 	}
 	return protocol.ProveEquivocation(a, b)
 }
@@ -34,7 +34,7 @@ func (p *Pool) DoubleReport() *protocol.Proof {
 			Roster: h.Roster, Interval: h.Interval, Region: 2, Life: 1<<63 + 1, Round: h.Round, Answers: h.Digest(),
 			Values: admm.Report{BaseMW: []float64{-12.5, mw}},
 		}
-		rep.Sign(p.secret(pool.Agent(2)))
+		rep.Sign(p.Secret(pool.Agent(2)))
 		return rep
 	}
 	return protocol.ProveDoubleReport(report(40), report(47.25))
@@ -49,7 +49,7 @@ func (p *Pool) Miscomputation() *protocol.Proof {
 		network, values, err := admm.NewRegion().Open(region)
 		e := &protocol.Equivalent{Network: *must(network, err)}
 		rep := &protocol.Report{Roster: round.Header.Roster, Interval: round.Header.Interval, Region: region.ID, Equivalent: e.Digest(), Values: *values}
-		rep.Sign(p.secret(pool.Agent(region.ID)))
+		rep.Sign(p.Secret(pool.Agent(region.ID)))
 		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, e)
 		round.Inputs = append(round.Inputs, protocol.Input{Digest: rep.Digest()})
 	}
@@ -57,7 +57,7 @@ func (p *Pool) Miscomputation() *protocol.Proof {
 	for i := range round.Update.Slices[1].Prices {
 		round.Update.Slices[1].Prices[i] += 5
 	}
-	round.Sign(p.secret(pool.Replica(1)))
+	round.Sign(p.Secret(pool.Replica(1)))
 	return protocol.ProveMiscomputation(round, m)
 }
 
@@ -72,6 +72,6 @@ func (p *Pool) Forgery() *protocol.Proof {
 	round := protocol.Round{Header: p.header(), Inputs: make(protocol.Inputs, n), Draft: &protocol.Draft{
 		Head: *head, Parts: parts, Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}}
-	round.Sign(p.secret(pool.Replica(1)))
+	round.Sign(p.Secret(pool.Replica(1)))
 	return protocol.ProveMiscomputation(round, protocol.Materials{})
 }

@@ -79,7 +79,8 @@ func (p *Pool) enrol(m pool.Member) *pool.Member {
 	return pool.Enrol("Example", m, secret)
 }
 
-func (p *Pool) secret(party pool.Party) *pool.Secret {
+// Secret is a party's keys under the roster in force.
+func (p *Pool) Secret(party pool.Party) *pool.Secret {
 	return p.keys[party].For(p.Pool.Current(), party)
 }
 
@@ -88,7 +89,7 @@ func (p *Pool) Rotate(party pool.Party) *pool.Amendment {
 	r := p.Pool.Current()
 	a := &pool.Amendment{Version: r.Version + 1, Parent: r.Hash, Reason: "new keys", Enrol: []*pool.Member{p.enrol(*r.Member(party))}}
 	for _, m := range r.Agents {
-		a.Consent(m.Party.ID, p.secret(m.Party))
+		a.Consent(m.Party.ID, p.Secret(m.Party))
 	}
 	p.Pool = must(p.Pool.Amend(a))
 	return a
@@ -160,7 +161,7 @@ func (p *Pool) Save(absent ...int) *protocol.Outcome {
 	var secrets []*musig.SecretNonce
 	var nonces []musig.PublicNonce
 	for _, m := range r.Agents {
-		if key := p.secret(m.Party).Seal; head.Covers(m.Party.ID) {
+		if key := p.Secret(m.Party).Seal; head.Covers(m.Party.ID) {
 			nonce := must(musig.NewNonce(p.random, key))
 			keys, secrets, nonces = append(keys, key), append(secrets, nonce), append(nonces, nonce.Public())
 		}
@@ -184,7 +185,7 @@ func (p *Pool) Refuse(count uint64, reason string) *protocol.Outcome {
 	r, f := p.Pool.Current(), p.refusal(count, reason)
 	digest, shares := f.PledgeDigest(), map[int]bls.Share{}
 	for i, m := range r.Agents[:r.Quorum()] {
-		shares[i] = p.secret(m.Party).Round.Sign(digest[:])
+		shares[i] = p.Secret(m.Party).Round.Sign(digest[:])
 	}
 	signature, signers, _ := must(r.RoundGroup()).Aggregate(digest[:], shares)
 	return p.settle(&protocol.Outcome{Refusal: f, Pledges: &protocol.Aggregate{Signers: signers, Signature: signature}}, 1, 2)
@@ -198,7 +199,7 @@ func (p *Pool) RefuseExcusing(reason string) *protocol.Outcome {
 
 func (p *Pool) settle(o *protocol.Outcome, replicas ...int) *protocol.Outcome {
 	for _, id := range replicas {
-		o.AddReceipt(protocol.NewReceipt(o, p.Pool.Current(), id, p.secret(pool.Replica(id))))
+		o.AddReceipt(protocol.NewReceipt(o, p.Pool.Current(), id, p.Secret(pool.Replica(id))))
 	}
 	// The copy keeps a fork of p from writing into p's records.
 	p.Records = append(p.Records[:len(p.Records):len(p.Records)], &protocol.Record{Outcome: *o, Rounds: 12, ElapsedMs: 850})

@@ -138,3 +138,57 @@ func stuffedLog(count uint64, committed bool) Harm {
 		}
 	})
 }
+
+// Each update is right, but its number is as far ahead as the witnesses allow.
+func TestLeaderCannotUseUpTheRoundNumbers(t *testing.T) {
+	leaper := treachery("leaping rounds", pool.ReplicaRole, func(t traitor) plot {
+		leaps := map[protocol.Header]*protocol.Round{}
+		return func(p packet) []packet {
+			h := headerOf(p.Message)
+			if _, certificate := p.Message.(*protocol.Certificate); h == nil || certificate || p.From != t.party {
+				return []packet{p}
+			}
+			if round, ok := p.Message.(*protocol.Round); ok && leaps[*h] == nil {
+				leaps[*h] = clone(round)
+				leaps[*h].Header.Round += protocol.MaxRoundJump - 2
+				leaps[*h].Sign(t.secret(h.Roster))
+			}
+			switch leap := leaps[*h]; {
+			case leap == nil:
+				return []packet{p}
+			case p.To.IsReplica():
+				return carrying(p, leap)
+			default:
+				return carrying(p, cut(t.roster(h.Roster), leap, p.To))
+			}
+		}
+	})
+	s := punctual(byLeader(1, leaper))
+	s.Punctual, s.Settings.DeadlineMs = false, 60_000
+	if r := play(t, s, allSaved); r.Intervals[2].Rounds < 2*protocol.MaxRounds/protocol.MaxRoundJump {
+		t.Errorf("the leader got only %d rounds certified", r.Intervals[2].Rounds)
+	}
+}
+
+func TestAgentThatClaimsToRestartIsNotHelpedWithoutEnd(t *testing.T) {
+	beggar, claims, notices := pool.Agent(1), uint64(0), uint64(0)
+	restless := treachery("endless restarts", pool.AgentRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			packets := []packet{p}
+			for i := 0; i < 100 && protocol.Name(p.Message) == "Report"; i++ {
+				claims++
+				packets = append(packets, carrying(p, &protocol.Standing{Challenge: claims})...)
+			}
+			return packets
+		}
+	})
+	s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: restless})
+	s.Tap = func(_, to pool.Party, frame []byte) {
+		if to == beggar && protocol.PeekName(frame) == "Notice" {
+			notices++
+		}
+	}
+	if play(t, s, carriesOn); notices > claims/10 {
+		t.Errorf("%d claims drew %d notices", claims, notices)
+	}
+}
