@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/sim/referee"
-	"tieline.dev/tieline/internal/wire"
 )
 
 const (
@@ -191,81 +189,6 @@ func (w *world) step(n *node, p *process) {
 		w.after(w.upTo(w.SlowJobs), func() { w.input(n, p, job()) })
 	}
 	w.answerReads(n, out.Read)
-}
-
-// write makes an output durable. If that fails, the process starts afresh.
-func (w *world) write(n *node, out *coordinator.Output) bool {
-	if len(out.Append)+len(out.Repair)+len(out.Store) == 0 {
-		return true
-	}
-	doom := n.doom
-	if doom != nil && doom.inWrite {
-		n.disk.FailAfter(w.rng.IntN(4))
-	}
-	err := n.persist(out)
-	switch {
-	case doom != nil && (err != nil || !doom.inSend):
-		n.disk.FailAfter(-1)
-		doom.strike()
-	case err != nil:
-		w.tracef("%s cannot write: %v", n.party, err)
-		w.stop(n, false)
-		w.after(respawn, func() { w.start(n) })
-	}
-	return n.up()
-}
-
-func (n *node) persist(out *coordinator.Output) error {
-	if len(out.Append) > 0 {
-		if err := n.ledger.Append(out.Append...); err != nil {
-			return err
-		}
-	}
-	for _, record := range out.Repair {
-		if err := n.ledger.Repair(record); err != nil && err != ledger.ErrIntact {
-			return err
-		}
-	}
-	if len(out.Store) == 0 {
-		return nil
-	}
-	return n.store.Write(changes(out.Store))
-}
-
-// holdsDurably searches the files that a power loss would be sure to leave.
-// Only a write that has been synced counts, so it does not matter that a
-// flipped bit elsewhere may have made a file unreadable.
-func (n *node) holdsDurably(data []byte) bool {
-	durable := n.disk.Durable()
-	return n.forgetful || slices.ContainsFunc(must(durable.List()), func(name string) bool {
-		file := must(durable.Open(name))
-		content := make([]byte, must(file.Size()))
-		_, _ = file.ReadAt(content, 0) // a short read only finds less
-		return bytes.Contains(content, data)
-	})
-}
-
-func (w *world) serve(n *node, stored ledger.Record) *protocol.Record {
-	record := new(protocol.Record)
-	check(wire.Decode(stored.Data, record))
-	w.observe(referee.Served{Replica: n.party, Record: record})
-	return record
-}
-
-// serveLedger shows the referee each record that a client could be given, and
-// has damaged ones repaired.
-func (w *world) serveLedger(n *node) (records []*protocol.Record, whole bool) {
-	whole = true
-	for interval := uint64(1); interval <= n.ledger.Last(); interval++ {
-		stored, err := n.ledger.Get(interval)
-		if err != nil {
-			n.replica.Repair(interval)
-			whole = false
-			continue
-		}
-		records, interval = append(records, w.serve(n, stored)), stored.Last
-	}
-	return records, whole
 }
 
 func (w *world) obey(n *node) {

@@ -87,19 +87,21 @@ func (c *rejoining) checkCaughtUp(f *facts, p pool.Party, deed string) error {
 //
 // A replica that denies what it has signed can hide an outcome from a majority
 // that it is part of, until an honest majority holds that outcome.
-type reads struct{ floor map[int]uint64 }
+type reads struct{ settled, common map[int]uint64 } // when each read began
 
-func newReads() *reads { return &reads{map[int]uint64{}} }
+func newReads() *reads { return &reads{map[int]uint64{}, map[int]uint64{}} }
 
 func (c *reads) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Asked:
-		if c.floor[o.Read] = f.settled; f.Denies() {
-			c.floor[o.Read] = f.common
-		}
+		c.settled[o.Read], c.common[o.Read] = f.settled, f.common
 	case Answered:
-		if f.honest(o.Replica) && !f.overrun() && o.Latest < c.floor[o.Read] {
-			return fmt.Errorf("%s answered %d to a read that began after interval %d was settled", o.Replica, o.Latest, c.floor[o.Read])
+		floor := c.settled[o.Read]
+		if f.Denies() {
+			floor = c.common[o.Read]
+		}
+		if f.honest(o.Replica) && !f.overrun() && o.Latest < floor {
+			return fmt.Errorf("%s answered %d to a read that began after interval %d was settled", o.Replica, o.Latest, floor)
 		}
 	}
 	return nil
