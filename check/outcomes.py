@@ -1,6 +1,8 @@
 """The promises that a client can check from its reads alone."""
 import bisect
 import json
+import re
+from hashlib import sha256
 from itertools import accumulate
 
 import bls
@@ -50,6 +52,12 @@ def one_outcome(run):
     for r, d in run.served:
         content = {k: v for k, v in d.items() if k != "certificate"}
         yield lists.setdefault(d["digest"], content) == content, f"{r['party']} served other content for interval {d['interval']}"
+    for path in run.folder.glob("dispatches/*.json"):  # a read has only the hashes of these lists, which `genuine` has verified
+        text = path.read_text()
+        content = lists.get(json.loads(text)["digest"], {})
+        for name in (key.removesuffix("_sha256") for key in content if key.endswith("_sha256")):
+            listed = re.search(rf'"{name}":\s*(\[.*?\])', text, re.S)[1]
+            yield sha256(listed.encode()).hexdigest() == content[f"{name}_sha256"], f"the {name} that were served are not those of {path.name}"
 
 
 def last_saved(run):

@@ -5,10 +5,10 @@ import re
 import subprocess
 from types import SimpleNamespace
 
+from assumptions import excuse, failed_while_sealing, may_be_absent, out_of_action, too_few_replicas
+from documents import slot
 from record import FOR_EVER, check
-from workloads import AGENT_LIES, LEADER_LIES, OUTAGES
-
-BRIEF_S = 2  # an agent that is gone for no longer is not absent
+from workloads import AGENT_LIES, OUTAGES
 
 
 def load_judge(path):
@@ -16,57 +16,6 @@ def load_judge(path):
     judge = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(judge)
     return judge
-
-
-def too_few_replicas(run, n):
-    """Whether over a minority of the replicas were faulty in interval n, and not all of them just for a while."""
-    faults = [f for f in run.during(n) if f["kind"] != "slow" and (f["kind"] in LEADER_LIES + ("censor",) or "replica" in f)]
-    faulty = {party for f in faults for party in f["targets"]}
-    for replica in run.pool.founding.replicas:  # one that has yet to catch up is still down
-        started = max(t for t in run.process_times(replica, "started") if t <= run.opened[n])
-        if not any(e["self"] == replica and started < e["time_us"] < run.opened[n] for e in run.of("rejoined")):
-            faulty.add(replica)
-    return len(faulty) >= run.majority and any("for_s" not in f for f in faults)
-
-
-def may_be_absent(run, n):
-    """The regions that lied, or that a fault kept away for more than a moment."""
-    faults = [f for f in run.during(n) if f["kind"] in AGENT_LIES or f["kind"] in OUTAGES and f.get("for_s", FOR_EVER) > BRIEF_S]
-    return {int(party[6:]) for f in faults for party in f["hit"]}
-
-
-def failed_while_sealing(run, n):
-    """Whether an agent approved the dispatch, and then stayed away or gave a bad share of the seal."""
-    lasting = {p for f in run.during(n) if f["kind"] in OUTAGES and "for_s" not in f for p in f["hit"]}
-    return any(s["approved"] and s["from"] in lasting and s["header"]["interval"] == n for s in run.delivered("Share"))
-
-
-def infeasible(run, n, reason):
-    """By the judge, with the regions held that the reason names. With no judge, the reason is believed."""
-    if not run.judge:
-        return " MW" in reason
-    held = re.search(r"regions \[([\d ]+)\] held", reason)
-    held = set(map(int, held[1].split())) if held else set()
-    w, before = run.judge.Workload(run.workload), [d for d in run.dispatches if d["interval"] < n]
-    last = max(before, key=lambda d: d["interval"], default={"regions": [], "generators": []})
-    grid = run.judge.Grid(w, n, {r["region"]: r["covered"] for r in last["regions"] if r["region"] in held})
-    for g in last["generators"]:
-        if g["region"] in held:
-            grid.pmin[g["gen"] - 1] = grid.pmax[g["gen"] - 1] = g["mw"]
-    grid.rate = grid.rate + 1e-4  # held outputs may pin a line at its limit
-    return (held <= may_be_absent(run, n) or too_few_replicas(run, n)) and run.judge.solve(grid) is None
-
-
-def excuse(run, entry):
-    """Why the documents allow this refusal, or None."""
-    n, roster = entry["interval"], run.pool.founding
-    away = may_be_absent(run, n)
-    excuses = {"infeasible": lambda: infeasible(run, n, entry["reason"]),
-               "too many replicas faulty": lambda: too_few_replicas(run, n),
-               "a third of the agents faulty": lambda: len(away) > len(roster.regions) - roster.quorum,
-               "no earlier dispatch to hold": lambda: away and not entry["in_force"],
-               "an agent failed while sealing": lambda: failed_while_sealing(run, n)}
-    return next((name for name, holds in excuses.items() if holds()), None)
 
 
 @check("intervals")
@@ -96,7 +45,9 @@ def right_answer(run):
     verdict = run.judge.judge(run.judge.Workload(run.workload), run.folder)
     yield not verdict["failures"], str(verdict["failures"])
     for row in verdict["intervals"]:
-        failures = row["failures"]
+        unable = [f"{agent} is not accused of double signing" for agent in out_of_action(run, row["interval"])
+                  if not any(r.get("forged") and (r["from"], r["interval"]) == (agent, row["interval"]) for r in run.delivered("Report"))]
+        failures = [f for f in row["failures"] if f not in unable]
         if too_few_replicas(run, row["interval"]):  # then only safety is due
             failures = [f for f in failures if not re.search("no replica is accused|is not accused|not detected|no fault kept them", f)]
         yield not failures, f"the judge fails interval {row['interval']}: {'; '.join(failures)}"
@@ -124,7 +75,8 @@ def own_tools_agree(run):
     for path in [*run.folder.glob("dispatches/*.json"), *run.folder.glob("proofs/*.json")]:
         yield tool("verify", path)
     for path in run.folder.glob("*/replica-*/data"):
-        yield tool("audit", path.parent)
+        passed, complaint = tool("audit", path.parent)
+        yield passed or "holds no settled interval" in complaint and run.process_times(path.parent.name, "disk emptied"), complaint
     yield not run.report.get("crashes"), f"processes crashed: {run.report.get('crashes')}"
 
 
@@ -132,16 +84,19 @@ def own_tools_agree(run):
 def drill_is_faithful(run):
     """The drill plays every fault, in its interval and round and for its time, and reports what its record shows."""
     yield bool(run.of("end")), "the record was cut short"
-    started, headers = {f["started"]["number"]: f for f in run.faults}, run.of("Update", "Final", "Round")
+    started, headers = {f["started"]["number"]: f for f in reversed(run.faults)}, run.of("Update", "Final", "Round")
     for i, fault in enumerate(run.start["scenario"].get("faults") or [], 1):
         f, n = started.get(i), fault["interval"]
         if not f:
-            yield fault["kind"] not in OUTAGES + ("slow",) and not run.outcomes[n]["saved"], f"fault {i} was skipped"
+            nobody = fault["kind"] in AGENT_LIES + ("tamper", "replay") and {f"agent-{a}" for a in fault["agents"]} <= out_of_action(run, n)
+            yield nobody or fault["kind"] not in OUTAGES + ("slow",) and not run.outcomes[n]["saved"], f"fault {i} was skipped"
             continue
         finals = [h["header"]["round"] for h in headers if h["header"]["interval"] == n and h["header"]["final"]]
         due = min(finals + [r for r in [fault.get("round", 1)] if r != "final"], default=FOR_EVER)
         at = max(1, f["started"].get("round", 0))
-        on_time = at == due or not run.outcomes[n]["saved"] or fault["kind"] == "replay" and (n, due) == (1, 1)
+        on_time = at == due or not run.outcomes[n]["saved"]
+        if fault["kind"] in AGENT_LIES + ("replay", "tamper"):  # these wait for a frame to spoil, which another fault may hold up
+            on_time |= at == due - 1 and fault["kind"] == "double_sign" or at > due and (len(run.during(n)) > 1 or (n, due) == (1, 1))
         yield f["started"]["interval"] == n and on_time, f"fault {i} began in round {at} of interval {f['started']['interval']}, not {due} of {n}"
         if "for_s" in f and f["to_us"] < run.outcomes[max(run.outcomes)]["time_us"]:
             yield (f["to_us"] - f["from_us"]) / 1e6 >= f["for_s"] - 0.05, f"fault {i} was cut short"
@@ -150,6 +105,5 @@ def drill_is_faithful(run):
         seconds = entry.get("settled_seconds", entry["seconds"])
         yield (abs(seconds - (o["time_us"] - o["start_us"]) / 1e6) < 0.01 and (entry["status"] == "saved") == o["saved"]
                and all(i["start_us"] >= o["start_us"] for i in run.of("inputs") if i["interval"] == n)), f"the report misstates interval {n}"
-        sent = {slot for h in headers if h["header"]["interval"] == n and h["kind"] != "Round" and h["fate"] == "delivered"
-                for slot in [(h["header"]["term"], h["header"]["round"])]}
+        sent = {slot(u["header"]) for u in run.delivered("Update", "Final") if u["header"]["interval"] == n and u["time_us"] < o["time_us"]}
         yield entry["rounds"] >= len(sent), f"interval {n} had {len(sent)} rounds, but {entry['rounds']} are reported"

@@ -92,12 +92,11 @@ class Record:
     @cached_property
     def faults(self):
         """Each fault that started: the scenario's fields, with `targets`, `hit`, `from_us`, `to_us` and the line `started`."""
-        ends = {line["number"]: line["time_us"] for line in self.of("fault") if line["what"] == "ended"}
-        faults = []
-        for line in self.of("fault"):
-            if line["what"] == "started":
-                f = line["fault"] | {"started": line, "targets": line.get("targets") or [],
-                                     "from_us": line["time_us"], "to_us": ends.get(line["number"], FOR_EVER)}
+        faults, lines = [], self.of("fault")
+        for i, line in enumerate(lines):
+            if line["what"] == "started":  # one that the drill lifts at a deadline starts again
+                end = next((later["time_us"] for later in lines[i + 1:] if later["number"] == line["number"]), FOR_EVER)
+                f = line["fault"] | {"started": line, "targets": line.get("targets") or [], "from_us": line["time_us"], "to_us": end}
                 f["hit"] = {f"agent-{a}" for a in f.get("agents", [])}
                 if f["kind"] in ("kill", "pause"):
                     f["hit"] = {p for parties in self.start.get("processes", {}).values() if f["hit"] & set(parties) for p in parties}

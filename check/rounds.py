@@ -5,6 +5,7 @@ from collections import defaultdict
 import bls
 from documents import digest, need, raw, slot
 from outcomes import newest_before
+from assumptions import too_few_replicas
 from record import FOR_EVER, LOG_LAG_US, check, valid
 from workloads import LEADER_LIES
 
@@ -114,7 +115,6 @@ def keeps_up(run, agent, n):
 @check("lies")
 def lies_are_caught(run):
     """If agents that keep up are sent differing updates, that round is never certified, and the proof is out before any later round. A skewed update, even if sent to all alike, is never certified, and is proven."""
-    from progress import too_few_replicas
     certificates = {c["header"]["digest"] for c in run.of("Certificate")}
     told, headers = defaultdict(set), run.of(*HEADER_CARRIERS)
     for f in run.delivered("Update", "Final"):

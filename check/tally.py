@@ -19,8 +19,8 @@ def examine(run):
             counts["looked", function.__name__], counts["broken", function.__name__] = len(verdicts), len(failures)
             complaints += [f"FAILED {function.__name__}: {complaint}" for complaint in failures[:4]]
     counts["replicas", len(run.pool.founding.replicas)] = 1
-    counts.update(("fault", f["kind"]) for f in run.faults)
-    counts.update(("disk", f["disk"]) for f in run.faults if f.get("disk") in ("old", "empty"))
+    for f in {f["started"]["number"]: f for f in run.faults}.values():
+        counts["fault", f["kind"] + (f" with an {f['disk']} disk" if f.get("disk") in ("old", "empty") else "")] += 1
     if not run.report:
         counts.update(("outcome", "saved" if d["kind"] == "dispatch" else "refused") for d in run.history.values())
         return counts, complaints
@@ -53,15 +53,15 @@ def summary(counts):
 def table(counts, title):
     intervals, faults = (sum(group(counts, name).values()) for name in ("outcome", "fault"))
     lines = [f"{title}: {spelt(counts, 'replicas', '{n:,} with {key} replicas')}. **{intervals:,} intervals** ({spelt(counts, 'outcome')}) "
-             f"and **{faults:,} faults** ({spelt(counts, 'fault')}; disks: {spelt(counts, 'disk')})."]
+             f"and **{faults:,} faults** ({spelt(counts, 'fault')})."]
     if group(counts, "excuse"):
         lines.append(f"Refusals: {spelt(counts, 'excuse', '{key} {n:,}')}. Intervals that were saved or infeasible but took over {SLOW_S} s: {counts['slow']}.")
-    lines += ["", "| promise | check | held to | result |", "| --- | --- | --- | --- |"]
+    lines += ["", "| promise | check | times tested (on what) | result |", "| --- | --- | --- | --- |"]
     for function, unit, _ in CHECKS:
         name = function.__name__
         if counts["looked", name] or counts["broken", name]:
             result = f"**broken {counts['broken', name]} times**" if counts["broken", name] else "held"
-            lines.append(f"| {' '.join(function.__doc__.split())} | `{name}` | {counts['looked', name]:,} tests of {unit} | {result} |")
+            lines.append(f"| {' '.join(function.__doc__.split())} | `{name}` | {counts['looked', name]:,} ({unit}) | {result} |")
     return "\n".join(lines)
 
 

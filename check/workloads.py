@@ -7,6 +7,7 @@ intent: progress.py works out from the record where progress was due.
 import json
 import random
 import re
+import shutil
 import subprocess
 
 LEADER_LIES = ("equivocate", "skew")
@@ -134,18 +135,25 @@ def overload(rng, folder, n):
     write_rows(folder / "loads.csv", "interval,bus,mw", sorted(rows))
 
 
-def make(tieline, seed, folder):
+def make(tieline, seed, folder, grid=None):
+    """With `grid`, a workload folder, its case, regions, loads and offers take the place of synthetic ones."""
     rng, beyond = random.Random(seed), seed % 4 == 3
     regions, intervals = rng.choice([8, 10, 13, 16, 24, 40]), 8
     subprocess.run([tieline, "synth", "--out", folder, "--seed", str(seed), "--buses", str(rng.choice([300, 600, 1000, 2000])),
                     "--regions", str(regions), "--intervals", str(intervals + 1)], check=True, stdout=subprocess.DEVNULL)
+    if grid:
+        for name in ("case.m", "regions.csv", "loads.csv", "offers.csv"):
+            shutil.copyfile(grid / name, folder / name)
+        (folder / "coordinates.csv").unlink()
+        regions = max(region for _, region in read_rows(folder / "regions.csv"))
     scenario = {"intervals": intervals, "seed": seed, "deadline_s": 20 if beyond else 60, "replicas": rng.choice([3, 5]),
                 "agents_per_process": rng.choice([1, 1, 2, max(2, regions // 4)])}
     if rng.random() < 0.6:
         scenario["network"] = {"agent_rtt_ms": rng.choice([10, 40, 40]), "replica_rtt_ms": rng.choice([2, 20, 40]), "jitter_ms": 5}
     if rng.random() < 0.15:
         scenario["min_rounds"] = 20
-    region_of, faults = reshape_regions(rng, folder, regions), Faults(rng, regions, scenario, beyond)
+    region_of = dict(read_rows(folder / "regions.csv")) if grid else reshape_regions(rng, folder, regions)
+    faults = Faults(rng, regions, scenario, beyond)
     infeasible = rng.sample(range(2, intervals + 1), rng.choice([0, 1, 1]))
     for n in infeasible:
         overload(rng, folder, n)

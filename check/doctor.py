@@ -1,0 +1,132 @@
+"""Shows that the checks can fail: each forgery below alters a sound record, and the check that it is filed under must object."""
+import copy
+import json
+import random
+import subprocess
+
+import tally
+import workloads
+from record import CHECKS, Record
+
+FAULTS = [{"kind": "equivocate", "agents": [3], "interval": 2, "round": 2},
+          {"kind": "kill", "replica": "follower", "interval": 3, "round": 2, "for_s": 0.1, "disk": "old"},
+          {"kind": "double_sign", "agents": [2], "interval": 5, "round": 2}]
+INFEASIBLE = 4
+
+
+def sound_record(tieline, folder, judge):
+    workload = folder / "workload"
+    subprocess.run([tieline, "synth", "--out", workload, "--buses", "300", "--regions", "8", "--intervals", "7"], check=True, stdout=subprocess.DEVNULL)
+    workloads.overload(random.Random(1), workload, INFEASIBLE)
+    (workload / "scenario.json").write_text(json.dumps({"intervals": 6, "agents_per_process": 1, "faults": FAULTS,
+                                                        "network": {"agent_rtt_ms": 40, "replica_rtt_ms": 20}}))
+    subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
+    return lambda: Record(folder / "result", workload, tieline, judge)
+
+
+def find(run, which=-1, **fields):
+    """Looks through the lines themselves, so that nothing is indexed before it has been altered."""
+    return [line for line in run.lines if all(line.get(k) == v for k, v in fields.items())][which]
+
+
+def reads(run, path, status=200, party="replica"):
+    return [r for r in run.lines if r["type"] == "read" and r.get("status") == status and path in r["path"] and party in r["party"]]
+
+
+def served(run, kind):
+    return [d for r in reads(run, "/v1/") for d in (r["body"], r["body"].get(kind) or {}) if d.get("kind") == kind][-1]
+
+
+def flip(holder, key):
+    holder[key] = holder[key][:-1] + ("0" if holder[key][-1] != "0" else "1")
+
+
+def drop(run, **fields):
+    run.lines = [line for line in run.lines if any(line.get(k) != v for k, v in fields.items())]
+
+
+def again(run, line, **changes):
+    run.lines.append(copy.deepcopy(line) | changes)
+    return run.lines[-1]
+
+
+def late(run):
+    return dict.fromkeys(("start_us", "time_us"), run.lines[-1]["time_us"])
+
+
+def certificate_for_the_lie(run):
+    again(run, find(run, kind="Certificate"), header=find(run, kind="Update", forged=True)["header"])
+
+
+def vote_while_held_back(run):
+    restart = find(run, type="process", what="disk restored")
+    rejoined = next(e for e in run.lines if e.get("event") == "rejoined" and e["self"] == restart["name"] and e["time_us"] > restart["time_us"])
+    rejoined["time_us"] = run.lines[-1]["time_us"]
+
+
+def second_seal(run):
+    again(run, find(run, kind="SealShare"), dispatch="00" * 32, nonce="00")
+    again(run, find(run, kind="Final"))["header"]["update"] = "00" * 32
+
+
+def thin_notices(run):
+    for line in run.lines:
+        if line.get("kind") == "Notice" and line["to"] == "agent-1" and line.get("outcome"):
+            del line["outcome"]["receipts"][1:]
+
+
+def moved_megawatt(run):
+    """The judge and `tieline verify` read files, so this one is made on disk, and comes last."""
+    next(g for g in run.dispatches[0]["generators"] if g["mw"] > 1)["mw"] -= 1
+    (run.folder / "dispatches" / "1.json").write_text(json.dumps(run.dispatches[0]))
+
+
+FORGERIES = [
+    ("genuine", "a price changed", lambda r: r.dispatches[0]["buses"][0].update(lmp=1.5)),
+    ("genuine", "a seal altered", lambda r: flip(served(r, "dispatch")["certificate"], "seal")),
+    ("genuine", "one receipt only", lambda r: served(r, "dispatch")["certificate"]["receipts"].__delitem__(slice(1, None))),
+    ("genuine", "a refusal reworded", lambda r: served(r, "refusal").update(reason="no")),
+    ("one_outcome", "saved and refused", lambda r: find(r, event="saved").update(event="refused")),
+    ("one_outcome", "other lists under one digest", lambda r: flip(served(r, "dispatch"), "buses_sha256")),
+    ("in_force", "a broken chain", lambda r: flip(find(r, type="outcome"), "previous")),
+    ("in_force", "a refusal put in force", lambda r: find(r, type="outcome", interval=INFEASIBLE).update(in_force=INFEASIBLE)),
+    ("linearizable", "a stale read", lambda r: again(r, reads(r, "/v1/dispatch")[0], **late(r))),
+    ("linearizable", "settled, then unknown", lambda r: again(r, reads(r, "/v1/intervals", 404)[0], **late(r))),
+    ("agents_never_go_back", "an agent goes back", lambda r: again(r, reads(r, "/v1/regions", party="agent-1")[0], **late(r))),
+    ("certified", "too few signers", lambda r: again(r, find(r, kind="Certificate"), signers="1f", signature="00")),
+    ("certified", "no witness", lambda r: again(r, find(r, kind="Certificate"), witnesses=[])),
+    ("certified", "another round's aggregate", lambda r: again(r, find(r, kind="Certificate"), signature=find(r, 0, kind="Certificate")["signature"])),
+    ("acts_in_order", "acting with no certificate", lambda r: drop(r, kind="Certificate", to="agent-4")),
+    ("acts_in_order", "acting on a replay", lambda r: again(r, find(r, 0, event="acted", self="agent-4"), **late(r))),
+    ("signs_once", "signing both stories", lambda r: again(r, find(r, kind="Share", **{"from": "agent-4"}), header=find(r, kind="Update", forged=True)["header"])),
+    ("seals_once", "two seals", second_seal),
+    ("seals_once", "a nonce used twice", lambda r: flip(again(r, find(r, kind="SealShare")), "share")),
+    ("seals_once", "a share after the deadline", lambda r: find(r, type="open").update(time_us=r.lines[0]["time_us"] - 61_000_000)),
+    ("saved_in_order", "saved without an agent", lambda r: drop(r, kind="SealShare", **{"from": "agent-4"})),
+    ("saved_in_order", "in force on one receipt", thin_notices),
+    ("lies_are_caught", "a lie certified", certificate_for_the_lie),
+    ("lies_are_caught", "a lie not proven in its round", lambda r: drop(r, kind="Proof")),
+    ("only_the_guilty", "an honest agent named", lambda r: find(r, event="proved").update(party="agent-5")),
+    ("catches_up", "voting before catching up", vote_while_held_back),
+    ("keeps_going", "a feasible interval refused", lambda r: r.report["intervals"][0].update(status="refused", reason="late")),
+    ("absent_only_if_away", "a region wrongly absent", lambda r: r.dispatches[0].update(absent=[4])),
+    ("drill_is_faithful", "a fault skipped", lambda r: drop(r, type="fault", number=2)),
+    ("own_tools_agree", "a megawatt moved", moved_megawatt),
+    ("right_answer", "a megawatt moved", lambda r: None),
+]
+
+
+def main(tieline, folder, judge):
+    """Returns whether the sound record passed and every forgery was caught."""
+    load, checks = sound_record(tieline, folder, judge), {function.__name__: function for function, _, _ in CHECKS}
+    counts, complaints = tally.examine(load())
+    print("\n".join([f"the sound record: {tally.summary(counts)}"] + complaints))
+    passed = not tally.broken(counts)
+    for name, story, forge in FORGERIES:
+        if judge or name != "right_answer":
+            run = load()
+            forge(run)
+            complaint = next((complaint for holds, complaint in checks[name](run) if not holds), None)
+            print(f"{story}: " + (f"caught by {name}: {complaint[:90]}" if complaint else f"MISSED by {name}"))
+            passed &= complaint is not None
+    return passed
