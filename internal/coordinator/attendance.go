@@ -134,6 +134,9 @@ func (r *Replica) noteApproval(s *seat, rd *round) {
 	if rd.approved[s.position] = true; len(rd.approved) == r.interval.roster.Quorum() {
 		rd.approvedAt = r.clock
 	}
+	if rd == r.interval.certified && rd.approvedByAll() {
+		r.interval.advanced = r.clock
+	}
 	r.welcomeBack(s)
 }
 

@@ -25,7 +25,8 @@ type interval struct {
 	certified *round   // the newest with a certificate
 	floor     uint32   // the newest round certified under any roster
 	advanced  time.Duration
-	stalls    int // leaders deposed for getting nowhere
+	stalls    int  // leaders deposed for getting nowhere
+	hurried   bool // it has deposed one for being slow
 	trace     []Progress
 
 	attendance

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ type peer struct {
 	status  protocol.Status
 	heardAt time.Duration
 	heard   bool
+
+	roundTrip, promptAt time.Duration
 
 	round *protocol.Round   // the last that it sent, not yet looked at
 	vote  *protocol.Outcome // the last that it signed for
@@ -95,6 +98,7 @@ func (r *Replica) toPeers(m protocol.Message) {
 
 func (r *Replica) onStatus(p *peer, s *protocol.Status) {
 	p.status, p.heardAt, p.heard, p.down = *s, r.clock, true, false
+	r.timeRoundTrip(p)
 	version := r.roster().Version
 	if (s.Version < version || s.Version == version && len(r.barred) > 0) && r.every(&p.helpAt, protocol.Retry) {
 		if s.Version < version {
@@ -150,6 +154,7 @@ func (r *Replica) sendStatus() {
 		if p != nil && (news || p.echoed != p.status.Probe) {
 			status := s
 			status.Echo, p.echoed = p.status.Probe, p.status.Probe
+			status.MyMs, status.YourMs = r.clock.Milliseconds(), min(p.status.MyMs, math.MaxInt64/2)+r.since(p.heardAt).Milliseconds()
 			r.out.Post(p.party, &status)
 		}
 	}

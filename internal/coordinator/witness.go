@@ -80,7 +80,7 @@ func (r *Replica) certifiesFirst() bool {
 		return false
 	}
 	next := r.peers[r.leader%len(r.roster().Replicas)+1]
-	return next == nil || r.barred[next.party] || !r.hears(next) || next.status.HeldBack || next.status.Backs != r.leader
+	return next == nil || r.barred[next.party] || !r.hears(next) || next.lags() || next.status.HeldBack || next.status.Backs != r.leader
 }
 
 // disguises reports whether one leader has signed both rounds in one Raft term
@@ -294,27 +294,4 @@ func (r *Replica) checkShutOut(leader *peer, body *protocol.Round) error {
 		r.out.Post(leader.party, &forward)
 	}
 	return nil
-}
-
-// watchLeader deposes a leader that is alive but gets nowhere. It may be
-// innocent; a change of leader costs a fraction of a second.
-func (r *Replica) watchLeader() {
-	it := r.interval
-	if r.leader == 0 || !it.open {
-		return
-	}
-	reign := r.since(r.ledSince)
-	newest := it.newestBy(r.leader)
-	switch {
-	case min(reign, r.since(it.advanced)) > protocol.StallTimeout<<it.stalls:
-		it.stalls++ // the work may just be slow, and the next leader starts it over
-		r.depose(errors.New("the interval has stalled"))
-	case min(reign, r.age()) > max(it.roster.Settings.Deadline()/2, protocol.StallTimeout):
-		r.depose(errors.New("it has spent half of the deadline"))
-	case it.refusal == nil && min(reign, r.age()-r.giveUp()) > protocol.ShutOutAfter:
-		r.depose(errors.New("it neither saves nor refuses the interval"))
-	case newest != nil && newest.body == nil && newest.certificate == nil && min(reign, r.since(newest.seen)) > protocol.ShutOutAfter &&
-		newest.header.Term.Raft() >= r.log.State().Term:
-		r.depose(errors.New("it sends agents a header that it does not show the witnesses"))
-	}
 }

@@ -128,7 +128,7 @@ func (r *run) await(ctx context.Context, n int, opened time.Time) (outcome *clie
 			return
 		}
 		restarted = r.stage.close(n, false)
-		if !r.majorityUp() || sleep(ctx, overtime) {
+		if time.Since(r.stage.lastOutage()) < retryPause || sleep(ctx, overtime) {
 			restarted = append(restarted, r.stage.suspend()...)
 		}
 	})

@@ -29,12 +29,14 @@ type stage struct {
 	lastSaved  int
 	sights     map[uint64]*sight // by interval
 	claims     map[pool.Party]claim
-	// outage is when a majority of replicas was last seen not to be up.
+	heldBack   map[pool.Party]bool // by their own word
+	// outage is when a majority of replicas was last seen not to be up. One
+	// that is barred, or held back after a restart, serves nobody and is not up.
 	outage time.Time
 }
 
 func newStage(c *cluster) *stage {
-	s := &stage{cluster: c, tamperOnce: map[pool.Party]bool{}, sights: map[uint64]*sight{}, claims: map[pool.Party]claim{}}
+	s := &stage{cluster: c, tamperOnce: map[pool.Party]bool{}, sights: map[uint64]*sight{}, claims: map[pool.Party]claim{}, heldBack: map[pool.Party]bool{}}
 	loot := attack.Loot{Pool: c.pool, Keys: func(p pool.Party) pool.Keyring { return c.membership.Load().keys[p] }}
 	for i, f := range c.scenario.Faults {
 		staged := &fault{Fault: f, number: i + 1}
@@ -136,7 +138,7 @@ func (s *stage) lastOutage() time.Time {
 func (s *stage) noteOutage() {
 	up := 0
 	for _, p := range s.replicas() {
-		if _, barred := s.sight(uint64(s.interval)).proofs[p.party()]; !barred && s.reachable(p.party()) {
+		if _, barred := s.sight(uint64(s.interval)).proofs[p.party()]; !barred && !s.heldBack[p.party()] && s.reachable(p.party()) {
 			up++
 		}
 	}

@@ -105,6 +105,10 @@ func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
 func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.heldBack[from] != status.HeldBack {
+		s.noteOutage()
+		s.heldBack[from] = status.HeldBack
+	}
 	if delete(s.claims, from); status.Leads {
 		s.claims[from] = claim{status.Term, time.Now()}
 	}

@@ -98,6 +98,9 @@ const (
 	// StallTimeout is how long a witness lets a leader get nowhere. It exceeds
 	// Patience, which is the longest that an honest leader waits.
 	StallTimeout = 8 * time.Second
+	// SealTimeout replaces it once every agent has approved the dispatch. It
+	// leaves room for a second attempt with an agent that is a second late.
+	SealTimeout = 3 * time.Second
 	// Distrust is how long a witness shuns a leader that it has deposed
 	// without proof: long enough for another to be elected.
 	Distrust = 3 * time.Second

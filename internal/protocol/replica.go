@@ -31,6 +31,9 @@ type Status struct {
 	// A replica answers a new Probe at once, with that number as its Echo. The
 	// asker then knows that the status is newer than the read that it serves.
 	Probe, Echo uint64
+	// MyMs is the sender's own clock. YourMs is the last MyMs that it got from the
+	// receiver, plus the time since, which lets the receiver time the round trip.
+	MyMs, YourMs int64
 }
 
 // Raft carries one message of the Raft library, in that library's encoding.
@@ -130,6 +133,8 @@ func (s *Status) Code(c *wire.Coder) {
 	wire.Uint(c, &s.Voted)
 	wire.Uint(c, &s.Probe)
 	wire.Uint(c, &s.Echo)
+	wire.Uint(c, &s.MyMs)
+	wire.Uint(c, &s.YourMs)
 }
 
 func (r *Raft) Code(c *wire.Coder) { c.Bytes(&r.Data) }

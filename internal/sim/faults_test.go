@@ -67,6 +67,16 @@ func TestOneSlowLinkToTheLeaderHoldsUpNoStep(t *testing.T) {
 	}
 }
 
+func TestSlowLeaderIsReplaced(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		s := punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Leader, What: Slow(Outbound, 700*time.Millisecond)})
+		s.Replicas, s.Settings.MinRounds = replicas, 12
+		if took := play(t, s, allSaved, namesNobody).Intervals[2].Took(); took > 5*time.Second {
+			t.Errorf("%d replicas: 12 rounds took %v of simulated time", replicas, took)
+		}
+	}
+}
+
 func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
 	t.Parallel()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))
