@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +27,8 @@ type cast struct {
 	*testing.B
 	secrets                map[pool.Party]*pool.Secret
 	leader, witness, agent *pool.Roster
+	links                  []chan *protocol.Report // to goroutines that last, as those of links do
+	checked                chan error
 	spent                  map[string]time.Duration
 }
 
@@ -69,6 +70,17 @@ func newCast(b *testing.B) *cast {
 		c.check(err)
 		c.secrets[m.Party] = party.Keys.For(c.leader, m.Party)
 	}
+	c.checked = make(chan error, agents)
+	for range agents {
+		link := make(chan *protocol.Report, 1)
+		c.links = append(c.links, link)
+		b.Cleanup(func() { close(link) })
+		go func() {
+			for rep := range link {
+				c.checked <- rep.Verify(c.leader)
+			}
+		}()
+	}
 	return c
 }
 
@@ -99,14 +111,14 @@ func (c *cast) report(number uint32) []*protocol.Report {
 		reports[0].Sign(c.secrets[c.leader.Agents[0].Party])
 		return nil
 	})
-	c.time("check-reports", func() error {
-		var links sync.WaitGroup
-		errs := make([]error, agents)
+	c.time("check-reports", func() (err error) {
 		for i, rep := range reports {
-			links.Go(func() { errs[i] = rep.Verify(c.leader) })
+			c.links[i] <- rep
 		}
-		links.Wait()
-		return errors.Join(errs...)
+		for range reports {
+			err = errors.Join(err, <-c.checked)
+		}
+		return err
 	})
 	return reports
 }
