@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/pool"
@@ -44,8 +45,7 @@ type facts struct {
 
 	history map[uint64]*protocol.Outcome // the first that an honest party called settled
 	settled uint64
-	served  table[uint64, pool.Party] // the honest replicas whose ledgers have held an interval
-	common  uint64                    // the newest interval that enough have held to make a majority
+	held    ledgers
 }
 
 func newFacts(cfg Config) *facts {
@@ -53,7 +53,7 @@ func newFacts(cfg Config) *facts {
 		Config: cfg, headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint32]{},
 		named: map[pool.Party]bool{}, heads: map[hash]*protocol.Head{}, parts: map[hash][]protocol.Part{},
 		sealers: table[hash, pool.Party]{}, receipts: table[hash, pool.Party]{}, pledgers: table[hash, pool.Party]{},
-		history: map[uint64]*protocol.Outcome{}, served: table[uint64, pool.Party]{},
+		history: map[uint64]*protocol.Outcome{}, held: ledgers{},
 	}
 }
 
@@ -70,10 +70,7 @@ func (f *facts) take(at time.Duration, observation any) {
 			f.named[o.Event.Party] = true
 		}
 	case Served:
-		last := o.Record.Outcome.Last()
-		if f.honest(o.Replica) && f.served.add(last, o.Replica) && 2*len(f.served[last]) > len(f.Pool().Current().Replicas) {
-			f.common = max(f.common, last)
-		}
+		f.held[o.Replica] = max(f.held[o.Replica], o.Record.Outcome.Last())
 	case Heard:
 		f.takeContent(o.Message)
 		if h := offered(o.Message); h != nil && f.headers[h.Digest()] != nil {
@@ -194,4 +191,20 @@ func (f *facts) sealable(dispatch hash) bool {
 		}
 	}
 	return true
+}
+
+// ledgers are the newest interval that each replica has ever served.
+type ledgers map[pool.Party]uint64
+
+// common is the newest interval that a majority held without counting on any
+// replica that has lied, then or since.
+func (f *facts) common(held ledgers) uint64 {
+	var newest []uint64
+	for _, m := range f.Pool().Current().Replicas {
+		if newest = append(newest, 0); f.honest(m.Party) {
+			newest[len(newest)-1] = held[m.Party]
+		}
+	}
+	slices.Sort(newest)
+	return newest[len(newest)/2]
 }

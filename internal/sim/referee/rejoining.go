@@ -2,6 +2,7 @@ package referee
 
 import (
 	"fmt"
+	"maps"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -31,7 +32,7 @@ func newRejoining() *rejoining {
 func (c *rejoining) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Started:
-		c.owes[o.Party], c.holds[o.Party] = f.common, 0
+		c.owes[o.Party], c.holds[o.Party] = f.common(f.held), 0
 	case Obeyed:
 		c.holds[o.Agent] = o.Notice.Latest.Last()
 	case Served:
@@ -87,18 +88,21 @@ func (c *rejoining) checkCaughtUp(f *facts, p pool.Party, deed string) error {
 //
 // A replica that denies what it has signed can hide an outcome from a majority
 // that it is part of, until an honest majority holds that outcome.
-type reads struct{ settled, common map[int]uint64 } // when each read began
+type reads struct {
+	settled map[int]uint64 // when each read began
+	held    map[int]ledgers
+}
 
-func newReads() *reads { return &reads{map[int]uint64{}, map[int]uint64{}} }
+func newReads() *reads { return &reads{map[int]uint64{}, map[int]ledgers{}} }
 
 func (c *reads) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Asked:
-		c.settled[o.Read], c.common[o.Read] = f.settled, f.common
+		c.settled[o.Read], c.held[o.Read] = f.settled, maps.Clone(f.held)
 	case Answered:
 		floor := c.settled[o.Read]
 		if f.Denies() {
-			floor = c.common[o.Read]
+			floor = f.common(c.held[o.Read])
 		}
 		if f.honest(o.Replica) && !f.overrun() && o.Latest < floor {
 			return fmt.Errorf("%s answered %d to a read that began after interval %d was settled", o.Replica, o.Latest, floor)
