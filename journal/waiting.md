@@ -15,8 +15,9 @@ the leader steps in after 10 ms if only the other answers, or for the rest of th
 agent says that it went without. We built (c).
 
 **Result.** A warm `goc10000-400-wan` interval of 12 rounds went from 1.75 to 1.70 s, and one of 16 from
-2.30 to 2.25. We had expected 120 and 160 ms. The leader used to add up the shares while the
-countersignature travelled, and the witness now does that on the critical path. With five replicas
+2.30 to 2.25. (Those were two separate runs, not alternated.) We had expected to save 120 and 160 ms.
+Part of the rest is that the leader used to add up the shares while the countersignature travelled,
+and the witness now does that on the critical path; we did not find the remainder. With five replicas
 nothing changes.
 
 ## 2. Four steps that need everyone
