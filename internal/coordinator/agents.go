@@ -40,6 +40,10 @@ func (r *Replica) onStanding(s *seat, m *protocol.Standing) error {
 		if opened := r.now.Add(-age); s.opened.IsZero() || opened.Before(s.opened) {
 			s.opened = opened
 		}
+		// The rounds that leave a region out give its agent nothing to answer.
+		if s.absent && s.newest() != nil && r.stuck() {
+			r.welcomeBack(s)
+		}
 		if m.Certificate != nil {
 			err = r.onCertificate(m.Certificate)
 		}

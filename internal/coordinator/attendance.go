@@ -39,9 +39,10 @@ type presence struct {
 	// let the rounds begin without it, but not end.
 	doubted, missing bool
 
-	suspended bool
-	returns   int
-	callers   map[int]bool // the leaders that have called it absent
+	suspended  bool // for having spoiled seals
+	returns    int
+	returnedAt time.Duration // it has owed nothing for longer than since then
+	callers    map[int]bool  // the leaders that have called it absent
 
 	forwarded   *report // to the leader, which had not used it
 	forwardedAt time.Duration
@@ -51,69 +52,6 @@ type presence struct {
 // reopened reports whether the agent's newest report is an opening that no
 // certified round has used yet.
 func (s *seat) reopened() bool { return s.newest() != nil && s.newest().Round == 0 && s.firstUse == 0 }
-
-// A roll is one wait for all agents: for their shares, or their reports.
-type roll struct {
-	heard             []bool
-	count             int
-	firstAt, quorumAt time.Duration
-	closed            bool
-	closedAt          time.Duration
-}
-
-func (l *roll) has(position int) bool { return l.heard != nil && l.heard[position] }
-
-// shortGrace gives the last third as long as the first two took to come in.
-func (l *roll) shortGrace() time.Duration {
-	return max(protocol.ShortGrace, min(l.quorumAt-l.firstAt, protocol.LongGrace))
-}
-
-func (r *Replica) answerRoll(l *roll, s *seat) {
-	if l.has(s.position) {
-		return
-	}
-	if l.heard == nil {
-		l.heard, l.firstAt = make([]bool, len(r.interval.seats)), r.clock
-	}
-	l.heard[s.position] = true
-	if l.count++; l.count == r.interval.roster.Quorum() {
-		l.quorumAt = r.clock
-	}
-	if l.count < r.interval.roster.Quorum() || r.since(l.quorumAt) <= l.shortGrace() {
-		s.keepingUp = true
-	}
-}
-
-// closeRoll reports whether a wait is over: a quorum has answered, and so has
-// every agent that has been keeping up, or its grace has run out. A known
-// straggler is not waited for at all.
-//
-// The grace is long while that costs nothing, because a lie is caught in its
-// own round only if the witness waits for the victim's header.
-func (r *Replica) closeRoll(l *roll, rd *round) bool {
-	it := r.interval
-	if l.closed || l.count < it.roster.Quorum() {
-		return l.closed
-	}
-	awaited := func(s *seat) bool {
-		return s.keepingUp && !l.has(s.position) && !(rd.body != nil && rd.body.Absent(s.position)) && !r.isBarred(s)
-	}
-	grace := l.shortGrace()
-	if it.graceLost < protocol.GraceBudget {
-		grace = max(protocol.LongGrace, min(2*(l.quorumAt-l.firstAt), protocol.ShutOutAfter))
-	}
-	if slices.ContainsFunc(it.seats, awaited) {
-		if r.since(l.quorumAt) < grace {
-			return false
-		}
-		it.graceLost += grace
-		for _, s := range it.seats {
-			s.keepingUp = s.keepingUp && !awaited(s)
-		}
-	}
-	l.closed, l.closedAt = true, r.clock
-	return true
-}
 
 func (r *Replica) noteReport(s *seat, rep *report) {
 	it := r.interval
@@ -159,10 +97,16 @@ func (r *Replica) welcomeBack(s *seat) {
 	if !s.absent {
 		return
 	}
-	if _, err := r.absentees(func(s *seat) bool { return s.absent }); s.returns == 0 && !s.suspended || err != nil {
-		s.absent, s.returns = false, s.returns+1
+	if s.returns == 0 && !s.suspended || r.stuck() {
+		s.absent, s.returns, s.returnedAt = false, s.returns+1, r.clock
 		r.event(protocol.Event{Kind: protocol.Returned, Party: pool.Agent(s.region)})
 	}
+}
+
+// stuck reports whether there can be no dispatch without the absent regions.
+func (r *Replica) stuck() bool {
+	_, err := r.absentees(func(s *seat) bool { return s.absent })
+	return err != nil || r.interval.leading != nil && r.interval.leading.obstacle != ""
 }
 
 // absentees lists the regions that are barred or out, and says why if the pool
@@ -212,7 +156,7 @@ func (r *Replica) takeAttendance() {
 	r.noteHoldouts()
 	final := r.awaitedFinal()
 	for _, s := range it.seats {
-		s.silence = r.silence(s, final)
+		s.silence = min(r.silence(s, final), r.since(s.returnedAt))
 		s.lapsed = s.lapsed || s.silence >= patience*protocol.WitnessPercent/100
 		if headStart := patience * protocol.HeadStartPercent / 100; s.newest() == nil {
 			s.doubted = s.doubted || s.silence >= headStart*protocol.WitnessPercent/100
@@ -256,28 +200,4 @@ func (r *Replica) silence(s *seat, final *round) (silence time.Duration) {
 		silence = max(silence, r.since(it.marks[i].at))
 	}
 	return silence
-}
-
-// findOpening sets the time at which the interval opened. On demand, that is
-// when more than a third of the agents had opened it, and so an honest one.
-func (r *Replica) findOpening() {
-	it := r.interval
-	if settings := it.roster.Settings; !settings.OnDemand() {
-		it.opened = settings.Opening(it.number)
-	} else {
-		var times []time.Time
-		for _, s := range it.seats {
-			if !s.opened.IsZero() {
-				times = append(times, s.opened)
-			}
-		}
-		slices.SortFunc(times, time.Time.Compare)
-		if third := len(it.seats) - it.roster.Quorum(); third < len(times) && (it.opened.IsZero() || times[third].Before(it.opened)) {
-			it.opened = times[third]
-		}
-	}
-	if !it.open && !it.opened.IsZero() && !r.now.Before(it.opened) {
-		it.open, it.advanced = true, r.clock
-		r.event(protocol.Event{Kind: protocol.Opened})
-	}
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/bls"
@@ -15,23 +16,24 @@ type interval struct {
 	number uint64
 	roster *pool.Roster
 	opened time.Time // zero until an on-demand interval opens
-	open   bool
+	open   bool      // that time has come
 
 	seats   []*seat                   // by position
 	reports map[protocol.Hash]*report // those of the seats, and those lent by peers
-	lent    int
+	lent    int                       // how many of the latter
 
-	rounds    []*round // the newest few of each replica
-	certified *round   // the newest with a certificate
-	floor     uint32   // the newest round certified under any roster
-	advanced  time.Duration
-	stalls    int  // leaders deposed for getting nowhere
-	hurried   bool // it has deposed one for being slow
+	rounds    []*round      // the newest few of each replica
+	certified *round        // the newest with a certificate
+	floor     uint32        // the newest round certified under any roster
+	advanced  time.Duration // when it last got anywhere
+	stalls    int           // leaders deposed for getting nowhere
+	hurried   bool          // it has deposed one for being slow
 	trace     []Progress
 
 	attendance
 	leading    *leading    // if this replica leads
 	witnessing *witnessing // if it follows another
+	logged
 	sealing
 	refusing
 }
@@ -40,10 +42,11 @@ type interval struct {
 type seat struct {
 	region, position int
 
-	reports      []*report // of its present life, oldest first
-	lives        int
-	reportsRound map[uint32]*report // the newest few of any life, to catch two for a round
-	opened       time.Time          // when it opened the interval, by this replica's clock
+	reports []*report // of its present life, oldest first
+	// lives counts how often it has opened the interval.
+	lives   int
+	byRound map[uint32]*report // the newest few of any life, to catch two for a round
+	opened  time.Time          // when it opened the interval, by this replica's clock
 
 	presence
 	badShares int
@@ -75,7 +78,7 @@ type round struct {
 	aggregate       *protocol.Aggregate
 	approved        map[int]bool
 	approvedAt      time.Duration // when a quorum had
-	declined        bool
+	declined        bool          // by some agent
 	witnesses       map[int]*protocol.Countersignature
 	countersignedAt time.Duration // when the first of those came
 
@@ -109,7 +112,7 @@ func (r *Replica) restartInterval() {
 func (r *Replica) newInterval(number uint64) *interval {
 	it := &interval{number: number, roster: r.roster(), reports: map[protocol.Hash]*report{}}
 	for i := range it.roster.Agents {
-		s := &seat{region: it.roster.Region(i), position: i, reportsRound: map[uint32]*report{}}
+		s := &seat{region: it.roster.Region(i), position: i, byRound: map[uint32]*report{}}
 		s.keepingUp = true
 		if number <= r.link(s.region).suspended {
 			s.lapsed, s.absent, s.suspended = true, true, true
@@ -136,6 +139,30 @@ func (r *Replica) Open(now time.Time, number uint64) {
 		it.opened = now
 	case number == it.number+1 && r.openedOnDemand[number].IsZero():
 		r.openedOnDemand = map[uint64]time.Time{number: now}
+	}
+}
+
+// findOpening sets the time at which the interval opened. On demand, that is
+// when more than a third of the agents had opened it, and so an honest one.
+func (r *Replica) findOpening() {
+	it := r.interval
+	if settings := it.roster.Settings; !settings.OnDemand() {
+		it.opened = settings.Opening(it.number)
+	} else {
+		var times []time.Time
+		for _, s := range it.seats {
+			if !s.opened.IsZero() {
+				times = append(times, s.opened)
+			}
+		}
+		slices.SortFunc(times, time.Time.Compare)
+		if third := len(it.seats) - it.roster.Quorum(); third < len(times) && (it.opened.IsZero() || times[third].Before(it.opened)) {
+			it.opened = times[third]
+		}
+	}
+	if !it.open && !it.opened.IsZero() && !r.now.Before(it.opened) {
+		it.open, it.advanced = true, r.clock
+		r.event(protocol.Event{Kind: protocol.Opened})
 	}
 }
 

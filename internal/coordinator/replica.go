@@ -1,30 +1,3 @@
-// Package coordinator is the state machine of one replica, leader or witness.
-// Messages and the time go in; what to store and send comes out. It has no
-// socket, disk, clock or goroutine: slow work is handed out as jobs.
-//
-// An interval, in reading order:
-//
-//	reports.go     every replica collects the agents' reports
-//	leader.go      the leader computes an update, and at last the dispatch
-//	witness.go     the witnesses check it
-//	round.go       shares and countersignatures make a certificate
-//	seal.go        the dispatch goes through Raft, and all agents seal it
-//	refusal.go     or else the interval is refused
-//	receipt.go     each replica signs for one outcome
-//	settle.go      receipts settle the outcome, and it enters the ledger
-//
-// What goes wrong:
-//
-//	attendance.go  who is late, and who is absent
-//	relay.go       answers that reach the leader by way of a witness
-//	evidence.go    proofs, and barring
-//	election.go    who leads, and deposing them
-//	rejoin.go      starting with a disk that may be old
-//	catchup.go     fetching history
-//	agents.go      helping an agent that has missed something
-//
-// Raft only orders the work. Safety rests on signatures, and on each replica
-// signing a receipt for one outcome of an interval at most.
 package coordinator
 
 import (

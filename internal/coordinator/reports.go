@@ -97,7 +97,7 @@ func (r *Replica) admit(m *protocol.Report, e *protocol.Equivalent) (*report, er
 		return known, nil
 	}
 	s := it.seat(m.Region)
-	if other := s.reportsRound[m.Round]; other != nil && m.Contradicts(other.Report) {
+	if other := s.byRound[m.Round]; other != nil && m.Contradicts(other.Report) {
 		if proof := protocol.ProveDoubleReport(other.Report, m); proof.Verify(r.pool) == nil { // unless too large
 			r.convict(proof)
 		}
@@ -112,13 +112,13 @@ func (r *Replica) admit(m *protocol.Report, e *protocol.Equivalent) (*report, er
 	if m.Round > it.floor+protocol.MaxRoundJump {
 		return nil, nil
 	}
-	s.reportsRound[m.Round] = rep
-	if len(s.reportsRound) > protocol.RoundWindow {
+	s.byRound[m.Round] = rep
+	if len(s.byRound) > protocol.RoundWindow {
 		oldest := m.Round
-		for round := range s.reportsRound {
+		for round := range s.byRound {
 			oldest = min(oldest, round)
 		}
-		delete(s.reportsRound, oldest)
+		delete(s.byRound, oldest)
 	}
 	return rep, nil
 }
