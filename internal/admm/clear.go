@@ -21,9 +21,9 @@ type clearing struct {
 	point   *point
 	factors *shiftFactors
 	dual    dual
-	members []int       // the market's row behind each of the dual's
-	member  []bool      // by the market's row
-	images  [][]float64 // see image
+	members []int  // the market's row behind each of the dual's
+	member  []bool // by the market's row
+	images  []span // see image
 }
 
 // clear solves the market, starting from the multipliers of an earlier one. If
@@ -103,7 +103,7 @@ func (c *clearing) survey() (breached []int, worstMW float64) {
 func (c *clearing) admit(rows []int) {
 	old, d := len(c.members), &c.dual
 	c.members = append(c.members, rows...)
-	c.images = append(c.images, make([][]float64, len(rows))...)
+	c.images = append(c.images, make([]span, len(rows))...)
 	factors := c.factors.of(c.market, rows)
 	inParallel(len(rows), func(k int) { c.images[old+k] = c.image(rows[k], factors[k]) })
 
@@ -114,7 +114,7 @@ func (c *clearing) admit(rows []int) {
 	inParallel(len(rows), func(k int) {
 		i := old + k
 		for j := range i + 1 {
-			d.response[i][j] = dot(c.images[i], c.images[j])
+			d.response[i][j] = c.images[i].dot(c.images[j])
 			d.response[j][i] = d.response[i][j]
 		}
 		d.response[i][i] += damping(d.response[i][i])
@@ -131,7 +131,7 @@ func (c *clearing) admit(rows []int) {
 
 // image applies every region's slopes to a row's shift factors. The dot
 // product of two rows' images is how one answers to the other's multiplier.
-func (c *clearing) image(j int, factors []float64) []float64 {
+func (c *clearing) image(j int, factors []float64) span {
 	size := 0
 	for i := range c.in {
 		size += len(c.in[i].slopes())
@@ -139,6 +139,10 @@ func (c *clearing) image(j int, factors []float64) []float64 {
 	image := make([]float64, 0, size)
 	for i := range c.in {
 		x, first, end := c.buses(factors, i), c.firstLine[i], c.firstLine[i+1]
+		if (j < first || j >= end) && !slices.ContainsFunc(x, func(f float64) bool { return f != 0 }) {
+			image = image[:len(image)+len(c.in[i].slopes())]
+			continue
+		}
 		for _, v := range c.in[i].slopes() {
 			sum := 0.0
 			if buses := len(v) - (end - first); buses > 0 {
@@ -150,5 +154,5 @@ func (c *clearing) image(j int, factors []float64) []float64 {
 			image = append(image, sum)
 		}
 	}
-	return image
+	return newSpan(image)
 }

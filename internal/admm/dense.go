@@ -23,6 +23,32 @@ func dot(a, b []float64) float64 {
 	return s0 + s1 + (s2 + s3)
 }
 
+// A span is a list without the zeros at either end. Many lines that bind are
+// radial, so that nothing outside their own region moves their flow.
+type span struct {
+	start  int
+	values []float64
+}
+
+func newSpan(v []float64) span {
+	start, end := 0, len(v)
+	for start < end && v[start] == 0 {
+		start++
+	}
+	for start < end && v[end-1] == 0 {
+		end--
+	}
+	return span{start, v[start:end]}
+}
+
+func (a span) dot(b span) float64 {
+	start, end := max(a.start, b.start), min(a.start+len(a.values), b.start+len(b.values))
+	if start >= end {
+		return 0
+	}
+	return dot(a.values[start-a.start:end-a.start], b.values[start-b.start:])
+}
+
 // addScaled adds scale times v to the start of sum.
 func addScaled(sum []float64, scale float64, v []float64) {
 	sum = sum[:len(v)]
@@ -59,8 +85,12 @@ type cholesky [][]float64
 
 // forward solves L y = x in place.
 func (c cholesky) forward(x []float64) {
-	for i, row := range c {
-		x[i] = (x[i] - dot(row[:i], x)) / row[i]
+	first := 0 // often only the newest row is away from its bound
+	for first < len(c) && x[first] == 0 {
+		first++
+	}
+	for i := first; i < len(c); i++ {
+		x[i] = (x[i] - dot(c[i][first:i], x[first:])) / c[i][i]
 	}
 }
 

@@ -25,8 +25,8 @@ type dual struct {
 	active   []int // the rows held at a bound, in the order of factor
 	factor   cholesky
 
-	work       int64     // multiplications so far
-	step, fall []float64 // scratch
+	work        int64     // multiplications so far
+	step, moves []float64 // scratch
 }
 
 type dualRow struct {
@@ -122,15 +122,20 @@ func (d *dual) advance() (blocker int) {
 			share, blocker, stop = room, k, at
 		}
 	}
-	fall := append(d.fall[:0], make([]float64, len(d.rows))...)
+	moves := append(d.moves[:0], make([]float64, len(d.rows))...)
 	for k, j := range d.active {
 		r := &d.rows[j]
 		r.multiplier = min(max(r.multiplier+share*step[k], -d.ceiling), d.ceiling)
 		r.change += share * step[k]
-		addScaled(fall, share*step[k], d.response[j])
+		moves[j] = share * step[k]
 	}
 	for j := range d.rows {
-		d.rows[j].flowMW -= fall[j]
+		// Most rows are active, and the step was chosen for where it takes them.
+		if r := &d.rows[j]; r.active {
+			r.flowMW -= share * (r.flowMW - r.targetMW())
+		} else {
+			r.flowMW -= dot(d.response[j], moves)
+		}
 	}
 	if blocker >= 0 {
 		// Only rounding makes a row leave as soon as it came. Letting it try
@@ -138,7 +143,7 @@ func (d *dual) advance() (blocker int) {
 		r := &d.rows[d.active[blocker]]
 		r.multiplier, r.refused = stop, share == 0 && blocker == len(d.active)-1
 	}
-	d.step, d.fall = step, fall
+	d.step, d.moves = step, moves
 	return blocker
 }
 
