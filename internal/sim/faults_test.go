@@ -77,6 +77,14 @@ func TestSlowLeaderIsReplaced(t *testing.T) {
 	}
 }
 
+func TestAbsentRegionIsTakenBackIfThereIsNoDispatchWithoutIt(t *testing.T) {
+	s := punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Agents(0), For: protocol.Patience + 2*time.Second, What: Cut(Both)})
+	s.Seed, s.Twists = 2, map[uint64]Twist{2: Reliance} // a grid whose first region has a generator
+	if r := play(t, s, allSaved); r.Counts["returned"] == 0 {
+		t.Errorf("the region should have been absent, and have returned: %v", r.Counts)
+	}
+}
+
 func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
 	t.Parallel()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))

@@ -18,6 +18,8 @@ const (
 	Outage
 	// TieOutage takes out a tie. No region may be absent then, or next.
 	TieOutage
+	// Reliance is a load that only the first region's generators can serve.
+	Reliance
 )
 
 // A market is a small grid's true data, interval by interval. Without a twist,
@@ -51,6 +53,13 @@ func (m *market) data(interval uint64) []*grid.Region {
 	switch twist := m.twists[interval]; twist {
 	case Shortage:
 		c.Buses[rng.IntN(len(c.Buses))].LoadMW += 1e3 * float64(1+len(c.Gens))
+	case Reliance:
+		extraMW, first := 1e3*float64(1+len(c.Gens)), m.data(0)[0].ID
+		c.Gens[slices.IndexFunc(c.Gens, func(g grid.Gen) bool { return g.InService && m.grid.RegionOf[g.Bus] == first })].MaxMW += 2 * extraMW
+		c.Buses[slices.IndexFunc(c.Buses, func(b grid.CaseBus) bool { return m.grid.RegionOf[b.ID] != first })].LoadMW += extraMW
+		for i := range c.Branches {
+			c.Branches[i].LimitMW = 0
+		}
 	case Outage, TieOutage:
 		for _, i := range rng.Perm(len(c.Branches)) {
 			if b := &c.Branches[i]; b.InService && (m.grid.RegionOf[b.From] != m.grid.RegionOf[b.To]) == (twist == TieOutage) {
