@@ -57,7 +57,7 @@ type Report struct {
 
 // Residuals say how far an update was from the optimum.
 type Residuals struct {
-	MismatchMW float64 // between what was scheduled and what generators would produce
+	MismatchMW float64 // between what was scheduled and what generators would produce; see sizeOf
 	Price      float64 // the largest gap between a price and an offer, in $/MWh
 	OverloadMW float64 // the largest excess over a limit, or distance from a priced one
 	Energy     float64 // the mismatch, squared and weighted; it sets the next Eps

@@ -13,7 +13,7 @@ import (
 // of the stopping rule, so that a converged round passes, and no more, because
 // a coordinator could use up every region's tolerance in the same direction.
 const (
-	signedMismatchMW = 2 * settledMismatchMW
+	signedMismatchMW = 2 * settledMismatchMW // for each share; see sizeOf
 	signedOverloadMW = 3 * settledOverloadMW
 	signedPrice      = 1.5 * maxPriceLeeway * settledPrice
 	// signedStrain is by how many $/MWh a boundary price may differ from the

@@ -26,12 +26,12 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
 	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
 	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
-	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.Angles), promisedMW)/r.size())
+	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.Angles), promisedMW)/sizeOf(r.units))
 	residuals, heldMW := r.slide(next, prices, changes)
 	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
 	// grow there. Both must be small.
 	_, boundaryMW := r.powerFlow(next)
-	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/r.size() + slice.ErrorMW
+	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/sizeOf(r.units) + slice.ErrorMW
 	residuals.OverloadMW = r.inspectLines(from, next, angles)
 
 	if residuals.settled() && pricesInDoubt(heldMW, slice.Signals) {
@@ -79,14 +79,13 @@ func pricesInDoubt(heldMW float64, s Signals) bool {
 	return s.Eps > doubtlessEps && heldMW*height*height > settledMismatchMW
 }
 
-func (r *Region) size() float64 { return sizeOf(r.units) }
-
 // sizeOf is how many small regions a region counts as, in sharing out the
 // mismatch that a dispatch may have: each generator brings its own rounding.
 func sizeOf(units []unit) float64 { return max(1, float64(len(units))/unitsPerShare) }
 
 // easeSlopes caps a new state's slopes if those of the last magnified rounding
-// so much (noiseMW) that the region could never settle.
+// so much that the pool could never settle: in this region (noiseMW), or in the
+// coordinator's solve.
 func (s *state) easeSlopes(from *state, noiseMW float64) {
 	s.steepest = min(2*from.steepest, steepest)
 	if mw := s.slice.ErrorMW; mw > settledMismatchMW/2 && mw < settledOverloadMW { // a larger error is not rounding

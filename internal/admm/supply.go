@@ -10,6 +10,7 @@ import (
 // are from a search over many grids; none is delicate.
 const (
 	neutralSweep = 7.0    // $/MWh over which a neutral line sweeps a generator's range
+	sweepShare   = 0.3    // or this share of its offer, if more: scarcity is priced in thousands
 	neutralMW    = 3000.0 // larger ranges count as this much
 	marginalGain = 8.0    // a marginal generator is at least this much steeper than neutral
 	warmSpread   = 7.0    // a new interval pulls slopes to within this factor of neutral
@@ -54,7 +55,8 @@ type supply struct {
 }
 
 func newUnit(g grid.Gen, bus int) unit {
-	return unit{g, bus, 2 * g.C2, 1 / (2*g.C2 + neutralSweep/spanMW(g))}
+	sweep := max(neutralSweep, sweepShare*math.Abs(g.C1))
+	return unit{g, bus, 2 * g.C2, 1 / (2*g.C2 + sweep/spanMW(g))}
 }
 
 func spanMW(g grid.Gen) float64 { return min(max(g.MaxMW-g.MinMW, 1e-9), neutralMW) }
