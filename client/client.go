@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -111,7 +112,7 @@ func (c *Client) Pool() []byte { return c.pool.Load().Marshal() }
 // Refresh fetches the pool's newer amendments. Reads do so by themselves when
 // they meet something signed under a roster that the client does not know.
 func (c *Client) Refresh(ctx context.Context) error {
-	_, err := gather(ctx, c, c.enough(), func(ctx context.Context, r replica) (struct{}, error) {
+	_, err := gather(ctx, c, 0, func(ctx context.Context, r replica) (struct{}, error) {
 		return struct{}{}, c.refresh(ctx, r)
 	})
 	return err
@@ -121,15 +122,17 @@ func (c *Client) Refresh(ctx context.Context) error {
 // amendments, each of which needs the consent of the roster before it, so a
 // replica can neither swap the pool nor take it back to an older version.
 func (c *Client) refresh(ctx context.Context, r replica) error {
-	var file struct {
-		Amendments []*pool.Amendment `json:"amendments"`
+	file, _, err := c.do(ctx, r, request{path: "/v1/pool"})
+	if err != nil {
+		return err
 	}
-	if err := c.getJSON(ctx, r, "/v1/pool", &file); err != nil {
+	amendments, err := document.ParseAmendments(file)
+	if err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	amended, err := c.pool.Load().Amend(file.Amendments...)
+	amended, err := c.pool.Load().Amend(amendments...)
 	if err == nil {
 		c.pool.Store(amended)
 	}

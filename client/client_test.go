@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -276,6 +277,46 @@ func TestALiarCanNeitherHideNorInventAProof(t *testing.T) {
 	framed.Headers[0].Leader, framed.Headers[1].Leader = 2, 2
 	c.replicas[0].Change(func(s *pooltest.State) { s.Incidents = []protocol.Incident{{Proof: framed}} })
 	check()
+}
+
+func TestALiarsAnswerCannotClaimMuchMemory(t *testing.T) {
+	p := pooltest.New(4, 2)
+	member := `{"name":"` + strings.Repeat("x", 12) + `"}`
+	for _, bomb := range []struct{ open, entry, close string }{
+		{`{"amendments":[`, `{}`, `]}`},
+		{`{"amendments":[{"enrol":[`, member, `]}]}`},
+		{`{"amendments":[{"consents":[`, `0`, `]}]}`},
+		{`{"amendments":[{"CONSENTS":[`, `null`, `],"consents":[]}]}`},
+		{`{"amendments":[{"enrol":[{"territory":{"ties":[`, `{}`, `]}}]}]}`},
+		{`{"proofs":[`, `0`, `]}`},
+	} {
+		body := []byte(bomb.open + bomb.entry + strings.Repeat(","+bomb.entry, 1<<20) + bomb.close)
+		reader := must(New(Config{Pool: p.Pool.Marshal(), URLs: []string{"http://liar"}, HTTPClient: &http.Client{Transport: canned{body, true}}}))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := reader.Refresh(t.Context())
+		if bomb.open == `{"proofs":[` {
+			_, err = reader.Proofs(t.Context())
+		}
+		runtime.ReadMemStats(&after)
+		if spent := int(after.TotalAlloc - before.TotalAlloc); err == nil || spent > 8*len(body) {
+			t.Errorf("%s: %d MB for %d: %v", bomb.open, spent>>20, len(body)>>20, err)
+		}
+	}
+}
+
+func TestAReplicaIsSentNoOtherReplicasToken(t *testing.T) {
+	c := newCluster(t, pooltest.New(4, 2))
+	c.config.Token, c.config.Tokens = "shared", map[string]string{c.config.URLs[1]: "its own"}
+	echo := func(w http.ResponseWriter, req *http.Request, _ http.Handler) {
+		io.WriteString(w, `{"got":"`+req.Header.Get("Authorization")+`"}`)
+	}
+	c.misbehave(echo, echo, echo)
+	for i, s := range c.client().Status(c.ctx) {
+		if want := `{"got":"Bearer ` + []string{"shared", "its own", "shared"}[i] + `"}`; string(s.Raw) != want {
+			t.Errorf("replica %d: %s, %v", i+1, s.Raw, s.Err)
+		}
+	}
 }
 
 // FuzzAnswers has every replica answer everything with the same bytes.

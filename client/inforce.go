@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 )
 
 // A State says how the dispatch in force relates to the newest interval.
@@ -55,7 +54,7 @@ func (e *UnconfirmedError) Unwrap() error { return e.Cause }
 func (c *Client) InForce(ctx context.Context) (*InForce, error) {
 	seen := c.seen()
 	heard := make(chan *InForce, len(c.replicas)) // confirmed or not
-	_, err := gather(ctx, c, c.enough(), func(ctx context.Context, r replica) (struct{}, error) {
+	_, err := gather(ctx, c, 0, func(ctx context.Context, r replica) (struct{}, error) {
 		f, err := c.inForce(ctx, r)
 		if f != nil && f.Settled() < seen {
 			return struct{}{}, fmt.Errorf("it stops at interval %d, but %d is settled", f.Settled(), seen)
@@ -82,7 +81,7 @@ func (c *Client) InForce(ctx context.Context) (*InForce, error) {
 // inForce asks one replica. If that has no majority behind it, what it last
 // knew comes back beside the error.
 func (c *Client) inForce(ctx context.Context, r replica) (*InForce, error) {
-	body, _, unconfirmed := c.do(ctx, r, http.MethodGet, "/v1/dispatch", nil, 0)
+	body, _, unconfirmed := c.do(ctx, r, request{path: "/v1/dispatch", maxBytes: maxDocumentBytes})
 	if failure, ok := errors.AsType[*statusError](unconfirmed); ok && failure.Code == "no_majority" {
 		body = failure.body
 	} else if unconfirmed != nil {

@@ -38,7 +38,7 @@ func (c *Client) Status(ctx context.Context) []Status {
 	for i, r := range c.replicas {
 		wg.Go(func() {
 			s := Status{URL: r.url}
-			if s.Raw, _, s.Err = c.do(ctx, r, http.MethodGet, "/v1/status", nil, 0); s.Err == nil {
+			if s.Raw, _, s.Err = c.do(ctx, r, request{path: "/v1/status"}); s.Err == nil {
 				s.Err = json.Unmarshal(s.Raw, &s)
 			}
 			if s.Err != nil {
@@ -69,8 +69,8 @@ func (c *Client) Open(ctx context.Context, interval uint64) error {
 }
 
 func (c *Client) post(ctx context.Context, path string, body []byte, wait time.Duration) error {
-	_, err := gatherPatiently(ctx, c, c.enough(), stragglerGrace, func(ctx context.Context, r replica) ([]byte, error) {
-		answer, _, err := c.do(ctx, r, http.MethodPost, path, body, wait)
+	_, err := gather(ctx, c, stragglerGrace, func(ctx context.Context, r replica) ([]byte, error) {
+		answer, _, err := c.do(ctx, r, request{method: http.MethodPost, path: path, body: body, wait: wait})
 		return answer, err
 	})
 	return err

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sleep"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // An Outcome is what became of an interval: a saved dispatch, or a refusal.
@@ -36,6 +39,8 @@ type Outcome struct {
 	Raw []byte
 	// Notes are one replica's word, and are not verified.
 	Notes Notes
+
+	signed *protocol.Outcome
 }
 
 // A Generator is one unit's set point.
@@ -62,8 +67,13 @@ type Constraint struct {
 // Notes say how an interval went.
 type Notes struct {
 	Rounds    int   `json:"rounds"`
-	ElapsedMs int64 `json:"elapsed_ms"` // from the opening until the replica settled it
+	ElapsedMs int64 `json:"elapsed_ms"`       // from the opening until the replica settled it
+	Proofs    int   `json:"proofs,omitempty"` // how many it filed with the outcome: see ProofsFiled
 }
+
+// Encoding is the outcome in the binary form of docs/protocol.md, which is
+// what was signed and what a ledger holds.
+func (o *Outcome) Encoding() []byte { return wire.Encode(o.signed) }
 
 // InForceDigest is the digest of the dispatch that holds after o.
 func (o *Outcome) InForceDigest() string {
@@ -88,7 +98,7 @@ func readOutcome(p *pool.Pool, raw []byte) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Outcome{Saved: v.Outcome.Saved(), Digest: v.Outcome.Digest().String(), Previous: v.Outcome.Previous().String(), Raw: raw}
+	o := &Outcome{Saved: v.Outcome.Saved(), Digest: v.Outcome.Digest().String(), Previous: v.Outcome.Previous().String(), Raw: raw, signed: v.Outcome}
 	o.First, o.Interval = v.Outcome.Span()
 	o.InForce, _ = v.Outcome.InForce()
 	d := v.Dispatch
@@ -119,21 +129,22 @@ func (c *Client) accept(ctx context.Context, r replica, interval uint64, raw []b
 	return o, c.observe(o)
 }
 
-func (c *Client) fetch(ctx context.Context, r replica, interval uint64, wait time.Duration) (*Outcome, error) {
+// download returns what r says became of an interval, unverified.
+func (c *Client) download(ctx context.Context, r replica, interval uint64, wait time.Duration) (raw []byte, notes Notes, err error) {
 	seen := c.seen()
-	raw, header, err := c.do(ctx, r, http.MethodGet, fmt.Sprintf("/v1/intervals/%d?wait=%g", interval, wait.Seconds()), nil, wait)
+	path := fmt.Sprintf("/v1/intervals/%d?wait=%g", interval, wait.Seconds())
+	raw, header, err := c.do(ctx, r, request{path: path, wait: wait, maxBytes: maxDocumentBytes})
 	switch {
 	case code(err) == "unknown" && interval <= seen:
-		return nil, fmt.Errorf("it denies interval %d, which is settled", interval)
+		return nil, notes, fmt.Errorf("it denies interval %d, which is settled", interval)
 	case code(err) == "unknown":
-		return nil, ErrUnknown
-	case err != nil:
-		return nil, err
+		return nil, notes, ErrUnknown
 	}
-	var notes Notes // a note that is missing or garbled stays zero
+	// A note that is missing or garbled stays zero.
 	notes.Rounds, _ = strconv.Atoi(header.Get("Tieline-Rounds"))
 	notes.ElapsedMs, _ = strconv.ParseInt(header.Get("Tieline-Elapsed-Ms"), 10, 64)
-	return c.accept(ctx, r, interval, raw, notes)
+	notes.Proofs, _ = strconv.Atoi(header.Get("Tieline-Proofs"))
+	return raw, notes, err
 }
 
 var errIntervalZero = errors.New("intervals are numbered from 1")
@@ -144,7 +155,11 @@ func (c *Client) Outcome(ctx context.Context, interval uint64) (*Outcome, error)
 		return nil, errIntervalZero
 	}
 	return first(ctx, c, hedgeAfter, func(ctx context.Context, r replica) (*Outcome, error) {
-		return c.fetch(ctx, r, interval, 0)
+		raw, notes, err := c.download(ctx, r, interval, 0)
+		if err != nil {
+			return nil, err
+		}
+		return c.accept(ctx, r, interval, raw, notes)
 	})
 }
 
@@ -159,15 +174,26 @@ func (c *Client) Await(ctx context.Context, interval uint64) (*Outcome, error) {
 			return o, err
 		}
 	}
+	var verifying atomic.Int32
+	poll := func(ctx context.Context, r replica) (*Outcome, error) {
+		raw, notes, err := c.download(ctx, r, interval, pollWait)
+		if err != nil {
+			return nil, err
+		}
+		// The replicas all answer at once, and one good answer is enough.
+		defer verifying.Add(-1)
+		if verifying.Add(1) > 1 && !sleep.For(ctx, headStart) {
+			return nil, ctx.Err()
+		}
+		return c.accept(ctx, r, interval, raw, notes)
+	}
 	return first(ctx, c, 0, func(ctx context.Context, r replica) (*Outcome, error) {
 		for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
-			o, err := c.fetch(ctx, r, interval, pollWait)
+			o, err := poll(ctx, r)
 			if err == nil || errors.Is(err, ErrForked) || code(err) == "unauthorized" {
 				return o, err
 			}
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
+			if !sleep.For(ctx, pause) {
 				return nil, fmt.Errorf("%w; its last answer: %v", ctx.Err(), err)
 			}
 		}

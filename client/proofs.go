@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -32,7 +31,7 @@ type Proof struct {
 // not show the proof against itself, so it merges the lists of a majority, and
 // of any other replica that answers promptly. Several may be of one lie.
 func (c *Client) Proofs(ctx context.Context) ([]*Proof, error) {
-	lists, err := gatherPatiently(ctx, c, c.enough(), stragglerGrace, c.proofs)
+	lists, err := gather(ctx, c, stragglerGrace, c.proofs(""))
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +42,21 @@ func (c *Client) Proofs(ctx context.Context) ([]*Proof, error) {
 	return slices.CompactFunc(all, func(a, b *Proof) bool { return a.Digest == b.Digest }), nil
 }
 
-func (c *Client) proofs(ctx context.Context, r replica) ([]*Proof, error) {
+// ProofsFiled returns the proofs that one replica's ledger holds with an
+// interval's outcome. Each is verified, but that there are no more is its word.
+func (c *Client) ProofsFiled(ctx context.Context, interval uint64) ([]*Proof, error) {
+	return first(ctx, c, hedgeAfter, c.proofs(fmt.Sprintf("?from=%d&to=%[1]d", interval)))
+}
+
+func (c *Client) proofs(query string) question[[]*Proof] {
+	return func(ctx context.Context, r replica) ([]*Proof, error) { return c.fetchProofs(ctx, r, query) }
+}
+
+func (c *Client) fetchProofs(ctx context.Context, r replica, query string) ([]*Proof, error) {
+	body, _, err := c.do(ctx, r, request{path: "/v1/proofs" + query})
+	if err != nil {
+		return nil, err
+	}
 	var list struct {
 		Proofs []struct {
 			Digest        pool.Hash `json:"digest"`
@@ -51,7 +64,7 @@ func (c *Client) proofs(ctx context.Context, r replica) ([]*Proof, error) {
 			DetectedMs    int64     `json:"detected_ms"`
 		} `json:"proofs"`
 	}
-	if err := c.getJSON(ctx, r, "/v1/proofs", &list); err != nil {
+	if err := document.Parse(body, maxListValues, &list); err != nil {
 		return nil, err
 	}
 	var proofs []*Proof
@@ -61,7 +74,7 @@ func (c *Client) proofs(ctx context.Context, r replica) ([]*Proof, error) {
 			continue
 		}
 		fetched[note.Digest] = true
-		raw, _, err := c.do(ctx, r, http.MethodGet, "/v1/proofs/"+note.Digest.String(), nil, 0)
+		raw, _, err := c.do(ctx, r, request{path: "/v1/proofs/" + note.Digest.String() + query, maxBytes: maxDocumentBytes})
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,13 +10,14 @@ import (
 	"io"
 	"net/http"
 	"time"
-
-	"tieline.dev/tieline/internal/document"
 )
 
 const (
 	// hedgeAfter is how long a replica has before the next is asked as well.
 	hedgeAfter = 100 * time.Millisecond
+	// headStart is how long Await lets one replica's answer be verified alone.
+	// It is also the most that a liar can delay the others' by answering first.
+	headStart = 20 * time.Millisecond
 	// stragglerGrace is how long a question to all waits for the last few.
 	stragglerGrace = 100 * time.Millisecond
 	// hopeless is how long it goes on once it cannot succeed: long enough for
@@ -28,9 +30,10 @@ const (
 	// Await's pause before it asks a replica again doubles between these.
 	firstRetry, lastRetry = 10 * time.Millisecond, 100 * time.Millisecond
 
-	// A proof may hold a whole round. Other JSON is parsed without the pool to
-	// bound its lists, so it must be smaller.
-	maxBodyBytes, maxPlainBytes = 256 << 20, 32 << 20
+	// A document may hold a proof, and a proof a whole round.
+	maxDocumentBytes, maxPlainBytes = 256 << 20, 32 << 20
+	// maxListValues leaves room for a proof against every party of the largest pool.
+	maxListValues = 1 << 18
 )
 
 var errNoURLs = errors.New("pool.json lists no replica's API; give the URLs")
@@ -55,12 +58,19 @@ func code(err error) string {
 	return ""
 }
 
-// do makes one request and reads the whole answer, which the replica may hold
-// back for as long as wait.
-func (c *Client) do(ctx context.Context, r replica, method, path string, body []byte, wait time.Duration) ([]byte, http.Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout)
+// A request is one call to a replica. By default it is a GET of a plain answer.
+type request struct {
+	method, path string
+	body         []byte
+	wait         time.Duration // how long the replica may hold back its answer
+	maxBytes     int64
+}
+
+// do makes one request and reads the whole answer.
+func (c *Client) do(ctx context.Context, r replica, q request) ([]byte, http.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, q.wait+requestTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, method, r.url+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, q.method, r.url+q.path, bytes.NewReader(q.body))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -72,30 +82,32 @@ func (c *Client) do(ctx context.Context, r replica, method, path string, body []
 		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	// The stated length is only a claim, so it sets aside no more than 16 MiB.
-	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), 16<<20)+bytes.MinRead))
-	if _, err := answer.ReadFrom(io.LimitReader(resp.Body, maxBodyBytes)); err != nil {
+	answer, err := readBody(resp, cmp.Or(q.maxBytes, maxPlainBytes))
+	if err != nil {
 		return nil, nil, err
 	}
 	if resp.StatusCode/100 != 2 {
-		failure := &statusError{status: resp.StatusCode, body: answer.Bytes()}
+		failure := &statusError{status: resp.StatusCode, body: answer}
 		if json.Unmarshal(failure.body, failure) != nil {
 			failure.Message = http.StatusText(resp.StatusCode)
 		}
 		return nil, nil, failure
 	}
-	return answer.Bytes(), resp.Header, nil
+	return answer, resp.Header, nil
 }
 
-func (c *Client) getJSON(ctx context.Context, r replica, path string, v any) error {
-	body, _, err := c.do(ctx, r, http.MethodGet, path, nil, 0)
-	if err != nil {
-		return err
+func readBody(resp *http.Response, maxBytes int64) ([]byte, error) {
+	// The stated length is only a claim, so a large one sets nothing aside.
+	if n := resp.ContentLength; 0 < n && n <= maxPlainBytes {
+		body := make([]byte, n)
+		_, err := io.ReadFull(resp.Body, body)
+		return body, err
 	}
-	if len(body) > maxPlainBytes {
-		return fmt.Errorf("its %s is over %d MiB", path, maxPlainBytes>>20)
+	body, err := io.ReadAll(io.LimitReader(resp.Body, maxBytes+1))
+	if int64(len(body)) > maxBytes {
+		return nil, fmt.Errorf("its answer is over %d MiB", maxBytes>>20)
 	}
-	return document.Parse(body, v)
+	return body, err
 }
 
 // A question is put to one replica.
@@ -154,14 +166,10 @@ func first[T any](ctx context.Context, c *Client, hedge time.Duration, q questio
 	return none, tooFew(failures)
 }
 
-// gather asks every replica at once, and returns as soon as need have answered
-// well. If too few do, it returns the good answers beside the error.
-func gather[T any](ctx context.Context, c *Client, need int, q question[T]) ([]T, error) {
-	return gatherPatiently(ctx, c, need, 0, q)
-}
-
-// gatherPatiently is gather, with a grace for the replicas beyond need.
-func gatherPatiently[T any](ctx context.Context, c *Client, need int, grace time.Duration, q question[T]) ([]T, error) {
+// gather asks every replica at once, and returns once enough have answered well
+// and the rest have had a grace.
+func gather[T any](ctx context.Context, c *Client, grace time.Duration, q question[T]) ([]T, error) {
+	need := c.enough()
 	if len(c.replicas) == 0 {
 		return nil, errNoURLs
 	}
@@ -188,7 +196,7 @@ func gatherPatiently[T any](ctx context.Context, c *Client, need int, grace time
 		}
 	}
 	if len(values) < need {
-		return values, tooFew(failures)
+		return nil, tooFew(failures)
 	}
 	return values, nil
 }

@@ -57,6 +57,7 @@ paths:
             Tieline-State: {required: true, schema: {$ref: "#/components/schemas/State"}}
             Tieline-Rounds: {required: true, schema: {type: integer}, description: The last certified round.}
             Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica settled it.}
+            Tieline-Proofs: {required: true, schema: {type: integer}, description: How many proofs are filed with it.}
           content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
         default: {$ref: "#/components/responses/Error"}
 

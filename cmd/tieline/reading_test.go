@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/pem"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -18,7 +20,8 @@ import (
 
 // TestReadingScripts runs testdata/reading/*.txtar on a history that has every
 // kind of outcome and proof: as files, as the folder data, and at $API. The
-// replica at $ALONE has no majority.
+// replica at $ALONE has no majority, the one at $FRAMING has forged a proof, and
+// the one at $REMOTE is behind TLS and takes nobody for a local user.
 func TestReadingScripts(t *testing.T) {
 	p := pooltest.New(4, 2)
 	files := map[string][]byte{"founding.json": p.Pool.Marshal()}
@@ -27,20 +30,38 @@ func TestReadingScripts(t *testing.T) {
 	for i, proof := range []*protocol.Proof{p.Equivocation(), p.Miscomputation(), p.DoubleReport()} {
 		files[proof.Offence.String()+".json"], errs[1+i] = document.WriteProof(p.Pool, proof)
 	}
+	p.Records[0].Incidents = []protocol.Incident{{Proof: p.DoubleReport()}}
 	p.Rotate(pool.Agent(2))
 	files["2.json"], errs[4] = document.WriteOutcome(p.Pool, p.Save(3))
 	files["3.json"], errs[5] = document.WriteOutcome(p.Pool, p.Refuse(2, "infeasible"))
 	if files["pool.json"] = p.Pool.Marshal(); errors.Join(errs[:]...) != nil {
 		t.Fatal(errs)
 	}
-	serve := func(alone bool) string {
+	serve := func(change func(*pooltest.State)) string {
 		replica := pooltest.NewReplica(p)
-		replica.Change(func(s *pooltest.State) { s.Alone = alone })
+		replica.Change(change)
 		server := httptest.NewServer(api.New(api.Config{Replica: replica, ID: 1}))
 		t.Cleanup(server.Close)
 		return server.URL
 	}
-	urls := []string{"API=" + serve(false), "ALONE=" + serve(true)}
+	framing := func(s *pooltest.State) {
+		record, forged := *s.History.Records[0], p.Equivocation()
+		forged.Headers[0].Leader, forged.Headers[1].Leader = 2, 2
+		record.Incidents = []protocol.Incident{{Proof: forged}}
+		s.History.Records = append([]*protocol.Record{&record}, s.History.Records[1:]...)
+	}
+	guarded := api.New(api.Config{Replica: pooltest.NewReplica(p), ID: 1, ReadTokens: []string{"sesame"}})
+	remote := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		req.RemoteAddr = "192.0.2.1:1234"
+		guarded.ServeHTTP(w, req)
+	}))
+	t.Cleanup(remote.Close)
+	files["ca.pem"] = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: remote.Certificate().Raw})
+	files["tokens"] = []byte("wrong\n" + remote.URL + " sesame\n")
+	urls := []string{
+		"API=" + serve(func(*pooltest.State) {}), "ALONE=" + serve(func(s *pooltest.State) { s.Alone = true }),
+		"FRAMING=" + serve(framing), "REMOTE=" + remote.URL,
+	}
 	testscript.Run(t, testscript.Params{Dir: "testdata/reading", RequireExplicitExec: true, Setup: func(env *testscript.Env) (err error) {
 		env.Vars = append(env.Vars, urls...)
 		p.WriteLedger(filepath.Join(env.WorkDir, "data"))

@@ -221,7 +221,7 @@ func TestAnAmendmentNeedsItsConsents(t *testing.T) {
 	a := *p.Rotate(pool.Replica(2))
 	a.Consents = a.Consents[:2]
 	c.call(409, "POST", "/v1/amendments", must(json.Marshal(a)))
-	c.call(409, "POST", "/v1/amendments", []byte(`{"enrol":[null]}`))
+	c.call(400, "POST", "/v1/amendments", []byte(`{"enrol":[null]}`))
 	c.call(400, "POST", "/v1/amendments", []byte(`{"version":"2"}`))
 	if replica.Pool().Current().Version != 1 {
 		t.Fatal("it was adopted")

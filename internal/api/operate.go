@@ -50,8 +50,8 @@ func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
 		return badRequest("the body cannot be read: %v", err)
 	}
 	a, err := inTurn(req.Context(), s, func() (*pool.Amendment, error) {
-		a := new(pool.Amendment)
-		if err := document.Parse(body, a); err != nil {
+		a, err := document.ParseAmendment(body)
+		if err != nil {
 			return nil, badRequest("the body is not an amendment: %v", err)
 		}
 		if _, err := s.replica.Pool().Amend(a); err != nil {

@@ -92,7 +92,7 @@ func (s *Source) link(ctx context.Context, interval uint64) link {
 	if err != nil {
 		return link{err: err}
 	}
-	return link{record.Outcome.Summary(), roster.Version, len(record.Incidents), nil}
+	return link{record.Outcome.Summary(), roster.Version, record.Proofs, nil}
 }
 
 // add takes the link of the interval after r.Last.

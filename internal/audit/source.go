@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/disk"
-	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -22,15 +21,27 @@ type Source struct {
 	Last      uint64
 	Confirmed bool
 
-	pool atomic.Pointer[pool.Pool]
-	read func(context.Context, uint64) (*protocol.Record, error)
+	read func(context.Context, uint64) (*Record, error)
+
+	mu   sync.Mutex
+	pool *pool.Pool
+}
+
+// A Record is a verified outcome, and how many verified proofs are filed with it.
+type Record struct {
+	Outcome protocol.Outcome
+	Proofs  int
 }
 
 // Pool is the source's pool, with the amendments met so far.
-func (s *Source) Pool() *pool.Pool { return s.pool.Load() }
+func (s *Source) Pool() *pool.Pool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pool
+}
 
 // Get returns the verified record of an interval. It is safe for concurrent use.
-func (s *Source) Get(ctx context.Context, interval uint64) (*protocol.Record, error) {
+func (s *Source) Get(ctx context.Context, interval uint64) (*Record, error) {
 	record, err := s.read(ctx, interval)
 	if err != nil {
 		return nil, err
@@ -51,7 +62,7 @@ func Folder(p *pool.Pool, dir string) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
-	s := &Source{Last: l.Last(), read: func(_ context.Context, interval uint64) (*protocol.Record, error) {
+	return &Source{Last: l.Last(), pool: p, read: func(_ context.Context, interval uint64) (*Record, error) {
 		stored, err := l.Get(interval)
 		if err != nil {
 			return nil, err
@@ -60,42 +71,48 @@ func Folder(p *pool.Pool, dir string) (*Source, error) {
 		if err := wire.Decode(stored.Data, record); err != nil {
 			return nil, fmt.Errorf("the record is malformed: %w", err)
 		}
-		return record, record.Verify(p)
-	}}
-	s.pool.Store(p)
-	return s, nil
+		return &Record{record.Outcome, len(record.Incidents)}, record.Verify(p)
+	}}, nil
 }
 
-// API reads through a client of the pool p. Its records hold no proofs.
+// API reads through a client of the pool p. The client does the verifying.
 func API(ctx context.Context, p *pool.Pool, c *client.Client) (*Source, error) {
 	now, err := c.InForce(ctx)
-	s := &Source{Confirmed: err == nil}
+	s := &Source{Confirmed: err == nil, pool: p}
 	if unconfirmed, ok := errors.AsType[*client.UnconfirmedError](err); ok {
 		now = unconfirmed.LastKnown
 	} else if err != nil {
 		return nil, err
 	}
-	if now.Latest != nil {
-		s.Last = now.Latest.Interval
-	}
-	s.pool.Store(p)
-	s.read = func(ctx context.Context, interval uint64) (*protocol.Record, error) {
+	s.Last = now.Settled()
+	s.read = func(ctx context.Context, interval uint64) (*Record, error) {
 		o, err := c.Outcome(ctx, interval)
 		if err != nil {
 			return nil, err
 		}
-		v, err := document.ReadOutcome(s.Pool(), o.Raw)
-		if errors.Is(err, pool.ErrUnknownRoster) { // the client has followed an amendment
-			var amended *pool.Pool
-			if amended, err = pool.ParseConfirmed(c.Pool(), p.Fingerprint()); err == nil {
-				s.pool.Store(amended)
-				v, err = document.ReadOutcome(amended, o.Raw)
+		record := new(Record)
+		if o.Notes.Proofs > 0 {
+			proofs, err := c.ProofsFiled(ctx, interval)
+			if err != nil {
+				return nil, fmt.Errorf("its proofs: %w", err)
 			}
+			record.Proofs = len(proofs)
 		}
-		if err != nil {
-			return nil, err
-		}
-		return &protocol.Record{Outcome: *v.Outcome}, nil
+		return record, errors.Join(s.follow(c, o.Version), wire.Decode(o.Encoding(), &record.Outcome))
 	}
 	return s, nil
+}
+
+// follow takes over the client's amendments, if it lacks this version.
+func (s *Source) follow(c *client.Client, version int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if version <= s.pool.Current().Version {
+		return nil
+	}
+	amended, err := pool.ParseConfirmed(c.Pool(), s.pool.Fingerprint())
+	if err == nil {
+		s.pool = amended
+	}
+	return err
 }

@@ -76,11 +76,14 @@ func (it *interval) noteProgress(round uint32, p problem) {
 	}
 }
 
+// HeldBack is that field of the snapshot, which costs nothing to ask for.
+func (r *Replica) HeldBack() bool { return !r.active() }
+
 // Snapshot says where the replica stands. The result shares nothing with it.
 func (r *Replica) Snapshot() Snapshot {
 	it := r.interval
 	s := Snapshot{
-		Replica: r.self.ID, Version: it.roster.Version, HeldBack: !r.active(), Term: r.log.State().Term, Leader: r.leader,
+		Replica: r.self.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Term: r.log.State().Term, Leader: r.leader,
 		Settled: r.latest.Last(), Interval: it.number, Phase: r.phase(), Opened: it.opened, Round: it.floor,
 		Progress: append([]Progress{}, it.trace...), Peers: []Peer{}, Late: []int{}, Absent: []int{}, Disconnected: []int{},
 		Barred: append([]pool.Party{}, slices.SortedFunc(maps.Keys(r.barred), pool.Party.Compare)...),

@@ -1,9 +1,7 @@
 package document
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
@@ -122,16 +120,22 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 	d := &Dispatch{
 		Kind: KindDispatch, Interval: h.Interval, Digest: h.Digest(), Previous: h.Previous, OpenedMs: h.OpenedMs,
 		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...),
-		Generators: []Generator{}, Buses: []Bus{}, Constraints: []Constraint{},
 		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, pool.Key(group.Key()), o.Seal, convert(o.Receipts, showReceipt)},
 	}
+	d.reserve(o.Parts)
 	for i := range o.Parts {
 		d.add(&o.Parts[i])
 	}
-	slices.SortFunc(d.Generators, func(a, b Generator) int { return cmp.Or(a.Gen-b.Gen, a.Region-b.Region) })
-	slices.SortFunc(d.Buses, func(a, b Bus) int { return cmp.Or(a.Bus-b.Bus, a.Region-b.Region) })
-	slices.SortFunc(d.Constraints, func(a, b Constraint) int { return cmp.Or(a.Branch-b.Branch, a.Region-b.Region) })
+	d.Generators, d.Buses, d.Constraints = generators.sorted(d.Generators), buses.sorted(d.Buses), constraints.sorted(d.Constraints)
 	return d, nil
+}
+
+func (d *Dispatch) reserve(parts []protocol.Part) {
+	gens, prices := 0, 0
+	for i := range parts {
+		gens, prices = gens+len(parts[i].Outputs.Gens), prices+len(parts[i].Outputs.Prices)
+	}
+	d.Generators, d.Buses, d.Regions = make([]Generator, 0, gens), make([]Bus, 0, prices), make([]Region, 0, len(parts))
 }
 
 func (d *Dispatch) add(part *protocol.Part) {

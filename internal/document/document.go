@@ -35,7 +35,7 @@ func Kind(data []byte) (string, error) {
 	var top struct {
 		Kind string `json:"kind"`
 	}
-	if err := Parse(data, &top); err != nil {
+	if err := unmarshal(data, &top); err != nil {
 		return "", err
 	}
 	if top.Kind != KindDispatch && top.Kind != KindRefusal && top.Kind != KindProof {
@@ -61,11 +61,21 @@ func WriteProof(p *pool.Pool, proof *protocol.Proof) ([]byte, error) {
 	return json.MarshalIndent(doc, "", "  ")
 }
 
-func write[T any](doc *T, err error) ([]byte, error) {
+func write(doc any, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if d, ok := doc.(*Dispatch); ok {
+		return d.marshal()
+	}
 	return json.Marshal(doc)
+}
+
+func parse(data []byte, doc any) error {
+	if d, ok := doc.(*Dispatch); ok {
+		return d.unmarshal(data)
+	}
+	return unmarshal(data, doc)
 }
 
 // A Verified is an outcome that has passed every check, in both its forms.
@@ -110,11 +120,11 @@ type signed[S any] interface {
 
 // read is the one way in which a document comes to be believed.
 func read[D, S any, P signed[S]](p *pool.Pool, data []byte, rebuild func(*D) (P, error), show func(*pool.Pool, P) (*D, error)) (P, *D, error) {
-	if bytes.Count(data, []byte(",")) > maxValues(p) {
+	if countValues(data) > maxValues(p) {
 		return nil, nil, fmt.Errorf("it holds too many values: %w", pool.ErrUnknownRoster)
 	}
 	var claimed D
-	if err := Parse(data, &claimed); err != nil {
+	if err := parse(data, &claimed); err != nil {
 		return nil, nil, err
 	}
 	rough, err := rebuild(&claimed)

@@ -209,7 +209,7 @@ func TestASmallInputCannotClaimMuchMemory(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := ReadOutcome(p, bomb)
-	errAmendment := Parse([]byte(`{"enrol":[{}`+strings.Repeat(",{}", 1<<20)+`]}`), new(pool.Amendment))
+	_, errAmendment := ParseAmendment([]byte(`{"enrol":[{}` + strings.Repeat(",{}", 1<<20) + `]}`))
 	if runtime.ReadMemStats(&after); err == nil || errAmendment == nil || after.TotalAlloc-before.TotalAlloc > 32<<20 {
 		t.Errorf("%d MB: %v, %v", (after.TotalAlloc-before.TotalAlloc)>>20, err, errAmendment)
 	}

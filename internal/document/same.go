@@ -9,13 +9,16 @@ import (
 	"strings"
 )
 
-// same checks that claimed, which is valid JSON, says exactly what genuine
-// does. Tools that reformat JSON are forgiven: white space, the order of keys,
+// same checks that claimed is JSON, and says exactly what genuine does.
+// Tools that reformat JSON are forgiven: white space, the order of keys,
 // escapes, and 1e-06 for 0.000001. Nothing is forgiven on which two parsers
 // could differ, such as a repeated key or digits that a float would drop.
 func same(claimed, genuine []byte) error {
 	if bytes.Equal(bytes.TrimSpace(claimed), genuine) {
 		return nil
+	}
+	if err := unmarshal(claimed, new(struct{})); err != nil {
+		return err
 	}
 	var want any
 	if err := newDecoder(genuine).Decode(&want); err != nil {

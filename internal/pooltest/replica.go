@@ -58,10 +58,11 @@ func (r *Replica) now() *State {
 func (r *Replica) Pool() *pool.Pool               { return r.now().History.Pool }
 func (r *Replica) Incidents() []protocol.Incident { return r.now().Incidents }
 func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistry() }
+func (r *Replica) HeldBack() bool                 { return r.now().HeldBack }
 func (r *Replica) Open(uint64) error              { return nil }
 
 func (r *Replica) Snapshot() coordinator.Snapshot {
-	return coordinator.Snapshot{HeldBack: r.now().HeldBack}
+	return coordinator.Snapshot{HeldBack: r.HeldBack()}
 }
 
 func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
