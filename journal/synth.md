@@ -9,7 +9,7 @@ for 1,000 intervals.
 ## The options
 
 All of them lay out the network, loads and offers first, and rate each line above the most that it
-carries under a *witness* dispatch, in which every unit runs at the same fraction of its range. That
+carries under a *pro rata* dispatch, in which every unit runs at the same fraction of its range. That
 makes every interval feasible. They differ in how they make lines bind. The *merit order* is the
 cheapest dispatch if lines had no limits.
 
@@ -17,12 +17,12 @@ Binding lines in one interval, by `tieline solve`; seeds 1, 2 and 3, or 1 alone 
 
 | ratings | 2,000 buses | 9,000 buses | 80,000 buses |
 | --- | --- | --- | --- |
-| 1.1 to 1.8 times the witness's flow, over a floor (`synth/witness-only.patch`) | 1, 3, 0 | 11, 7, 8 | 93 |
+| 1.1 to 1.8 times the pro rata flow, over a floor (`synth/pro-rata-only.patch`) | 1, 3, 0 | 11, 7, 8 | 93 |
 | the same, but of the merit order's flow too (`synth/no-bottlenecks.patch`) | 0, 0, 0 | 0, 0, 0 | 0 |
 | that, and bottlenecks where the merit order pushes hardest (`synth/top-only.patch`) | 11, 8, 15 | 31, 40, 41 | 40 |
 | **that, but bottlenecks drawn from the top third** | 18, 15, 20 | 62, 59, 63 | 107 |
 
-A bottleneck is rated between the witness's flow and the merit order's. Half are ties, and half are
+A bottleneck is rated between the pro rata flow and the merit order's. Half are ties, and half are
 inside regions. The first option leaves congestion to chance, and small grids with almost none. The
 third gets fewer binding lines from the same number of bottlenecks, presumably because the hardest
 pushed lie in series and hide each other.
@@ -34,7 +34,7 @@ pushed lie in series and hide each other.
 - **Size.** A bus's load is restated only when it has drifted by its own margin of up to 3%. So 1,000
   intervals of 9,000 buses take 859,000 lines, 14 MB in all, where restating every load would take
   4.8 million. `tieline solve` saved all 1,000, in at most 15 rounds.
-- **A long run is less congested**, since a rating must carry the witness at the day's peak: at six
+- **A long run is less congested**, since a rating must carry the pro rata flow at the day's peak: at six
   moments of that run, 10 to 15 ties and 25 to 28 inner lines bound, against 58 to 61 in all for 5 intervals.
 - **An absent region.** Feasibility with a region held at its last outputs is not guaranteed, only
   likely. Holding each region in turn, in each interval, over 1 to 10 seeds:

@@ -72,7 +72,7 @@ func (b *builder) newGen(t technology) grid.Gen {
 	return g
 }
 
-// fitFleetToLoad is what lets the witness balance in every interval.
+// fitFleetToLoad is what lets the pro rata dispatch balance in every interval.
 func (b *builder) fitFleetToLoad() {
 	troughMW, peakMW := math.Inf(1), 0.0
 	for m := range b.moments {
@@ -134,9 +134,9 @@ func (b *builder) varyOffers() {
 	}
 }
 
-// witness runs every unit at the same fraction of its range, which spreads
+// proRata runs every unit at the same fraction of its range, which spreads
 // generation about as the load is spread, and leaves every unit room both ways.
-func (m *moment) witness() []float64 {
+func (m *moment) proRata() []float64 {
 	leastMW, rangeMW := 0.0, 0.0
 	for _, g := range m.gens {
 		leastMW, rangeMW = leastMW+g.MinMW, rangeMW+g.MaxMW-g.MinMW

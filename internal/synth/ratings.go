@@ -8,15 +8,15 @@ import (
 
 // A usage sums up what a branch carries over the whole run.
 type usage struct {
-	witnessMW           float64 // the most, either way, under the witness
+	proRataMW           float64 // the most, either way, under the pro rata dispatch
 	meritLow, meritHigh float64 // the signed range under the merit order
 }
 
-// pushMW is how much more than the witness the merit order always wants to send.
-func (u usage) pushMW() float64 { return max(u.meritLow, -u.meritHigh) - u.witnessMW }
+// pushMW is the least by which the merit order's flow exceeds the pro rata flow.
+func (u usage) pushMW() float64 { return max(u.meritLow, -u.meritHigh) - u.proRataMW }
 
 // rateLines gives most lines room for the merit order too, and makes a few into
-// bottlenecks: enough for the witness, but not for the cheapest dispatch.
+// bottlenecks: enough for the pro rata dispatch, but not for the cheapest.
 func (b *builder) rateLines() error {
 	usages, err := b.measureUsage()
 	if err != nil {
@@ -25,7 +25,7 @@ func (b *builder) rateLines() error {
 	var ties, lines []int
 	for i, u := range usages {
 		row := &b.Branches[i]
-		needMW := max(u.witnessMW, u.meritHigh, -u.meritLow)
+		needMW := max(u.proRataMW, u.meritHigh, -u.meritLow)
 		row.LimitMW = math.Ceil(row.LimitMW/2 + max(row.LimitMW/2, needMW*b.between(1.1, 1.8)))
 		switch {
 		case u.pushMW() < 5:
@@ -38,7 +38,7 @@ func (b *builder) rateLines() error {
 	each := min(2+len(b.Buses)/200, 60)
 	for _, i := range slices.Concat(b.pick(ties, each, usages), b.pick(lines, each, usages)) {
 		u := usages[i]
-		b.Branches[i].LimitMW = math.Ceil(u.witnessMW + u.pushMW()*b.between(0.2, 0.6))
+		b.Branches[i].LimitMW = math.Ceil(u.proRataMW + u.pushMW()*b.between(0.2, 0.6))
 	}
 	return nil
 }
@@ -52,8 +52,8 @@ func (b *builder) pick(candidates []int, count int, usages []usage) []int {
 	return top[:min(len(top), count)]
 }
 
-// measureUsage runs the witness in every interval, since feasibility rests on
-// it, but the merit order only in a sample.
+// measureUsage runs the pro rata dispatch in every interval, since feasibility
+// rests on it, but the merit order only in a sample.
 func (b *builder) measureUsage() ([]usage, error) {
 	const meritSamples = 40
 	flow, err := newPowerFlow(&b.Case)
@@ -62,8 +62,8 @@ func (b *builder) measureUsage() ([]usage, error) {
 	}
 	usages := slices.Repeat([]usage{{meritLow: math.Inf(1), meritHigh: math.Inf(-1)}}, len(b.Branches))
 	for m := range b.moments {
-		for i, mw := range flow.run(m, m.witness()) {
-			usages[i].witnessMW = max(usages[i].witnessMW, math.Abs(mw))
+		for i, mw := range flow.run(m, m.proRata()) {
+			usages[i].proRataMW = max(usages[i].proRataMW, math.Abs(mw))
 		}
 		if m.step%(1+len(b.changes)/meritSamples) != 0 {
 			continue

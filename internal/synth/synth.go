@@ -3,7 +3,8 @@
 // and a day of changing loads.
 //
 // Every interval is feasible by construction. The lines are rated last, each
-// above the most that it carries under a known dispatch, the witness.
+// above the most that it carries under a known dispatch: the pro rata one, in
+// which every unit runs at the same fraction of its range.
 package synth
 
 import (

@@ -46,7 +46,7 @@ func TestEveryIntervalIsFeasibleAsWritten(t *testing.T) {
 			t.Fatalf("%+v: got %d buses in %d regions", opts, len(w.Case.Buses), len(w.Base()))
 		}
 		for m := range b.moments {
-			if err := gridtest.CheckFeasible(w.Regions(m.step+1), byID(m.witness())); err != nil {
+			if err := gridtest.CheckFeasible(w.Regions(m.step+1), byID(m.proRata())); err != nil {
 				t.Fatalf("%+v, interval %d: %v", opts, m.step+1, err)
 			}
 		}
