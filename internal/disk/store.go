@@ -30,6 +30,14 @@ type Change struct {
 	Value []byte
 }
 
+// Changes lists a map's entries as changes, in the order of their keys.
+func Changes(values map[string][]byte) (changes []Change) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		changes = append(changes, Change{key, values[key]})
+	}
+	return changes
+}
+
 // Store is a durable map for a node's own state: few keys, all held in memory.
 // It is safe for concurrent use, and keeps no file open between calls.
 type Store struct {

@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -36,8 +37,8 @@ func (s *stage) detections(interval uint64) map[pool.Party]detection {
 	return maps.Clone(s.sight(interval).proofs)
 }
 
-// proofs reads all that the API serves. If no majority is up to be asked, they
-// are read after a later interval.
+// proofs reads every proof that the API serves, and waits for those that were
+// seen on the links. With no majority up, it leaves them for a later interval.
 func (c *cluster) proofs(ctx context.Context, interval int) (proofs []*client.Proof) {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
@@ -53,7 +54,7 @@ func (c *cluster) proofs(ctx context.Context, interval int) (proofs []*client.Pr
 		if err == nil && len(missing) == 0 {
 			break
 		}
-		if !sleep(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			c.warn(fmt.Errorf("interval %d: the API does not serve all proofs (%d missing): %v", interval, len(missing), err))
 			break
 		}
@@ -91,6 +92,7 @@ func (r *run) accuse(ctx context.Context, interval int) (barred []pool.Party, er
 	return barred, nil
 }
 
+// file writes a proof to the result folder, and adds it to the report.
 func (r *run) file(party pool.Party, p *client.Proof) (err error) {
 	a := workload.Accusation{Party: p.Party, Round: p.Round, DetectedRound: p.DetectedRound}
 	if d, ok := r.stage.detections(p.Interval)[party]; ok {

@@ -19,6 +19,7 @@ import (
 	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -124,11 +125,11 @@ func (r *run) await(ctx context.Context, n int, opened time.Time) (outcome *clie
 	ctx, cancel := context.WithTimeoutCause(ctx, r.scenario.Deadline()+patience, errors.New("the pool has not settled it, long after its deadline"))
 	var overdue sync.WaitGroup
 	overdue.Go(func() {
-		if !sleep(ctx, time.Until(opened.Add(r.scenario.Deadline()))) {
+		if !sleep.For(ctx, time.Until(opened.Add(r.scenario.Deadline()))) {
 			return
 		}
 		restarted = r.stage.close(n, false)
-		if time.Since(r.stage.lastOutage()) < retryPause || sleep(ctx, overtime) {
+		if time.Since(r.stage.lastOutage()) < retryPause || sleep.For(ctx, overtime) {
 			restarted = append(restarted, r.stage.suspend()...)
 		}
 	})

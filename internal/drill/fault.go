@@ -17,9 +17,9 @@ type fault struct {
 	attack *attack.Attack // if it is dishonest and needs keys
 
 	state   state
-	targets []pool.Party // once it has begun; of an attack, who misbehaved first
+	targets []pool.Party // set once it has begun; for an attack, the first party to lie
 	began   time.Time
-	timer   *time.Timer // ends it, if the clock does
+	timer   *time.Timer // ends it, if it lasts for a set time
 }
 
 type state int
@@ -56,8 +56,8 @@ func (s *stage) targets(f *fault, leader int) (targets []pool.Party) {
 	return []pool.Party{pool.Replica(int(f.Replica))}
 }
 
-// follower picks one that no other fault has hit, if there is one: two faults
-// on followers are meant to be worse than one.
+// follower picks a witness, which scenarios call a follower. It prefers one that
+// no other fault has hit: two such faults are meant to be worse than one.
 func (s *stage) follower(leader int) (follower pool.Party) {
 	for _, p := range slices.Backward(s.replicas()) {
 		if party := p.party(); party.ID != leader && (follower.ID == 0 || !s.targeted(party)) {
@@ -128,7 +128,8 @@ func (s *stage) end(next state, chosen func(*fault) bool) (restarted []*process)
 	return restarted
 }
 
-// lift undoes a fault that is no longer active, but for starting the dead.
+// lift undoes a fault that is no longer active. It does not restart the
+// processes that the fault killed, but returns them.
 func (s *stage) lift(f *fault) (dead []*process) {
 	s.record.write("fault", fields{"what": "ended", "number": f.number, "fault": f.Fault, "targets": f.targets, "interval": s.interval})
 	switch f.Kind {

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -63,7 +64,11 @@ func play(t *testing.T, w *workload.Workload, options Options) result {
 	if err := Run(t.Context(), w, options); err != nil {
 		t.Fatal(err)
 	}
-	report, err := workload.ReadReport(options.Out)
+	report := new(workload.Report)
+	data, err := os.ReadFile(filepath.Join(options.Out, "report.json"))
+	if err == nil {
+		err = json.Unmarshal(data, report)
+	}
 	if err != nil || len(report.Intervals) != w.Scenario.Intervals || len(report.Crashes) > 0 {
 		t.Fatalf("the report is %+v: %v", report, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/launch"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -30,7 +31,8 @@ func (c *cluster) startNetwork(config proxy.Config) (err error) {
 	// A link is two files, and a third while it is being replaced.
 	perAgent := 2*c.scenario.Replicas + 1
 	agents := c.processes[c.scenario.Replicas:]
-	room := (budget - len(c.roster().Agents) - 3*len(agents)) / perAgent // the rest feed inputs and watch processes
+	// Feeding inputs takes a file for each agent, and watching a process three.
+	room := (budget - len(c.roster().Agents) - 3*len(agents)) / perAgent
 
 	// Attackers need the tap, so the agents that they deal with come first.
 	waiting := slices.SortedStableFunc(slices.Values(agents), func(p, q *process) int { return cmp.Compare(c.attacked(q), c.attacked(p)) })
@@ -54,7 +56,7 @@ func (c *cluster) openFiles() int {
 	return cmp.Or(c.options.openFiles, int(min(limit.Cur, 1<<20)))
 }
 
-// fitting is how many of the first processes have at most this many agents.
+// fitting is how many processes, from the first on, fit in room for this many agents.
 func fitting(processes []*process, agents int) int {
 	for i, p := range processes {
 		if agents -= len(p.parties); agents < 0 {
@@ -151,13 +153,14 @@ func (g gate) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
+// pass holds up a request, or its answer, for as long as the faults say.
 func (g gate) pass(request *http.Request, replica pool.Party, answer bool) error {
 	for since := time.Now(); ; {
 		c := g.proxy.Conditions()
 		if !c.Cut[replica] && (!answer || time.Since(since) >= c.Late[replica]) {
 			return nil
 		}
-		if !sleep(request.Context(), 2*time.Millisecond) {
+		if !sleep.For(request.Context(), 2*time.Millisecond) {
 			return request.Context().Err()
 		}
 	}

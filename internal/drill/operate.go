@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/operator"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // This file is what the pool's operators would do, through the same interfaces.
@@ -44,6 +45,7 @@ func (c *cluster) call(ctx context.Context, method, url, token string) (status i
 	return response.StatusCode, body, err
 }
 
+// ask is call for a caller that wants to know only whether it succeeded.
 func (c *cluster) ask(ctx context.Context, p *process, method, path string) error {
 	status, body, err := c.call(ctx, method, p.url+path, p.parties[0].Token)
 	if err == nil && status >= http.StatusMultipleChoices {
@@ -62,7 +64,7 @@ func (c *cluster) awaitStart(ctx context.Context) error {
 			if crashes := c.crashes(); len(crashes) > 0 {
 				return crashes[0]
 			}
-			if !sleep(ctx, retryPause) {
+			if !sleep.For(ctx, retryPause) {
 				return fmt.Errorf("the pool did not become ready, see %s: %w", p.spec.Log, err)
 			}
 		}
@@ -70,7 +72,7 @@ func (c *cluster) awaitStart(ctx context.Context) error {
 	replicas := c.scenario.Replicas
 	links := int64(replicas*len(c.roster().Agents) + replicas*(replicas-1)/2)
 	for c.traffic().Links < links || replicas > 1 && c.stage.leader() == 0 {
-		if !sleep(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return fmt.Errorf("the pool did not become ready: %d of %d links are up, or nobody leads", c.traffic().Links, links)
 		}
 	}
@@ -92,7 +94,7 @@ func (c *cluster) awaitRestart(ctx context.Context, processes []*process) {
 			if err == nil {
 				break
 			}
-			if !sleep(ctx, retryPause) {
+			if !sleep.For(ctx, retryPause) {
 				c.warn(fmt.Errorf("going on without waiting longer for %s: %w", p.spec.Name, err))
 				return
 			}
@@ -193,7 +195,7 @@ func (c *cluster) submit(ctx context.Context, amendment *pool.Amendment) error {
 	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
 	defer cancel()
 	for c.majorityUp() {
-		if err = c.client.Amend(ctx, body); err == nil || !sleep(ctx, retryPause) {
+		if err = c.client.Amend(ctx, body); err == nil || !sleep.For(ctx, retryPause) {
 			break
 		}
 	}
@@ -203,6 +205,7 @@ func (c *cluster) submit(ctx context.Context, amendment *pool.Amendment) error {
 	return nil
 }
 
+// rekey gives the drill and its proxies the new keys of readmitted parties.
 func (c *cluster) rekey(amendment *pool.Amendment, parties []pool.Party) error {
 	old := c.membership.Load()
 	amended, err := old.pool.Amend(amendment)

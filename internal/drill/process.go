@@ -92,6 +92,7 @@ func (p *process) kill(disk workload.Disk, lastSaved int) {
 	}
 }
 
+// release undoes one call of kill. It does not start the process.
 func (p *process) release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 const (
@@ -34,7 +35,7 @@ func (c *cluster) readThroughout(ctx context.Context) (stop func()) {
 	repeat := func(pause time.Duration, read func(context.Context)) {
 		readers.Go(func() {
 			// Pausing at random spreads the reads over each phase of a round.
-			for sleep(ctx, pause/2+rand.N(pause)) {
+			for sleep.For(ctx, pause/2+rand.N(pause)) {
 				ctx, cancel := context.WithTimeout(ctx, readTimeout)
 				read(ctx)
 				cancel()

@@ -74,11 +74,12 @@ func (s *stage) open(interval int) {
 	s.reach(interval, 0, false, leader)
 }
 
-// sightsKept is for how many intervals a proof that comes late can be placed.
+// sightsKept is how many intervals are remembered, so that a proof that comes
+// late can still be given the round in which it was first seen.
 const sightsKept = 64
 
-// reach starts the faults that wait for a round, or for an earlier one.
-// Attackers watch for their rounds themselves.
+// reach notes that a round has begun, and starts the faults that were waiting
+// for it or for an earlier one. Attackers watch for their own rounds.
 func (s *stage) reach(interval int, round uint32, final bool, leader int) {
 	pending := false
 	for _, f := range s.faults {
@@ -135,6 +136,7 @@ func (s *stage) lastOutage() time.Time {
 	return s.outage
 }
 
+// noteOutage records the time if fewer than a majority of replicas are up.
 func (s *stage) noteOutage() {
 	up := 0
 	for _, p := range s.replicas() {
@@ -158,8 +160,9 @@ func (s *stage) targeted(party pool.Party) bool {
 	return slices.ContainsFunc(s.faults, func(f *fault) bool { return f.state == active && slices.Contains(f.targets, party) })
 }
 
-// copyDisks keeps, before an interval opens, the disks that a fault may soon
-// want old. Before interval 0, at the founding, it keeps those of every fault.
+// copyDisks runs before an interval opens, and copies the disks that a fault
+// will soon roll back. At the founding, "before interval 0", it copies those
+// that any fault will, so that there is always a copy to go back to.
 func (s *stage) copyDisks(before int) error {
 	const soon = 3 // leaves room for two refusals in between
 	var wanted []*process

@@ -15,7 +15,7 @@ type sight struct {
 	newest uint32
 	term   uint64 // the newest Raft term in a header
 	proofs map[pool.Party]detection
-	// resumed is when a leader that is not named first began a round after a proof.
+	// resumed is when the first round after a proof began, under another leader.
 	resumed time.Time
 }
 
@@ -137,6 +137,7 @@ func (s *stage) leader() int {
 	return s.claimant()
 }
 
+// claimant is leader, for a caller that holds the lock.
 func (s *stage) claimant() (leader int) {
 	if s.scenario.Replicas == 1 {
 		return 1
@@ -150,6 +151,7 @@ func (s *stage) claimant() (leader int) {
 	return leader
 }
 
+// concerns reports whether any attacker has a use for a frame's link.
 func (s *stage) concerns(f proxy.Frame) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -166,7 +168,8 @@ func (s *stage) concerns(f proxy.Frame) bool {
 func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.Frame)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Those that have struck come first, so that the rest see only what they let by.
+	// Attackers that have already lied come first, so that the rest see only
+	// what those let through.
 	var chain attack.Chain
 	for _, struck := range []bool{true, false} {
 		for _, staged := range s.attackers {

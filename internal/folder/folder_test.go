@@ -58,8 +58,12 @@ func TestInitGivesEachPartyItsOwnAndNothingElse(t *testing.T) {
 	w := smallGrid()
 	for _, r := range w.Base() {
 		party := must(Open(Dir(dir, pool.Agent(r.ID))))
-		// ReadSchedule refuses any row about another region's equipment.
-		own := must(workload.ReadSchedule(party.InputsDir(), party.Region))
+		files := map[string][]byte{}
+		for _, name := range workload.ScheduleFiles() {
+			files[name], _ = os.ReadFile(filepath.Join(party.InputsDir(), name)) // any may be missing
+		}
+		// ParseSchedule refuses any row about another region's equipment.
+		own := must(workload.ParseSchedule(files, party.Region))
 		if !reflect.DeepEqual(must(party.Region.With(own.Inputs(party.Region, 3))), must(r.With(w.Inputs(r.ID, 3)))) {
 			t.Errorf("region %d's folder does not give its data", r.ID)
 		}

@@ -24,9 +24,5 @@ func (p *Party) found() error {
 	if err != nil {
 		return err
 	}
-	var changes []disk.Change
-	for key, value := range coordinator.Founded() {
-		changes = append(changes, disk.Change{Key: key, Value: value})
-	}
-	return store.Write(changes)
+	return store.Write(disk.Changes(coordinator.Founded()))
 }

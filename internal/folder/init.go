@@ -8,10 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/workload"
 )
@@ -21,6 +20,9 @@ const (
 	DefaultPort       = 7100
 	PortsBeforeAgents = 20
 )
+
+// partiesAtOnce are set up side by side, so that the disk can merge their syncs.
+const partiesAtOnce = 32
 
 // InitOptions describe a whole pool on one machine.
 type InitOptions struct {
@@ -64,7 +66,7 @@ func Init(dir string, o InitOptions) (*pool.Pool, error) {
 	if err := makeNew(dir, 0o755); err != nil {
 		return nil, err
 	}
-	err = each(len(parties), func(i int) error {
+	err = parallel.Each(len(parties), partiesAtOnce, func(i int) error {
 		parties[i].Config.Fingerprint = p.Fingerprint()
 		if err := parties[i].create(o.Schedule); err != nil || !parties[i].Config.Party.IsReplica() {
 			return err
@@ -100,7 +102,7 @@ func (o InitOptions) parties(dir string) ([]*Party, []*pool.Member, error) {
 		parties = append(parties, &Party{Config: Config{Party: pool.Agent(r.ID), API: o.AgentAPI(r.ID)}, Region: r})
 		members = append(members, &pool.Member{Party: pool.Agent(r.ID), Territory: pool.TerritoryOf(r)})
 	}
-	return parties, members, each(len(parties), func(i int) error {
+	return parties, members, parallel.Each(len(parties), partiesAtOnce, func(i int) error {
 		secret, err := pool.NewSecret(rand.Reader)
 		if err != nil {
 			return err
@@ -187,7 +189,7 @@ func Readmit(dir string, parties ...pool.Party) (*pool.Amendment, error) {
 
 func everyConsent(dir string, r *pool.Roster, digest pool.Hash) ([]pool.Consent, error) {
 	consents := make([]pool.Consent, len(r.Agents))
-	return consents, each(len(r.Agents), func(i int) error {
+	return consents, parallel.Each(len(r.Agents), partiesAtOnce, func(i int) error {
 		party := r.Agents[i].Party
 		agent := &Party{Dir: Dir(dir, party)}
 		if err := agent.loadKeys(); err != nil {
@@ -200,24 +202,6 @@ func everyConsent(dir string, r *pool.Roster, digest pool.Hash) ([]pool.Consent,
 		consents[i] = pool.Consent{Region: party.ID, Signature: secret.Sign(digest)}
 		return nil
 	})
-}
-
-// each runs do for 0 to n-1, many at a time so that the disk can merge their
-// syncs, and returns the first error.
-func each(n int, do func(i int) error) error {
-	const workers = 32
-	errs := make([]error, n)
-	var next atomic.Int64
-	var wg sync.WaitGroup
-	for range min(n, workers) {
-		wg.Go(func() {
-			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-				errs[i] = do(i)
-			}
-		})
-	}
-	wg.Wait()
-	return cmp.Or(errs...)
 }
 
 // ownSchedule is a region's part of a schedule, and reaches as far as the whole.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"tieline.dev/tieline/internal/sleep"
 )
 
 const (
@@ -58,10 +60,7 @@ func keepRunning(ctx context.Context, spec Spec, ended func(p *Process)) error {
 			return fmt.Errorf("%s cannot start (see %s): %s", spec.Name, spec.Log, p.LastWords())
 		}
 		ended(p)
-		select {
-		case <-ctx.Done():
-		case <-time.After(restartDelay << min(quick, maxDoublings)):
-		}
+		sleep.For(ctx, restartDelay<<min(quick, maxDoublings))
 	}
 	return nil
 }

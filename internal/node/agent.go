@@ -21,6 +21,7 @@ type agentNode struct {
 	machine *agent.Agent // nil after a failed write; only the loop may touch it
 }
 
+// build makes the machine from what is on the disk, at the start and after discard.
 func (n *agentNode) build(now time.Time) error {
 	n.built = n.keys.all()
 	machine, err := agent.New(agent.Config{
@@ -41,6 +42,7 @@ func (n *agentNode) build(now time.Time) error {
 	return nil
 }
 
+// run is the agent's loop.
 func (n *agentNode) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -74,6 +76,7 @@ func (n *agentNode) deliver(now time.Time, a arrival) {
 	}
 }
 
+// step steps the machine, stores what it says to, and only then lets anything out.
 func (n *agentNode) step(ctx context.Context, now time.Time) {
 	if n.machine == nil {
 		if now.Before(n.rebuildAt) {
@@ -95,7 +98,8 @@ func (n *agentNode) step(ctx context.Context, now time.Time) {
 	}
 	n.publish(n.machine.Status())
 	n.emit(&out)
-	if n.adopt(ctx, n.machine.Pool()); n.rekeyed() {
+	n.adopt(ctx, n.machine.Pool())
+	if n.rekeyed() {
 		n.discard()
 	}
 }
@@ -107,6 +111,7 @@ func (n *agentNode) discard() {
 	n.publish(agent.Status{Settled: last.Settled, Notice: last.Notice})
 }
 
+// publish shows a status to the operator API, and tells the inputs what is settled.
 func (n *agentNode) publish(s agent.Status) {
 	last := n.status.Load()
 	if last != nil && *last == s {
@@ -126,6 +131,7 @@ func covered(n *protocol.Notice) uint64 {
 	return n.Part.Covered
 }
 
+// nextStep is how long the loop may sleep if nothing arrives.
 func (n *agentNode) nextStep(now time.Time) time.Duration {
 	if n.status.Load().Open != 0 {
 		return agentTick

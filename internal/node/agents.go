@@ -16,8 +16,10 @@ import (
 
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/operator"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // acceptedDir is where, in its inputs folder, an agent keeps what it has accepted.
@@ -65,22 +67,10 @@ func (as *Agents) load(parties []*folder.Party, log *slog.Logger, open opener) e
 	}
 	const atOnce = 32
 	as.nodes = make([]*agentNode, len(parties))
-	errs := make([]error, len(parties))
-	var loading sync.WaitGroup
-	for first := range min(atOnce, len(parties)) {
-		loading.Go(func() {
-			for i := first; i < len(parties); i += atOnce {
-				as.nodes[i], errs[i] = as.loadAgent(parties[i], pools[i], log, open)
-			}
-		})
-	}
-	loading.Wait()
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return parallel.Each(len(parties), atOnce, func(i int) (err error) {
+		as.nodes[i], err = as.loadAgent(parties[i], pools[i], log, open)
+		return err
+	})
 }
 
 // loadPools gives agents with the same pool.json the same Pool, and so one
@@ -168,7 +158,7 @@ func (as *Agents) serveAPI(first *folder.Party, log *slog.Logger) error {
 }
 
 func (as *Agents) pollInputs() {
-	for pause(as.ctx, operator.PollEvery); as.ctx.Err() == nil; pause(as.ctx, operator.PollEvery) {
+	for sleep.For(as.ctx, operator.PollEvery) {
 		for _, n := range as.nodes {
 			n.pollInputs()
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"log/slog"
@@ -29,7 +30,7 @@ func (p *testPool) flood(from pool.Party, replica int, frame []byte) {
 	var running sync.WaitGroup
 	p.Cleanup(running.Wait)
 	running.Go(func() {
-		transport.Maintain(p.Context(), address, func() privateKey { return key }, anyKey, transport.Limits{}, func(l *transport.Link) {
+		transport.Maintain(p.Context(), address, func() ed25519.PrivateKey { return key }, anyKey, transport.Limits{}, func(l *transport.Link) {
 			running.Go(func() {
 				for _, err := l.Receive(); err == nil; _, err = l.Receive() {
 				}

@@ -136,5 +136,5 @@ func copyData(from, to disk.FS, state map[string][]byte) (last uint64, err error
 			state[key] = nil
 		}
 	}
-	return history.Last(), store.Write(changesOf(state))
+	return history.Last(), store.Write(disk.Changes(state))
 }

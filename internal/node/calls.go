@@ -27,14 +27,14 @@ type call struct {
 	read   bool                      // it then waits at the read barrier
 	done   chan error                // has room, so that the loop never waits for a caller
 
-	ticket  uint64
-	expires time.Time
+	ticket  uint64    // a read's place at the barrier
+	expires time.Time // when that read gives up
 }
 
 // submit hands a call to the loop, and waits for its end.
 func (r *Replica) submit(ctx context.Context, c *call) error {
 	c.done = make(chan error, 1)
-	for queue := r.calls; ; queue = nil {
+	for queue := r.calls; ; queue = nil { // a nil queue is never ready, so c is sent once
 		select {
 		case queue <- c:
 		case err := <-c.done:
@@ -47,10 +47,12 @@ func (r *Replica) submit(ctx context.Context, c *call) error {
 	}
 }
 
+// do runs work on the loop, and returns once the step after it is on the disk.
 func (r *Replica) do(ctx context.Context, work func(now time.Time) error) error {
 	return r.submit(ctx, &call{before: work})
 }
 
+// take begins a call, on the loop. It ends in answer, unless it fails here.
 func (r *Replica) take(now time.Time, c *call) {
 	var err error
 	switch {
@@ -96,7 +98,7 @@ func (r *Replica) answer(now time.Time, passed uint64) {
 // Sync is the read barrier: latest is at least every interval that any replica
 // had settled when it was called.
 func (r *Replica) Sync(ctx context.Context) (latest uint64, err error) {
-	if r.view.Load().snapshot.HeldBack && r.Snapshot().HeldBack {
+	if r.HeldBack() {
 		return 0, ErrHeldBack
 	}
 	if err := r.submit(ctx, &call{read: true}); err != nil {
@@ -113,6 +115,7 @@ type view struct {
 	incidents []protocol.Incident
 }
 
+// look takes a new view. It runs on the loop.
 func (r *Replica) look() {
 	r.view.Store(&view{time.Now(), r.machine.Snapshot(), r.machine.Incidents()})
 }
@@ -134,6 +137,10 @@ func (r *Replica) freshView() *view {
 // Snapshot is the replica's own account of the pool. Its slices are shared, and
 // must not be changed.
 func (r *Replica) Snapshot() coordinator.Snapshot { return r.freshView().snapshot }
+
+// HeldBack is that field of the snapshot. The loop keeps it current, so that a
+// read of the ledger need not wait its turn there.
+func (r *Replica) HeldBack() bool { return r.view.Load().snapshot.HeldBack }
 
 // Incidents lists every proof that the replica holds, oldest first.
 func (r *Replica) Incidents() []protocol.Incident { return slices.Clone(r.freshView().incidents) }
@@ -176,8 +183,8 @@ func (r *Replica) Amend(ctx context.Context, a *pool.Amendment) error {
 	return r.do(ctx, func(now time.Time) error { return r.machine.Amend(now, a) })
 }
 
-// awaitBoundary does not wait for an interval that is stuck, since the amendment
-// may be the cure.
+// awaitBoundary waits for the running interval to end. It does not wait for one
+// that is stuck, since the amendment may be the cure.
 func (r *Replica) awaitBoundary(ctx context.Context) {
 	_, grown := r.Settled()
 	last, movedAt := r.Snapshot(), time.Now()

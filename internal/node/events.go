@@ -79,6 +79,7 @@ func (l *eventLog) complain(what string, party pool.Party, err error) {
 	}
 }
 
+// due reports whether a complaint may be logged now, and how many like it were not.
 func (l *eventLog) due(s subject) (due bool, suppressed int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

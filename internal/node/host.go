@@ -51,14 +51,7 @@ func newHost(party *folder.Party, p *pool.Pool, data disk.FS, log *slog.Logger, 
 }
 
 // write makes a step's changes durable.
-func (h *host) write(stored map[string][]byte) error { return h.store.Write(changesOf(stored)) }
-
-func changesOf(stored map[string][]byte) (changes []disk.Change) {
-	for key, value := range stored {
-		changes = append(changes, disk.Change{Key: key, Value: value})
-	}
-	return changes
-}
+func (h *host) write(stored map[string][]byte) error { return h.store.Write(disk.Changes(stored)) }
 
 // wrote records that a step had something to write, and wrote it all.
 func (h *host) wrote() {

@@ -10,8 +10,6 @@ import (
 	"tieline.dev/tieline/internal/pool"
 )
 
-type privateKey = ed25519.PrivateKey
-
 // keys is a party's keyring, which its operator may add to while it runs.
 type keys struct {
 	dir  string
@@ -45,7 +43,7 @@ func (k *keys) reload() {
 // link returns, at turn 0, the TLS key that the roster lists, and at later turns
 // each newer one. A party that was away when its key was rotated can learn of
 // that only over a link, and can get a link only with the new key.
-func (k *keys) link(p *pool.Pool, turn uint32) privateKey {
+func (k *keys) link(p *pool.Pool, turn uint32) ed25519.PrivateKey {
 	ring := k.all()
 	ring = ring[max(slices.Index(ring, ring.For(p.Current(), k.self)), 0):]
 	return ring[turn%uint32(len(ring))].Link

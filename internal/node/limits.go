@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// A link has a window of its loop's queue, and waits when that is full. A
-	// frame takes one credit, and one more for each creditBytes, up to all.
-	// So a flood delays the other links by one window, however fast it is.
+	// Each link may fill only a window of its loop's queue, and then waits. The
+	// window is counted in credits: a frame takes one, and one more for each
+	// creditBytes, up to the whole window. So a flood, however fast, delays the
+	// other links by one window.
 	windowCredits = 32
 	creditBytes   = 64 << 10
 	// badFramePause follows a frame that fails its checks, so that forgeries

@@ -37,7 +37,7 @@ type dialler struct {
 // links are all of one party's links. Only its loop may touch open and dialling.
 type links struct {
 	self      pool.Party
-	overrides map[int]string
+	overrides map[int]string // where to dial a replica, if not where the roster says
 	keys      *keys
 	log       *eventLog
 	spawn     func(func()) // starts a goroutine that Wait waits for
@@ -84,7 +84,7 @@ func (ls *links) admit(a arrival) bool {
 		ls.count(a.link.party).Add(1)
 	case current != a.link:
 		return false
-	case a.message == nil:
+	case a.message == nil: // the link has gone down
 		ls.forget(a.link)
 	default:
 		return ls.member(a.link.Peer()) != nil

@@ -15,6 +15,7 @@ type finishedJob struct {
 	done    func()
 }
 
+// build makes the machine from what is on the disk, at the start and after discard.
 func (r *Replica) build(now time.Time) error {
 	r.built = r.keys.all()
 	machine, err := coordinator.New(coordinator.Config{
@@ -103,6 +104,7 @@ func (r *Replica) finish(job finishedJob) {
 	}
 }
 
+// step steps the machine, stores what it says to, and only then lets anything out.
 func (r *Replica) step(now time.Time) {
 	if r.machine == nil {
 		if now.Before(r.rebuildAt) {
@@ -120,6 +122,9 @@ func (r *Replica) step(now time.Time) {
 		return
 	}
 	machine := r.machine
+	if machine.HeldBack() != r.HeldBack() {
+		r.look()
+	}
 	for _, job := range out.Jobs {
 		r.running.Go(func() { put(r.ctx, r.finished, finishedJob{machine, job()}) })
 	}

@@ -2,13 +2,14 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/transport"
 )
 
@@ -27,7 +28,7 @@ func (ls *links) serve(ctx context.Context, l net.Listener) error {
 		return limitsFrom(pool.AgentRole, ls.self.Role)
 	}
 	var turn atomic.Uint32
-	identity := func() privateKey {
+	identity := func() ed25519.PrivateKey {
 		if ls.replicaCount.Load()+ls.agentCount.Load() > 0 {
 			return ls.keys.link(ls.pool.Load(), 0)
 		}
@@ -36,13 +37,15 @@ func (ls *links) serve(ctx context.Context, l net.Listener) error {
 	return transport.Serve(ctx, l, identity, accept, limits, func(raw *transport.Link) { ls.read(ctx, raw) })
 }
 
+// dial keeps a link to a replica until ctx ends. If the replica refuses this
+// party's key, it tries the next: see keys.link.
 func (ls *links) dial(ctx context.Context, replica pool.Party, address string) {
 	accept := func(key transport.Key) bool {
 		m := ls.member(key)
 		return m != nil && m.Party == replica
 	}
 	var turn uint32
-	identity := func() privateKey { return ls.keys.link(ls.pool.Load(), turn) }
+	identity := func() ed25519.PrivateKey { return ls.keys.link(ls.pool.Load(), turn) }
 	failed := func(err error) {
 		if errors.Is(err, transport.ErrRefused) {
 			ls.keys.reload()
@@ -53,8 +56,8 @@ func (ls *links) dial(ctx context.Context, replica pool.Party, address string) {
 	transport.Maintain(ctx, address, identity, accept, limitsFrom(replica.Role, ls.self.Role), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
 }
 
-// read runs on the link's own goroutine, which so bears the cost of decoding
-// and of checking signatures.
+// read passes a link's messages to the loop. It decodes them and checks their
+// signatures first, so that the loop is spared that cost.
 func (ls *links) read(ctx context.Context, raw *transport.Link) {
 	m := ls.member(raw.Peer())
 	if m == nil {
@@ -89,17 +92,18 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 	}
 }
 
-// check pauses after a bad frame. If an amendment has come into force by then,
-// it was just ahead in the queue, and the frame is judged again.
+// check decodes a frame and checks its signatures, and pauses if it is bad. The
+// frame may only have overtaken an amendment that was still in the queue, so it
+// is judged again if the roster has changed during that pause.
 func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (protocol.Message, error) {
 	known := ls.pool.Load()
 	m, err := protocol.Decode(frame, from.Role, ls.self.Role)
 	if err != nil {
-		pause(ctx, badFramePause)
+		sleep.For(ctx, badFramePause)
 		return nil, err
 	}
 	if err = protocol.Precheck(known, m); err != nil {
-		if pause(ctx, badFramePause); ls.pool.Load() != known {
+		if sleep.For(ctx, badFramePause); ls.pool.Load() != known {
 			err = protocol.Precheck(ls.pool.Load(), m)
 		}
 	}
@@ -118,12 +122,5 @@ func put[T any](ctx context.Context, queue chan<- T, v T) bool {
 		return true
 	case <-ctx.Done():
 		return false
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

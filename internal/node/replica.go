@@ -18,6 +18,7 @@ import (
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -32,10 +33,10 @@ type Replica struct {
 	calls    chan *call
 	finished chan finishedJob
 
-	growth   sync.Mutex
-	settled  uint64
-	grown    chan struct{}
-	viewLock sync.Mutex // one caller at a time refreshes view
+	growth   sync.Mutex    // guards the next two
+	settled  uint64        // the end of the ledger, as last announced
+	grown    chan struct{} // closed and replaced when settled moves
+	viewLock sync.Mutex    // one caller at a time refreshes view
 	view     atomic.Pointer[view]
 
 	// These belong to the loop.
@@ -63,9 +64,10 @@ func startReplica(ctx context.Context, party *folder.Party, log *slog.Logger, op
 		r.abort(err)
 		return nil, r.Wait()
 	}
-	for _, work := range []func(){r.run, r.scrub, func() { r.abort(r.serve(r.ctx, l)) }, func() { warmUp(r.Pool().Current()) }} {
-		r.running.Go(work)
-	}
+	r.running.Go(r.run)
+	r.running.Go(r.scrub)
+	r.running.Go(func() { r.abort(r.serve(r.ctx, l)) })
+	r.running.Go(func() { warmUp(r.Pool().Current()) })
 	return r, nil
 }
 
@@ -136,6 +138,7 @@ func (r *Replica) Settled() (latest uint64, changed <-chan struct{}) {
 	return r.settled, r.grown
 }
 
+// announceGrowth wakes whoever waits for the ledger to grow.
 func (r *Replica) announceGrowth() {
 	r.growth.Lock()
 	defer r.growth.Unlock()
@@ -150,7 +153,7 @@ func (r *Replica) announceGrowth() {
 // that reads and the start have found.
 func (r *Replica) scrub() {
 	next, restUntil := uint64(1), time.Time{}
-	for ; r.ctx.Err() == nil; pause(r.ctx, scrubEvery) {
+	for ; r.ctx.Err() == nil; sleep.For(r.ctx, scrubEvery) {
 		if next <= r.ledger.Last() && time.Now().After(restUntil) {
 			after, err := r.ledger.Scrub(next, scrubRecords)
 			if err != nil && !errors.Is(err, ledger.ErrDamaged) {

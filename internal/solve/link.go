@@ -2,8 +2,6 @@ package solve
 
 import (
 	"fmt"
-	"runtime"
-	"sync"
 	"sync/atomic"
 
 	"tieline.dev/tieline/internal/wire"
@@ -21,26 +19,4 @@ func send[T any, P wire.Pointer[T]](l *link, v P) (P, error) {
 		return nil, fmt.Errorf("a message could not be decoded: %w", err)
 	}
 	return received, nil
-}
-
-// eachRegion does every region's work on all cores. Of several errors it
-// returns the first region's, so that the outcome does not depend on timing.
-func (s *session) eachRegion(work func(i int) error) error {
-	errs := make([]error, len(s.data))
-	var next atomic.Int64
-	var wg sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(errs)) {
-		wg.Go(func() {
-			for i := int(next.Add(1) - 1); i < len(errs); i = int(next.Add(1) - 1) {
-				errs[i] = work(i)
-			}
-		})
-	}
-	wg.Wait()
-	for i, err := range errs {
-		if err != nil {
-			return fmt.Errorf("region %d: %w", s.data[i].ID, err)
-		}
-	}
-	return nil
 }

@@ -7,9 +7,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/parallel"
 )
 
 // spareRounds is how far past MinRounds an interval may go. Feasible and
@@ -209,4 +211,15 @@ func (s *session) check(data *grid.Region, own *admm.Result, boundaries map[int]
 		}
 	}
 	return admm.CheckResult(data, own, neighbours)
+}
+
+// eachRegion does every region's work on all cores, and returns the error of
+// the first region that has one.
+func (s *session) eachRegion(work func(i int) error) error {
+	return parallel.Each(len(s.data), runtime.GOMAXPROCS(0), func(i int) error {
+		if err := work(i); err != nil {
+			return fmt.Errorf("region %d: %w", s.data[i].ID, err)
+		}
+		return nil
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // Dial connects to a TCP address and makes a link of it, as Client does.
@@ -40,7 +42,7 @@ func Maintain(ctx context.Context, addr string, self Identity, accept func(Key) 
 			onError(err)
 		}
 		// The jitter spreads out those who lost the same peer at the same moment.
-		sleep(backoff-rand.N(backoff/2), ctx.Done())
+		sleep.For(ctx, backoff-rand.N(backoff/2))
 	}
 }
 

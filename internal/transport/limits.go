@@ -1,5 +1,3 @@
-// Package transport carries frames of opaque bytes over mutual TLS 1.3 links
-// whose ends know each other by their Ed25519 keys.
 package transport
 
 import (
@@ -70,15 +68,10 @@ func (t *throttle) spend(n int, done <-chan struct{}) {
 		t.spentUntil = full
 	}
 	t.spentUntil = t.spentUntil.Add(time.Duration(n) * time.Second / time.Duration(t.perSecond))
-	sleep(t.spentUntil.Sub(now), done)
-}
-
-func sleep(d time.Duration, done <-chan struct{}) {
-	if d <= 0 {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-done:
+	if wait := t.spentUntil.Sub(now); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-done:
+		}
 	}
 }

@@ -1,3 +1,5 @@
+// Package transport carries frames of opaque bytes over mutual TLS 1.3 links
+// whose ends know each other by their Ed25519 keys.
 package transport
 
 import (

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // Serve accepts links until ctx ends, and runs handle for each in a goroutine of
@@ -34,7 +36,7 @@ func Serve(ctx context.Context, l net.Listener, self Identity, accept func(Key) 
 			}
 			// Most likely the descriptors have run out, and strangers may hold them.
 			waiting.evict()
-			sleep(minBackoff, ctx.Done())
+			sleep.For(ctx, minBackoff)
 			continue
 		}
 		leave := waiting.enter(raw)

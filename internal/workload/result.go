@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -130,18 +129,4 @@ func (f *ResultFolder) WriteProof(interval, round int, party string, data []byte
 		return "", err
 	}
 	return proofsDir + "/" + name, replaceFile(filepath.Join(f.dir, proofsDir, name), data)
-}
-
-// ReadReport reads a result folder's report.json.
-func ReadReport(dir string) (*Report, error) {
-	path := filepath.Join(dir, reportFile)
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	report := new(Report)
-	if err := json.Unmarshal(data, report); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return report, nil
 }

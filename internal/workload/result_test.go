@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,7 +43,7 @@ func TestTheReportHasEveryFieldAndNoNull(t *testing.T) {
 	must(t, err)
 	same(t, strings.Join(strings.Fields(string(data)), ""), `{"intervals":[{"interval":1,"status":"refused","reason":"why",`+
 		`"in_force":0,"seconds":0,"rounds":0,"messages":0,"bytes":0,"absent":[],"accused":[]}]}`)
-	report, err := ReadReport(dir)
-	must(t, err)
-	same(t, *report, f.report)
+	var report Report
+	must(t, json.Unmarshal(data, &report))
+	same(t, report, f.report)
 }

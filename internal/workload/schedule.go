@@ -2,7 +2,6 @@ package workload
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sort"
 
@@ -94,6 +93,22 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	return in
 }
 
+// Last is the newest interval in which something changes, or 0.
+func (s *Schedule) Last() int { return s.last }
+
+// Clone returns a schedule that can be added to without changing s.
+func (s *Schedule) Clone() *Schedule {
+	return &Schedule{s.loads.clone(), s.offers.clone(), s.outages.clone(), s.last}
+}
+
+func (t timeline[T]) clone() timeline[T] {
+	c := make(timeline[T], len(t))
+	for id, changes := range t {
+		c[id] = slices.Clip(changes) // so an insertion must copy
+	}
+	return c
+}
+
 // Only returns the part of the schedule that r's operator may know.
 func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own, e := new(Schedule), equipmentOf(r)
@@ -126,96 +141,4 @@ func (s *Schedule) Write(dir string) error {
 			}
 			return []float64{0}
 		})))
-}
-
-// ReadSchedule reads whichever of the three files are in one region's own
-// folder. Every row must be valid, and about that region's equipment.
-func ReadSchedule(dir string, r *grid.Region) (*Schedule, error) {
-	return readSchedule(dir, equipmentOf(r))
-}
-
-func readSchedule(dir string, e *equipment) (*Schedule, error) {
-	r := scheduleReader{new(Schedule), e}
-	err := cmp.Or(loadsCSV.readOptional(dir, r.addLoad), offersCSV.readOptional(dir, r.addOffer),
-		outagesCSV.readOptional(dir, r.addOutage))
-	if err != nil {
-		return nil, err
-	}
-	return r.Schedule, nil
-}
-
-// equipment is what a schedule may mention.
-type equipment struct {
-	owner       string
-	buses, gens map[int]bool
-	branches    map[int]error // why the branch may not be switched in, or nil
-}
-
-func equipmentOf(r *grid.Region) *equipment {
-	e := &equipment{fmt.Sprintf("region %d", r.ID), map[int]bool{}, map[int]bool{}, map[int]error{}}
-	for _, b := range r.Buses {
-		e.buses[b.ID] = true
-	}
-	for _, g := range r.Gens {
-		e.gens[g.ID] = true
-	}
-	for _, b := range r.Lines {
-		e.branches[b.ID] = b.CanSwitchIn()
-	}
-	for _, t := range r.Ties {
-		e.branches[t.ID] = t.CanSwitchIn()
-	}
-	return e
-}
-
-func equipmentOfCase(c *grid.Case) *equipment {
-	e := &equipment{"the case", map[int]bool{}, map[int]bool{}, map[int]error{}}
-	for _, b := range c.Buses {
-		e.buses[b.ID] = true
-	}
-	for _, g := range c.Gens {
-		e.gens[g.ID] = true
-	}
-	for _, b := range c.Branches {
-		e.branches[b.ID] = b.Branch(c.BaseMVA).CanSwitchIn()
-	}
-	return e
-}
-
-type scheduleReader struct {
-	*Schedule
-	*equipment
-}
-
-func (r scheduleReader) addLoad(row []float64) error {
-	l := grid.Load{Bus: int(row[1]), MW: row[2]}
-	if !r.buses[l.Bus] {
-		return fmt.Errorf("%s has no bus %d", r.owner, l.Bus)
-	}
-	r.Add(int(row[0]), grid.Inputs{Loads: []grid.Load{l}})
-	return l.Validate()
-}
-
-func (r scheduleReader) addOffer(row []float64) error {
-	o := grid.Offer{Gen: int(row[1]), MinMW: row[2], MaxMW: row[3], C2: row[4], C1: row[5]}
-	if !r.gens[o.Gen] {
-		return fmt.Errorf("%s has no generator %d", r.owner, o.Gen)
-	}
-	r.Add(int(row[0]), grid.Inputs{Offers: []grid.Offer{o}})
-	return o.Validate()
-}
-
-func (r scheduleReader) addOutage(row []float64) error {
-	o := grid.Outage{Branch: int(row[1]), InService: row[2] == 1}
-	unusable, known := r.branches[o.Branch]
-	switch {
-	case !known:
-		return fmt.Errorf("%s has no branch %d", r.owner, o.Branch)
-	case row[2] != 0 && row[2] != 1:
-		return fmt.Errorf("status is %g, but must be 0 (out) or 1 (in)", row[2])
-	case o.InService && unusable != nil:
-		return unusable
-	}
-	r.Add(int(row[0]), grid.Inputs{Outages: []grid.Outage{o}})
-	return nil
 }

@@ -50,7 +50,7 @@ type Options struct {
 func Load(path string, opts Options) (*Workload, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("name a workload folder or a MATPOWER case: %w", err)
 	}
 	if !info.IsDir() {
 		return loadCase(path, opts)

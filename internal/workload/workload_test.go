@@ -83,15 +83,23 @@ func TestAWrittenWorkloadReadsBackTheSame(t *testing.T) {
 	same(t, load(t, dir, Options{}).Regions(3), w.Base()) // no older file survives
 }
 
+func filesIn(dir string) map[string][]byte {
+	files := map[string][]byte{}
+	for _, name := range ScheduleFiles() {
+		files[name], _ = os.ReadFile(filepath.Join(dir, name)) // any may be missing
+	}
+	return files
+}
+
 func TestARegionsOwnFolderHoldsNothingOfTheOthers(t *testing.T) {
 	whole := folder(t, nil)
 	w, dir := load(t, whole, Options{}), t.TempDir()
 	r := w.Base()[1]
 	must(t, w.Schedule.Only(r).Write(dir))
-	own, err := ReadSchedule(dir, r)
+	own, err := ParseSchedule(filesIn(dir), r)
 	must(t, err)
 	same(t, own.Inputs(r, 3), w.Inputs(7, 3))
-	if _, err := ReadSchedule(whole, r); err == nil || !strings.Contains(err.Error(), "loads.csv:2: region 7 has no bus 1") {
+	if _, err := ParseSchedule(filesIn(whole), r); err == nil || !strings.Contains(err.Error(), "loads.csv:2: region 7 has no bus 1") {
 		t.Errorf("got %v", err)
 	}
 }
