@@ -1,9 +1,9 @@
 // Package attack holds the dishonest parties of the drill and the simulator.
 //
-// An attacker wraps an honest party: it holds that party's real keys, and sits
-// on its links, where it alters what the party sends and hides what the party
-// must not learn. So no honest code has a switch that makes it lie. Like the
-// state machines, an attacker has no socket, disk, clock or goroutine.
+// An attacker wraps an honest party, called its core. It holds the core's real
+// keys and sits on its links, where it alters what the core sends and hides what
+// the core must not learn. So no honest code has a switch that makes it lie.
+// Like the state machines, an attacker has no socket, disk, clock or goroutine.
 package attack
 
 import (
@@ -65,8 +65,8 @@ type Strike struct {
 type Attack struct {
 	fault   workload.Fault
 	loot    Loot
-	tactic  Attacker
-	byAgent bool
+	tactic  Attacker // what this kind of fault does
+	byAgent bool     // the dishonest parties are agents, not a replica
 	strike  *Strike
 	stopped bool
 }

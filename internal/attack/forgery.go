@@ -78,8 +78,8 @@ func skew(r *protocol.Round, position int) {
 // raised moves a price that has run away by more, or rounding would explain it.
 func raised(price float64) float64 { return price + max(SkewPerMWh, math.Abs(price)/1000) }
 
-// shareOf is the forged round as one agent is sent it.
-func (f *forgery) shareOf(agent pool.Party) protocol.Message {
+// copyFor is the forged round as one agent is sent it.
+func (f *forgery) copyFor(agent pool.Party) protocol.Message {
 	position, _ := f.roster.Position(agent.ID)
 	return f.cut(position)
 }

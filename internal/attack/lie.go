@@ -69,8 +69,9 @@ func (l *lie) find(h *protocol.Header) *forgery {
 }
 
 // mislead swaps the true round for its twin. The twin can be made only from the
-// witnesses' copy, so all victims are sent theirs as that goes by, and each
-// one's first true update is dropped, whether it comes sooner or later.
+// whole round, which is sent to the witnesses. So every victim gets its forged
+// update when that goes by. Its first true update, sooner or later, is dropped,
+// and any repeat is swapped for the forged one.
 func (l *lie) mislead(p Packet, f *forgery) []Packet {
 	round, whole := p.Message.(*protocol.Round)
 	switch {
@@ -81,12 +82,12 @@ func (l *lie) mislead(p Packet, f *forgery) []Packet {
 		if f.addressed[p.To] = true; !repeated || f.round == nil {
 			return nil
 		}
-		return p.carrying(f.shareOf(p.To))
+		return p.carrying(f.copyFor(p.To))
 	}
 	var packets []Packet
 	if f.round == nil {
 		f.forge(round, l.fault.Agents)
-		packets = l.toVictims(f, f.shareOf)
+		packets = l.toVictims(f, f.copyFor)
 	}
 	if l.deceives(p.To) {
 		p.Message = f.round
@@ -165,7 +166,7 @@ func (l *lie) certify(f *forgery) []Packet {
 }
 
 // exposed reports whether the liar still holds the key that it lied with. Once
-// it has been readmitted it is honest again, and must be let catch up.
+// it has been readmitted it is honest again, and must be allowed to catch up.
 func (l *lie) exposed() bool {
 	return l.loot.Pool().Current().Member(l.strike.Party).Keys.Message == l.key
 }

@@ -153,6 +153,7 @@ func (l *Ledger) tidy() error {
 	return nil
 }
 
+// eraseAfter durably clears the segment's slots and data from the tail on.
 func (t *tail) eraseAfter(folder disk.FS) error {
 	if t.name == "" {
 		return nil
@@ -176,6 +177,7 @@ func (t *tail) eraseAfter(folder disk.FS) error {
 	return f.Sync()
 }
 
+// writeHead notes how far the ledger is confirmed: see head.
 func (l *Ledger) writeHead(sync bool) error {
 	f, err := l.fs.Open(headName)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -70,8 +70,8 @@ func (in *Inputs) Put(interval, after uint64, changes grid.Inputs) error {
 	return nil
 }
 
-// prune drops the changes that were overruled by an interval, so that the past
-// holds one change at most for each bus, generator and branch.
+// prune drops the changes that later ones, up to interval by, have overruled. So
+// the past holds at most one change for each bus, generator and branch.
 func prune(all map[uint64]given, by uint64) {
 	buses, gens, branches := map[int]bool{}, map[int]bool{}, map[int]bool{}
 	newest := true

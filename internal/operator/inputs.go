@@ -117,6 +117,8 @@ func (in *Inputs) Passed(settled, covered uint64) {
 	}
 }
 
+// at is the region's data in an interval: the files, with what was given over
+// the API on top.
 func (in *Inputs) at(interval uint64, given map[uint64]given) (*grid.Region, error) {
 	merged := new(workload.Schedule)
 	if in.files.schedule != nil {

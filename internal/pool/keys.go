@@ -34,7 +34,8 @@ func NewSecret(random io.Reader) (*Secret, error) {
 // SecretFromSeed rebuilds the keys that a key file holds.
 func SecretFromSeed(seed [32]byte) *Secret {
 	derive := func(use string) []byte {
-		h := sha256.Sum256(append([]byte("tieline/v1/key/"+use+"\x00"), seed[:]...)) // as Digest, whose buffers are shared
+		// Digest would do the same, but leave the seed in a shared buffer.
+		h := sha256.Sum256(append([]byte("tieline/v1/key/"+use+"\x00"), seed[:]...))
 		return h[:]
 	}
 	return &Secret{

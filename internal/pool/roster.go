@@ -19,13 +19,15 @@ type Roster struct {
 	Replicas []*Member // replica N is Replicas[N-1]
 	Agents   []*Member // sorted by region; an agent's index here is its position
 
-	position    map[int]int
+	position    map[int]int // by region
 	byLink      map[Key]*Member
 	messageKeys map[Key]bool
-	rounds      func() (*bls.Group, error)
-	seals       *memo[*musig.Group]
-	checks      *memo[struct{}]
-	next        *memo[*Roster]
+
+	// Costly results, worked out when first asked for.
+	rounds func() (*bls.Group, error)
+	seals  *memo[*musig.Group] // by who is absent
+	checks *memo[struct{}]     // see Once
+	next   *memo[*Roster]      // what amendments make of this one
 }
 
 func newRoster(version int, hash Hash, settings Settings, members []*Member) (*Roster, error) {
@@ -75,7 +77,8 @@ func (r *Roster) checkTies() error {
 				continue
 			}
 			theirs, _ := other.Territory.tie(tie.Branch)
-			if tie.Neighbour = m.Party.ID; theirs != tie {
+			tie.Neighbour = m.Party.ID // the one field in which the two ends differ
+			if theirs != tie {
 				return fmt.Errorf("%s and %s describe tie %d differently", m.Party, other.Party, tie.Branch)
 			}
 		}
