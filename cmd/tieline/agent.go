@@ -12,8 +12,6 @@ import (
 	"tieline.dev/tieline/internal/node"
 )
 
-func init() { commands = append(commands, agentCommand) }
-
 func agentCommand() *cobra.Command {
 	var flags nodeFlags
 	var waitForInputs bool
@@ -31,10 +29,8 @@ set points and prices in force. The API needs the region's token file:
 
 One process has one API, at the address in the first folder's config.json.`,
 		Example: "  tieline agent westmark/agent-7",
+		Args:    atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
-			if len(dirs) == 0 {
-				return fmt.Errorf("the usage is: %s", cmd.UseLine())
-			}
 			return runAgents(cmd, dirs, waitForInputs, &flags)
 		},
 	}

@@ -13,8 +13,6 @@ import (
 	"tieline.dev/tieline/internal/audit"
 )
 
-func init() { commands = append(commands, auditCommand) }
-
 func auditCommand() *cobra.Command {
 	var flags readingFlags
 	var workers int
@@ -27,7 +25,7 @@ replica may be running. With no FOLDER the ledger is read over the API, from any
 replica that has a good copy, or from just the one that --url names.`,
 		Example: `  tieline audit --pool westmark westmark/replica-1
   tieline audit --pool pool.json --url https://replica-2.example.org --token-file token`,
-		Args: cobra.MaximumNArgs(1),
+		Args: rangeArgs(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if workers < 1 || workers > 256 {
 				return errors.New("--workers must be from 1 to 256")
@@ -38,7 +36,8 @@ replica that has a good copy, or from just the one that --url names.`,
 			}
 			bar := auditBar{cmd.ErrOrStderr(), source.Last, time.Now()}
 			report, err := audit.Run(cmd.Context(), source, workers, bar.draw)
-			if bar.clear(); err != nil {
+			bar.clear()
+			if err != nil {
 				return err
 			}
 			if flags.json {

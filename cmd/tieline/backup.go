@@ -9,8 +9,6 @@ import (
 	"tieline.dev/tieline/internal/node"
 )
 
-func init() { commands = append(commands, backupCommand, restoreCommand) }
-
 func backupCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup FOLDER BACKUP",

@@ -15,8 +15,6 @@ import (
 	"tieline.dev/tieline/internal/node"
 )
 
-func init() { commands = append(commands, coordinatorCommand) }
-
 func coordinatorCommand() *cobra.Command {
 	var flags nodeFlags
 	var listen string

@@ -19,8 +19,6 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-func init() { commands = append(commands, demoCommand) }
-
 // demoLie is what the demo's leader does.
 var demoLie = workload.Fault{Kind: workload.Equivocate, Interval: 2, Round: 4, Agents: []int{3, 12}}
 
@@ -48,7 +46,7 @@ attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
 				}
 			}
 			out := cmd.OutOrStdout()
-			describeWorkload(out, demo.Name, w)
+			fmt.Fprintf(out, "%s: %s\n", demo.Name, describeGrid(w))
 			fmt.Fprintf(out, "Starting %d replicas and %d agents. An interval opens every %v; Ctrl-C stops the pool.\n", w.Scenario.Replicas, synth.DefaultRegions, demo.Period)
 			narrate(out, &demo)
 			if err := demo.Run(cmd.Context(), w); err != nil {
@@ -79,20 +77,20 @@ func narrate(out io.Writer, demo *drill.Demo) {
 			prices[i] = b.LMP
 		}
 		slices.Sort(prices)
-		fmt.Fprintf(out, "interval %d  saved in %.2f s  %2d rounds  $%.0f/h  prices $%.2f to $%.2f/MWh, median $%.2f  digest %.8s\n",
+		fmt.Fprintf(out, "interval %d  saved in %.2f s  %2d rounds  $%.0f/h  prices %.2f to %.2f $/MWh, median %.2f  digest %.8s\n",
 			n, elapsed.Seconds(), rounds, o.CostPerH, prices[0], prices[len(prices)-1], prices[len(prices)/2], o.Digest)
 	}
 	demo.Caught = func(s drill.Story) {
 		fmt.Fprintf(out, `
   That interval had a liar in it. In round %d the leader, %s, used its real key to sign
-  two updates: the true one, and for regions %v one with prices $%.4f/MWh higher.
+  two updates: the true one, and for regions %s one with prices $%.4f/MWh higher.
   It was caught in round %d, %v later, before any agent had acted on the lie.
   Another replica was leading %v after the lie, and finished the interval.
   The proof is the liar's own two signatures. Anyone can check it:
 
     tieline verify --pool %s %s
 
-`, s.Round, s.Liar, s.Victims, attack.SkewPerMWh, s.DetectedRound, s.ToProof.Round(time.Millisecond),
+`, s.Round, s.Liar, listSome(s.Victims), attack.SkewPerMWh, s.DetectedRound, s.ToProof.Round(time.Millisecond),
 			s.ToRecovery.Round(time.Millisecond), filepath.Join(demo.Out, "pool.json"), s.ProofFile)
 	}
 	demo.Readmitted = func(party pool.Party, version int) {

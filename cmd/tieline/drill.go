@@ -11,8 +11,6 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-func init() { commands = append(commands, drillCommand, relayCommand) }
-
 func drillCommand() *cobra.Command {
 	var options drill.Options
 	cmd := &cobra.Command{

@@ -11,8 +11,6 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-func init() { commands = append(commands, exportCommand) }
-
 func exportCommand() *cobra.Command {
 	var flags readingFlags
 	var from, to uint64

@@ -14,9 +14,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commands is filled by each command's own file. The help lists them by name.
-var commands []func() *cobra.Command
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly stop. A second one kills.
@@ -31,24 +28,25 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tieline",
 		Short:         "Least-cost dispatch for a power pool, signed by every member",
+		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
 	})
-	for _, command := range commands {
-		root.AddCommand(command())
-	}
-	return root
-}
-
-// exactArgs is cobra.ExactArgs with an error that shows how to call the command.
-func exactArgs(n int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) != n {
-			return fmt.Errorf("the usage is: %s", cmd.UseLine())
+	root.SetVersionTemplate(versionLine())
+	cobra.EnableCommandSorting = false
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
 		}
-		return nil
 	}
+	group("Try it on one machine:", demoCommand(), upCommand(), solveCommand(), drillCommand(), synthCommand())
+	group("Run a pool:", poolCommand(), coordinatorCommand(), agentCommand(), backupCommand(), restoreCommand())
+	group("Read and check a pool:", statusCommand(), exportCommand(), verifyCommand(), auditCommand())
+	root.AddCommand(versionCommand(), relayCommand())
+	return root
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -57,7 +58,7 @@ func (f *nodeFlags) open(dir string) (*folder.Party, error) {
 		c.API = f.api
 	}
 	if (f.tlsCert == "") != (f.tlsKey == "") {
-		return nil, fmt.Errorf("give both --tls-cert and --tls-key, or neither")
+		return nil, errors.New("give both --tls-cert and --tls-key, or neither")
 	}
 	if f.tlsCert != "" { // paths in a config start from its folder, and these from here
 		if c.TLSCert, err = filepath.Abs(f.tlsCert); err != nil {

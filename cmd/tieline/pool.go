@@ -13,8 +13,6 @@ import (
 	"tieline.dev/tieline/internal/pool"
 )
 
-func init() { commands = append(commands, poolCommand) }
-
 func poolCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pool",
@@ -76,6 +74,9 @@ func (s *settingsFlags) founding(start time.Time) (settings pool.Settings, err e
 			return settings, errors.New("write --start as a date and time with its zone, such as 2030-01-01T00:00:00Z")
 		}
 	}
+	if start.UnixMilli() < 0 || s.period < 0 || s.deadline < 0 || s.maxAbsent < 0 {
+		return settings, errors.New("--period, --deadline and --max-absent must not be negative, nor --start before 1970")
+	}
 	deadline := time.Minute
 	if s.period > 0 {
 		deadline = min(deadline, s.period)
@@ -83,21 +84,6 @@ func (s *settingsFlags) founding(start time.Time) (settings pool.Settings, err e
 	return s.over(pool.Settings{
 		StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), DeadlineMs: deadline.Milliseconds(), MaxAbsent: pool.MaxAgents,
 	}), nil
-}
-
-// needFlags names the first of these flags that was not given.
-func needFlags(cmd *cobra.Command, names ...string) error {
-	for _, name := range names {
-		if flag := cmd.Flags().Lookup(name); flag.Value.String() == flag.DefValue {
-			_, usage := pflag.UnquoteUsage(flag)
-			return fmt.Errorf("add --%s: %s", name, usage)
-		}
-	}
-	return nil
-}
-
-func atLeastArgs(n int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error { return exactArgs(max(n, len(args)))(cmd, args) }
 }
 
 // A poolReport is what a pool command has to say, to a person or to a script.

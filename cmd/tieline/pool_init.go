@@ -73,12 +73,6 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 	return cmd
 }
 
-func addRegionFlags(cmd *cobra.Command, load *workload.Options) {
-	load.IgnoreFaults = true
-	cmd.Flags().IntVar(&load.Regions, "regions", 0, "partition the grid into this many regions")
-	cmd.Flags().StringVar(&load.RegionsFile, "regions-file", "", "read bus,region lines from this `file`")
-}
-
 func loadOrSynthesise(from string, load workload.Options) (*workload.Workload, error) {
 	switch {
 	case from != "":

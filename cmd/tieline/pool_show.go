@@ -21,9 +21,9 @@ func poolShowCommand() *cobra.Command {
 		Short: "Check a pool.json and list its members, or say what an amendment would do",
 		Example: `  tieline pool show pool.json
   tieline pool show north/pool.json amendment.json`,
-		Args: func(cmd *cobra.Command, args []string) error { return exactArgs(min(max(1, len(args)), 2))(cmd, args) },
+		Args: rangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := folder.ReadPool(args[0], pool.Hash{})
+			p, err := folder.ReadPool(poolFileAt(args[0]), pool.Hash{})
 			if err != nil {
 				return err
 			}
@@ -78,8 +78,8 @@ func memberFactsOf(m *pool.Member) memberFacts {
 	return memberFacts{m.Party, m.Name, m.Keys.Message, m.Address, m.API}
 }
 
-// Whatever another party wrote is printed with %q, here and for amendments, so
-// that it cannot forge a line or steer the terminal.
+// pool describes a pool. Whatever another party wrote is printed with %q, here
+// and for amendments, so that it cannot forge a line or steer the terminal.
 func (r *poolReport) pool(p *pool.Pool) {
 	now := p.Current()
 	r.say("Pool %q, version %d: %s and %s", p.Founding.Name, now.Version,
@@ -142,13 +142,4 @@ func memberOutline(m *pool.Member) string {
 	t := &m.Territory
 	return strings.Join([]string{plural(len(t.Buses), "bus", "buses"), plural(len(t.Gens), "generator", "generators"),
 		plural(len(t.Lines), "line", "lines"), plural(len(t.Ties), "tie", "ties")}, ", ")
-}
-
-func listSome(ids []int) string {
-	const most = 20
-	text := strings.ReplaceAll(strings.Trim(fmt.Sprint(ids[:min(len(ids), most)]), "[]"), " ", ", ")
-	if len(ids) > most {
-		text += fmt.Sprintf(" and %d more", len(ids)-most)
-	}
-	return text
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -45,10 +43,7 @@ func (r *readingFlags) addRemote(f *pflag.FlagSet) {
 }
 
 func (r *readingFlags) readPool() (*pool.Pool, error) {
-	path := r.pool
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		path = filepath.Join(path, folder.PoolFile)
-	}
+	path := poolFileAt(r.pool)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("name the pool's file with --pool: %w", err)
@@ -86,6 +81,7 @@ func (r *readingFlags) client(p *pool.Pool) (*client.Client, error) {
 		}
 		config.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: authorities}, ForceAttemptHTTP2: true,
+			DisableCompression: true, // as in the client's own transport
 		}}
 	}
 	return client.New(config)
@@ -115,10 +111,4 @@ func (r *readingFlags) source(ctx context.Context, dir string) (*audit.Source, e
 		return nil, fmt.Errorf("%s holds no settled interval: name a replica's folder, its data folder or a backup", dir)
 	}
 	return s, err
-}
-
-func printIndented(out io.Writer, v any) error {
-	encoder := json.NewEncoder(out)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(v)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -13,10 +12,8 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-func init() { commands = append(commands, solveCommand) }
-
 func solveCommand() *cobra.Command {
-	opts := workload.Options{IgnoreFaults: true}
+	var opts workload.Options
 	var out string
 	var verbose bool
 	cmd := &cobra.Command{
@@ -51,19 +48,9 @@ feasible dispatch is refused, with the cause; that is a result, not an error.`,
 	}
 	f := cmd.Flags()
 	f.StringVar(&out, "out", "", "the result `folder` to write")
-	f.IntVar(&opts.Regions, "regions", 0, "partition the grid into this many regions")
-	f.StringVar(&opts.RegionsFile, "regions-file", "", "read bus,region lines from this `file`; it needs no header")
+	addRegionFlags(cmd, &opts)
 	f.BoolVarP(&verbose, "verbose", "v", false, "print every round's distance from the optimum")
 	return cmd
-}
-
-func isTerminal(w io.Writer) bool {
-	f, ok := w.(*os.File)
-	if !ok {
-		return false
-	}
-	info, err := f.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
 // A solvePrinter prints a line for each interval. On a terminal, that line
@@ -75,8 +62,6 @@ type solvePrinter struct {
 	saved, refused, mostRounds int
 	seconds, slowest           float64
 }
-
-const clearLine = "\r\x1b[K"
 
 func (p *solvePrinter) Round(interval, round int, r admm.Residuals) {
 	line := fmt.Sprintf("%8d  round %-3d mismatch %.1e MW, overload %.1e MW, price gap %.1e",

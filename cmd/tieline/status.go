@@ -19,8 +19,6 @@ import (
 	"tieline.dev/tieline/internal/pool"
 )
 
-func init() { commands = append(commands, statusCommand) }
-
 // statusPatience leaves a replica without a majority time to say so.
 const statusPatience = 5 * time.Second
 

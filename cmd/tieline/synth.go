@@ -2,16 +2,12 @@ package main
 
 import (
 	"errors"
-	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/internal/synth"
 	"tieline.dev/tieline/internal/workload"
 )
-
-func init() { commands = append(commands, synthCommand) }
 
 func synthCommand() *cobra.Command {
 	var opts synth.Options
@@ -56,27 +52,4 @@ feasible, and the same flags give the same files.`,
 	f.Float64Var(&opts.Network.ReplicaRTTMS, "replica-rtt-ms", 0, "the round trip between replicas")
 	f.Float64Var(&opts.Network.JitterMS, "jitter-ms", 0, "the most that is added to a round trip at random")
 	return cmd
-}
-
-func describeWorkload(out io.Writer, name string, w *workload.Workload) {
-	regions := w.Base()
-	smallest, largest, tieEnds := len(w.Case.Buses), 0, 0
-	for _, r := range regions {
-		smallest, largest, tieEnds = min(smallest, len(r.Buses)), max(largest, len(r.Buses)), tieEnds+len(r.Ties)
-	}
-	sizes := plural(largest, "bus", "buses")
-	if smallest < largest {
-		sizes = fmt.Sprintf("%d to %s", smallest, sizes)
-	}
-	fmt.Fprintf(out, "%s: %s, %s, %s (%s), %s of %s, %s\n", name,
-		plural(len(w.Case.Buses), "bus", "buses"), plural(len(w.Case.Gens), "generator", "generators"),
-		plural(len(w.Case.Branches), "branch", "branches"), plural(tieEnds/2, "tie", "ties"),
-		plural(len(regions), "region", "regions"), sizes, plural(w.Scenario.Intervals, "interval", "intervals"))
-}
-
-func plural(n int, one, many string) string {
-	if n == 1 {
-		return "1 " + one
-	}
-	return fmt.Sprintf("%d %s", n, many)
 }

@@ -16,9 +16,8 @@ import (
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/launch"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sleep"
 )
-
-func init() { commands = append(commands, upCommand) }
 
 func upCommand() *cobra.Command {
 	var perProcess int
@@ -35,6 +34,9 @@ all, and the next 'tieline up' carries on where they left off. Logs go to DIR/lo
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if perProcess < 1 {
 				return errors.New("--agents-per-process must be 1 or more")
+			}
+			if u.limit < 0 {
+				return errors.New("--intervals must not be negative")
 			}
 			u.out, u.notes = cmd.OutOrStdout(), cmd.ErrOrStderr()
 			return runUp(cmd.Context(), args[0], perProcess, u)
@@ -111,10 +113,8 @@ func (u *upPrinter) watch(ctx context.Context, c *client.Client) error {
 	began := time.Now()
 	now, err := c.InForce(ctx)
 	for ; err != nil; now, err = c.InForce(ctx) {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, 100*time.Millisecond) {
 			return nil
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 	from, saved := uint64(1), 0

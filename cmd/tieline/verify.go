@@ -16,8 +16,6 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-func init() { commands = append(commands, verifyCommand) }
-
 func verifyCommand() *cobra.Command {
 	var flags readingFlags
 	cmd := &cobra.Command{
