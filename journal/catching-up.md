@@ -4,7 +4,7 @@ A replica that is replaced has to fetch and verify the whole ledger before it ma
 replicas, the pool has no spare for that long. `bench/run ledger` measures it: real processes, a
 validly signed ledger, loopback, and intervals going on meanwhile.
 
-All figures are single runs on a 32-core machine that others were loading heavily (load average 70
+All figures are single runs on a heavily loaded, shared 32-core machine (load average 70
 to 100), so they show proportions and no more.
 
 | 60,000 small dispatches | catch-up | slowest interval meanwhile |

@@ -42,6 +42,6 @@ different replicas achieves nothing, since the witness fetches the one that the 
 ## Rounding
 
 A witness countersigns only what passes a tight check, and a proof needs the update to fail a much
-looser one: see [witness-check.md](witness-check.md). A proof of miscomputation holds only what the
+looser one: see [checking-updates.md](checking-updates.md). A proof of miscomputation holds only what the
 header commits to. We first let it carry the absent regions' stand-in paths as well, which the
 accuser could have spoiled itself.

@@ -55,7 +55,7 @@ seconds to meet that. So the rounds start after 2.75 s, and only the final round
   takes more care over side channels.
 - **Not done: one round trip a round.** An agent could send its answer along with its share, before the
   certificate, and halve the time. It would be answering prices that nobody has attested, which lets a
-  liar probe its offers, and promise 2 says that it never does.
+  liar probe its offers, and we promise that it never does.
 - **Not done: sealing without waiting for a straggler's approval.** It would save 0.5 s, and lose the
   interval whenever that straggler has in fact died.
 - A leader whose own link is slow made every round slow (14.5 s for 12 rounds at 500 ms, found by the

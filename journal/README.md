@@ -1,0 +1,71 @@
+# The journal
+
+Why Tieline is as it is. Each entry gives the problem, the options, what was measured and what we
+guessed wrong. Where an option that lost was built, its code is in the folder of the entry's name.
+An entry is true of the day it was written; [docs/](../docs) describes the system as it is now.
+
+Three phrases recur. *The design* is the plan from which the work began. *The public workloads* are
+grids and scenarios made from PGLib's cases, and *the judge* is an outside program that solves each
+interval centrally and checks our answer. Neither of those two is in this repository.
+
+## The mathematics
+
+| entry | conclusion |
+| --- | --- |
+| [optimiser](optimiser.md) | ADMM in price space, with a slope for each generator that adapts, takes 5 to 19 rounds. Textbook ADMM had not converged after 2,000. |
+| [barrier](barrier.md) | The closest rival, a barrier method, built in Go and run against ours. |
+| [pacing](pacing.md) | Tuned slopes cut a warm interval from 10.7 rounds to 7.9. The leader may run 8 rounds ahead of a straggler. |
+| [factorisation](factorisation.md) | Eliminating a graph's nodes gives both the factor and a region's equivalent, which then cannot create power. |
+| [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
+| [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
+| [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
+| [synth](synth.md) | Synthetic grids are feasible and yet congested because their lines are rated last. |
+| [real-grids](real-grids.md) | The optimiser on published grids that it was not tuned on. |
+
+## The protocol
+
+| entry | conclusion |
+| --- | --- |
+| [signatures](signatures.md) | BLS for rounds, which must not wait for a late agent; MuSig2 for the dispatch, which OpenSSL can check. |
+| [attestation](attestation.md) | BLS rounds against MuSig2, pairwise gossip and no attestation, each built into the whole system. |
+| [saving](saving.md) | Raft only orders the work. Signatures decide each outcome, since Raft survives neither a liar nor an old disk. |
+| [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |
+| [no-framing](no-framing.md) | A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |
+| [stand-in-storage](stand-in-storage.md) | The ledger keeps only digests of boundaries and stand-ins, and every agent checks every absent region. |
+| [waiting](waiting.md) | A witness sends the certificate, witnesses relay late answers, and rounds start before an absence is certain. |
+| [stakes](stakes.md) | Kept up, the demo's lie would move $30 an hour, and no check of the total cost would see it. |
+
+## Running it
+
+| entry | conclusion |
+| --- | --- |
+| [ledger](ledger.md) | Our own segment files, not bbolt: they report damage, and run on the simulator's disk. |
+| [catching-up](catching-up.md) | A replica with an empty disk checks every record, in parallel. Seven years would take about an hour. |
+| [links](links.md) | Mutual TLS with a greeting, a lobby that evicts, and no goroutine for an idle writer. |
+| [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
+| [setting-up](setting-up.md) | A pool is founded and amended by passing signed files, with no server or clerk to trust. |
+
+## Reading it
+
+| entry | conclusion |
+| --- | --- |
+| [strict-json](strict-json.md) | A document is verified by writing it out again, so no value in it escapes the signatures. |
+| [client-reads](client-reads.md) | What is newest takes a majority's answers; what became of one interval takes a single verified one. |
+| [console](console.md) | The map is made up from the graph of ties. The pages check no signature, since a liar could serve any page. |
+
+## Trying to break it
+
+| entry | conclusion |
+| --- | --- |
+| [simulator](simulator.md) | The real state machines on a seeded network, clock and disk, and the bugs that this found. |
+| [drill](drill.md) | Faults come from a proxy that holds the keys, so the product has no switch that makes it lie. |
+| [model](model.md) | Safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads, now closed. |
+| [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
+| [outside-check](outside-check.md) | Recorded runs, held to each promise by a checker that shares no code with the product. |
+
+## Measuring it
+
+| entry | conclusion |
+| --- | --- |
+| [baseline](baseline.md) | The first version that worked, timed alternately with the present one. |
+| [many-machines](many-machines.md) | A pool spread over separate machines, with faults. |
