@@ -64,7 +64,8 @@ func open(dir string) *forge {
 	f := &forge{roster: must(folder.OpenPool(dir)).Current(), secrets: map[pool.Party]*pool.Secret{}}
 	for _, m := range f.roster.Members() {
 		party := must(folder.Open(folder.Dir(dir, m.Party)))
-		if f.secrets[m.Party] = party.Keys.For(f.roster, m.Party); m.Party.IsReplica() {
+		f.secrets[m.Party] = party.Keys.For(f.roster, m.Party)
+		if m.Party.IsReplica() {
 			f.ledgers = append(f.ledgers, must(ledger.Open(must(disk.Open(party.DataDir())))))
 		}
 	}

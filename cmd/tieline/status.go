@@ -95,7 +95,8 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 		now = unconfirmed.LastKnown
 	}
 	if now != nil {
-		if s.State = now.State; now.Latest != nil {
+		s.State = now.State
+		if now.Latest != nil {
 			s.Latest, s.Reason = now.Latest.Interval, now.Latest.Reason
 		}
 		if d := now.Dispatch; d != nil {

@@ -66,7 +66,8 @@ func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool) 
 			v, failed = &verdict{File: file, Error: strings.ReplaceAll(err.Error(), "\n", "; ")}, failed+1
 			v.say("REJECTED: %s", v.Error)
 		}
-		if verdicts = append(verdicts, v); !asJSON {
+		verdicts = append(verdicts, v)
+		if !asJSON {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: %s", file, &v.words)
 		}
 	}
@@ -103,7 +104,8 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	}
 	o := read.Outcome
 	roster, _ := o.Roster(p) // it has been verified under that roster
-	if v.Interval, v.Digest = o.Last(), o.Digest(); o.Saved() {
+	v.Interval, v.Digest = o.Last(), o.Digest()
+	if o.Saved() {
 		v.dispatch(read.Dispatch, market.Sum(o.Parts...))
 	} else {
 		v.refusal(o)

@@ -76,6 +76,7 @@ func (s *Server) record(ctx context.Context, interval uint64) (*protocol.Record,
 	return inTurn(ctx, s, func() (*protocol.Record, error) { return s.replica.Record(interval) })
 }
 
+// inTurn does costly work once fewer than maxEncoders others are doing any.
 func inTurn[T any](ctx context.Context, s *Server, work func() (T, error)) (none T, err error) {
 	select {
 	case s.encoders <- struct{}{}:

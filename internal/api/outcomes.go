@@ -12,7 +12,8 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// settledParam reads the path's interval, and sees that the ledger holds it.
+// settledParam reads the path's interval, waits for it if the request says to,
+// and fails unless the ledger then holds it.
 func (s *Server) settledParam(req *http.Request) (uint64, error) {
 	n, err := parseInterval("the path's n", req.PathValue("n"))
 	if err != nil {

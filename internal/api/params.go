@@ -59,7 +59,8 @@ func (s *Server) spanParams(req *http.Request, count uint64) (span, error) {
 		return span{}, badRequest("to must not be before from")
 	}
 	latest, confirmed := s.reach(req.Context(), to)
-	if to = min(to, latest); from == 0 {
+	to = min(to, latest)
+	if from == 0 {
 		from = max(to, count) - count + 1
 	}
 	return span{from, to, confirmed}, nil

@@ -56,7 +56,8 @@ func (r *response) extend() {
 func (r *response) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 func (r *response) finish() {
-	if r.extend(); r.zipper != nil {
+	r.extend()
+	if r.zipper != nil {
 		r.zipper.Close()
 	}
 }

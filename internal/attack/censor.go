@@ -16,7 +16,8 @@ type censor struct {
 
 func (c *censor) Intercept(p Packet) []Packet {
 	if h := issued(p); h != nil {
-		if c.open = max(c.open, h.Interval); c.due(h.Interval, h.Round, h.Final) {
+		c.open = max(c.open, h.Interval)
+		if c.due(h.Interval, h.Round, h.Final) {
 			c.begin(p.From, h.Interval, h.Round)
 		}
 	} else if report, ok := p.Message.(*protocol.Report); ok {

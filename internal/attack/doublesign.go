@@ -32,7 +32,8 @@ func (d *doubleSign) Intercept(p Packet) []Packet {
 		if m.Round == 0 {
 			break
 		}
-		if s.last = m; !s.twinned(m) && d.due(m.Interval, m.Round, false) {
+		s.last = m
+		if !s.twinned(m) && d.due(m.Interval, m.Round, false) {
 			d.forge(s)
 		}
 		if s.twinned(m) && p.To != s.leader {

@@ -79,7 +79,8 @@ func (l *lie) mislead(p Packet, f *forgery) []Packet {
 		return []Packet{p}
 	case !whole:
 		repeated := f.addressed[p.To]
-		if f.addressed[p.To] = true; !repeated || f.round == nil {
+		f.addressed[p.To] = true
+		if !repeated || f.round == nil {
 			return nil
 		}
 		return p.carrying(f.copyFor(p.To))

@@ -104,7 +104,8 @@ func (r *Report) add(before, l link) {
 	if err != nil {
 		r.Problems = append(r.Problems, Problem{interval, err.Error()})
 	}
-	if r.Last = interval; l.err != nil {
+	r.Last = interval
+	if l.err != nil {
 		return
 	}
 	o := l.outcome

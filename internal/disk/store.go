@@ -168,18 +168,15 @@ func (s *Store) append(batch []byte) error {
 	return nil
 }
 
-// confirm moves the mark. If that fails the data are durable all the same.
+// confirm moves the mark, which says how much of the file is known to be synced.
+// If that fails the data are durable all the same.
 func (s *Store) confirm(f File) {
 	_ = WriteMark(f, binary.BigEndian.AppendUint64(nil, uint64(s.fileBytes)))
 }
 
 // rewrite atomically replaces the file by one that holds only values.
 func (s *Store) rewrite(values map[string][]byte) error {
-	var changes []Change
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		changes = append(changes, Change{key, values[key]})
-	}
-	batch := encodeBatch(changes)
+	batch := encodeBatch(Changes(values))
 	f, err := s.fs.Create(newStoreName)
 	if err != nil {
 		return err

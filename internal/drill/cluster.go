@@ -72,7 +72,8 @@ func (c *cluster) start(ctx context.Context, name string, regions []*grid.Region
 		return err
 	}
 	c.stage = newStage(c)
-	if config.Tap = c.stage.tap; c.record != nil {
+	config.Tap = c.stage.tap
+	if c.record != nil {
 		config.Ended = c.record.frame
 	}
 	if err := errors.Join(c.startNetwork(config), c.connectClient(), c.stage.copyDisks(0)); err != nil {

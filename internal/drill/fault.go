@@ -115,7 +115,8 @@ func (s *stage) end(next state, chosen func(*fault) bool) (restarted []*process)
 			continue
 		}
 		was := f.state
-		if f.state = next; was == active {
+		f.state = next
+		if was == active {
 			restarted = append(restarted, s.lift(f)...)
 		}
 	}

@@ -27,7 +27,8 @@ func (c *cluster) readThroughout(ctx context.Context) (stop func()) {
 	if c.record == nil {
 		return func() {}
 	}
-	if c.record.write("start", c.describe()); c.options.Quiet {
+	c.record.write("start", c.describe())
+	if c.options.Quiet {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -62,7 +63,8 @@ func (c *cluster) describe() fields {
 	processes, regions := map[string][]pool.Party{}, []int{}
 	for _, m := range c.roster().Members() {
 		name := c.hosts[m.Party].spec.Name
-		if processes[name] = append(processes[name], m.Party); !m.Party.IsReplica() {
+		processes[name] = append(processes[name], m.Party)
+		if !m.Party.IsReplica() {
 			regions = append(regions, m.Party.ID)
 		}
 	}
@@ -87,7 +89,8 @@ func (c *cluster) read(ctx context.Context, party pool.Party, path string) {
 	}
 	line := fields{"start_us": time.Now().UnixMicro(), "party": party, "path": path}
 	status, body, err := c.call(ctx, http.MethodGet, p.url+path, token)
-	if line["time_us"] = time.Now().UnixMicro(); err != nil {
+	line["time_us"] = time.Now().UnixMicro()
+	if err != nil {
 		line["error"] = err.Error()
 	} else {
 		line["status"], line["body"] = status, abridge(body)
@@ -99,7 +102,8 @@ func (c *cluster) read(ctx context.Context, party pool.Party, path string) {
 func (c *cluster) readInForce(ctx context.Context) {
 	line := fields{"start_us": time.Now().UnixMicro()}
 	answer, err := c.client.InForce(ctx)
-	if line["time_us"] = time.Now().UnixMicro(); err != nil {
+	line["time_us"] = time.Now().UnixMicro()
+	if err != nil {
 		line["error"] = err.Error()
 	} else if line["state"] = answer.State; answer.Latest != nil {
 		line["latest"] = describeOutcome(answer.Latest, fields{})

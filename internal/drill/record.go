@@ -74,7 +74,8 @@ func (r *recorder) write(kind string, line fields) {
 	if r == nil {
 		return
 	}
-	if line["type"] = kind; line["time_us"] == nil {
+	line["type"] = kind
+	if line["time_us"] == nil {
 		line["time_us"] = time.Now().UnixMicro()
 	}
 	text, err := json.Marshal(line)

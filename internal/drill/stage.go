@@ -119,7 +119,8 @@ func (s *stage) suspend() []*process {
 func (s *stage) finish() {
 	s.mu.Lock()
 	for _, f := range s.faults {
-		if f.state = over; f.timer != nil && f.timer.Stop() {
+		f.state = over
+		if f.timer != nil && f.timer.Stop() {
 			s.ending.Done()
 		}
 	}

@@ -92,7 +92,8 @@ func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
 	if seen := s.sight(h.Interval); !seen.rounds[h.Slot()] {
 		seen.rounds[h.Slot()], seen.newest = true, max(seen.newest, h.Round)
 		if _, named := seen.proofs[f.From]; !named && h.Term.Raft() >= seen.term {
-			if seen.term = h.Term.Raft(); len(seen.proofs) > 0 && seen.resumed.IsZero() {
+			seen.term = h.Term.Raft()
+			if len(seen.proofs) > 0 && seen.resumed.IsZero() {
 				seen.resumed = time.Now()
 			}
 			s.reach(int(h.Interval), h.Round, h.Final, h.Leader)
@@ -109,7 +110,8 @@ func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
 		s.noteOutage()
 		s.heldBack[from] = status.HeldBack
 	}
-	if delete(s.claims, from); status.Leads {
+	delete(s.claims, from)
+	if status.Leads {
 		s.claims[from] = claim{status.Term, time.Now()}
 	}
 }

@@ -85,7 +85,8 @@ func (o InitOptions) parties(dir string) ([]*Party, []*pool.Member, error) {
 		return nil, nil, errors.New("a pool needs an odd number of replicas (3 or 5)")
 	}
 	defaults := o
-	if defaults.Loopback(DefaultPort); o.Addresses == nil {
+	defaults.Loopback(DefaultPort)
+	if o.Addresses == nil {
 		o.Addresses = defaults.Addresses
 	}
 	if o.AgentAPI == nil {

@@ -53,7 +53,8 @@ var Tables = []Table{
 func Lookup(name string) (*Table, error) {
 	var names []string
 	for i := range Tables {
-		if names = append(names, Tables[i].Name); Tables[i].Name == name {
+		names = append(names, Tables[i].Name)
+		if Tables[i].Name == name {
 			return &Tables[i], nil
 		}
 	}

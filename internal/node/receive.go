@@ -103,7 +103,8 @@ func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (prot
 		return nil, err
 	}
 	if err = protocol.Precheck(known, m); err != nil {
-		if sleep.For(ctx, badFramePause); ls.pool.Load() != known {
+		sleep.For(ctx, badFramePause)
+		if ls.pool.Load() != known {
 			err = protocol.Precheck(ls.pool.Load(), m)
 		}
 	}

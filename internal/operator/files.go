@@ -40,7 +40,8 @@ func stampsOf(dir string) (s stamps) {
 // openFiles reads the files, and falls back on the copy of the last good ones.
 func (in *Inputs) openFiles(stored map[string][]byte) {
 	in.files.seen = stampsOf(in.dir)
-	if in.readFiles(); in.files.schedule != nil {
+	in.readFiles()
+	if in.files.schedule != nil {
 		return
 	}
 	lastGood := map[string][]byte{}
@@ -65,7 +66,8 @@ func (in *Inputs) Poll() (read bool, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	still := now == in.files.seen
-	if in.files.seen = now; !still || now == in.files.read {
+	in.files.seen = now
+	if !still || now == in.files.read {
 		return false, nil
 	}
 	in.readFiles()

@@ -52,7 +52,8 @@ func OpenInputs(base *grid.Region, dir string, kept disk.FS) (*Inputs, error) {
 	}
 	in := &Inputs{base: base, dir: dir, changed: make(chan struct{}, 1), store: store, given: map[uint64]given{}}
 	stored := store.All()
-	if _, in.lost = stored[lostKey]; store.Damaged() {
+	_, in.lost = stored[lostKey]
+	if store.Damaged() {
 		in.lost = true
 		// Should this fail, the damage is still there to be found next time.
 		_ = store.Write([]disk.Change{{Key: lostKey, Value: []byte{1}}})

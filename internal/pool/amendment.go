@@ -56,7 +56,7 @@ func (p *Pool) Amend(amendments ...*Amendment) (*Pool, error) {
 			continue
 		}
 		now := p.Current()
-		whole := Digest("amendment/whole", a)
+		whole := Digest("amendment/whole", a) // consents included, since their check is remembered
 		next, err := now.next.do(string(whole[:]), func() (*Roster, error) {
 			if err := a.checkConsents(now); err != nil {
 				return nil, err

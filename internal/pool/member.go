@@ -127,7 +127,8 @@ func (m *Member) checkShape() error {
 	}
 	branches := make([]int, len(t.Ties))
 	for i, tie := range t.Ties {
-		if branches[i] = tie.Branch; t.HasBus(tie.From) == t.HasBus(tie.To) || tie.Neighbour == m.Party.ID {
+		branches[i] = tie.Branch
+		if t.HasBus(tie.From) == t.HasBus(tie.To) || tie.Neighbour == m.Party.ID {
 			return fmt.Errorf("tie %d must have exactly one end in the region", tie.Branch)
 		}
 	}

@@ -46,7 +46,8 @@ func (f *Founding) Code(c *wire.Coder) {
 // codeText codes a name or a reason. JSON would rewrite bytes that are not
 // UTF-8, and leave a pool.json that no longer verifies.
 func codeText(c *wire.Coder, text *string) {
-	if c.String(text, maxNameBytes); !utf8.ValidString(*text) {
+	c.String(text, maxNameBytes)
+	if !utf8.ValidString(*text) {
 		c.Fail("a text is not UTF-8")
 	}
 }

@@ -99,7 +99,8 @@ func (r *Roster) checkDistinct() error {
 		var things []thing
 		for _, key := range [][]byte{m.Keys.Message[:], m.Keys.Link[:], m.Keys.Seal[:], m.Keys.Round[:]} {
 			k := thing{kind: "key"}
-			if copy(k.key[:], key); k.key != (BLSKey{}) {
+			copy(k.key[:], key)
+			if k.key != (BLSKey{}) {
 				things = append(things, k)
 			}
 		}

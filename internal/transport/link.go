@@ -21,7 +21,7 @@ const (
 	prefixBytes     = 4
 	keepalivePrefix = math.MaxUint32
 
-	// What Receive sets aside on a peer's mere word: one TLS record.
+	// Receive allocates no more than this, one TLS record, until bytes arrive.
 	firstReadBytes = 16 << 10
 )
 

@@ -132,7 +132,8 @@ func (lb *lobby) remove(v *visitor) {
 	}
 }
 
-// A roll bounds the links of each key, or a member could multiply its Limits.
+// A roll lists the open links of each key, and bounds their number. Otherwise a
+// member could get round its Limits by opening more.
 type roll struct {
 	mu    sync.Mutex
 	links map[Key][]*Link // oldest first

@@ -41,6 +41,7 @@ type lane struct {
 	abandoned bool
 }
 
+// A parcel is a frame that waits in a lane.
 type parcel struct {
 	Frame
 	due  time.Time     // on a healthy network
@@ -57,7 +58,8 @@ func (p *Proxy) newLane(from, to pool.Party, out *transport.Link, path *tamperab
 	}
 	stream := uint64(from.Role)<<56 | uint64(from.ID)<<28 | uint64(to.ID)
 	l := &lane{proxy: p, from: from, to: to, out: out, path: path, delay: trip / 2, ready: time.Now().Add(setUpTrips * trip)}
-	if l.random = rand.New(rand.NewPCG(uint64(p.config.Seed), stream)); path == nil {
+	l.random = rand.New(rand.NewPCG(uint64(p.config.Seed), stream))
+	if path == nil {
 		l.jitter = p.config.Network.Jitter()
 	}
 	return l
@@ -76,7 +78,8 @@ func (l *lane) enqueue(p parcel) {
 		return
 	}
 	now, c := time.Now(), l.proxy.Conditions()
-	if p.due = now; now.Before(l.ready) {
+	p.due = now
+	if now.Before(l.ready) {
 		p.due = l.ready
 	}
 	p.due, p.late = p.due.Add(l.delay+time.Duration(l.random.Float64()*float64(l.jitter))), c.Late[l.from]
@@ -99,6 +102,7 @@ func (l *lane) flush() {
 	l.release(time.Now())
 }
 
+// release delivers what is due, and has the clock wake the lane for the next.
 func (l *lane) release(now time.Time) {
 	c := l.proxy.Conditions()
 	if !l.alarm.After(now) {
