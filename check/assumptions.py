@@ -24,10 +24,23 @@ def may_be_absent(run, n):
     return {int(party[6:]) for f in faults for party in f["hit"]}
 
 
+def too_few_agents(run, n):
+    roster = run.pool.founding
+    return len(may_be_absent(run, n)) > len(roster.regions) - roster.quorum
+
+
+def lie_arrived(run, n, senders):
+    """Whether any of them got a forgery through before interval n was settled. If not, there is nothing to prove."""
+    kinds = "Update", "Final", "Round", "Report"
+    true = {f.get("header", f)["digest"] for f in run.sent(*kinds)}
+    return any(f["from"] in senders and said["digest"] not in true and said["interval"] == n and f["time_us"] < run.outcomes[n]["time_us"]
+               for f in run.delivered(*kinds) for said in [f.get("header", f)])
+
+
 def out_of_action(run, n):
     """The agents that may have had no chance to tell the lie that the workload gave them."""
-    return {party for f in run.during(n) if f["kind"] in OUTAGES + ("double_sign",) for party in f["hit"]
-            if f["kind"] in OUTAGES or sum(party in g["hit"] and g["kind"] in AGENT_LIES for g in run.during(n)) > 1}
+    barred = {p["party"] for p in run.of("proof") if p["interval"] == n}
+    return barred | {party for f in run.during(n) if f["kind"] in OUTAGES for party in f["hit"]}
 
 
 def failed_while_sealing(run, n):
@@ -54,11 +67,10 @@ def infeasible(run, n, reason):
 
 def excuse(run, entry):
     """Why the documents allow this refusal, or None."""
-    n, roster = entry["interval"], run.pool.founding
-    away = may_be_absent(run, n)
+    n = entry["interval"]
     excuses = {"infeasible": lambda: infeasible(run, n, entry["reason"]),
                "too many replicas faulty": lambda: too_few_replicas(run, n),
-               "a third of the agents faulty": lambda: len(away) > len(roster.regions) - roster.quorum,
-               "no earlier dispatch to hold": lambda: away and not entry["in_force"],
+               "a third of the agents faulty": lambda: too_few_agents(run, n),
+               "no earlier dispatch to hold": lambda: may_be_absent(run, n) and not entry["in_force"],
                "an agent failed while sealing": lambda: failed_while_sealing(run, n)}
     return next((name for name, holds in excuses.items() if holds()), None)

@@ -14,7 +14,10 @@ RECOVERY_US = 12_000_000
 
 @check("documents", needs="reads")
 def genuine(run):
-    """Every dispatch served is sealed by every region that it covers, and has a majority's receipts. Every refusal has a majority's receipts, and a quorum's pledges or every unbarred replica's receipt. The newest `pool.json` verifies them all."""
+    """Every dispatch served is sealed by every region that it covers, and has a majority's receipts. Every refusal
+    has a majority's receipts, and a quorum's pledges or every unbarred replica's receipt. The newest `pool.json`
+    verifies them all.
+    """
     run.pool.claims.clear()
     for d in {json.dumps(d): d for d in run.dispatches + [d for _, d in run.served]}.values():
         yield valid(run.pool.outcome, d)
@@ -72,7 +75,9 @@ def last_saved(run):
 
 @check("answers", needs="reads")
 def in_force(run):
-    """Each outcome follows the last saved dispatch. After a refusal that dispatch stays in force, and replicas and agents say so."""
+    """Each outcome follows the last saved dispatch. After a refusal that dispatch stays in force, and replicas and
+    agents say so.
+    """
     after = last_saved(run)
     yield len(after) > max(run.history, default=0), f"nobody served interval {len(after)}"
     for n, d in run.history.items():
@@ -103,7 +108,9 @@ def newest_before(sightings):
 
 @check("reads", needs="reads")
 def linearizable(run):
-    """Reads are linearizable: once any client has seen an interval settled, no later read, at any replica, shows an older one as the newest or calls it unknown."""
+    """Reads are linearizable: once any client has seen an interval settled, no later read, at any replica, shows an
+    older one as the newest or calls it unknown.
+    """
     # The history only grows, and one_outcome fixes its content. So it is a counter, and this is all that there is to check.
     seen = newest_before(run.sightings)
     for r in run.answers:
@@ -118,7 +125,9 @@ def linearizable(run):
 
 @check("reads", needs="reads")
 def agents_never_go_back(run):
-    """An agent that says it has caught up never shows an older outcome than it has shown before, whatever became of its disk."""
+    """An agent that says it has caught up never shows an older outcome than it has shown before, whatever became of
+    its disk.
+    """
     shown = {}
     for r in agent_answers(run):
         n, (most, when) = (r["body"].get("latest") or {}).get("interval", 0), shown.get(r["party"], (0, 0))
@@ -130,7 +139,9 @@ def agents_never_go_back(run):
 
 @check("ledger entries", needs="watch")
 def nothing_lost(run):
-    """After power loss, old disks and machines replaced by empty ones, every replica serves every outcome that was ever read."""
+    """After power loss, old disks and machines replaced by empty ones, every replica serves every outcome that was
+    ever read.
+    """
     swept = {(r["party"], r["path"]) for r in run.answers if r.get("sweep") and r["status"] == 200}
     for n in range(1, max(d["interval"] for r, d in run.served if not r.get("sweep")) + 1):
         for replica in run.pool.founding.replicas:

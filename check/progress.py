@@ -5,7 +5,7 @@ import re
 import subprocess
 from types import SimpleNamespace
 
-from assumptions import excuse, failed_while_sealing, may_be_absent, out_of_action, too_few_replicas
+from assumptions import excuse, lie_arrived, may_be_absent, out_of_action, too_few_agents, too_few_replicas
 from documents import slot
 from record import FOR_EVER, check
 from workloads import AGENT_LIES, OUTAGES
@@ -20,43 +20,60 @@ def load_judge(path):
 
 @check("intervals")
 def keeps_going(run):
-    """A feasible interval is saved by its deadline while a minority of replicas and under a third of the agents are faulty. A refusal can be read by the deadline."""
+    """A feasible interval is saved by its deadline while a minority of replicas and under a third of the agents are
+    faulty. A refusal can be read by the deadline.
+    """
     for entry in run.report["intervals"]:
         n = entry["interval"]
         entry["excuse"] = entry["status"] == "refused" and excuse(run, entry)
         yield entry["excuse"] is not None, f"interval {n} is feasible and within the assumptions, but was refused: {entry.get('reason')}"
-        if "settled_seconds" in entry and not too_few_replicas(run, n) and not (failed_while_sealing(run, n) or entry["excuse"] == "a third of the agents faulty"):
-            yield False, f"interval {n} was unknown until {entry['settled_seconds']} s"
+        if "settled_seconds" in entry:
+            yield too_few_replicas(run, n) or too_few_agents(run, n), f"interval {n} was unknown until {entry['settled_seconds']} s"
 
 
 @check("dispatches")
 def absent_only_if_away(run):
-    """A region is absent only if it lied or was away. A slow one, one gone for a second or two, and a leader's victim are not."""
+    """A region is absent only if it lied or was away. A slow one, one gone for a second or two, and a leader's
+    victim are not.
+    """
     for d in run.dispatches:
         wronged = set(d["absent"]) - may_be_absent(run, d["interval"])
         yield not wronged or too_few_replicas(run, d["interval"]), f"regions {sorted(wronged)} are absent from interval {d['interval']} for no fault"
 
 
+def beyond_the_judge(run, n, failure):
+    """The judge expects every lie in a workload to be told, and the assumptions to hold. Nothing about a dispatch's
+    content is waived.
+    """
+    unplayed = not run.outcomes[n]["saved"]
+    if liar := re.match(r"(agent-\d+) is not accused", failure):
+        return too_few_replicas(run, n) or (unplayed or liar[1] in out_of_action(run, n)) and not lie_arrived(run, n, [liar[1]])
+    if re.match("no replica is accused|the equivocation was not detected", failure):
+        unplayed |= any("replica" in f and f["kind"] in OUTAGES for f in run.during(n))
+        return too_few_replicas(run, n) or unplayed and not lie_arrived(run, n, run.pool.founding.replicas)
+    return "no fault kept them away" in failure and too_few_replicas(run, n) or "s deadline" in failure and too_few_agents(run, n)
+
+
 @check("intervals")
 def right_answer(run):
-    """A saved dispatch is feasible and least-cost with the right prices, and holds absent regions at their last outputs: the outside judge passes the result."""
+    """A saved dispatch is feasible and least-cost with the right prices, and holds absent regions at their last
+    outputs: the outside judge passes the result.
+    """
     if not run.judge:
         return
     verdict = run.judge.judge(run.judge.Workload(run.workload), run.folder)
     yield not verdict["failures"], str(verdict["failures"])
     for row in verdict["intervals"]:
-        unable = [f"{agent} is not accused of double signing" for agent in out_of_action(run, row["interval"])
-                  if not any(r.get("forged") and (r["from"], r["interval"]) == (agent, row["interval"]) for r in run.delivered("Report"))]
-        failures = [f for f in row["failures"] if f not in unable]
-        if too_few_replicas(run, row["interval"]):  # then only safety is due
-            failures = [f for f in failures if not re.search("no replica is accused|is not accused|not detected|no fault kept them", f)]
+        failures = [f for f in row["failures"] if not beyond_the_judge(run, row["interval"], f)]
         yield not failures, f"the judge fails interval {row['interval']}: {'; '.join(failures)}"
 
 
 @check("dispatches", needs="watch")
 def right_answer_on_the_clock(run):
-    """The same holds for a pool that runs by the clock on separate machines."""
-    if not run.judge or not run.workload:
+    """In a pool that runs by the clock, too, each saved dispatch is feasible and least-cost for its own interval's
+    inputs.
+    """
+    if not run.judge:
         return
     w, past = run.judge.Workload(run.workload), SimpleNamespace(digests=[], p=None, covered={})
     for d in sorted(run.dispatches, key=lambda d: d["interval"]):
@@ -87,9 +104,9 @@ def drill_is_faithful(run):
     started, headers = {f["started"]["number"]: f for f in reversed(run.faults)}, run.of("Update", "Final", "Round")
     for i, fault in enumerate(run.start["scenario"].get("faults") or [], 1):
         f, n = started.get(i), fault["interval"]
-        if not f:
+        if not f or f["started"]["interval"] != n:
             nobody = fault["kind"] in AGENT_LIES + ("tamper", "replay") and {f"agent-{a}" for a in fault["agents"]} <= out_of_action(run, n)
-            yield nobody or fault["kind"] not in OUTAGES + ("slow",) and not run.outcomes[n]["saved"], f"fault {i} was skipped"
+            yield nobody or fault["kind"] not in OUTAGES + ("slow",) and not run.outcomes[n]["saved"], f"fault {i} was skipped in interval {n}"
             continue
         finals = [h["header"]["round"] for h in headers if h["header"]["interval"] == n and h["header"]["final"]]
         due = min(finals + [r for r in [fault.get("round", 1)] if r != "final"], default=FOR_EVER)
@@ -97,7 +114,7 @@ def drill_is_faithful(run):
         on_time = at == due or not run.outcomes[n]["saved"]
         if fault["kind"] in AGENT_LIES + ("replay", "tamper"):  # these wait for a frame to spoil, which another fault may hold up
             on_time |= at == due - 1 and fault["kind"] == "double_sign" or at > due and (len(run.during(n)) > 1 or (n, due) == (1, 1))
-        yield f["started"]["interval"] == n and on_time, f"fault {i} began in round {at} of interval {f['started']['interval']}, not {due} of {n}"
+        yield on_time, f"fault {i} began in round {at} of interval {n}, not {due}"
         if "for_s" in f and f["to_us"] < run.outcomes[max(run.outcomes)]["time_us"]:
             yield (f["to_us"] - f["from_us"]) / 1e6 >= f["for_s"] - 0.05, f"fault {i} was cut short"
     for entry in run.report["intervals"]:

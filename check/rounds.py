@@ -5,7 +5,7 @@ from collections import defaultdict
 import bls
 from documents import digest, need, raw, slot
 from outcomes import newest_before
-from assumptions import too_few_replicas
+from assumptions import lie_arrived, too_few_replicas
 from record import FOR_EVER, LOG_LAG_US, check, valid
 from workloads import LEADER_LIES
 
@@ -23,7 +23,9 @@ def certificate(pool, c):
 
 @check("certificates")
 def certified(run):
-    """A certificate has the genuine signatures of over two thirds of the agents and a majority of the replicas, and no round has two."""
+    """A certificate has the genuine signatures of over two thirds of the agents and a majority of the replicas, and
+    no round has two.
+    """
     run.pool.claims.clear()
     first = {}
     for c in {(c["header"]["digest"], c["signature"], str(c.get("witnesses"))): c for c in run.of("Certificate")}.values():
@@ -35,7 +37,9 @@ def certified(run):
 
 @check("actions")
 def acts_in_order(run):
-    """An agent acts only on an update that it was sent and holds the certificate of. Its rounds only rise, so it never acts on a stale or replayed one."""
+    """An agent acts only on an update that it was sent and holds the certificate of. Its rounds only rise, so it
+    never acts on a stale or replayed one.
+    """
     certificates, updates, last = {}, set(), {}
     for c in run.delivered("Certificate"):
         certificates.setdefault((c["to"], c["header"]["digest"]), c)
@@ -67,7 +71,9 @@ def signs_once(run):
 
 @check("seal shares")
 def seals_once(run):
-    """An agent seals one dispatch at most for an interval, never also pledges not to, uses no nonce twice, and gives no share after the deadline."""
+    """An agent seals one dispatch at most for an interval, never also pledges not to, uses no nonce twice, and gives
+    no share after the deadline.
+    """
     interval_of = {f["header"]["update"]: f["header"]["interval"] for f in run.of("Final")}
     pledged = {(e["self"], e["interval"]) for e in run.of("pledged")}
     sealed, shares = {}, {}
@@ -84,7 +90,9 @@ def seals_once(run):
 
 @check("steps")
 def saved_in_order(run):
-    """A dispatch is attested in a final round, then sealed, and only then served. An agent puts it in force only on a majority's receipts."""
+    """A dispatch is attested in a final round, then sealed, and only then served. An agent puts it in force only on
+    a majority's receipts.
+    """
     def earliest(frames, key):
         return {key(f): f["start_us"] for f in sorted(frames, key=lambda f: -f["start_us"])}
 
@@ -114,7 +122,9 @@ def keeps_up(run, agent, n):
 
 @check("lies")
 def lies_are_caught(run):
-    """If agents that keep up are sent differing updates, that round is never certified, and the proof is out before any later round. A skewed update, even if sent to all alike, is never certified, and is proven."""
+    """If agents that keep up are sent differing updates, that round is never certified, and the proof is out before
+    any later round. A skewed update, even if sent to all alike, is never certified, and is proven.
+    """
     certificates = {c["header"]["digest"] for c in run.of("Certificate")}
     told, headers = defaultdict(set), run.of(*HEADER_CARRIERS)
     for f in run.delivered("Update", "Final"):
@@ -133,7 +143,7 @@ def lies_are_caught(run):
             yield name not in certificates, f"the skewed update of interval {h['interval']} round {h['round']} was certified"
     proofs = {(p["party"], p["interval"]) for p in run.of("proof")}
     for f in run.faults:
-        if f["kind"] in LEADER_LIES and not too_few_replicas(run, f["interval"]):
+        if f["kind"] in LEADER_LIES and lie_arrived(run, f["interval"], f["targets"]) and not too_few_replicas(run, f["interval"]):
             yield (f["targets"][0], f["interval"]) in proofs, f"the {f['kind']} of interval {f['interval']} has no proof"
 
 
@@ -150,7 +160,9 @@ def only_the_guilty(run):
 
 @check("votes and answers after a restart")
 def catches_up(run):
-    """A node that restarts, with whatever disk, gives no vote, signature or answer until it has caught up, and then none about an interval that was settled before it started."""
+    """A node that restarts, with whatever disk, gives no vote, signature or answer until it has caught up, and then
+    none about an interval that was settled before it started.
+    """
     seen, deeds = newest_before(run.sightings), defaultdict(list)
     for f in run.sent("Report", "SealShare", "Share", "Pledge", "Round", "Update", "Final", "Countersignature"):
         if f["kind"] != "Share" or f.get("share"):

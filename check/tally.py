@@ -50,18 +50,20 @@ def summary(counts):
     return f"{spelt(counts, 'outcome')}, {sum(group(counts, 'fault').values())} faults: {'FAILED' if broken(counts) else 'ok'}"
 
 
-def table(counts, title):
+def table(counts, title, in_full):
+    """With `in_full`, each row spells out its promise; otherwise only those that the drills' table lacks."""
     intervals, faults = (sum(group(counts, name).values()) for name in ("outcome", "fault"))
     lines = [f"{title}: {spelt(counts, 'replicas', '{n:,} with {key} replicas')}. **{intervals:,} intervals** ({spelt(counts, 'outcome')}) "
              f"and **{faults:,} faults** ({spelt(counts, 'fault')})."]
     if group(counts, "excuse"):
         lines.append(f"Refusals: {spelt(counts, 'excuse', '{key} {n:,}')}. Intervals that were saved or infeasible but took over {SLOW_S} s: {counts['slow']}.")
     lines += ["", "| promise | check | times tested (on what) | result |", "| --- | --- | --- | --- |"]
-    for function, unit, _ in CHECKS:
+    for function, unit, needs in CHECKS:
         name = function.__name__
+        promise = " ".join(function.__doc__.split()) if in_full or needs == "watch" else "as above"
         if counts["looked", name] or counts["broken", name]:
             result = f"**broken {counts['broken', name]} times**" if counts["broken", name] else "held"
-            lines.append(f"| {' '.join(function.__doc__.split())} | `{name}` | {counts['looked', name]:,} ({unit}) | {result} |")
+            lines.append(f"| {promise} | `{name}` | {counts['looked', name]:,} ({unit}) | {result} |")
     return "\n".join(lines)
 
 
