@@ -294,9 +294,11 @@ func TestALiarsAnswerCannotClaimMuchMemory(t *testing.T) {
 		reader := must(New(Config{Pool: p.Pool.Marshal(), URLs: []string{"http://liar"}, HTTPClient: &http.Client{Transport: canned{body, true}}}))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		err := reader.Refresh(t.Context())
+		var err error
 		if bomb.open == `{"proofs":[` {
 			_, err = reader.Proofs(t.Context())
+		} else {
+			err = reader.Refresh(t.Context())
 		}
 		runtime.ReadMemStats(&after)
 		if spent := int(after.TotalAlloc - before.TotalAlloc); err == nil || spent > 8*len(body) {

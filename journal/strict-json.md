@@ -25,7 +25,8 @@ and busy 32-core machine, with the seal's check already remembered:
 From three replicas having a 10,000-bus dispatch until a waiting client has verified
 it takes 28 ms over loopback, and 34 ms with one replica silent
 (`BenchmarkSettledToVerified`, under a load average near 400). That is small beside
-a dozen rounds at 40 ms, so we wrote no parser of our own.
+a dozen rounds at 40 ms, so at first we wrote no parser of our own. It is not small
+on a fast network: [client-reads.md](client-reads.md) has what we did later.
 
 **What the tests found.** A test changes, drops, repeats and reorders every value
 and key of ten documents. One mutant passed: a refusal could list the same excusing

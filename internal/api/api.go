@@ -26,6 +26,8 @@ import (
 type Replica interface {
 	Pool() *pool.Pool
 	Snapshot() coordinator.Snapshot
+	// HeldBack is the snapshot's field, without the wait for a snapshot.
+	HeldBack() bool
 	Incidents() []protocol.Incident
 	Metrics() prometheus.Gatherer
 	// Record reads the ledger, and never returns a damaged record.
@@ -131,7 +133,7 @@ func (s *Server) serve(r route, w http.ResponseWriter, req *http.Request) error 
 		return err
 	}
 	if !r.always {
-		if s.replica.Snapshot().HeldBack {
+		if s.replica.HeldBack() {
 			return errHeldBack
 		}
 		if !s.requests.try() {

@@ -27,7 +27,7 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 	defer s.waiters.release()
 	w.Header().Set("Content-Type", eventStream)
 	fmt.Fprint(w, "retry: 1000\n\n")
-	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.Snapshot().HeldBack {
+	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.HeldBack() {
 		if s.await(req.Context(), next, keepAlive) {
 			if next, err = s.sendEvent(w, req, next, view == "summary"); err != nil {
 				s.abort(req, err)
