@@ -4,7 +4,8 @@ Why Tieline is as it is. Each entry gives the problem, the options, what was mea
 guessed wrong. Where an option that lost was built, its code is in the folder of the entry's name.
 An entry is true of the day it was written; [docs/](../docs) describes the system as it is now.
 
-Three phrases recur. *The design* is the plan from which the work began. *The public workloads* are
+Three phrases recur. *The design* is the plan from which the work began; [its seven
+promises](../docs/promises.md) are cited by number. *The public workloads* are
 grids and scenarios made from PGLib's cases, and *the judge* is an outside program that solves each
 interval centrally and checks our answer. Neither of those two is in this repository.
 
@@ -13,7 +14,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | entry | conclusion |
 | --- | --- |
 | [optimiser](optimiser.md) | ADMM in price space, with a slope for each generator that adapts, takes 5 to 19 rounds. Textbook ADMM had not converged after 2,000. |
-| [barrier](barrier.md) | The closest rival, a barrier method, built in Go and run against ours. |
+| [barrier](barrier.md) | Built in Go and raced on real clusters, the closest rival was 3 to 8% faster on three workloads and slower on three. ADMM stays. |
 | [pacing](pacing.md) | Tuned slopes cut a warm interval from 10.7 rounds to 7.9. The leader may run 8 rounds ahead of a straggler. |
 | [factorisation](factorisation.md) | Eliminating a graph's nodes gives both the factor and a region's equivalent, which then cannot create power. |
 | [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
@@ -57,7 +58,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 
 | entry | conclusion |
 | --- | --- |
-| [simulator](simulator.md) | The real state machines on a seeded network, clock and disk, and the bugs that this found. |
+| [simulator](simulator.md) | Seeded faults at steps of the protocol found bugs that need several at once. Random mutants did not replace reading. |
 | [drill](drill.md) | Faults come from a proxy that holds the keys, so the product has no switch that makes it lie. |
 | [model](model.md) | Safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads, now closed. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
