@@ -36,6 +36,7 @@ const (
 // The stopping rule, and the proof of infeasibility.
 const (
 	settledMW      = 1e-3
+	settledStaleMW = 1e-5 // for a step from an old report
 	settledBorder  = 5e-3 // MW at one boundary bus, or in the whole grid
 	settledMove    = 3e-3 // $/MWh
 	settledStrain  = 1e-4 // $/MWh

@@ -50,6 +50,11 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	}
 	s, z := m.advance(from, slice)
 	report := m.inspect(s, r.newest, z, slice)
+	// Two steps from one stale report agree with each other whether or not they
+	// are right, so prices that have stopped moving then say little.
+	if from != r.newest && report.Residuals.OverloadMW > settledStaleMW {
+		report.Check = nil
+	}
 	maps.DeleteFunc(r.states, func(old uint32, _ *state) bool { return old != basedOn && old+keptRounds < round })
 	r.states[round], r.newest = s, s
 	return m.publish(s, report), nil
