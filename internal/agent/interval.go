@@ -61,8 +61,8 @@ func (a *Agent) open() {
 		}
 		number, opened = due, settings.Opening(due)
 	}
-	if a.interval != nil && a.interval.number >= number {
-		return
+	if a.interval != nil && a.interval.number == number {
+		return // a later one was opened by a clock that has been put right since
 	}
 	data := a.cfg.Inputs(number)
 	if data == nil {

@@ -15,6 +15,8 @@ type logged struct {
 	proposal  *round // the certified final round that is last in the log
 	committed bool
 	holding   bool // committed, or appended in the present term
+
+	wording *protocol.Refusal // the last refusal in the log, committed or not
 }
 
 // A parsedEntry spares decoding and checking an entry each time the log changes.
@@ -51,7 +53,7 @@ func (r *Replica) readLog() {
 	var proposal *round
 	keep := state.Commit + 1
 	var proposalIndex, refusalIndex uint64
-	it.committed, it.holding, it.proposedRefusal = false, false, nil
+	it.committed, it.holding, it.proposedRefusal, it.wording = false, false, nil, nil
 	for i, e := range state.Entries {
 		index, p := state.BaseIndex+1+uint64(i), r.parseEntry(e.Data)
 		parsed = append(parsed, p)
@@ -63,8 +65,10 @@ func (r *Replica) readLog() {
 				proposalIndex = index
 			}
 		case p.entry == nil:
-		case p.entry.Refusal != nil && r.wellFormed(p.entry.Refusal) && index <= state.Commit:
-			it.proposedRefusal, refusalIndex = p.entry, index
+		case p.entry.Refusal != nil && r.wellFormed(p.entry.Refusal):
+			if it.wording = p.entry.Refusal; index <= state.Commit {
+				it.proposedRefusal, refusalIndex = p.entry, index
+			}
 		case entryInterval(p.entry) > it.number && len(state.Entries)-i < protocol.RoundWindow:
 			keep = min(keep, index) // this replica is behind
 		}

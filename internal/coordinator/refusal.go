@@ -74,7 +74,7 @@ func (r *Replica) awaitsReturn(inputs protocol.Inputs) bool {
 func (r *Replica) proposeRefusal() {
 	it := r.interval
 	if it.refusal != nil {
-		r.propose(it.refusal.Refusal.Digest(), it.refusal)
+		r.proposeInOldWords(*it.refusal)
 		return
 	}
 	last, reason := r.overdue(0), it.leading.obstacle
@@ -97,11 +97,18 @@ func (r *Replica) refuse(last uint64, reason string, inputs protocol.Inputs, cau
 		Roster: it.roster.Hash, First: it.number, Last: last, InForce: inForce, Previous: previous,
 		Reason: strings.ToValidUTF8(reason[:min(len(reason), protocol.MaxReasonBytes)], ""),
 	}
-	if earlier := it.proposedRefusal; earlier != nil && earlier.Refusal.Last <= last {
-		f = earlier.Refusal // it may be settled already, in those words
+	r.proposeInOldWords(protocol.Entry{Refusal: f, Inputs: inputs, Cause: cause})
+}
+
+// proposeInOldWords keeps to the wording of any refusal that the log holds. That
+// one may be settled already, even if this leader has not seen it committed.
+func (r *Replica) proposeInOldWords(e protocol.Entry) {
+	it := r.interval
+	if it.wording != nil && it.wording.Last <= e.Refusal.Last {
+		e.Refusal = it.wording
 	}
-	it.refusal = &protocol.Entry{Refusal: f, Inputs: inputs, Cause: cause}
-	r.propose(f.Digest(), it.refusal)
+	it.refusal = &e
+	r.propose(e.Refusal.Digest(), &e)
 }
 
 // considerRefusal agrees to a committed refusal only for a reason that this

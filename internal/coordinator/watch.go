@@ -38,11 +38,11 @@ func (r *Replica) watchLeader() {
 // is left that an honest leader would wait seconds for. It doubles each time,
 // since the work may just be slow, and the next leader starts it over.
 func (r *Replica) stallTimeout() time.Duration {
-	it := r.interval
+	it, timeout := r.interval, protocol.StallTimeout
 	if rd := it.certified; it.proposal != nil || rd != nil && rd.approvedByAll() {
-		return protocol.SealTimeout << it.stalls
+		timeout = protocol.SealTimeout
 	}
-	return protocol.StallTimeout << it.stalls
+	return min(timeout, it.roster.Settings.Deadline()*2/3) << it.stalls // or a short deadline would always come first
 }
 
 func (rd *round) approvedByAll() bool {

@@ -92,6 +92,17 @@ func (r *run) accuse(ctx context.Context, interval int) (barred []pool.Party, er
 	return barred, nil
 }
 
+// readmitMajority is for an interval in which so many replicas were named that
+// the rest cannot settle it. Operators would not wait for it to end.
+func (r *run) readmitMajority(ctx context.Context, interval int) ([]*process, error) {
+	named := slices.SortedFunc(maps.Keys(r.stage.detections(uint64(interval))), pool.Party.Compare)
+	named = slices.DeleteFunc(named, func(p pool.Party) bool { return !p.IsReplica() })
+	if len(named) < r.roster().Majority() {
+		return nil, nil
+	}
+	return r.readmit(ctx, named)
+}
+
 // file writes a proof to the result folder, and adds it to the report.
 func (r *run) file(party pool.Party, p *client.Proof) (err error) {
 	a := workload.Accusation{Party: p.Party, Round: p.Round, DetectedRound: p.DetectedRound}

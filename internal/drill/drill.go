@@ -131,6 +131,10 @@ func (r *run) await(ctx context.Context, n int, opened time.Time) (outcome *clie
 		restarted = r.stage.close(n, false)
 		if time.Since(r.stage.lastOutage()) < retryPause || sleep.For(ctx, overtime) {
 			restarted = append(restarted, r.stage.suspend()...)
+			readmitted, err := r.readmitMajority(context.WithoutCancel(ctx), n)
+			if restarted = append(restarted, readmitted...); err != nil {
+				r.fail(err)
+			}
 		}
 	})
 	if outcome, err = r.client.Await(ctx, uint64(n)); ctx.Err() != nil && err != nil {

@@ -174,6 +174,20 @@ func TestWithNoMajorityTheDeadlineIsReportedAndTheOutcomeLater(t *testing.T) {
 	r.checkPromises()
 }
 
+func TestTwoLiarsOfThreeAreReadmittedAtTheDeadline(t *testing.T) {
+	t.Parallel()
+	w := small(t, 3,
+		scripted{Kind: workload.Equivocate, Interval: 2, Round: 1, Agents: regions{3}},
+		scripted{Kind: workload.Skew, Interval: 2, Round: 3},
+	)
+	w.Scenario.DeadlineS = 4
+	r := play(t, w, Options{})
+	r.expectClean(1, 3)
+	if e := r.Intervals[1]; e.Status != workload.Refused || len(e.Accused) != 2 {
+		t.Errorf("%+v", e)
+	}
+}
+
 func TestTheDemoCatchesItsLiarOnTheWallClock(t *testing.T) {
 	t.Parallel()
 	var events []string

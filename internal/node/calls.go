@@ -192,7 +192,7 @@ func (r *Replica) awaitBoundary(ctx context.Context) {
 		if s.Round != last.Round {
 			movedAt = time.Now()
 		}
-		if time.Since(movedAt) > protocol.StallTimeout {
+		if time.Since(movedAt) > protocol.StallTimeout || time.Since(s.Opened) > r.Pool().Current().Settings.Deadline() {
 			return
 		}
 		select {

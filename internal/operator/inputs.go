@@ -101,9 +101,7 @@ func (in *Inputs) Open(interval uint64, exact bool) *grid.Region {
 	if err != nil {
 		return nil // not reached: each change was checked against the base case
 	}
-	if interval >= in.opened {
-		in.opened, in.data = interval, data
-	}
+	in.opened, in.data = interval, data // an earlier one only if the clock was put back
 	return data
 }
 

@@ -85,6 +85,30 @@ func TestAbsentRegionIsTakenBackIfThereIsNoDispatchWithoutIt(t *testing.T) {
 	}
 }
 
+func TestRefusalKeepsItsWordsThroughARestartOfAllReplicas(t *testing.T) {
+	for skip := range 12 {
+		s := punctual(Fault{At: Moment{Interval: 2, Message: "Raft", Skip: skip}, Whom: AllReplicas, For: 30 * time.Second, What: Crash(Killed, KeptDisk)})
+		s.Replicas, s.Twists = 5, map[uint64]Twist{2: Shortage}
+		play(t, s)
+	}
+}
+
+func TestAgentWhoseClockIsPutBackTakesPartAgain(t *testing.T) {
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), For: time.Second, What: ClockJump(50 * time.Second)})
+	s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000
+	if o := play(t, s).Intervals[2].Outcome; !o.Saved() || len(o.Head.Absent) > 0 {
+		t.Error("the region sat out an interval after its clock was right again")
+	}
+}
+
+func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0, 1, 2, 3), For: time.Minute, What: Cut(ToLeader)})
+	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 3000, 3000, 4
+	if r := play(t, s); !r.Intervals[4].Outcome.Saved() {
+		t.Errorf("the leader was still in place two intervals later: %s", r.Intervals[4].Outcome.Refusal.Reason)
+	}
+}
+
 func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
 	t.Parallel()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))

@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,9 +15,10 @@ import (
 type oneOutcome struct {
 	dispatches []hash // of which some honest agent has given a seal share
 	refusals   []*protocol.Refusal
+	wordings   map[uint64]protocol.Refusal // as first called settled
 }
 
-func newOneOutcome() *oneOutcome { return &oneOutcome{} }
+func newOneOutcome() *oneOutcome { return &oneOutcome{wordings: map[uint64]protocol.Refusal{}} }
 
 func (c *oneOutcome) check(f *facts, observation any) error {
 	_, share, changed := saidHonestly[*protocol.SealShare](f, observation)
@@ -35,7 +37,19 @@ func (c *oneOutcome) check(f *facts, observation any) error {
 	if o := f.calledSettled(observation); o != nil && !o.Saved() && !(refusable(f, o.Refusal) && showsRefusal(f, o)) {
 		return fmt.Errorf("interval %d is called refused without the pledges or receipts for it", o.Last())
 	}
-	return c.checkConflicts(f)
+	return errors.Join(c.checkWording(f, f.calledSettled(observation)), c.checkConflicts(f))
+}
+
+// checkWording sees that a refusal is settled in one wording, unless a replica lies.
+func (c *oneOutcome) checkWording(f *facts, o *protocol.Outcome) error {
+	if o == nil || o.Saved() || slices.ContainsFunc(f.Pool().Current().Replicas, func(m *pool.Member) bool { return !f.honest(m.Party) }) {
+		return nil
+	}
+	if first, ok := c.wordings[o.Refusal.First]; ok && first != *o.Refusal {
+		return fmt.Errorf("interval %d is refused both as %+v and as %+v", o.Refusal.First, first, *o.Refusal)
+	}
+	c.wordings[o.Refusal.First] = *o.Refusal
+	return nil
 }
 
 func (c *oneOutcome) checkConflicts(f *facts) error {
