@@ -105,7 +105,8 @@ func (a *Agent) Connected(now time.Time, replica int) {
 
 // Receive hands the agent a message from a replica. Call Step afterwards.
 func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
-	if a.now = now; a.pool.Current().Member(pool.Replica(replica)) == nil {
+	a.now = now
+	if a.pool.Current().Member(pool.Replica(replica)) == nil {
 		return
 	}
 	var err error

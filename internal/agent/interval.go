@@ -27,8 +27,8 @@ type interval struct {
 	closing      uint32       // the newest round for which it showed a result
 
 	headers     protocol.Archive
-	offers      [pool.MaxReplicas + 1]*offer // the newest that each replica signed
-	certificate *protocol.Certificate        // the newest
+	deliveries  [pool.MaxReplicas + 1]*delivery // the newest that each replica signed
+	certificate *protocol.Certificate           // the newest
 	acted       uint32
 
 	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see mayShow
@@ -92,7 +92,8 @@ func (a *Agent) begin() bool {
 		return false
 	}
 	if e := (&protocol.Equivalent{Network: *equivalent}); a.equivalent == nil || e.Digest() != a.equivalent.Digest() {
-		if a.equivalent = e; e.Verify() == nil { // which also remembers the digest
+		a.equivalent = e
+		if e.Verify() == nil { // which also remembers the digest
 			a.broadcast(e)
 		}
 	}
@@ -137,9 +138,9 @@ func (a *Agent) close() {
 	if it == nil {
 		return
 	}
-	for _, o := range it.offers {
-		if o != nil && (it.certificate == nil || o.digest != it.certificate.Header.Digest()) {
-			a.broadcast(&protocol.Share{Header: o.header})
+	for _, d := range it.deliveries {
+		if d != nil && (it.certificate == nil || d.digest != it.certificate.Header.Digest()) {
+			a.broadcast(&protocol.Share{Header: d.header})
 		}
 	}
 	a.interval = nil

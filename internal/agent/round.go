@@ -11,17 +11,17 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// An offer is a header that came with the agent's share of its content.
-type offer struct {
+// A delivery is a header that came with the agent's slice of its content.
+type delivery struct {
 	header protocol.Header
 	digest protocol.Hash
 	roster *pool.Roster
 
 	update *protocol.Update // unless the header is final
 	final  *protocol.Final  // if it is
-	// earlier is the offer that this one displaced. With two replicas sending,
+	// earlier is the delivery that this one displaced. With two replicas sending,
 	// a round's certificate can arrive just after the next round's header.
-	earlier *offer
+	earlier *delivery
 
 	share              *bls.Share
 	approved, declined bool
@@ -60,11 +60,11 @@ func (a *Agent) onUpdate(u *protocol.Update) error {
 		a.showOnly(&u.Header, first)
 		return errors.New("the slice is not the one that the header holds for this region")
 	}
-	a.take(&offer{header: u.Header, roster: roster, update: u}, first)
+	a.take(&delivery{header: u.Header, roster: roster, update: u}, first)
 	return nil
 }
 
-// rescued is the place, which no replica's number takes, of a certified offer
+// rescued is the place, which no replica's number takes, of a certified delivery
 // that is not its leader's newest. Without it a leader could shut an agent out
 // by sending it alone a header that seems newer.
 const rescued = 0
@@ -73,25 +73,26 @@ func (it *interval) isCertified(h *protocol.Header) bool {
 	return it.certificate != nil && it.certificate.Header == *h || h.Final && it.attested[h.Update]
 }
 
-// take keeps an offer if it is the newest that its leader has signed, or certified.
-func (a *Agent) take(o *offer, first bool) {
-	it, h := a.interval, &o.header
-	old := it.offers[h.Leader]
-	o.digest = h.Digest()
+// take keeps a delivery if it is the newest that its leader has signed, or certified.
+func (a *Agent) take(d *delivery, first bool) {
+	it, h := a.interval, &d.header
+	old := it.deliveries[h.Leader]
+	d.digest = h.Digest()
 	if old != nil && !after(h, old.header.Term.Raft(), old.header.Round) {
-		held := func(other *offer) bool { return other != nil && other.digest == o.digest }
-		if it.isCertified(h) && !slices.ContainsFunc(it.offers[:], held) {
-			it.offers[rescued] = o
+		held := func(other *delivery) bool { return other != nil && other.digest == d.digest }
+		if it.isCertified(h) && !slices.ContainsFunc(it.deliveries[:], held) {
+			it.deliveries[rescued] = d
 		} else {
 			a.showOnly(h, first)
 		}
 		return
 	}
-	if o.earlier = old; old != nil {
+	d.earlier = old
+	if old != nil {
 		old.earlier = nil
 		a.showOnly(&old.header, !old.shown)
 	}
-	it.offers[h.Leader] = o
+	it.deliveries[h.Leader] = d
 }
 
 // showOnly shows the replicas a header that the agent will not sign, if it has
@@ -123,21 +124,22 @@ func after(h *protocol.Header, term uint64, round uint32) bool {
 // signature if it may give one. A header that it may not sign yet, because it
 // has not heard who leads, is shown now and signed later.
 func (a *Agent) attest() {
-	for _, o := range a.interval.offers {
-		if o == nil {
+	for _, d := range a.interval.deliveries {
+		if d == nil {
 			continue
 		}
-		changed := !o.shown
-		if o.final != nil && !o.approved && !o.declined && a.follows(&o.header) {
-			a.examine(o)
+		changed := !d.shown
+		if d.final != nil && !d.approved && !d.declined && a.follows(&d.header) {
+			a.examine(d)
 			changed = true
 		}
-		if o.share == nil && a.maySign(o) {
-			a.sign(o)
+		if d.share == nil && a.maySign(d) {
+			a.sign(d)
 			changed = true
 		}
-		if o.shown = true; changed && (o.share != nil || a.mayShow(&o.header)) {
-			a.broadcast(a.share(o))
+		d.shown = true
+		if changed && (d.share != nil || a.mayShow(&d.header)) {
+			a.broadcast(a.share(d))
 		}
 	}
 }
@@ -152,34 +154,35 @@ func (a *Agent) follows(h *protocol.Header) bool {
 // maySign holds the rules that give a certificate its meaning. Above all, an
 // agent signs one header at most for a round number, whoever leads. Two
 // quorums share an honest agent, so no round can have two certificates.
-func (a *Agent) maySign(o *offer) bool {
-	it, h := a.interval, &o.header
+func (a *Agent) maySign(d *delivery) bool {
+	it, h := a.interval, &d.header
 	term, leader := a.leader()
 	_, taken := it.signed[h.Round]
-	return a.follows(h) && o.roster == it.roster && (o.final == nil || o.approved) &&
-		h.Leader == leader && h.Term.Raft() == term &&
-		!taken && h.Round > it.acted && after(h, it.signedTerm, it.signedRound) &&
-		(term > it.signedTerm || it.uncertified < protocol.MaxUncertified) && len(it.signed) < 2*protocol.MaxRounds
+	sound := a.follows(h) && d.roster == it.roster && (d.final == nil || d.approved)
+	byLeader := h.Leader == leader && h.Term.Raft() == term
+	fresh := !taken && h.Round > it.acted && after(h, it.signedTerm, it.signedRound)
+	withinRation := (term > it.signedTerm || it.uncertified < protocol.MaxUncertified) && len(it.signed) < 2*protocol.MaxRounds
+	return sound && byLeader && fresh && withinRation
 }
 
-func (a *Agent) sign(o *offer) {
-	it, h := a.interval, &o.header
+func (a *Agent) sign(d *delivery) {
+	it, h := a.interval, &d.header
 	if h.Term.Raft() > it.signedTerm {
 		it.uncertified = 0
 	}
-	it.signed[h.Round], it.signedTerm, it.signedRound = o.digest, h.Term.Raft(), h.Round
+	it.signed[h.Round], it.signedTerm, it.signedRound = d.digest, h.Term.Raft(), h.Round
 	it.uncertified++
-	share := a.cfg.Keys.For(o.roster, a.self).Round.Sign(o.digest[:])
-	o.share = &share
+	share := a.cfg.Keys.For(d.roster, a.self).Round.Sign(d.digest[:])
+	d.share = &share
 }
 
-func (a *Agent) share(o *offer) *protocol.Share {
-	s := &protocol.Share{Header: o.header, Declined: o.declined}
-	if o.share != nil {
-		s.Signed, s.Share = true, *o.share
+func (a *Agent) share(d *delivery) *protocol.Share {
+	s := &protocol.Share{Header: d.header, Declined: d.declined}
+	if d.share != nil {
+		s.Signed, s.Share = true, *d.share
 	}
-	if o.approved && a.maySeal(o.header.Update) {
-		s.Nonce, s.Approved = a.nonce(o.roster)
+	if d.approved && a.maySeal(d.header.Update) {
+		s.Nonce, s.Approved = a.nonce(d.roster)
 	}
 	return s
 }
@@ -217,23 +220,23 @@ func (a *Agent) act() {
 	if h.Final || h.Round <= it.acted || h.Roster != it.roster.Hash || !a.follows(h) {
 		return
 	}
-	digest, o := h.Digest(), it.offers[rescued]
-	if o == nil || o.digest != digest {
-		o = it.offers[h.Leader]
+	digest, d := h.Digest(), it.deliveries[rescued]
+	if d == nil || d.digest != digest {
+		d = it.deliveries[h.Leader]
 	}
-	for o != nil && o.digest != digest {
-		o = o.earlier
+	for d != nil && d.digest != digest {
+		d = d.earlier
 	}
-	if o == nil {
+	if d == nil {
 		return
 	}
-	base := slices.IndexFunc(it.sent, func(s sentReport) bool { return s.digest == o.update.BasedOn })
+	base := slices.IndexFunc(it.sent, func(s sentReport) bool { return s.digest == d.update.BasedOn })
 	if base < 0 {
 		return // it is for an earlier life, which may have answered it already
 	}
 	it.acted = h.Round
 	maps.DeleteFunc(it.signed, func(round uint32, _ protocol.Hash) bool { return round <= it.acted }) // never signed again
-	values, err := a.optimiser.Step(h.Round, it.sent[base].round, &o.update.Slice)
+	values, err := a.optimiser.Step(h.Round, it.sent[base].round, &d.update.Slice)
 	if err != nil {
 		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
 		if it.lives < protocol.MaxLives {

@@ -39,19 +39,19 @@ func (a *Agent) onFinal(f *protocol.Final) error {
 		a.showOnly(&f.Header, first)
 		return err
 	}
-	a.take(&offer{header: f.Header, roster: roster, final: f}, first)
+	a.take(&delivery{header: f.Header, roster: roster, final: f}, first)
 	return nil
 }
 
 // examine approves or declines a dispatch. The check rests on the region's own
 // data and on nothing that the agent remembers of the rounds, so it holds
 // whoever computed the dispatch, and after a restart.
-func (a *Agent) examine(o *offer) {
-	e := protocol.Event{Kind: protocol.Approved, Round: o.header.Round, Digest: o.header.Update}
-	if err := a.checkFinal(o.roster, o.final); err != nil {
-		o.declined, e.Kind, e.Detail = true, protocol.Declined, err.Error()
+func (a *Agent) examine(d *delivery) {
+	e := protocol.Event{Kind: protocol.Approved, Round: d.header.Round, Digest: d.header.Update}
+	if err := a.checkFinal(d.roster, d.final); err != nil {
+		d.declined, e.Kind, e.Detail = true, protocol.Declined, err.Error()
 	} else {
-		o.approved = true
+		d.approved = true
 	}
 	a.event(e)
 }
@@ -116,21 +116,21 @@ func (a *Agent) seal() {
 		return
 	}
 	request := it.requests[leader]
-	o := a.approved(request.Dispatch)
-	if o == nil || !it.attested[request.Dispatch] || a.committed() != request.Dispatch || !a.maySeal(request.Dispatch) ||
+	d := a.approved(request.Dispatch)
+	if d == nil || !it.attested[request.Dispatch] || a.committed() != request.Dispatch || !a.maySeal(request.Dispatch) ||
 		it.nonce == nil || it.nonce.Public() != request.Nonce {
 		return
 	}
 	if a.promises.SealedInterval < it.number && a.refusing() != nil {
 		return // it may have pledged, and forgotten
 	}
-	group, err := o.roster.SealGroup(o.final.Head.Absent)
+	group, err := d.roster.SealGroup(d.final.Head.Absent)
 	if err != nil {
 		return
 	}
 	nonce := it.nonce
 	it.nonce, it.requests[leader] = nil, nil
-	share, err := group.Sign(a.cfg.Keys.For(o.roster, a.self).Seal, nonce, request.Sum, request.Dispatch[:])
+	share, err := group.Sign(a.cfg.Keys.For(d.roster, a.self).Seal, nonce, request.Sum, request.Dispatch[:])
 	if err != nil {
 		a.event(protocol.Event{Kind: protocol.Rejected, Party: pool.Replica(leader), Detail: err.Error()})
 		return
@@ -144,11 +144,11 @@ func (a *Agent) seal() {
 	a.event(protocol.Event{Kind: protocol.Sealed, Digest: request.Dispatch})
 }
 
-// approved returns the offer under which the agent approved a dispatch, or nil.
-func (a *Agent) approved(dispatch protocol.Hash) *offer {
-	for _, o := range a.interval.offers {
-		if o != nil && o.approved && o.header.Update == dispatch {
-			return o
+// approved returns the delivery under which the agent approved a dispatch, or nil.
+func (a *Agent) approved(dispatch protocol.Hash) *delivery {
+	for _, d := range a.interval.deliveries {
+		if d != nil && d.approved && d.header.Update == dispatch {
+			return d
 		}
 	}
 	return nil

@@ -115,9 +115,9 @@ func (a *Agent) repeat(to pool.Party, newLink bool) {
 		if it.sealShare != nil {
 			a.out.Post(to, it.sealShare)
 		}
-		for _, o := range it.offers {
-			if o != nil {
-				a.out.Post(to, a.share(o))
+		for _, d := range it.deliveries {
+			if d != nil {
+				a.out.Post(to, a.share(d))
 			}
 		}
 	}

@@ -33,11 +33,11 @@ type presence struct {
 	firstUse uint32
 	silence  time.Duration
 
-	lapsed bool // silent for long enough that this replica, as witness, agrees
-	absent bool // silent for long enough that this replica, as leader, says so
+	witnessedAbsent bool // silent for long enough that this replica, as witness, agrees
+	absent          bool // silent for long enough that this replica, as leader, says so
 	// The same two, sooner, for an agent that has not opened the interval. They
 	// let the rounds begin without it, but not end.
-	doubted, missing bool
+	witnessedMissing, missing bool
 
 	suspended  bool // for having spoiled seals
 	returns    int
@@ -69,7 +69,8 @@ func (r *Replica) noteApproval(s *seat, rd *round) {
 	if rd.approved[s.position] {
 		return
 	}
-	if rd.approved[s.position] = true; len(rd.approved) == r.interval.roster.Quorum() {
+	rd.approved[s.position] = true
+	if len(rd.approved) == r.interval.roster.Quorum() {
 		rd.approvedAt = r.clock
 	}
 	if rd == r.interval.certified && rd.approvedByAll() {
@@ -157,9 +158,9 @@ func (r *Replica) takeAttendance() {
 	final := r.awaitedFinal()
 	for _, s := range it.seats {
 		s.silence = min(r.silence(s, final), r.since(s.returnedAt))
-		s.lapsed = s.lapsed || s.silence >= patience*protocol.WitnessPercent/100
+		s.witnessedAbsent = s.witnessedAbsent || s.silence >= patience*protocol.WitnessPercent/100
 		if headStart := patience * protocol.HeadStartPercent / 100; s.newest() == nil {
-			s.doubted = s.doubted || s.silence >= headStart*protocol.WitnessPercent/100
+			s.witnessedMissing = s.witnessedMissing || s.silence >= headStart*protocol.WitnessPercent/100
 			s.missing = s.silence >= headStart
 		}
 		if !s.absent && s.silence >= patience {

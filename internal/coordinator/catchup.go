@@ -47,8 +47,10 @@ func (r *Replica) Repair(interval uint64) {
 
 func (r *Replica) catchUp() {
 	if r.unread != 0 && len(r.out.Repair) == 0 {
-		if r.Repair(r.unread); r.clock >= r.repairAt {
-			if r.loadLedger(); r.unread == 0 {
+		r.Repair(r.unread)
+		if r.clock >= r.repairAt {
+			r.loadLedger()
+			if r.unread == 0 {
 				r.nextInterval()
 			}
 		}
@@ -91,7 +93,8 @@ func (r *Replica) onFetch(p *peer, f *protocol.Fetch) {
 	r.out.Jobs = append(r.out.Jobs, func() func() {
 		records, damaged := readHistory(history, f)
 		return func() {
-			if p.serving = false; damaged != 0 {
+			p.serving = false
+			if damaged != 0 {
 				r.Repair(damaged)
 			}
 			if len(records.Records) > 0 {

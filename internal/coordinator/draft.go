@@ -36,7 +36,8 @@ func (r *Replica) closingRound(number uint32) *round {
 // The leader adds nothing of its own but the boundary values of the absent.
 func (r *Replica) issueFinal(closing *round) {
 	it, l := r.interval, r.interval.leading
-	if r.findOpening(); it.opened.IsZero() {
+	r.findOpening()
+	if it.opened.IsZero() {
 		return
 	}
 	_, previous := r.latest.InForce()

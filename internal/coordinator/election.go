@@ -39,7 +39,8 @@ func (r *Replica) onRaft(p *peer, raw *protocol.Raft) error {
 	if err != nil {
 		return err
 	}
-	if r.checkLeader(); !r.heeds(p, m) {
+	r.checkLeader()
+	if !r.heeds(p, m) {
 		return nil
 	}
 	before := r.log.State().Term
@@ -114,7 +115,8 @@ type backing struct {
 
 func (r *Replica) follow(id int) {
 	term := r.log.State().Term
-	if r.heardAt = r.clock; r.leader != id || r.followed.term != term {
+	r.heardAt = r.clock
+	if r.leader != id || r.followed.term != term {
 		// Taking a leader back does not give it more time, or witnesses that lose
 		// patience by turns would never be against it together.
 		if r.followed != (backing{term, id}) {

@@ -94,7 +94,8 @@ func (r *Replica) convict(proof *protocol.Proof) {
 		detected = max(round, r.interval.highestRound())
 	}
 	if r.fileIncident(protocol.Incident{Proof: proof, DetectedRound: detected, DetectedMs: max(r.now.UnixMilli(), 0)}, 0) {
-		if r.toPeers(proof); r.peer(proof.Accused()) != nil {
+		r.toPeers(proof)
+		if r.peer(proof.Accused()) != nil {
 			r.out.Post(proof.Accused(), proof) // so that its operator learns that its key is abused
 		}
 		r.event(protocol.Event{

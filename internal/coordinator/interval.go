@@ -115,7 +115,7 @@ func (r *Replica) newInterval(number uint64) *interval {
 		s := &seat{region: it.roster.Region(i), position: i, byRound: map[uint32]*report{}}
 		s.keepingUp = true
 		if number <= r.link(s.region).suspended {
-			s.lapsed, s.absent, s.suspended = true, true, true
+			s.witnessedAbsent, s.absent, s.suspended = true, true, true
 		}
 		it.seats = append(it.seats, s)
 	}

@@ -55,7 +55,8 @@ func (r *Replica) lead() {
 	if it.open && r.age() >= r.giveUp() || it.refusal != nil {
 		r.proposeRefusal()
 	}
-	if r.askAround(); it.proposal != nil {
+	r.askAround()
+	if it.proposal != nil {
 		r.driveSeal()
 		return
 	}
@@ -106,8 +107,8 @@ func (r *Replica) awaitCertificate(rd *round) bool {
 // that covers a region barred since.
 func (r *Replica) hopeless(rd *round) bool {
 	it := r.interval
-	refused := rd.showing.closed && r.since(rd.showing.closedAt) > protocol.LeaderTimeout && r.aggregate(rd) == nil
-	if rd.header.Round <= it.floor || refused {
+	unsigned := rd.showing.closed && r.since(rd.showing.closedAt) > protocol.LeaderTimeout && r.aggregate(rd) == nil
+	if rd.header.Round <= it.floor || unsigned {
 		return true
 	}
 	return rd.header.Final && (rd.declined && it.leading.finalTries < protocol.MaxFinalTries ||

@@ -66,7 +66,8 @@ func (r *Replica) readLog() {
 			}
 		case p.entry == nil:
 		case p.entry.Refusal != nil && r.wellFormed(p.entry.Refusal):
-			if it.wording = p.entry.Refusal; index <= state.Commit {
+			it.wording = p.entry.Refusal
+			if index <= state.Commit {
 				it.proposedRefusal, refusalIndex = p.entry, index
 			}
 		case entryInterval(p.entry) > it.number && len(state.Entries)-i < protocol.RoundWindow:

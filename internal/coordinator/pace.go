@@ -32,12 +32,14 @@ func (r *Replica) nextRound() {
 		return
 	}
 	if !l.started {
-		if l.started = true; len(it.rounds) > 0 && r.recoverByMajority() {
+		l.started = true
+		if len(it.rounds) > 0 && r.recoverByMajority() {
 			return
 		}
 	}
 	retry := l.round != nil && l.round != last && l.obstacle == ""
-	if retry || l.unused && (overdue || it.floor < minRounds || !r.sameAbsent(last) || r.allAnswered(last) || l.progress.Worthwhile()) {
+	required := overdue || it.floor < minRounds || !r.sameAbsent(last) || r.allAnswered(last)
+	if retry || l.unused && (required || l.progress.Worthwhile()) {
 		r.solve(inputs)
 	}
 }

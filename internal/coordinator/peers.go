@@ -136,7 +136,8 @@ func (r *Replica) sendStatus() {
 	}
 	s.LastIndex, s.LastTerm = state.Last()
 	if r.active() {
-		if s.Backs = int(min(state.Vote, pool.MaxReplicas)); r.followed.term == state.Term {
+		s.Backs = int(min(state.Vote, pool.MaxReplicas))
+		if r.followed.term == state.Term {
 			s.Backs = r.followed.leader
 		}
 		if f := r.agreedRefusal(); f != nil {

@@ -44,7 +44,8 @@ func (r *Replica) dispatchVote() *protocol.Outcome {
 	}
 	switch cautious := r.isResolved() || it.wary || r.wavers(); {
 	case signed != nil:
-		if r.pooled(signed, votes); cautious {
+		r.pooled(signed, votes)
+		if cautious {
 			return r.waver(signed)
 		}
 	case !cautious && it.committed && r.combine() != nil:

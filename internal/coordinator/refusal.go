@@ -156,7 +156,8 @@ func (r *Replica) weighCause(e *protocol.Entry) {
 	r.out.Jobs = append(r.out.Jobs, func() func() {
 		proven := solver.CheckInfeasible(p.inputs, e.Cause)
 		return func() {
-			if r.solving = false; proven && it.refusal == nil {
+			r.solving = false
+			if proven && it.refusal == nil {
 				it.refusal = e
 			}
 		}

@@ -86,7 +86,8 @@ func (r *Replica) rejoin() {
 		r.adoptLog()
 		r.adopted = true
 	}
-	if r.readLog(); r.unread != 0 || r.latest.Last() < r.shown.Last() {
+	r.readLog()
+	if r.unread != 0 || r.latest.Last() < r.shown.Last() {
 		return
 	}
 	r.adoptVotes()
@@ -143,7 +144,8 @@ func (r *Replica) adoptLog() {
 	}
 	for _, log := range logs {
 		if log.Term <= r.highestTerm(lowest) {
-			if term = max(term, log.Term); log.Ahead(&best) {
+			term = max(term, log.Term)
+			if log.Ahead(&best) {
 				best = *log
 			}
 		}

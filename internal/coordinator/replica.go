@@ -227,7 +227,8 @@ func (r *Replica) Step(now time.Time) Output {
 		r.considerRefusal()
 		r.castVote()
 	}
-	if r.tally(); r.active() {
+	r.tally()
+	if r.active() {
 		r.sendViews()
 	}
 	r.sendStatus()

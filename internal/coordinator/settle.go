@@ -135,7 +135,8 @@ func (r *Replica) tally() {
 		}
 		if o := r.whole(v); o != nil && r.pooled(o, votes) {
 			r.settle(&protocol.Record{Outcome: *o, Rounds: r.interval.floor, ElapsedMs: max(r.age().Milliseconds(), 0)})
-			if r.nextInterval(); r.active() {
+			r.nextInterval()
+			if r.active() {
 				r.toPeers(o.Summary())
 				r.sendNotices()
 			}
@@ -175,7 +176,8 @@ func (r *Replica) settle(record *protocol.Record) {
 	record.Incidents = r.recordIncidents(record.Incidents, o.Last())
 	r.out.Append = append(r.out.Append, ledger.Record{First: first, Last: o.Last(), Data: wire.Encode(record)})
 	e := protocol.Event{Kind: protocol.Saved, Interval: o.Last(), Round: record.Rounds, Digest: o.Digest()}
-	if r.latest = o; o.Saved() {
+	r.latest = o
+	if o.Saved() {
 		r.inForce, r.tree = o, nil
 		r.collectStandIns(o.Parts)
 	} else {

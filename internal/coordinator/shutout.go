@@ -26,10 +26,11 @@ func (r *Replica) agreeOnAbsent(rd *round) (bool, error) {
 			s.callers = map[int]bool{}
 		}
 		s.callers[rd.header.Leader], absent = true, absent+1
-		if barred || s.lapsed || s.doubted && !rd.header.Final || len(s.callers) >= it.roster.Majority() {
+		if barred || s.witnessedAbsent || s.witnessedMissing && !rd.header.Final || len(s.callers) >= it.roster.Majority() {
 			continue
 		}
-		if agreed = false; s.silence == 0 && s.newest() != nil && r.since(rd.seen) > protocol.InFlight {
+		agreed = false
+		if s.silence == 0 && s.newest() != nil && r.since(rd.seen) > protocol.InFlight {
 			return false, fmt.Errorf("it calls region %d absent, which this replica hears", s.region)
 		}
 	}

@@ -101,10 +101,12 @@ type Amendments struct {
 
 func (s *Share) Code(c *wire.Coder) {
 	s.Header.Code(c)
-	if c.Bool(&s.Signed); s.Signed {
+	c.Bool(&s.Signed)
+	if s.Signed {
 		c.Fixed(s.Share[:])
 	}
-	if c.Bool(&s.Approved); s.Approved {
+	c.Bool(&s.Approved)
+	if s.Approved {
 		c.Fixed(s.Nonce[:])
 	}
 	c.Bool(&s.Declined)

@@ -13,7 +13,8 @@ type Archive struct {
 func (a *Archive) Add(h *Header) (first bool, proof *Proof) {
 	slot := h.Slot()
 	if old, ok := a.headers[slot]; ok {
-		if old.Signature = h.Signature; old == *h {
+		old.Signature = h.Signature
+		if old == *h {
 			return false, nil
 		}
 		return false, ProveEquivocation(a.headers[slot], *h)

@@ -24,7 +24,8 @@ func (o *Output) Put(key string, v wire.Value) {
 	if o.Store == nil {
 		o.Store = map[string][]byte{}
 	}
-	if o.Store[key] = nil; v != nil {
+	o.Store[key] = nil
+	if v != nil {
 		o.Store[key] = wire.Encode(v)
 	}
 }

@@ -59,7 +59,8 @@ func ProveDoubleReport(a, b *Report) *Proof {
 
 // ProveMiscomputation sets a round beside the materials that contradict it.
 func ProveMiscomputation(r Round, m Materials) *Proof {
-	if r.Parent = nil; r.Draft != nil {
+	r.Parent = nil
+	if r.Draft != nil {
 		draft := *r.Draft
 		draft.Held, r.Draft, m = nil, &draft, Materials{}
 	}

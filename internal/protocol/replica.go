@@ -140,7 +140,8 @@ func (s *Status) Code(c *wire.Coder) {
 func (r *Raft) Code(c *wire.Coder) { c.Bytes(&r.Data) }
 
 func (e *Entry) Code(c *wire.Coder) {
-	if wire.Optional(c, &e.Round); e.Round != nil {
+	wire.Optional(c, &e.Round)
+	if e.Round != nil {
 		wire.Ref(c, &e.Certificate)
 		return
 	}

@@ -176,7 +176,8 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 func (r *Round) Code(c *wire.Coder) {
 	r.Header.Code(c)
 	wire.Optional(c, &r.Parent)
-	if r.Inputs.Code(c); r.Header.Final {
+	r.Inputs.Code(c)
+	if r.Header.Final {
 		wire.Ref(c, &r.Draft)
 	} else {
 		wire.Ref(c, &r.Update)

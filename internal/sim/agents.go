@@ -77,7 +77,8 @@ var Absurd = treachery("absurd values", pool.AgentRole, func(t traitor) plot {
 			return []packet{p}
 		}
 		rep := clone(genuine)
-		if rep.Values.BaseMW[0] = value; t.w.Seed%2 == 0 && len(rep.Values.Slopes) > 0 {
+		rep.Values.BaseMW[0] = value
+		if t.w.Seed%2 == 0 && len(rep.Values.Slopes) > 0 {
 			rep.Values.BaseMW[0], rep.Values.Slopes[0][0] = genuine.Values.BaseMW[0], value
 		}
 		rep.Sign(t.secret(rep.Roster))

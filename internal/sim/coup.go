@@ -188,7 +188,8 @@ func (j *junta) onShare(position int, m *protocol.Share) {
 	if _, known := j.nonces[position]; known || !m.Approved {
 		return
 	}
-	if j.nonces[position] = m.Nonce; len(j.nonces) == j.w.Regions {
+	j.nonces[position] = m.Nonce
+	if len(j.nonces) == j.w.Regions {
 		j.requestSeal()
 	}
 }

@@ -123,7 +123,8 @@ func (w *world) strike(f Fault, sender *node) {
 		}
 		w.result.Counts["fault: "+f.What.name]++
 		remedy = sync.OnceFunc(remedy)
-		if w.remedies = append(w.remedies, remedy); f.For > 0 {
+		w.remedies = append(w.remedies, remedy)
+		if f.For > 0 {
 			w.after(f.For, remedy)
 		}
 	}

@@ -189,7 +189,8 @@ var (
 		lie, position := clone(genuine), f.victims()[0]
 		altered := clone(materials.Reports[position])
 		altered.Values.BaseMW[0] += 1 + math.Abs(altered.Values.BaseMW[0])/100
-		if materials.Reports[position] = altered; f.w.chance(0.5) {
+		materials.Reports[position] = altered
+		if f.w.chance(0.5) {
 			lie.Inputs[position].Digest = altered.Digest()
 		}
 		var err error

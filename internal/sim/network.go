@@ -93,7 +93,8 @@ func (w *world) detach(n, peer *node) {
 	if n.links[peer.party] == nil {
 		return
 	}
-	if delete(n.links, peer.party); n.replica != nil {
+	delete(n.links, peer.party)
+	if n.replica != nil {
 		w.input(n, n.process, func() { n.replica.Disconnected(w.clock(n), peer.party) })
 	}
 }
@@ -167,7 +168,8 @@ func (w *world) transmitFrame(fromParty, toParty pool.Party, frame []byte) {
 		if w.chance(c.loss) {
 			return
 		}
-		if delay, shuffle = delay+c.delay, shuffle+c.shuffle; w.chance(c.duplicate) {
+		delay, shuffle = delay+c.delay, shuffle+c.shuffle
+		if w.chance(c.duplicate) {
 			copies++
 		}
 	}

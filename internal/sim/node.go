@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/agent"
@@ -65,13 +63,8 @@ func newNode(party pool.Party, secret *pool.Secret) *node {
 }
 
 // found marks a replica's disk as the command that creates a pool does.
-func (n *node) found() { check(must(disk.OpenStore(n.disk)).Write(changes(coordinator.Founded()))) }
-
-func changes(values map[string][]byte) (list []disk.Change) {
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		list = append(list, disk.Change{Key: key, Value: values[key]})
-	}
-	return list
+func (n *node) found() {
+	check(must(disk.OpenStore(n.disk)).Write(disk.Changes(coordinator.Founded())))
 }
 
 func (n *node) up() bool { return n.process != nil }
@@ -130,7 +123,8 @@ func (w *world) stop(n *node, powerLoss bool) {
 			w.hangUp(n, peer, !powerLoss)
 		}
 	}
-	if n.process, n.doom = nil, nil; powerLoss {
+	n.process, n.doom = nil, nil
+	if powerLoss {
 		n.disk.PowerLoss(w.rng)
 	}
 }
@@ -149,7 +143,8 @@ func (w *world) input(n *node, p *process, give func()) {
 	case n.pauses > 0:
 		p.backlog = append(p.backlog, give)
 	default:
-		if give(); !p.stepping {
+		give()
+		if !p.stepping {
 			p.stepping = true
 			w.after(w.upTo(batching), func() { w.step(n, p) })
 		}
@@ -157,7 +152,8 @@ func (w *world) input(n *node, p *process, give func()) {
 }
 
 func (w *world) step(n *node, p *process) {
-	if p.stepping = false; n.process != p || n.pauses > 0 {
+	p.stepping = false
+	if n.process != p || n.pauses > 0 {
 		return
 	}
 	var out coordinator.Output
@@ -167,7 +163,8 @@ func (w *world) step(n *node, p *process) {
 	} else {
 		out.Output = p.agent.Step(clock)
 	}
-	if w.watch(n, &out); n.process != p || !w.write(n, &out) {
+	w.watch(n, &out)
+	if n.process != p || !w.write(n, &out) {
 		return
 	}
 	for _, record := range out.Append {
@@ -182,7 +179,8 @@ func (w *world) step(n *node, p *process) {
 	if p.agent != nil {
 		w.obey(n)
 	}
-	if w.sendAll(n, out.Send); n.process != p {
+	w.sendAll(n, out.Send)
+	if n.process != p {
 		return
 	}
 	for _, job := range out.Jobs {

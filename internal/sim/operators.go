@@ -144,7 +144,8 @@ func (w *world) readmitBarred() {
 			}
 		}
 	}
-	if slices.SortFunc(barred, pool.Party.Compare); len(barred) > 0 {
+	slices.SortFunc(barred, pool.Party.Compare)
+	if len(barred) > 0 {
 		w.readmit(slices.Compact(barred)...)
 	}
 }

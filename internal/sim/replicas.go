@@ -45,7 +45,8 @@ var SplitLog = treachery("different ledger entries", pool.ReplicaRole, func(t tr
 			return []packet{p}
 		}
 		for _, e := range m.Entries {
-			if e.Data = wire.Encode(&protocol.Entry{Refusal: t.refusal()}); rubbish {
+			e.Data = wire.Encode(&protocol.Entry{Refusal: t.refusal()})
+			if rubbish {
 				e.Data = e.Data[1:]
 			}
 			m.Commit = e.Index
@@ -155,7 +156,8 @@ var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
 			protocol.ProveMiscomputation(*lie, materials), protocol.ProveMiscomputation(*round, materials),
 		}
 		lie.Header = round.Header
-		if proofs = append(proofs, protocol.ProveMiscomputation(*lie, materials)); last != nil {
+		proofs = append(proofs, protocol.ProveMiscomputation(*lie, materials))
+		if last != nil {
 			older, _ := t.w.wiretap.materials(last.Inputs)
 			proofs = append(proofs, protocol.ProveEquivocation(last.Header, round.Header), protocol.ProveMiscomputation(*round, older))
 		}

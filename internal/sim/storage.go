@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/disk"
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/sim/referee"
@@ -48,7 +49,7 @@ func (n *node) persist(out *coordinator.Output) error {
 	if len(out.Store) == 0 {
 		return nil
 	}
-	return n.store.Write(changes(out.Store))
+	return n.store.Write(disk.Changes(out.Store))
 }
 
 // holdsDurably searches the files that a power loss would be sure to leave.

@@ -116,7 +116,8 @@ func (f *facts) takeParts(head *protocol.Head, parts []protocol.Part) {
 		return
 	}
 	digest := head.Digest()
-	if f.heads[digest] = head; f.parts[digest] == nil && protocol.PartsTree(parts).Root() == head.Parts {
+	f.heads[digest] = head
+	if f.parts[digest] == nil && protocol.PartsTree(parts).Root() == head.Parts {
 		f.parts[digest] = parts
 	}
 }
@@ -201,7 +202,8 @@ type ledgers map[pool.Party]uint64
 func (f *facts) common(held ledgers) uint64 {
 	var newest []uint64
 	for _, m := range f.Pool().Current().Replicas {
-		if newest = append(newest, 0); f.honest(m.Party) {
+		newest = append(newest, 0)
+		if f.honest(m.Party) {
 			newest[len(newest)-1] = held[m.Party]
 		}
 	}

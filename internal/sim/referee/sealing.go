@@ -100,12 +100,14 @@ func (c *pledges) check(f *facts, observation any) error {
 		c.sealed[o.Party], c.pledged[o.Party] = 0, 0
 	}
 	if o, ok := loggedHonestly(f, observation, protocol.Sealed); ok {
-		if c.sealed[o.Party] = o.Event.Interval; o.Event.Interval <= c.pledged[o.Party] {
+		c.sealed[o.Party] = o.Event.Interval
+		if o.Event.Interval <= c.pledged[o.Party] {
 			return fmt.Errorf("%s sealed interval %d against its pledge", o.Party, o.Event.Interval)
 		}
 	}
 	if o, ok := loggedHonestly(f, observation, protocol.Pledged); ok {
-		if c.pledged[o.Party] = o.Event.Interval; o.Event.Interval == c.sealed[o.Party] {
+		c.pledged[o.Party] = o.Event.Interval
+		if o.Event.Interval == c.sealed[o.Party] {
 			return fmt.Errorf("%s pledged never to seal interval %d, which it has sealed", o.Party, o.Event.Interval)
 		}
 	}
