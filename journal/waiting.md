@@ -29,7 +29,7 @@ last update, the approval and the seal each need all 400 agents, and some messag
 **Options.** Leaving late agents out of those steps would weaken a promise. But each agent sends every
 answer three times, and rarely are all three late. So once the answers stop coming in, the leader asks
 the witnesses for their copies (`coordinator/relay.go`). A relayed report is signed; a relayed approval
-or seal share is checked by itself, and a bad one is held against the witness.
+or seal share is checked by itself, and a bad one is dropped.
 
 **Result.** 3.6 s, in 16 rounds. An agent whose link to the leader alone is slow or broken now costs
 almost nothing. It does not help with a straggler, whose copies are all late.

@@ -98,12 +98,13 @@ func (r *Replica) onLack(p *peer, lack *protocol.Lack) {
 }
 
 // onRelay fills the leader's gaps. The link does not show that these answers are
-// the agents' own, so each is checked by itself, and a bad one is held against
-// the witness, never the agent. A false nonce can only cost a second attempt.
-func (r *Replica) onRelay(p *peer, m *protocol.Relay) error {
+// the agents' own, so each is checked by itself. A bad one may be the agent's
+// doing or the witness's, and is held against neither. A false nonce can only
+// cost a second attempt.
+func (r *Replica) onRelay(p *peer, m *protocol.Relay) {
 	it := r.interval
 	if !r.leads() || it.leading == nil || r.clock < p.relayAt {
-		return nil
+		return
 	}
 	lack, lacks := r.awaited()
 	for _, a := range m.Answers {
@@ -111,21 +112,15 @@ func (r *Replica) onRelay(p *peer, m *protocol.Relay) error {
 		if s == nil || lacks == nil || !lacks(s) || r.isBarred(s) {
 			continue
 		}
-		var err error
-		if a.Approval != nil && lack.Want == protocol.WantApprovals {
-			err = r.takeApproval(s, a.Approval)
-		} else if a.SealShare != nil && lack.Want == protocol.WantSealShares {
-			err = r.takeSealShare(s, a.SealShare)
-		}
-		if err != nil {
+		if a.Approval != nil && lack.Want == protocol.WantApprovals && r.takeApproval(s, a.Approval) != nil ||
+			a.SealShare != nil && lack.Want == protocol.WantSealShares && r.takeSealShare(s, a.SealShare) != nil {
 			p.relayAt = r.clock + protocol.Retry // checks are slow, so no more for now
-			return err
+			return
 		}
 	}
-	return nil
 }
 
-var errBadRelay = errors.New("it passed on an answer that is not the agent's")
+var errBadRelay = errors.New("the share is invalid")
 
 // takeApproval relies on this: an agent signs a final header only if it approves.
 func (r *Replica) takeApproval(s *seat, m *protocol.Share) error {

@@ -189,7 +189,7 @@ func (r *Replica) fromReplica(p *peer, m protocol.Message) error {
 	case *protocol.Lack:
 		r.onLack(p, m)
 	case *protocol.Relay:
-		return r.onRelay(p, m)
+		r.onRelay(p, m)
 	case *protocol.Materials:
 		return r.onMaterials(p, m)
 	case *protocol.Outcome:
