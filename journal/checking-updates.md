@@ -40,7 +40,8 @@ check.
 
 Before signing, each region checks its part of the optimality conditions (0.06 ms for 25 buses, 0.4 ms
 for 250). A coordinator could use up every region's tolerance in the same direction, so they are set by
-their sum: 2e-6 MW a region, plus the rounding of its outputs, is 0.008 MW over 4,000 regions. Limits
+their sum: 2e-6 MW a region, plus the rounding of its outputs, is 0.008 MW over 4,000 regions (one with
+more than 20 generators counts as several; see [real-grids.md](real-grids.md)). Limits
 hold to 3e-4 MW and offers to $0.000045/MWh. That is a backward error: the dispatch is exactly optimal
 for inputs that far from the true ones. Where a kilowatt moves prices by cents, no local check can
 promise the cent.

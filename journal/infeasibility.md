@@ -50,6 +50,7 @@ accepted.
 
 The slow and undecided steps that we looked into had prices above $1,000,000/MWh, and missed or cleared
 a limit by well under a kilowatt. An undecided interval is refused at the cap, without a proof.
+[real-grids.md](real-grids.md) has later figures, from published grids.
 
 Two things failed on the way. Slopes that stayed at a million in cheap regions, while others fell to
 1e-9, made the coordinator's steps vanish in its own damping; both bounds now fall with the pool's

@@ -20,7 +20,8 @@ and slowly (8) back towards neutral; and let Eps start lower and fall faster.
 
 Five of those seeds and the random grids were not in the search; on the random grids the mean fell
 from 8.2 to 7.1. Watching lines from 70% loading instead of 90%, or only once overloaded, made no
-difference. With all costs flat, the congested 10,000-bus grid takes 35 rounds cold and 13 to 18 warm.
+difference. With all costs flat, the congested 10,000-bus grid takes 35 rounds cold and 13 to 18 warm
+(23 cold since [real-grids.md](real-grids.md)).
 
 ## Stragglers
 
