@@ -81,16 +81,6 @@ func (s *Solver) Solve(in []Input) (*Update, error) {
 	return nil, &Failure{"the market could not be cleared accurately: " + worst.what, []int{in[worst.input].Region}}
 }
 
-// Prepare does ahead of time the factorisation that Solve would need for these
-// inputs. Check needs none, so a witness calls this to be ready to lead.
-func (s *Solver) Prepare(in []Input) error {
-	m, err := s.market(in)
-	if err != nil {
-		return err
-	}
-	return m.factorise()
-}
-
 func (s *Solver) remember(m *market, p *point) {
 	s.last = map[rowKey]float64{}
 	for j, multiplier := range p.multipliers {
