@@ -8,7 +8,7 @@ import (
 )
 
 // A doubleSign is an agent that gives the leader its true boundary values for a
-// round, and the witnesses others. Opening reports prove nothing, so it picks
+// round, and each witness others, so that the lie outlives any replica. Opening reports prove nothing, so it picks
 // one that answers a round: at the final signing, the last that it sent.
 type doubleSign struct {
 	*Attack
@@ -16,9 +16,10 @@ type doubleSign struct {
 }
 
 type signer struct {
-	leader pool.Party       // of the newest header that the agent has shown
-	last   *protocol.Report // the newest that answers a round
-	twin   *protocol.Report // the newest forgery
+	leader pool.Party                      // of the newest header that the agent has shown
+	last   *protocol.Report                // the newest that answers a round
+	twin   *protocol.Report                // the newest that it has forged twins of
+	twins  map[pool.Party]*protocol.Report // by replica
 }
 
 func (d *doubleSign) Intercept(p Packet) []Packet {
@@ -37,7 +38,7 @@ func (d *doubleSign) Intercept(p Packet) []Packet {
 			d.forge(s)
 		}
 		if s.twinned(m) && p.To != s.leader {
-			return p.carrying(s.twin)
+			return p.carrying(s.twins[p.To])
 		}
 	case *protocol.Share:
 		h := &m.Header
@@ -53,16 +54,20 @@ func (s *signer) twinned(r *protocol.Report) bool {
 	return s.twin != nil && s.twin.Interval == r.Interval && s.twin.Round == r.Round && s.twin.Life == r.Life
 }
 
-// forge signs a twin of the agent's last report that offers a megawatt more.
+// forge signs twins of the agent's last report that offer a few megawatts more.
 func (d *doubleSign) forge(s *signer) bool {
 	agent := pool.Agent(s.last.Region)
 	secret, _ := d.secret(agent, s.last.Roster)
 	if secret == nil || s.twin != nil && d.fault.StrikesOnce() {
 		return false
 	}
-	s.twin = clone(s.last)
-	s.twin.Values.BaseMW[0] += max(1, math.Abs(s.twin.Values.BaseMW[0])/1000)
-	s.twin.Sign(secret)
+	s.twin, s.twins = s.last, map[pool.Party]*protocol.Report{}
+	for _, m := range d.loot.Pool().Current().Replicas {
+		twin := clone(s.last)
+		twin.Values.BaseMW[0] += float64(m.Party.ID) * max(1, math.Abs(twin.Values.BaseMW[0])/1000)
+		twin.Sign(secret)
+		s.twins[m.Party] = twin
+	}
 	d.begin(agent, s.twin.Interval, s.twin.Round)
 	return true
 }
@@ -71,7 +76,7 @@ func (d *doubleSign) toWitnesses(s *signer) []Packet {
 	var packets []Packet
 	for _, m := range d.loot.Pool().Current().Replicas {
 		if m.Party != s.leader {
-			packets = append(packets, Packet{pool.Agent(s.twin.Region), m.Party, s.twin})
+			packets = append(packets, Packet{pool.Agent(s.twin.Region), m.Party, s.twins[m.Party]})
 		}
 	}
 	return packets
