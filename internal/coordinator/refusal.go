@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,9 @@ type refusing struct {
 	doubtSince      time.Duration
 
 	refusal *protocol.Entry // the one that it agrees with
+	// withoutAbsent is why there is no dispatch without some regions. It stays
+	// the reason if they are taken back, and fail again.
+	withoutAbsent string
 
 	wary    bool // it may have resolved to refuse, and forgotten
 	waverAt time.Duration
@@ -55,7 +59,9 @@ func (r *Replica) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
 	if len(l.absent) > 0 {
 		l.obstacle = fmt.Sprintf("with regions %v held at their last outputs, %s", l.absent[:min(len(l.absent), 8)], cause.Error())
 	}
-	if !r.awaitsReturn(inputs) {
+	if r.awaitsReturn(inputs) {
+		r.interval.withoutAbsent = l.obstacle
+	} else {
 		r.refuse(r.interval.number, l.obstacle, inputs, cause)
 	}
 }
@@ -77,7 +83,7 @@ func (r *Replica) proposeRefusal() {
 		r.proposeInOldWords(*it.refusal)
 		return
 	}
-	last, reason := r.overdue(0), it.leading.obstacle
+	last, reason := r.overdue(0), cmp.Or(it.leading.obstacle, it.withoutAbsent)
 	switch {
 	case it.proposal != nil:
 		// Some agents may have sealed, and cannot pledge. Keep that case apart.
