@@ -1,6 +1,7 @@
 """Runs one replica, and kills it if it leads when the timetable says so."""
 import http.client
 import json
+import signal
 import ssl
 import time
 
@@ -9,16 +10,13 @@ from machine import describe
 DOWN_S = 3
 POLL_S = 0.004
 
-# Each moment is a status to wait for, and then so many round trips more.
+# Each moment is a test of the leader's status, and for how many round trips it must hold.
 MOMENTS = {
-    # The first update is out, and the witnesses are checking it.
     "round 1": (lambda status: status["phase"] == "optimising", 0.5),
     "round 4": (lambda status: status["round"] >= 3, 1.5),
-    # The final round, which adds nothing to the progress, is certified, and agents are checking their results.
-    "final": (lambda status: status["progress"] and status["round"] > status["progress"][-1]["round"], 0),
-    # The dispatch is on its way through Raft.
+    # The status does not name the final round, but it is the only one that adds nothing to the progress.
+    "final": (lambda status: status["progress"] and status["round"] >= status["progress"][-1]["round"], 1.5),
     "commit": (lambda status: status["phase"] == "sealing", 0),
-    # Agents have been asked to seal, and are making their shares.
     "seal": (lambda status: status["phase"] == "sealing", 1),
 }
 
@@ -63,19 +61,33 @@ class Replica:
         return note | after | {"cpu_s": after["cpu_s"] - before["cpu_s"]}
 
     def kill(self, n, moment):
-        due, round_trips = MOMENTS[moment]
+        status = self.watch(n, *MOMENTS[moment])
+        if not status:
+            return None
+        at_s = time.time() - self.run.opening(n)
+        # The kernel closes a killed process's connections, which tells everyone at once. A frozen one's stay open.
+        if self.run.silent:
+            self.process.child.send_signal(signal.SIGSTOP)
+            time.sleep(DOWN_S)
+            usage = self.process.end()
+        else:
+            usage = self.process.end()
+            time.sleep(DOWN_S)
+        self.process = self.run.start(self.name, *self.command)
+        return usage | {"moment": moment, "at_s": at_s, "phase": status["phase"], "round": status["round"]}
+
+    def watch(self, n, due, round_trips):
+        """Returns the status at the moment to strike, or None if this replica did not lead interval n until then."""
         self.run.wait_for(n, 0)
+        since = time.time()
         while time.time() < self.run.opening(n + 1) - DOWN_S - 1:
             status = self.status()
             if status["settled"] >= n or status["leader"] != self.number:
                 break
-            if status["interval"] == n and (due(status) or status["phase"] == "sealing"):
-                time.sleep(round_trips * self.run.rtt_ms / 1000)
-                status, at_s = self.status(), time.time() - self.run.opening(n)
-                usage = self.process.end()
-                time.sleep(DOWN_S)
-                self.process = self.run.start(self.name, *self.command)
-                return usage | {"moment": moment, "at_s": at_s, "phase": status["phase"], "round": status["round"]}
+            if status["interval"] != n or not (due(status) or status["phase"] == "sealing"):
+                since = time.time()
+            elif time.time() - since >= round_trips * self.run.rtt_ms / 1000:
+                return status
             time.sleep(POLL_S)
         return None
 
