@@ -1,0 +1,96 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator's referee was written beside the state machines and shares their types, and it runs
+neither sockets nor disks. A mistake in what the authors take "right" to mean would be in both. So
+[`check/`](../check) was written from the design and the documents by someone who had not read the Go
+code, in another language. [docs/promises.md](../docs/promises.md) has the last run's counts.
+
+## Choices
+
+- **Verify BLS too.** Trusting a certificate's `signer_count` would have left promise 2 to the
+  product's word. The pairing is 170 lines of plain Python; one check takes 0.5 s, so all of a
+  record's signatures go into one batch with random weights. The example verifier was not reused, so
+  that protocol.md had a second reader.
+- **Work out from the record where progress was due,** not from the generator's intent. An interval
+  can take 0.07 s, so a fault of 3 s runs into an unforeseeable number of later ones. A refusal needs
+  one of five excuses, each in `assumptions.py`, and a claim of infeasibility is put to the judge.
+- **No search for linearizability.** The history only grows and is checked to be one, so it is a
+  counter: no read may show less than any read that ended before it began.
+- **Times are pointed out, not failed.** The machine's load was 57 to 460 on 32 cores throughout.
+- **Forge records.** Each of the 18 checks of a drill must object to at least one of 31 forgeries.
+  One forgery was missed at first: a dispatch that had been read only once could have other lists
+  than its file. The three checks that only separate machines use have no forgery, though
+  `recovers` has failed in earnest.
+
+## What it found
+
+No run had a wrong, lost or changed dispatch, a stale read, an act on an uncertified update, a second
+seal or a proof against an honest party. It found these:
+
+| where | what | outcome |
+| --- | --- | --- |
+| seed 223, public grid | **Two refusals of one interval were both settled,** with different reasons and so different digests, and nobody lied. All replicas restarted as the first was proposed, a new leader proposed another, and every replica signed both. | fixed |
+| machines | **A leader that heard no agents was never replaced** if the deadline was shorter than the witnesses' timeouts, which began afresh with each interval. Three intervals were refused while three of five replicas were sound. | fixed |
+| machines | **An agent's clock was 30 s ahead for 12 s, and its region stayed absent** for 27 s after it was put right: the agent had opened a later interval and waited for it. | fixed |
+| seed 17 | A leader that was 500 ms slow was kept: 14.5 s for 12 rounds. | fixed |
+| seed 4 | A leader that censored at the final signing cost 8.4 s. | fixed, but it still does when the victims are needed for the quorum (seeds 1016, 1026) |
+| seeds 56, 57 | An interval that is infeasible while a region is absent is refused after 56 s, not at once. | documented |
+| seed 228, public grid | The leader logged honest witnesses as `rejected` for passing on an agent's bad share. | fixed |
+| seeds 3, 9, 18 | The drill counted held-back replicas as up, and so reported times past the deadline. | fixed |
+| seed 55 | With two of three replicas barred in one interval, the drill ended without a report. | fixed |
+| seeds 1030, 2044, 3022 | The drill's double signer told all witnesses the same, so with the leader dead or cut off there was no proof. | fixed |
+| documents | SECURITY.md said that five replicas "leave slack", though after several restarts each waits for all. protocol.md did not say what a share and a countersignature sign. | corrected |
+
+## Where the checker was wrong
+
+These failed at first, and were corrected in the checker. They are listed because each makes it more
+lenient, and should be read with suspicion.
+
+- It wanted proof of lies that could not be told: the liar was dead, cut off or already barred, or the
+  interval was refused before that round. Now such a proof is waived, and only if no forged frame arrived.
+- It wanted a lie, replay or tampering to start in exactly its round when another fault had held up
+  the frame to be spoiled. It did not know that a fault lifted at a deadline starts again, nor that a
+  double report at the final signing is of the round before.
+- It wanted a refusal to be read by the deadline when half of the agents were barred and a replica was down.
+- It counted a round that a paused leader sent after the interval had ended, and audited the ledger
+  of a replica whose disk had been emptied as the run ended.
+
+## On separate machines
+
+Two pools, of 3 and 5 replicas, ran side by side: 800 buses, 20 regions, one process for each party,
+a 3 s period and deadline, founded with `pool enrol`, `assemble` and `confirm`. Five 2-core virtual
+machines held the replicas and four the agents, over three sites with round trips of 20, 30 and 40 ms.
+A tenth read every replica and agent. The first calm intervals after the cold one took 0.42 to
+0.64 s; the machines' speeds vary, by up to a factor of two. Power loss dropped unsynced writes.
+
+| run | replicas | faults | saved | refused | reads | lost, changed or stale |
+| --- | --- | --- | --- | --- | --- | --- |
+| one fault at a time | 3 | 22 | 217 | 20 | 110,237 | 0 |
+| | 5 | 23 | 212 | 24 | 166,432 | 0 |
+| a storm of overlapping faults, then disks and clocks | 3 | 79 | 209 | 21 | 108,873 | 0 |
+| | 5 | 107 | 207 | 22 | 159,337 | 0 |
+
+Every dispatch verified and passed the judge. At the end every replica served all of history and
+passed `tieline audit`. In the first run, the first interval that opened after each fault had ended
+was saved with nobody absent.
+
+| fault | cost |
+| --- | --- |
+| a minority of replicas cut off, paused, or given an old or empty disk | nothing |
+| a replica's machine destroyed, and replaced 38 s later by an empty one with its keys | nothing |
+| the same for a machine with three agents | those regions absent meanwhile; one interval refused, for want of time |
+| power loss of all replicas, or of every machine, for 4 to 7 s | one or two intervals refused |
+| a site with 7 of the 20 agents cut off, or all three sites apart | every interval refused while it lasted |
+| 5% of the replicas' packets lost for 20 s | three intervals refused: 3 s leaves little room for TCP's timeouts |
+| a full or slow disk, flipped bits in a state file, a replica's clock 60 s out | nothing |
+
+## What it does not show
+
+- The machines' runs came before the fixes above, and the table in promises.md still shows the failure
+  of the wrong clock. Both fixes have tests, but were not run again on machines.
+- The liars are the drill's, who follow WORKLOADS.md. Cleverer ones are in the simulator only.
+- Frames are recorded by the drill's proxy, and `acted` and `rejoined` are a party's own word.
+  A report's signature, and the arithmetic in a proof of miscomputation, are not checked here.
+- No pool had more than 40 agents.
