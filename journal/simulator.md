@@ -74,6 +74,9 @@ At commit 287278f, with no failure:
 | all replicas compromised | 200 | |
 | the same seed gives the same frames | 200 | |
 
+They were run again at 6d2e2ca, after the last fix (200 seeds of the fuzzing member), with no failure.
+On the way, three attack seeds caught a change of ours that had cost a refusal its reason.
+
 It does not run `internal/node`, TLS or the HTTP API, pools of more than 40 regions, or amendments
 that add or remove a region. Jobs run late, but never beside the state machine.
 
