@@ -21,14 +21,14 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
 | [synth](synth.md) | Synthetic grids are feasible and yet congested because their lines are rated last. |
-| [real-grids](real-grids.md) | The optimiser on published grids that it was not tuned on. |
+| [real-grids](real-grids.md) | On 119 published grids, six feasible intervals never converged. Now none fails, and four take over 30 rounds. |
 
 ## The protocol
 
 | entry | conclusion |
 | --- | --- |
 | [signatures](signatures.md) | BLS for rounds, which must not wait for a late agent; MuSig2 for the dispatch, which OpenSSL can check. |
-| [attestation](attestation.md) | BLS rounds against MuSig2, pairwise gossip and no attestation, each built into the whole system. |
+| [attestation](attestation.md) | BLS stays. MuSig2 ties until shares are late, and pairwise words are 15% faster but quadratic. Catching liars costs 0.7 s of 1.8. |
 | [saving](saving.md) | Raft only orders the work. Signatures decide each outcome, since Raft survives neither a liar nor an old disk. |
 | [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |
 | [no-framing](no-framing.md) | A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |
@@ -62,11 +62,11 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [drill](drill.md) | Faults come from a proxy that holds the keys, so the product has no switch that makes it lie. |
 | [model](model.md) | Safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads, now closed. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
-| [outside-check](outside-check.md) | Recorded runs, held to each promise by a checker that shares no code with the product. |
+| [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, and a clock that kept a region out. |
 
 ## Measuring it
 
 | entry | conclusion |
 | --- | --- |
 | [baseline](baseline.md) | The first version that worked, timed alternately with the present one. |
-| [many-machines](many-machines.md) | A pool spread over separate machines, with faults. |
+| [many-machines](many-machines.md) | On 44 machines an interval takes about 1.1 s at 40 ms and 1.9 s at 80. A leader that dies adds 0.1 s, or 1.2 s if it dies silently. |
