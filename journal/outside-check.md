@@ -34,6 +34,7 @@ seal or a proof against an honest party. It found these:
 | seed 223, public grid | **Two refusals of one interval were both settled,** with different reasons and so different digests, and nobody lied. All replicas restarted as the first was proposed, a new leader proposed another, and every replica signed both. | fixed |
 | machines | **A leader that heard no agents was never replaced** if the deadline was shorter than the witnesses' timeouts, which began afresh with each interval. Three intervals were refused while three of five replicas were sound. | fixed |
 | machines | **An agent's clock was 30 s ahead for 12 s, and its region stayed absent** for 27 s after it was put right: the agent had opened a later interval and waited for it. | fixed |
+| machines, repeated | **All agents' clocks were 30 s ahead for 12 s, and one interval was refused** 30 s after they were put right: the last that they had opened early. | open |
 | seed 17 | A leader that was 500 ms slow was kept: 14.5 s for 12 rounds. | fixed |
 | seed 4 | A leader that censored at the final signing cost 8.4 s. | fixed, but it still does when the victims are needed for the quorum (seeds 1016, 1026) |
 | seeds 56, 57 | An interval that is infeasible while a region is absent is refused after 56 s, not at once. | documented |
@@ -86,10 +87,37 @@ was saved with nobody absent.
 | 5% of the replicas' packets lost for 20 s | three intervals refused: 3 s leaves little room for TCP's timeouts |
 | a full or slow disk, flipped bits in a state file, a replica's clock 60 s out | nothing |
 
+Those runs came before the fixes above. They broke `recovers` in 6 of 158 calm intervals, all through
+the wrong clock.
+
+### Repeated after the fixes
+
+Commit `6d2e2ca` was run once, with the same layout, the first run's grid and an unchanged checker. Both
+pools took 12 minutes of single faults with quiet between, and then 2 minutes of overlapping ones. The
+order of the faults was new, and there was no slow disk.
+
+| replicas | faults | saved | refused | reads | lost, changed or stale | calm intervals that failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 61 | 281 | 31 | 152,022 | 0 | 1 |
+| 5 | 73 | 278 | 34 | 224,221 | 0 | 1 |
+
+Every dispatch verified and passed the judge, and every replica served all of history and passed
+`tieline audit`. Of 182 calm intervals, 180 were saved with nobody absent.
+
+| fault | cost, in each pool |
+| --- | --- |
+| the agents' packets to the leader lost for 12 s, twice (once to a witness of the five as well) | one interval refused each time; a new leader saved the rest while the loss went on |
+| 3 agents' clocks 30 s ahead for 12 s | those regions absent meanwhile, and back in the first interval after |
+| the same for 7 agents, which is over a third | refused meanwhile, and saved from the first interval after |
+| the same for all 20, which had not been tried | refused meanwhile, ten intervals saved, and then **one refused with no fault active** |
+| a machine with three agents replaced by an empty one | as before: absent meanwhile, and one interval refused |
+
+The interval that failed, 209, was the one that the agents had open when their clocks were put right.
+When its turn came they all opened it again, the rounds stalled, and the witnesses deposed the leader too
+late to save it. The likely cause, not confirmed, is that the replicas had kept the agents' early reports.
+
 ## What it does not show
 
-- The machines' runs came before the fixes above, and the table in promises.md still shows the failure
-  of the wrong clock. Both fixes have tests, but were not run again on machines.
 - The liars are the drill's, who follow WORKLOADS.md. Cleverer ones are in the simulator only.
 - Frames are recorded by the drill's proxy, and `acted` and `rejoined` are a party's own word.
   A report's signature, and the arithmetic in a proof of miscomputation, are not checked here.
