@@ -62,6 +62,7 @@ func (r *Replica) onReport(region int, m *protocol.Report) error {
 		link.early = m
 		return nil
 	}
+	link.early = nil // the agent has gone back on it, so its clock was ahead
 	if link.equivalent == nil || link.equivalent.Digest() != m.Equivalent {
 		return nil // its next standing will bring both
 	}

@@ -101,6 +101,16 @@ func TestAgentWhoseClockIsPutBackTakesPartAgain(t *testing.T) {
 	}
 }
 
+func TestOpeningsFromClocksThatWereAheadAreForgotten(t *testing.T) {
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0, 1, 2, 3), For: time.Second, What: ClockJump(15 * time.Second)})
+	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 3000, 3000, 7
+	for n, it := range play(t, s).Intervals {
+		if 2 < n && n <= s.Intervals && !it.Outcome.Saved() {
+			t.Errorf("interval %d is refused, long after the clocks were put right: %s", n, it.Outcome.Refusal.Reason)
+		}
+	}
+}
+
 func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0, 1, 2, 3), For: time.Minute, What: Cut(ToLeader)})
 	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 3000, 3000, 4
