@@ -34,7 +34,7 @@ seal or a proof against an honest party. It found these:
 | seed 223, public grid | **Two refusals of one interval were both settled,** with different reasons and so different digests, and nobody lied. All replicas restarted as the first was proposed, a new leader proposed another, and every replica signed both. | fixed |
 | machines | **A leader that heard no agents was never replaced** if the deadline was shorter than the witnesses' timeouts, which began afresh with each interval. Three intervals were refused while three of five replicas were sound. | fixed |
 | machines | **An agent's clock was 30 s ahead for 12 s, and its region stayed absent** for 27 s after it was put right: the agent had opened a later interval and waited for it. | fixed |
-| machines, repeated | **All agents' clocks were 30 s ahead for 12 s, and one interval was refused** 30 s after they were put right: the last that they had opened early. | open |
+| machines, repeated | **All agents' clocks were 30 s ahead for 12 s, and one interval was refused** 30 s after they were put right: the last that they had opened early. | fixed |
 | seed 17 | A leader that was 500 ms slow was kept: 14.5 s for 12 rounds. | fixed |
 | seed 4 | A leader that censored at the final signing cost 8.4 s. | fixed, but it still does when the victims are needed for the quorum (seeds 1016, 1026) |
 | seeds 56, 57 | An interval that is infeasible while a region is absent is refused after 56 s, not at once. | documented |
@@ -114,7 +114,26 @@ Every dispatch verified and passed the judge, and every replica served all of hi
 
 The interval that failed, 209, was the one that the agents had open when their clocks were put right.
 When its turn came they all opened it again, the rounds stalled, and the witnesses deposed the leader too
-late to save it. The likely cause, not confirmed, is that the replicas had kept the agents' early reports.
+late to save it. The replicas had kept the agents' early opening reports, which the agents had since
+forgotten. We reproduced that in the simulator (`TestOpeningsFromClocksThatWereAheadAreForgotten`). A replica
+now drops an agent's early report as soon as that agent reports for an earlier interval.
+
+### And after that fix
+
+Commit `65c61f2` was run once, for 5 minutes, with the same grid, round trips and checker; the sites' machines
+may have been grouped differently. Each pool took 9 faults: all 20 clocks 30 s ahead (twice), the leader killed,
+the leader paused, power loss of all replicas, a site cut off, an old disk and two empty ones.
+
+| replicas | faults | saved | refused | reads | lost, changed or stale | calm intervals that failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 9 | 100 | 13 | 54,589 | 0 | 0 of 43 |
+| 5 | 9 | 99 | 14 | 80,090 | 0 | 0 of 43 |
+
+Every interval that had been opened early was saved with nobody absent. Interval 1 of each pool was due before the
+processes started; the other refusals came of the faults. The storm, replaced machines, packet loss and damaged
+disks were not repeated. After the partition, two of the five replicas replaced their Raft logs by the new
+leader's, and logged that as an error; one did so 35 ms after it began to follow. That is the repair for a log
+that has stopped following. It cost no interval, but it may start sooner than it needs to.
 
 ## What it does not show
 

@@ -74,7 +74,8 @@ At commit 287278f, with no failure:
 | all replicas compromised | 200 | |
 | the same seed gives the same frames | 200 | |
 
-They were run again at 6d2e2ca, after the last fix (200 seeds of the fuzzing member), with no failure.
+They were run again at 6d2e2ca (200 seeds of the fuzzing member), with no failure. After the last fix, at
+65c61f2, so were the 10,000 mixed seeds and the 2,000 each of attacks and races.
 On the way, three attack seeds caught a change of ours that had cost a refusal its reason.
 
 It does not run `internal/node`, TLS or the HTTP API, pools of more than 40 regions, or amendments
