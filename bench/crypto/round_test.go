@@ -39,7 +39,7 @@ type cast struct {
 // out of the total, since it runs while updates and shares are on the wire.
 func BenchmarkCriticalPath(b *testing.B) {
 	c := newCast(b)
-	for number := uint32(1); b.Loop(); number++ {
+	for number := uint64(1); b.Loop(); number++ {
 		c.certify(c.update(number, c.report(number)))
 	}
 	var total time.Duration
@@ -96,7 +96,7 @@ func (c *cast) time(step string, do func() error) {
 	c.spent[step] += time.Since(start)
 }
 
-func (c *cast) report(number uint32) []*protocol.Report {
+func (c *cast) report(number uint64) []*protocol.Report {
 	values := admm.Report{BaseMW: make([]float64, boundaryBuses)}
 	for i := range boundaryBuses {
 		values.Slopes = append(values.Slopes, make([]float64, boundaryBuses-i))
@@ -123,7 +123,7 @@ func (c *cast) report(number uint32) []*protocol.Report {
 	return reports
 }
 
-func (c *cast) update(number uint32, reports []*protocol.Report) (first *protocol.Update) {
+func (c *cast) update(number uint64, reports []*protocol.Report) (first *protocol.Update) {
 	round := &protocol.Round{Header: protocol.Header{Roster: c.leader.Hash, Interval: 1, Round: number, Leader: 1}, Update: &admm.Update{}}
 	values := make([]float64, boundaryBuses)
 	for _, rep := range reports {

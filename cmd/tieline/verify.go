@@ -48,7 +48,7 @@ type verdict struct {
 	Interval uint64             `json:"interval,omitempty"`
 	Digest   pool.Hash          `json:"digest,omitzero"`
 	Party    pool.Party         `json:"party,omitzero"`
-	Round    uint32             `json:"round,omitempty"`
+	Round    uint64             `json:"round,omitempty"`
 	Offence  string             `json:"offence,omitempty"`
 	Contrast *document.Contrast `json:"contrast,omitempty"`
 

@@ -65,7 +65,7 @@ func TestAnIslandWithNoGeneratorIsRefused(t *testing.T) {
 func TestTheEdgeOfFeasibilityLeavesNoDoubt(t *testing.T) {
 	for seed := range 40 {
 		p := newTestPool()
-		p.lateness = func(region int, _ uint32) int { return seed % 2 * 3 * (region % 2) }
+		p.lateness = func(region int, _ uint64) int { return seed % 2 * 3 * (region % 2) }
 		for low, high := 0.0, 8192.0; high-low > 1; {
 			data, extraMW := awkward(seed), (low+high)/2
 			data[len(data)-1].Buses[0].LoadMW += extraMW

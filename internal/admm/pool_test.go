@@ -25,8 +25,8 @@ type testPool struct {
 	covered  map[int]*grid.Region // each region's data when it last signed
 
 	absent    map[int]bool
-	minRounds uint32
-	lateness  func(region int, round uint32) int // ticks by which an answer is late
+	minRounds uint64
+	lateness  func(region int, round uint64) int // ticks by which an answer is late
 	before    func(iv *interval)                 // runs before each solve
 	judge     func(data []*grid.Region)          // adapts the data for the independent check
 	observe   func(iv *interval, u *Update)      // sees each update before the regions do
@@ -37,13 +37,13 @@ type interval struct {
 	*testPool
 	data     []*grid.Region
 	in       []Input
-	basedOn  map[int]uint32
+	basedOn  map[int]uint64
 	progress *Progress
 	mail     map[int][]letter // by tick of arrival
 	nextFree map[int]int      // links keep their order
 	updates  []*Update
 
-	round, final uint32
+	round, final uint64
 	ticks        int
 	unhinted     int // rounds that would have been the last, but for the Closing hint
 	solving      time.Duration
@@ -55,7 +55,7 @@ type interval struct {
 
 type letter struct {
 	input  int
-	round  uint32
+	round  uint64
 	report *Report
 }
 
@@ -89,7 +89,7 @@ func (p *testPool) refuse(t testing.TB, data []*grid.Region) (*interval, *Infeas
 }
 
 func (p *testPool) play(data []*grid.Region) (*interval, error) {
-	iv := &interval{testPool: p, data: data, in: make([]Input, len(data)), basedOn: map[int]uint32{},
+	iv := &interval{testPool: p, data: data, in: make([]Input, len(data)), basedOn: map[int]uint64{},
 		mail: map[int][]letter{}, nextFree: map[int]int{}}
 	var present []int
 	for _, d := range data {
@@ -146,7 +146,7 @@ func (iv *interval) hear(l letter) {
 	iv.progress.Heard(id, l.round, l.report)
 }
 
-func (iv *interval) mayEnd(round uint32) bool {
+func (iv *interval) mayEnd(round uint64) bool {
 	for _, in := range iv.in {
 		if in.Report != nil && round >= iv.minRounds {
 			s := iv.regions[in.Region].state(round)

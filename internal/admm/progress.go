@@ -9,16 +9,16 @@ import (
 // are present. It says when to stop, and when another update is worth sending.
 type Progress struct {
 	regions map[int]*trail
-	issued  uint32 // the newest round whose update went out
+	issued  uint64 // the newest round whose update went out
 }
 
 // A trail is what has been heard from one region.
 type trail struct {
-	newest  uint32
-	opened  uint32   // the round in which its opening report came
+	newest  uint64
+	opened  uint64   // the round in which its opening report came
 	report  *Report  // of that round
 	fresh   bool     // no update has used that report yet
-	settled []uint32 // the latest rounds that it settled in, ascending
+	settled []uint64 // the latest rounds that it settled in, ascending
 }
 
 // NewProgress starts to follow the given regions.
@@ -31,7 +31,7 @@ func NewProgress(regions []int) *Progress {
 }
 
 // Issued notes that an update went out, and which report of each region it used.
-func (p *Progress) Issued(round uint32, basedOn map[int]uint32) {
+func (p *Progress) Issued(round uint64, basedOn map[int]uint64) {
 	p.issued = max(p.issued, round)
 	for region, t := range p.regions {
 		if used, ok := basedOn[region]; ok && used == t.newest {
@@ -42,7 +42,7 @@ func (p *Progress) Issued(round uint32, basedOn map[int]uint32) {
 
 // Heard notes a region's answer to a round, in any order. Round 0 is its
 // opening report; heard again, it means that the region has started afresh.
-func (p *Progress) Heard(region int, round uint32, r *Report) {
+func (p *Progress) Heard(region int, round uint64, r *Report) {
 	t := p.regions[region]
 	if t == nil {
 		return
@@ -61,7 +61,7 @@ func (p *Progress) Heard(region int, round uint32, r *Report) {
 
 // Converged returns the newest round, of those that ok accepts, in which every
 // region settled. A nil ok accepts all.
-func (p *Progress) Converged(ok func(round uint32) bool) (round uint32, found bool) {
+func (p *Progress) Converged(ok func(round uint64) bool) (round uint64, found bool) {
 	var fewest *trail
 	for _, t := range p.regions {
 		if len(t.settled) == 0 {
@@ -82,7 +82,7 @@ func (p *Progress) Converged(ok func(round uint32) bool) (round uint32, found bo
 	return 0, false
 }
 
-func (p *Progress) allSettled(round uint32) bool {
+func (p *Progress) allSettled(round uint64) bool {
 	for _, t := range p.regions {
 		if _, found := slices.BinarySearch(t.settled, round); !found {
 			return false

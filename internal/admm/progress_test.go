@@ -10,9 +10,9 @@ var (
 
 func TestConvergenceNeedsEveryRegionInTheSameRound(t *testing.T) {
 	p := NewProgress([]int{1, 2})
-	want := func(round uint32) {
+	want := func(round uint64) {
 		t.Helper()
-		if got, _ := p.Converged(func(round uint32) bool { return round != 7 }); got != round {
+		if got, _ := p.Converged(func(round uint64) bool { return round != 7 }); got != round {
 			t.Errorf("converged in round %d, want %d", got, round)
 		}
 	}
@@ -40,16 +40,16 @@ func TestNoRoundIsSpentWithoutNews(t *testing.T) {
 	p.Heard(1, 0, opening)
 	want(false, "before every region has opened")
 	p.Heard(2, 0, opening)
-	for round := uint32(1); round <= maxLead; round++ {
+	for round := uint64(1); round <= maxLead; round++ {
 		want(true, "while region 1 still moves")
-		p.Issued(round, map[int]uint32{1: round - 1, 2: 0})
+		p.Issued(round, map[int]uint64{1: round - 1, 2: 0})
 		want(false, "before any answer")
 		p.Heard(1, round, unsettled)
 	}
 	want(false, "far ahead of the straggler")
 	p.Heard(2, 0, opening)
 	want(true, "once the straggler has restarted")
-	p.Issued(20, map[int]uint32{1: maxLead, 2: 0})
+	p.Issued(20, map[int]uint64{1: maxLead, 2: 0})
 	p.Heard(1, 20, settled)
 	p.Heard(2, 19, settled)
 	want(false, "while the last answer may yet end the interval")

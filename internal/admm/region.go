@@ -22,7 +22,7 @@ type Region struct {
 
 // A state is what lies behind one report.
 type state struct {
-	round    uint32
+	round    uint64
 	steps    int // since the interval opened, along the reports that led here
 	supplies []supply
 	steepest float64 // see easeSlopes
@@ -88,7 +88,7 @@ func unitsOf(data *grid.Region, n *interior) (units []unit) {
 
 // Keep notes that a round of this interval was saved, so that the next interval
 // starts from it. A round that the region no longer holds is ignored.
-func (r *Region) Keep(round uint32) {
+func (r *Region) Keep(round uint64) {
 	s := r.state(round)
 	if s == nil || s.slice == nil {
 		return
@@ -105,7 +105,7 @@ func (r *Region) Keep(round uint32) {
 	}
 }
 
-func (r *Region) state(round uint32) *state {
+func (r *Region) state(round uint64) *state {
 	for _, s := range r.states {
 		if s.round == round {
 			return s

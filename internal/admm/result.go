@@ -147,7 +147,7 @@ func (b *Boundary) Constraints() []Constraint {
 // the stand-in that it would leave behind. It returns false unless the region
 // had settled and the round was Closing: a series of earlier results would
 // trace out its offers.
-func (r *Region) Result(round uint32) (*Result, *StandIn, bool) {
+func (r *Region) Result(round uint64) (*Result, *StandIn, bool) {
 	s := r.state(round)
 	if s == nil || !s.report.Settled() || !s.slice.Closing {
 		return nil, nil, false

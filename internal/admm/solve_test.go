@@ -73,7 +73,7 @@ func TestAwkwardGridsReachTheOptimumColdAndWarm(t *testing.T) {
 
 func TestWarmStartsSaveRoundsAndTheClosingHintCostsNone(t *testing.T) {
 	w, p := synthetic(t, 1000, 20, 6), newTestPool()
-	cold, warm := p.solve(t, w.Regions(1)).round, uint32(0)
+	cold, warm := p.solve(t, w.Regions(1)).round, uint64(0)
 	for n := 2; n <= 6; n++ {
 		iv := p.solve(t, w.Regions(n))
 		if warm += iv.round; iv.unhinted > 0 {
@@ -118,13 +118,13 @@ func TestOutagesBetweenIntervalsAreNoticed(t *testing.T) {
 
 func TestLateAndLostReportsCostTimeOnly(t *testing.T) {
 	w, random := synthetic(t, 500, 10, 3), rand.New(rand.NewPCG(1, 1))
-	cases := map[string]func(int, uint32) int{
-		"some late": func(int, uint32) int { return 6 * (random.IntN(20) / 19) },
-		"some lost": func(int, uint32) int { return lost * (random.IntN(40) / 39) },
+	cases := map[string]func(int, uint64) int{
+		"some late": func(int, uint64) int { return 6 * (random.IntN(20) / 19) },
+		"some lost": func(int, uint64) int { return lost * (random.IntN(40) / 39) },
 	}
 	for straggler := 1; straggler <= 10; straggler += 3 {
 		for _, ticks := range []int{6, 50} {
-			cases[fmt.Sprintf("region %d late by %d", straggler, ticks)] = func(region int, _ uint32) int {
+			cases[fmt.Sprintf("region %d late by %d", straggler, ticks)] = func(region int, _ uint64) int {
 				if region == straggler {
 					return ticks
 				}
@@ -198,7 +198,7 @@ func TestARegionRefusesUpdatesThatDoNotFitAndHidesEarlyResults(t *testing.T) {
 	p := newTestPool()
 	iv := p.solve(t, ring())
 	r, slice := p.regions[1], iv.updates[0].Slices[0]
-	for round := range uint32(2) {
+	for round := range uint64(2) {
 		if _, _, ok := p.regions[2].Result(round); ok { // it has no generator, so it is settled at once
 			t.Errorf("round %d has a result", round)
 		}

@@ -11,7 +11,7 @@ import (
 // region's report basedOn. It steps from the state behind that report, not from
 // the newest, and that is all it takes to cope with late and lost reports. The
 // caller must not modify slice afterwards.
-func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
+func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	from := r.state(basedOn)
 	if from == nil {
 		return nil, fmt.Errorf("the update is based on report %d, which this region does not hold", basedOn)

@@ -158,7 +158,7 @@ type Status struct {
 	Rejoined bool   // it has caught up since it started
 	Settled  uint64 // the newest interval whose outcome it holds
 	Open     uint64 // the interval that it is working on, or 0
-	Round    uint32 // the last round that it acted on
+	Round    uint64 // the last round that it acted on
 	// Notice has that outcome, and the region's part of the dispatch in force.
 	// It is nil before the first outcome, and must not be modified.
 	Notice *protocol.Notice

@@ -24,19 +24,19 @@ type interval struct {
 	report       *protocol.Report // the newest
 	reportDigest protocol.Hash
 	sent         []sentReport // those that an update may be based on
-	closing      uint32       // the newest round for which it showed a result
+	closing      uint64       // the newest round for which it showed a result
 
 	headers     protocol.Archive
 	deliveries  [pool.MaxReplicas + 1]*delivery // the newest that each replica signed
 	certificate *protocol.Certificate           // the newest
-	acted       uint32
+	acted       uint64
 
 	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see mayShow
 	showingSince time.Time
 
-	signed      map[uint32]protocol.Hash // by round
+	signed      map[uint64]protocol.Hash // by round
 	signedTerm  uint64
-	signedRound uint32
+	signedRound uint64
 	uncertified int // headers signed in signedTerm since the last certificate
 
 	attested  map[protocol.Hash]bool // dispatches whose final round is certified
@@ -47,7 +47,7 @@ type interval struct {
 
 type sentReport struct {
 	digest protocol.Hash
-	round  uint32
+	round  uint64
 }
 
 // open starts the next interval when it is due and its inputs are there.
@@ -71,7 +71,7 @@ func (a *Agent) open() {
 	a.close()
 	a.interval = &interval{
 		number: number, data: data, opened: opened,
-		signed: map[uint32]protocol.Hash{}, attested: map[protocol.Hash]bool{},
+		signed: map[uint64]protocol.Hash{}, attested: map[protocol.Hash]bool{},
 	}
 	if a.begin() {
 		a.event(protocol.Event{Kind: protocol.Opened})
@@ -116,7 +116,7 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	return a.optimiser.Open(a.interval.data)
 }
 
-func (a *Agent) sendReport(round uint32, answers protocol.Hash, values *admm.Report, result *protocol.Result) {
+func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Report, result *protocol.Result) {
 	it := a.interval
 	it.report = &protocol.Report{
 		Roster: it.roster.Hash, Interval: it.number, Region: a.self.ID, Life: it.life,

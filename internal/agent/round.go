@@ -116,7 +116,7 @@ func (a *Agent) mayShow(h *protocol.Header) bool {
 	return it.shown[h.Leader] <= protocol.MaxShownPerSecond
 }
 
-func after(h *protocol.Header, term uint64, round uint32) bool {
+func after(h *protocol.Header, term uint64, round uint64) bool {
 	return h.Term.Raft() > term || h.Term.Raft() == term && h.Round > round
 }
 
@@ -235,7 +235,7 @@ func (a *Agent) act() {
 		return // it is for an earlier life, which may have answered it already
 	}
 	it.acted = h.Round
-	maps.DeleteFunc(it.signed, func(round uint32, _ protocol.Hash) bool { return round <= it.acted }) // never signed again
+	maps.DeleteFunc(it.signed, func(round uint64, _ protocol.Hash) bool { return round <= it.acted }) // never signed again
 	values, err := a.optimiser.Step(h.Round, it.sent[base].round, &d.update.Slice)
 	if err != nil {
 		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
@@ -249,7 +249,7 @@ func (a *Agent) act() {
 }
 
 // result is what the region would publish if this round were the last, or nil.
-func (a *Agent) result(round uint32) *protocol.Result {
+func (a *Agent) result(round uint64) *protocol.Result {
 	if round < a.interval.roster.Settings.MinRounds {
 		return nil
 	}

@@ -15,8 +15,8 @@ type proofNote struct {
 	Offence       string     `json:"offence"`
 	Party         pool.Party `json:"party"`
 	Interval      uint64     `json:"interval"`
-	Round         uint32     `json:"round"`
-	DetectedRound uint32     `json:"detected_round"`
+	Round         uint64     `json:"round"`
+	DetectedRound uint64     `json:"detected_round"`
 	DetectedMs    int64      `json:"detected_ms"`
 }
 

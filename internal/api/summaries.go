@@ -21,7 +21,7 @@ type summary struct {
 	OpenedMs  int64          `json:"opened_ms,omitempty"`
 	Absent    []int          `json:"absent"`
 	Totals    *market.Totals `json:"totals,omitempty"`
-	Rounds    uint32         `json:"rounds"`
+	Rounds    uint64         `json:"rounds"`
 	ElapsedMs int64          `json:"elapsed_ms"`
 	Proofs    []proofNote    `json:"proofs"`
 }

@@ -55,7 +55,7 @@ type Loot struct {
 type Strike struct {
 	Party    pool.Party
 	Interval uint64
-	Round    uint32 // 0 if it was at the opening
+	Round    uint64 // 0 if it was at the opening
 }
 
 // An Attack plays one dishonest fault. It starts by itself when it sees the
@@ -140,7 +140,7 @@ func (a *Attack) Struck() (Strike, bool) {
 // count. It goes on hiding what it has done.
 func (a *Attack) Stop() { a.stopped = true }
 
-func (a *Attack) begin(culprit pool.Party, interval uint64, round uint32) {
+func (a *Attack) begin(culprit pool.Party, interval uint64, round uint64) {
 	if a.strike == nil {
 		a.strike = &Strike{culprit, interval, round}
 	}
@@ -157,7 +157,7 @@ func (a *Attack) lasts(interval uint64) bool {
 }
 
 // due reports whether a round lies between the fault's start and its end.
-func (a *Attack) due(interval uint64, round uint32, final bool) bool {
+func (a *Attack) due(interval uint64, round uint64, final bool) bool {
 	f := &a.fault
 	if interval == uint64(f.Interval) {
 		return !a.stopped && (final || f.Round != workload.Final && int(round) >= max(int(f.Round), 1))

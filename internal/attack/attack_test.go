@@ -45,7 +45,7 @@ func newRig(t *testing.T, f workload.Fault) *rig {
 	return r
 }
 
-func (r *rig) round(number uint32) *protocol.Round {
+func (r *rig) round(number uint64) *protocol.Round {
 	round := &protocol.Round{
 		Header: protocol.Header{Roster: r.pool.Current().Hash, Interval: 1, Round: number, Leader: leader.ID},
 		Inputs: make(protocol.Inputs, 4), Update: new(admm.Update),

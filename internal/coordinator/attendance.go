@@ -21,7 +21,7 @@ type attendance struct {
 
 // A mark is when a quorum of agents had first answered a round, or a later one.
 type mark struct {
-	round uint32
+	round uint64
 	at    time.Duration
 }
 
@@ -30,7 +30,7 @@ type presence struct {
 	keepingUp bool
 	// firstUse is the first certified round that was based on its opening
 	// report, while that is its newest. Until then it has nothing to answer.
-	firstUse uint32
+	firstUse uint64
 	silence  time.Duration
 
 	witnessedAbsent bool // silent for long enough that this replica, as witness, agrees
@@ -138,7 +138,7 @@ func (r *Replica) takeAttendance() {
 	if !it.open {
 		return
 	}
-	var answered []uint32
+	var answered []uint64
 	for _, s := range it.seats {
 		if rep := s.newest(); rep != nil {
 			answered = append(answered, rep.Round)
@@ -189,14 +189,14 @@ func (r *Replica) silence(s *seat, final *round) (silence time.Duration) {
 		}
 		silence = r.since(final.approvedAt)
 	}
-	var owed uint32
+	var owed uint64
 	switch rep := s.newest(); {
 	case it.proposal != nil || s.reopened():
 		return silence
 	case rep != nil:
 		owed = max(rep.Round+1, s.firstUse)
 	}
-	i, _ := slices.BinarySearchFunc(it.marks, owed, func(m mark, round uint32) int { return int(int64(m.round) - int64(round)) })
+	i, _ := slices.BinarySearchFunc(it.marks, owed, func(m mark, round uint64) int { return int(int64(m.round) - int64(round)) })
 	if i < len(it.marks) {
 		silence = max(silence, r.since(it.marks[i].at))
 	}

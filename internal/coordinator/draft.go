@@ -13,7 +13,7 @@ import (
 // closingRound returns the certified round of this number if it could become
 // the dispatch: it leaves out the right regions, and every other has answered
 // it with a result.
-func (r *Replica) closingRound(number uint32) *round {
+func (r *Replica) closingRound(number uint64) *round {
 	it := r.interval
 	if number < it.roster.Settings.MinRounds {
 		return nil

@@ -24,7 +24,7 @@ type interval struct {
 
 	rounds    []*round      // the newest few of each replica
 	certified *round        // the newest with a certificate
-	floor     uint32        // the newest round certified under any roster
+	floor     uint64        // the newest round certified under any roster
 	advanced  time.Duration // when it last got anywhere
 	stalls    int           // leaders deposed for getting nowhere
 	hurried   bool          // it has deposed one for being slow
@@ -45,7 +45,7 @@ type seat struct {
 	reports []*report // of its present life, oldest first
 	// lives counts how often it has opened the interval.
 	lives   int
-	byRound map[uint32]*report // the newest few of any life, to catch two for a round
+	byRound map[uint64]*report // the newest few of any life, to catch two for a round
 	opened  time.Time          // when it opened the interval, by this replica's clock
 
 	presence
@@ -112,7 +112,7 @@ func (r *Replica) restartInterval() {
 func (r *Replica) newInterval(number uint64) *interval {
 	it := &interval{number: number, roster: r.roster(), reports: map[protocol.Hash]*report{}}
 	for i := range it.roster.Agents {
-		s := &seat{region: it.roster.Region(i), position: i, byRound: map[uint32]*report{}}
+		s := &seat{region: it.roster.Region(i), position: i, byRound: map[uint64]*report{}}
 		s.keepingUp = true
 		if number <= r.link(s.region).suspended {
 			s.witnessedAbsent, s.absent, s.suspended = true, true, true

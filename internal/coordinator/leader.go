@@ -27,7 +27,7 @@ type leading struct {
 	obstacle string         // why it cannot go on, should it have to refuse
 
 	finalTries int
-	finalAfter uint32 // only a later round may become the dispatch
+	finalAfter uint64 // only a later round may become the dispatch
 	proposed   protocol.Hash
 	attempt    *attempt
 	asking     asking
@@ -211,7 +211,7 @@ func (r *Replica) issue(body *protocol.Round, p problem) {
 	rd.body, rd.checked, rd.cut = body, true, cutter(it.roster, body)
 	l.round, l.repeatAt, l.issued = rd, r.clock+protocol.Retry, l.issued+1
 	if !body.Header.Final {
-		basedOn := map[int]uint32{}
+		basedOn := map[int]uint64{}
 		for _, rep := range p.materials.Reports {
 			basedOn[rep.Region] = rep.Round
 		}

@@ -16,7 +16,7 @@ import (
 // asking is a leader's wait for the last few answers of one step.
 type asking struct {
 	want    protocol.Want
-	round   uint32
+	round   uint64
 	lacking int
 	askAt   time.Duration
 }

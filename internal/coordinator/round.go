@@ -38,7 +38,7 @@ func (it *interval) newestBy(leader int) (newest *round) {
 
 // highestRound is the newest round number that is known to be used. It leaves
 // out those far ahead, or a liar could use up all the numbers with one header.
-func (it *interval) highestRound() uint32 {
+func (it *interval) highestRound() uint64 {
 	highest := it.floor
 	for _, rd := range it.rounds {
 		if n := rd.header.Round; n > highest && n <= it.floor+protocol.MaxRoundJump/2 {

@@ -23,7 +23,7 @@ type Snapshot struct {
 	Interval uint64     `json:"interval"` // the oldest that is not settled
 	Phase    Phase      `json:"phase"`
 	Opened   time.Time  `json:"opened,omitzero"` // in the future while it is idle
-	Round    uint32     `json:"round"`           // the last certified
+	Round    uint64     `json:"round"`           // the last certified
 	Progress []Progress `json:"progress"`
 	// LastProgress is that of the interval just settled, if this replica saw it.
 	LastProgress []Progress `json:"last_progress"`
@@ -56,13 +56,13 @@ const (
 
 // Progress is how far from the optimum the reports behind one round were.
 type Progress struct {
-	Round      uint32  `json:"round"`
+	Round      uint64  `json:"round"`
 	MismatchMW float64 `json:"mismatch_mw"`
 	Price      float64 `json:"price"`
 	OverloadMW float64 `json:"overload_mw"`
 }
 
-func (it *interval) noteProgress(round uint32, p problem) {
+func (it *interval) noteProgress(round uint64, p problem) {
 	point, answered := Progress{Round: round}, false
 	for _, rep := range p.materials.Reports {
 		if res := rep.Values.Residuals; res != nil {

@@ -16,7 +16,7 @@ type Proof struct {
 	Offence  string     `json:"offence"`
 	Party    pool.Party `json:"party"`
 	Interval uint64     `json:"interval"`
-	Round    uint32     `json:"round"`
+	Round    uint64     `json:"round"`
 	Digest   pool.Hash  `json:"digest"`
 	Origin
 	Key      pool.Key `json:"key"` // the accused's, which is now barred
@@ -30,7 +30,7 @@ type Header struct {
 	Roster    pool.Hash      `json:"roster"`
 	Interval  uint64         `json:"interval"`
 	Term      protocol.Term  `json:"term,string"` // too long for some parsers' numbers
-	Round     uint32         `json:"round"`
+	Round     uint64         `json:"round"`
 	Leader    int            `json:"leader"`
 	Final     bool           `json:"final"`
 	Previous  pool.Hash      `json:"previous"`
@@ -44,7 +44,7 @@ type Header struct {
 type Report struct {
 	Interval  uint64         `json:"interval"`
 	Region    int            `json:"region"`
-	Round     uint32         `json:"round"`
+	Round     uint64         `json:"round"`
 	Life      uint64         `json:"life,string"`
 	Answers   pool.Hash      `json:"answers"`
 	BaseMW    []float64      `json:"base_mw"` // the first maxShown

@@ -78,7 +78,7 @@ func (s *stage) hit(f *fault) (processes []*process) {
 }
 
 // begin puts a fault in force. Round 0 is the opening.
-func (s *stage) begin(f *fault, targets []pool.Party, round uint32) {
+func (s *stage) begin(f *fault, targets []pool.Party, round uint64) {
 	f.state, f.targets, f.began = active, targets, time.Now()
 	s.record.write("fault", fields{"what": "started", "number": f.number, "fault": f.Fault, "targets": targets, "interval": s.interval, "round": round})
 	switch f.Kind {

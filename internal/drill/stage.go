@@ -80,7 +80,7 @@ const sightsKept = 64
 
 // reach notes that a round has begun, and starts the faults that were waiting
 // for it or for an earlier one. Attackers watch for their own rounds.
-func (s *stage) reach(interval int, round uint32, final bool, leader int) {
+func (s *stage) reach(interval int, round uint64, final bool, leader int) {
 	pending := false
 	for _, f := range s.faults {
 		if f.state != waiting || f.attack != nil || f.Interval > s.interval {

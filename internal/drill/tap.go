@@ -12,7 +12,7 @@ import (
 // A sight is what the drill has seen on the links of one interval.
 type sight struct {
 	rounds map[protocol.Slot]bool
-	newest uint32
+	newest uint64
 	term   uint64 // the newest Raft term in a header
 	proofs map[pool.Party]detection
 	// resumed is when the first round after a proof began, under another leader.
@@ -21,7 +21,7 @@ type sight struct {
 
 // A detection is when an honest party first sent out a proof against another.
 type detection struct {
-	round uint32 // the newest begun
+	round uint64 // the newest begun
 	at    time.Time
 }
 

@@ -34,7 +34,7 @@ type Dispatch struct {
 	Latest  *Outcome `json:"latest"`   // nil if it knows of no outcome
 
 	Open        uint64      `json:"open_interval,omitempty"` // the one that it is working on
-	Round       uint32      `json:"round,omitempty"`
+	Round       uint64      `json:"round,omitempty"`
 	Inputs      InputStatus `json:"inputs"`
 	DiskProblem string      `json:"disk_problem,omitempty"`
 }

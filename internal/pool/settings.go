@@ -31,7 +31,7 @@ type Settings struct {
 	// says, fewer than a third may be.
 	MaxAbsent int `json:"max_absent"`
 	// MinRounds keeps the optimisation going after it has converged.
-	MinRounds uint32 `json:"min_rounds,omitempty"`
+	MinRounds uint64 `json:"min_rounds,omitempty"`
 }
 
 // OnDemand reports whether intervals open on their inputs, not on the clock.

@@ -53,7 +53,7 @@ type Standing struct {
 	Interval uint64 // the interval that it has open, or 0
 	AgeMs    int64  // since it opened that interval
 	Report   Hash   // its newest report
-	Acted    uint32 // the newest round that it has answered
+	Acted    uint64 // the newest round that it has answered
 
 	Certificate *Certificate // the newest that it holds for that interval
 }

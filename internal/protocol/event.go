@@ -7,7 +7,7 @@ import "tieline.dev/tieline/internal/pool"
 type Event struct {
 	Kind     EventKind  `json:"event"`
 	Interval uint64     `json:"interval,omitempty"`
-	Round    uint32     `json:"round,omitempty"`
+	Round    uint64     `json:"round,omitempty"`
 	Party    pool.Party `json:"party,omitzero"`  // whom it concerns, if not the reporter
 	Digest   Hash       `json:"digest,omitzero"` // of the header, dispatch, refusal or proof
 	Detail   string     `json:"detail,omitempty"`

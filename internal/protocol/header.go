@@ -15,7 +15,7 @@ type Header struct {
 	Roster   Hash // the pool, and its version in force
 	Interval uint64
 	Term     Term
-	Round    uint32 // from 1, rising through the interval whoever leads
+	Round    uint64 // from 1, rising through the interval whoever leads
 	Leader   int
 	Final    bool // the round carries the dispatch
 
@@ -68,7 +68,7 @@ type Slot struct {
 	Roster   Hash
 	Interval uint64
 	Term     Term
-	Round    uint32
+	Round    uint64
 	Leader   int
 }
 

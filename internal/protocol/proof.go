@@ -84,7 +84,7 @@ func (p *Proof) Accused() pool.Party {
 }
 
 // When says under which roster, and in which interval and round, the party lied.
-func (p *Proof) When() (roster Hash, interval uint64, round uint32) {
+func (p *Proof) When() (roster Hash, interval uint64, round uint64) {
 	if p.Offence == DoubleReport {
 		return p.Reports[0].Roster, p.Reports[0].Interval, p.Reports[0].Round
 	}

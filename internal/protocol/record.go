@@ -12,14 +12,14 @@ type Record struct {
 	Incidents []Incident
 
 	// The notes are not signed, and replicas may differ on them.
-	Rounds    uint32
+	Rounds    uint64
 	ElapsedMs int64 // from the opening until this replica settled it
 }
 
 // An Incident is a proof, and when a replica came to hold it.
 type Incident struct {
 	Proof         *Proof
-	DetectedRound uint32 // the newest round that the replica had seen begin
+	DetectedRound uint64 // the newest round that the replica had seen begin
 	DetectedMs    int64  // Unix time
 }
 

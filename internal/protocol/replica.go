@@ -63,7 +63,7 @@ type Need struct {
 type Lack struct {
 	Interval uint64
 	Want     Want
-	Round    uint32 // that the reports or approvals must answer
+	Round    uint64 // that the reports or approvals must answer
 	Regions  []int  // sorted
 }
 

@@ -21,7 +21,7 @@ type Report struct {
 	Interval uint64
 	Region   int
 	Life     uint64 // rises with the agent's clock, and ends in random bits
-	Round    uint32
+	Round    uint64
 	Answers  Hash // the round's header; random in an opening report
 
 	Equivalent Hash // the region's network, which is sent apart

@@ -103,7 +103,7 @@ var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
 			case 0:
 				rep.Life += sent
 			case 1:
-				rep.Life, rep.Round = rep.Life+sent, rep.Round+uint32(sent%100)
+				rep.Life, rep.Round = rep.Life+sent, rep.Round+uint64(sent%100)
 			default:
 				rep.Interval += sent
 			}

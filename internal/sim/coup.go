@@ -87,7 +87,7 @@ func (j *junta) receive(position int, m protocol.Message) {
 	}
 }
 
-func (j *junta) number() uint32 {
+func (j *junta) number() uint64 {
 	if j.round == nil {
 		return 0
 	}

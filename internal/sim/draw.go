@@ -101,7 +101,7 @@ func (d *drawer) attack(mixed bool) Fault {
 		return Fault{At: Moment{Interval: interval - 1}, Whom: Leader, What: Drill(kind, interval, workload.Round(round), victims...)}
 	}
 	leader := func(harms ...Harm) Fault {
-		return Fault{At: Moment{Interval: interval, Message: "Round", Round: uint32(round)}, Whom: Sender, What: pick(d.Rand, harms...)}
+		return Fault{At: Moment{Interval: interval, Message: "Round", Round: uint64(round)}, Whom: Sender, What: pick(d.Rand, harms...)}
 	}
 	other := func(whom Target, harms ...Harm) Fault {
 		return Fault{At: Moment{Interval: interval}, Whom: whom, What: pick(d.Rand, harms...)}
@@ -141,7 +141,7 @@ func (d *drawer) moment() Moment {
 		return m
 	}
 	return Moment{
-		Interval: 1 + d.Uint64N(d.Intervals), Round: d.Uint32N(8), Skip: pick(d.Rand, 0, 0, 0, 1, 2, d.IntN(8)),
+		Interval: 1 + d.Uint64N(d.Intervals), Round: d.Uint64N(8), Skip: pick(d.Rand, 0, 0, 0, 1, 2, d.IntN(8)),
 		Message: pick(d.Rand, "", "Report", "Update", "Update", "Share", "Countersignature", "Certificate", "Final", "Raft",
 			"SealRequest", "SealRequest", "SealShare", "SealShare", "Outcome", "Outcome", "Notice", "Pledge", "Answer"),
 		Delay: pick(d.Rand, 0, 0, d.span(time.Millisecond, 200*time.Millisecond)),

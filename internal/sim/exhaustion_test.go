@@ -20,7 +20,7 @@ func TestReplicaCannotMakeAnAgentFloodTheOthers(t *testing.T) {
 	const decoysEach = 100
 	victim, liar := pool.Agent(1), pool.Replica(3)
 	reflector := treachery("reflected headers", pool.ReplicaRole, func(t traitor) plot {
-		number := uint32(protocol.MaxRounds)
+		number := uint64(protocol.MaxRounds)
 		return func(p packet) []packet {
 			packets := []packet{p}
 			if round, ok := p.Message.(*protocol.Round); ok && p.To == t.party {

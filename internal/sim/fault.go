@@ -26,7 +26,7 @@ type Fault struct {
 type Moment struct {
 	Interval uint64
 	Message  string        // as protocol.Name has it; empty for any
-	Round    uint32        // the earliest, of a message with a header that is not final
+	Round    uint64        // the earliest, of a message with a header that is not final
 	Age      time.Duration // the least that the interval must have
 	Skip     int           // lets so many such steps pass
 	Delay    time.Duration

@@ -163,7 +163,7 @@ func disguised(name string, move func(h *protocol.Header, by int)) Harm {
 
 // The leaders that forge a round.
 var (
-	OtherRounds = disguised("another round for each victim", func(h *protocol.Header, by int) { h.Round += uint32(by) })
+	OtherRounds = disguised("another round for each victim", func(h *protocol.Header, by int) { h.Round += uint64(by) })
 	OtherSalts  = disguised("another salt for each victim", func(h *protocol.Header, by int) { h.Term ^= protocol.Term(by) })
 	OtherTerms  = disguised("another term for each victim", func(h *protocol.Header, by int) {
 		h.Term = protocol.NewTerm(h.Term.Raft()+uint64(by), 0)

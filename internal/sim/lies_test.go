@@ -20,7 +20,7 @@ func punctual(faults ...Fault) Scenario {
 }
 
 // byLeader makes the leader a traitor as it sends out a round of interval 2.
-func byLeader(round uint32, what Harm) Fault {
+func byLeader(round uint64, what Harm) Fault {
 	return Fault{At: Moment{Interval: 2, Message: "Round", Round: round}, Whom: Sender, What: what}
 }
 
@@ -62,7 +62,7 @@ func TestDishonestLeader(t *testing.T) {
 		{OtherRounds, false}, {OtherSalts, false}, {OtherTerms, false}, {OneRoot, false}, {AlteredReport, false},
 		{Collusion, true}, {DroppedReports, false}, {SplitLog, false}, {FalseOutcome, false}, {TwoFaced, false},
 	} {
-		for _, round := range []uint32{2, finalRound} {
+		for _, round := range []uint64{2, finalRound} {
 			t.Run(fmt.Sprintf("%s in round %d", c.harm.name, round), func(t *testing.T) {
 				t.Parallel()
 				r := play(t, punctual(byLeader(round, c.harm)), allSaved)

@@ -210,7 +210,7 @@ var FalseLog = treachery("false Raft log", pool.ReplicaRole, func(t traitor) plo
 // rounds far ahead, so that the true round looks stale.
 var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 	victim := pick(t.w.rng, t.w.agents...).party
-	ahead := uint32(protocol.MaxRounds)
+	ahead := uint64(protocol.MaxRounds)
 	return func(p packet) []packet {
 		rounds := overheard[*protocol.Round](t.w)
 		if p.To != victim || len(rounds) == 0 || rounds[len(rounds)-1].Header.Leader != t.party.ID {

@@ -81,7 +81,7 @@ type session struct {
 	solver   *admm.Solver
 	progress *admm.Progress
 	inputs   []admm.Input
-	round    uint32
+	round    uint64
 	closing  bool // the newest update says that its round may be the last
 	results  []*admm.Result
 }
@@ -138,7 +138,7 @@ func (s *session) playRound() error {
 	if s.Alter != nil {
 		s.Alter(int(s.round), s.inputs, update)
 	}
-	basedOn := make(map[int]uint32, len(s.inputs))
+	basedOn := make(map[int]uint64, len(s.inputs))
 	for _, in := range s.inputs {
 		basedOn[in.Region] = s.round - 1
 	}
@@ -168,13 +168,13 @@ func (s *session) step(i int, slice *admm.Slice) error {
 }
 
 // mayEndWith accepts only a closing round, since regions show results for no other.
-func (s *session) mayEndWith(round uint32) bool {
+func (s *session) mayEndWith(round uint64) bool {
 	return round == s.round && s.closing && int(round) >= s.MinRounds
 }
 
 // finish has each region check its own part of the optimality conditions
 // against its neighbours' boundaries, as it would before signing.
-func (s *session) finish(final uint32) error {
+func (s *session) finish(final uint64) error {
 	own, shown := make([]*admm.Result, len(s.data)), make([]*admm.Result, len(s.data))
 	err := s.eachRegion(func(i int) (err error) {
 		var ok bool

@@ -19,8 +19,8 @@ func sent[T any, P wire.Pointer[T]](t *testing.T, v P) P {
 }
 
 // play runs one interval, in which the first region's answers are lag rounds late.
-func play(t *testing.T, regions []*Region, data []*grid.Region, lag uint32) (gridtest.Dispatch, error) {
-	in, used, ids := make([]Input, len(data)), make([]uint32, len(data)), make([]int, len(data))
+func play(t *testing.T, regions []*Region, data []*grid.Region, lag uint64) (gridtest.Dispatch, error) {
+	in, used, ids := make([]Input, len(data)), make([]uint64, len(data)), make([]int, len(data))
 	reports := make([][]*Report, len(data)) // by region and round
 	for i, d := range data {
 		e, report, err := regions[i].Open(d)
@@ -30,7 +30,7 @@ func play(t *testing.T, regions []*Region, data []*grid.Region, lag uint32) (gri
 		ids[i], in[i], reports[i] = d.ID, Input{Region: d.ID, Equivalent: sent(t, e), Report: sent(t, report)}, []*Report{report}
 	}
 	solver, progress := NewSolver(), NewProgress(ids)
-	for round := uint32(1); round < 200; round++ {
+	for round := uint64(1); round < 200; round++ {
 		u, err := solver.Solve(in)
 		if err != nil {
 			return gridtest.Dispatch{}, err
@@ -53,7 +53,7 @@ func play(t *testing.T, regions []*Region, data []*grid.Region, lag uint32) (gri
 	return gridtest.Dispatch{}, errors.New("out of rounds")
 }
 
-func dispatch(t *testing.T, regions []*Region, round uint32) gridtest.Dispatch {
+func dispatch(t *testing.T, regions []*Region, round uint64) gridtest.Dispatch {
 	d := gridtest.NewDispatch()
 	for _, r := range regions {
 		result, _, ok := r.Result(round)
@@ -86,7 +86,7 @@ func TestAwkwardGridsEndAtTheOptimumColdWarmAndLate(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			data, regions := gridtest.Random(seed, 60, 5).Regions(), newRegions(5)
-			for _, lag := range []uint32{0, 0, 3} {
+			for _, lag := range []uint64{0, 0, 3} {
 				d, err := play(t, regions, data, lag)
 				if err == nil {
 					err = gridtest.CheckOptimal(data, d)

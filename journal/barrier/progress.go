@@ -10,19 +10,19 @@ import (
 // product does, and applies the part of the stopping rule that needs sums.
 type Progress struct {
 	regions map[int]*trail
-	issued  uint32
-	checks  map[uint32]map[int]*Check // by round and region
+	issued  uint64
+	checks  map[uint64]map[int]*Check // by round and region
 }
 
 type trail struct {
-	newest uint32
+	newest uint64
 	report *Report
 	fresh  bool // no update has used that report yet
 }
 
 // NewProgress starts to follow the given regions.
 func NewProgress(regions []int) *Progress {
-	p := &Progress{regions: map[int]*trail{}, checks: map[uint32]map[int]*Check{}}
+	p := &Progress{regions: map[int]*trail{}, checks: map[uint64]map[int]*Check{}}
 	for _, region := range regions {
 		p.regions[region] = &trail{}
 	}
@@ -30,16 +30,16 @@ func NewProgress(regions []int) *Progress {
 }
 
 // Issued notes that an update went out, and which report of each region it used.
-func (p *Progress) Issued(round uint32, basedOn map[int]uint32) {
+func (p *Progress) Issued(round uint64, basedOn map[int]uint64) {
 	p.issued = max(p.issued, round)
 	for region, t := range p.regions {
 		t.fresh = t.fresh && basedOn[region] != t.newest
 	}
-	maps.DeleteFunc(p.checks, func(old uint32, _ map[int]*Check) bool { return old+keptRounds < round })
+	maps.DeleteFunc(p.checks, func(old uint64, _ map[int]*Check) bool { return old+keptRounds < round })
 }
 
 // Heard notes a region's answer to a round, in any order.
-func (p *Progress) Heard(region int, round uint32, r *Report) {
+func (p *Progress) Heard(region int, round uint64, r *Report) {
 	t := p.regions[region]
 	if t == nil {
 		return
@@ -56,7 +56,7 @@ func (p *Progress) Heard(region int, round uint32, r *Report) {
 }
 
 // Converged returns the newest round that ok accepts and that meets the rule.
-func (p *Progress) Converged(ok func(round uint32) bool) (round uint32, found bool) {
+func (p *Progress) Converged(ok func(round uint64) bool) (round uint64, found bool) {
 	for _, round := range slices.Backward(slices.Sorted(maps.Keys(p.checks))) {
 		if len(p.checks[round]) == len(p.regions) && optimal(p.checks[round]) && (ok == nil || ok(round)) {
 			return round, true

@@ -12,7 +12,7 @@ import (
 // A Region is one operator's side of the optimisation.
 type Region struct {
 	model  *model
-	states map[uint32]*state // by round
+	states map[uint64]*state // by round
 	newest *state
 	kept   *memory
 }
@@ -38,12 +38,12 @@ func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
 	} else {
 		r.newest, report.Mu = r.model.warm(r.kept), warmMu
 	}
-	r.states = map[uint32]*state{0: r.newest}
+	r.states = map[uint64]*state{0: r.newest}
 	return r.model.equivalent, r.model.publish(r.newest, report), nil
 }
 
 // Step answers an update, from the state behind the report that it used.
-func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
+func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	m, from := r.model, r.states[basedOn]
 	if from == nil || len(slice.Prices) != len(m.buses)-m.count || len(slice.Angles) != len(slice.Prices) {
 		return nil, fmt.Errorf("the update does not fit report %d, or this region does not hold it", basedOn)
@@ -55,7 +55,7 @@ func (r *Region) Step(round, basedOn uint32, slice *Slice) (*Report, error) {
 	if from != r.newest && report.Residuals.OverloadMW > settledStaleMW {
 		report.Check = nil
 	}
-	maps.DeleteFunc(r.states, func(old uint32, _ *state) bool { return old != basedOn && old+keptRounds < round })
+	maps.DeleteFunc(r.states, func(old uint64, _ *state) bool { return old != basedOn && old+keptRounds < round })
 	r.states[round], r.newest = s, s
 	return m.publish(s, report), nil
 }
@@ -124,7 +124,7 @@ func (m *model) outputs(s *state) []float64 {
 func (r *Report) Settled() bool { return r.Check != nil }
 
 // Keep notes that a round was saved, so that the next interval starts from it.
-func (r *Region) Keep(round uint32) {
+func (r *Region) Keep(round uint64) {
 	if s := r.states[round]; s != nil {
 		r.kept = r.model.remember(s)
 	}
@@ -152,7 +152,7 @@ func (m *model) remember(s *state) *memory {
 }
 
 // Result returns what the region would publish, if it settled in that round.
-func (r *Region) Result(round uint32) (*Result, *StandIn, bool) {
+func (r *Region) Result(round uint64) (*Result, *StandIn, bool) {
 	s := r.states[round]
 	if s == nil || !s.report.Settled() {
 		return nil, nil, false

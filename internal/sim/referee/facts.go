@@ -33,7 +33,7 @@ type facts struct {
 
 	headers  map[hash]*protocol.Header // that their leaders really signed
 	attested table[hash, pool.Party]   // by header: its leader, witnesses and agents
-	rounds   table[uint64, uint32]     // by interval, as sent to agents
+	rounds   table[uint64, uint64]     // by interval, as sent to agents
 
 	named map[pool.Party]bool // by an honest party, with proof
 
@@ -50,7 +50,7 @@ type facts struct {
 
 func newFacts(cfg Config) *facts {
 	return &facts{
-		Config: cfg, headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint32]{},
+		Config: cfg, headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint64]{},
 		named: map[pool.Party]bool{}, heads: map[hash]*protocol.Head{}, parts: map[hash][]protocol.Part{},
 		sealers: table[hash, pool.Party]{}, receipts: table[hash, pool.Party]{}, pledgers: table[hash, pool.Party]{},
 		history: map[uint64]*protocol.Outcome{}, held: ledgers{},

@@ -11,7 +11,7 @@ import (
 // A place is a round number in an interval.
 type place struct {
 	interval uint64
-	round    uint32
+	round    uint64
 }
 
 func (p place) before(q place) bool {

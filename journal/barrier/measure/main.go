@@ -35,7 +35,7 @@ type pool struct {
 
 type answer struct {
 	input  int
-	round  uint32
+	round  uint64
 	report *admm.Report
 }
 
@@ -57,14 +57,14 @@ func main() {
 
 // interval returns how many rounds' time it took, waits for a straggler included.
 func (p *pool) interval(data []*grid.Region) int {
-	inputs, ids, basedOn := make([]admm.Input, len(data)), make([]int, len(data)), map[int]uint32{}
+	inputs, ids, basedOn := make([]admm.Input, len(data)), make([]int, len(data)), map[int]uint64{}
 	due := map[int][]answer{}
 	for i, d := range data {
 		e, report, err := p.regions[i].Open(d)
 		ids[i], inputs[i] = d.ID, admm.Input{Region: d.ID, Equivalent: must(e, err)}
 		due[0] = append(due[0], answer{i, 0, report})
 	}
-	progress, round := admm.NewProgress(ids), uint32(0)
+	progress, round := admm.NewProgress(ids), uint64(0)
 	for tick := range maxTicks {
 		for _, a := range due[tick] {
 			inputs[a.input].Report, basedOn[ids[a.input]] = a.report, a.round
@@ -91,7 +91,7 @@ func (p *pool) interval(data []*grid.Region) int {
 }
 
 // finish has each region show its result and stand-in, and check its own part.
-func (p *pool) finish(round uint32, data []*grid.Region) {
+func (p *pool) finish(round uint64, data []*grid.Region) {
 	results, boundaries, size := make([]*admm.Result, len(data)), map[int]*admm.Boundary{}, 0
 	for i, r := range p.regions {
 		result, standIn, _ := r.Result(round)
@@ -107,11 +107,11 @@ func (p *pool) finish(round uint32, data []*grid.Region) {
 	})
 }
 
-func (p *pool) allHaveResults(round uint32) bool {
+func (p *pool) allHaveResults(round uint64) bool {
 	return !slices.ContainsFunc(p.regions, func(r *admm.Region) bool { _, _, ok := r.Result(round); return !ok })
 }
 
-func (p *pool) round(round uint32, inputs []admm.Input, basedOn map[int]uint32) (answers []answer) {
+func (p *pool) round(round uint64, inputs []admm.Input, basedOn map[int]uint64) (answers []answer) {
 	var update *admm.Update
 	timed(&p.solveMs, func() { update = must(p.leader.Solve(inputs)) })
 	timed(&p.checkMs, func() { p.witness.Check(inputs, update) })
