@@ -57,7 +57,7 @@ def number(party):
 
 
 def encode_settings(s):
-    return uint(*(s.get(k, 0) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds")))
+    return uint(*(s.get(k, 0) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")))
 
 
 def encode_member(m):
@@ -77,7 +77,8 @@ class Roster:
         self.version, self.settings, self.members = version, settings, members
         self.regions = sorted(number(p) for p in members if p.startswith("agent"))
         self.replicas = [p for p in members if p.startswith("replica")]
-        self.quorum, self.majority = 2 * len(self.regions) // 3 + 1, len(self.replicas) // 2 + 1
+        self.two_thirds, self.majority = 2 * len(self.regions) // 3 + 1, len(self.replicas) // 2 + 1
+        self.quorum = settings.get("quorum") or self.two_thirds
 
     def keys(self, kind, regions):
         return tuple(self.members[f"agent-{r}"]["keys"][kind] for r in regions)
@@ -104,7 +105,7 @@ class Pool:
             name = digest("amendment", uint(a["version"]), raw(name), sized(a["reason"].encode()), listed(a.get("enrol", []), encode_member),
                           listed(a.get("remove", [])), b"\1" + encode_settings(a["settings"]) if "settings" in a else b"\0")
             consents = {c["region"] for c in a["consents"] if now.signed(f"agent-{c['region']}", name, c["signature"])}
-            need(len(consents) >= now.quorum, "an amendment lacks a quorum's consent")
+            need(len(consents) >= now.two_thirds, "an amendment lacks the consent of over two thirds")
             kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}
             now = self.rosters[name] = Roster(a["version"], a.get("settings", now.settings), kept | {m["party"]: m for m in a.get("enrol", [])})
 

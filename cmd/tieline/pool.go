@@ -37,17 +37,19 @@ docs/deployment.md goes through every step.`,
 
 // settingsFlags are the flags for a pool's settings.
 type settingsFlags struct {
-	flags            *pflag.FlagSet
-	period, deadline time.Duration
-	start            string
-	maxAbsent        int
+	flags                      *pflag.FlagSet
+	period, deadline, patience time.Duration
+	start                      string
+	maxAbsent, quorum          int
 }
 
 // addChangeable adds the flags for the settings that an amendment may change.
 func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	s.flags = f
 	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or the period if shorter)")
-	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: any number below a third)")
+	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: all that the quorum can spare)")
+	f.IntVar(&s.quorum, "quorum", 0, "how many agents must sign each round: over half of them, or 0 for just over two thirds (a new pool: 0)")
+	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for 5s or a third of the deadline if shorter (a new pool: 0)")
 }
 
 func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
@@ -64,6 +66,12 @@ func (s *settingsFlags) over(base pool.Settings) pool.Settings {
 	if s.flags.Changed("max-absent") {
 		base.MaxAbsent = s.maxAbsent
 	}
+	if s.flags.Changed("quorum") {
+		base.Quorum = s.quorum
+	}
+	if s.flags.Changed("patience") {
+		base.PatienceMs = s.patience.Milliseconds()
+	}
 	return base
 }
 
@@ -74,8 +82,8 @@ func (s *settingsFlags) founding(start time.Time) (settings pool.Settings, err e
 			return settings, errors.New("write --start as a date and time with its zone, such as 2030-01-01T00:00:00Z")
 		}
 	}
-	if start.UnixMilli() < 0 || s.period < 0 || s.deadline < 0 || s.maxAbsent < 0 {
-		return settings, errors.New("--period, --deadline and --max-absent must not be negative, nor --start before 1970")
+	if start.UnixMilli() < 0 || s.period < 0 || s.deadline < 0 || s.maxAbsent < 0 || s.quorum < 0 || s.patience < 0 {
+		return settings, errors.New("--period, --deadline, --max-absent, --quorum and --patience must not be negative, nor --start before 1970")
 	}
 	deadline := time.Minute
 	if s.period > 0 {

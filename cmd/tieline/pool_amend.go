@@ -56,7 +56,7 @@ the place of its old one: that rotates a key, readmits a party or replaces a rep
 			}
 			facts := report.amendment(p, a, next)
 			if len(facts.Changes) == 0 {
-				return errors.New("this would change nothing: give a new --enrol, or --remove, --deadline or --max-absent")
+				return errors.New("this would change nothing: give a new --enrol, or --remove, --deadline, --max-absent, --quorum or --patience")
 			}
 			if err := folder.WriteAmendment(out, a); err != nil {
 				return err
@@ -213,7 +213,7 @@ func collectConsents(poolPath, path string, consents []string) (*pool.Pool, *poo
 	if err := folder.Collect(p.Current(), a, consents); err != nil {
 		return nil, nil, err
 	}
-	if needs := p.Current().Quorum(); len(a.Consents) < needs {
+	if needs := p.Current().ConsentsNeeded(); len(a.Consents) < needs {
 		return nil, nil, fmt.Errorf("it has %s and needs %d: collect more", plural(len(a.Consents), "consent", "consents"), needs)
 	}
 	p, err = p.Amend(a)

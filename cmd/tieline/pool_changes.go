@@ -19,13 +19,13 @@ type amendmentFacts struct {
 // reading a's fields, so nothing that takes effect can go unmentioned.
 func (r *poolReport) amendment(p *pool.Pool, a *pool.Amendment, next *pool.Roster) amendmentFacts {
 	now := p.Current()
-	facts := amendmentFacts{a.Digest(), a.Version, a.Reason, rosterChanges(now, next), now.Quorum()}
+	facts := amendmentFacts{a.Digest(), a.Version, a.Reason, rosterChanges(now, next), now.ConsentsNeeded()}
 	r.say("Amendment %s makes version %d of pool %q.\nIts author's reason: %q", facts.Amendment.Short(), a.Version, p.Founding.Name, a.Reason)
 	for _, change := range facts.Changes {
 		r.say("  - %s", change)
 	}
 	r.looseTies(next)
-	r.say("It needs the consent of %d of the %s.", now.Quorum(), plural(len(now.Agents), "operator", "operators"))
+	r.say("It needs the consent of %d of the %s.", now.ConsentsNeeded(), plural(len(now.Agents), "operator", "operators"))
 	if len(a.Enrol) > 0 {
 		r.say("Anyone can make a key in another's name: check each new one with its owner.")
 	}

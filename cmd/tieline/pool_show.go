@@ -94,8 +94,8 @@ func (r *poolReport) pool(p *pool.Pool) {
 }
 
 func rulesOf(r *pool.Roster) string {
-	rules := fmt.Sprintf("a deadline of %s, at most %s absent, %d to consent to a change",
-		r.Settings.Deadline(), plural(r.MaxAbsent(), "region", "regions"), r.Quorum())
+	rules := fmt.Sprintf("a deadline of %s, a quorum of %d, at most %s absent after %s of silence, %d to consent to a change",
+		r.Settings.Deadline(), r.Quorum(), plural(r.MaxAbsent(), "region", "regions"), r.Settings.Patience().Round(time.Millisecond), r.ConsentsNeeded())
 	if r.Settings.MinRounds > 0 {
 		rules += fmt.Sprintf(", at least %d rounds", r.Settings.MinRounds)
 	}

@@ -96,7 +96,7 @@ def seal_key(keys):
 KEY_BYTES = {"message": 32, "link": 32, "link_proof": 64, "round": 96, "round_proof": 48, "seal": 32, "seal_proof": 64}
 
 def settings(s):
-    return b"".join(uint(s.get(k, 0)) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds"))
+    return b"".join(uint(s.get(k, 0)) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms"))
 
 def tie(t):
     return b"".join(uint(t[k]) for k in ("branch", "from", "to", "neighbour")) + real(t["mw_per_rad"]) + real(t.get("shift_mw", 0))
@@ -115,7 +115,8 @@ def role(roster, name):
     """The members of one role, by number, in rising order."""
     return dict(sorted((int(party.split("-")[1]), m) for party, m in roster["members"].items() if party.startswith(name)))
 
-def quorum(roster): return 2 * len(role(roster, "agent")) // 3 + 1
+def two_thirds(roster): return 2 * len(role(roster, "agent")) // 3 + 1
+def quorum(roster): return roster["settings"].get("quorum") or two_thirds(roster)
 
 def rosters(pool, fingerprint):
     """Every version of the roster, by its hash."""
@@ -131,7 +132,7 @@ def rosters(pool, fingerprint):
         agents = role(now, "agent")
         consents = {c["region"] for c in a["consents"]
                     if signed(raw(agents[c["region"]]["keys"]["message"]), raw(name), raw(c["signature"]))}
-        need(len(consents) >= quorum(now), "an amendment lacks consent")
+        need(len(consents) >= two_thirds(now), "an amendment lacks consent")
         members = {p: m for p, m in now["members"].items() if p not in [f"agent-{r}" for r in a.get("remove", [])]}
         members.update({m["party"]: m for m in a.get("enrol", [])})
         now = found[name] = {"version": a["version"], "settings": a.get("settings", now["settings"]), "members": members}

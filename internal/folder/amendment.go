@@ -39,9 +39,10 @@ func WriteAmendment(path string, a *pool.Amendment) error { return writeJSON(pat
 // Write writes the consent for others to collect.
 func (c *Consent) Write(path string) error { return writeJSON(path, c, public) }
 
-// Consent signs an amendment to the pool's newest roster. Two quorums share an
-// honest agent, so the roster cannot fork as long as such an agent signs one
-// amendment for each version: it writes down which before the signature leaves.
+// Consent signs an amendment to the pool's newest roster. Any two sets of over
+// two thirds share an honest agent, so the roster cannot fork as long as such an
+// agent signs one amendment for each version: it writes down which before the
+// signature leaves.
 func (p *Party) Consent(pl *pool.Pool, a *pool.Amendment) (*Consent, error) {
 	self := p.Config.Party
 	if self.IsReplica() {

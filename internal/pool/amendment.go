@@ -9,8 +9,9 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// An Amendment makes the next version of the roster. It needs the consent of a
-// quorum of the agents and nothing else, so it works while the pool is stopped.
+// An Amendment makes the next version of the roster. It needs the consent of
+// over two thirds of the agents and nothing else, so it works while the pool is
+// stopped.
 type Amendment struct {
 	Version  int       `json:"version"`
 	Parent   Hash      `json:"parent"` // the roster that it amends
@@ -145,8 +146,8 @@ func (a *Amendment) checkConsents(r *Roster) error {
 	if err := a.checkParent(r); err != nil {
 		return err
 	}
-	if len(a.Consents) < r.Quorum() {
-		return fmt.Errorf("it has the consent of %d agents and needs %d", len(a.Consents), r.Quorum())
+	if len(a.Consents) < r.ConsentsNeeded() {
+		return fmt.Errorf("it has the consent of %d agents and needs %d", len(a.Consents), r.ConsentsNeeded())
 	}
 	digest := a.Digest()
 	for i, c := range a.Consents {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,7 +65,7 @@ func newRoster(version int, hash Hash, settings Settings, members []*Member) (*R
 		}
 		return bls.NewGroup(keys)
 	})
-	return r, errors.Join(settings.check(), r.checkTies())
+	return r, errors.Join(settings.check(len(r.Agents)), r.checkTies())
 }
 
 // checkTies sees that both ends describe each tie alike. A tie to a region
@@ -152,9 +153,15 @@ func (r *Roster) Position(region int) (int, bool) {
 // Region is the region at a position.
 func (r *Roster) Region(position int) int { return r.Agents[position].Party.ID }
 
-// Quorum is more than two thirds of the agents. Any two quorums share more
-// than a third, and so an honest agent.
-func (r *Roster) Quorum() int { return 2*len(r.Agents)/3 + 1 }
+// Quorum is how many agents a certificate needs. Any two quorums share
+// 2*Quorum - len(Agents) agents, and the pool is safe while one of those is
+// honest. By default that holds with any number below a third dishonest.
+func (r *Roster) Quorum() int { return cmp.Or(r.Settings.Quorum, r.ConsentsNeeded()) }
+
+// ConsentsNeeded is how many agents must consent to an amendment: more than
+// two thirds, whatever the quorum. A quorum that was lowered to outlast a lost
+// site must not make it easier to take the pool over.
+func (r *Roster) ConsentsNeeded() int { return 2*len(r.Agents)/3 + 1 }
 
 // Majority is more than half of the replicas.
 func (r *Roster) Majority() int { return len(r.Replicas)/2 + 1 }

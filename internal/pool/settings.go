@@ -2,6 +2,7 @@ package pool
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"tieline.dev/tieline/internal/wire"
@@ -16,6 +17,8 @@ const (
 	maxEquipment = 1 << 20
 	maxMinRounds = 1000
 	maxTimeMs    = 1 << 43 // the year 2248, well within a time.Duration
+
+	defaultPatience = 5 * time.Second
 )
 
 // Settings are the rules that all parties must share.
@@ -28,10 +31,16 @@ type Settings struct {
 	// DeadlineMs is how long after its opening an interval may be sealed.
 	DeadlineMs int64 `json:"deadline_ms"`
 	// MaxAbsent is how many regions a dispatch may leave out. Whatever it
-	// says, fewer than a third may be.
+	// says, those that remain must be a quorum.
 	MaxAbsent int `json:"max_absent"`
 	// MinRounds keeps the optimisation going after it has converged.
 	MinRounds uint64 `json:"min_rounds,omitempty"`
+	// Quorum is how many agents a certificate needs; 0 means just over two
+	// thirds. With a quorum of q among n, the pool runs with n-q agents away
+	// and is safe against 2q-n-1 dishonest ones, so q must be over half of n.
+	Quorum int `json:"quorum,omitempty"`
+	// PatienceMs sets Patience; 0 means the default.
+	PatienceMs int64 `json:"patience_ms,omitempty"`
 }
 
 // OnDemand reports whether intervals open on their inputs, not on the clock.
@@ -39,6 +48,16 @@ func (s Settings) OnDemand() bool { return s.PeriodMs == 0 }
 
 // Deadline is DeadlineMs as a duration.
 func (s Settings) Deadline() time.Duration { return time.Duration(s.DeadlineMs) * time.Millisecond }
+
+// Patience is how long a leader waits for a silent agent, once a quorum of the
+// others has answered, before it calls the region absent. The default leaves
+// room for a machine that is gone for two seconds and then has to restart.
+func (s Settings) Patience() time.Duration {
+	if s.PatienceMs == 0 {
+		return min(defaultPatience, s.Deadline()/3)
+	}
+	return time.Duration(s.PatienceMs) * time.Millisecond
+}
 
 // Opening is when the clock opens an interval.
 func (s Settings) Opening(interval uint64) time.Time {
@@ -53,9 +72,10 @@ func (s Settings) IntervalAt(t time.Time) uint64 {
 	return uint64((t.UnixMilli()-s.StartMs)/s.PeriodMs) + 1
 }
 
-func (s Settings) check() error {
+// check sees that the settings suit a pool of so many agents.
+func (s Settings) check(agents int) error {
 	switch {
-	case s.StartMs < 0 || s.PeriodMs < 0 || s.MaxAbsent < 0:
+	case s.StartMs < 0 || s.PeriodMs < 0 || s.MaxAbsent < 0 || s.Quorum < 0 || s.PatienceMs < 0:
 		return errors.New("settings must not be negative")
 	case s.StartMs > maxTimeMs || s.PeriodMs > maxTimeMs:
 		return errors.New("the start or the period is centuries away: both are in milliseconds")
@@ -65,6 +85,11 @@ func (s Settings) check() error {
 		return errors.New("the period must be at least as long as the deadline")
 	case s.MinRounds > maxMinRounds:
 		return errors.New("min_rounds must be at most 1000")
+	case s.Quorum != 0 && (s.Quorum <= agents/2 || s.Quorum > agents):
+		return fmt.Errorf("a quorum of %d does not suit %d agents: set it from %d to %d, or to 0 for just over two thirds",
+			s.Quorum, agents, agents/2+1, agents)
+	case s.PatienceMs > s.DeadlineMs/2:
+		return errors.New("the patience must be at most half of the deadline, to leave time for a dispatch without the absent")
 	}
 	return nil
 }
@@ -75,4 +100,6 @@ func (s *Settings) Code(c *wire.Coder) {
 	wire.Uint(c, &s.DeadlineMs)
 	wire.Uint(c, &s.MaxAbsent)
 	wire.Uint(c, &s.MinRounds)
+	wire.Uint(c, &s.Quorum)
+	wire.Uint(c, &s.PatienceMs)
 }

@@ -166,6 +166,9 @@ func (f *facts) majority(r *pool.Roster, signers map[pool.Party]bool) bool {
 }
 
 func (f *facts) quorum(r *pool.Roster, signers map[pool.Party]bool) bool {
+	if chosen := r.Settings.Quorum; chosen > 0 {
+		return f.count(r.Agents, signers) >= chosen
+	}
 	return 3*f.count(r.Agents, signers) > 2*len(r.Agents)
 }
 
