@@ -17,64 +17,44 @@ type Share struct {
 	Header Header
 	Signed bool
 	Share  bls.Share // on the header's digest, if Signed
-	// Approved says that the header is final and that the agent has checked
-	// its part of the dispatch. It is then ready to seal with Nonce.
-	Approved bool
-	Nonce    musig.PublicNonce
-	Declined bool // its part failed that check
-}
 
-// A SealRequest asks an agent to seal a dispatch.
-type SealRequest struct {
-	Dispatch Hash
-	Nonce    musig.PublicNonce // the agent's own
-	Sum      musig.PublicNonce // of all the sealing agents' nonces
-}
-
-// A SealShare answers a SealRequest. Any replica can combine the shares.
-type SealShare struct {
-	SealRequest
-	Share musig.Share
-}
-
-// A Pledge is an agent's share of Refusal.PledgeDigest.
-type Pledge struct {
-	Digest Hash
-	Share  bls.Share
+	// An agent that a new dispatch covers checks its own part, and then either
+	// gives its share of the seal or declines.
+	Sealed   bool
+	Seal     musig.Share
+	Declined bool
 }
 
 // A Standing says how far an agent has got. It is the first message on a link,
-// and is repeated whenever the agent is kept waiting.
+// answers a probe or a new turn, and is repeated while the agent is kept waiting.
 type Standing struct {
-	Challenge uint64 // drawn at each start; a View must echo it
-	Version   int    // of the roster
-	Settled   uint64 // the newest interval whose outcome it holds
+	Position
+	Challenge uint64 // drawn at each start; zero once the agent has caught up
+	Echo      uint64 // the newest Probe of the replica that this is sent to
+
+	// These are of the oldest interval that is not settled.
+	Signed    uint64 // the agent signs only later rounds than this
+	Certified uint64 // the newest round whose certificate it holds
+	Shown     Hash   // the last header that it showed
 
 	Interval uint64 // the interval that it has open, or 0
 	AgeMs    int64  // since it opened that interval
 	Report   Hash   // its newest report
-	Acted    uint64 // the newest round that it has answered
-
-	Certificate *Certificate // the newest that it holds for that interval
+	Acted    uint64 // it acts only on later rounds than this
 }
 
-// A View tells an agent where one replica stands. An agent believes what a
-// majority's views agree on, so no one replica can make it follow, seal or
-// pledge. A replica sends a view on each Standing, and when it changes.
+// A View tells an agent where one replica stands. A replica sends one when it
+// wants something of the agent, or to let in an agent that has just started.
 type View struct {
+	Position
+	// Challenge repeats the agent's own, once the replica has made a probe since
+	// it heard that number. Position then covers all that was settled or locked
+	// before the agent started.
 	Challenge uint64
-	Version   int
-	Settled   uint64
+	Probe     uint64 // a new number asks for a Standing at once
 
-	Term   uint64 // the Raft term
-	Leader int    // 0 if it follows none
-	// Holding is the dispatch that is committed in its log, or on its disk in
-	// an entry of Term. If a majority says so in one term, it is committed.
-	Holding Hash
-	// Refusing is the committed refusal that it agrees with.
-	Refusing *Refusal
-
-	Resend bool // it lacks the agent's newest report
+	LacksReport bool
+	LacksVotes  bool // the agent's shares, certificates or confirmation
 }
 
 // A Notice tells an agent the newest outcome, and its own part of the dispatch
@@ -101,53 +81,34 @@ type Amendments struct {
 
 func (s *Share) Code(c *wire.Coder) {
 	s.Header.Code(c)
-	c.Bool(&s.Signed)
-	if s.Signed {
+	if c.Bool(&s.Signed); s.Signed {
 		c.Fixed(s.Share[:])
 	}
-	c.Bool(&s.Approved)
-	if s.Approved {
-		c.Fixed(s.Nonce[:])
+	if c.Bool(&s.Sealed); s.Sealed {
+		c.Fixed(s.Seal[:])
 	}
 	c.Bool(&s.Declined)
 }
 
-func (r *SealRequest) Code(c *wire.Coder) {
-	r.Dispatch.Code(c)
-	c.Fixed(r.Nonce[:])
-	c.Fixed(r.Sum[:])
-}
-
-func (s *SealShare) Code(c *wire.Coder) {
-	s.SealRequest.Code(c)
-	c.Fixed(s.Share[:])
-}
-
-func (p *Pledge) Code(c *wire.Coder) {
-	p.Digest.Code(c)
-	c.Fixed(p.Share[:])
-}
-
 func (s *Standing) Code(c *wire.Coder) {
+	s.Position.Code(c)
 	wire.Uint(c, &s.Challenge)
-	wire.Uint(c, &s.Version)
-	wire.Uint(c, &s.Settled)
+	wire.Uint(c, &s.Echo)
+	wire.Uint(c, &s.Signed)
+	wire.Uint(c, &s.Certified)
+	s.Shown.Code(c)
 	wire.Uint(c, &s.Interval)
 	wire.Uint(c, &s.AgeMs)
 	s.Report.Code(c)
 	wire.Uint(c, &s.Acted)
-	wire.Optional(c, &s.Certificate)
 }
 
 func (v *View) Code(c *wire.Coder) {
+	v.Position.Code(c)
 	wire.Uint(c, &v.Challenge)
-	wire.Uint(c, &v.Version)
-	wire.Uint(c, &v.Settled)
-	wire.Uint(c, &v.Term)
-	wire.Uint(c, &v.Leader)
-	v.Holding.Code(c)
-	wire.Optional(c, &v.Refusing)
-	c.Bool(&v.Resend)
+	wire.Uint(c, &v.Probe)
+	c.Bool(&v.LacksReport)
+	c.Bool(&v.LacksVotes)
 }
 
 func (n *Notice) Code(c *wire.Coder) {

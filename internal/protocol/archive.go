@@ -1,17 +1,25 @@
 package protocol
 
+import "tieline.dev/tieline/internal/pool"
+
 // An Archive remembers the newest headers of each replica, and notices when
 // two fill one slot. A replica that floods it displaces only its own headers.
 // The zero Archive is ready to use.
 type Archive struct {
-	headers map[Slot]Header
-	order   map[int][]Slot
+	headers map[signedSlot]Header
+	order   map[int][]signedSlot
 }
 
-// Add files a header whose signature has been checked. It reports whether the
-// slot was empty, and returns a proof if another header filled it.
-func (a *Archive) Add(h *Header) (first bool, proof *Proof) {
-	slot := h.Slot()
+// A replica that has been given a new key does not answer for the old one.
+type signedSlot struct {
+	Slot
+	key pool.Key
+}
+
+// Add files a header whose signature has been checked under a roster. It reports
+// whether the slot was empty, and returns a proof if another header filled it.
+func (a *Archive) Add(r *pool.Roster, h *Header) (first bool, proof *Proof) {
+	slot := signedSlot{h.Slot(), r.Member(pool.Replica(h.Leader)).Keys.Message}
 	if old, ok := a.headers[slot]; ok {
 		old.Signature = h.Signature
 		if old == *h {
@@ -20,7 +28,7 @@ func (a *Archive) Add(h *Header) (first bool, proof *Proof) {
 		return false, ProveEquivocation(a.headers[slot], *h)
 	}
 	if a.headers == nil {
-		a.headers, a.order = map[Slot]Header{}, map[int][]Slot{}
+		a.headers, a.order = map[signedSlot]Header{}, map[int][]signedSlot{}
 	}
 	order := append(a.order[h.Leader], slot)
 	if len(order) > HeadersKept {

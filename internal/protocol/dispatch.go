@@ -18,7 +18,7 @@ type Head struct {
 	Interval uint64
 	OpenedMs int64 // Unix time
 	Previous Hash  // the dispatch saved before; zero for the first
-	Rounds   Hash  // the last certified header, and so the chain of them all
+	Rounds   Hash  // the round whose answers hold the parts, and so the chain of rounds up to it
 	Absent   []int // regions, sorted
 	Parts    Hash  // the Merkle root of the regions' leaves, by position
 }

@@ -2,7 +2,7 @@
 // each signature covers, and the checks that need only the pool's public keys.
 // It holds no state; packages agent and coordinator decide what to send when.
 //
-// One round:
+// One round of the optimisation:
 //
 //	agents   --Report-----------------------> all replicas
 //	leader   --Update (header, own slice)---> each agent
@@ -14,18 +14,20 @@
 // Of three replicas, one witness completes the majority, so it makes the
 // certificate and sends it itself.
 //
-// The last round carries the dispatch itself, as a Final in place of an Update.
-// Once that is certified it is saved:
+// The final round carries an outcome, and the confirming round settles it:
 //
-//	leader   --Entry, through Raft----------> witnesses
-//	replicas --View (holding the dispatch)--> agents
-//	leader   --SealRequest------------------> agents
-//	agents   --SealShare--------------------> all replicas
-//	replicas --Outcome (seal and receipt)---> replicas
-//	replicas --Notice-----------------------> agents
+//	leader   --Final, or Proposal-----------> each agent
+//	leader   --Round, or Proposal, by Raft--> witnesses
+//	agents   --Share (and share of the seal)> all replicas
+//	witness  --Countersignature-------------> leader
+//	leader   --Lock (certificate and seal)--> agents and witnesses
+//	agents   --Confirmation-----------------> all replicas
+//	replicas --Outcome (with a receipt)-----> replicas
+//	leader   --Notice-----------------------> agents
 //
-// Any message may be lost. An agent that is kept waiting sends its Standing,
-// and each replica answers with a View and whatever the agent lacks.
+// Any message may be lost. Each party therefore keeps telling the others its
+// Position, in a Standing, a View or a Status, and whoever sees that another is
+// behind sends it what it lacks.
 //
 // docs/protocol.md specifies the same for other languages.
 package protocol

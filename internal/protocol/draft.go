@@ -155,7 +155,7 @@ func surroundings(r *pool.Roster, regions []int) []int {
 // None that the region needs is missing.
 func (f *Final) Open(r *pool.Roster, region int) (map[int]*Opening, error) {
 	h, head := &f.Header, &f.Head
-	if !h.Final || h.Update != head.Digest() || h.Interval != head.Interval || h.Previous != head.Previous || h.Parent != head.Rounds {
+	if !h.Proposes(&Outcome{Head: head}) {
 		return nil, errors.New("the dispatch is not the one that the header commits to")
 	}
 	if err := head.Check(r); err != nil {

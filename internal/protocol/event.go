@@ -30,20 +30,19 @@ const (
 
 // Events of agents.
 const (
-	Acted    EventKind = "acted" // on a certified update
-	Approved EventKind = "approved"
-	Declined EventKind = "declined"
-	Sealed   EventKind = "sealed"
-	Pledged  EventKind = "pledged"
+	Acted     EventKind = "acted"    // on a certified update
+	Declined  EventKind = "declined" // its part of a dispatch failed its check
+	Sealed    EventKind = "sealed"   // it passed, and the agent gave its share of the seal
+	Confirmed EventKind = "confirmed"
 )
 
 // Events of replicas.
 const (
-	Following EventKind = "following" // Party leads, which may be the replica itself
-	Deposed   EventKind = "deposed"
+	Following EventKind = "following" // Party's turn has begun; it may be the replica itself
+	Deposed   EventKind = "deposed"   // the replica is done with Party's turn
 	Recovered EventKind = "recovered" // a new leader took over an interval
 	Certified EventKind = "certified"
-	Absent    EventKind = "absent"
+	Absent    EventKind = "absent" // Detail says why Party is left out
 	Returned  EventKind = "returned"
 	Receipted EventKind = "receipted"
 )

@@ -5,43 +5,48 @@ import (
 	"fmt"
 
 	"tieline.dev/tieline/internal/bls"
+	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Header is the leader's signed commitment to one round. Every agent must
-// get the same one; two for one round are proof of a lie.
+// A Header is the leader's signed commitment to one round. Every agent must get
+// the same one. An honest replica signs one header at most for a round of an
+// interval, so any two are proof of a lie, whatever else differs in them.
 type Header struct {
 	Roster   Hash // the pool, and its version in force
 	Interval uint64
-	Term     Term
+	Turn     uint64
 	Round    uint64 // from 1, rising through the interval whoever leads
 	Leader   int
-	Final    bool // the round carries the dispatch
+	Final    bool // the round carries an outcome
+	Refuses  bool // and that outcome is a refusal
 
 	Previous Hash // the last saved dispatch
-	Parent   Hash // the header of the interval's last certified round
-	Inputs   Hash // the reports and stand-ins used; if Final, also the endorsements
-	Update   Hash // the root of the slices; if Final, the dispatch's digest
+	Parent   Hash // the header of the interval's last certified round; zero in a Proposal
+	Inputs   Hash // the reports and stand-ins used; for a new dispatch, also the endorsements
+	Update   Hash // the root of the slices; if Final, the outcome's digest
+	// Nonces is the sum of the agents' nonces for the seal of a new dispatch.
+	// Witnesses check it, so a share of the seal that fails is its sender's fault.
+	Nonces musig.PublicNonce
 
 	Signature pool.Signature
 }
 
-// A Term is one replica's spell as leader: its Raft term, followed by 24 bits
-// that the replica draws at each start. A leader whose disk was rolled back,
-// and that a liar then helps to win the same Raft term again, thus does not
-// sign a second header for a term that it has forgotten.
-type Term uint64
+// Ballot is the header's place among the final rounds of its interval.
+func (h *Header) Ballot() Ballot { return Ballot{h.Turn, h.Round} }
 
-const termSaltBits = 24
-
-// NewTerm joins a Raft term and a replica's salt.
-func NewTerm(raftTerm, salt uint64) Term {
-	return Term(raftTerm<<termSaltBits | salt&(1<<termSaltBits-1))
+// InTurn reports whether the header is by the leader of the turn that it names,
+// under a round number which that turn may use.
+func (h *Header) InTurn(r *pool.Roster) bool {
+	return h.Leader == LeaderOf(r, h.Turn) && h.Round <= LastRound(h.Turn)
 }
 
-// Raft is the Raft term within t.
-func (t Term) Raft() uint64 { return uint64(t) >> termSaltBits }
+// Proposes reports whether h is a final round for this outcome.
+func (h *Header) Proposes(o *Outcome) bool {
+	first, _ := o.Span()
+	return h.Final && h.Refuses != o.Saved() && h.Update == o.Digest() && h.Interval == first && h.Previous == o.Previous()
+}
 
 // Digest is what the leader signs, and the agents after it.
 func (h *Header) Digest() Hash { return pool.Digest("header", pool.Fields(h.codeSigned)) }
@@ -65,20 +70,17 @@ func (h *Header) Verify(r *pool.Roster) error {
 
 // A Slot is a place for which an honest replica signs one header at most.
 type Slot struct {
-	Roster   Hash
-	Interval uint64
-	Term     Term
-	Round    uint64
-	Leader   int
+	Interval, Round uint64
+	Leader          int
 }
 
 // Slot is the place that h fills.
-func (h *Header) Slot() Slot { return Slot{h.Roster, h.Interval, h.Term, h.Round, h.Leader} }
+func (h *Header) Slot() Slot { return Slot{h.Interval, h.Round, h.Leader} }
 
 func (h *Header) codeSigned(c *wire.Coder) {
 	h.Roster.Code(c)
 	wire.Uint(c, &h.Interval)
-	wire.Uint(c, &h.Term)
+	codeTurn(c, &h.Turn)
 	wire.Uint(c, &h.Round)
 	wire.Uint(c, &h.Leader)
 	c.Bool(&h.Final)
@@ -86,6 +88,10 @@ func (h *Header) codeSigned(c *wire.Coder) {
 	h.Parent.Code(c)
 	h.Inputs.Code(c)
 	h.Update.Code(c)
+	if h.Final {
+		c.Bool(&h.Refuses)
+		c.Fixed(h.Nonces[:])
+	}
 }
 
 func (h *Header) Code(c *wire.Coder) {
@@ -144,12 +150,21 @@ func (a *Aggregate) Code(c *wire.Coder) {
 	c.Fixed(a.Signature[:])
 }
 
-// A Certificate shows that a quorum of agents were sent one header, and that a
-// majority of replicas stand behind it: the leader and enough witnesses. Many
-// certificates are valid for a header, so compare headers, never certificates.
+// Enough reports whether some voters are enough to certify a round, to settle
+// an outcome or to answer a probe. A quorum of the agents with a majority of the
+// replicas always is. All the replicas together are too, but never for a
+// dispatch or an update: that lets a pool refuse on time, and restart, while
+// many agents are away. Any two sets that are enough share a sound voter.
+func Enough(r *pool.Roster, quorum bool, replicas int, replicasSuffice bool) bool {
+	return quorum && replicas >= r.Majority() || replicasSuffice && replicas == len(r.Replicas)
+}
+
+// A Certificate shows that enough voters signed one header: a quorum of agents,
+// and a majority of replicas counting the leader. Many certificates are valid
+// for a header, so compare headers, never certificates.
 type Certificate struct {
 	Header    Header
-	Agents    Aggregate
+	Agents    *Aggregate         // nil only for a refusal that every replica signed
 	Witnesses []Countersignature // sorted by witness
 }
 
@@ -159,8 +174,8 @@ func (cert *Certificate) Verify(r *pool.Roster) error {
 		if err := cert.Header.Verify(r); err != nil {
 			return err
 		}
-		if 1+len(cert.Witnesses) < r.Majority() {
-			return errors.New("the certificate lacks a majority of replicas")
+		if !Enough(r, cert.Agents != nil, 1+len(cert.Witnesses), cert.Header.Refuses) {
+			return errors.New("too few voters signed the certificate")
 		}
 		digest := cert.Header.Digest()
 		for i, s := range cert.Witnesses {
@@ -171,12 +186,15 @@ func (cert *Certificate) Verify(r *pool.Roster) error {
 				return err
 			}
 		}
+		if cert.Agents == nil {
+			return nil
+		}
 		return cert.Agents.Verify(r, digest)
 	})
 }
 
 func (cert *Certificate) Code(c *wire.Coder) {
 	cert.Header.Code(c)
-	cert.Agents.Code(c)
+	wire.Optional(c, &cert.Agents)
 	wire.List(c, &cert.Witnesses, pool.MaxReplicas)
 }

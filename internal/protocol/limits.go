@@ -1,6 +1,10 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+)
 
 // Sizes. Whatever a peer sends, these bound what a node keeps.
 const (
@@ -10,7 +14,7 @@ const (
 	// over the region's boundary, and a stand-in a row for each of its lines.
 	MaxAgentFrameBytes = 32 << 20
 	// MaxProofBytes bounds a proof. A liar chooses the size of its own lie, and
-	// a record with the proofs that excuse a minority must still fit a frame.
+	// a record that holds the proof must still fit a frame.
 	MaxProofBytes = 48 << 20
 	// MaxReasonBytes bounds the text of a refusal.
 	MaxReasonBytes = 1024
@@ -19,21 +23,21 @@ const (
 	// RoundWindow is how many recent rounds a party remembers. An answer to an
 	// older round still informs the next update, but cannot end the interval.
 	RoundWindow = 32
+	// RoundsPerTurn is how many round numbers each turn adds: see LastRound.
+	RoundsPerTurn = 100_000
 	// MaxRoundJump is how far past the last certified round a new one may lie.
 	MaxRoundJump = 64
-	// MaxUncertified is how many headers of one term an agent signs in a row
-	// without seeing a certificate, so that a liar cannot use up round numbers.
-	MaxUncertified = 4
+	// RoundsReserved is how many round numbers an agent marks as used on its
+	// disk at a time, so that it need not write in every round.
+	RoundsReserved = 16
 	// MaxLives is how often an agent may start over within an interval.
 	MaxLives = 8
-	// MaxFinalTries is how often a leader goes back to the rounds because an
-	// agent declined the dispatch. After that, declining counts as silence.
+	// MaxFinalTries is how often a leader goes back to the rounds at once
+	// because an agent declined a dispatch that passed every check.
 	MaxFinalTries = 3
-	// A replica adopts a Raft term on the word of one other if it is at most
-	// TermsPerSecond times the Unix time, or at most MaxTermJump past its own.
-	// Such jumps come twice a second at most, so the clock outruns them.
-	TermsPerSecond = 64
-	MaxTermJump    = 8
+	// MaxDispatchesPerTurn is how many dispatches a witness signs, and so
+	// stores, for one interval in one turn.
+	MaxDispatchesPerTurn = 16
 	// MaxShownPerSecond is how many headers of one replica an agent shows the
 	// others without signing them.
 	MaxShownPerSecond = 32
@@ -45,29 +49,15 @@ const (
 	// FetchRecords is the most records that it carries.
 	FetchRecords = 1024
 
+	maxTurn       = 1 << 36
 	maxPathLength = 32
 	maxBlobs      = 1 << 16
 	maxAmendments = 1 << 16
 )
 
-// Times. None of them affects safety, only how soon the pool moves on.
+// No time affects safety, only how soon the pool moves on. These are about
+// networks, and so are the same in every pool.
 const (
-	// Patience is how long a leader waits for an agent, after a quorum of the
-	// others has answered, before it calls the region absent. It leaves room
-	// for a machine that is gone for two seconds and then has to restart.
-	Patience = 5 * time.Second
-	// LatePatience replaces Patience LateAfter the opening, so that an agent
-	// that is always nearly that late cannot run out the deadline.
-	LatePatience = 3 * time.Second
-	LateAfter    = 20 * time.Second
-	// HeadStartPercent is the part of its patience after which a leader begins
-	// the rounds without a region that has not opened the interval, so that the
-	// dispatch is ready if the region does turn out to be absent.
-	HeadStartPercent = 55
-	// WitnessPercent is the part of the leader's patience after which a
-	// witness agrees, so that it has made up its mind when it is asked.
-	WitnessPercent = 80
-
 	// LongGrace is how long a round waits, after a quorum, for agents that
 	// have been keeping up. GraceBudget bounds the time that an interval loses
 	// to such waits that end in nothing; after that a round waits ShortGrace.
@@ -76,45 +66,67 @@ const (
 	ShortGrace  = 10 * time.Millisecond
 
 	// IdleStanding is how often an agent sends its Standing between intervals.
-	IdleStanding = 3 * time.Second
+	IdleStanding = time.Second
 	// InFlight is the age below which a message may still be on its way, so
-	// that an agent's lacking it is no reason to send it again.
+	// that a party's lacking it is no reason to send it again.
 	InFlight = 150 * time.Millisecond
-	// Retry is how often a replica repeats itself to other replicas.
+	// Retry is how often a replica repeats itself, and how often it may probe
+	// the agents.
 	Retry = 250 * time.Millisecond
 	// AskAgain is how often a leader asks witnesses for answers that it lacks.
 	AskAgain = 50 * time.Millisecond
 	// AnswerEvery is how often a replica meets one peer's requests.
 	AnswerEvery = 20 * time.Millisecond
-
 	// Heartbeat is how often replicas send their Status.
 	Heartbeat = 100 * time.Millisecond
-	// LeaderTimeout is the silence after which a witness gives up on a leader.
-	LeaderTimeout = time.Second
-	// ForwardAfter is when a witness forwards a report that the leader has not
-	// used. Not using it for ShutOutAfter more is censorship.
-	ForwardAfter = time.Second
-	ShutOutAfter = 2 * time.Second
-	// StallTimeout is how long a witness lets a leader get nowhere. It exceeds
-	// Patience, which is the longest that an honest leader waits.
-	StallTimeout = 8 * time.Second
-	// SealTimeout replaces it once every agent has approved the dispatch. It
-	// leaves room for a second attempt with an agent that is a second late.
-	SealTimeout = 3 * time.Second
-	// Distrust is how long a witness shuns a leader that it has deposed
-	// without proof: long enough for another to be elected.
-	Distrust = 3 * time.Second
 )
 
 // NudgeAfter is how long an agent waits for the next step before it sends its
-// Standing. Rounds take longer in a very large pool, and nudges would slow them
-// further. It stays well below the patience of a witness, which answers them.
+// Standing. Rounds take longer in a very large pool, and nudges would slow them.
 func NudgeAfter(agents int) time.Duration {
-	return min(max(400*time.Millisecond, time.Duration(agents)*time.Millisecond/2), 1500*time.Millisecond)
+	return min(max(400*time.Millisecond, time.Duration(agents)*time.Millisecond/4), IdleStanding)
 }
 
-// GiveUp is how long after its opening an unsaved interval is refused: early
-// enough for the refusal to be read by the deadline.
-func GiveUp(deadline time.Duration) time.Duration {
-	return deadline - min(deadline/5, 4*time.Second)
+// Timing holds the timeouts that follow from a pool's deadline and patience. The
+// figures in the comments are for the usual 60 s and 5 s, with three replicas.
+type Timing struct {
+	Deadline time.Duration
+	// GiveUp (56 s) is how long after its opening an unsaved interval is
+	// refused: early enough for the refusal to be read by the deadline.
+	GiveUp time.Duration
+	// Hurry (36 s) is when the pool stops making allowances for slow agents.
+	Hurry time.Duration
+
+	// Patience (5 s) is how long a region may owe an answer that a quorum has
+	// given. It leaves room for a machine that is gone for two seconds and then
+	// has to restart.
+	Patience time.Duration
+	// Slack (1.25 s) is how late every one of an agent's answers may be.
+	Slack time.Duration
+
+	// Silence (1 s) is how long a replica may go unheard before it counts as down.
+	Silence time.Duration
+	// Objection (2 s) is how long a witness lets a leader go on with something
+	// that an honest leader would have put right in one round trip.
+	Objection time.Duration
+	// Stall (8 s) is how long a leader may get nowhere. It exceeds Patience,
+	// which is the longest that an honest leader waits.
+	Stall time.Duration
+	// Turn (15 s) is how much of one interval a leader may use. A minority of bad
+	// leaders, one after another, leaves the next more than half of the deadline.
+	Turn time.Duration
+}
+
+// TimingOf works out a roster's timeouts.
+func TimingOf(r *pool.Roster) Timing {
+	deadline, patience := r.Settings.Deadline(), r.Settings.Patience()
+	t := Timing{
+		Deadline: deadline, GiveUp: deadline - min(deadline/5, 4*time.Second), Hurry: deadline * 3 / 5,
+		Patience: patience, Slack: max(patience/4, min(patience/2, 1250*time.Millisecond)),
+		Silence: min(max(deadline/20, 5*Heartbeat), time.Second),
+	}
+	t.Objection = max(min(deadline/10, 2*time.Second), t.Silence)
+	t.Stall = patience + max(deadline/20, t.Silence)
+	t.Turn = max(deadline/time.Duration(len(r.Replicas)+1), t.Objection)
+	return t
 }

@@ -39,26 +39,26 @@ var kinds = []struct {
 	{reflect.TypeFor[Update](), down},
 	{reflect.TypeFor[Final](), down},
 	{reflect.TypeFor[Round](), across},
+	{reflect.TypeFor[Proposal](), down | across},
 	{reflect.TypeFor[Share](), up},
 	{reflect.TypeFor[Countersignature](), across},
-	{reflect.TypeFor[Certificate](), down | across},
-	{reflect.TypeFor[SealRequest](), down},
-	{reflect.TypeFor[SealShare](), up},
-	{reflect.TypeFor[Pledge](), up},
+	{reflect.TypeFor[Certificate](), up | down | across},
+	{reflect.TypeFor[Lock](), up | down | across},
+	{reflect.TypeFor[Confirmation](), up},
 	{reflect.TypeFor[Outcome](), up | across},
 	{reflect.TypeFor[Notice](), down},
+	{reflect.TypeFor[Handover](), up | down},
 	{reflect.TypeFor[Proof](), up | across},
 	{reflect.TypeFor[Amendments](), up | down | across},
 	{reflect.TypeFor[Status](), across},
 	{reflect.TypeFor[Raft](), across},
 	{reflect.TypeFor[Need](), across},
 	{reflect.TypeFor[Materials](), across},
-	{reflect.TypeFor[Fetch](), across},
-	{reflect.TypeFor[Records](), across},
-	{reflect.TypeFor[Challenge](), across},
-	{reflect.TypeFor[Answer](), across},
+	{reflect.TypeFor[Content](), across},
 	{reflect.TypeFor[Lack](), across},
 	{reflect.TypeFor[Relay](), across},
+	{reflect.TypeFor[Fetch](), across},
+	{reflect.TypeFor[Records](), across},
 }
 
 // Name is the name of a message's type, for logs and records.
@@ -105,7 +105,7 @@ func Precheck(p *pool.Pool, m Message) error {
 	under := func(hash Hash, verify func(*pool.Roster) error) error {
 		r, err := p.Roster(hash)
 		if err != nil {
-			return nil // an amendment may be just ahead of it in the queue
+			return unlessEarly(err)
 		}
 		return verify(r)
 	}
@@ -118,21 +118,18 @@ func Precheck(p *pool.Pool, m Message) error {
 		return under(m.Header.Roster, m.Header.Verify)
 	case *Certificate:
 		return under(m.Header.Roster, m.Verify)
-	case *Standing:
-		if m.Certificate != nil {
-			return Precheck(p, m.Certificate)
-		}
+	case *Lock:
+		return unlessEarly(m.Verify(p))
+	case *Proposal:
+		return unlessEarly(m.Verify(p))
 	case *Round:
 		if m.Parent != nil {
 			return Precheck(p, m.Parent)
 		}
 	case *Proof:
-		hash, _, _ := m.When()
-		return under(hash, func(*pool.Roster) error { return m.Verify(p) })
+		return unlessEarly(m.Verify(p))
 	case *Outcome:
-		if _, err := m.Roster(p); err == nil {
-			return m.VerifySignatures(p)
-		}
+		return unlessEarly(m.VerifySignatures(p))
 	case *Notice:
 		if err := Precheck(p, m.Latest); err != nil || m.InForce == nil {
 			return err
@@ -149,4 +146,13 @@ func Precheck(p *pool.Pool, m Message) error {
 		}
 	}
 	return nil
+}
+
+// unlessEarly forgives a message for naming a roster that is not known yet,
+// since the amendment may be just ahead of it in the queue.
+func unlessEarly(err error) error {
+	if errors.Is(err, pool.ErrUnknownRoster) {
+		return nil
+	}
+	return err
 }

@@ -10,23 +10,24 @@ import (
 )
 
 // An Outcome is what became of an interval, with the signatures that make it
-// so. It is saved if Head is set, and refused if Refusal is.
+// so. It is a dispatch if Head is set, and a refusal if Refusal is.
 //
-// No interval can have both. Two majorities of replicas may overlap in a liar
-// alone, so a majority's receipts are not enough for a refusal. It also needs
-// either a quorum of agents pledged never to seal, in which case no seal can
-// exist, or the receipt of every replica not proven to lie, in which case
-// every majority that could say "saved" holds an honest one that never will.
+// It is settled once enough voters have confirmed it in one ballot. Package
+// vote says why no interval can then have another. A seal alone settles
+// nothing: an interval may have several, or one and a refusal.
 type Outcome struct {
 	Head  *Head
 	Seal  pool.Signature // by every agent that is not absent
 	Parts []Part         // left out of a summary
 
 	Refusal *Refusal
-	Pledges *Aggregate // optional
-	Excused []*Proof   // against replicas whose receipts are not needed
 
-	Receipts []Receipt // sorted by replica
+	// Voters is the roster that confirmed the outcome. It is newer than the
+	// outcome's own if the pool was amended in between.
+	Voters    Hash
+	Ballot    Ballot
+	Confirmed *Aggregate // by a quorum of agents; a refusal with every receipt needs none
+	Receipts  []Receipt  // sorted by replica
 }
 
 // A Refusal says that no dispatch was saved from interval First to Last. It
@@ -39,40 +40,31 @@ type Refusal struct {
 	Reason      string
 }
 
-// Digest is what a refusal's receipts sign.
+// Digest names the refusal.
 func (f *Refusal) Digest() Hash { return pool.Digest("refusal", f) }
 
-// PledgeDigest is what an agent signs to say that it has not sealed any of
-// these intervals, and never will.
-func (f *Refusal) PledgeDigest() Hash {
-	return pool.Digest("pledge", pool.Fields(func(c *wire.Coder) {
-		f.Roster.Code(c)
-		wire.Uint(c, &f.First)
-		wire.Uint(c, &f.Last)
+// ConfirmationDigest is what an agent signs to confirm o in its ballot.
+func (o *Outcome) ConfirmationDigest() Hash {
+	digest := o.Digest()
+	return pool.Digest("confirmation", pool.Fields(func(c *wire.Coder) {
+		o.Voters.Code(c)
+		o.Ballot.Code(c)
+		digest.Code(c)
 	}))
 }
 
-// A Receipt is a replica's word that an outcome is on its disk. Unless that
-// disk is lost, it never signs the opposite. It names its own roster, since a replica may
-// have changed keys since the interval opened.
+// A Receipt is a replica's confirmation. It also says that the whole outcome is
+// on that replica's disk.
 type Receipt struct {
 	Replica   int
-	Roster    Hash
 	Signature pool.Signature
 }
 
-func (rc *Receipt) digest(outcome Hash) Hash {
-	return pool.Digest("receipt", pool.Fields(func(c *wire.Coder) {
-		rc.Roster.Code(c)
-		outcome.Code(c)
-	}))
-}
+func (o *Outcome) receiptDigest() Hash { return pool.Digest("receipt", new(o.ConfirmationDigest())) }
 
-// NewReceipt signs for an outcome.
-func NewReceipt(o *Outcome, r *pool.Roster, replica int, secret *pool.Secret) Receipt {
-	rc := Receipt{Replica: replica, Roster: r.Hash}
-	rc.Signature = secret.Sign(rc.digest(o.Digest()))
-	return rc
+// NewReceipt confirms an outcome in its ballot.
+func NewReceipt(o *Outcome, replica int, secret *pool.Secret) Receipt {
+	return Receipt{replica, secret.Sign(o.receiptDigest())}
 }
 
 // Saved reports whether o is a dispatch.
@@ -169,24 +161,19 @@ func (o *Outcome) VerifySummary(p *pool.Pool) error {
 	if err := o.VerifySignatures(p); err != nil {
 		return err
 	}
-	r, _ := o.Roster(p)
-	return o.Settled(r)
+	return o.Settled(p)
 }
 
 // Settled reports whether o's signatures, if genuine, are enough.
-func (o *Outcome) Settled(r *pool.Roster) error {
-	if len(o.Receipts) < r.Majority() {
-		return fmt.Errorf("it has %d receipts and needs %d", len(o.Receipts), r.Majority())
+func (o *Outcome) Settled(p *pool.Pool) error {
+	voters, err := p.Roster(o.Voters)
+	switch {
+	case err != nil || Enough(voters, o.Confirmed != nil, len(o.Receipts), !o.Saved()):
+		return err
+	case len(o.Receipts) < voters.Majority():
+		return fmt.Errorf("it has %d receipts and needs %d", len(o.Receipts), voters.Majority())
 	}
-	if o.Saved() || o.Pledges != nil {
-		return nil
-	}
-	for _, m := range r.Replicas {
-		if !o.HasReceipt(m.Party.ID) && !slices.ContainsFunc(o.Excused, func(p *Proof) bool { return p.Accused() == m.Party }) {
-			return fmt.Errorf("a refusal without the agents' pledges needs %s's receipt", m.Party)
-		}
-	}
-	return nil
+	return errors.New("no quorum of agents has confirmed it")
 }
 
 // VerifySignatures checks that each signature in o is genuine, however few.
@@ -195,15 +182,25 @@ func (o *Outcome) VerifySignatures(p *pool.Pool) error {
 	if err != nil {
 		return err
 	}
+	voters, err := p.Roster(o.Voters)
+	if err != nil {
+		return err
+	}
+	if voters.Version < r.Version {
+		return errors.New("it is confirmed under an older roster than its own, whose keys may be retired")
+	}
 	return r.Once(pool.Digest("check/outcome", o.Summary()), func() error {
-		if o.Saved() {
-			return errors.Join(o.verifySeal(r), o.verifyReceipts(p, r))
-		}
-		return errors.Join(o.verifyRefusal(p, r), o.verifyReceipts(p, r))
+		return errors.Join(o.verifyContent(r), o.verifyConfirmations(voters))
 	})
 }
 
-func (o *Outcome) verifySeal(r *pool.Roster) error {
+func (o *Outcome) verifyContent(r *pool.Roster) error {
+	if f := o.Refusal; !o.Saved() {
+		if f.First == 0 || f.Last < f.First || f.InForce >= f.First {
+			return errors.New("the refusal's intervals are out of order")
+		}
+		return nil
+	}
 	if err := o.Head.Check(r); err != nil {
 		return err
 	}
@@ -217,55 +214,40 @@ func (o *Outcome) verifySeal(r *pool.Roster) error {
 	return nil
 }
 
-func (o *Outcome) verifyRefusal(p *pool.Pool, r *pool.Roster) error {
-	if f := o.Refusal; f.First == 0 || f.Last < f.First || f.InForce >= f.First {
-		return errors.New("the refusal's intervals are out of order")
-	}
-	for i, proof := range o.Excused {
-		if !proof.Accused().IsReplica() || slices.ContainsFunc(o.Excused[:i], func(q *Proof) bool { return q.Accused() == proof.Accused() }) {
-			return fmt.Errorf("%s is excused twice, or owes no receipt", proof.Accused())
-		}
-		if err := proof.Verify(p); err != nil {
-			return err
-		}
-		if !proof.Bars(p, r) {
-			return fmt.Errorf("the proof against %s is for a key that it no longer holds", proof.Accused())
-		}
-	}
-	if o.Pledges != nil {
-		if err := o.Pledges.Verify(r, o.Refusal.PledgeDigest()); err != nil {
-			return fmt.Errorf("the pledges: %w", err)
-		}
-	}
-	return nil
-}
-
-func (o *Outcome) verifyReceipts(p *pool.Pool, r *pool.Roster) error {
-	digest := o.Digest()
+func (o *Outcome) verifyConfirmations(voters *pool.Roster) error {
+	digest := o.receiptDigest()
 	for i, rc := range o.Receipts {
-		signedUnder, err := p.Roster(rc.Roster)
-		if err != nil {
-			return fmt.Errorf("a receipt: %w", err)
-		}
-		m := signedUnder.Member(pool.Replica(rc.Replica))
-		if m == nil || signedUnder.Version < r.Version || i > 0 && rc.Replica <= o.Receipts[i-1].Replica ||
-			!m.Keys.Message.Verify(rc.digest(digest), rc.Signature) {
+		m := voters.Member(pool.Replica(rc.Replica))
+		if m == nil || i > 0 && rc.Replica <= o.Receipts[i-1].Replica || !m.Keys.Message.Verify(digest, rc.Signature) {
 			return fmt.Errorf("the receipt of replica-%d is repeated or not genuine", rc.Replica)
 		}
 	}
-	return nil
+	if o.Confirmed == nil {
+		return nil
+	}
+	// The aggregate comes again with each replica's receipt, and is slow to check.
+	confirmation := o.ConfirmationDigest()
+	return voters.Once(pool.Digest("check/confirmed", pool.Fields(func(c *wire.Coder) {
+		confirmation.Code(c)
+		o.Confirmed.Code(c)
+	})), func() error {
+		if err := o.Confirmed.Verify(voters, confirmation); err != nil {
+			return fmt.Errorf("the agents' confirmation: %w", err)
+		}
+		return nil
+	})
 }
 
 func (o *Outcome) Code(c *wire.Coder) {
-	wire.Optional(c, &o.Head)
-	if o.Saved() {
+	if wire.Optional(c, &o.Head); o.Saved() {
 		o.Seal.Code(c)
 		wire.List(c, &o.Parts, pool.MaxAgents)
 	} else {
 		wire.Ref(c, &o.Refusal)
-		wire.Optional(c, &o.Pledges)
-		wire.Each(c, &o.Excused, pool.MaxReplicas/2, wire.Ref[Proof])
 	}
+	o.Voters.Code(c)
+	o.Ballot.Code(c)
+	wire.Optional(c, &o.Confirmed)
 	wire.List(c, &o.Receipts, pool.MaxReplicas)
 }
 
@@ -280,6 +262,5 @@ func (f *Refusal) Code(c *wire.Coder) {
 
 func (rc *Receipt) Code(c *wire.Coder) {
 	wire.Uint(c, &rc.Replica)
-	rc.Roster.Code(c)
 	rc.Signature.Code(c)
 }

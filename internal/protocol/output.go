@@ -17,6 +17,11 @@ type Output struct {
 	Store  map[string][]byte // one atomic write; a nil value deletes its key
 	Send   []Envelope        // in order; neighbours may share a Message
 	Events []Event
+
+	// Prepare is written after Send has left, and must be durable before the
+	// next step. It holds promises that a later step will make, so that the
+	// write takes place while the party is waiting for the network anyway.
+	Prepare map[string][]byte
 }
 
 // Put asks for v to be stored under key, or for the key's removal if v is nil.

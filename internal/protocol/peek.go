@@ -13,11 +13,11 @@ func PeekName(frame []byte) string {
 	return kinds[frame[0]].of.Name()
 }
 
-// PeekHeader reads only the header of a frame that holds an Update, a Final or
-// a Round, for those who watch links. It checks nothing.
+// PeekHeader reads only the header of a frame that holds an Update, a Final, a
+// Round or a Proposal, for those who watch links. It checks nothing.
 func PeekHeader(frame []byte) (h Header, ok bool) {
 	switch PeekName(frame) {
-	case "Update", "Final", "Round":
+	case "Update", "Final", "Round", "Proposal":
 		_ = wire.Decode(frame[1:], pool.Fields(h.Code)) // it complains of the rest
 	}
 	return h, h.Signature != pool.Signature{}

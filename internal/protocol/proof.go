@@ -122,7 +122,7 @@ func (p *Proof) Verify(of *pool.Pool) error {
 		}
 		switch p.Offence {
 		case Equivocation:
-			return p.verifyEquivocation(r)
+			return p.verifyEquivocation(of, r)
 		case DoubleReport:
 			return p.verifyDoubleReport(r)
 		}
@@ -130,12 +130,24 @@ func (p *Proof) Verify(of *pool.Pool) error {
 	})
 }
 
-func (p *Proof) verifyEquivocation(r *pool.Roster) error {
+// verifyEquivocation lets the headers name different rosters, as long as both
+// list the same key for the replica.
+func (p *Proof) verifyEquivocation(of *pool.Pool, r *pool.Roster) error {
 	a, b := &p.Headers[0], &p.Headers[1]
 	if a.Slot() != b.Slot() || !sorted(a.Digest(), b.Digest()) {
 		return errors.New("these are not two different headers, in order, by one replica for one round")
 	}
-	return errors.Join(a.Verify(r), b.Verify(r))
+	other, err := of.Roster(b.Roster)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(a.Verify(r), b.Verify(other)); err != nil {
+		return err
+	}
+	if !p.Bars(of, other) {
+		return errors.New("the two headers are signed with different keys")
+	}
+	return nil
 }
 
 func (p *Proof) verifyDoubleReport(r *pool.Roster) error {

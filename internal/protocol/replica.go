@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -10,82 +10,60 @@ import (
 
 // A Status is a replica's heartbeat to the others.
 type Status struct {
-	Version  int
+	Position
+	Handover  Handover
+	Certified uint64 // the newest certified round of the oldest unsettled interval
+	Barred    []pool.Party
+
 	HeldBack bool // it has restarted, and is still catching up
-	Settled  uint64
-	Barred   []pool.Party
-
-	Term                uint64 // the Raft term
-	Backs               int    // whom it follows, or else voted for, in Term
-	Leads               bool
-	LastIndex, LastTerm uint64 // of its Raft log
-
-	// A refusal without pledges takes three steps, each once all replicas have
-	// shown the one before: Refusing, Resolved, and the receipt. So nobody
-	// signs it while another replica may still sign the dispatch.
-	Refusing Hash
-	Resolved bool
-	Wavering uint64 // an interval whose dispatch it would sign for after all
-	Voted    uint64 // the newest interval that it may have signed a receipt for
+	Founded  bool // its disk has been part of this pool
 
 	// A replica answers a new Probe at once, with that number as its Echo. The
-	// asker then knows that the status is newer than the read that it serves.
+	// asker then knows that the status was written after it asked.
 	Probe, Echo uint64
 	// MyMs is the sender's own clock. YourMs is the last MyMs that it got from the
 	// receiver, plus the time since, which lets the receiver time the round trip.
 	MyMs, YourMs int64
 }
 
-// Raft carries one message of the Raft library, in that library's encoding.
+// Raft carries one message of the Raft library, in that library's encoding. Each
+// entry of the log is the frame of a final round: a Round or a Proposal.
 type Raft struct {
 	Data []byte
 }
 
-// An Entry is what the leader puts through Raft: how it means to end an
-// interval. It holds either a certified final round or a refusal.
-type Entry struct {
-	Round       *Round
-	Certificate *Certificate
-
-	Refusal *Refusal
-	// An infeasible interval comes with what shows it, for witnesses to check.
-	Inputs Inputs
-	Cause  *admm.Infeasible
-}
-
-// A Need asks for materials by digest. The answer is a Materials.
+// A Need asks for things by their digests. Reports and stand-ins come back as
+// Materials, a header's content as a Round or a Proposal, and a dispatch as
+// Content.
 type Need struct {
 	Digests []Hash
 }
 
+// Content is a dispatch without its signatures.
+type Content struct {
+	Head  Head
+	Parts []Part
+}
+
 // A Lack asks the witnesses for agents' answers that have not reached the
-// leader. They send reports as Materials, and the rest as a Relay.
+// leader. They send reports as Materials, and shares of a seal as a Relay.
 type Lack struct {
 	Interval uint64
-	Want     Want
-	Round    uint64 // that the reports or approvals must answer
+	Round    uint64 // the reports must answer this round or a later one
+	Final    Hash   // if set, shares of this header's seal are wanted instead
 	Regions  []int  // sorted
 }
 
-// A Want is a kind of answer.
-type Want uint8
-
-const (
-	WantReports Want = iota
-	WantApprovals
-	WantSealShares
-)
-
-// A Relay passes on answers that agents sent to a witness.
+// A Relay passes on shares of a seal that agents sent to a witness.
 type Relay struct {
-	Answers []Relayed
+	Final  Hash
+	Shares []SealShare
 }
 
-// Relayed is one agent's approval of the final round, or its share of the seal.
-type Relayed struct {
-	Region    int
-	Approval  *Share
-	SealShare *SealShare
+// A SealShare is one region's share of a seal.
+type SealShare struct {
+	Region int
+	Share  musig.Share
 }
 
 // A Fetch asks for history from an interval on. The answer is a Records.
@@ -100,37 +78,13 @@ type Records struct {
 	Records []*Record
 }
 
-// A Challenge asks a replica for all that it has promised. One that has just
-// started cannot tell whether its disk is old, so it asks the others.
-type Challenge struct {
-	Nonce uint64
-}
-
-// An Answer meets a Challenge. A replica that is held back answers too.
-type Answer struct {
-	Nonce    uint64
-	HeldBack bool
-	Founded  bool // its disk has been part of this pool
-	Leads    bool
-	Log      []byte   // its Raft state and log
-	Latest   *Outcome // a summary of its newest settled outcome
-	Vote     *Outcome // what it has signed but not seen settled
-}
-
 func (s *Status) Code(c *wire.Coder) {
-	wire.Uint(c, &s.Version)
-	c.Bool(&s.HeldBack)
-	wire.Uint(c, &s.Settled)
+	s.Position.Code(c)
+	s.Handover.Code(c)
+	wire.Uint(c, &s.Certified)
 	wire.List(c, &s.Barred, pool.MaxAgents)
-	wire.Uint(c, &s.Term)
-	wire.Uint(c, &s.Backs)
-	c.Bool(&s.Leads)
-	wire.Uint(c, &s.LastIndex)
-	wire.Uint(c, &s.LastTerm)
-	s.Refusing.Code(c)
-	c.Bool(&s.Resolved)
-	wire.Uint(c, &s.Wavering)
-	wire.Uint(c, &s.Voted)
+	c.Bool(&s.HeldBack)
+	c.Bool(&s.Founded)
 	wire.Uint(c, &s.Probe)
 	wire.Uint(c, &s.Echo)
 	wire.Uint(c, &s.MyMs)
@@ -139,32 +93,28 @@ func (s *Status) Code(c *wire.Coder) {
 
 func (r *Raft) Code(c *wire.Coder) { c.Bytes(&r.Data) }
 
-func (e *Entry) Code(c *wire.Coder) {
-	wire.Optional(c, &e.Round)
-	if e.Round != nil {
-		wire.Ref(c, &e.Certificate)
-		return
-	}
-	wire.Ref(c, &e.Refusal)
-	e.Inputs.Code(c)
-	wire.Optional(c, &e.Cause)
-}
-
 func (n *Need) Code(c *wire.Coder) { wire.List(c, &n.Digests, maxBlobs) }
+
+func (m *Content) Code(c *wire.Coder) {
+	m.Head.Code(c)
+	wire.List(c, &m.Parts, pool.MaxAgents)
+}
 
 func (l *Lack) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Interval)
-	wire.Uint(c, &l.Want)
 	wire.Uint(c, &l.Round)
+	l.Final.Code(c)
 	wire.Each(c, &l.Regions, pool.MaxAgents, wire.Uint[int])
 }
 
-func (r *Relay) Code(c *wire.Coder) { wire.List(c, &r.Answers, pool.MaxAgents) }
+func (r *Relay) Code(c *wire.Coder) {
+	r.Final.Code(c)
+	wire.List(c, &r.Shares, pool.MaxAgents)
+}
 
-func (r *Relayed) Code(c *wire.Coder) {
-	wire.Uint(c, &r.Region)
-	wire.Optional(c, &r.Approval)
-	wire.Optional(c, &r.SealShare)
+func (s *SealShare) Code(c *wire.Coder) {
+	wire.Uint(c, &s.Region)
+	c.Fixed(s.Share[:])
 }
 
 func (f *Fetch) Code(c *wire.Coder) {
@@ -175,16 +125,4 @@ func (f *Fetch) Code(c *wire.Coder) {
 func (r *Records) Code(c *wire.Coder) {
 	c.Bool(&r.Repair)
 	wire.Each(c, &r.Records, FetchRecords, wire.Ref[Record])
-}
-
-func (ch *Challenge) Code(c *wire.Coder) { wire.Uint(c, &ch.Nonce) }
-
-func (a *Answer) Code(c *wire.Coder) {
-	wire.Uint(c, &a.Nonce)
-	c.Bool(&a.HeldBack)
-	c.Bool(&a.Founded)
-	c.Bool(&a.Leads)
-	c.Bytes(&a.Log)
-	wire.Optional(c, &a.Latest)
-	wire.Optional(c, &a.Vote)
 }

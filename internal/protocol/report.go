@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -23,6 +24,9 @@ type Report struct {
 	Life     uint64 // rises with the agent's clock, and ends in random bits
 	Round    uint64
 	Answers  Hash // the round's header; random in an opening report
+	// After says, in an opening report, that the agent will act only on later
+	// rounds than this, because it may have acted on this one in an earlier life.
+	After uint64
 
 	Equivalent Hash // the region's network, which is sent apart
 	Values     admm.Report
@@ -43,6 +47,8 @@ type Result struct {
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
 	// the leaf can be checked without the report, even by a restarted agent.
 	Endorsement pool.Signature
+	// Nonce is for the agent's share of the seal. It signs once.
+	Nonce musig.PublicNonce
 }
 
 // Part is the report's result as it would stand in the dispatch.
@@ -102,7 +108,7 @@ func (rep *Report) Verify(r *pool.Roster) error {
 	}
 	if res := rep.Result; res != nil {
 		rep.part = rep.Part()
-		if err := errors.Join(rep.part.checkTerritory(r), res.Validate(), res.StandIn.Validate(), rep.part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
+		if err := errors.Join(rep.part.checkTerritory(r), res.Validate(), res.StandIn.Validate(), musig.CheckNonce(res.Nonce), rep.part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
 			return err
 		}
 	}
@@ -146,6 +152,7 @@ func (rep *Report) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &rep.Life)
 	wire.Uint(c, &rep.Round)
 	rep.Answers.Code(c)
+	wire.Uint(c, &rep.After)
 	rep.Equivalent.Code(c)
 	rep.Values.Code(c)
 	wire.Optional(c, &rep.Result)
@@ -161,6 +168,7 @@ func (res *Result) Code(c *wire.Coder) {
 	res.Boundary.Code(c)
 	res.StandIn.Code(c)
 	res.Endorsement.Code(c)
+	c.Fixed(res.Nonce[:])
 }
 
 // An Equivalent is a region's network as seen from its boundary, and its ties.
