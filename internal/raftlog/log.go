@@ -1,87 +1,80 @@
-// Package raftlog drives go.etcd.io/raft/v3 as a pure state machine, and
-// shields it from the two things that it does not expect: a peer that lies, and
-// a disk that goes back in time.
+// Package raftlog runs go.etcd.io/raft/v3 for one turn, as a pure state machine.
+// Raft seats the turn's leader, and carries its final rounds to the witnesses,
+// in order and until they have arrived.
 //
-// The log holds only how the leader means to end the running interval. What is
-// settled moves to the ledger, where Raft cannot touch it, so a snapshot is
-// just an index and history is fetched apart.
+// Raft believes whatever it is told, so it is told little. A turn has one term
+// and one candidate, and only messages of that term, to or from that candidate,
+// get through. Each turn starts with an empty log. So a liar cannot raise the
+// term, depose a leader, or spoil the log of a later turn.
 //
-// The caller decides when to campaign. Only a leader is ever ticked, so the
-// library's own random timeouts play no part, and a run can be replayed.
+// Safety does not rest on Raft, and nothing here is stored. No vote can go to a
+// second candidate, no replica leads the turn in which it restarted, and a voter
+// stores an outcome itself before it signs for it.
 package raftlog
 
 import (
 	"fmt"
 	"io"
 	"log"
-	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
+
+	"tieline.dev/tieline/internal/timer"
 )
 
-// quorumTicks is how many ticks a leader lasts without hearing from a majority.
-const quorumTicks = 15
+// tickEvery is how often a leader sends Raft's heartbeats, whose answers tell it
+// which entries to send again, and how often a candidate asks again for votes.
+const tickEvery = 100 * time.Millisecond
 
-// A Log is one replica's part in Raft. It is not safe for concurrent use.
+// A Log is one replica's part in one turn. It is not safe for concurrent use.
 type Log struct {
-	id       uint64
-	voters   []uint64
+	id, leader, term uint64
+	voters           []uint64
+
 	node     *raft.RawNode
 	storage  *raft.MemoryStorage
-	state    State
+	tick     timer.Timer
 	outgoing []Outgoing
-	unsaved  bool
-	revision uint64
 }
 
-// An Outgoing message is for the peer's Parse.
+// An Outgoing message is for the peer's Receive.
 type Outgoing struct {
 	To   int
 	Data []byte
 }
 
-// New starts replica id, of replicas in all, as a follower.
-func New(id, replicas int, s State) *Log {
-	l := &Log{id: uint64(id)}
+// New starts a turn at replica id, of replicas in all. The turn's term is the
+// next number up, because Raft keeps term 1 for the snapshot that a log starts from.
+func New(id, replicas int, turn uint64, leader int) *Log {
+	l := &Log{id: uint64(id), leader: uint64(leader), term: turn + 1}
 	for v := 1; v <= replicas; v++ {
 		l.voters = append(l.voters, uint64(v))
 	}
-	l.Replace(s)
-	l.unsaved = false
+	l.restart(1, 1)
 	return l
 }
 
-// Replace starts over, as a follower, from a state that passed decoding.
-//
-// A log that is overfull loses all its entries, as if to a snapshot, which a
-// liar could have sent anyway. That may cost an interval. Refusing more entries
-// would cost them all, since it takes a new entry to be rid of the old.
-func (l *Log) Replace(s State) {
-	if s.overfull() {
-		s.BaseIndex, s.BaseTerm = s.Last()
-		s.Commit, s.Entries = s.BaseIndex, nil
-	}
+// restart makes this replica a follower that has not voted in the turn's term,
+// with a log that is empty after the given entry.
+func (l *Log) restart(index, term uint64) {
 	l.storage = raft.NewMemoryStorage()
-	must(l.storage.ApplySnapshot(l.snapshot(s.BaseIndex, s.BaseTerm)))
-	must(l.storage.SetHardState(&raftpb.HardState{Term: new(s.Term), Vote: new(s.Vote), Commit: new(s.Commit)}))
-	for i, e := range s.Entries {
-		must(l.storage.Append([]*raftpb.Entry{{Term: new(e.Term), Index: new(s.BaseIndex + 1 + uint64(i)), Data: e.Data}}))
-	}
+	must(l.storage.ApplySnapshot(l.snapshot(index, term)))
+	must(l.storage.SetHardState(&raftpb.HardState{Term: new(max(l.term-1, term)), Commit: &index}))
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: l.id, Storage: l.storage, Applied: s.Commit,
-		HeartbeatTick: 1, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
-		MaxSizePerMsg: 16 << 20, MaxInflightMsgs: 8, DisableProposalForwarding: true,
+		ID: l.id, Storage: l.storage, Applied: index, HeartbeatTick: 1, ElectionTick: 2, // only a leader is ticked
+		MaxSizePerMsg: 1, MaxInflightMsgs: 8, DisableProposalForwarding: true,
 		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	must(err)
-	l.node, l.state, l.unsaved = node, s, true
-	l.revision++
+	l.node = node
 }
 
 func (l *Log) snapshot(index, term uint64) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: &raftpb.ConfState{Voters: l.voters}}}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: &raftpb.ConfState{Voters: l.voters}}}
 }
 
 func must(err error) {
@@ -90,125 +83,96 @@ func must(err error) {
 	}
 }
 
-// State is the log as it now stands. It must not be modified.
-func (l *Log) State() *State { return &l.state }
-
-// Revision changes whenever State does.
-func (l *Log) Revision() uint64 { return l.revision }
-
-// Leads reports whether this replica has won its term's election.
+// Leads reports whether a majority has seated this replica.
 func (l *Log) Leads() bool { return l.node.BasicStatus().RaftState == raft.StateLeader }
 
-// Step hands Raft a peer's message.
-func (l *Log) Step(m *Message) error {
-	if !l.admit(m.raw) {
-		return nil
+// Lead is called at each step by the turn's leader. It stands for election until
+// it is seated, and then sends heartbeats.
+func (l *Log) Lead(now time.Duration) {
+	switch {
+	case !l.tick.Due(now, tickEvery):
+	case l.Leads():
+		l.node.Tick()
+	default:
+		l.restart(1, 1) // standing again would otherwise raise the term
+		_ = l.node.Campaign()
 	}
-	return l.run(func() { _ = l.node.Step(m.raw) })
+	l.absorb()
 }
 
-// Tick makes a leader send heartbeats, or step down if it has no majority.
-func (l *Log) Tick() error {
-	if !l.Leads() {
-		return nil
+// Propose sends an entry to the witnesses. The replica must lead.
+func (l *Log) Propose(data []byte) {
+	// Each final round supersedes those before it, so a witness that has fallen
+	// behind gets an empty snapshot in their place.
+	if committed := l.node.BasicStatus().GetCommit(); committed > 1 {
+		if _, err := l.storage.CreateSnapshot(committed, &raftpb.ConfState{Voters: l.voters}, nil); err == nil {
+			must(l.storage.Compact(committed))
+		}
 	}
-	return l.run(l.node.Tick)
+	_ = l.node.Propose(data)
+	l.absorb()
 }
 
-// Forget lets a follower vote for another leader at once.
-func (l *Log) Forget() error { return l.run(func() { _ = l.node.ForgetLeader() }) }
-
-// Campaign sounds out the others, and stands for election if enough agree.
-func (l *Log) Campaign() error { return l.run(func() { _ = l.node.Campaign() }) }
-
-// Propose appends an entry, if this replica leads and the log has room.
-func (l *Log) Propose(data []byte) error {
-	if last, _ := l.state.Last(); last >= maxIndex(l.state.Term) {
-		return nil
-	}
-	return l.run(func() { _ = l.node.Propose(data) })
+// Delivered reports whether a witness has acknowledged every entry.
+func (l *Log) Delivered(witness int) (delivered bool) {
+	last, _ := l.storage.LastIndex()
+	l.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		delivered = delivered || id == uint64(witness) && p.Match == last
+	})
+	return delivered
 }
 
-// Compact drops the committed entries up to an index.
-func (l *Log) Compact(index uint64) {
-	if index = min(index, l.state.Commit); index <= l.state.BaseIndex {
-		return
+// Receive hands Raft a peer's message, and returns the entry that it brought, if
+// any. A witness need not wait for that to be committed, since it only votes on it.
+func (l *Log) Receive(from int, data []byte) (entry []byte, err error) {
+	m, err := l.admit(uint64(from), data)
+	if m == nil {
+		return nil, err
 	}
-	_, err := l.storage.CreateSnapshot(index, &raftpb.ConfState{Voters: l.voters}, nil)
-	must(err)
-	must(l.storage.Compact(index))
-	l.readState()
-}
-
-// Drain returns the messages to send and, if it must be durable before they
-// leave, the state to store.
-func (l *Log) Drain() (store *State, send []Outgoing) {
-	if l.unsaved {
-		store = &l.state
-	}
-	send, l.outgoing, l.unsaved = l.outgoing, nil, false
-	return store, send
-}
-
-// run makes one call into the library and absorbs its effects. The library
-// panics when a peer contradicts what was committed. Nothing has been promised
-// beyond the last good state, so it is safe to start over from that.
-func (l *Log) run(call func()) (err error) {
+	// The library panics when a leader contradicts itself. Nothing has been
+	// promised on the strength of this log, so it is safe to start it over.
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the Raft log was contradicted: %v", cause)
-			l.Replace(l.state)
+			l.restart(1, 1)
+			entry, err = nil, fmt.Errorf("the Raft log was contradicted: %v", cause)
 		}
 	}()
-	call()
-	var send []Outgoing
-	changed, sync := false, false
+	if len(m.Entries) > 0 {
+		// A witness has no use for earlier entries. By dropping them it keeps its
+		// log short, and can follow a leader that remembers what it acknowledged
+		// before it restarted.
+		if last, _ := l.storage.LastIndex(); m.GetIndex() >= last {
+			l.restart(m.GetIndex(), m.GetLogTerm())
+			entry = m.Entries[0].Data
+		}
+	}
+	_ = l.node.Step(m)
+	l.absorb()
+	return entry, nil
+}
+
+// absorb takes in all that the library has to append and to send.
+func (l *Log) absorb() {
 	for l.node.HasReady() {
 		ready := l.node.Ready()
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			must(l.storage.ApplySnapshot(ready.Snapshot))
-			sync = true
-		}
-		if !raft.IsEmptyHardState(ready.HardState) {
-			must(l.storage.SetHardState(ready.HardState))
-			changed = true
 		}
 		must(l.storage.Append(ready.Entries))
-		sync = sync || ready.MustSync
 		l.node.Advance(ready)
 		for _, m := range ready.Messages {
 			data, err := proto.Marshal(m)
 			must(err)
-			send = append(send, Outgoing{int(m.GetTo()), data})
+			l.outgoing = append(l.outgoing, Outgoing{int(m.GetTo()), data})
 			if m.GetType() == raftpb.MsgSnap {
 				l.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, probe again
 			}
 		}
 	}
-	if changed || sync {
-		l.readState()
-	}
-	if l.state.overfull() {
-		l.Replace(l.state)
-	}
-	l.outgoing, l.unsaved = append(l.outgoing, send...), l.unsaved || sync
-	return nil
 }
 
-func (l *Log) readState() {
-	hard, _, _ := l.storage.InitialState()
-	first, _ := l.storage.FirstIndex()
-	last, _ := l.storage.LastIndex()
-	baseTerm, _ := l.storage.Term(first - 1)
-	s := State{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit(), BaseIndex: first - 1, BaseTerm: baseTerm}
-	if last >= first {
-		entries, err := l.storage.Entries(first, last+1, math.MaxUint64)
-		must(err)
-		for _, e := range entries {
-			s.Entries = append(s.Entries, Entry{e.GetTerm(), e.Data})
-		}
-	}
-	must(s.check())
-	l.state = s
-	l.revision++
+// Drain returns the messages to send.
+func (l *Log) Drain() (send []Outgoing) {
+	send, l.outgoing = l.outgoing, nil
+	return send
 }

@@ -1,0 +1,72 @@
+package turn
+
+import (
+	"errors"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Watch times the leaders of one interval, and says when the present one has
+// had long enough. The leader may be innocent, but a change costs only a fraction
+// of a second, because the witnesses hold all that it does. Every replica keeps a
+// watch, the leader too.
+type Watch struct {
+	timing   protocol.Timing
+	replicas int
+
+	led     time.Duration // by the present leader, in this interval
+	stalled time.Duration // since it last got anywhere
+	overdue time.Duration // of its time, since the interval should have been refused
+	expired int           // leaders whose time ran out
+}
+
+// NewWatch starts to time an interval.
+func NewWatch(timing protocol.Timing, replicas int) *Watch {
+	return &Watch{timing: timing, replicas: replicas}
+}
+
+// Begin starts the timing of a new turn.
+func (w *Watch) Begin() {
+	if w.Expired() != nil {
+		w.expired++
+	}
+	w.led, w.stalled, w.overdue = 0, 0, 0
+}
+
+// Progress notes that a round has been certified.
+func (w *Watch) Progress() { w.stalled = 0 }
+
+// Run adds some time in which the interval was open, and had this age.
+//
+// The leader is not charged while this replica is itself busy with a job that
+// the leader must do too. So an honest leader's long solve is no stall, and yet
+// a liar gains nothing by claiming to be at work.
+func (w *Watch) Run(elapsed, age time.Duration, busy bool) {
+	if !busy {
+		w.led, w.stalled = w.led+elapsed, w.stalled+elapsed
+	}
+	if age > w.timing.GiveUp {
+		w.overdue += elapsed
+	}
+}
+
+// Expired says why the leader's time is up, or returns nil.
+func (w *Watch) Expired() error {
+	switch {
+	case w.overdue > w.Scale(w.timing.Objection):
+		return errors.New("it neither saves nor refuses the interval")
+	case w.stalled > w.Scale(w.timing.Stall):
+		return errors.New("the interval has stalled")
+	case w.led > w.Scale(w.timing.Turn):
+		return errors.New("it has used its share of the deadline")
+	}
+	return nil
+}
+
+// Scale doubles a timeout for each time that all the replicas have run out of
+// it, one after another. Then the network is slow, and not the leader at fault.
+func (w *Watch) Scale(timeout time.Duration) time.Duration {
+	const mostDoublings = 3
+	return timeout << min(w.expired/w.replicas, mostDoublings)
+}

@@ -1,0 +1,72 @@
+package vote
+
+import (
+	"maps"
+
+	"tieline.dev/tieline/internal/bls"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Tally gathers agents' shares on one digest until a quorum of them are good.
+// Shares are checked together, which costs one pairing when all is well. A bad
+// share proves nothing against its sender, and counts as silence.
+type Tally struct {
+	roster *pool.Roster
+	digest protocol.Hash
+
+	shares    map[int]bls.Share // by position
+	spoiled   map[int]bool
+	aggregate *protocol.Aggregate
+}
+
+// NewTally starts to count the shares of a roster's agents on a digest.
+func NewTally(roster *pool.Roster, digest protocol.Hash) *Tally {
+	return &Tally{roster: roster, digest: digest, shares: map[int]bls.Share{}, spoiled: map[int]bool{}}
+}
+
+// Add takes the share of the agent at a position. An agent whose share was found
+// bad gets no second try, so it cannot keep the tally busy.
+func (t *Tally) Add(position int, share bls.Share) {
+	if t.aggregate == nil && !t.spoiled[position] {
+		t.shares[position] = share
+	}
+}
+
+// Wants reports whether a share from this position would still be of use.
+func (t *Tally) Wants(position int) bool {
+	_, given := t.shares[position]
+	return t.aggregate == nil && !given && !t.spoiled[position]
+}
+
+// Aggregate returns one signature by a quorum, or nil if there is none yet. It
+// also lists the positions whose shares this call has found to be bad.
+//
+// Finding bad shares is slow. So the caller keeps a set of suspects from one
+// tally to the next, and their shares are used only if the rest are too few.
+func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *protocol.Aggregate, bad []int) {
+	if t.aggregate != nil || len(t.shares) < t.roster.Quorum() {
+		return t.aggregate, nil
+	}
+	group, err := t.roster.RoundGroup()
+	if err != nil {
+		return nil, nil // the roster's keys were checked when it was made
+	}
+	trusted := maps.Clone(t.shares)
+	maps.DeleteFunc(trusted, func(position int, _ bls.Share) bool { return suspects[position] })
+	for _, shares := range []map[int]bls.Share{trusted, t.shares} {
+		if len(shares) < t.roster.Quorum() {
+			continue
+		}
+		signature, signers, failed := group.Aggregate(t.digest[:], shares)
+		for _, position := range failed {
+			delete(t.shares, position)
+			t.spoiled[position], suspects[position], bad = true, true, append(bad, position)
+		}
+		if signers.Count() >= t.roster.Quorum() {
+			t.aggregate, t.shares = &protocol.Aggregate{Signers: signers, Signature: signature}, nil
+			break
+		}
+	}
+	return t.aggregate, bad
+}
