@@ -1,0 +1,101 @@
+package attendance
+
+import (
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+const (
+	// witnessPercent is the part of each allowance after which a witness agrees.
+	witnessPercent = 80
+	// headStartPercent is the part of the patience after which the rounds begin
+	// without a region that has not opened the interval.
+	headStartPercent = 55
+	// goneWait is all the patience that there is for a region that was gone
+	// before the opening. It lets one in whose link has only just come back.
+	goneWait = 500 * time.Millisecond
+	// hurriedSlack replaces the pool's slack once the deadline is near.
+	hurriedSlack = 200 * time.Millisecond
+)
+
+// Tick charges each agent for the time since the last call, and leaves out those
+// whose allowances are used up. age is how long the interval has been open.
+//
+// There are two allowances. One answer may be as late as the patience. And all
+// answers together may be late, beyond the slack, by twice the patience, which
+// stops an agent that is always nearly too late. An agent could still be as slow
+// as the slack, and draw out the optimisation by other means. So as the deadline
+// nears, the slack and the second allowance shrink until the rest is sure to fit.
+func (r *Register) Tick(now, age time.Duration) {
+	if !r.hurried && age > r.timing.Hurry {
+		r.hurried = true
+		for i := range r.agents {
+			r.agents[i].late = 0
+		}
+	}
+	elapsed, budget := now-r.tickedAt, 2*r.timing.Patience
+	if r.tickedAt = now; r.hurried {
+		budget = r.timing.Patience / 2
+	}
+	for i := range r.agents {
+		a := &r.agents[i]
+		oldest := a.seal
+		if len(a.debts) > 0 && (oldest == nil || a.debts[0].since < oldest.since) {
+			oldest = &a.debts[0]
+		}
+		if a.silence = 0; oldest == nil {
+			continue
+		}
+		a.silence = now - oldest.since
+		a.late += min(elapsed, max(a.silence-r.slack(), 0))
+
+		patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
+		if a.lives == 0 && now-a.heardAt >= r.goneAfter() {
+			patience, headStart = min(patience, goneWait), 0
+		}
+		a.mayBeOut = a.mayBeOut || a.silence >= patience*witnessPercent/100 || a.late >= budget*witnessPercent/100
+		if a.lives == 0 {
+			a.missing, a.mayLag = a.silence >= headStart, a.mayLag || a.silence >= headStart*witnessPercent/100
+		}
+		switch {
+		case a.out:
+		case a.silence >= patience:
+			r.leaveOut(i, a.owed(oldest), now)
+		case a.late >= budget:
+			r.leaveOut(i, "its answers keep coming seconds after the others'", now)
+		}
+	}
+}
+
+func (a *agent) owed(d *debt) string {
+	switch {
+	case d == a.seal:
+		return fmt.Sprintf("it gave no good share of the seal in round %d", d.round)
+	case d.round == 0:
+		return "it has not opened the interval"
+	}
+	return fmt.Sprintf("it has not answered round %d", d.round)
+}
+
+// goneAfter is how long an agent must have gone unheard to have used up its
+// patience beforehand. Even an idle agent is heard at every IdleStanding.
+func (r *Register) goneAfter() time.Duration { return r.timing.Patience + protocol.IdleStanding }
+
+func (r *Register) slack() time.Duration {
+	if r.hurried {
+		return min(hurriedSlack, r.timing.Slack)
+	}
+	return r.timing.Slack
+}
+
+// NeedsHelp reports whether this replica should send an agent what it owes an
+// answer to, without being asked. That is early enough for an agent whom the
+// leader starves to answer within the slack, so that it is charged nothing.
+func (r *Register) NeedsHelp(position int) bool {
+	return !r.agents[position].out && r.agents[position].silence > r.HelpAfter()
+}
+
+// HelpAfter is how late an agent is when it NeedsHelp.
+func (r *Register) HelpAfter() time.Duration { return r.slack() / 4 }

@@ -1,0 +1,219 @@
+// Package attendance decides which regions an interval goes on without.
+//
+// Each replica keeps its own register, and a region is left out only if a
+// majority of the registers say so: the leader's, and those of the witnesses that
+// countersign. An honest replica charges an agent only for answers that the
+// replica itself has made sure it could give, so no leader can make one look late.
+//
+// Lateness is always measured from the moment at which a quorum had answered. A
+// slow network or a busy machine delays everyone, and so makes nobody late.
+package attendance
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Register is one replica's account of the agents in one interval. Agents are
+// named by their position in the roster.
+type Register struct {
+	roster *pool.Roster
+	timing protocol.Timing
+	agents []agent
+
+	opened    int // how many agents have
+	hurried   bool
+	tickedAt  time.Duration
+	graceLost time.Duration // in rolls that ended with someone still missing
+	changes   []Change
+}
+
+// An agent is what the register holds of one.
+type agent struct {
+	heardAt   time.Duration
+	lives     int // how often it has opened the interval
+	keepingUp bool
+
+	debts   []debt        // the reports that it owes, oldest first
+	seal    *debt         // a share of the seal that it owes
+	silence time.Duration // the age of the oldest of those
+	late    time.Duration // all the time that it has owed something for more than the slack
+
+	// The leader goes by the first two. A witness goes by the others, which come
+	// sooner and are never taken back, so that it has made up its mind when asked.
+	out, missing     bool
+	mayBeOut, mayLag bool
+
+	reason   string
+	outAt    time.Duration
+	atFault  bool // it has signed something that no honest agent does
+	returned bool
+}
+
+// A debt is an answer that a quorum has given. Round 0 is the opening.
+type debt struct {
+	round uint64
+	since time.Duration
+}
+
+// A Change is a region that has been left out, with the reason, or taken back.
+type Change struct {
+	Region int
+	Out    bool
+	Reason string
+}
+
+// New starts the register of an interval. From the one before, if any, it takes
+// over only when each agent was last heard.
+func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
+	r := &Register{roster: roster, timing: protocol.TimingOf(roster), agents: make([]agent, len(roster.Agents)), tickedAt: now}
+	for i := range r.agents {
+		r.agents[i] = agent{heardAt: now, keepingUp: true}
+		if before == nil {
+			continue
+		}
+		if j, ok := before.roster.Position(roster.Region(i)); ok {
+			last := &before.agents[j]
+			if r.agents[i].heardAt = last.heardAt; last.out && now-last.heardAt >= r.timing.Patience/2 {
+				r.agents[i].heardAt = min(last.heardAt, now-r.goneAfter()) // it has had its patience
+			}
+		}
+	}
+	return r
+}
+
+// Heard notes any message from an agent. One that was left out while it was
+// silent is taken back, but only once, so that it cannot come and go until the
+// deadline.
+func (r *Register) Heard(position int, now time.Duration) {
+	a := &r.agents[position]
+	if a.out && !a.atFault && !a.returned && now-a.heardAt >= r.timing.Patience/2 {
+		a.returned = true
+		r.takeBack(position, now)
+	}
+	a.heardAt = now
+}
+
+// Recall takes back every region that has been heard since it was left out. The
+// leader does so when there can be no dispatch without them.
+func (r *Register) Recall(now time.Duration) {
+	for i := range r.agents {
+		if a := &r.agents[i]; a.out && !a.atFault && a.heardAt > a.outAt {
+			r.takeBack(i, now)
+		}
+	}
+}
+
+func (r *Register) takeBack(position int, now time.Duration) {
+	a := &r.agents[position]
+	a.out, a.missing, a.debts, a.seal, a.silence, a.late = false, false, nil, nil, 0, 0
+	if a.lives == 0 && r.opened >= r.roster.Quorum() {
+		a.debts = []debt{{0, now}}
+	}
+	r.changes = append(r.changes, Change{Region: r.roster.Region(position)})
+}
+
+// Reported notes a good report on a round, which pays for all rounds up to it.
+// A report of a new life cancels every debt, since the agent has forgotten what
+// it was asked. It also sets the optimisation back, so lives are limited.
+func (r *Register) Reported(position int, round uint64, newLife bool, now time.Duration) {
+	r.Heard(position, now)
+	a := &r.agents[position]
+	a.debts = slices.DeleteFunc(a.debts, func(d debt) bool { return newLife || d.round <= round })
+	if a.silence, a.missing = 0, false; !newLife {
+		return
+	}
+	a.seal, a.lives = nil, a.lives+1
+	switch {
+	case a.lives == 1:
+		r.noteOpening(now)
+	case a.lives >= protocol.MaxLives:
+		r.Fault(position, fmt.Sprintf("it has started the interval over %d times", a.lives-1), now)
+	case a.lives > 2 && r.hurried:
+		r.leaveOut(position, "it keeps starting the interval over, and the deadline is near", now)
+	}
+}
+
+func (r *Register) noteOpening(now time.Duration) {
+	if r.opened++; r.opened != r.roster.Quorum() {
+		return
+	}
+	for i := range r.agents {
+		if a := &r.agents[i]; a.lives == 0 {
+			a.debts = []debt{{0, now}}
+		}
+	}
+}
+
+// Owe notes that an agent has not answered a round that a quorum has. Call it in
+// rising order of rounds, and only if this replica can send the agent that round.
+func (r *Register) Owe(position int, round uint64, now time.Duration) {
+	if a := &r.agents[position]; len(a.debts) < protocol.MaxRounds {
+		a.debts = append(a.debts, debt{round, now})
+	}
+}
+
+// OweSeal says whether an agent owes a share of the seal of the final round with
+// this number. The debt dates from the first call that says so.
+func (r *Register) OweSeal(position int, round uint64, owes bool, now time.Duration) {
+	if a := &r.agents[position]; !owes {
+		a.seal = nil
+	} else if a.seal == nil || a.seal.round != round {
+		a.seal = &debt{round, now}
+	}
+}
+
+// Fault leaves a region out for the rest of the interval, at once.
+func (r *Register) Fault(position int, reason string, now time.Duration) {
+	if a := &r.agents[position]; !a.atFault {
+		a.out, a.atFault = false, true
+		r.leaveOut(position, reason, now)
+	}
+}
+
+func (r *Register) leaveOut(position int, reason string, now time.Duration) {
+	if a := &r.agents[position]; !a.out {
+		a.out, a.mayBeOut, a.reason, a.outAt = true, true, reason, now
+		r.changes = append(r.changes, Change{r.roster.Region(position), true, reason})
+	}
+}
+
+// Changes returns who has been left out or taken back since the last call.
+func (r *Register) Changes() (changes []Change) {
+	changes, r.changes = r.changes, nil
+	return changes
+}
+
+// Out reports whether this replica, as leader, would leave a region out of the
+// dispatch, and why.
+func (r *Register) Out(position int) (out bool, reason string) {
+	return r.agents[position].out, r.agents[position].reason
+}
+
+// Missing reports whether the leader should begin the rounds without a region
+// that has not opened the interval. The dispatch is then ready if the region does
+// turn out to be absent, but must not be issued until then.
+func (r *Register) Missing(position int) bool { return r.agents[position].missing }
+
+// Agrees reports whether this replica, as a witness, lets a round leave a region
+// out. It is stricter about a final round.
+func (r *Register) Agrees(position int, final bool) bool {
+	return r.agents[position].mayBeOut || r.agents[position].mayLag && !final
+}
+
+// AtFault reports whether a region is out for good.
+func (r *Register) AtFault(position int) bool { return r.agents[position].atFault }
+
+// Owes reports whether an agent owes an answer that a quorum has given.
+func (r *Register) Owes(position int) bool {
+	return len(r.agents[position].debts) > 0 || r.agents[position].seal != nil
+}
+
+// Late reports whether an agent is holding up, or falling behind, the rest.
+func (r *Register) Late(position int) bool {
+	return !r.agents[position].keepingUp || r.agents[position].silence > protocol.LongGrace
+}

@@ -1,0 +1,80 @@
+package attendance
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Roll is one wait for all the agents: for their shares of a round, or for
+// their reports on it. The zero Roll is ready to use.
+type Roll struct {
+	heard             []bool
+	count             int
+	firstAt, quorumAt time.Duration
+	quorate           bool
+	closed            bool
+	closedAt          time.Duration
+}
+
+// Has reports whether an agent has answered.
+func (l *Roll) Has(position int) bool { return l.heard != nil && l.heard[position] }
+
+// Count is how many have.
+func (l *Roll) Count() int { return l.count }
+
+// Quorate reports whether a quorum has.
+func (l *Roll) Quorate() bool { return l.quorate }
+
+// ClosedFor reports whether the wait has been over for at least some time.
+func (l *Roll) ClosedFor(d, now time.Duration) bool { return l.closed && now-l.closedAt >= d }
+
+// shortGrace gives the last third as long as the first two took to come in.
+func (l *Roll) shortGrace() time.Duration {
+	return max(protocol.ShortGrace, min(l.quorumAt-l.firstAt, protocol.LongGrace))
+}
+
+// Answer enters an agent in a roll. If it is not far behind the quorum, it is
+// keeping up, and later rolls will wait for it.
+func (r *Register) Answer(l *Roll, position int, now time.Duration) {
+	if l.Has(position) {
+		return
+	}
+	if l.heard == nil {
+		l.heard, l.firstAt = make([]bool, len(r.agents)), now
+	}
+	l.heard[position] = true
+	if l.count++; l.count == r.roster.Quorum() {
+		l.quorate, l.quorumAt = true, now
+	}
+	if !l.quorate || now-l.quorumAt <= l.shortGrace() {
+		r.agents[position].keepingUp = true
+	}
+}
+
+// Close reports whether a wait is over: a quorum has answered, and so has every
+// expected agent that has been keeping up, or its grace has run out. A known
+// straggler is not waited for at all.
+//
+// The grace is long for as long as that has cost the interval little, because a
+// lie is caught in its own round only if the witness waits for the victim's header.
+func (r *Register) Close(l *Roll, expected func(position int) bool, now time.Duration) bool {
+	if l.closed || !l.quorate {
+		return l.closed
+	}
+	grace := l.shortGrace()
+	if r.graceLost < protocol.GraceBudget {
+		grace = max(protocol.LongGrace, min(2*(l.quorumAt-l.firstAt), r.timing.Objection))
+	}
+	lost := time.Duration(0)
+	for i := range r.agents {
+		if a := &r.agents[i]; a.keepingUp && !l.Has(i) && expected(i) {
+			if now-l.quorumAt < grace {
+				return false
+			}
+			a.keepingUp, lost = false, grace
+		}
+	}
+	l.closed, l.closedAt, r.graceLost = true, now, r.graceLost+lost
+	return true
+}

@@ -1,0 +1,219 @@
+// Package rounds holds what a replica has seen of one interval, in memory only:
+// the headers with the signatures that gather around them, and the agents'
+// reports. Leader and witnesses hold the same, so any of them can take over.
+//
+// Everything here is bounded, however much a hostile party sends.
+package rounds
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/attendance"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/vote"
+)
+
+// A Round is one header, and what has gathered around it.
+type Round struct {
+	Header protocol.Header
+	Digest protocol.Hash
+	Seen   time.Duration
+
+	// At most one of these is set. Neither is if the replica has only been
+	// shown the header.
+	Body     *protocol.Round
+	Proposal *protocol.Proposal
+	// Checked says that this replica made the content, or found it right.
+	Checked bool
+
+	Shown     attendance.Roll // the agents that have shown the header
+	Shares    *vote.Tally
+	Seal      Seal
+	Declined  bool // by some agent
+	Witnesses map[int]*protocol.Countersignature
+
+	Certificate *protocol.Certificate
+	CertifiedAt time.Duration
+	Answered    attendance.Roll // the agents that have reported on it
+
+	cut func(position int) protocol.Message
+}
+
+// Content is the round as a witness gets it, or nil.
+func (rd *Round) Content() protocol.Message {
+	switch {
+	case rd.Body != nil:
+		return rd.Body
+	case rd.Proposal != nil:
+		return rd.Proposal
+	}
+	return nil
+}
+
+// Draft is the new dispatch that the round carries, or nil.
+func (rd *Round) Draft() *protocol.Draft {
+	if rd.Body == nil {
+		return nil
+	}
+	return rd.Body.Draft
+}
+
+// LeavesOut reports whether the round is known to go on without a region.
+func (rd *Round) LeavesOut(position int) bool { return rd.Body != nil && rd.Body.Absent(position) }
+
+// For is the round as one agent gets it, or nil if there is nothing to send.
+func (rd *Round) For(roster *pool.Roster, position int) protocol.Message {
+	if rd.Content() == nil || rd.LeavesOut(position) {
+		return nil
+	}
+	if rd.cut == nil {
+		rd.cut = rd.cutter(roster)
+	}
+	return rd.cut(position)
+}
+
+func (rd *Round) cutter(roster *pool.Roster) func(position int) protocol.Message {
+	if p := rd.Proposal; p != nil {
+		short := &protocol.Proposal{Header: p.Header, Earlier: p.Earlier, Refusal: p.Refusal}
+		return func(int) protocol.Message { return short }
+	}
+	if rd.Header.Final {
+		finals := rd.Body.Finals(roster)
+		return func(i int) protocol.Message { return finals(i) }
+	}
+	updates := rd.Body.Updates()
+	return func(i int) protocol.Message { return updates(i) }
+}
+
+// Assemble makes a certificate of the agents' aggregate, which may be nil, and
+// the countersignatures. It returns nil if those are not enough.
+func (rd *Round) Assemble(roster *pool.Roster, agents *protocol.Aggregate) *protocol.Certificate {
+	if !protocol.Enough(roster, agents != nil, 1+len(rd.Witnesses), rd.Header.Refuses) {
+		return nil
+	}
+	c := &protocol.Certificate{Header: rd.Header, Agents: agents}
+	for _, id := range slices.Sorted(maps.Keys(rd.Witnesses)) {
+		c.Witnesses = append(c.Witnesses, *rd.Witnesses[id])
+	}
+	return c
+}
+
+// A Book holds the newest few rounds of each replica, for one interval and roster.
+type Book struct {
+	roster *pool.Roster
+	rounds []*Round
+
+	certified map[protocol.Hash]uint64 // the number of every certified round, by its digest
+	newest    *Round                   // of those
+	update    *Round                   // the newest of those whose update is at hand
+}
+
+// NewBook returns an empty book.
+func NewBook(roster *pool.Roster) *Book {
+	return &Book{roster: roster, certified: map[protocol.Hash]uint64{}}
+}
+
+// All lists the rounds in the order in which they were first seen.
+func (b *Book) All() []*Round { return b.rounds }
+
+// Find returns the round whose header has this digest, or nil.
+func (b *Book) Find(digest protocol.Hash) *Round {
+	for _, rd := range slices.Backward(b.rounds) {
+		if rd.Digest == digest {
+			return rd
+		}
+	}
+	return nil
+}
+
+// Holding returns the round with exactly this header, or nil. It spares hashing
+// and checking a header that hundreds of agents show.
+func (b *Book) Holding(h *protocol.Header) *Round {
+	for _, rd := range slices.Backward(b.rounds) {
+		if rd.Header == *h {
+			return rd
+		}
+	}
+	return nil
+}
+
+// Add files a header whose signature has been checked. A replica that floods the
+// book displaces only its own headers.
+func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
+	digest := h.Digest()
+	if rd := b.Find(digest); rd != nil {
+		return rd
+	}
+	var lowest *Round
+	count := 0
+	for _, rd := range b.rounds {
+		if rd.Header.Leader == h.Leader && rd != b.newest && rd != b.update {
+			if count++; lowest == nil || rd.Header.Ballot().Before(lowest.Header.Ballot()) {
+				lowest = rd
+			}
+		}
+	}
+	if count >= protocol.RoundWindow {
+		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
+	}
+	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Witnesses: map[int]*protocol.Countersignature{}}
+	b.rounds = append(b.rounds, rd)
+	return rd
+}
+
+// Latest is the highest round that a turn's leader is known to have signed in
+// that turn, or claiming a later one. It is nil if there is none.
+func (b *Book) Latest(turn uint64) (latest *Round) {
+	leader := protocol.LeaderOf(b.roster, turn)
+	for _, rd := range b.rounds {
+		if h := &rd.Header; h.Leader == leader && h.Turn >= turn && (latest == nil || h.Round > latest.Header.Round) {
+			latest = rd
+		}
+	}
+	return latest
+}
+
+// Highest is the highest round number that is known to have been used, by a
+// leader in its own turn, up to the given turn.
+func (b *Book) Highest(turn uint64) (highest uint64) {
+	for _, rd := range b.rounds {
+		if h := &rd.Header; h.Turn <= turn && h.InTurn(b.roster) {
+			highest = max(highest, h.Round)
+		}
+	}
+	return highest
+}
+
+// Certify records a round's verified certificate. It reports whether that round
+// is now the newest that is certified.
+func (b *Book) Certify(rd *Round, c *protocol.Certificate, now time.Duration) bool {
+	rd.Certificate, rd.CertifiedAt, b.certified[rd.Digest] = c, now, rd.Header.Round
+	if b.newest != nil && rd.Header.Round <= b.newest.Header.Round {
+		return false
+	}
+	b.newest = rd
+	return true
+}
+
+// Certified is the newest certified round, or nil.
+func (b *Book) Certified() *Round { return b.newest }
+
+// Certifies reports whether a round with this digest and number was certified,
+// even if it has since left the book.
+func (b *Book) Certifies(digest protocol.Hash, number uint64) bool {
+	return number > 0 && b.certified[digest] == number
+}
+
+// Update is the newest certified round that this replica could have an agent act
+// on, because it holds the update too. It is nil if there is none.
+func (b *Book) Update() *Round {
+	for _, rd := range b.rounds {
+		if rd.Certificate != nil && rd.Body != nil && !rd.Header.Final && (b.update == nil || rd.Header.Round > b.update.Header.Round) {
+			b.update = rd
+		}
+	}
+	return b.update
+}
