@@ -89,7 +89,7 @@ func New(f workload.Fault, loot Loot) (*Attack, error) {
 	case workload.FalseReport:
 		a.tactic, a.byAgent = &falseReport{a, once{}}, true
 	case workload.BadShare:
-		a.tactic, a.byAgent = &badShare{a, once{}, once{}}, true
+		a.tactic, a.byAgent = &badShare{a, once{}}, true
 	case workload.DoubleSign:
 		a.tactic, a.byAgent = &doubleSign{a, map[pool.Party]*signer{}}, true
 	default:
@@ -103,7 +103,7 @@ func (a *Attack) Intercept(p Packet) []Packet {
 	if !a.Concerns(p.From, p.To) {
 		return []Packet{p}
 	}
-	return a.tactic.Intercept(p)
+	return ThroughRaft(p, a.tactic.Intercept)
 }
 
 // Concerns reports whether the attacker has any use for what passes between two
@@ -185,11 +185,24 @@ func issued(p Packet) *protocol.Header {
 		h = &m.Header
 	case *protocol.Final:
 		h = &m.Header
+	case *protocol.Proposal:
+		h = &m.Header
 	}
 	if h == nil || pool.Replica(h.Leader) != p.From {
 		return nil
 	}
 	return h
+}
+
+// certificateIn is the certificate that a message is or, if it is a lock, holds.
+func certificateIn(m protocol.Message) *protocol.Certificate {
+	switch m := m.(type) {
+	case *protocol.Certificate:
+		return m
+	case *protocol.Lock:
+		return &m.Certificate
+	}
+	return nil
 }
 
 // carrying is p with other messages in the place of its own.

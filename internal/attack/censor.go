@@ -40,8 +40,8 @@ func (c *censor) Intercept(p Packet) []Packet {
 		return p.carrying(&kept)
 	}
 	if m, ok := p.Message.(*protocol.Relay); ok && p.To == c.strike.Party {
-		named := func(a protocol.Relayed) bool { return c.names(pool.Agent(a.Region)) }
-		return p.carrying(&protocol.Relay{Answers: slices.DeleteFunc(slices.Clone(m.Answers), named)})
+		named := func(s protocol.SealShare) bool { return c.names(pool.Agent(s.Region)) }
+		return p.carrying(&protocol.Relay{Final: m.Final, Shares: slices.DeleteFunc(slices.Clone(m.Shares), named)})
 	}
 	return []Packet{p}
 }

@@ -100,7 +100,7 @@ func (f *forgery) certificate() *protocol.Certificate {
 	if err != nil {
 		return nil
 	}
-	c := &protocol.Certificate{Header: f.round.Header}
+	c := &protocol.Certificate{Header: f.round.Header, Agents: new(protocol.Aggregate)}
 	c.Agents.Signature, c.Agents.Signers, _ = group.Aggregate(f.digest[:], f.shares)
 	for _, witness := range slices.Sorted(maps.Keys(f.witnesses)) {
 		c.Witnesses = append(c.Witnesses, f.witnesses[witness])

@@ -21,8 +21,9 @@ type lie struct {
 
 func (l *lie) Intercept(p Packet) []Packet {
 	if h := issued(p); h != nil {
-		if f := l.forgeryFor(h); f != nil {
-			return l.mislead(p, f)
+		// A proposal holds no prices that could be skewed.
+		if _, proposal := p.Message.(*protocol.Proposal); !proposal && l.forgeryFor(h) != nil {
+			return l.mislead(p, l.find(h))
 		}
 		// The core never learns that it is barred, and would go on leading.
 		// That is no part of a single lie; one that lasts does cling on.
@@ -108,7 +109,7 @@ func (l *lie) toVictims(f *forgery, message func(pool.Party) protocol.Message) [
 
 // muzzle keeps the core from showing a victim the true header.
 func (l *lie) muzzle(p Packet) []Packet {
-	if c, ok := p.Message.(*protocol.Certificate); ok && l.deceives(p.To) && l.find(&c.Header) != nil {
+	if c := certificateIn(p.Message); c != nil && l.deceives(p.To) && l.find(&c.Header) != nil {
 		return nil
 	}
 	return []Packet{p}
@@ -127,12 +128,6 @@ func (l *lie) shield(p Packet) []Packet {
 		if f := l.twin(m.Header); f != nil {
 			f.witnesses[m.Witness] = *m
 			return l.certify(f)
-		}
-	case *protocol.Standing:
-		if m.Certificate != nil && l.twin(m.Certificate.Header.Digest()) != nil {
-			s := *m
-			s.Certificate = nil
-			return p.carrying(&s)
 		}
 	case *protocol.Status:
 		if i := slices.Index(m.Barred, p.To); i >= 0 && l.exposed() {
@@ -177,13 +172,11 @@ func (l *lie) incriminates(m protocol.Message) bool {
 	switch m := m.(type) {
 	case *protocol.Proof:
 		return accuses(m)
-	case *protocol.Certificate:
-		return l.twin(m.Header.Digest()) != nil
-	case *protocol.Outcome:
-		return slices.ContainsFunc(m.Excused, accuses)
+	case *protocol.Certificate, *protocol.Lock:
+		return l.twin(certificateIn(m).Header.Digest()) != nil
 	case *protocol.Records:
 		return slices.ContainsFunc(m.Records, func(r *protocol.Record) bool {
-			return l.incriminates(&r.Outcome) || slices.ContainsFunc(r.Incidents, func(in protocol.Incident) bool { return accuses(in.Proof) })
+			return slices.ContainsFunc(r.Incidents, func(in protocol.Incident) bool { return accuses(in.Proof) })
 		})
 	}
 	return false

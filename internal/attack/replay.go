@@ -39,14 +39,15 @@ func (r *replay) Intercept(p Packet) []Packet {
 		if v.updates[0] == nil || v.updates[0].Header != m.Header {
 			v.updates = [2]*protocol.Update{m, v.updates[0]}
 		}
-	case *protocol.Certificate:
-		if v.withheld != nil && *v.withheld == m.Header.Slot() && !v.done && !r.stopped {
+	case *protocol.Certificate, *protocol.Lock:
+		c := certificateIn(m)
+		if v.withheld != nil && *v.withheld == c.Header.Slot() && !v.done && !r.stopped {
 			v.done = r.fault.StrikesOnce()
 			return p.carrying(v.certificate)
 		}
 		for _, u := range v.updates {
-			if u != nil && u.Header == m.Header {
-				v.update, v.certificate = u, m
+			if u != nil && u.Header == c.Header {
+				v.update, v.certificate = u, c
 			}
 		}
 	}

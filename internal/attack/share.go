@@ -47,40 +47,21 @@ func (f *falseReport) Intercept(p Packet) []Packet {
 // signing it spoils its share of the seal too.
 type badShare struct {
 	*Attack
-	shares, seals once
+	shares once
 }
 
 func (b *badShare) Intercept(p Packet) []Packet {
-	switch m := p.Message.(type) {
-	case *protocol.Share:
-		h := &m.Header
-		if !m.Signed || !b.due(h.Interval, h.Round, h.Final) {
-			break
-		}
-		secret, _ := b.secret(p.From, h.Roster)
-		if secret == nil || !b.spoils(b.shares, p) {
-			break
-		}
-		b.begin(p.From, h.Interval, h.Round)
-		if h.Final {
-			b.seals[[2]pool.Party{p.From, p.To}] = false
-		}
-		s, other := *m, pool.Digest("attack/invented", h)
-		s.Share = secret.Round.Sign(other[:])
-		return p.carrying(&s)
-	case *protocol.SealShare:
-		link := [2]pool.Party{p.From, p.To}
-		if struck, armed := b.seals[link]; !armed || struck || b.stopped {
-			break
-		}
-		b.seals[link] = b.fault.StrikesOnce()
-		s := *m
-		s.Share[0] ^= 1 // the lowest bit, so that it is still a scalar
-		return p.carrying(&s)
-	case *protocol.Report:
-		if !b.lasts(m.Interval) {
-			clear(b.seals)
-		}
+	genuine, ok := p.Message.(*protocol.Share)
+	if !ok || !genuine.Signed || !b.due(genuine.Header.Interval, genuine.Header.Round, genuine.Header.Final) {
+		return []Packet{p}
 	}
-	return []Packet{p}
+	secret, _ := b.secret(p.From, genuine.Header.Roster)
+	if secret == nil || !b.spoils(b.shares, p) {
+		return []Packet{p}
+	}
+	s, other := *genuine, pool.Digest("attack/invented", &genuine.Header)
+	b.begin(p.From, s.Header.Interval, s.Header.Round)
+	s.Share = secret.Round.Sign(other[:])
+	s.Seal[0] ^= 1 // the lowest bit, so that it is still a scalar
+	return p.carrying(&s)
 }
