@@ -12,6 +12,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/api/apitest"
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
@@ -37,20 +38,20 @@ func TestReadingScripts(t *testing.T) {
 	if files["pool.json"] = p.Pool.Marshal(); errors.Join(errs[:]...) != nil {
 		t.Fatal(errs)
 	}
-	serve := func(change func(*pooltest.State)) string {
-		replica := pooltest.NewReplica(p)
+	serve := func(change func(*apitest.State)) string {
+		replica := apitest.NewReplica(p)
 		replica.Change(change)
 		server := httptest.NewServer(api.New(api.Config{Replica: replica, ID: 1}))
 		t.Cleanup(server.Close)
 		return server.URL
 	}
-	framing := func(s *pooltest.State) {
+	framing := func(s *apitest.State) {
 		record, forged := *s.History.Records[0], p.Equivocation()
 		forged.Headers[0].Leader, forged.Headers[1].Leader = 2, 2
 		record.Incidents = []protocol.Incident{{Proof: forged}}
 		s.History.Records = append([]*protocol.Record{&record}, s.History.Records[1:]...)
 	}
-	guarded := api.New(api.Config{Replica: pooltest.NewReplica(p), ID: 1, ReadTokens: []string{"sesame"}})
+	guarded := api.New(api.Config{Replica: apitest.NewReplica(p), ID: 1, ReadTokens: []string{"sesame"}})
 	remote := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		req.RemoteAddr = "192.0.2.1:1234"
 		guarded.ServeHTTP(w, req)
@@ -59,7 +60,7 @@ func TestReadingScripts(t *testing.T) {
 	files["ca.pem"] = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: remote.Certificate().Raw})
 	files["tokens"] = []byte("wrong\n" + remote.URL + " sesame\n")
 	urls := []string{
-		"API=" + serve(func(*pooltest.State) {}), "ALONE=" + serve(func(s *pooltest.State) { s.Alone = true }),
+		"API=" + serve(func(*apitest.State) {}), "ALONE=" + serve(func(s *apitest.State) { s.Alone = true }),
 		"FRAMING=" + serve(framing), "REMOTE=" + remote.URL,
 	}
 	testscript.Run(t, testscript.Params{Dir: "testdata/reading", RequireExplicitExec: true, Setup: func(env *testscript.Env) (err error) {

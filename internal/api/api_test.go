@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/api/apitest"
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
@@ -33,7 +34,7 @@ func TestTheDispatchInForceIsLabelled(t *testing.T) {
 		{func() { p.Save() }, `"latest":2,"in_force":2,"state":"fresh","age_ms"`},
 		{func() { p.Save(4) }, `"latest":3,"in_force":3,"state":"partial"`},
 		{func() { p.Refuse(5, "down \xff") }, `"latest":8,"in_force":3,"state":"carried_over"`},
-		{func() { p.RefuseExcusing("late") }, `"latest":9,"in_force":3,"state":"carried_over"`},
+		{func() { p.RefuseWithoutAgents("late") }, `"latest":9,"in_force":3,"state":"carried_over"`},
 	} {
 		step.settle()
 		replica.Show(p)
@@ -55,7 +56,7 @@ func TestAReplicaThatLagsDoesNotGoBackInTime(t *testing.T) {
 		"/v1/dispatch": `"latest":2`, "/v1/intervals/2": `"interval":2`, "/v1/intervals?from=1": `"next":3`, "/v1/intervals?from=1&to=9": `"next":3`,
 		"/v1/summaries": `"interval":2`, "/v1/market/setpoints": ",2,fresh,", "/v1/intervals/2/regions": `"interval":2`,
 	} {
-		replica.Change(func(s *pooltest.State) { s.History, s.Ahead = behind, p })
+		replica.Change(func(s *apitest.State) { s.History, s.Ahead = behind, p })
 		c.expect(200, path, want)
 	}
 	c.expect(404, "/v1/intervals/3?wait=0.01", `"unknown"`)
@@ -65,7 +66,7 @@ func TestWithoutAMajorityOnlyTheSettledPastIsVouchedFor(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Save()
 	replica, _, c := staged(t, p)
-	replica.Change(func(s *pooltest.State) { s.Alone = true })
+	replica.Change(func(s *apitest.State) { s.Alone = true })
 	c.expect(503, "/v1/dispatch", `"confirmed":false`, `"in_force":1`, `"age_ms"`, `"dispatch":{`)
 	for _, path := range []string{"/v1/intervals/2", "/v1/intervals?from=1", "/v1/market/prices", "/v1/stream", "/v1/proofs?from=1", "/readyz"} {
 		c.expect(503, path, `"no_majority"`)
@@ -81,7 +82,7 @@ func TestAHeldBackReplicaAnswersNoReads(t *testing.T) {
 	p.Save()
 	replica, s, c := staged(t, p)
 	c.get("/v1/intervals/1") // the cache must not answer either
-	replica.Change(func(s *pooltest.State) { s.HeldBack = true })
+	replica.Change(func(s *apitest.State) { s.HeldBack = true })
 	fill := strings.NewReplacer("{n}", "1", "{table}", "prices", "{digest}", pool.Hash{}.String())
 	c.token = "own"
 	for _, r := range s.routes() {
@@ -101,7 +102,7 @@ func TestADamagedRecordIsNeitherServedNorRemembered(t *testing.T) {
 	p.Save()
 	p.Save()
 	replica, _, c := staged(t, p)
-	replica.Change(func(s *pooltest.State) { s.Damaged = 2 })
+	replica.Change(func(s *apitest.State) { s.Damaged = 2 })
 	for _, path := range []string{"/v1/dispatch", "/v1/intervals/2", "/v1/intervals?from=2", "/v1/summaries", "/readyz"} {
 		c.expect(503, path, `"unavailable"`)
 	}
@@ -112,7 +113,7 @@ func TestADamagedRecordIsNeitherServedNorRemembered(t *testing.T) {
 			t.Error("half a table looks whole")
 		}
 	}
-	replica.Change(func(s *pooltest.State) { s.Damaged = 0 })
+	replica.Change(func(s *apitest.State) { s.Damaged = 0 })
 	c.get("/v1/dispatch")
 }
 
@@ -204,7 +205,7 @@ func TestProofsAreServedFromMemoryAndFromTheLedger(t *testing.T) {
 	p.Records[0].Incidents = []protocol.Incident{{Proof: filed}}
 	replica, _, c := staged(t, p)
 	for _, proof := range []*protocol.Proof{p.Equivocation(), p.DoubleReport(), p.Miscomputation()} {
-		replica.Change(func(s *pooltest.State) { s.Incidents = []protocol.Incident{{Proof: proof, DetectedRound: 5}} })
+		replica.Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: proof, DetectedRound: 5}} })
 		path := "/v1/proofs/" + proof.Digest().String()
 		c.expect(200, "/v1/proofs", proof.Digest().String(), `"round":4,"detected_round":5`)
 		c.expect(200, path+"/contrast", `"differs":true`)
@@ -248,7 +249,7 @@ func TestStrangersNeedTLSAndAToken(t *testing.T) {
 	local := func(*http.Request) {}
 	plain := func(r *http.Request) { r.RemoteAddr = "192.0.2.1:9" }
 	remote := func(r *http.Request) { r.RemoteAddr, r.TLS = "192.0.2.1:9", &tls.ConnectionState{} }
-	replica := pooltest.NewReplica(pooltest.New(3, 2))
+	replica := apitest.NewReplica(pooltest.New(3, 2))
 	for i, c := range []struct {
 		request, token string
 		from           func(*http.Request)
@@ -291,7 +292,7 @@ func FuzzRequest(f *testing.F) {
 	p := pooltest.New(4, 2)
 	p.Save()
 	p.Refuse(3, "down")
-	replica := pooltest.NewReplica(p)
+	replica := apitest.NewReplica(p)
 	s := New(Config{Replica: replica, Token: "own"})
 	a := p.Rotate(pool.Agent(1))
 	a.Consents = a.Consents[:2]

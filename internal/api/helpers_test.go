@@ -16,6 +16,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"tieline.dev/tieline/docs"
+	"tieline.dev/tieline/internal/api/apitest"
 	"tieline.dev/tieline/internal/pooltest"
 )
 
@@ -104,8 +105,8 @@ func decode[T any](data []byte) (v T) {
 }
 
 // staged serves what p has signed so far.
-func staged(t *testing.T, p *pooltest.Pool) (*pooltest.Replica, *Server, *caller) {
-	replica := pooltest.NewReplica(p)
+func staged(t *testing.T, p *pooltest.Pool) (*apitest.Replica, *Server, *caller) {
+	replica := apitest.NewReplica(p)
 	s := New(Config{Replica: replica, ID: 1, Token: "own"})
 	server := httptest.NewServer(s)
 	t.Cleanup(server.Close)

@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/api/apitest"
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
@@ -29,7 +30,7 @@ const (
 // from the browser's, its requests all need a token, and its members' names and
 // addresses are hostile.
 type stage struct {
-	*pooltest.Replica
+	*apitest.Replica
 	pool  *pooltest.Pool
 	url   string
 	nowMs atomic.Int64
@@ -48,7 +49,7 @@ func (s *stage) Snapshot() coordinator.Snapshot {
 
 func newStage(t *testing.T) *stage {
 	s := &stage{pool: pooltest.New(stagedRegions, 5)}
-	s.Replica = pooltest.NewReplica(s.pool)
+	s.Replica = apitest.NewReplica(s.pool)
 	s.show(1)
 	served := api.New(api.Config{Replica: s, ID: 1, Token: token, Console: Handler()})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -92,16 +93,16 @@ func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
 	s.show(6)
 	b.shows("#standing", "Interval 6Fresh")
 
-	s.Change(func(s *pooltest.State) { s.Alone = true })
+	s.Change(func(s *apitest.State) { s.Alone = true })
 	b.shows("#banner", "cannot confirm")
 	b.shows("#standing", "Interval 6Unconfirmed")
-	s.Change(func(s *pooltest.State) { s.Alone, s.HeldBack = false, true })
+	s.Change(func(s *apitest.State) { s.Alone, s.HeldBack = false, true })
 	b.shows("#banner", "held back")
 	b.counts(pricedCells, stagedRegions)
 	b.do(chromedp.Reload())
 	b.shows("#standing", "Interval 6Unconfirmed", "Last known: fresh")
 
-	s.Change(func(s *pooltest.State) { s.HeldBack = false })
+	s.Change(func(s *apitest.State) { s.HeldBack = false })
 	b.counts("#banner *", 0)
 	s.show(8)
 	b.shows("#standing", "Interval 6Overdue")
@@ -136,7 +137,7 @@ func TestEveryKindOfProofHasAPage(t *testing.T) {
 	s.show(1)
 	b.open(s.url)
 	for i, proof := range []*protocol.Proof{s.pool.Equivocation(), s.pool.Miscomputation(), s.pool.Forgery(), s.pool.DoubleReport()} {
-		s.Change(func(s *pooltest.State) { s.Incidents = append(s.Incidents, protocol.Incident{Proof: proof}) })
+		s.Change(func(s *apitest.State) { s.Incidents = append(s.Incidents, protocol.Incident{Proof: proof}) })
 		s.pool.Save()
 		s.show(uint64(i + 2))
 		b.click(`nav a[href="#/incidents"]`)

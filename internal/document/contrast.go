@@ -69,13 +69,18 @@ func (c *Contrast) headers(a, b *protocol.Header) {
 	c.Left, c.Right = "one header", "the other"
 	c.add("leader", pool.Replica(a.Leader), pool.Replica(b.Leader))
 	c.add("interval", a.Interval, b.Interval)
-	c.add("term", a.Term.Raft(), b.Term.Raft())
 	c.add("round", a.Round, b.Round)
+	c.add("turn", a.Turn, b.Turn)
+	c.add("roster", a.Roster, b.Roster)
 	c.add("final", a.Final, b.Final)
+	c.add("refuses", a.Refuses, b.Refuses)
 	c.add("previous dispatch", a.Previous, b.Previous)
 	c.add("parent round", a.Parent, b.Parent)
 	c.add("reports used", a.Inputs, b.Inputs)
 	c.add("update", a.Update, b.Update)
+	if a.Final || b.Final {
+		c.add("nonces of the seal", fmt.Sprintf("%x", a.Nonces), fmt.Sprintf("%x", b.Nonces))
+	}
 	c.add("signature", fmt.Sprintf("%x", a.Signature), fmt.Sprintf("%x", b.Signature))
 }
 

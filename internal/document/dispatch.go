@@ -69,18 +69,11 @@ func origin(p *pool.Pool, r *pool.Roster) Origin { return Origin{p.Fingerprint()
 // A Seal holds the signatures that make a dispatch saved.
 type Seal struct {
 	Origin
-	Rounds   pool.Hash      `json:"rounds"`
-	Parts    pool.Hash      `json:"parts"`
-	SealKey  pool.Key       `json:"seal_key"`
-	Seal     pool.Signature `json:"seal"`
-	Receipts []Receipt      `json:"receipts"`
-}
-
-// A Receipt is one replica's signature on an outcome.
-type Receipt struct {
-	Replica   int            `json:"replica"`
-	Roster    pool.Hash      `json:"roster"`
-	Signature pool.Signature `json:"signature"`
+	Rounds  pool.Hash      `json:"rounds"`
+	Parts   pool.Hash      `json:"parts"`
+	SealKey pool.Key       `json:"seal_key"`
+	Seal    pool.Signature `json:"seal"`
+	Votes
 }
 
 // convert maps a list. The result is never nil, so that it is written as [].
@@ -91,9 +84,6 @@ func convert[A, B any](list []A, f func(A) B) []B {
 	}
 	return out
 }
-
-func showReceipt(rc protocol.Receipt) Receipt    { return Receipt(rc) }
-func rebuildReceipt(rc Receipt) protocol.Receipt { return protocol.Receipt(rc) }
 
 // CostPerH adds up the regions' costs. It adds whole steps of $0.0001/h, so
 // that the sum is exact and the same in every language.
@@ -120,7 +110,7 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 	d := &Dispatch{
 		Kind: KindDispatch, Interval: h.Interval, Digest: h.Digest(), Previous: h.Previous, OpenedMs: h.OpenedMs,
 		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...),
-		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, pool.Key(group.Key()), o.Seal, convert(o.Receipts, showReceipt)},
+		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, pool.Key(group.Key()), o.Seal, showVotes(o)},
 	}
 	d.reserve(o.Parts)
 	for i := range o.Parts {
@@ -161,7 +151,7 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 			Roster: c.Roster, Interval: d.Interval, OpenedMs: d.OpenedMs, Previous: d.Previous,
 			Rounds: c.Rounds, Absent: d.Absent, Parts: c.Parts,
 		},
-		Seal: c.Seal, Parts: convert(d.Regions, Region.part), Receipts: convert(c.Receipts, rebuildReceipt),
+		Seal: c.Seal, Parts: convert(d.Regions, Region.part),
 	}
 	outputs := make(map[int]*admm.Outputs, len(o.Parts))
 	for i := range o.Parts {
@@ -184,7 +174,7 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 			out.Constraints = append(out.Constraints, admm.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
 		}
 	}
-	return o, nil
+	return o, c.rebuild(o)
 }
 
 func (r Region) part() protocol.Part {

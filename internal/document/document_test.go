@@ -27,15 +27,18 @@ func must[T any](value T, err error) T {
 // samples has a document of every shape, each with no signature to spare.
 func samples() (*pool.Pool, map[string][]byte) {
 	p := pooltest.New(4, 2)
-	outcomes := map[string]*protocol.Outcome{"first": p.Save(), "partial": p.Save(3), "pledged": p.Refuse(3, "the pool was <down> & out")}
-	p.Rotate(pool.Agent(1))
-	outcomes["amended"], outcomes["excused"], outcomes["binary reason"] = p.Save(), p.RefuseExcusing("too late"), p.Refuse(1, "cut \xe2\x80")
+	outcomes := map[string]*protocol.Outcome{"first": p.Save(), "partial": p.Save(3), "refused": p.Refuse(3, "the pool was <down> & out")}
+	sealed := p.NextDispatch()
+	acrossRosters := p.EquivocationAcrossRosters()
+	outcomes["confirmed after an amendment"] = p.Settle(sealed)
+	outcomes["amended"], outcomes["no agents"], outcomes["binary reason"] = p.Save(), p.RefuseWithoutAgents("too late"), p.Refuse(1, "cut \xe2\x80")
 	docs := map[string][]byte{}
 	for name, o := range outcomes {
 		docs[name] = must(WriteOutcome(p.Pool, o))
 	}
 	for name, proof := range map[string]*protocol.Proof{
 		"equivocation": p.Equivocation(), "double report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "forgery": p.Forgery(),
+		"equivocation across rosters": acrossRosters,
 	} {
 		docs[name] = must(WriteProof(p.Pool, proof))
 	}

@@ -1,12 +1,9 @@
 package document
 
 import (
-	"encoding/hex"
-	"errors"
 	"strings"
 	"unicode/utf8"
 
-	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -29,15 +26,7 @@ type Refusal struct {
 // A Settlement holds the signatures that make a refusal final.
 type Settlement struct {
 	Origin
-	Pledges  *Pledges  `json:"pledges,omitempty"`
-	Excused  []*Proof  `json:"excused"`
-	Receipts []Receipt `json:"receipts"`
-}
-
-// Pledges are the agents' joint promise never to seal the refused intervals.
-type Pledges struct {
-	Signers   string            `json:"signers"` // a bitmap, in hexadecimal
-	Signature pool.BLSSignature `json:"signature"`
+	Votes
 }
 
 // NewRefusal lays out a refused outcome.
@@ -50,20 +39,10 @@ func NewRefusal(p *pool.Pool, o *protocol.Outcome) (*Refusal, error) {
 	d := &Refusal{
 		Kind: KindRefusal, Interval: f.Last, First: f.First, Digest: f.Digest(), InForce: f.InForce, Previous: f.Previous,
 		Reason:      strings.ToValidUTF8(f.Reason, "?"),
-		Certificate: Settlement{Origin: origin(p, r), Excused: []*Proof{}, Receipts: convert(o.Receipts, showReceipt)},
+		Certificate: Settlement{origin(p, r), showVotes(o)},
 	}
 	if !utf8.ValidString(f.Reason) {
 		d.ReasonBytes = []byte(f.Reason)
-	}
-	if o.Pledges != nil {
-		d.Certificate.Pledges = &Pledges{hex.EncodeToString(o.Pledges.Signers), pool.BLSSignature(o.Pledges.Signature)}
-	}
-	for _, proof := range o.Excused {
-		excused, err := NewProof(p, proof)
-		if err != nil {
-			return nil, err
-		}
-		d.Certificate.Excused = append(d.Certificate.Excused, excused)
 	}
 	return d, nil
 }
@@ -71,25 +50,10 @@ func NewRefusal(p *pool.Pool, o *protocol.Outcome) (*Refusal, error) {
 func (d *Refusal) outcome() (*protocol.Outcome, error) {
 	c := &d.Certificate
 	o := &protocol.Outcome{
-		Refusal:  &protocol.Refusal{Roster: c.Roster, First: d.First, Last: d.Interval, InForce: d.InForce, Previous: d.Previous, Reason: d.Reason},
-		Receipts: convert(c.Receipts, rebuildReceipt),
+		Refusal: &protocol.Refusal{Roster: c.Roster, First: d.First, Last: d.Interval, InForce: d.InForce, Previous: d.Previous, Reason: d.Reason},
 	}
 	if d.ReasonBytes != nil {
 		o.Refusal.Reason = string(d.ReasonBytes)
 	}
-	if c.Pledges != nil {
-		signers, err := hex.DecodeString(c.Pledges.Signers)
-		if err != nil {
-			return nil, errors.New("the pledges' signers are not hexadecimal")
-		}
-		o.Pledges = &protocol.Aggregate{Signers: signers, Signature: bls.Signature(c.Pledges.Signature)}
-	}
-	for _, excused := range c.Excused {
-		proof, err := excused.proof()
-		if err != nil {
-			return nil, err
-		}
-		o.Excused = append(o.Excused, proof)
-	}
-	return o, nil
+	return o, c.rebuild(o)
 }

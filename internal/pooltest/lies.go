@@ -2,15 +2,16 @@ package pooltest
 
 import (
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
 // header is replica 1's for round 4 of the next interval, not yet signed.
 func (p *Pool) header() protocol.Header {
-	_, previous := p.latest().InForce()
+	_, previous := p.Latest().InForce()
 	return protocol.Header{
-		Roster: p.Pool.Current().Hash, Interval: p.latest().Last() + 1, Term: protocol.NewTerm(2, 0x5a17), Round: 4, Leader: 1, Previous: previous,
+		Roster: p.Pool.Current().Hash, Interval: p.Latest().Last() + 1, Turn: 1, Round: 4, Leader: 1, Previous: previous,
 	}
 }
 
@@ -23,6 +24,21 @@ func (p *Pool) Equivocation() *protocol.Proof {
 		h.Update = protocol.RandomHash(p.random)
 		h.Sign(p.Secret(pool.Replica(1)))
 	}
+	return protocol.ProveEquivocation(a, b)
+}
+
+// EquivocationAcrossRosters gives agent 1 new keys. It proves that replica 1
+// signed one round both before and after that, in two different turns: once
+// with an update, and once with a dispatch.
+func (p *Pool) EquivocationAcrossRosters() *protocol.Proof {
+	a := p.header()
+	a.Parent, a.Inputs, a.Update = protocol.RandomHash(p.random), protocol.RandomHash(p.random), protocol.RandomHash(p.random)
+	a.Sign(p.Secret(pool.Replica(1)))
+	p.Rotate(pool.Agent(1))
+	b := a
+	b.Roster, b.Turn, b.Final, b.Update = p.Pool.Current().Hash, 4, true, protocol.RandomHash(p.random)
+	b.Nonces = must(musig.NewNonce(p.random, p.Secret(pool.Agent(1)).Seal)).Public()
+	b.Sign(p.Secret(pool.Replica(1)))
 	return protocol.ProveEquivocation(a, b)
 }
 

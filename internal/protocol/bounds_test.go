@@ -23,14 +23,6 @@ func TestLiarCannotMakeItsProofTooLargeToKeep(t *testing.T) {
 	}
 }
 
-func TestRefusalCannotCarryProofsAgainstAgents(t *testing.T) {
-	p := pooltest.New(4, 3)
-	o := p.RefuseExcusing("too few agents were up")
-	if o.Excused = append(o.Excused, p.DoubleReport()); o.Verify(p.Pool) == nil {
-		t.Error("an agent is excused from a receipt")
-	}
-}
-
 // Each watched line adds a row and a column to what replicas keep and solve.
 func TestReportCannotOutgrowItsTerritory(t *testing.T) {
 	p := pooltest.New(4, 3)

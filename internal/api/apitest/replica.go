@@ -1,4 +1,5 @@
-package pooltest
+// Package apitest stages a replica behind the API, for the tests of those who read it.
+package apitest
 
 import (
 	"context"
@@ -10,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -23,9 +25,9 @@ type Replica struct {
 
 // A State is what a Replica shows.
 type State struct {
-	History Pool
+	History pooltest.Pool
 	// Ahead, if set, is what it catches up with in its next read barrier.
-	Ahead     *Pool
+	Ahead     *pooltest.Pool
 	Incidents []protocol.Incident
 	Damaged   uint64 // an interval that it cannot read
 	HeldBack  bool
@@ -33,7 +35,7 @@ type State struct {
 }
 
 // NewReplica shows the history that p has signed up to now.
-func NewReplica(p *Pool) *Replica {
+func NewReplica(p *pooltest.Pool) *Replica {
 	return &Replica{state: State{History: *p}, changed: make(chan struct{})}
 }
 
@@ -47,7 +49,7 @@ func (r *Replica) Change(change func(*State)) {
 }
 
 // Show catches the replica up with p.
-func (r *Replica) Show(p *Pool) { r.Change(func(s *State) { s.History = *p }) }
+func (r *Replica) Show(p *pooltest.Pool) { r.Change(func(s *State) { s.History = *p }) }
 
 func (r *Replica) now() *State {
 	r.mu.Lock()
@@ -79,7 +81,7 @@ func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
 func (r *Replica) Settled() (uint64, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.state.History.latest().Last(), r.changed
+	return r.state.History.Latest().Last(), r.changed
 }
 
 func (r *Replica) Sync(context.Context) (uint64, error) {
