@@ -1,0 +1,162 @@
+package protocol_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestAnOutcomeIsSettledOnlyByEnoughConfirmations(t *testing.T) {
+	p := newPool()
+	dispatch, refusal := p.NextDispatch(), p.NextRefusal(1, "late")
+	for name, c := range map[string]struct {
+		outcome *protocol.Outcome
+		want    string
+	}{
+		"a dispatch":                     {p.Confirm(dispatch, early, quorum, 1, 3), ""},
+		"a refusal":                      {p.Confirm(refusal, early, quorum, 2, 3), ""},
+		"a refusal by every replica":     {p.Confirm(refusal, early, 0, 1, 2, 3), ""},
+		"a seal alone":                   {p.Confirm(dispatch, early, 0), "0 receipts and needs 2"},
+		"a dispatch by every replica":    {p.Confirm(dispatch, early, 0, 1, 2, 3), "no quorum of agents"},
+		"a refusal by two replicas":      {p.Confirm(refusal, early, 0, 1, 2), "no quorum of agents"},
+		"a dispatch on one disk":         {p.Confirm(dispatch, early, 4, 1), "1 receipts and needs 2"},
+		"a refusal on one disk":          {p.Confirm(refusal, early, 4, 1), "1 receipts and needs 2"},
+		"a dispatch with an agent short": {p.Confirm(dispatch, early, quorum-1, 1, 2, 3), "2 agents signed, and 3 must"},
+	} {
+		expect(t, name, c.outcome.Verify(p.Pool), c.want)
+		expect(t, name+", in summary", c.outcome.Summary().VerifySummary(p.Pool), c.want)
+	}
+	expect(t, "too few, but genuine", p.Confirm(dispatch, early, 0, 1).VerifySignatures(p.Pool), "")
+}
+
+// Confirmations from two ballots must not add up: a voter may have moved on to
+// another outcome in between.
+func TestConfirmationsCountOnlyForTheirOwnOutcomeBallotAndRoster(t *testing.T) {
+	p := newPool()
+	before, dispatch, rival := *p, p.NextDispatch(), p.NextDispatch()
+	p.Rotate(pool.Replica(3)) // no key that signs below changes
+	o := p.Confirm(dispatch, early, quorum, 1, 2)
+	expect(t, "genuine", o.Verify(p.Pool), "")
+	for name, other := range map[string]*protocol.Outcome{
+		"another turn":    p.Confirm(dispatch, protocol.Ballot{Turn: late.Turn, Round: early.Round}, quorum, 1, 2),
+		"another round":   p.Confirm(dispatch, protocol.Ballot{Turn: early.Turn, Round: late.Round}, quorum, 1, 2),
+		"another outcome": p.Confirm(rival, early, quorum, 1, 2),
+		"another roster":  before.Confirm(dispatch, early, quorum, 1, 2),
+	} {
+		expect(t, name, other.Verify(p.Pool), "")
+		expect(t, "a receipt of "+name, changed(o, func(o *protocol.Outcome) { o.Receipts[1] = other.Receipts[1] }).Verify(p.Pool), "receipt of replica-2")
+		expect(t, "the aggregate of "+name, changed(o, func(o *protocol.Outcome) { o.Confirmed = other.Confirmed }).Verify(p.Pool), "agents' confirmation")
+	}
+}
+
+func TestEveryPartOfASavedDispatchIsChecked(t *testing.T) {
+	p := newPool()
+	o := p.Confirm(p.NextDispatch(), early, quorum, 1, 2)
+	// The genuine one goes first, so that the others meet its remembered success.
+	expect(t, "genuine", o.Verify(p.Pool), "")
+	for name, c := range map[string]struct {
+		want   string
+		change func(*protocol.Outcome)
+	}{
+		"one receipt twice":     {"receipt of replica-1", func(o *protocol.Outcome) { o.Receipts[1] = o.Receipts[0] }},
+		"receipts out of order": {"receipt of replica-1", func(o *protocol.Outcome) { slices.Reverse(o.Receipts) }},
+		"another's receipt":     {"receipt of replica-3", func(o *protocol.Outcome) { o.Receipts[1].Replica = 3 }},
+		"a stranger's receipt":  {"receipt of replica-4", func(o *protocol.Outcome) { o.Receipts[1].Replica = 4 }},
+		"a signer too many":     {"agents' confirmation", func(o *protocol.Outcome) { o.Confirmed.Signers.Set(3) }},
+		"the final round's aggregate": {"agents' confirmation", func(o *protocol.Outcome) {
+			o.Confirmed = p.Lock(o, early).Certificate.Agents
+		}},
+		"another seal":   {"the seal is not", func(o *protocol.Outcome) { o.Seal = p.Latest().Seal }},
+		"another output": {"not those that the digest covers", func(o *protocol.Outcome) { o.Parts[0].Outputs.Gens[0].MW++ }},
+		"no parts":       {"has 0 regions", func(o *protocol.Outcome) { o.Parts = nil }},
+	} {
+		expect(t, name, changed(o, c.change).Verify(p.Pool), c.want)
+	}
+}
+
+func TestTooFewAgentsCannotSealADispatch(t *testing.T) {
+	p := newPool()
+	expect(t, "one absent", p.Confirm(p.NextDispatch(4), early, quorum, 1, 2).Verify(p.Pool), "")
+	expect(t, "two absent", p.Confirm(p.NextDispatch(3, 4), early, quorum, 1, 2).Verify(p.Pool), "at most 1 may be")
+}
+
+func TestRetiredKeysCannotConfirmAnOutcome(t *testing.T) {
+	p := newPool()
+	before, old := *p, p.NextDispatch()
+	p.Rotate(pool.Agent(1))
+	p.Rotate(pool.Replica(1))
+	expect(t, "an old dispatch, by the new roster", p.Confirm(old, late, quorum, 1, 2).Verify(p.Pool), "")
+	for _, o := range []*protocol.Outcome{p.NextDispatch(), p.NextRefusal(1, "late")} {
+		expect(t, "a new outcome, by the old roster", before.Confirm(o, late, quorum, 1, 2).Verify(p.Pool), "older roster")
+	}
+}
+
+// A reader takes this error as its cue to fetch the amendments.
+func TestAnUnknownRosterIsNamedAsSuch(t *testing.T) {
+	p := newPool()
+	before, old := *p, p.NextDispatch()
+	p.Rotate(pool.Agent(1))
+	newVoters := p.Confirm(old, late, quorum, 1, 2)
+	for i, err := range []error{
+		newVoters.VerifySignatures(before.Pool), newVoters.Settled(before.Pool),
+		before.Confirm(p.NextDispatch(), late, quorum, 1, 2).VerifySignatures(before.Pool),
+	} {
+		if !errors.Is(err, pool.ErrUnknownRoster) {
+			t.Errorf("case %d: %v", i, err)
+		}
+	}
+}
+
+func TestARefusalsIntervalsAreInOrderAndSigned(t *testing.T) {
+	p := newPool()
+	o := p.Confirm(p.NextRefusal(2, "down"), early, quorum, 1, 2)
+	for name, change := range map[string]func(*protocol.Refusal){
+		"interval 0":            func(f *protocol.Refusal) { f.First, f.InForce = 0, 0 },
+		"backwards":             func(f *protocol.Refusal) { f.Last = f.First - 1 },
+		"refused, yet in force": func(f *protocol.Refusal) { f.InForce = f.First },
+	} {
+		bad := &protocol.Outcome{Refusal: changed(o.Refusal, change)}
+		expect(t, name, p.Confirm(bad, early, quorum, 1, 2).Verify(p.Pool), "out of order")
+	}
+	for name, change := range map[string]func(*protocol.Refusal){
+		"roster": func(f *protocol.Refusal) { f.Roster[0]++ }, "first": func(f *protocol.Refusal) { f.First++ },
+		"last": func(f *protocol.Refusal) { f.Last++ }, "in force": func(f *protocol.Refusal) { f.InForce-- },
+		"previous": func(f *protocol.Refusal) { f.Previous[0]++ }, "reason": func(f *protocol.Refusal) { f.Reason += "!" },
+	} {
+		if changed(o.Refusal, change).Digest() == o.Digest() {
+			t.Errorf("the digest does not cover the refusal's %s", name)
+		}
+	}
+}
+
+func TestARefusalLeavesTheLastDispatchInForce(t *testing.T) {
+	p := newPool()
+	saved := p.Latest()
+	for last, o := range map[uint64]*protocol.Outcome{1: saved, 4: p.Refuse(3, "down")} {
+		if interval, digest := o.InForce(); interval != 1 || digest != saved.Digest() || o.Last() != last {
+			t.Errorf("after interval %d, that of interval %d is in force", o.Last(), interval)
+		}
+	}
+	var none *protocol.Outcome
+	if interval, digest := none.InForce(); interval != 0 || !digest.IsZero() || none.Last() != 0 || none.Summary() != nil {
+		t.Error("a new pool has a history")
+	}
+}
+
+func TestAddingAReceiptLeavesCopiesAlone(t *testing.T) {
+	p := newPool()
+	o := p.Confirm(p.NextDispatch(), early, quorum, 2, 3)
+	o.Receipts = slices.Grow(o.Receipts, 2)
+	summary := o.Summary()
+	for range 2 {
+		summary.AddReceipt(protocol.NewReceipt(o, 1, p.Secret(pool.Replica(1))))
+	}
+	if len(summary.Receipts) != 3 || summary.Parts != nil || !summary.HasReceipt(1) || o.HasReceipt(1) {
+		t.Errorf("the summary has receipts %v, and the original %v", summary.Receipts, o.Receipts)
+	}
+	expect(t, "the original", o.Verify(p.Pool), "")
+	expect(t, "the summary", summary.VerifySummary(p.Pool), "")
+}

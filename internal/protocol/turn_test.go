@@ -1,0 +1,72 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+func TestTurnsGoRoundThePool(t *testing.T) {
+	for replicas, leaders := range map[int][]int{3: {1, 2, 3, 1, 2, 3, 1}, 5: {1, 2, 3, 4, 5, 1, 2}} {
+		r := &pool.Roster{Replicas: make([]*pool.Member, replicas)}
+		for i, want := range leaders {
+			if got := protocol.LeaderOf(r, uint64(i+1)); got != want {
+				t.Errorf("of %d replicas, turn %d is replica %d's", replicas, i+1, got)
+			}
+		}
+	}
+}
+
+func TestNobodyCanEndATurnInAnothersName(t *testing.T) {
+	p := newPool()
+	r := p.Pool.Current()
+	done := protocol.NewDone(r, 5, 2, p.Secret(pool.Replica(2)))
+	expect(t, "genuine", done.Verify(r), "")
+	for name, change := range map[string]func(*protocol.Done){
+		"a later turn":    func(d *protocol.Done) { d.Turn++ },
+		"another replica": func(d *protocol.Done) { d.Replica = 3 },
+		"no replica":      func(d *protocol.Done) { d.Replica = 4 },
+		"a bad signature": func(d *protocol.Done) { d.Signature[0]++ },
+	} {
+		expect(t, name, changed(&done, change).Verify(r), "did not sign")
+	}
+	p.Rotate(pool.Agent(1))
+	amended := p.Pool.Current()
+	expect(t, "under another roster", done.Verify(amended), "did not sign")
+	expect(t, "relabelled", changed(&done, func(d *protocol.Done) { d.Roster = amended.Hash }).Verify(amended), "did not sign")
+}
+
+func TestALiarCannotUseUpTheNextLeadersRoundNumbers(t *testing.T) {
+	const perTurn, jump = protocol.RoundsPerTurn, protocol.MaxRoundJump
+	for _, c := range []struct{ turn, certified, want uint64 }{
+		{0, 0, 0},
+		{1, 0, jump},
+		{1, 500, 500 + jump},
+		{1, perTurn - 1, perTurn},
+		{2, 3, perTurn + jump},
+		{2, perTurn + 500, perTurn + 500 + jump},
+		{2, 9 * perTurn, 2 * perTurn},
+	} {
+		if got := protocol.RoundCeiling(c.turn, c.certified); got != c.want {
+			t.Errorf("turn %d, round %d certified: the ceiling is %d, want %d", c.turn, c.certified, got, c.want)
+		}
+	}
+}
+
+// A turn's round numbers must neither overflow nor lose digits in JSON.
+func TestAnAbsurdTurnDoesNotDecode(t *testing.T) {
+	const highest = 1 << 36
+	if protocol.LastRound(highest) >= 1<<53 {
+		t.Error("the highest round number does not fit a JSON number")
+	}
+	for turn, want := range map[uint64]string{highest: "", highest + 1: "out of range"} {
+		for name, v := range map[string]wire.Value{
+			"done": &protocol.Done{Turn: turn}, "header": &protocol.Header{Turn: turn},
+			"ballot": &protocol.Ballot{Turn: turn}, "position": &protocol.Position{Turn: turn},
+		} {
+			expect(t, name, wire.Decode(wire.Encode(v), v), want)
+		}
+	}
+}
