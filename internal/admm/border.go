@@ -10,9 +10,9 @@ import (
 
 // checkBorder checks the ties, and that both power and prices balance at each
 // boundary bus. surplusMW and pull come from inside the region, and are used up.
-func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, allowedMW float64, neighbours map[int]*Boundary) error {
-	sparse.Drain(surplusMW, links, b.Angles)
-	sparse.Drain(pull, links, b.Prices)
+func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW []float64, pull sparse.Vector, allowedMW float64, neighbours map[int]*Boundary) error {
+	plain(surplusMW).Drain(links, b.angles())
+	pull.Drain(links, b.prices())
 	stiffness, dear := stiffnessOf(links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))
 	for _, l := range b.Binding {
 		dear = max(dear, math.Abs(l.Shadow)/ordinaryPrice)
@@ -30,14 +30,15 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, a
 		if isFrom {
 			outward = 1
 		}
-		exportMW := tie.MWPerRad*(b.Angles[bus]-far.Angles[farBus]) + outward*tie.ShiftMW
+		exportMW := tie.MWPerRad*b.angles().At(bus).Minus(far.angles().At(farBus)).Coarse + outward*tie.ShiftMW
 		bound := boundMW(tie.LimitMW, b.SlackMW)
 		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i]); err != nil {
 			return err
 		}
 		surplusMW[bus] -= exportMW
-		pull[bus] -= tie.MWPerRad * (b.Prices[bus] - far.Prices[farBus] + outward*b.TieShadows[i])
-		stiffness[bus] += math.Abs(tie.MWPerRad)
+		gap := b.prices().At(bus).Minus(far.prices().At(farBus)).Plus(sparse.Wide{Coarse: outward * b.TieShadows[i]})
+		pull.Set(bus, pull.At(bus).Minus(gap.Times(tie.MWPerRad)))
+		stiffness[bus] += roundedWeight(tie.MWPerRad)
 	}
 	mismatchMW := 0.0
 	for bus, id := range b.Buses {
@@ -49,7 +50,7 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, a
 			tolerance *= 1e4
 			allowedMW += max(idleIslandMW, islandShare*b.SlackMW)
 		}
-		if !within(tolerance, pull[bus]) {
+		if !within(tolerance, pull.Coarse[bus]) {
 			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)
 		}
 	}
@@ -57,16 +58,6 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW, pull []float64, a
 		return fmt.Errorf("the region's boundary buses are out of balance by %.3g MW", mismatchMW)
 	}
 	return nil
-}
-
-// stiffnessOf sums the sizes of the weights at each of n nodes.
-func stiffnessOf(edges []sparse.Edge, n int) []float64 {
-	stiffness := make([]float64, n)
-	for _, e := range edges {
-		stiffness[e.From] += math.Abs(e.Weight)
-		stiffness[e.To] += math.Abs(e.Weight)
-	}
-	return stiffness
 }
 
 // acrossTie returns b's i-th tie as both ends have it, and its far end.

@@ -85,6 +85,10 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 	for i, s := range u.Slices {
 		copy(m.buses(p.prices, i), s.Prices)
 		copy(m.buses(p.angles, i), s.Angles)
+		if m.stiff[i] {
+			copy(m.buses(p.finePrices, i), s.FinePrices)
+			copy(m.buses(p.fineAngles, i), s.FineAngles)
+		}
 		copy(m.lines(p.multipliers, i), s.LineShadows)
 		for _, shadow := range s.TieShadows {
 			if shadow != 0 {

@@ -74,7 +74,7 @@ func (c *clearing) step() {
 	for i, j := range c.members {
 		p.multipliers[j], change[j] = c.dual.rows[i].multiplier, c.dual.rows[i].change
 	}
-	if largest(change) < 1e-3*largest(p.multipliers) {
+	if !c.wide && largest(change) < 1e-3*largest(p.multipliers) {
 		c.nudge(p, change)
 	} else {
 		c.reprice(p)

@@ -56,14 +56,19 @@ func (m *market) sizesMW(p *point) *sizes {
 		s.total += s.buses[bus]
 	}
 	for j := range m.rows {
-		s.rows[j] += m.rows[j].weight()*s.angle + math.Abs(m.rows[j].shiftMW)
+		s.rows[j] += m.weight(&m.rows[j])*s.angle + math.Abs(m.rows[j].shiftMW)
 	}
 	return s
 }
 
-func (r *row) weight() (mwPerRad float64) {
+// weight sums the sizes of a row's terms, as far as they magnify rounding.
+func (m *market) weight(r *row) (mwPerRad float64) {
 	for _, t := range r.terms {
-		mwPerRad += math.Abs(t.MWPerRad)
+		if m.stiff[r.input] {
+			mwPerRad += roundedWeight(t.MWPerRad)
+		} else {
+			mwPerRad += math.Abs(t.MWPerRad)
+		}
 	}
 	return mwPerRad
 }
@@ -79,7 +84,7 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 			continue
 		}
 		if p.multipliers[j] != 0 {
-			weight := r.weight()
+			weight := m.weight(r)
 			for _, t := range r.terms {
 				stiffness[r.start+t.Bus] += weight
 			}
@@ -87,7 +92,7 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 		tolerance := 2*admitMW + relativeError*(size.total+size.rows[j])
 		worst.note(m.breachMW(p, j), tolerance, "a line is over its limit, or priced though under it", r.input)
 	}
-	strain := m.strain(p)
+	strain := m.strain(p).Coarse
 	for i := range m.in {
 		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
 			if m.roots[m.island[bus]] == bus { // its equations follow from the others'

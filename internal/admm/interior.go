@@ -15,6 +15,7 @@ type interior struct {
 	buses      []int
 	lines      []grid.Branch
 	edges      []sparse.Edge // one for each line
+	stiff      bool          // some line is; see stiff.go
 	factor     *sparse.Factor
 	equivalent *Equivalent
 
@@ -29,6 +30,7 @@ func newInterior(data *grid.Region, promoted []int) (*interior, error) {
 	for _, l := range n.lines {
 		n.edges = append(n.edges, sparse.Edge{From: n.position(l.From), To: n.position(l.To), Weight: l.MWPerRad})
 	}
+	n.stiff = anyStiff(n.edges)
 	keep := make([]bool, len(n.buses))
 	for i := range data.Ties {
 		if at, _ := ownEnd(n.buses, &data.Ties[i]); at >= 0 {
@@ -102,20 +104,13 @@ func (n *interior) withdrawals(data *grid.Region) []float64 {
 	return x
 }
 
-// spread turns x from sources at every bus into potentials, given those at the
-// boundary (nil for zero), and returns the equivalent sources at the boundary.
-// Injections give angles this way, and shadow prices give prices.
-func (n *interior) spread(x, boundary []float64) []float64 {
-	n.factor.Reduce(x)
-	reduced := make([]float64, len(n.factor.Kept))
-	for i, bus := range n.factor.Kept {
-		reduced[i], x[bus] = x[bus], 0
-		if boundary != nil {
-			x[bus] = boundary[i]
-		}
-	}
-	n.factor.Extend(x)
-	return reduced
+// vector takes over a list by bus, with room for fine parts if they are needed.
+func (n *interior) vector(list []float64) sparse.Vector { return sparse.NewVector(list, n.stiff) }
+
+// spread turns x from injections at every bus into angles, given those at the
+// boundary (none for zero), and returns the equivalent injections there.
+func (n *interior) spread(x, boundary sparse.Vector) []float64 {
+	return x.Solve(n.factor, boundary).Coarse
 }
 
 // atBoundaryMW is the total size of the equivalent injections of x, which it
@@ -128,28 +123,49 @@ func (n *interior) atBoundaryMW(x []float64) (mw float64) {
 	return mw
 }
 
-func (n *interior) flowMW(l int, angles []float64) float64 {
+func (n *interior) flowMW(l int, angles sparse.Vector) float64 {
 	e := n.edges[l]
-	return e.Weight*(angles[e.From]-angles[e.To]) + n.lines[l].ShiftMW
+	return e.Weight*angles.Between(e.From, e.To) + n.lines[l].ShiftMW
+}
+
+// sources returns how hard the shadow prices of some lines pull on the prices at
+// their ends. Prices follow from these as angles do from injections.
+func (n *interior) sources(lines []int, shadows []float64) sparse.Vector {
+	x := n.vector(make([]float64, len(n.buses)))
+	for i, l := range lines {
+		e := n.edges[l]
+		x.Move(e.From, e.To, e.Weight, shadows[i])
+	}
+	return x
 }
 
 // prices returns every bus's price, given those at the boundary and the shadow
-// prices of some lines, and how hard those lines pull on each boundary price.
-func (n *interior) prices(boundary []float64, lines []int, shadows []float64) (prices, pull []float64) {
-	prices = make([]float64, len(n.buses))
+// prices of some lines.
+func (n *interior) prices(boundary []float64, lines []int, shadows []float64) []float64 {
+	x := n.sources(lines, shadows)
+	x.Solve(n.factor, plain(boundary))
+	return x.Coarse
+}
+
+// pull returns how hard the shadow prices of some lines pull on each boundary
+// price. A stiff line pulls through the very terms that the coordinator was
+// given, since their last digits are a large amount.
+func (n *interior) pull(lines []int, shadows []float64) sparse.Vector {
+	pull, ordinary := sparse.NewVector(make([]float64, len(n.factor.Kept)), n.equivalent.stiff()), slices.Clone(shadows)
 	for i, l := range lines {
-		e := n.edges[l]
-		prices[e.From] -= e.Weight * shadows[i]
-		prices[e.To] += e.Weight * shadows[i]
+		if sparse.Stiff(n.edges[l].Weight) {
+			pullOn(pull, n.terms(l), shadows[i])
+			ordinary[i] = 0
+		}
 	}
-	return prices, n.spread(prices, boundary)
+	pull.Add(n.sources(lines, ordinary).Solve(n.factor, sparse.Vector{}))
+	return pull
 }
 
 // sensitivity returns the flow on a line for each MW injected at each bus,
 // while the boundary's angles are held.
 func (n *interior) sensitivity(l int) []float64 {
-	x, _ := n.prices(nil, []int{l}, []float64{-1})
-	return x
+	return n.prices(nil, []int{l}, []float64{-1})
 }
 
 // sharesOf returns how a bus's injection divides among the boundary buses. The
@@ -174,37 +190,38 @@ func (n *interior) sharesOf(bus int) []Term {
 
 // terms returns the flow that each boundary angle drives through a line.
 func (n *interior) terms(l int) []Term {
-	e, dense := n.edges[l], make([]float64, len(n.factor.Kept))
-	for _, t := range n.sharesOf(e.From) {
-		dense[t.Bus] += t.MWPerRad
-	}
-	for _, t := range n.sharesOf(e.To) {
-		dense[t.Bus] -= t.MWPerRad
-	}
 	var terms []Term
-	largest, sum := 0, 0.0
-	for bus, share := range dense {
-		if math.Abs(share) < 1e-14 { // rounding, as on a radial line
-			continue
-		}
-		terms = append(terms, Term{bus, e.Weight * share})
-		if sum += e.Weight * share; math.Abs(e.Weight*share) > math.Abs(terms[largest].MWPerRad) {
-			largest = len(terms) - 1
+	sum, rounding := 0.0, 1e-14*roundedWeight(n.edges[l].Weight) // as on a radial line
+	for bus, mwPerRad := range n.denseTerms(l) {
+		if math.Abs(mwPerRad) >= rounding {
+			terms, sum = append(terms, Term{bus, mwPerRad}), sum+mwPerRad
 		}
 	}
 	if len(terms) < 2 {
 		return nil
 	}
-	terms[largest].MWPerRad -= sum // so that they cancel, as they must
+	terms[largestTerm(terms)].MWPerRad -= sum // so that they cancel, as they must
 	return terms
 }
 
-// flowOf sums terms at the given angles.
-func flowOf(terms []Term, angles []float64) (mw float64) {
-	for _, t := range terms {
-		mw += t.MWPerRad * (angles[t.Bus] - angles[terms[0].Bus])
+func (n *interior) denseTerms(l int) []float64 {
+	e := n.edges[l]
+	if sparse.Stiff(e.Weight) {
+		// The shares of its two ends are equal to the last digit. But the network's
+		// equations are symmetric, so its terms are also the pull of a shadow price of -1.
+		return n.spread(n.sources([]int{l}, []float64{-1}), sparse.Vector{})
 	}
-	return mw
+	dense := make([]float64, len(n.factor.Kept))
+	for _, t := range n.sharesOf(e.From) {
+		dense[t.Bus] = t.MWPerRad
+	}
+	for _, t := range n.sharesOf(e.To) {
+		dense[t.Bus] -= t.MWPerRad
+	}
+	for bus := range dense {
+		dense[bus] *= e.Weight
+	}
+	return dense
 }
 
 // breachMW is how far a flow is beyond its bounds or, if it has a shadow price,

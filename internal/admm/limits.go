@@ -16,13 +16,14 @@ const (
 // Bounds on the numbers in a message. They are far beyond any grid, and serve
 // to keep every product that the solver forms finite.
 const (
-	maxMW       = 1e7
-	maxMWPerRad = 1e12
-	maxBaseMW   = 1e18 // a supply line's intercept grows with runaway prices
-	maxSlope    = 1e9
-	maxPrice    = 1e16
-	maxAngle    = 1e18
-	maxMoney    = 1e60
+	maxMW            = 1e7
+	maxMWPerRad      = 1e12
+	maxStiffMWPerRad = 1e22 // thousands of closed breakers in parallel
+	maxBaseMW        = 1e18 // a supply line's intercept grows with runaway prices
+	maxSlope         = 1e9
+	maxPrice         = 1e16
+	maxAngle         = 1e18
+	maxMoney         = 1e60
 )
 
 // The stopping rule. Each region applies it to itself, so the mismatch is

@@ -78,10 +78,13 @@ type Reach struct {
 // A Slice is one region's part of an update. Shadow prices are positive where
 // a limit binds from→to.
 type Slice struct {
-	Prices      []float64 // $/MWh at each boundary bus
-	Angles      []float64 // radians at each boundary bus
-	TieShadows  []float64 // one for each of the equivalent's ties
-	LineShadows []float64 // one for each watched line, or each guard of a stand-in
+	Prices []float64 // $/MWh at each boundary bus
+	Angles []float64 // radians at each boundary bus
+	// FinePrices and FineAngles are the digits that Prices and Angles have no room
+	// for. They are empty unless the equivalent is stiff: see stiff.go.
+	FinePrices, FineAngles []float64
+	TieShadows             []float64 // one for each of the equivalent's ties
+	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
 	Signals
 }
 
@@ -189,6 +192,8 @@ func (r *Reach) Code(c *wire.Coder) {
 func (s *Slice) Code(c *wire.Coder) {
 	c.Floats(&s.Prices)
 	c.Floats(&s.Angles)
+	c.Floats(&s.FinePrices)
+	c.Floats(&s.FineAngles)
 	wire.Each(c, &s.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
 	c.Float(&s.ErrorMW)

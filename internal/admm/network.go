@@ -17,6 +17,8 @@ type network struct {
 	ties        []tie     // those in service
 	shiftMW     []float64 // the transfers by which phase-shifting ties act
 	stiffness   []float64 // see stiffnessOf
+	stiff       []bool    // by region; see stiff.go
+	wide        bool      // some region is stiff
 	island      []int     // of each bus
 	roots       []int     // each island's first bus, whose angle is zero
 
@@ -62,6 +64,7 @@ func newNetwork(in []Input) (*network, error) {
 		for _, l := range e.Links {
 			n.edges = append(n.edges, sparse.Edge{From: start + l.From, To: start + l.To, Weight: l.Weight})
 		}
+		n.stiff = append(n.stiff, e.stiff())
 		n.equivalents, n.start = append(n.equivalents, e), append(n.start, start+len(e.Buses))
 	}
 	n.shiftMW = make([]float64, n.start[len(in)])
@@ -72,7 +75,7 @@ func newNetwork(in []Input) (*network, error) {
 			}
 		}
 	}
-	n.stiffness = stiffnessOf(n.edges, len(n.shiftMW))
+	n.stiffness, n.wide = stiffnessOf(n.edges, len(n.shiftMW)), slices.Contains(n.stiff, true)
 	n.island, n.roots = sparse.Pieces(n.edges, len(n.shiftMW))
 	return n, nil
 }
@@ -125,6 +128,11 @@ func (n *network) describes(in []Input) bool {
 		n.equivalents[i] = e // so that the next comparison is quick
 	}
 	return true
+}
+
+// newVector returns zeros by bus, with fine parts if they are needed.
+func (n *network) newVector() sparse.Vector {
+	return sparse.NewVector(make([]float64, len(n.island)), n.wide)
 }
 
 // owner returns the input that a bus belongs to.

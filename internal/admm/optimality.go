@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
 )
 
 // What a region tolerates in a dispatch that it signs. Each is a small multiple
@@ -57,27 +58,27 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 			outputMW = append(outputMW, own.Outputs.Gens[i].MW)
 		}
 	}
-	prices, pull := n.prices(b.Prices, lines, shadows)
+	prices := n.prices(b.Prices, lines, shadows)
 	if !own.Outputs.agree(publish(data, units, outputMW, prices, b)) {
 		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
-	angles, roundingMW := n.withdrawals(data), min(b.RoundingMW, 10*step*float64(len(units)))
+	angles, roundingMW := n.vector(n.withdrawals(data)), min(b.RoundingMW, 10*step*float64(len(units)))
 	tolerance := signedPrice * roundingOf(prices)
 	for i, mw := range outputMW {
 		u := &units[i]
 		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
 			return err
 		}
-		angles[u.bus] += mw
+		angles.Coarse[u.bus] += mw
 	}
-	injectionsMW := n.spread(angles, b.Angles)
+	injectionsMW := n.spread(angles, b.angles())
 	for l, line := range n.lines {
 		bound := boundMW(line.LimitMW, b.SlackMW)
 		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
 			return err
 		}
 	}
-	return b.checkBorder(n.equivalent.Links, injectionsMW, pull, signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
+	return b.checkBorder(n.equivalent.Links, injectionsMW, n.pull(lines, shadows), signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
 }
 
 // CheckStandIn is CheckResult for an absent region, which has no generator to
@@ -89,10 +90,10 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 	if !own.isOf(&s.Equivalent) {
 		return errors.New("the boundary values do not list the stand-in's buses and ties")
 	}
-	pull, priced, slack := make([]float64, len(own.Buses)), 0, own.SlackMW
+	pull, priced, slack := sparse.NewVector(make([]float64, len(own.Buses)), s.Equivalent.stiff()), 0, own.SlackMW
 	for _, g := range s.Guards {
 		shadow := own.shadow(g.Branch)
-		if err := checkLimit(g.Branch, flowOf(g.Terms, own.Angles), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
+		if err := checkLimit(g.Branch, flowOf(g.Terms, own.angles()), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
 			return err
 		}
 		if shadow != 0 {
@@ -104,15 +105,6 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
 	}
 	return own.checkBorder(s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, signedMismatchMW, neighbours)
-}
-
-// pullOn adds a line's pull on the prices of the buses that drive its flow. It
-// is the transpose of flowOf.
-func pullOn(pull []float64, terms []Term, shadow float64) {
-	for _, t := range terms {
-		pull[t.Bus] -= shadow * t.MWPerRad
-		pull[terms[0].Bus] += shadow * t.MWPerRad
-	}
 }
 
 func (b *Boundary) isOf(e *Equivalent) bool {

@@ -9,8 +9,9 @@ import (
 
 // A point is a candidate solution of a market, and how far it is from balance.
 type point struct {
-	multipliers    []float64 // by row
-	prices, angles []float64 // by bus
+	multipliers            []float64 // by row
+	prices, angles         []float64 // by bus
+	finePrices, fineAngles []float64 // nil unless the network is wide
 
 	supplyMW []float64 // each bus's injection at those prices
 	localMW  []float64 // by row: the part of its flow that does not follow from angles
@@ -18,8 +19,16 @@ type point struct {
 
 func (m *market) newPoint() *point {
 	buses, rows := len(m.island), len(m.rows)
-	return &point{multipliers: make([]float64, rows), prices: make([]float64, buses), angles: make([]float64, buses),
-		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
+	prices, angles := m.newVector(), m.newVector()
+	return &point{multipliers: make([]float64, rows), prices: prices.Coarse, angles: angles.Coarse,
+		finePrices: prices.Fine, fineAngles: angles.Fine, supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
+}
+
+func (p *point) widePrices() sparse.Vector {
+	return sparse.Vector{Coarse: p.prices, Fine: p.finePrices}
+}
+func (p *point) wideAngles() sparse.Vector {
+	return sparse.Vector{Coarse: p.angles, Fine: p.fineAngles}
 }
 
 // supply evaluates every region's model at the point's prices.
@@ -44,7 +53,7 @@ func (m *market) supply(p *point) {
 // flowMW is the value of row j: an island's surplus, or a branch's flow.
 func (m *market) flowMW(p *point, j int) float64 {
 	r := &m.rows[j]
-	return flowOf(r.terms, p.angles[r.start:]) + r.shiftMW + p.localMW[j]
+	return flowOf(r.terms, p.wideAngles().From(r.start)) + r.shiftMW + p.localMW[j]
 }
 
 // breachMW is how far row j is from where its multiplier says it should be.
@@ -60,24 +69,24 @@ func (m *market) breachMW(p *point, j int) float64 {
 // mismatchMW returns what is left at each bus once the angles' flows are gone.
 func (m *market) mismatchMW(p *point) []float64 {
 	x := slices.Clone(p.supplyMW)
-	sparse.Drain(x, m.edges, p.angles)
+	plain(x).Drain(m.edges, p.wideAngles())
 	return x
 }
 
 // strain is mismatchMW's twin for prices: it is zero at every bus if and only
 // if they follow from the shadow prices.
-func (m *market) strain(p *point) []float64 {
+func (m *market) strain(p *point) sparse.Vector {
 	x := m.pull(p.multipliers)
-	sparse.Drain(x, m.edges, p.prices)
+	x.Drain(m.edges, p.widePrices())
 	return x
 }
 
 // pull returns how hard the lines' multipliers pull on each bus's price.
-func (m *market) pull(multipliers []float64) []float64 {
-	x := make([]float64, len(m.island))
+func (m *market) pull(multipliers []float64) sparse.Vector {
+	x := m.newVector()
 	for j, shadow := range multipliers {
 		if r := &m.rows[j]; shadow != 0 {
-			pullOn(x[r.start:], r.terms, shadow)
+			pullOn(x.From(r.start), r.terms, shadow)
 		}
 	}
 	return x
@@ -86,40 +95,41 @@ func (m *market) pull(multipliers []float64) []float64 {
 // reprice makes the point's prices follow from its multipliers. It solves for
 // the correction, twice, which is iterative refinement.
 func (m *market) reprice(p *point) {
-	atRoots := make([]float64, len(m.roots))
+	atRoots := sparse.NewVector(make([]float64, len(m.roots)), m.wide)
 	for range 2 {
 		for island, root := range m.roots {
-			atRoots[island] = -p.multipliers[island] - p.prices[root]
+			atRoots.Set(island, sparse.Wide{Coarse: -p.multipliers[island]}.Minus(p.widePrices().At(root)))
 		}
 		x := m.strain(p)
-		m.factor.Solve(x, atRoots)
-		addScaled(p.prices, 1, x)
+		x.Solve(m.factor, atRoots)
+		p.widePrices().Add(x)
 	}
 	m.pinRoots(p)
 }
 
 // nudge moves the prices by a small change of the multipliers. reprice would
 // round them afresh, and a steep supply line turns that 14th digit into watts.
+// Wide prices need no nudging, and must follow the multipliers to the last digit.
 func (m *market) nudge(p *point, change []float64) {
 	x, atRoots := m.pull(change), make([]float64, len(m.roots))
 	addScaled(atRoots, -1, change[:len(m.roots)])
-	m.factor.Solve(x, atRoots)
-	addScaled(p.prices, 1, x)
+	x.Solve(m.factor, plain(atRoots))
+	p.widePrices().Add(x)
 	m.pinRoots(p)
 }
 
 func (m *market) pinRoots(p *point) {
 	for island, root := range m.roots {
-		p.prices[root] = -p.multipliers[island]
+		p.widePrices().Set(root, sparse.Wide{Coarse: -p.multipliers[island]})
 	}
 }
 
 // flow makes the point's supplies and angles follow from its prices.
 func (m *market) flow(p *point) {
 	m.supply(p)
-	x := m.mismatchMW(p)
-	m.factor.Solve(x, nil)
-	addScaled(p.angles, 1, x)
+	x := sparse.NewVector(m.mismatchMW(p), m.wide)
+	x.Solve(m.factor, sparse.Vector{})
+	p.wideAngles().Add(x)
 }
 
 // errorMW is what a point leaves over that no region could see for itself: the
@@ -150,8 +160,11 @@ func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
 func (m *market) update(p *point) *Update {
 	u, signals := &Update{make([]Slice, len(m.in))}, m.signals(p, m.mismatchMW(p))
 	for i, e := range m.equivalents {
-		u.Slices[i] = Slice{own(m.buses(p.prices, i)), own(m.buses(p.angles, i)),
-			own(make([]float64, len(e.Ties))), own(m.lines(p.multipliers, i)), signals}
+		u.Slices[i] = Slice{Prices: own(m.buses(p.prices, i)), Angles: own(m.buses(p.angles, i)),
+			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(p.multipliers, i)), Signals: signals}
+		if m.stiff[i] {
+			u.Slices[i].FinePrices, u.Slices[i].FineAngles = own(m.buses(p.finePrices, i)), own(m.buses(p.fineAngles, i))
+		}
 	}
 	for k := range m.ties {
 		for _, end := range m.ties[k].ends {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
 )
 
 // A Region is one operator's side of the optimisation. One goroutine at a time
@@ -127,19 +128,19 @@ func (r *Region) forget(inUse *state) {
 }
 
 // injections returns each bus's injection, given each generator's output.
-func (r *Region) injections(s *state, outputMW func(*unit, supply) float64) []float64 {
+func (r *Region) injections(s *state, outputMW func(*unit, supply) float64) sparse.Vector {
 	x := slices.Clone(r.idle)
 	for i := range r.units {
 		x[r.units[i].bus] += outputMW(&r.units[i], s.supplies[i])
 	}
-	return x
+	return r.interior.vector(x)
 }
 
 // powerFlow returns every bus's angle, and the equivalent injections at the
 // boundary, with generators at the outputs of a state.
-func (r *Region) powerFlow(s *state) (angles, boundaryMW []float64) {
+func (r *Region) powerFlow(s *state) (angles sparse.Vector, boundaryMW []float64) {
 	angles = r.injections(s, func(_ *unit, s supply) float64 { return s.mw })
-	return angles, r.interior.spread(angles, s.slice.Angles)
+	return angles, r.interior.spread(angles, s.slice.angles())
 }
 
 // prices returns every bus's price, given those at the boundary and the shadow
@@ -149,8 +150,7 @@ func (r *Region) prices(s *state, boundary, shadows []float64) []float64 {
 	for i, w := range s.watch {
 		lines[i] = w.line
 	}
-	prices, _ := r.interior.prices(boundary, lines, shadows)
-	return prices
+	return r.interior.prices(boundary, lines, shadows)
 }
 
 // changes returns how far a slice moves every bus's price from a state's anchors.

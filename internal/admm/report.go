@@ -9,7 +9,7 @@ import (
 // report sums a state's supply lines at the boundary, and records the state.
 func (r *Region) report(s *state, eps float64) *Report {
 	angles := r.injections(s, func(_ *unit, s supply) float64 { return s.scheduled(0) })
-	report := &Report{BaseMW: r.interior.spread(angles, nil), Eps: eps}
+	report := &Report{BaseMW: r.interior.spread(angles, sparse.Vector{}), Eps: eps}
 	for _, w := range s.watch {
 		report.BaseMW = append(report.BaseMW, r.interior.flowMW(w.line, angles))
 		report.Watched = append(report.Watched, w.limit)
@@ -97,7 +97,7 @@ func (r *Region) reach(s *state, prices []float64) *Reach {
 	piece, first := sparse.Pieces(n.equivalent.Links, len(n.equivalent.Buses))
 	exports := func(outputMW func(*unit, supply) float64) []float64 {
 		sums := make([]float64, len(first))
-		for i, mw := range n.spread(r.injections(s, outputMW), nil) {
+		for i, mw := range n.spread(r.injections(s, outputMW), sparse.Vector{}) {
 			sums[piece[i]] += mw
 		}
 		return sums

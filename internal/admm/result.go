@@ -21,6 +21,8 @@ type Boundary struct {
 	Buses      []int // as in the equivalent
 	Angles     []float64
 	Prices     []float64
+	FineAngles []float64 // as in the slice
+	FinePrices []float64
 	Ties       []grid.Tie   // as this region lists them
 	TieShadows []float64    // one for each
 	Binding    []Constraint // the region's own lines that have a shadow price, ascending
@@ -44,6 +46,8 @@ func (b *Boundary) Code(c *wire.Coder) {
 	wire.Each(c, &b.Buses, maxBoundaryBuses, wire.Uint[int])
 	c.Floats(&b.Angles)
 	c.Floats(&b.Prices)
+	c.Floats(&b.FineAngles)
+	c.Floats(&b.FinePrices)
 	wire.Each(c, &b.Ties, maxTies, codeTie)
 	wire.Each(c, &b.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &b.Binding, maxGuards, func(c *wire.Coder, l *Constraint) {
@@ -61,6 +65,7 @@ func (b *Boundary) Validate() error {
 	}
 	ok := len(b.Angles) == len(b.Buses) && len(b.Prices) == len(b.Buses) && len(b.TieShadows) == len(b.Ties) &&
 		within(maxAngle, b.Angles...) && within(maxPrice, b.Prices...) && within(maxMultiplier, b.TieShadows...) &&
+		validFine(b.FineAngles, b.Angles) && validFine(b.FinePrices, b.Prices) &&
 		validSlack(b.SlackMW) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
 	for _, l := range b.Binding {
 		ok = ok && l.Shadow != 0 && within(maxMultiplier, l.Shadow)
@@ -102,6 +107,7 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 func (b *Boundary) Matches(e *Equivalent, s *Slice) bool {
 	return b.Region == e.Region && slices.Equal(b.Buses, e.Buses) && slices.Equal(b.Ties, e.Ties) &&
 		slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
+		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) &&
 		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW
 }
 
@@ -109,6 +115,7 @@ func (b *Boundary) Matches(e *Equivalent, s *Slice) bool {
 // IDs that branch gives.
 func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
+		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
 		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW}
 	for i, shadow := range shadows {
 		if shadow != 0 {

@@ -28,13 +28,14 @@ func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
 			values[k] = f.values
 			return
 		}
-		values[k] = make([]float64, len(m.island))
+		x := m.newVector()
 		atRoots := make([]float64, len(m.roots))
 		if j < len(m.roots) {
 			atRoots[j] = 1
 		}
-		pullOn(values[k][r.start:], r.terms, -1)
-		m.factor.Solve(values[k], atRoots)
+		pullOn(x.From(r.start), r.terms, -1)
+		x.Solve(m.factor, plain(atRoots))
+		values[k] = x.Coarse
 	})
 	for k, j := range rows {
 		s.rows[m.rows[j].key] = &shiftFactor{m.rows[j].terms, values[k], s.solves}

@@ -99,7 +99,7 @@ func (r *Region) standIn(s *state) *StandIn {
 	for _, b := range n.bundles() {
 		guards := make([]Limit, len(b.lines))
 		for i, l := range b.lines {
-			line, localMW := n.lines[l.line], n.flowMW(l.line, angles)-flowOf(l.terms, s.slice.Angles)
+			line, localMW := n.lines[l.line], n.flowMW(l.line, angles)-flowOf(l.terms, s.slice.angles())
 			guards[i] = Limit{line.ID, -line.LimitMW - localMW, line.LimitMW - localMW, l.terms}
 		}
 		up, down := b.firstToBind(guards, 1), b.firstToBind(guards, -1)

@@ -26,7 +26,7 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
 	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
 	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
-	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.Angles), promisedMW)/sizeOf(r.units))
+	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.angles()), promisedMW)/sizeOf(r.units))
 	residuals, heldMW := r.slide(next, prices, changes)
 	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
 	// grow there. Both must be small.

@@ -49,8 +49,8 @@ func ownEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 func validSlack(mw float64) bool { return mw >= 0 && mw <= maxSlackMW }
 
 func validBranch(b *grid.Branch) bool {
-	return within(maxMWPerRad, b.MWPerRad, b.ShiftMW, b.LimitMW) && b.LimitMW >= 0 &&
-		(!b.InService || math.Abs(b.MWPerRad) >= 1/maxMWPerRad)
+	return within(maxStiffMWPerRad, b.MWPerRad, b.ShiftMW) && within(maxMWPerRad, b.LimitMW) && b.LimitMW >= 0 &&
+		(!b.InService || math.Abs(b.MWPerRad) >= 1/maxMWPerRad && within(maxMWPerRad, b.ShiftMW))
 }
 
 func validateBorder(region int, buses []int, ties []grid.Tie) error {
@@ -80,7 +80,7 @@ func (e *Equivalent) Validate() error {
 	var last sparse.Edge
 	for _, l := range e.Links {
 		inOrder := l.From > last.From || l.From == last.From && l.To > last.To
-		if !inOrder || l.From >= l.To || l.To >= len(e.Buses) || l.Weight == 0 || !within(maxMWPerRad, l.Weight) {
+		if !inOrder || l.From >= l.To || l.To >= len(e.Buses) || l.Weight == 0 || !within(maxStiffMWPerRad, l.Weight) {
 			return errors.New("links must join boundary buses, in ascending order, with sane weights")
 		}
 		last = l
@@ -95,6 +95,10 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 		return nil
 	}
 	piece, _ := sparse.Pieces(e.Links, len(e.Buses))
+	maxSize := maxMWPerRad
+	if e.stiff() {
+		maxSize = maxStiffMWPerRad
+	}
 	for _, l := range limits {
 		ok := l.Branch > 0 && l.Branch <= maxID && l.LowMW < l.HighMW && within(2*maxMWPerRad, l.LowMW, l.HighMW)
 		last, sum, size := -1, 0.0, 0.0
@@ -102,7 +106,7 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 			ok = ok && t.Bus > last && t.Bus < len(piece) && piece[t.Bus] == piece[l.Terms[0].Bus]
 			last, sum, size = t.Bus, sum+t.MWPerRad, size+math.Abs(t.MWPerRad)
 		}
-		if !ok || !within(maxMWPerRad, size) || !within(1e-13*size, sum) {
+		if !ok || !within(maxSize, size) || !within(1e-13*size, sum) {
 			return fmt.Errorf("line %d needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
 		}
 	}
@@ -159,11 +163,16 @@ func (s *StandIn) Validate() error {
 
 // validate checks a slice for a region with that equivalent and so many lines.
 func (s *Slice) validate(e *Equivalent, lines int) error {
-	if len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
+	fine := 0
+	if e.stiff() {
+		fine = len(e.Buses)
+	}
+	if len(s.FinePrices) != fine || len(s.FineAngles) != fine || len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
 		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines {
 		return errors.New("the slice does not fit the report that it answers")
 	}
 	if !within(maxPrice, s.Prices...) || !within(maxAngle, s.Angles...) ||
+		!validFine(s.FinePrices, s.Prices) || !validFine(s.FineAngles, s.Angles) ||
 		!within(maxMultiplier, s.TieShadows...) || !within(maxMultiplier, s.LineShadows...) ||
 		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {
 		return errors.New("a number in the slice is out of range")

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/sparse"
 )
 
 // A region asks the coordinator to watch a line that is nearly full, so that it
@@ -31,7 +33,7 @@ func (r *Region) newWatched(l int) *watched {
 
 // inspectLines chooses the lines that a new state watches, given the angles
 // that were scheduled on the state before. It returns the worst breach of a limit.
-func (r *Region) inspectLines(from, next *state, angles []float64) (worstMW float64) {
+func (r *Region) inspectLines(from, next *state, angles sparse.Vector) (worstMW float64) {
 	n := r.interior
 	shadows, loading := make([]float64, len(n.lines)), make([]float64, len(n.lines))
 	for i, w := range from.watch {

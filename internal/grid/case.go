@@ -36,14 +36,19 @@ type CaseBranch struct {
 	LimitMW      float64 // 0 means no limit
 }
 
-// Branch restates b in MW and radians. Without a reactance, MWPerRad is 0,
-// and the branch can never be in service.
+// BreakerMWPerRad is the susceptance of a branch with no reactance, such as a
+// closed breaker, and the most that any branch has. It is 1e-16 p.u. on a base
+// of 100 MVA, which moves no published digit. Being finite, it divides a flow
+// among breakers in a loop as equal, vanishing reactances do.
+const BreakerMWPerRad = 1e18
+
+// Branch restates b in MW and radians.
 func (b CaseBranch) Branch(baseMVA float64) Branch {
-	out := Branch{ID: b.ID, From: b.From, To: b.To, InService: b.InService, LimitMW: b.LimitMW}
-	if x := b.ReactancePU * cmp.Or(b.Tap, 1); x != 0 {
-		out.MWPerRad = baseMVA / x
+	out := Branch{ID: b.ID, From: b.From, To: b.To, InService: b.InService, MWPerRad: BreakerMWPerRad, LimitMW: b.LimitMW}
+	if x := b.ReactancePU * cmp.Or(b.Tap, 1); math.Abs(x) > baseMVA/BreakerMWPerRad {
+		out.MWPerRad = min(max(baseMVA/x, -BreakerMWPerRad), BreakerMWPerRad)
 	}
-	if b.ShiftDeg != 0 && out.MWPerRad != 0 {
+	if b.ShiftDeg != 0 {
 		out.ShiftMW = -out.MWPerRad * (b.ShiftDeg * (math.Pi / 180))
 	}
 	return out

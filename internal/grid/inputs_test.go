@@ -57,7 +57,6 @@ func TestBadInputsAreRefusedWithTheReason(t *testing.T) {
 		"concave":            {Offers: []grid.Offer{{Gen: 1, C2: -1e-9}}},
 		"c1 is -Inf":         {Offers: []grid.Offer{{Gen: 1, C1: math.Inf(-1)}}},
 		"has no branch 4":    {Outages: []grid.Outage{{Branch: 4}}},
-		"zero reactance":     {Outages: []grid.Outage{{Branch: 3, InService: true}}},
 	} {
 		if _, err := base.With(in); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

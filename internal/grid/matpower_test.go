@@ -88,7 +88,7 @@ func TestACaseIsSplitByTheDCModelsRules(t *testing.T) {
 	ties := func(neighbour int) []grid.Tie {
 		return []grid.Tie{
 			{Branch: grid.Branch{ID: 2, From: 10, To: 20, InService: true, MWPerRad: -200, ShiftMW: 100 * math.Pi}, Neighbour: neighbour},
-			{Branch: grid.Branch{ID: 3, From: 30, To: 20, LimitMW: 40}, Neighbour: neighbour}}
+			{Branch: grid.Branch{ID: 3, From: 30, To: 20, MWPerRad: grid.BreakerMWPerRad, LimitMW: 40}, Neighbour: neighbour}}
 	}
 	want := []*grid.Region{{
 		ID: 1, Buses: []grid.Bus{{ID: 10, LoadMW: 90}, {ID: 30, LoadMW: 10, ShuntMW: 1}},
@@ -141,7 +141,7 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 		{"20 0 0 0 0", "21 0 0 0 0", "12: generator 2: bus 21 is not in"},
 		{"30 10 0 0.1", "30 11 0 0.1", "16: branch 1: bus 11 is not in"},
 		{"30 10 0 0.1", "30 30 0 0.1", "16: branch 1: both its ends"},
-		{"30 10 0 0.1", "30 10 0 0", "16: branch 1: it has zero reactance"},
+		{"10 20 0 -0.25", "10 20 0 0", "17: branch 2: it shifts the phase but has next to no reactance"},
 		{"30 10 0 0.1", "30 10 0 Inf", "16: branch 1: the reactance is +Inf"},
 		{"0 120", "0 -120", "16: branch 1: the limit is -120"},
 		{"0 120", "0 NaN", "16: branch 1: the limit is NaN"},

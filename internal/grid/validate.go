@@ -17,7 +17,10 @@ const (
 	MaxMW = 1e7
 
 	maxC2, maxC1, maxC0      = 1e6, 1e6, 1e12
-	minMWPerRad, maxMWPerRad = 1e-6, 1e13
+	minMWPerRad, maxMWPerRad = 1e-6, BreakerMWPerRad
+	// A phase shifter acts as a transfer between its ends, which is added to their
+	// loads. A larger one would round those by more than a dispatch may be off.
+	maxShiftMW = 1e9
 )
 
 // Validate reports the first reason why r cannot be dispatched as stated. It
@@ -125,8 +128,8 @@ func (b Branch) validate() error {
 		err = fmt.Errorf("both its ends are at bus %d", b.From)
 	case b.LimitMW < 0:
 		err = fmt.Errorf("the limit is %g MW, but must be positive, or 0 for none", b.LimitMW)
-	case b.InService && b.MWPerRad == 0:
-		err = errors.New("it has zero reactance, so it cannot be in service: give it a reactance, or merge its buses")
+	case b.InService && math.Abs(b.ShiftMW) > maxShiftMW:
+		err = errors.New("it shifts the phase but has next to no reactance: give it the transformer's own")
 	case b.InService && math.Abs(b.MWPerRad) < minMWPerRad:
 		err = errors.New("its reactance is too large to carry power: take it out of service")
 	}

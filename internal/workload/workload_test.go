@@ -16,7 +16,7 @@ var sample = map[string]string{
 	"case.m": `mpc.baseMVA = 100;
 mpc.bus = [1 3 10 0 0 0 0; 2 1 20 0 0 0 1; 3 1 30 0 0 0 1; 4 4 40 0 0 0 1];
 mpc.gen = [1 0 0 0 0 1 100 1 200 0];
-mpc.branch = [1 2 0 .1 0 0 0 0 0 0 1; 2 3 0 .1 0 0 0 0 0 0 1; 1 3 0 0 0 0 0 0 0 0 0];
+mpc.branch = [1 2 0 .1 0 0 0 0 0 0 1; 2 3 0 .1 0 0 0 0 0 0 1; 1 3 0 0 0 0 0 0 0 5 0];
 mpc.gencost = [2 0 0 3 0 20 5];`,
 	"regions.csv":     "bus,region\n1,2\n2,2\n3,7\n4,2\n",
 	"loads.csv":       "\ufeffinterval, bus, mw\r\n3,1,13\r\n2,1,99\r\n\r\n2,1,12\r\n2.0,\"3\", 32\r\n2,4,1\r\n",
@@ -156,7 +156,7 @@ func TestBadFilesNameTheirLine(t *testing.T) {
 		"offers.csv:2: generator 1: the cost is conc": offers + "2,1,0,8,-1,0",
 		"outages.csv:2: the case has no branch 4":     outages + "2,4,0",
 		"outages.csv:2: status is 2":                  outages + "2,1,2",
-		"outages.csv:2: branch 3: it has zero react":  outages + "2,3,1",
+		"outages.csv:2: branch 3: it shifts the pha":  outages + "2,3,1",
 		"coordinates.csv:2: the case has no bus 9":    "bus,x,y\n9,0,0",
 	} {
 		name, _, _ := strings.Cut(want, ":")

@@ -1,0 +1,194 @@
+package sparse
+
+import "math"
+
+// StiffWeight is the size above which an edge is stiff. The flow on an edge is
+// its weight times a difference of potentials, and a float64 potential has 16
+// digits, so rounding moves the flow by about 1e-16 of the weight. On a stiff
+// edge, such as a closed breaker, that is too much, and potentials must be Wide.
+const StiffWeight = 1e7
+
+// Stiff reports whether an edge of that weight needs wide potentials.
+func Stiff(weight float64) bool { return math.Abs(weight) > StiffWeight }
+
+// A Wide is a number of 32 digits: the float64 nearest to it, and what that
+// leaves over. This is known as double-double arithmetic.
+type Wide struct{ Coarse, Fine float64 }
+
+// exactSum returns a+b with nothing lost (Knuth's two-sum).
+func exactSum(a, b float64) Wide {
+	sum := a + b
+	fromB := sum - a
+	return Wide{sum, (a - (sum - fromB)) + (b - fromB)}
+}
+
+// Plus returns a+b.
+func (a Wide) Plus(b Wide) Wide {
+	sum := exactSum(a.Coarse, b.Coarse)
+	return exactSum(sum.Coarse, sum.Fine+(a.Fine+b.Fine))
+}
+
+// Minus returns a-b.
+func (a Wide) Minus(b Wide) Wide { return a.Plus(Wide{-b.Coarse, -b.Fine}) }
+
+// Times returns a times k.
+func (a Wide) Times(k float64) Wide {
+	product := float64(a.Coarse * k) // the conversion forbids fusing it with a later sum
+	return exactSum(product, math.FMA(a.Coarse, k, -product)+a.Fine*k)
+}
+
+// A Vector has a number for each node. Fine is nil on a network with no stiff
+// edge, and then the vector is no more, and no slower, than its Coarse list.
+type Vector struct{ Coarse, Fine []float64 }
+
+// NewVector takes over a list, and makes room for fine parts if wide is set.
+func NewVector(coarse []float64, wide bool) Vector {
+	if !wide {
+		return Vector{Coarse: coarse}
+	}
+	return Vector{coarse, make([]float64, len(coarse))}
+}
+
+// From returns the part of v that starts at a node. It shares v's memory.
+func (v Vector) From(node int) Vector {
+	if v.Fine == nil {
+		return Vector{Coarse: v.Coarse[node:]}
+	}
+	return Vector{v.Coarse[node:], v.Fine[node:]}
+}
+
+// At returns a node's number.
+func (v Vector) At(node int) Wide {
+	if len(v.Fine) == 0 {
+		return Wide{Coarse: v.Coarse[node]}
+	}
+	return Wide{v.Coarse[node], v.Fine[node]}
+}
+
+// Set changes a node's number.
+func (v Vector) Set(node int, x Wide) {
+	if v.Coarse[node] = x.Coarse; v.Fine != nil {
+		v.Fine[node] = x.Fine
+	}
+}
+
+// Between returns one node's number less another's.
+func (v Vector) Between(from, to int) float64 {
+	if len(v.Fine) == 0 {
+		return v.Coarse[from] - v.Coarse[to]
+	}
+	return (v.Coarse[from] - v.Coarse[to]) + (v.Fine[from] - v.Fine[to])
+}
+
+// Add adds a vector of the same length to v.
+func (v Vector) Add(x Vector) {
+	for node, coarse := range x.Coarse {
+		if v.Fine == nil {
+			v.Coarse[node] += coarse
+		} else {
+			v.Set(node, v.At(node).Plus(x.At(node)))
+		}
+	}
+}
+
+// Move takes a times b from one node, and gives it to another.
+func (v Vector) Move(from, to int, a, b float64) {
+	if v.Fine == nil {
+		v.Coarse[from] -= a * b
+		v.Coarse[to] += a * b
+		return
+	}
+	v.move(from, to, Wide{Coarse: a}.Times(b))
+}
+
+func (v Vector) move(from, to int, amount Wide) {
+	v.Set(from, v.At(from).Minus(amount))
+	v.Set(to, v.At(to).Plus(amount))
+}
+
+// Drain is the function Drain, for vectors.
+func (v Vector) Drain(edges []Edge, potential Vector) {
+	if v.Fine == nil && len(potential.Fine) == 0 {
+		Drain(v.Coarse, edges, potential.Coarse)
+		return
+	}
+	for _, e := range edges {
+		v.move(e.From, e.To, potential.At(e.From).Minus(potential.At(e.To)).Times(e.Weight))
+	}
+}
+
+// star returns the neighbours that the k-th removed node had, their shares, and
+// the neighbour with the largest share.
+func (f *Factor) star(k int) (to []int32, share []float64, nearest int) {
+	start := int32(0)
+	if k > 0 {
+		start = f.removals[k-1].end
+	}
+	to, share = f.to[start:f.removals[k].end], f.share[start:f.removals[k].end]
+	top := 0
+	for i := range share {
+		if math.Abs(share[i]) > math.Abs(share[top]) {
+			top = i
+		}
+	}
+	return to, share, int(to[top])
+}
+
+// Reduce is [Factor.Reduce], for vectors. Across a stiff edge a share rounds to
+// 1, so the largest share is never used: that neighbour takes whatever the
+// others leave. Nothing is then lost, and a rounded share only misplaces a
+// little between nodes that are joined as strongly as the amount is large.
+func (v Vector) Reduce(f *Factor) {
+	if v.Fine == nil {
+		f.Reduce(v.Coarse)
+		return
+	}
+	for k, r := range f.removals {
+		injection := v.At(int(r.node))
+		if injection.Coarse == 0 {
+			continue
+		}
+		to, share, nearest := f.star(k)
+		v.Set(nearest, v.At(nearest).Plus(injection))
+		for i, node := range to {
+			if int(node) != nearest {
+				v.move(nearest, int(node), Wide{Coarse: float64(share[i] * injection.Coarse)})
+			}
+		}
+	}
+}
+
+// Extend is [Factor.Extend], for vectors. It finds each potential as a step from
+// that of the neighbour with the largest share. Across a stiff edge that step
+// is tiny, but has all its digits, and so has the edge's flow.
+func (v Vector) Extend(f *Factor) {
+	if v.Fine == nil {
+		f.Extend(v.Coarse)
+		return
+	}
+	for k := len(f.removals) - 1; k >= 0; k-- {
+		r := f.removals[k]
+		to, share, nearest := f.star(k)
+		step := v.Coarse[r.node] * r.inverse
+		for i, node := range to {
+			step += share[i] * v.Between(int(node), nearest)
+		}
+		v.Set(int(r.node), v.At(nearest).Plus(Wide{Coarse: step}))
+	}
+}
+
+// Solve turns the injections in v into potentials, with the kept nodes held at
+// the given ones, or at zero if held is empty. It returns the equivalent
+// injections at the kept nodes.
+func (v Vector) Solve(f *Factor, held Vector) (reduced Vector) {
+	v.Reduce(f)
+	reduced = NewVector(make([]float64, len(f.Kept)), v.Fine != nil)
+	for i, node := range f.Kept {
+		reduced.Set(i, v.At(node))
+		if v.Set(node, Wide{}); len(held.Coarse) > 0 {
+			v.Set(node, held.At(i))
+		}
+	}
+	v.Extend(f)
+	return reduced
+}
