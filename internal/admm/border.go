@@ -10,7 +10,7 @@ import (
 
 // checkBorder checks the ties, and that both power and prices balance at each
 // boundary bus. surplusMW and pull come from inside the region, and are used up.
-func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW []float64, pull sparse.Vector, allowedMW float64, neighbours map[int]*Boundary) error {
+func (k leeway) checkBorder(b *Boundary, links []sparse.Edge, surplusMW []float64, pull sparse.Vector, allowedMW float64, neighbours map[int]*Boundary) error {
 	plain(surplusMW).Drain(links, b.angles())
 	pull.Drain(links, b.prices())
 	stiffness, dear := stiffnessOf(links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))
@@ -32,7 +32,7 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW []float64, pull sp
 		}
 		exportMW := tie.MWPerRad*b.angles().At(bus).Minus(far.angles().At(farBus)).Coarse + outward*tie.ShiftMW
 		bound := boundMW(tie.LimitMW, b.SlackMW)
-		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i]); err != nil {
+		if err := k.checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i]); err != nil {
 			return err
 		}
 		surplusMW[bus] -= exportMW
@@ -45,7 +45,7 @@ func (b *Boundary) checkBorder(links []sparse.Edge, surplusMW []float64, pull sp
 		mismatchMW += math.Abs(surplusMW[bus])
 		// An island's root, whose angle is zero, gathers the rounding of all its
 		// other buses, and the island's slack. Its equations follow from theirs.
-		tolerance := signedStrain * dear * (stiffness[bus] + 100)
+		tolerance := float64(k) * signedStrain * dear * (stiffness[bus] + 100)
 		if b.Angles[bus] == 0 {
 			tolerance *= 1e4
 			allowedMW += max(idleIslandMW, islandShare*b.SlackMW)

@@ -32,13 +32,22 @@ const (
 )
 
 // Check judges whether an update, which may be hostile, follows from the
-// inputs. Its verdict does not depend on what the solver has seen before.
+// inputs. Its verdict does not depend on what the solver has seen before, and
+// whether it is Contradicts does not depend on Overdue either.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
 	m, err := s.market(in)
 	if errors.Is(err, errInputs) {
 		return Doubtful
 	}
 	if err != nil || !m.fits(u) { // an honest leader issues no update if ties do not match
+		return Contradicts
+	}
+	switch {
+	case m.disclosed():
+		return m.checkSchedule(u)
+	case len(u.Slices) > 0 && u.Slices[0].Disclose:
+		return s.checkRequest(m, u)
+	case m.anyReport(discloses):
 		return Contradicts
 	}
 	p, ok := m.read(u)

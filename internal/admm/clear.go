@@ -60,6 +60,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 		}
 		lastMW = worstMW
 	}
+	m.work += c.dual.work
 	return c.point
 }
 

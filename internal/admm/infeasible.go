@@ -1,12 +1,8 @@
 package admm
 
 import (
-	"cmp"
 	"fmt"
 	"math"
-	"slices"
-	"strconv"
-	"strings"
 
 	"tieline.dev/tieline/internal/sparse"
 	"tieline.dev/tieline/internal/wire"
@@ -23,16 +19,20 @@ import (
 type Infeasible struct {
 	Cause  string
 	MissMW float64 // exact for an island; for lines, a lower bound on their total overload
-	// Weights are ascending by Row. There are none if an island is the cause.
+	// Regions are those that add most to the miss, the worst first. Cause names them.
+	Regions []int
+	// Weights has none if an island is the cause.
 	Weights []Weight
 }
 
-// A Weight is the multiplier of one of a market's limits. Row counts the
-// islands, then the ties in service, then each region's lines.
+// A Weight is the multiplier of one of a market's limits: a line (Region and
+// Branch), a tie (Branch alone), or the balance of an island (its first Bus).
 type Weight struct {
-	Row        int
-	Multiplier float64
+	Region, Branch, Bus int
+	Multiplier          float64
 }
+
+func (w Weight) key() rowKey { return rowKey{w.Region, w.Branch, w.Bus} }
 
 // Error returns the cause.
 func (f *Infeasible) Error() string { return f.Cause }
@@ -41,8 +41,11 @@ func (f *Infeasible) Error() string { return f.Cause }
 func (f *Infeasible) Code(c *wire.Coder) {
 	c.String(&f.Cause, maxCauseBytes)
 	c.Float(&f.MissMW)
+	wire.Each(c, &f.Regions, namedRegions, wire.Uint[int])
 	wire.Each(c, &f.Weights, maxWorkingSet, func(c *wire.Coder, w *Weight) {
-		wire.Uint(c, &w.Row)
+		wire.Uint(c, &w.Region)
+		wire.Uint(c, &w.Branch)
+		wire.Uint(c, &w.Bus)
 		c.Float(&w.Multiplier)
 	})
 }
@@ -51,29 +54,27 @@ func (f *Infeasible) Code(c *wire.Coder) {
 // inputs, and states its cause truly.
 func (s *Solver) CheckInfeasible(in []Input, proof *Infeasible) bool {
 	m, err := s.market(in)
-	if err != nil || proof == nil || !m.probed() {
+	if err != nil || proof == nil {
 		return false
 	}
-	var found finding
-	if len(proof.Weights) == 0 {
-		found = m.unbalancedIsland()
-	} else if m.factorise() == nil {
-		found = m.overloadedLines(proof.Weights, 10*echoError)
-	}
+	found := m.find(proof.Weights, 10*echoError)
 	return found.missMW > provenMissMW/2 && within(provenMissMW/2+1e-6*found.missMW, found.missMW-proof.MissMW) &&
-		proof.Cause == found.cause(proof.MissMW)
+		found.mayName(proof.Regions) && proof.Cause == found.cause(proof.MissMW, proof.Regions)
 }
 
-// A finding is a miss, and the words around it.
-type finding struct {
-	missMW  float64
-	spareMW float64 // the real miss is about this much larger
-	words   string
-}
-
-func (f finding) cause(missMW float64) string {
-	decimals := min(max(0, 2-int(math.Floor(math.Log10(missMW)))), 6)
-	return "no feasible dispatch: " + f.words + " " + strconv.FormatFloat(missMW, 'f', max(decimals, 2), 64) + " MW"
+// find returns what some weights prove: with none, that an island cannot balance.
+func (m *market) find(weights []Weight, tolerance float64) finding {
+	if m.disclosed() {
+		m = m.probe(weights)
+	}
+	switch {
+	case m == nil || !m.probed():
+	case len(weights) == 0:
+		return m.unbalancedIsland()
+	case m.factorise() == nil:
+		return m.overloadedLines(weights, tolerance)
+	}
+	return finding{}
 }
 
 // infeasible looks for a proof, trying the multipliers of the last update.
@@ -82,59 +83,79 @@ func (m *market) infeasible(last map[rowKey]float64) *Infeasible {
 		return nil
 	}
 	if f := m.unbalancedIsland(); f.missMW > provenMissMW {
-		return &Infeasible{Cause: f.cause(f.missMW), MissMW: f.missMW}
+		return f.proof(nil)
 	}
 	var weights []Weight
 	heaviest := 0.0
 	for j := range m.rows {
-		if multiplier := last[m.rows[j].key]; multiplier != 0 && len(weights) < maxWorkingSet {
-			weights, heaviest = append(weights, Weight{j, multiplier}), max(heaviest, math.Abs(multiplier))
+		key := m.rows[j].key
+		if multiplier := last[key]; multiplier != 0 && len(weights) < maxWorkingSet {
+			weights, heaviest = append(weights, Weight{key.region, key.branch, key.root, multiplier}), max(heaviest, math.Abs(multiplier))
 		}
 	}
 	// The first proof may show a sliver of the real miss. One more round then
 	// gives the operator a figure to act on.
 	f := m.overloadedLines(weights, echoError)
 	if f.missMW > provenMissMW && (f.spareMW <= f.missMW/4 || heaviest >= maxMultiplier/100) {
-		return &Infeasible{f.cause(f.missMW), f.missMW, weights}
+		return f.proof(weights)
 	}
 	return nil
 }
 
 // probed reports whether every region that is present has reported its reach.
 func (m *market) probed() bool {
-	return !slices.ContainsFunc(m.in, func(in Input) bool { return in.StandIn == nil && in.Report.Reach == nil })
+	return !m.anyReport(func(r *Report) bool { return r.Reach == nil })
 }
 
-// unbalancedIsland finds the island that is furthest from being able to balance.
-func (m *market) unbalancedIsland() (worst finding) {
-	leastMW, mostMW := make([]float64, len(m.roots)), make([]float64, len(m.roots))
+// exports calls do with the least and the most that each piece of each region
+// can export to its island.
+func (m *market) exports(do func(region, island int, leastMW, mostMW float64)) {
 	for i, in := range m.in {
 		islands := m.island[m.start[i]:]
 		if in.StandIn != nil {
 			for bus, mw := range in.StandIn.InjectionsMW {
-				leastMW[islands[bus]] += mw
-				mostMW[islands[bus]] += mw
+				do(in.Region, islands[bus], mw, mw)
 			}
 			continue
 		}
 		_, first := sparse.Pieces(in.Equivalent.Links, len(in.Equivalent.Buses))
 		for piece, bus := range first {
-			leastMW[islands[bus]] += in.Report.Reach.LeastMW[piece]
-			mostMW[islands[bus]] += in.Report.Reach.MostMW[piece]
+			do(in.Region, islands[bus], in.Report.Reach.LeastMW[piece], in.Report.Reach.MostMW[piece])
 		}
 	}
+}
+
+// unbalancedIsland finds the island that is furthest from being able to balance.
+func (m *market) unbalancedIsland() (worst finding) {
+	surplusMW, shortMW := make([]float64, len(m.roots)), make([]float64, len(m.roots))
+	m.exports(func(_, island int, leastMW, mostMW float64) {
+		surplusMW[island] += leastMW
+		shortMW[island] -= mostMW
+	})
+	at := -1
 	for island := range m.roots {
-		missMW, words := -mostMW[island], "load exceeds all the generation available by"
-		if leastMW[island] > missMW {
-			missMW, words = leastMW[island], "the least that generators can produce exceeds the load by"
-		}
-		if missMW -= m.rows[island].highMW; missMW > worst.missMW {
-			if len(m.roots) > 1 {
-				words = fmt.Sprintf("in the island of bus %d, %s", m.rows[island].key.root, words)
-			}
-			worst = finding{missMW: missMW, words: words}
+		if missMW := max(surplusMW[island], shortMW[island]) - m.rows[island].highMW; missMW > worst.missMW {
+			at, worst.missMW = island, missMW
 		}
 	}
+	if at < 0 {
+		return worst
+	}
+	surplus := surplusMW[at] > shortMW[at]
+	worst.words, worst.needMW = "load exceeds all the generation available by", map[int]float64{}
+	if surplus {
+		worst.words = "the least that generators can produce exceeds the load by"
+	}
+	if len(m.roots) > 1 {
+		worst.words = fmt.Sprintf("in the island of bus %d, %s", m.rows[at].key.root, worst.words)
+	}
+	m.exports(func(region, island int, leastMW, mostMW float64) {
+		if island == at && surplus {
+			worst.needMW[region] += leastMW
+		} else if island == at {
+			worst.needMW[region] -= mostMW
+		}
+	})
 	return worst
 }
 
@@ -146,61 +167,58 @@ const echoError = 1e-12
 // the weighted flows come to at least minus their reach; if that is more than
 // the weighted limits, some line is overloaded.
 func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
-	p, last := m.newPoint(), -1
-	excessPerH, sparePerH := 0.0, 0.0
-	for _, w := range weights {
-		if w.Row <= last || w.Row >= len(m.rows) || w.Multiplier == 0 || !within(maxMultiplier, w.Multiplier) {
-			return finding{}
-		}
-		r := &m.rows[w.Row]
-		p.multipliers[w.Row], last = w.Multiplier, w.Row
-		excessPerH += w.Multiplier*r.shiftMW - max(w.Multiplier*r.lowMW, w.Multiplier*r.highMW)
-	}
-	m.reprice(p)
-	excessPerH -= dot(p.prices, m.shiftMW)
-	heaviest := largest(p.multipliers[len(m.roots):])
-	tolerance *= largest(p.multipliers)
-	for i, in := range m.in {
-		if in.StandIn != nil {
-			excessPerH -= dot(m.buses(p.prices, i), in.StandIn.InjectionsMW)
-			continue
-		}
-		x, reach := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i)), in.Report.Reach
-		addScaled(x, -1, reach.Prices)
-		if !within(tolerance, x...) {
-			return finding{}
-		}
-		excessPerH, sparePerH = excessPerH-reach.PerH, sparePerH+reach.SparePerH
+	p := m.weigh(weights)
+	if p == nil {
+		return finding{}
 	}
 	// Tiny weights on lines would magnify what the tolerance lets through.
+	heaviest := largest(p.multipliers[len(m.roots):])
 	if heaviest < 1e-3*largest(p.multipliers) || heaviest == 0 {
 		return finding{}
 	}
-	return finding{excessPerH / heaviest, sparePerH / heaviest, m.blame(weights, heaviest)}
+	allowedPerH := func(first, end int) (sum float64) {
+		for j := first; j < end; j++ {
+			if r, weight := &m.rows[j], p.multipliers[j]; weight != 0 {
+				sum += max(weight*r.lowMW, weight*r.highMW) - weight*r.shiftMW
+			}
+		}
+		return sum
+	}
+	f := finding{words: m.blame(weights, heaviest), needMW: map[int]float64{},
+		missMW: -(allowedPerH(0, m.firstLine[0]) + dot(p.prices, m.shiftMW)) / heaviest}
+	for i, in := range m.in {
+		perH := allowedPerH(m.firstLine[i], m.firstLine[i+1])
+		if in.StandIn != nil {
+			perH += dot(m.buses(p.prices, i), in.StandIn.InjectionsMW)
+		} else {
+			x, reach := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i)), in.Report.Reach
+			if addScaled(x, -1, reach.Prices); !within(tolerance*largest(p.multipliers), x...) {
+				return finding{}
+			}
+			perH, f.spareMW = perH+reach.PerH, f.spareMW+reach.SparePerH/heaviest
+		}
+		f.needMW[in.Region] = -perH / heaviest
+		f.missMW += f.needMW[in.Region]
+	}
+	return f
 }
 
-// blame names the branches that weigh most in a proof.
-func (m *market) blame(weights []Weight, heaviest float64) string {
-	const named = 6
-	weights = slices.DeleteFunc(slices.Clone(weights), func(w Weight) bool {
-		return w.Row < len(m.roots) || math.Abs(w.Multiplier) < heaviest/20
-	})
-	slices.SortStableFunc(weights, func(a, b Weight) int { return cmp.Compare(math.Abs(b.Multiplier), math.Abs(a.Multiplier)) })
-	var names []string
-	for _, w := range weights[:min(named, len(weights))] {
-		key := m.rows[w.Row].key
-		if key.region == 0 {
-			names = append(names, fmt.Sprintf("%d (a tie)", key.branch))
-		} else {
-			names = append(names, fmt.Sprintf("%d (region %d)", key.branch, key.region))
+// weigh returns the point whose multipliers are the weights, with the prices
+// that they imply. It is nil unless each weight is sane, and has a row of its own.
+func (m *market) weigh(weights []Weight) *point {
+	p, byKey := m.newPoint(), map[rowKey]float64{}
+	for _, w := range weights {
+		byKey[w.key()] = w.Multiplier
+	}
+	used := 0
+	for j := range m.rows {
+		if p.multipliers[j] = byKey[m.rows[j].key]; p.multipliers[j] != 0 {
+			used++
 		}
 	}
-	list := strings.Join(names, ", ")
-	if len(weights) > named {
-		list += fmt.Sprintf(" and %d more", len(weights)-named)
+	if used != len(weights) || !within(maxMultiplier, p.multipliers...) {
+		return nil
 	}
-	if len(weights) == 1 {
-		return "branch " + list + " would be overloaded by at least"
-	}
-	return "branches " + list + " would be overloaded by a total of at least"
+	m.reprice(p)
+	return p
 }

@@ -23,7 +23,7 @@ var shortages = map[string]func(data []*grid.Region, mw float64){
 		data[0].Gens[0].MaxMW, data[2].Lines[0].InService = 5000, false
 		data[1].Lines[0].LimitMW, data[2].Buses[0].LoadMW = 50, 150+mw
 	},
-	"branch 12 (a tie)": func(data []*grid.Region, mw float64) {
+	"branch 12 (a tie between regions 2 and 3)": func(data []*grid.Region, mw float64) {
 		data[0].Gens[0].MaxMW, data[2].Lines[0].InService = 5000, false
 		data[1].Ties[1].LimitMW, data[2].Ties[0].LimitMW, data[2].Buses[0].LoadMW = 50, 50, 150+mw
 	},
@@ -92,7 +92,10 @@ func TestALeaderCannotForgeARefusal(t *testing.T) {
 		"another cause":  func(f *Infeasible) { f.Cause = strings.Replace(f.Cause, "2", "3", 1) },
 		"other weights":  func(f *Infeasible) { f.Weights[len(f.Weights)-1].Multiplier *= 1.001 },
 		"no weights":     func(f *Infeasible) { f.Weights = nil },
-		"an unknown row": func(f *Infeasible) { f.Weights[len(f.Weights)-1].Row = 1000 },
+		"an unknown row": func(f *Infeasible) { f.Weights[len(f.Weights)-1].Branch = 1000 },
+		"another region": func(f *Infeasible) {
+			f.Regions, f.Cause = []int{1}, strings.Replace(f.Cause, "region 3", "region 1", 1)
+		},
 	} {
 		forged := *proof
 		forged.Weights = slices.Clone(proof.Weights)

@@ -19,8 +19,8 @@ const (
 	maxMW            = 1e7
 	maxMWPerRad      = 1e12
 	maxStiffMWPerRad = 1e22 // thousands of closed breakers in parallel
-	maxBaseMW        = 1e18 // a supply line's intercept grows with runaway prices
-	maxSlope         = 1e9
+	maxBaseMW        = 1e13 // a supply line's intercept grows with runaway prices
+	maxSlope         = 1e7
 	maxPrice         = 1e16
 	maxAngle         = 1e18
 	maxMoney         = 1e60
@@ -57,6 +57,14 @@ const (
 	maxPublishedPrice = 5e8  // a dispatch has room for only 15 digits
 	ceilingStep       = 30
 	provenMissMW      = 1e-6 // a smaller miss could be rounding
+)
+
+// When the rounds give way to a central solve, and when that gives up. Honest
+// regions take 5 to 25 steps, and rarely 40 at the edge of feasibility.
+const (
+	patientSteps     = 50
+	maxCentralRounds = 200
+	maxCentralWork   = 2 * maxDualWork
 )
 
 // Bounds on work and memory.

@@ -16,6 +16,7 @@ type market struct {
 	// other is a shadow price.
 	rows      []row
 	firstLine []int // each region's first row, and one past the last
+	work      int64 // multiplications spent on clearing it
 }
 
 type row struct {

@@ -47,12 +47,18 @@ type Report struct {
 	Slopes  [][]float64
 	Watched []Limit
 	Movable int // how many generators can move
-	// Eps and Peak echo the update answered, so that a leader needs no memory.
+	// Eps, Peak and Closing echo the update answered, so that a leader needs no memory.
 	Eps, Peak float64
+	Closing   bool
+	// Steps counts the answers that led from the opening report to this one,
+	// apart from those to Idle updates. It stops at patientSteps.
+	Steps int
 	// Residuals are those of the update answered; nil in an opening report.
 	Residuals *Residuals
 	// Reach answers an update whose prices are running away.
 	Reach *Reach
+	// Disclosure answers an update that says Disclose. The model is then blank.
+	Disclosure *Disclosure
 }
 
 // Residuals say how far an update was from the optimum.
@@ -85,6 +91,8 @@ type Slice struct {
 	FinePrices, FineAngles []float64
 	TieShadows             []float64 // one for each of the equivalent's ties
 	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
+	// Schedule is the region's part of a central solve, and nil in any other update.
+	Schedule *Schedule
 	Signals
 }
 
@@ -95,6 +103,12 @@ type Signals struct {
 	Peak    float64 // the largest multiplier; once it runs away, regions report their Reach
 	Closing bool    // this round may be the last, so settled regions may show their results
 	SlackMW float64 // by how much every limit gives way; 0 unless a region is absent
+	// Idle says that every report was settled on a Closing round, so that the
+	// rounds go on for some other reason than the optimisation.
+	Idle bool
+	// Disclose asks regions for their data. If the update is also Closing, all
+	// have given it, and the update is the optimum: see disclose.go.
+	Disclose bool
 }
 
 // An Input is what the coordinator holds of one region: an Equivalent and a
@@ -124,14 +138,18 @@ func (e *Equivalent) Code(c *wire.Coder) {
 	wire.Each(c, &e.Ties, maxTies, codeTie)
 }
 
+func codeBranch(c *wire.Coder, b *grid.Branch) {
+	wire.Uint(c, &b.ID)
+	wire.Uint(c, &b.From)
+	wire.Uint(c, &b.To)
+	c.Bool(&b.InService)
+	c.Float(&b.MWPerRad)
+	codeMostlyZero(c, &b.ShiftMW)
+	c.Float(&b.LimitMW)
+}
+
 func codeTie(c *wire.Coder, t *grid.Tie) {
-	wire.Uint(c, &t.ID)
-	wire.Uint(c, &t.From)
-	wire.Uint(c, &t.To)
-	c.Bool(&t.InService)
-	c.Float(&t.MWPerRad)
-	codeMostlyZero(c, &t.ShiftMW)
-	c.Float(&t.LimitMW)
+	codeBranch(c, &t.Branch)
 	wire.Uint(c, &t.Neighbour)
 }
 
@@ -167,8 +185,11 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.Uint(c, &r.Movable)
 	c.Float(&r.Eps)
 	c.Float(&r.Peak)
+	c.Bool(&r.Closing)
+	wire.Uint(c, &r.Steps)
 	wire.Optional(c, &r.Residuals)
 	wire.Optional(c, &r.Reach)
+	wire.Optional(c, &r.Disclosure)
 }
 
 // Code implements wire.Value.
@@ -196,11 +217,14 @@ func (s *Slice) Code(c *wire.Coder) {
 	c.Floats(&s.FineAngles)
 	wire.Each(c, &s.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
+	wire.Optional(c, &s.Schedule)
 	c.Float(&s.ErrorMW)
 	c.Float(&s.Eps)
 	c.Float(&s.Peak)
 	c.Bool(&s.Closing)
 	codeMostlyZero(c, &s.SlackMW)
+	c.Bool(&s.Idle)
+	c.Bool(&s.Disclose)
 }
 
 // Code implements wire.Value.

@@ -23,6 +23,9 @@ const (
 	step         = 1 / stepsPerUnit
 )
 
+// A leeway is a multiple of those tolerances. A region signs with a leeway of 1.
+type leeway float64
+
 // CheckResult checks a region's own part of the optimality conditions: its
 // generators run at their best response, every bus balances, every line and
 // tie is within its limit and priced only if at it, prices follow from shadow
@@ -32,6 +35,10 @@ const (
 // neighbours must hold every neighbouring region in the dispatch, absent or
 // not. A tie to any other counts as open.
 func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
+	return leeway(1).checkResult(data, own, neighbours)
+}
+
+func (k leeway) checkResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
 	b := &own.Boundary
 	if err := errors.Join(data.Validate(), own.Outputs.Validate(), b.Validate()); err != nil {
 		return err
@@ -63,7 +70,7 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
 	angles, roundingMW := n.vector(n.withdrawals(data)), min(b.RoundingMW, 10*step*float64(len(units)))
-	tolerance := signedPrice * roundingOf(prices)
+	tolerance := float64(k) * signedPrice * roundingOf(prices)
 	for i, mw := range outputMW {
 		u := &units[i]
 		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
@@ -74,16 +81,20 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 	injectionsMW := n.spread(angles, b.angles())
 	for l, line := range n.lines {
 		bound := boundMW(line.LimitMW, b.SlackMW)
-		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
+		if err := k.checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
 			return err
 		}
 	}
-	return b.checkBorder(n.equivalent.Links, injectionsMW, n.pull(lines, shadows), signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
+	return k.checkBorder(b, n.equivalent.Links, injectionsMW, n.pull(lines, shadows), float64(k)*signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
 }
 
 // CheckStandIn is CheckResult for an absent region, which has no generator to
 // check. s must be valid.
 func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error {
+	return leeway(1).checkStandIn(s, own, neighbours)
+}
+
+func (k leeway) checkStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error {
 	if err := own.Validate(); err != nil {
 		return err
 	}
@@ -93,7 +104,7 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 	pull, priced, slack := sparse.NewVector(make([]float64, len(own.Buses)), s.Equivalent.stiff()), 0, own.SlackMW
 	for _, g := range s.Guards {
 		shadow := own.shadow(g.Branch)
-		if err := checkLimit(g.Branch, flowOf(g.Terms, own.angles()), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
+		if err := k.checkLimit(g.Branch, flowOf(g.Terms, own.angles()), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
 			return err
 		}
 		if shadow != 0 {
@@ -104,7 +115,7 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 	if priced != len(own.Binding) {
 		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
 	}
-	return own.checkBorder(s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, signedMismatchMW, neighbours)
+	return k.checkBorder(own, s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, float64(k)*signedMismatchMW, neighbours)
 }
 
 func (b *Boundary) isOf(e *Equivalent) bool {
@@ -145,8 +156,8 @@ func (u *unit) checkResponse(mw, price, tolerance float64) error {
 	return nil
 }
 
-func checkLimit(branch int, flowMW, lowMW, highMW, shadow float64) error {
-	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(signedOverloadMW, breach) {
+func (k leeway) checkLimit(branch int, flowMW, lowMW, highMW, shadow float64) error {
+	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(float64(k)*signedOverloadMW, breach) {
 		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, breach)
 	}
 	return nil

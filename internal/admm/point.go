@@ -156,9 +156,12 @@ func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
 	return min(largest(regionMW)+rowMW, maxMW)
 }
 
-// update cuts a point into slices.
-func (m *market) update(p *point) *Update {
-	u, signals := &Update{make([]Slice, len(m.in))}, m.signals(p, m.mismatchMW(p))
+// update is what the regions are told of a point.
+func (m *market) update(p *point) *Update { return m.cut(p, m.signals(p, m.mismatchMW(p))) }
+
+// cut cuts a point into slices.
+func (m *market) cut(p *point, signals Signals) *Update {
+	u := &Update{make([]Slice, len(m.in))}
 	for i, e := range m.equivalents {
 		u.Slices[i] = Slice{Prices: own(m.buses(p.prices, i)), Angles: own(m.buses(p.angles, i)),
 			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(p.multipliers, i)), Signals: signals}

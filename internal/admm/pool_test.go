@@ -30,6 +30,20 @@ type testPool struct {
 	before    func(iv *interval)                 // runs before each solve
 	judge     func(data []*grid.Region)          // adapts the data for the independent check
 	observe   func(iv *interval, u *Update)      // sees each update before the regions do
+	hostile   map[int]Optimiser                  // these answer for their regions, and may be left out
+}
+
+// An Optimiser is a Region, or an attacker in its place.
+type Optimiser interface {
+	Open(*grid.Region) (*Equivalent, *Report, error)
+	Step(round, basedOn uint64, slice *Slice) (*Report, error)
+}
+
+func (p *testPool) optimiser(region int) Optimiser {
+	if o := p.hostile[region]; o != nil {
+		return o
+	}
+	return p.regions[region]
 }
 
 // An interval is one under way, and then its outcome.
@@ -42,8 +56,10 @@ type interval struct {
 	mail     map[int][]letter // by tick of arrival
 	nextFree map[int]int      // links keep their order
 	updates  []*Update
+	leftOut  map[int]error // hostile regions, and why
 
 	round, final uint64
+	restarted    uint64 // the last round before a region was left out
 	ticks        int
 	unhinted     int // rounds that would have been the last, but for the Closing hint
 	solving      time.Duration
@@ -57,6 +73,7 @@ type letter struct {
 	input  int
 	round  uint64
 	report *Report
+	fault  error // what the checks of the report found
 }
 
 func newTestPool() *testPool {
@@ -90,7 +107,7 @@ func (p *testPool) refuse(t testing.TB, data []*grid.Region) (*interval, *Infeas
 
 func (p *testPool) play(data []*grid.Region) (*interval, error) {
 	iv := &interval{testPool: p, data: data, in: make([]Input, len(data)), basedOn: map[int]uint64{},
-		mail: map[int][]letter{}, nextFree: map[int]int{}}
+		mail: map[int][]letter{}, nextFree: map[int]int{}, leftOut: map[int]error{}}
 	var present []int
 	for _, d := range data {
 		if !p.absent[d.ID] {
@@ -105,10 +122,12 @@ func (p *testPool) play(data []*grid.Region) (*interval, error) {
 	}
 	for idle := 0; iv.round < p.minRounds+200; iv.ticks++ {
 		for _, l := range iv.mail[iv.ticks] {
-			iv.hear(l)
+			if err := iv.hear(l); err != nil {
+				return iv, err
+			}
 		}
 		var done bool
-		if iv.final, done = iv.progress.Converged(iv.mayEnd); done {
+		if iv.final, done = iv.progress.Converged(iv.mayEnd); done && !iv.leaveOutSpoilers() {
 			return iv, iv.finish()
 		}
 		// The leader's patience covers updates that were lost.
@@ -131,29 +150,35 @@ func (iv *interval) open(i int) error {
 	if iv.regions[id] == nil {
 		iv.regions[id] = NewRegion()
 	}
-	e, report, err := iv.regions[id].Open(iv.data[i])
+	e, report, err := iv.optimiser(id).Open(iv.data[i])
 	if err != nil {
 		return err
 	}
 	iv.in[i] = Input{Region: id, Equivalent: e}
-	iv.hear(letter{i, 0, report})
-	return report.Validate(e)
+	return iv.hear(letter{i, 0, report, errors.Join(report.Validate(e), CheckOpening(report))})
 }
 
-func (iv *interval) hear(l letter) {
+func (iv *interval) hear(l letter) error {
 	id := iv.in[l.input].Region
+	if iv.leftOut[id] != nil {
+		return nil
+	}
+	if l.fault != nil {
+		return iv.leaveOut(id, l.fault)
+	}
 	iv.in[l.input].Report, iv.basedOn[id] = l.report, l.round
 	iv.progress.Heard(id, l.round, l.report)
+	return nil
 }
 
 func (iv *interval) mayEnd(round uint64) bool {
 	for _, in := range iv.in {
 		if in.Report != nil && round >= iv.minRounds {
-			s := iv.regions[in.Region].state(round)
-			if s != nil && !s.slice.Closing {
+			closing := iv.updates[round-1].Slices[0].Closing
+			if !closing {
 				iv.unhinted++
 			}
-			return s != nil && s.slice.Closing
+			return closing && round > iv.restarted
 		}
 	}
 	return false
@@ -166,6 +191,9 @@ func (iv *interval) issue() error {
 	start := time.Now()
 	u, err := iv.leader.Solve(iv.in)
 	iv.solving += time.Since(start)
+	if unfit, ok := errors.AsType[*Unfit](err); ok && iv.witness.CheckUnfit(iv.in, unfit.Region) {
+		return iv.leaveOut(unfit.Region, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -187,15 +215,13 @@ func (iv *interval) issue() error {
 		if in.StandIn != nil || late == lost {
 			continue
 		}
-		report, err := iv.regions[in.Region].Step(iv.round, iv.basedOn[in.Region], &u.Slices[i])
-		if err == nil {
-			err = report.Validate(in.Equivalent)
-		}
+		report, err := iv.optimiser(in.Region).Step(iv.round, iv.basedOn[in.Region], &u.Slices[i])
 		if err != nil {
 			return err
 		}
+		fault := errors.Join(report.Validate(in.Equivalent), CheckAnswer(in.Report, &u.Slices[i], report))
 		arrival := max(iv.ticks+1+late, iv.nextFree[i])
-		iv.mail[arrival], iv.nextFree[i] = append(iv.mail[arrival], letter{i, iv.round, report}), arrival
+		iv.mail[arrival], iv.nextFree[i] = append(iv.mail[arrival], letter{i, iv.round, report, fault}), arrival
 	}
 	iv.updates = append(iv.updates, u)
 	return nil
@@ -228,7 +254,7 @@ func (iv *interval) finish() (err error) {
 	if iv.judge != nil {
 		iv.judge(judged)
 	}
-	if len(iv.absent) > 0 {
+	if len(iv.absent)+len(iv.leftOut) > 0 {
 		err = gridtest.CheckFeasible(judged, iv.dispatch.MW)
 	} else {
 		err = gridtest.CheckOptimal(judged, iv.dispatch)

@@ -101,9 +101,10 @@ func (p *Progress) Worthwhile() bool {
 		}
 		behind = behind || max(t.newest, t.opened) < p.issued
 		news = news || t.fresh && !t.report.Settled()
-		probing = probing || t.report.Reach != nil
+		probing = probing || t.report.Reach != nil || t.report.Disclosure != nil
 	}
-	// A proof of infeasibility needs everyone's answer to the same update.
+	// A proof of infeasibility needs everyone's answer to the same update, and so
+	// does a central solve.
 	return !behind || news && !probing
 }
 

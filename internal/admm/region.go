@@ -28,7 +28,7 @@ type state struct {
 	supplies []supply
 	steepest float64 // see easeSlopes
 	report   *Report
-	slice    *Slice     // the one answered; nil in the opening state
+	slice    *Slice     // the one answered; nil in an opening or cold state
 	watch    []*watched // the report's lines, which include all that the slice priced
 	shadows  []float64  // the slice's, for those lines
 }
@@ -47,13 +47,18 @@ func NewRegion() *Region { return &Region{} }
 // returns report 0. The equivalent is the same pointer while the region's
 // branches are unchanged. The caller must not modify data during the interval.
 func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
+	return r.open(data, nil)
+}
+
+// open also makes a boundary bus of any whose ID is in promoted.
+func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, error) {
 	r.states = nil
 	if err := data.Validate(); err != nil {
 		return nil, nil, err
 	}
 	var err error
 	if r.interior == nil || !r.interior.describes(data) {
-		r.interior, err = newInterior(data, nil)
+		r.interior, err = newInterior(data, promoted)
 	}
 	if err != nil {
 		r.interior = nil
@@ -75,7 +80,27 @@ func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
 			s.watch = append(s.watch, r.newWatched(l))
 		}
 	}
-	return r.interior.equivalent, r.report(s, eps), nil
+	s.report = r.report(s, eps)
+	if s.report.Validate(r.interior.equivalent) != nil {
+		s = r.coldState()
+	}
+	if err := s.report.Validate(r.interior.equivalent); err != nil {
+		return nil, nil, fmt.Errorf("region %d: its figures are too large to dispatch: %w", data.ID, err)
+	}
+	r.states = []*state{s}
+	return r.interior.equivalent, s.report, nil
+}
+
+// coldState depends on the region's own data alone. A region falls back on it
+// when others have driven its supply lines beyond what a report may hold, so
+// that nobody else can make it send a report that is not valid.
+func (r *Region) coldState() *state {
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
+	for i := range r.units {
+		s.supplies[i] = r.units[i].cold()
+	}
+	s.report = r.report(s, coldEps)
+	return s
 }
 
 func unitsOf(data *grid.Region, n *interior) (units []unit) {

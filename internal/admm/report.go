@@ -6,7 +6,7 @@ import (
 	"tieline.dev/tieline/internal/sparse"
 )
 
-// report sums a state's supply lines at the boundary, and records the state.
+// report sums a state's supply lines at the boundary.
 func (r *Region) report(s *state, eps float64) *Report {
 	angles := r.injections(s, func(_ *unit, s supply) float64 { return s.scheduled(0) })
 	report := &Report{BaseMW: r.interior.spread(angles, sparse.Vector{}), Eps: eps}
@@ -26,7 +26,6 @@ func (r *Region) report(s *state, eps float64) *Report {
 		x := offered(nil, s.slice.Prices, s.shadows)
 		addScaled(report.BaseMW, -1, (&Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).at(x, nil))
 	}
-	s.report, r.states = report, append(r.states, s)
 	return report
 }
 

@@ -50,12 +50,14 @@ func (b *Boundary) Code(c *wire.Coder) {
 	c.Floats(&b.FinePrices)
 	wire.Each(c, &b.Ties, maxTies, codeTie)
 	wire.Each(c, &b.TieShadows, maxTies, codeMostlyZero)
-	wire.Each(c, &b.Binding, maxGuards, func(c *wire.Coder, l *Constraint) {
-		wire.Uint(c, &l.Branch)
-		c.Float(&l.Shadow)
-	})
+	wire.Each(c, &b.Binding, maxGuards, codeConstraint)
 	codeMostlyZero(c, &b.SlackMW)
 	codeMostlyZero(c, &b.RoundingMW)
+}
+
+func codeConstraint(c *wire.Coder, l *Constraint) {
+	wire.Uint(c, &l.Branch)
+	c.Float(&l.Shadow)
 }
 
 // Validate checks boundary values from a sender who may be hostile.
@@ -159,6 +161,14 @@ func (r *Region) Result(round uint64) (*Result, *StandIn, bool) {
 	if s == nil || !s.report.Settled() || !s.slice.Closing {
 		return nil, nil, false
 	}
+	result := r.result(s)
+	if result.Outputs.Validate() != nil {
+		return nil, nil, false
+	}
+	return result, r.standIn(s), true
+}
+
+func (r *Region) result(s *state) *Result {
 	b := newBoundary(r.interior.equivalent, s.slice, s.shadows, func(i int) int { return s.watch[i].limit.Branch })
 	outputMW, roundingMW := make([]float64, len(r.units)), make([]float64, len(r.idle))
 	for i, u := range r.units {
@@ -166,11 +176,7 @@ func (r *Region) Result(round uint64) (*Result, *StandIn, bool) {
 		roundingMW[u.bus] += outputMW[i] - s.supplies[i].mw
 	}
 	b.RoundingMW = r.interior.atBoundaryMW(roundingMW)
-	result := &Result{publish(r.data, r.units, outputMW, r.prices(s, s.slice.Prices, s.shadows), b), *b}
-	if result.Outputs.Validate() != nil {
-		return nil, nil, false
-	}
-	return result, r.standIn(s), true
+	return &Result{publish(r.data, r.units, outputMW, r.prices(s, s.slice.Prices, s.shadows), b), *b}
 }
 
 // publish lists and sums the units' rounded outputs and the buses' prices.

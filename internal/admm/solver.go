@@ -9,11 +9,19 @@ import (
 // caches, so a new one can take over in the middle of an interval. One
 // goroutine at a time may use it.
 type Solver struct {
+	// Overdue is for the caller to set while the interval is running out of time,
+	// and to clear for the next. Solve then asks for disclosure without waiting for
+	// the regions to take their steps, and Check agrees to such a request. Without
+	// it, a region that answers slowly and never settles could use up the interval.
+	Overdue bool
+
 	network *network
 	factors *shiftFactors
 	// last holds the multipliers of the last update solved or found to follow.
 	// They start the next solve, and may turn out to prove infeasibility.
 	last map[rowKey]float64
+	// schedule is the last central solve, which later rounds may repeat.
+	schedule *Update
 }
 
 // A Failure says that some inputs could not be solved, and whose look wrong.
@@ -48,20 +56,49 @@ func (s *Solver) market(in []Input) (*market, error) {
 	return newMarket(s.network, in), nil
 }
 
-// Solve clears the market on the regions' reports. Its update passes Check with
-// a wide margin, on any processor. The error is an *Infeasible if the reports
-// prove that there is no dispatch, and a *Failure if they cannot be solved.
+// Solve returns the next update, which passes Check with a wide margin, on any
+// processor. Ordinarily it clears the market on the regions' reports. If those
+// lead nowhere, it asks the regions to disclose their data, and then solves
+// centrally: see disclose.go.
+//
+// The error is an *Infeasible if the reports prove that there is no dispatch,
+// and an *Unfit if one region's disclosed figures are beyond the solver. It is
+// a *Failure if the inputs cannot be solved and no one region is to blame.
 func (s *Solver) Solve(in []Input) (*Update, error) {
 	m, err := s.market(in)
 	if err != nil {
 		return nil, err
 	}
+	if m.disclosed() {
+		return s.solveCentrally(m)
+	}
+	if proof := s.refute(m); proof != nil {
+		return nil, proof
+	}
+	if !s.disclosureDue(m) {
+		if u, err := s.clear(m); err == nil {
+			return u, nil
+		}
+	}
+	return m.request(), nil
+}
+
+// refute looks for a proof that the interval is infeasible.
+func (s *Solver) refute(m *market) *Infeasible {
+	if m.factorise() != nil {
+		return nil
+	}
+	proof := m.infeasible(s.last)
+	if proof != nil {
+		s.last = nil
+	}
+	return proof
+}
+
+// clear solves the market of the regions' linear models.
+func (s *Solver) clear(m *market) (*Update, error) {
 	if err := m.factorise(); err != nil {
 		return nil, err
-	}
-	if proof := m.infeasible(s.last); proof != nil {
-		s.last = nil
-		return nil, proof
 	}
 	defer s.factors.trim(len(m.island))
 	// Multipliers left by a runaway interval can be a worse start than none.
@@ -78,7 +115,7 @@ func (s *Solver) Solve(in []Input) (*Update, error) {
 		}
 	}
 	s.last = nil
-	return nil, &Failure{"the market could not be cleared accurately: " + worst.what, []int{in[worst.input].Region}}
+	return nil, &Failure{"the market could not be cleared accurately: " + worst.what, []int{m.in[worst.input].Region}}
 }
 
 func (s *Solver) remember(m *market, p *point) {

@@ -22,10 +22,32 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	if err := slice.validate(r.interior.equivalent, len(from.report.Watched)); err != nil {
 		return nil, err
 	}
+	var next *state
+	var err error
+	switch {
+	case slice.Disclose:
+		next, err = r.disclose(from, slice)
+	case from.report.Disclosure != nil:
+		err = errors.New("an ordinary update cannot follow from a disclosure")
+	default:
+		next = r.advance(from, slice)
+	}
+	if err != nil {
+		return nil, err
+	}
+	next.round = round
+	next.report.echo(from.report, slice)
+	r.states = append(r.states, next)
+	r.forget(from)
+	return next.report, nil
+}
+
+// advance is one step of ADMM.
+func (r *Region) advance(from *state, slice *Slice) *state {
 	prices, changes := r.prices(from, slice.Prices, slice.LineShadows), r.changes(from, slice)
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
 	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
-	next := &state{round: round, steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
+	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
 	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.angles()), promisedMW)/sizeOf(r.units))
 	residuals, heldMW := r.slide(next, prices, changes)
 	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
@@ -38,14 +60,20 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 		residuals.Price, residuals.Energy = 2*settledPrice, 0
 	}
 
-	report := r.report(next, slice.Eps)
-	report.Peak, report.Residuals = slice.Peak, residuals
+	next.report = r.report(next, slice.Eps)
+	next.report.Residuals = residuals
 	if slice.Peak >= probePrice {
-		report.Reach = r.reach(next, prices)
+		next.report.Reach = r.reach(next, prices)
 	}
-	r.forget(from)
-	return report, nil
+	if next.report.Validate(r.interior.equivalent) != nil {
+		next = r.coldState()
+		next.report.Residuals = unmeasured()
+	}
+	return next
 }
+
+// unmeasured stands for residuals that were not measured, and so are not settled.
+func unmeasured() *Residuals { return &Residuals{MismatchMW: 1} }
 
 // slide moves every generator from its supply line back onto its offer curve,
 // and measures how far that was. heldMW is the part of the mismatch that comes

@@ -127,8 +127,8 @@ func (r *Report) Validate(e *Equivalent) error {
 		}
 		longest = len(row) - 1
 	}
-	if r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps, r.Peak) {
-		return errors.New("a report's count of generators or its scale is out of range")
+	if r.Steps < 0 || r.Steps > patientSteps || r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps, r.Peak) {
+		return errors.New("a report's count of steps or generators, or its scale, is out of range")
 	}
 	if x := r.Residuals; x != nil && !(within(maxMoney, x.MismatchMW, x.Price, x.OverloadMW, x.Energy) &&
 		min(x.MismatchMW, x.Price, x.OverloadMW, x.Energy) >= 0) {
@@ -136,6 +136,16 @@ func (r *Report) Validate(e *Equivalent) error {
 	}
 	if r.Reach != nil && !r.Reach.valid(e, size) {
 		return errors.New("a report's reach is out of range, or does not fit its equivalent")
+	}
+	if r.Disclosure != nil {
+		return r.validateDisclosure(e)
+	}
+	branches := make([]int, len(r.Watched))
+	for i, l := range r.Watched {
+		branches[i] = l.Branch
+	}
+	if slices.Sort(branches); len(slices.Compact(branches)) < len(r.Watched) {
+		return errors.New("a report may watch each line only once")
 	}
 	return validateLimits(r.Watched, e)
 }
@@ -170,6 +180,9 @@ func (s *Slice) validate(e *Equivalent, lines int) error {
 	if len(s.FinePrices) != fine || len(s.FineAngles) != fine || len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
 		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines {
 		return errors.New("the slice does not fit the report that it answers")
+	}
+	if s.Schedule != nil && !(s.Disclose && s.Closing) {
+		return errors.New("only a central solve has a schedule")
 	}
 	if !within(maxPrice, s.Prices...) || !within(maxAngle, s.Angles...) ||
 		!validFine(s.FinePrices, s.Prices) || !validFine(s.FineAngles, s.Angles) ||

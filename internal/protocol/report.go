@@ -125,6 +125,11 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if !ownLines(territory, rep.Values.Watched) {
 		return errors.New("the report watches lines that are not the region's")
 	}
+	if d := rep.Values.Disclosure; d != nil {
+		if outline := pool.TerritoryOf(&d.Region); !territory.Equal(&outline) {
+			return errors.New("the disclosed data is not for the region's territory")
+		}
+	}
 	if res := rep.Result; res != nil && (!e.Network.Describes(&res.Boundary, &res.StandIn) ||
 		!ownLines(territory, res.StandIn.Guards) || len(res.Boundary.Binding) > len(territory.Lines)) {
 		return errors.New("the result is for another network than the report")

@@ -117,7 +117,10 @@ func (s *session) open(i int) error {
 	if err := in.Equivalent.Validate(); err != nil {
 		return err
 	}
-	return s.report(i, report)
+	if err := s.report(i, report); err != nil {
+		return err
+	}
+	return admm.CheckOpening(in.Report)
 }
 
 func (s *session) report(i int, report *admm.Report) (err error) {
@@ -164,7 +167,11 @@ func (s *session) step(i int, slice *admm.Slice) error {
 	if err != nil {
 		return err
 	}
-	return s.report(i, report)
+	basedOn := s.inputs[i].Report
+	if err := s.report(i, report); err != nil {
+		return err
+	}
+	return admm.CheckAnswer(basedOn, slice, s.inputs[i].Report)
 }
 
 // mayEndWith accepts only a closing round, since regions show results for no other.

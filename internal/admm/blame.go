@@ -1,0 +1,106 @@
+package admm
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// How many regions and branches a refusal names.
+const (
+	namedRegions  = 3
+	namedBranches = 6
+)
+
+// A finding is a miss, and what can be said about it.
+type finding struct {
+	missMW  float64
+	spareMW float64 // the real miss is about this much larger
+	words   string
+	// needMW is each region's term in the miss: what it needs from the others even
+	// when it does its very best. It is negative if the region can help.
+	needMW map[int]float64
+}
+
+// proof names the region with the greatest need, and any with over half as much.
+func (f finding) proof(weights []Weight) *Infeasible {
+	ranked := f.ranked()
+	regions := ranked[:f.count(ranked, 0)]
+	return &Infeasible{f.cause(f.missMW, regions), f.missMW, append([]int(nil), regions...), weights}
+}
+
+// ranked lists the regions, the neediest first.
+func (f finding) ranked() []int {
+	regions := slices.Sorted(maps.Keys(f.needMW))
+	slices.SortStableFunc(regions, func(a, b int) int { return cmp.Compare(f.needMW[b], f.needMW[a]) })
+	return regions
+}
+
+// count says how many regions to name, if each need were larger by errorMW.
+func (f finding) count(ranked []int, errorMW float64) (n int) {
+	for n < min(namedRegions, len(ranked)) && f.needMW[ranked[n]]+errorMW > max(0, f.needMW[ranked[0]]/2) {
+		n++
+	}
+	return n
+}
+
+// mayName reports whether proof would list these regions on some processor.
+// Rounding can reorder needs that are all but equal, and no others.
+func (f finding) mayName(regions []int) bool {
+	ranked, errorMW := f.ranked(), provenMissMW
+	if len(ranked) > 0 {
+		errorMW += 1e-6 * math.Abs(f.needMW[ranked[0]])
+	}
+	if len(regions) < f.count(ranked, -errorMW) || len(regions) > f.count(ranked, errorMW) {
+		return false
+	}
+	for i, region := range regions {
+		needMW, known := f.needMW[region]
+		if !known || slices.Index(regions, region) < i || !within(errorMW, needMW-f.needMW[ranked[i]]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f finding) cause(missMW float64, regions []int) string {
+	decimals := min(max(2, 2-int(math.Floor(math.Log10(missMW)))), 6)
+	text := "no feasible dispatch: " + f.words + " " + strconv.FormatFloat(missMW, 'f', decimals, 64) + " MW"
+	for i, region := range regions {
+		if i == 0 {
+			text += fmt.Sprintf("; region %d adds most to this", region)
+		} else {
+			text += fmt.Sprintf(", then region %d", region)
+		}
+	}
+	return text
+}
+
+// blame names the branches that weigh most in a proof.
+func (m *market) blame(weights []Weight, heaviest float64) string {
+	weights = slices.DeleteFunc(slices.Clone(weights), func(w Weight) bool {
+		return w.Branch == 0 || math.Abs(w.Multiplier) < heaviest/20
+	})
+	slices.SortStableFunc(weights, func(a, b Weight) int { return cmp.Compare(math.Abs(b.Multiplier), math.Abs(a.Multiplier)) })
+	var names []string
+	for _, w := range weights[:min(namedBranches, len(weights))] {
+		owner := fmt.Sprintf("region %d", w.Region)
+		if w.Region == 0 {
+			ends := m.ties[slices.IndexFunc(m.ties, func(t tie) bool { return t.ID == w.Branch })].ends
+			owner = fmt.Sprintf("a tie between regions %d and %d", m.in[ends[0].input].Region, m.in[ends[1].input].Region)
+		}
+		names = append(names, fmt.Sprintf("%d (%s)", w.Branch, owner))
+	}
+	list := strings.Join(names, ", ")
+	if len(weights) > namedBranches {
+		list += fmt.Sprintf(" and %d more", len(weights)-namedBranches)
+	}
+	if len(weights) == 1 {
+		return "branch " + list + " would be overloaded by at least"
+	}
+	return "branches " + list + " would be overloaded by a total of at least"
+}

@@ -1,0 +1,210 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A schedule is checked by running, for every region, the very check that the
+// region will run before it signs. Each step from leader to witness to region
+// has more leeway than the last, by far more than processors differ. So a region
+// never has to decline a schedule that an honest witness accepted, and a leader
+// cannot get it left out by aiming at the edge of a tolerance.
+const (
+	issuedLeeway  leeway = 0.75
+	followsLeeway leeway = 0.85
+	provenLeeway  leeway = 10
+)
+
+// copies are the regions as their disclosures describe them.
+type copies struct {
+	regions []*Region // nil for one that is absent
+	in      []Input   // with the copies' reports in place of the disclosures
+}
+
+// copies opens every region cold, so that nothing that was sent in the rounds
+// before has any bearing on the central solve.
+func (m *market) copies() (*copies, error) {
+	c := &copies{make([]*Region, len(m.in)), slices.Clone(m.in)}
+	return c, c.each(func(i int, in *Input) error {
+		r, err := in.Report.Disclosure.open(in.Equivalent)
+		if err == nil {
+			c.regions[i], in.Equivalent, in.Report = r, r.interior.equivalent, r.states[0].report
+		}
+		return err
+	})
+}
+
+// each does something for every region that is present.
+func (c *copies) each(do func(i int, in *Input) error) error {
+	errs := make([]error, len(c.in))
+	inParallel(len(c.in), func(i int) {
+		if c.in[i].StandIn == nil {
+			errs[i] = do(i, &c.in[i])
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// solveCentrally plays the ordinary rounds with copies of the regions.
+func (s *Solver) solveCentrally(m *market) (*Update, error) {
+	c, err := m.copies()
+	if err != nil {
+		return nil, err
+	}
+	if s.schedule != nil && m.fits(s.schedule) && m.optimal(c, s.schedule, issuedLeeway) == nil {
+		return s.schedule, nil
+	}
+	s.schedule, err = c.solve(m)
+	if failure, ok := errors.AsType[*Failure](err); ok {
+		return nil, m.explain(failure)
+	}
+	return s.schedule, err
+}
+
+func (c *copies) solve(m *market) (*Update, error) {
+	solver, work := NewSolver(), int64(0)
+	for round := uint64(1); round <= maxCentralRounds && work < maxCentralWork; round++ {
+		linear, err := solver.market(c.in)
+		if err != nil {
+			return nil, err
+		}
+		// Witnesses will not have the copies' reports, so the proof is worked out
+		// again as they will do it.
+		if proof := solver.refute(linear); proof != nil {
+			if f := m.find(proof.Weights, echoError); f.missMW > provenMissMW {
+				return nil, f.proof(proof.Weights)
+			}
+		}
+		u, err := solver.clear(linear)
+		if err != nil {
+			return nil, err
+		}
+		work += linear.work
+		if err := c.each(func(i int, in *Input) (err error) {
+			in.Report, err = c.regions[i].Step(round, round-1, &u.Slices[i])
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		if len(c.unsettled()) == 0 {
+			if u = c.schedule(round, u, m.centralSignals()); m.optimal(c, u, issuedLeeway) == nil {
+				return u, nil
+			}
+		}
+	}
+	return nil, &Failure{"the central solve did not converge", c.unsettled()}
+}
+
+func (c *copies) unsettled() (regions []int) {
+	for _, in := range c.in {
+		if in.Report != nil && !in.Report.Settled() {
+			regions = append(regions, in.Region)
+		}
+	}
+	return regions
+}
+
+func (m *market) centralSignals() Signals {
+	return Signals{Eps: coldEps, Closing: true, SlackMW: m.slackMW, Disclose: true}
+}
+
+// schedule restates a round in which every copy settled, for the real regions.
+func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
+	u = &Update{slices.Clone(u.Slices)}
+	for i, r := range c.regions {
+		slice := &u.Slices[i]
+		if slice.Signals = signals; r != nil {
+			s := r.state(round)
+			slice.LineShadows, slice.Schedule = nil, &Schedule{Binding: r.result(s).Boundary.Binding}
+			for _, supply := range s.supplies {
+				slice.Schedule.OutputMW = append(slice.Schedule.OutputMW, supply.mw)
+			}
+		}
+	}
+	return u
+}
+
+// checkSchedule judges an update that fits, when every region has disclosed.
+func (m *market) checkSchedule(u *Update) Verdict {
+	c, err := m.copies()
+	switch {
+	case err != nil:
+		return Doubtful
+	case m.optimal(c, u, followsLeeway) == nil:
+		return Follows
+	case m.optimal(c, u, provenLeeway) == nil:
+		return Doubtful
+	}
+	return Contradicts
+}
+
+// optimal checks every region's part of the optimality conditions.
+func (m *market) optimal(c *copies, u *Update, k leeway) error {
+	results, boundaries := make([]*Result, len(m.in)), map[int]*Boundary{}
+	for i, in := range m.in {
+		slice := &u.Slices[i]
+		if slice.Signals != m.centralSignals() || (in.StandIn == nil) == (slice.Schedule == nil) {
+			return errors.New("the update is not a central solve")
+		}
+		if in.StandIn != nil {
+			b, err := in.StandIn.Boundary(slice)
+			if boundaries[in.Region] = b; err != nil {
+				return err
+			}
+			continue
+		}
+		s, err := c.regions[i].adopt(slice)
+		if err != nil {
+			return err
+		}
+		results[i] = c.regions[i].result(s)
+		boundaries[in.Region] = &results[i].Boundary
+	}
+	errs := make([]error, len(m.in))
+	inParallel(len(m.in), func(i int) {
+		in := &m.in[i]
+		if in.StandIn != nil {
+			errs[i] = k.checkStandIn(in.StandIn, boundaries[in.Region], boundaries)
+		} else if err := k.checkResult(c.regions[i].data, results[i], boundaries); err != nil {
+			errs[i] = fmt.Errorf("region %d: %w", in.Region, err)
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// probe returns the market in which the copies watch the lines that have
+// weights, and report their reach at the prices that those imply. It is nil if
+// the weights do not fit the disclosures.
+func (m *market) probe(weights []Weight) *market {
+	c, err := m.copies()
+	if err != nil || c.each(func(i int, in *Input) error {
+		r, s := c.regions[i], c.regions[i].states[0]
+		for _, w := range weights {
+			if l, ok := r.interior.line(w.Branch); ok && w.Region == in.Region && r.interior.lines[l].LimitMW > 0 {
+				s.watch, s.shadows = append(s.watch, r.newWatched(l)), append(s.shadows, w.Multiplier)
+			}
+		}
+		in.Report = r.report(s, coldEps)
+		return in.Report.Validate(in.Equivalent)
+	}) != nil {
+		return nil
+	}
+	probed, err := NewSolver().market(c.in)
+	if err != nil || probed.factorise() != nil {
+		return nil
+	}
+	p := probed.weigh(weights)
+	if p == nil {
+		return nil
+	}
+	for i, r := range c.regions {
+		if r != nil {
+			s := r.states[0]
+			s.slice = &Slice{Prices: probed.buses(p.prices, i)}
+			c.in[i].Report.Reach = r.reach(s, r.prices(s, s.slice.Prices, s.shadows))
+		}
+	}
+	return probed
+}

@@ -1,0 +1,63 @@
+package admm
+
+import (
+	"errors"
+	"slices"
+)
+
+// The checks here say when a region is to be left out for what it reported.
+// They compare only values that an honest region copies or counts, so neither
+// rounding, nor slow convergence, nor anything that others send can fail it.
+// Their errors complete the sentence "Region N is left out because ...".
+//
+// They make no attempt to tell whether a linear model is true, since a region
+// that churns looks just like an honest one whose neighbour does. They only
+// make sure that no region can put off the central solve (see disclose.go), or
+// fail to accept it.
+
+// CheckOpening checks a valid report that answers no update.
+func CheckOpening(r *Report) error {
+	if r.Residuals != nil || r.Reach != nil || r.Disclosure != nil || r.Steps != 0 || r.Closing || r.Peak != 0 ||
+		r.Eps != coldEps && r.Eps != warmEps {
+		return errors.New("its opening report has values that only the answer to an update can have")
+	}
+	return nil
+}
+
+// CheckAnswer checks a region's answer to its slice of a certified round, which
+// was computed from that region's report basedOn. Both reports must be valid.
+func CheckAnswer(basedOn *Report, slice *Slice, answer *Report) error {
+	var want Report
+	want.echo(basedOn, slice)
+	switch {
+	case answer.Residuals == nil:
+		return errors.New("it did not say how far the update was from its optimum")
+	case answer.Eps != want.Eps || answer.Peak != want.Peak || answer.Closing != want.Closing:
+		return errors.New("it misquoted the update that it answered")
+	case answer.Steps != want.Steps:
+		return errors.New("it miscounted the steps that it has taken")
+	case answer.Movable != basedOn.Movable:
+		return errors.New("its number of generators changed within the interval")
+	case answer.Reach != nil && slice.Peak < probePrice:
+		return errors.New("it sent part of a proof of infeasibility, though prices were not running away")
+	case answer.Reach != nil && !slices.Equal(answer.Reach.Prices[:min(len(slice.Prices), len(answer.Reach.Prices))], slice.Prices):
+		return errors.New("its part of a proof of infeasibility is for other prices than it was sent")
+	case answer.Disclosure != nil && !slice.Disclose:
+		return errors.New("it disclosed its data unasked")
+	case answer.Disclosure == nil && slice.Disclose:
+		return errors.New("the rounds did not settle, and it would not disclose its data for a central solve")
+	case basedOn.Disclosure != nil && answer.Disclosure != nil && !answer.Disclosure.equal(basedOn.Disclosure):
+		return errors.New("it changed its data after disclosing it")
+	case slice.Schedule != nil && !answer.Settled():
+		return errors.New("it would not settle, even on the optimum for the data that it disclosed")
+	}
+	return nil
+}
+
+// echo fills in what an answer copies from the update, and counts its step.
+func (r *Report) echo(basedOn *Report, slice *Slice) {
+	r.Eps, r.Peak, r.Closing, r.Steps = slice.Eps, slice.Peak, slice.Closing, basedOn.Steps
+	if !slice.Idle {
+		r.Steps = min(r.Steps+1, patientSteps)
+	}
+}

@@ -1,0 +1,84 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// The range of figures that real grids have. A region may go beyond it, and
+// nothing comes of that unless a central solve fails.
+const (
+	ordinaryMW       = 1e5
+	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
+	leastMWPerRad    = 1e-1
+	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
+	ordinaryLoopGain = 100 // MW at the boundary for each MW inside; over 1 only behind series capacitors
+)
+
+// Unfit says that the disclosed data could not be solved, and that one region's
+// figures are further than any other's from what a real grid has. That region is
+// to be left out. Its text completes the sentence "Region N is left out because".
+type Unfit struct {
+	Region int
+	Figure string // the kind, and never its value, which is private
+}
+
+func (u *Unfit) Error() string {
+	return fmt.Sprintf("the central solve failed, and its %s is beyond any real grid's", u.Figure)
+}
+
+// CheckUnfit reports whether the witness's own central solve also fails, and
+// points at that region. It takes as long as the leader's did.
+func (s *Solver) CheckUnfit(in []Input, region int) bool {
+	_, err := NewSolver().Solve(in)
+	unfit, ok := errors.AsType[*Unfit](err)
+	return ok && unfit.Region == region
+}
+
+// explain turns the failure of a central solve into an *Unfit if it can. A region
+// whose figures are all ordinary is never blamed, whatever the others disclose.
+func (m *market) explain(failure *Failure) error {
+	c, err := m.copies()
+	if err != nil {
+		return failure
+	}
+	var blamed error = failure
+	worst := 1.0
+	for _, r := range c.regions {
+		if r == nil {
+			continue
+		}
+		if excess, figure := r.strangest(); excess > worst {
+			worst, blamed = excess, &Unfit{r.data.ID, figure}
+		}
+	}
+	return blamed
+}
+
+// strangest returns the region's figure that is the largest multiple of the ordinary.
+func (r *Region) strangest() (excess float64, figure string) {
+	note := func(value, ordinary float64, format string, id int) {
+		if e := math.Abs(value) / ordinary; e > excess {
+			excess, figure = e, fmt.Sprintf(format, id)
+		}
+	}
+	for _, b := range r.data.Buses {
+		note(b.LoadMW+b.ShuntMW, ordinaryMW, "load at bus %d", b.ID)
+	}
+	for _, u := range r.units {
+		note(largest([]float64{u.MinMW, u.MaxMW}), ordinaryMW, "limit on generator %d", u.ID)
+		note(largest([]float64{u.offer(u.MinMW), u.offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
+	}
+	for _, l := range r.interior.lines {
+		note(l.ShiftMW, ordinaryMW, "phase shift on branch %d", l.ID)
+		note(min(l.MWPerRad, 0), mostNegative, "reactance of branch %d", l.ID)
+		note(1/l.MWPerRad, 1/leastMWPerRad, "reactance of branch %d", l.ID)
+	}
+	for bus, id := range r.interior.buses {
+		for _, share := range r.interior.sharesOf(bus) {
+			note(share.MWPerRad, ordinaryLoopGain, "series compensation around bus %d", id)
+		}
+	}
+	return excess, figure
+}
