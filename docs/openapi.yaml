@@ -322,7 +322,7 @@ components:
       properties:
         code:
           type: string
-          enum: [bad_request, unauthorized, not_found, unknown, rejected, held_back, no_majority, busy, unavailable]
+          enum: [bad_request, unauthorized, not_found, unknown, rejected, held_back, no_majority, unavailable]
           description: "`unknown` is an interval that is not settled yet. The last four come with 503: ask another replica."
         error: {type: string}
 

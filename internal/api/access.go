@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -39,6 +40,22 @@ func (s *Server) authorise(w http.ResponseWriter, req *http.Request, need access
 	}
 	w.Header().Set("WWW-Authenticate", `Basic realm="Tieline: give a token as the password"`)
 	return &failure{http.StatusUnauthorized, "unauthorized", "this needs a token of this replica: send Authorization: Bearer TOKEN"}
+}
+
+// Holder names the holder of a request's token by the token's place in the
+// list. Being on this machine allows reading, but is no name: anyone there has it.
+func (s *Server) Holder(req *http.Request) string {
+	token := presented(req)
+	if token == "" {
+		return ""
+	}
+	if equal(token, s.config.Token) {
+		return "owner"
+	}
+	if i := slices.IndexFunc(s.config.ReadTokens, func(known string) bool { return equal(token, known) }); i >= 0 {
+		return "reader-" + strconv.Itoa(i+1)
+	}
+	return ""
 }
 
 // presented is the request's token. A browser gives it as a password.

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -54,7 +55,8 @@ type Config struct {
 	Log     *slog.Logger // optional
 }
 
-// A Server is the API's http.Handler.
+// A Server is the API's handler. It counts on a gate.Port to bound the number
+// of requests, and gives all costly work to gate.Work.
 type Server struct {
 	config  Config
 	replica Replica
@@ -62,15 +64,15 @@ type Server struct {
 	mux     *http.ServeMux
 	recent  cache
 
-	requests, waiters, encoders semaphore
+	zippers semaphore
 }
 
 // A route is one operation of docs/openapi.yaml.
 type route struct {
 	pattern string
 	access  access
-	// always marks the few that a replica serves even while it is held back,
-	// or busy: they say how it is, and nothing about the ledger.
+	// always marks the few that a replica serves even while it is held back:
+	// they say how it is, and nothing about the ledger.
 	always bool
 	serve  handler
 }
@@ -105,7 +107,7 @@ func (s *Server) routes() []route {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, replica: config.Replica, log: config.Log, mux: http.NewServeMux(),
-		requests: make(semaphore, maxRequests), waiters: make(semaphore, maxWaiters), encoders: make(semaphore, maxEncoders),
+		zippers: make(semaphore, gate.Workers()),
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -123,7 +125,8 @@ func New(config Config) *Server {
 func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
-	out := newResponse(w, req)
+	out := newResponse(w, req, s.zippers)
+	defer out.release()
 	s.mux.ServeHTTP(out, req)
 	out.finish()
 }
@@ -132,14 +135,8 @@ func (s *Server) serve(r route, w http.ResponseWriter, req *http.Request) error 
 	if err := s.authorise(w, req, r.access); err != nil {
 		return err
 	}
-	if !r.always {
-		if s.replica.HeldBack() {
-			return errHeldBack
-		}
-		if !s.requests.try() {
-			return errBusy
-		}
-		defer s.requests.release()
+	if !r.always && s.replica.HeldBack() {
+		return errHeldBack
 	}
 	return r.serve(w, req)
 }
@@ -169,7 +166,6 @@ var (
 	errUnknown    = &failure{http.StatusNotFound, "unknown", "that interval is not settled yet"}
 	errHeldBack   = &failure{http.StatusServiceUnavailable, "held_back", "this replica has restarted and is catching up; ask another"}
 	errNoMajority = &failure{http.StatusServiceUnavailable, "no_majority", "this replica cannot reach a majority, so it cannot tell what is newest; ask another"}
-	errBusy       = &failure{http.StatusServiceUnavailable, "busy", "this replica has too many requests; ask another"}
 )
 
 func badRequest(format string, args ...any) error {

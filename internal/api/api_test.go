@@ -145,26 +145,16 @@ func TestRangesAreBounded(t *testing.T) {
 	}
 }
 
-// waitForWaiters returns once n requests are waiting for an interval.
-func waitForWaiters(s *Server, n int) {
-	for len(s.waiters) != n {
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func TestALongPollWakesAndCannotCrowdOutReads(t *testing.T) {
+func TestALongPollWakes(t *testing.T) {
 	p := pooltest.New(4, 2)
-	replica, s, c := staged(t, p)
-	s.waiters = make(semaphore, 1)
+	replica, _, c := staged(t, p)
 	status := make(chan int)
 	go func() {
 		resp := must(http.Get(c.url + "/v1/intervals/1?wait=60"))
 		resp.Body.Close()
 		status <- resp.StatusCode
 	}()
-	waitForWaiters(s, 1)
-	c.expect(503, "/v1/intervals/1?wait=60", `"busy"`)
-	c.expect(503, "/v1/stream", `"busy"`)
+	c.expect(404, "/v1/intervals/1?wait=0.05", `"unknown"`)
 	c.get("/v1/dispatch")
 	p.Save()
 	replica.Show(p)
@@ -177,7 +167,7 @@ func TestAStreamResumesWithNoGapOrRepeat(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Save()
 	p.Refuse(2, "two\n\nlines")
-	replica, s, c := staged(t, p)
+	replica, _, c := staged(t, p)
 	req := must(http.NewRequest("GET", c.url+"/v1/stream?from=1", nil))
 	req.Header.Set("Last-Event-ID", "1")
 	resp := must(http.DefaultClient.Do(req))
@@ -194,7 +184,6 @@ func TestAStreamResumesWithNoGapOrRepeat(t *testing.T) {
 		replica.Show(p)
 	}
 	resp.Body.Close()
-	waitForWaiters(s, 0) // a client that leaves frees its place
 }
 
 func TestProofsAreServedFromMemoryAndFromTheLedger(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -64,25 +65,17 @@ func (s *Server) cached(interval uint64) (*settled, error) {
 
 // outcome returns any settled outcome. History neither displaces the newest
 // from the cache, nor takes more than a few cores from the running interval.
+// A request that reads many holds one at a time, and queues again for each.
 func (s *Server) outcome(ctx context.Context, interval uint64) (*settled, error) {
+	gate.Release(ctx)
 	if latest, _ := s.replica.Settled(); interval+1 >= latest {
 		return s.cached(interval)
 	}
-	return inTurn(ctx, s, func() (*settled, error) { return s.load(interval) })
+	return gate.Work(ctx, func() (*settled, error) { return s.load(interval) })
 }
 
 // record is outcome without the document.
 func (s *Server) record(ctx context.Context, interval uint64) (*protocol.Record, error) {
-	return inTurn(ctx, s, func() (*protocol.Record, error) { return s.replica.Record(interval) })
-}
-
-// inTurn does costly work once fewer than maxEncoders others are doing any.
-func inTurn[T any](ctx context.Context, s *Server, work func() (T, error)) (none T, err error) {
-	select {
-	case s.encoders <- struct{}{}:
-		defer s.encoders.release()
-		return work()
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
+	gate.Release(ctx)
+	return gate.Work(ctx, func() (*protocol.Record, error) { return s.replica.Record(interval) })
 }

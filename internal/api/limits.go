@@ -4,13 +4,6 @@ import "time"
 
 // Whatever clients ask, these bound what the API takes from its replica.
 const (
-	// maxRequests are served at once. Fewer of them may be waiting for an
-	// interval, so that those cannot crowd out the rest.
-	maxRequests = 640
-	maxWaiters  = 512
-	// maxEncoders is how many old outcomes are read and laid out at once. The
-	// newest never waits behind them.
-	maxEncoders = 4
 	// cachedOutcomes covers the newest outcomes and the dispatch in force.
 	cachedOutcomes = 4
 
@@ -28,8 +21,6 @@ const (
 	syncTimeout = 2 * time.Second
 	// keepAlive is how often an idle stream shows that it is still there.
 	keepAlive = 15 * time.Second
-	// ioTimeout is how long a client may take to accept one write.
-	ioTimeout = 30 * time.Second
 )
 
 type semaphore chan struct{}

@@ -1,14 +1,14 @@
 package api
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
-
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -27,29 +27,42 @@ type status struct {
 	Snapshot  coordinator.Snapshot `json:"snapshot"`
 }
 
-func (s *Server) status(w http.ResponseWriter, _ *http.Request) error {
+func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
 	p, snapshot := s.replica.Pool(), s.replica.Snapshot()
 	latest, _ := s.replica.Settled()
 	known, _ := s.standing(latest) // a damaged record must not hide the rest
-	return writeJSON(w, http.StatusOK, status{
-		s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
-		snapshot.HeldBack, snapshot.Leader, snapshot.Term, latest, known, snapshot,
+	return writeWork(w, req, func() ([]byte, error) {
+		return json.Marshal(status{
+			s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
+			snapshot.HeldBack, snapshot.Leader, snapshot.Term, latest, known, snapshot,
+		})
 	})
 }
 
-func (s *Server) pool(w http.ResponseWriter, _ *http.Request) error {
-	writeBody(w, http.StatusOK, "application/json", s.replica.Pool().Marshal())
-	return nil
+func (s *Server) pool(w http.ResponseWriter, req *http.Request) error {
+	return writeWork(w, req, func() ([]byte, error) { return s.replica.Pool().Marshal(), nil })
+}
+
+// writeWork answers with JSON that is costly to make or to hold.
+func writeWork(w http.ResponseWriter, req *http.Request, work func() ([]byte, error)) error {
+	body, err := gate.Work(req.Context(), work)
+	if err == nil {
+		writeBody(w, http.StatusOK, "application/json", body)
+	}
+	return err
 }
 
 // amend needs no more than a member's token: the amendment's authority is the
 // consents that it carries.
 func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
+	if err := gate.Reserve(req.Context()); err != nil {
+		return err
+	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxAmendmentBytes))
 	if err != nil {
 		return badRequest("the body cannot be read: %v", err)
 	}
-	a, err := inTurn(req.Context(), s, func() (*pool.Amendment, error) {
+	a, err := gate.Work(req.Context(), func() (*pool.Amendment, error) {
 		a, err := document.ParseAmendment(body)
 		if err != nil {
 			return nil, badRequest("the body is not an amendment: %v", err)
@@ -62,6 +75,7 @@ func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
+	gate.Release(req.Context()) // it is genuine, and may have to wait for an interval to end
 	if err := s.replica.Amend(req.Context(), a); err != nil {
 		return err
 	}
@@ -100,7 +114,7 @@ func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
 }
 
 func (s *Server) metrics(w http.ResponseWriter, req *http.Request) error {
-	promhttp.HandlerFor(s.replica.Metrics(), promhttp.HandlerOpts{}).ServeHTTP(w, req)
+	gate.ServeMetrics(w, req, s.replica.Metrics())
 	return nil
 }
 

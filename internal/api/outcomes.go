@@ -24,10 +24,6 @@ func (s *Server) settledParam(req *http.Request) (uint64, error) {
 		return 0, err
 	}
 	if latest, _ := s.replica.Settled(); wait > 0 && latest < n {
-		if !s.waiters.try() {
-			return 0, errBusy
-		}
-		defer s.waiters.release()
 		s.await(req.Context(), n, wait)
 	}
 	switch latest, confirmed := s.reach(req.Context(), n); {

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
 	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -25,48 +27,57 @@ func noteOf(in protocol.Incident) proofNote {
 	return proofNote{in.Proof.Digest(), in.Proof.Offence.String(), in.Proof.Accused(), interval, round, in.DetectedRound, in.DetectedMs}
 }
 
-// incidents are the first proof against each key ever convicted or, if the
-// request has a range, those filed in the ledger under its intervals.
-func (s *Server) incidents(req *http.Request) (list []protocol.Incident, err error) {
+// eachIncident visits the first proof against each key ever convicted or, if
+// the request has a range, those filed in the ledger under its intervals. A
+// proof may be large, so they are not gathered in a list.
+func (s *Server) eachIncident(req *http.Request, visit func(protocol.Incident) (more bool)) error {
+	visitAll := func(list []protocol.Incident) bool {
+		more, err := gate.Work(req.Context(), func() (bool, error) {
+			return !slices.ContainsFunc(list, func(in protocol.Incident) bool { return !visit(in) }), nil
+		})
+		return more && err == nil
+	}
 	if query := req.URL.Query(); !query.Has("from") && !query.Has("to") {
-		return s.replica.Incidents(), nil
+		visitAll(s.replica.Incidents())
+		return req.Context().Err()
 	}
 	r, err := s.spanParams(req, 1)
 	if err != nil {
-		return nil, err
+		return err
 	} else if !r.confirmed {
-		return nil, errNoMajority
+		return errNoMajority
 	}
-	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) { list = append(list, record.Incidents...) })
-	return list, err
+	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool { return visitAll(record.Incidents) })
+	return cmp.Or(err, req.Context().Err())
 }
 
 func (s *Server) proofs(w http.ResponseWriter, req *http.Request) error {
-	list, err := s.incidents(req)
+	notes := []proofNote{}
+	err := s.eachIncident(req, func(in protocol.Incident) bool {
+		notes = append(notes, noteOf(in))
+		return true
+	})
 	if err != nil {
 		return err
-	}
-	notes := []proofNote{}
-	for _, in := range list {
-		notes = append(notes, noteOf(in))
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"proofs": notes})
 }
 
-func (s *Server) proofParam(req *http.Request) (*protocol.Proof, error) {
+func (s *Server) proofParam(req *http.Request) (found *protocol.Proof, err error) {
 	var digest pool.Hash
 	if err := digest.UnmarshalText([]byte(req.PathValue("digest"))); err != nil {
 		return nil, badRequest("the proof's digest: %v", err)
 	}
-	list, err := s.incidents(req)
-	if err != nil {
-		return nil, err
+	err = s.eachIncident(req, func(in protocol.Incident) bool {
+		if in.Proof.Digest() == digest {
+			found = in.Proof
+		}
+		return found == nil
+	})
+	if err == nil && found == nil {
+		err = &failure{http.StatusNotFound, "not_found", "this replica holds no such proof; for one in the ledger, give the from and to under which it is listed"}
 	}
-	i := slices.IndexFunc(list, func(in protocol.Incident) bool { return in.Proof.Digest() == digest })
-	if i < 0 {
-		return nil, &failure{http.StatusNotFound, "not_found", "this replica holds no such proof; for one in the ledger, give the from and to under which it is listed"}
-	}
-	return list[i].Proof, nil
+	return found, err
 }
 
 func (s *Server) proof(w http.ResponseWriter, req *http.Request) error {
@@ -74,11 +85,7 @@ func (s *Server) proof(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	body, err := inTurn(req.Context(), s, func() ([]byte, error) { return document.WriteProof(s.replica.Pool(), proof) })
-	if err == nil {
-		writeBody(w, http.StatusOK, "application/json", body)
-	}
-	return err
+	return writeWork(w, req, func() ([]byte, error) { return document.WriteProof(s.replica.Pool(), proof) })
 }
 
 // contrast takes its turn, since it solves a miscomputed round again.
@@ -87,7 +94,7 @@ func (s *Server) contrast(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	c, err := inTurn(req.Context(), s, func() (*document.Contrast, error) { return document.NewContrast(s.replica.Pool(), proof) })
+	c, err := gate.Work(req.Context(), func() (*document.Contrast, error) { return document.NewContrast(s.replica.Pool(), proof) })
 	if err != nil {
 		return err
 	}

@@ -5,22 +5,22 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 )
 
-// A response gives each write a deadline, so that a client that stops reading
-// frees its place, and compresses /v1 answers for clients that ask.
+// A response compresses /v1 answers for clients that ask. A compressor takes a
+// megabyte and a core, so while all are in use an answer goes out as it is.
 type response struct {
 	http.ResponseWriter
 	compress bool
 	started  bool
+	zippers  semaphore
 	zipper   *gzip.Writer
 }
 
-func newResponse(w http.ResponseWriter, req *http.Request) *response {
+func newResponse(w http.ResponseWriter, req *http.Request, zippers semaphore) *response {
 	accepted := strings.ReplaceAll(req.Header.Get("Accept-Encoding"), " ", "") + ","
 	asked := strings.Contains(accepted, "gzip") && !strings.Contains(accepted, "gzip;q=0,")
-	return &response{ResponseWriter: w, compress: asked && strings.HasPrefix(req.URL.Path, "/v1/")}
+	return &response{ResponseWriter: w, zippers: zippers, compress: asked && strings.HasPrefix(req.URL.Path, "/v1/")}
 }
 
 func (r *response) WriteHeader(status int) {
@@ -31,7 +31,7 @@ func (r *response) WriteHeader(status int) {
 	h := r.Header()
 	length, err := strconv.Atoi(h.Get("Content-Length"))
 	small := err == nil && length < 4096
-	if r.compress && !small && status == http.StatusOK && h.Get("Content-Type") != eventStream {
+	if r.compress && !small && status == http.StatusOK && h.Get("Content-Type") != eventStream && r.zippers.try() {
 		h.Del("Content-Length")
 		h.Set("Content-Encoding", "gzip")
 		r.zipper, _ = gzip.NewWriterLevel(r.ResponseWriter, gzip.BestSpeed) // the level is valid
@@ -41,24 +41,24 @@ func (r *response) WriteHeader(status int) {
 
 func (r *response) Write(data []byte) (int, error) {
 	r.WriteHeader(http.StatusOK)
-	r.extend()
 	if r.zipper != nil {
 		return r.zipper.Write(data)
 	}
 	return r.ResponseWriter.Write(data)
 }
 
-func (r *response) extend() {
-	http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(ioTimeout))
-}
-
 // Unwrap lets an http.ResponseController flush.
 func (r *response) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 func (r *response) finish() {
-	r.extend()
 	if r.zipper != nil {
 		r.zipper.Close()
+	}
+}
+
+func (r *response) release() {
+	if r.zipper != nil {
+		r.zippers.release()
 	}
 }
 

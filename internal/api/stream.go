@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/gate"
 )
 
 const eventStream = "text/event-stream"
@@ -21,10 +22,6 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !s.waiters.try() {
-		return errBusy
-	}
-	defer s.waiters.release()
 	w.Header().Set("Content-Type", eventStream)
 	fmt.Fprint(w, "retry: 1000\n\n")
 	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.HeldBack() {
@@ -57,6 +54,7 @@ func (s *Server) streamStart(req *http.Request) (uint64, error) {
 }
 
 func (s *Server) sendEvent(w http.ResponseWriter, req *http.Request, interval uint64, brief bool) (next uint64, err error) {
+	defer gate.Release(req.Context()) // a stream may now be idle for minutes
 	o, err := s.outcome(req.Context(), interval)
 	if err != nil {
 		return 0, err

@@ -46,17 +46,16 @@ func summarise(r *protocol.Record) summary {
 	return sum
 }
 
-// eachRecord visits the records that cover a span, in order.
-func (s *Server) eachRecord(ctx context.Context, r span, visit func(*protocol.Record)) error {
+// eachRecord visits the records that cover a span, in order, while visit says to.
+func (s *Server) eachRecord(ctx context.Context, r span, visit func(*protocol.Record) bool) error {
 	if err := r.bounded(); err != nil {
 		return err
 	}
 	for next := r.from; next <= r.to; {
 		record, err := s.record(ctx, next)
-		if err != nil {
+		if err != nil || !visit(record) {
 			return err
 		}
-		visit(record)
 		next = record.Outcome.Last() + 1
 	}
 	return nil
@@ -69,7 +68,11 @@ func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	list := []summary{}
-	if err := s.eachRecord(req.Context(), r, func(record *protocol.Record) { list = append(list, summarise(record)) }); err != nil {
+	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool {
+		list = append(list, summarise(record))
+		return true
+	})
+	if err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"confirmed": r.confirmed, "summaries": list})

@@ -48,12 +48,10 @@ func (n *agentNode) run(ctx context.Context) {
 	defer timer.Stop()
 	for {
 		select {
-		case a := <-n.fromReplicas:
+		case <-n.inbox.ready:
 			// Catching up on all that has arrived saves answering stale rounds.
 			now := time.Now()
-			n.deliver(now, a)
-			for range len(n.fromReplicas) {
-				n.deliver(now, <-n.fromReplicas)
+			for n.inbox.serve(func(a arrival) { n.deliver(now, a) }) && time.Since(now) < agentTick {
 			}
 		case <-n.inputs.Changed():
 		case <-timer.C:

@@ -12,9 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/operator"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
@@ -30,6 +31,7 @@ type Agents struct {
 	*group
 	nodes []*agentNode
 	api   net.Addr
+	port  *gate.Port
 }
 
 // StartAgents runs the agents of these folders until ctx ends. Their operator
@@ -119,7 +121,6 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 	if n.host, err = newHost(party, p, data, log, as.running.Go); err != nil {
 		return nil, err
 	}
-	n.fromReplicas = make(chan arrival, agentQueue)
 	if err := os.MkdirAll(party.InputsDir(), 0o700); err != nil {
 		return nil, err
 	}
@@ -140,7 +141,7 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 }
 
 func (as *Agents) serveAPI(first *folder.Party, log *slog.Logger) error {
-	l, err := listenAPI(first)
+	l, certificate, err := listenAPI(first)
 	if err != nil {
 		return err
 	}
@@ -149,11 +150,11 @@ func (as *Agents) serveAPI(first *folder.Party, log *slog.Logger) error {
 		regions[n.self.ID] = operator.Region{Token: n.party.Token, Inputs: n.inputs, State: n.state}
 	}
 	// Most processes are never scraped, and need not pay for the registry.
-	metrics := sync.OnceValue(func() http.Handler {
-		return promhttp.HandlerFor(newRegistry(collector(as.collect)), promhttp.HandlerOpts{})
-	})
-	as.api = l.Addr()
-	as.serveHTTP(l, operator.Handler(regions, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { metrics().ServeHTTP(w, r) })), log)
+	registry := sync.OnceValue(func() *prometheus.Registry { return newRegistry(collector(as.collect)) })
+	metrics := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { gate.ServeMetrics(w, r, registry()) })
+	needed := len(as.nodes) * (descriptorsPerAgent + descriptorsPerPeer*len(as.nodes[0].filed.Current().Replicas))
+	as.api, as.port = l.Addr(), gate.NewPort(places(needed, log))
+	as.serveHTTP(as.port, l, certificate, operator.Handler(regions, metrics), log)
 	return nil
 }
 

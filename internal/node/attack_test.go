@@ -20,17 +20,19 @@ import (
 	"tieline.dev/tieline/internal/transport"
 )
 
-func anyKey(transport.Key) bool { return true }
+func (p *testPool) key(replica int) transport.Key {
+	return transport.KeyOf(p.party(pool.Replica(replica)).Keys[0].Link)
+}
 
 func (p *testPool) address(replica int) string { return p.replicas[replica].party.Config.Listen }
 
 // flood sends a frame over and over, as fast as it is read, until the test ends.
 func (p *testPool) flood(from pool.Party, replica int, frame []byte) {
-	key, address := p.party(from).Keys[0].Link, p.address(replica)
+	key, address, server := p.party(from).Keys[0].Link, p.address(replica), p.key(replica)
 	var running sync.WaitGroup
 	p.Cleanup(running.Wait)
 	running.Go(func() {
-		transport.Maintain(p.Context(), address, func() ed25519.PrivateKey { return key }, anyKey, transport.Limits{}, func(l *transport.Link) {
+		transport.Maintain(p.Context(), address, func() ed25519.PrivateKey { return key }, func() transport.Key { return server }, transport.Limits{}, func(l *transport.Link) {
 			running.Go(func() {
 				for _, err := l.Receive(); err == nil; _, err = l.Receive() {
 				}
@@ -48,7 +50,7 @@ func TestStrangersGetNoLinkAndStallNothing(t *testing.T) {
 	p := runningPool(t)
 	stranger := must(pool.NewSecret(rand.Reader))
 	for id := 1; id <= testReplicas; id++ {
-		if _, err := transport.Dial(t.Context(), p.address(id), stranger.Link, anyKey, transport.Limits{}); !errors.Is(err, transport.ErrRefused) {
+		if _, err := transport.Dial(t.Context(), p.address(id), stranger.Link, p.key(id), transport.Limits{}); !errors.Is(err, transport.ErrRefused) {
 			t.Fatalf("a stranger's dial ended with %v", err)
 		}
 		for i := range 40 {
@@ -100,14 +102,14 @@ func TestRetiredKeyLosesItsLink(t *testing.T) {
 	p := runningPool(t)
 	p.stop(pool.Agent(1))
 	old := p.party(pool.Agent(1)).Keys[0].Link
-	thief := must(transport.Dial(t.Context(), p.address(1), old, anyKey, transport.Limits{}))
+	thief := must(transport.Dial(t.Context(), p.address(1), old, p.key(1), transport.Limits{}))
 	check(p.replicas[1].Amend(t.Context(), must(folder.Readmit(p.dir, pool.Agent(1)))))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	context.AfterFunc(ctx, thief.Close)
 	for _, err := thief.Receive(); err == nil; _, err = thief.Receive() {
 	}
-	if _, err := transport.Dial(ctx, p.address(1), old, anyKey, transport.Limits{}); !errors.Is(err, transport.ErrRefused) {
+	if _, err := transport.Dial(ctx, p.address(1), old, p.key(1), transport.Limits{}); !errors.Is(err, transport.ErrRefused) {
 		t.Fatalf("the link stayed up, or a new one was let in: %v", err)
 	}
 }

@@ -16,7 +16,6 @@ import (
 var (
 	ErrHeldBack   = errors.New("this replica is catching up, barred or unable to write to its disk; ask another")
 	ErrNoMajority = errors.New("this replica cannot confirm with a majority that it is up to date; ask another")
-	ErrBusy       = errors.New("this replica has too many reads waiting; ask another")
 	ErrStopped    = errors.New("this replica is stopping; ask another")
 )
 
@@ -58,8 +57,6 @@ func (r *Replica) take(now time.Time, c *call) {
 	switch {
 	case r.machine == nil:
 		err = ErrHeldBack
-	case c.read && len(r.reading) >= maxReads:
-		err = ErrBusy
 	case c.read:
 		c.ticket, c.expires = r.machine.Read(), now.Add(readTimeout)
 		r.reading = append(r.reading, c)
@@ -101,7 +98,7 @@ func (r *Replica) Sync(ctx context.Context) (latest uint64, err error) {
 	if r.HeldBack() {
 		return 0, ErrHeldBack
 	}
-	if err := r.submit(ctx, &call{read: true}); err != nil {
+	if err := r.reads.join(ctx, func() error { return r.submit(r.ctx, &call{read: true}) }); err != nil {
 		return 0, err
 	}
 	latest, _ = r.Settled()
@@ -110,27 +107,23 @@ func (r *Replica) Sync(ctx context.Context) (latest uint64, err error) {
 
 // A view is the machine as of one step.
 type view struct {
-	taken     time.Time
 	snapshot  coordinator.Snapshot
 	incidents []protocol.Incident
 }
 
 // look takes a new view. It runs on the loop.
 func (r *Replica) look() {
-	r.view.Store(&view{time.Now(), r.machine.Snapshot(), r.machine.Incidents()})
+	r.view.Store(&view{r.machine.Snapshot(), r.machine.Incidents()})
 }
 
 // freshView returns a view taken after the call began. Callers that wait at the
 // same time share one. A loop that is stuck on its disk leaves the last view.
 func (r *Replica) freshView() *view {
-	asked := time.Now()
-	ctx, cancel := context.WithTimeout(r.ctx, viewTimeout)
-	defer cancel()
-	r.viewLock.Lock()
-	defer r.viewLock.Unlock()
-	if r.view.Load().taken.Before(asked) && ctx.Err() == nil {
-		_ = r.submit(ctx, &call{after: r.look})
-	}
+	_ = r.views.join(r.ctx, func() error {
+		ctx, cancel := context.WithTimeout(r.ctx, viewTimeout)
+		defer cancel()
+		return r.submit(ctx, &call{after: r.look})
+	})
 	return r.view.Load()
 }
 

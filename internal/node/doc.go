@@ -3,7 +3,7 @@
 //
 // Each machine is owned by one goroutine, its loop:
 //
-//	links --decode, precheck--> queue --> Receive... Step --> disk --> links
+//	links --decode, precheck--> inbox --> Receive... Step --> disk --> links
 //
 // The order on the right is the one rule that safety rests on: what a step
 // stores is durable before anything that it says is sent or served. If a write

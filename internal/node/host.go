@@ -37,7 +37,7 @@ func newHost(party *folder.Party, p *pool.Pool, data disk.FS, log *slog.Logger, 
 		return nil, fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
 	h := &host{party: party, filed: p, store: store, links: links{
-		self: self, overrides: party.Config.Replicas, spawn: spawn,
+		self: self, overrides: party.Config.Replicas, spawn: spawn, inbox: newInbox(),
 		keys: &keys{dir: party.Dir, self: self, ring: party.Keys}, log: newEventLog(log, self),
 		open: map[pool.Party]*link{}, dialling: map[int]dialler{}, frames: map[protocol.Message][]byte{},
 	}}

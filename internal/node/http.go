@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -9,27 +8,34 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/gate"
 )
 
-// listenAPI listens where a party's config says, with TLS if it names a
-// certificate. Tokens and offers cross the API, so plain HTTP stays on loopback.
-func listenAPI(p *folder.Party) (net.Listener, error) {
+// listenAPI listens where a party's config says, and loads the certificate if
+// it names one. Tokens and offers cross the API, so plain HTTP stays on loopback.
+func listenAPI(p *folder.Party) (net.Listener, *tls.Certificate, error) {
 	c := p.Config
 	if c.TLSCert == "" && c.TLSKey == "" {
-		return listenLoopback(c.API, "set tls_cert and tls_key in "+p.Path(folder.ConfigFile)+", or listen on 127.0.0.1")
+		l, err := listenLoopback(c.API, "set tls_cert and tls_key in "+p.Path(folder.ConfigFile)+", or listen on 127.0.0.1")
+		return l, nil, err
 	}
 	certificate, err := tls.LoadX509KeyPair(p.Path(c.TLSCert), p.Path(c.TLSKey))
 	if err != nil {
-		return nil, fmt.Errorf("tls_cert and tls_key in %s must name a PEM certificate and its key: %w", p.Path(folder.ConfigFile), err)
+		return nil, nil, fmt.Errorf("tls_cert and tls_key in %s must name a PEM certificate and its key: %w", p.Path(folder.ConfigFile), err)
 	}
 	l, err := listen(c.API)
-	if err != nil {
-		return nil, err
+	return l, &certificate, err
+}
+
+// places sizes the rooms of a node whose links and folders need so many descriptors.
+func places(needed int, log *slog.Logger) int {
+	places, enough := gate.Places(needed)
+	if !enough {
+		log.Warn("the limit on open files is too low for this pool; raise LimitNOFILE or 'ulimit -n'", "needed_for_the_pool", needed)
 	}
-	return tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}), nil
+	return places
 }
 
 func listen(address string) (net.Listener, error) {
@@ -53,27 +59,19 @@ func listenLoopback(address, remedy string) (net.Listener, error) {
 }
 
 // serveHTTP serves until the node stops, and then lets requests finish briefly.
-func (g *group) serveHTTP(l net.Listener, handler http.Handler, log *slog.Logger) {
-	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: 16 << 10,
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
-		BaseContext: func(net.Listener) context.Context { return g.ctx }, // which ends streams
-		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelDebug),   // strangers cause these
-	}
+func (g *group) serveHTTP(port *gate.Port, l net.Listener, certificate *tls.Certificate, handler gate.Handler, log *slog.Logger) {
 	g.running.Go(func() {
-		if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		errorLog := slog.NewLogLogger(log.Handler(), slog.LevelDebug) // strangers cause these
+		if err := port.Serve(g.ctx, l, certificate, handler, shutdownGrace, errorLog); err != nil {
 			g.abort(fmt.Errorf("cannot serve %s any longer: %w", l.Addr(), err))
 		}
 	})
-	g.running.Go(func() {
-		<-g.ctx.Done()
-		ctx, cancel := context.WithTimeout(context.Background(), shutdownGrace)
-		defer cancel()
-		if server.Shutdown(ctx) != nil {
-			_ = server.Close()
-		}
-	})
 }
+
+// tokenless is a handler all of whose callers are guests.
+type tokenless struct{ http.Handler }
+
+func (tokenless) Holder(*http.Request) string { return "" }
 
 // ServeProfiles serves Go's profiles under /debug/pprof/ until the node stops.
 func (g *group) ServeProfiles(address string) error {
@@ -85,6 +83,6 @@ func (g *group) ServeProfiles(address string) error {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	g.serveHTTP(l, mux, slog.New(slog.DiscardHandler))
+	g.serveHTTP(gate.NewPort(profilePlaces), l, nil, tokenless{mux}, slog.New(slog.DiscardHandler))
 	return nil
 }

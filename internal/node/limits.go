@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// Each link may fill only a window of its loop's queue, and then waits. The
-	// window is counted in credits: a frame takes one, and one more for each
-	// creditBytes, up to the whole window. So a flood, however fast, delays the
-	// other links by one window.
+	// A member's frames may hold only a window of its loop's inbox, and then it
+	// waits. The window is counted in credits: a frame takes one, and one more
+	// for each creditBytes, up to the whole window.
 	windowCredits = 32
 	creditBytes   = 64 << 10
 	// badFramePause follows a frame that fails its checks, so that forgeries
@@ -22,20 +21,26 @@ const (
 	linger      = 100 * time.Millisecond
 	idleTimeout = 5 * time.Second
 
-	// A replica steps after maxBatchTime of input, even if more is waiting.
+	// A loop steps after maxBatchTime of input, even if more is waiting.
 	maxBatchTime = 5 * time.Millisecond
 	replicaTick  = 10 * time.Millisecond
-	replicaQueue = 4096
 	// Between intervals an agent's only timers are the opening, which it wakes
 	// for, and its nudges, which are slow. Thousands may share a machine.
 	agentTick     = 50 * time.Millisecond
 	idleAgentTick = 250 * time.Millisecond
-	agentQueue    = 16
 
 	rebuildPause = time.Second
 
-	maxCalls    = 256  // taken from the API for each step
-	maxReads    = 4096 // waiting at the read barrier
+	// A peer has a link, and while that is replaced a second one and a handshake.
+	descriptorsPerPeer = 3
+	// An agent keeps two folders open, and a file in each while it writes.
+	descriptorsPerAgent = 4
+	profilePlaces       = 4
+
+	maxCalls = 256 // taken from the API for each step
+	// callEvery is how often clients can make the loop pass the read barrier, or
+	// describe itself, however many they are.
+	callEvery   = 10 * time.Millisecond
 	readTimeout = 3 * time.Second
 	viewTimeout = time.Second
 

@@ -15,8 +15,7 @@ import (
 // A link is a transport link and the member at its other end.
 type link struct {
 	*transport.Link
-	party  pool.Party
-	window chan struct{} // holds the credits of its frames in the queue
+	party pool.Party
 }
 
 // An arrival is what a link's goroutine tells the loop: a message, or that the
@@ -42,7 +41,7 @@ type links struct {
 	log       *eventLog
 	spawn     func(func()) // starts a goroutine that Wait waits for
 
-	fromReplicas, fromAgents chan arrival
+	inbox *inbox
 
 	pool                     atomic.Pointer[pool.Pool]
 	replicaCount, agentCount atomic.Int32 // of open links
@@ -68,9 +67,6 @@ func (ls *links) member(key transport.Key) *pool.Member {
 // should hear of it. Only a party's newest link counts, and only while the
 // roster lists its key.
 func (ls *links) admit(a arrival) bool {
-	for range a.credits {
-		<-a.link.window
-	}
 	current := ls.open[a.link.party]
 	switch {
 	case a.up && ls.member(a.link.Peer()) == nil:

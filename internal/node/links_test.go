@@ -15,14 +15,28 @@ func (p *testPool) idleLinks() (ls *links, dial func(region int) *transport.Link
 	party, g := p.party(pool.Replica(1)), newGroup(p.Context())
 	p.Cleanup(func() { check(g.Wait()) })
 	h := must(newHost(party, must(party.LoadPool()), disktest.New(), slog.New(slog.DiscardHandler), g.running.Go))
-	h.fromAgents = make(chan arrival, replicaQueue)
 	l := must(listen(party.Config.Listen))
-	g.running.Go(func() { g.abort(h.serve(g.ctx, l)) })
+	g.running.Go(func() { g.abort(h.serve(g.ctx, l, transport.NewLobby(64))) })
 	return &h.links, func(region int) *transport.Link {
-		link := must(transport.Dial(p.Context(), party.Config.Listen, p.party(pool.Agent(region)).Keys[0].Link, anyKey, transport.Limits{}))
+		link := must(transport.Dial(p.Context(), party.Config.Listen, p.party(pool.Agent(region)).Keys[0].Link, p.key(1), transport.Limits{}))
 		p.Cleanup(link.Close)
 		return link
 	}
+}
+
+// next waits for an arrival.
+func next(ls *links) (got arrival) {
+	for !ls.inbox.serve(func(a arrival) { got = a }) {
+		<-ls.inbox.ready
+	}
+	return got
+}
+
+func queued(ls *links, region int) int {
+	s := ls.inbox.sender(pool.Agent(region), 1)
+	ls.inbox.mu.Lock()
+	defer ls.inbox.mu.Unlock()
+	return len(s.queue)
 }
 
 func TestAFloodHoldsOneWindowOfTheQueue(t *testing.T) {
@@ -33,13 +47,16 @@ func TestAFloodHoldsOneWindowOfTheQueue(t *testing.T) {
 	for i := range floodFrames {
 		flooder.Send(protocol.Encode(&protocol.Standing{Challenge: uint64(i)}))
 	}
-	p.until("the window was full", func() bool { return ls.received.messages.Load() > windowCredits })
+	p.until("the window was full", func() bool { return ls.received.messages.Load() >= windowCredits })
+	if n := queued(ls, 1); n > windowCredits {
+		t.Fatalf("the flood holds %d places", n)
+	}
 	dial(2).Send(protocol.Encode(&protocol.Standing{}))
-	p.until("the other agent's message was queued", func() bool { return len(ls.fromAgents) >= windowCredits+3 })
+	p.until("the other agent's message was queued", func() bool { return queued(ls, 2) == 2 })
 
 	// Nothing of the flood is lost or out of order, either.
 	for flooded, heard := 0, false; flooded < floodFrames || !heard; {
-		a := <-ls.fromAgents
+		a := next(ls)
 		switch {
 		case !ls.admit(a) || a.message == nil:
 		case a.link.party == pool.Agent(2) && flooded > windowCredits:
@@ -67,8 +84,8 @@ func TestCostlyForgeriesNeverReachTheLoop(t *testing.T) {
 	} {
 		forger.Send(protocol.Encode(m))
 	}
-	<-ls.fromAgents // the link has come up
-	if a := <-ls.fromAgents; protocol.Name(a.message) != "Standing" {
+	next(ls) // the link has come up
+	if a := next(ls); protocol.Name(a.message) != "Standing" {
 		t.Fatalf("the loop was handed a forged %s", protocol.Name(a.message))
 	}
 }
@@ -78,11 +95,12 @@ func TestAReplacedLinkIsNotHeardAgain(t *testing.T) {
 	p := newPool(t, onDemand())
 	ls, dial := p.idleLinks()
 	dial(1).Send(protocol.Encode(&protocol.Standing{}))
-	ls.admit(<-ls.fromAgents)
-	stale := <-ls.fromAgents
+	ls.admit(next(ls))
+	stale := next(ls)
 	dial(1)
-	ls.admit(<-ls.fromAgents)
-	if ls.admit(stale) || ls.admit(<-ls.fromAgents) || ls.agentCount.Load() != 1 {
+	for a := next(ls); !ls.admit(a) || !a.up; a = next(ls) {
+	}
+	if ls.admit(stale) || ls.admit(arrival{link: stale.link}) || ls.agentCount.Load() != 1 {
 		t.Fatal("the old link's message, or its end, was taken for the new one's")
 	}
 }
@@ -93,7 +111,7 @@ func TestFrameThatThePeerWouldRefuseIsNotSent(t *testing.T) {
 	p := newPool(t, onDemand())
 	ls, dial := p.idleLinks()
 	dial(1)
-	ls.admit(<-ls.fromAgents)
+	ls.admit(next(ls))
 	// An agent's links, with that one standing for its link to a replica.
 	ls = &links{
 		self: pool.Agent(2), log: ls.log, frames: map[protocol.Message][]byte{},

@@ -39,10 +39,7 @@ func (r *Replica) run() {
 	defer tick.Stop()
 	for {
 		select {
-		case a := <-r.fromReplicas:
-			r.deliver(time.Now(), a)
-		case a := <-r.fromAgents:
-			r.deliver(time.Now(), a)
+		case <-r.inbox.ready:
 		case job := <-r.finished:
 			r.finish(job)
 		case c := <-r.calls:
@@ -55,8 +52,7 @@ func (r *Replica) run() {
 		for range len(r.calls) {
 			r.take(started, <-r.calls)
 		}
-		for now := started; now.Sub(started) < maxBatchTime && r.takeNext(now); {
-			now = time.Now()
+		for r.takeNext(time.Now()) && time.Since(started) < maxBatchTime {
 		}
 		r.step(time.Now())
 		r.metrics.steps.Observe(time.Since(started).Seconds())
@@ -64,9 +60,7 @@ func (r *Replica) run() {
 	}
 }
 
-// takeNext takes one waiting input. The whole pool waits for a job or another
-// replica, so they go first. An agent's message goes with each all the same,
-// or a replica that floods this one could make every region look absent.
+// takeNext takes a finished job, for which the whole pool waits, and a message.
 func (r *Replica) takeNext(now time.Time) (took bool) {
 	select {
 	case job := <-r.finished:
@@ -74,15 +68,7 @@ func (r *Replica) takeNext(now time.Time) (took bool) {
 		took = true
 	default:
 	}
-	for _, queue := range [...]chan arrival{r.fromReplicas, r.fromAgents} {
-		select {
-		case a := <-queue:
-			r.deliver(now, a)
-			took = true
-		default:
-		}
-	}
-	return took
+	return r.inbox.serve(func(a arrival) { r.deliver(now, a) }) || took
 }
 
 func (r *Replica) deliver(now time.Time, a arrival) {

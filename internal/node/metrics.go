@@ -1,11 +1,13 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -29,11 +31,11 @@ type scrape struct {
 	self string
 }
 
-// put takes, as label, nothing or else a name and a value.
+// put takes, as label, pairs of a name and a value.
 func (s scrape) put(kind prometheus.ValueType, name, help string, value float64, label ...string) {
 	labels := prometheus.Labels{"self": s.self}
-	if label != nil {
-		labels[label[0]] = label[1]
+	for pair := range slices.Chunk(label, 2) {
+		labels[pair[0]] = pair[1]
 	}
 	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tieline_"+name, help, nil, labels), kind, value)
 }
@@ -54,6 +56,14 @@ func (s scrape) counter(name, help string, value uint64, label ...string) {
 	s.put(prometheus.CounterValue, name+"_total", help, float64(value), label...)
 }
 
+// port writes the use of a port's bounds.
+func (s scrape) port(name string, figures []gate.Figure) {
+	for _, f := range figures {
+		s.gauge("port_places", "Connections, or large answers, that callers hold under a bound.", float64(f.Held), "port", name, "bound", f.Bound)
+		s.counter("turned_away", "Callers that a bound has evicted, hung up on or made to wait.", f.TurnedAway, "port", name, "bound", f.Bound)
+	}
+}
+
 // collect writes the figures that replicas and agents share.
 func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *protocol.Head) scrape {
 	s := scrape{out, h.self.String()}
@@ -64,6 +74,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *pr
 		s.counter("messages", "Messages over links.", t.messages.Load(), "direction", direction)
 		s.counter("message_bytes", "Bytes of messages over links.", t.bytes.Load(), "direction", direction)
 	}
+	s.counter("window_waits", "Times that a member had to wait, because the loop had not taken its earlier frames.", h.inbox.waits.Load())
 	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load())
 	s.flag("disk_failing", "1 if the last write failed.", h.problem() != "")
 	s.gauge("replica_links", "Links to replicas that are up.", float64(h.replicaCount.Load()))
@@ -82,6 +93,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *pr
 }
 
 func (as *Agents) collect(out chan<- prometheus.Metric) {
+	scrape{out, as.nodes[0].self.String()}.port("api", as.port.Figures())
 	for _, n := range as.nodes {
 		state, inputs := n.state(), n.inputs.Status()
 		var inForce *protocol.Head

@@ -16,7 +16,7 @@ import (
 // The code in this file runs on the links' own goroutines.
 
 // serve accepts the links of agents, and of replicas with a lower number.
-func (ls *links) serve(ctx context.Context, l net.Listener) error {
+func (ls *links) serve(ctx context.Context, l net.Listener, lobby *transport.Lobby) error {
 	accept := func(key transport.Key) bool {
 		m := ls.member(key)
 		return m != nil && (!m.Party.IsReplica() || m.Party.ID < ls.self.ID)
@@ -34,26 +34,29 @@ func (ls *links) serve(ctx context.Context, l net.Listener) error {
 		}
 		return ls.keys.link(ls.pool.Load(), turn.Add(1)) // the pool may know it by a newer key
 	}
-	return transport.Serve(ctx, l, identity, accept, limits, func(raw *transport.Link) { ls.read(ctx, raw) })
+	return transport.Serve(ctx, l, lobby, identity, accept, limits, func(raw *transport.Link) { ls.read(ctx, raw) })
 }
 
-// dial keeps a link to a replica until ctx ends. If the replica refuses this
-// party's key, it tries the next: see keys.link.
+// dial keeps a link to a replica until ctx ends. After a failure it tries this
+// party's next key, if it has one: see keys.link. It does not wait to be told
+// that the key was wrong, since a replica under a flood tells few strangers.
 func (ls *links) dial(ctx context.Context, replica pool.Party, address string) {
-	accept := func(key transport.Key) bool {
-		m := ls.member(key)
-		return m != nil && m.Party == replica
+	server := func() (key transport.Key) {
+		if m := ls.pool.Load().Current().Member(replica); m != nil {
+			key = m.Keys.Link
+		}
+		return key
 	}
 	var turn uint32
 	identity := func() ed25519.PrivateKey { return ls.keys.link(ls.pool.Load(), turn) }
 	failed := func(err error) {
 		if errors.Is(err, transport.ErrRefused) {
 			ls.keys.reload()
-			turn++
 		}
+		turn++
 		ls.log.complain("no link", replica, err)
 	}
-	transport.Maintain(ctx, address, identity, accept, limitsFrom(replica.Role, ls.self.Role), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
+	transport.Maintain(ctx, address, identity, server, limitsFrom(replica.Role, ls.self.Role), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
 }
 
 // read passes a link's messages to the loop. It decodes them and checks their
@@ -63,14 +66,15 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 	if m == nil {
 		return
 	}
-	l, queue := &link{raw, m.Party, make(chan struct{}, windowCredits)}, ls.fromAgents
-	if m.Party.IsReplica() {
-		queue = ls.fromReplicas
-	}
-	if !put(ctx, queue, arrival{link: l, up: true}) {
+	l, from := &link{raw, m.Party}, ls.inbox.sender(m.Party, weight(m.Party, ls.pool.Load().Current()))
+	// A member's newer link waits for the older one's last check, or else it
+	// could multiply its share by dialling again and again.
+	defer from.takeOver(raw.Close)()
+	if !from.reserve(ctx, 1) {
 		return
 	}
-	defer put(ctx, queue, arrival{link: l})
+	from.put(arrival{link: l, up: true, credits: 1})
+	defer from.put(arrival{link: l})
 	for {
 		frame, err := raw.Receive()
 		if err != nil {
@@ -79,17 +83,26 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 		}
 		ls.received.add(frame)
 		a := arrival{link: l, credits: min(1+len(frame)/creditBytes, windowCredits)}
+		if !from.reserve(ctx, a.credits) {
+			return
+		}
 		if a.message, err = ls.check(ctx, l.party, frame); err != nil {
+			from.refund(a.credits)
 			ls.log.event(protocol.Event{Kind: protocol.Rejected, Party: l.party, Detail: err.Error()})
 			continue
 		}
-		for range a.credits {
-			put(ctx, l.window, struct{}{})
-		}
-		if ctx.Err() != nil || !put(ctx, queue, a) {
-			return
-		}
+		from.put(a)
 	}
+}
+
+// weight is a party's share of a busy loop. The whole pool waits for a replica,
+// so one counts for many agents, but for few enough that a replica which floods
+// this one cannot make the regions look absent.
+func weight(p pool.Party, roster *pool.Roster) int {
+	if p.IsReplica() {
+		return 1 + len(roster.Agents)/len(roster.Replicas)
+	}
+	return 1
 }
 
 // check decodes a frame and checks its signatures, and pauses if it is bad. The

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,10 +14,12 @@ import (
 
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/sleep"
+	"tieline.dev/tieline/internal/transport"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -29,15 +30,18 @@ type Replica struct {
 	*host
 	ledger  *ledger.Ledger
 	metrics *replicaMetrics
+	lobby   *transport.Lobby
+	port    *gate.Port
 
 	calls    chan *call
 	finished chan finishedJob
 
-	growth   sync.Mutex    // guards the next two
-	settled  uint64        // the end of the ledger, as last announced
-	grown    chan struct{} // closed and replaced when settled moves
-	viewLock sync.Mutex    // one caller at a time refreshes view
-	view     atomic.Pointer[view]
+	growth  sync.Mutex    // guards the next two
+	settled uint64        // the end of the ledger, as last announced
+	grown   chan struct{} // closed and replaced when settled moves
+	view    atomic.Pointer[view]
+
+	reads, views batcher
 
 	// These belong to the loop.
 	machine  *coordinator.Replica // nil after a failed write
@@ -66,7 +70,7 @@ func startReplica(ctx context.Context, party *folder.Party, log *slog.Logger, op
 	}
 	r.running.Go(r.run)
 	r.running.Go(r.scrub)
-	r.running.Go(func() { r.abort(r.serve(r.ctx, l)) })
+	r.running.Go(func() { r.abort(r.serve(r.ctx, l, r.lobby)) })
 	r.running.Go(func() { warmUp(r.Pool().Current()) })
 	return r, nil
 }
@@ -92,20 +96,21 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	if r.ledger, err = ledger.Open(data); err != nil {
 		return fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
-	r.fromReplicas, r.fromAgents = make(chan arrival, pool.MaxReplicas*windowCredits), make(chan arrival, replicaQueue)
 	r.settled, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
 	if err := r.build(time.Now()); err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)
 	}
 	r.look()
+	room := places(descriptorsPerPeer*len(r.Pool().Current().Members()), r.log.Logger)
+	r.lobby, r.port = transport.NewLobby(room), gate.NewPort(room)
 	return nil
 }
 
 // ServeAPI serves the public API where the config says, until the replica stops.
-func (r *Replica) ServeAPI(handler http.Handler) error {
-	l, err := listenAPI(r.party)
+func (r *Replica) ServeAPI(handler gate.Handler) error {
+	l, certificate, err := listenAPI(r.party)
 	if err == nil {
-		r.serveHTTP(l, handler, r.log.Logger)
+		r.serveHTTP(r.port, l, certificate, handler, r.log.Logger)
 	}
 	return err
 }

@@ -50,6 +50,8 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 		}
 	}
 	s := r.collect(out, v.Settled, r.metrics.inForce.Load())
+	s.port("link", r.lobby.Figures())
+	s.port("api", r.port.Figures())
 	s.flag("held_back", "1 from a start until the party has caught up.", v.HeldBack)
 	s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(v.Round))
 	s.flag("interval_running", "1 while an interval is open.", v.Phase != coordinator.Idle)

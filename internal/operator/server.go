@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/grid"
 )
 
@@ -36,15 +37,35 @@ type failure struct {
 
 type server map[int]Region
 
+type handler struct {
+	http.Handler
+	server
+}
+
 // Handler serves the API of the agents of one process, by region.
-func Handler(regions map[int]Region, metrics http.Handler) http.Handler {
+func Handler(regions map[int]Region, metrics http.Handler) gate.Handler {
 	s, mux := server(regions), http.NewServeMux()
 	mux.HandleFunc("PUT /v1/regions/{region}/inputs/{interval}", s.guard(putInputs))
 	mux.HandleFunc("GET /v1/regions/{region}/dispatch", s.guard(getDispatch))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.getReady)
 	mux.Handle("GET /metrics", metrics)
-	return mux
+	return handler{mux, s}
+}
+
+// Holder names the region of the request's path, if the request has its token.
+func (s server) Holder(r *http.Request) string {
+	rest, _ := strings.CutPrefix(r.URL.Path, "/v1/regions/")
+	number, _, _ := strings.Cut(rest, "/")
+	if id, _ := strconv.Atoi(number); s[id].authorises(r) {
+		return "region-" + strconv.Itoa(id)
+	}
+	return ""
+}
+
+func (region Region) authorises(r *http.Request) bool {
+	token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	return bearer && region.Token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(region.Token)) == 1
 }
 
 // guard admits only the region's own token: one process may serve rivals.
@@ -52,11 +73,10 @@ func (s server) guard(next func(http.ResponseWriter, *http.Request, Region)) htt
 	return func(w http.ResponseWriter, r *http.Request) {
 		id, _ := strconv.Atoi(r.PathValue("region"))
 		region, served := s[id]
-		token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 		switch {
 		case !served:
 			reply(w, http.StatusNotFound, failure{"this process does not serve that region; check the address"})
-		case !bearer || region.Token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(region.Token)) != 1:
+		case !region.authorises(r):
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			reply(w, http.StatusUnauthorized, failure{"send the token file of this region's folder as \"Authorization: Bearer TOKEN\""})
 		default:
@@ -75,7 +95,11 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 		reply(w, http.StatusBadRequest, failure{"an interval is a whole number from 1"})
 		return
 	}
+	if gate.Reserve(r.Context()) != nil {
+		return // the connection is gone
+	}
 	changes, err := decodeInputs(http.MaxBytesReader(w, r.Body, maxInputBytes))
+	gate.Release(r.Context())
 	if err == nil {
 		err = region.Inputs.Put(interval, after, changes)
 	}

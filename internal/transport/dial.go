@@ -12,13 +12,13 @@ import (
 )
 
 // Dial connects to a TCP address and makes a link of it, as Client does.
-func Dial(ctx context.Context, addr string, self ed25519.PrivateKey, accept func(Key) bool, lim Limits) (*Link, error) {
+func Dial(ctx context.Context, addr string, self ed25519.PrivateKey, server Key, lim Limits) (*Link, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	raw, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach %s; check that it is running: %w", addr, err)
 	}
-	link, err := Client(ctx, raw, self, accept, lim)
+	link, err := Client(ctx, raw, self, server, lim)
 	if err != nil {
 		return nil, fmt.Errorf("no link to %s: %w", addr, err)
 	}
@@ -28,9 +28,9 @@ func Dial(ctx context.Context, addr string, self ed25519.PrivateKey, accept func
 // Maintain keeps one link to addr until ctx ends. It gives each link to handle,
 // which should return when Receive fails; then it closes the link and dials
 // again. onError, if not nil, hears of each dial that fails.
-func Maintain(ctx context.Context, addr string, self Identity, accept func(Key) bool, lim Limits, handle func(*Link), onError func(error)) {
+func Maintain(ctx context.Context, addr string, self Identity, server func() Key, lim Limits, handle func(*Link), onError func(error)) {
 	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
-		link, err := Dial(ctx, addr, self(), accept, lim)
+		link, err := Dial(ctx, addr, self(), server(), lim)
 		if err == nil {
 			started := time.Now()
 			use(ctx, link, handle)

@@ -20,18 +20,22 @@ var (
 	ErrNotPeer  = errors.New("the other end is not a tieline peer of this version; check the address and port")
 )
 
-// Client makes a link of a connection that this end opened. accept says whether
-// the server's key is the expected one. ctx bounds only the handshake. If that
+// Client makes a link of a connection that this end opened. server is the key
+// that the other end must hold. ctx bounds only the handshake. If that
 // fails, raw is closed.
-func Client(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, accept func(Key) bool, lim Limits) (*Link, error) {
+func Client(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, server Key, lim Limits) (*Link, error) {
 	return handshake(ctx, raw, self, func(under net.Conn, config *tls.Config) (*Link, error) {
 		var peer Key
-		// This runs before our certificate is sent: an impostor does not learn who called.
+		// This runs before our certificate is sent, so we sign nothing for an impostor.
 		config.VerifyConnection = func(state tls.ConnectionState) (err error) {
-			if peer, err = peerKey(state); err == nil && !accept(peer) {
+			if peer, err = peerKey(state); err == nil && peer != server {
 				err = wrongKey(peer)
 			}
 			return err
+		}
+		k := newKnock(self, server, time.Now())
+		if _, err := under.Write(k[:]); err != nil {
+			return nil, err
 		}
 		conn := tls.Client(under, config)
 		if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
@@ -51,30 +55,33 @@ func Client(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, accept f
 // Accept is Client for a connection that the other end opened. accept is asked
 // only about a key that the client has proved it holds.
 func Accept(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, accept func(Key) bool, lim Limits) (*Link, error) {
-	return acceptWith(ctx, raw, self, accept, func(Key) Limits { return lim })
+	return handshake(ctx, raw, self, func(under net.Conn, config *tls.Config) (*Link, error) {
+		if _, err := readKnock(under); err != nil {
+			return nil, err
+		}
+		return welcome(raw, tls.Server(under, config), accept, func(Key) Limits { return lim })
+	})
 }
 
-func acceptWith(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, accept func(Key) bool, limitsFor func(Key) Limits) (*Link, error) {
-	return handshake(ctx, raw, self, func(under net.Conn, config *tls.Config) (*Link, error) {
-		conn := tls.Server(under, config)
-		theirs, err := readGreeting(conn) // TLS completes its handshake first
-		if err != nil {
-			return nil, err
-		}
-		peer, err := peerKey(conn.ConnectionState())
-		if err != nil {
-			return nil, err
-		}
-		if !accept(peer) {
-			_, _ = conn.Write(greeting{}.encode()) // a courtesy
-			return nil, wrongKey(peer)
-		}
-		lim := limitsFor(peer)
-		if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
-			return nil, err
-		}
-		return newLink(raw, conn, peer, lim, theirs.idleTimeout), nil
-	})
+// welcome is the server's steps after the knock.
+func welcome(raw net.Conn, conn *tls.Conn, accept func(Key) bool, limitsFor func(Key) Limits) (*Link, error) {
+	theirs, err := readGreeting(conn) // TLS completes its handshake first
+	if err != nil {
+		return nil, err
+	}
+	peer, err := peerKey(conn.ConnectionState())
+	if err != nil {
+		return nil, err
+	}
+	if !accept(peer) {
+		_, _ = conn.Write(greeting{}.encode()) // a courtesy
+		return nil, wrongKey(peer)
+	}
+	lim := limitsFor(peer)
+	if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
+		return nil, err
+	}
+	return newLink(raw, conn, peer, lim, theirs.idleTimeout), nil
 }
 
 // handshake runs one end's steps within the bounds on time and bytes.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -28,19 +29,19 @@ func TestAStrangerIsRefusedAndToldSo(t *testing.T) {
 		_, err := Accept(t.Context(), far, serverSecret, only(clientSecret), Limits{})
 		accepted <- err
 	}()
-	_, err := Client(t.Context(), near, strangerSecret, only(serverSecret), Limits{})
+	_, err := Client(t.Context(), near, strangerSecret, KeyOf(serverSecret), Limits{})
 	wantError(t, err, ErrRefused)
 	wantError(t, <-accepted, ErrWrongKey)
 }
 
-func TestAnImpostorServerDoesNotLearnWhoCalled(t *testing.T) {
+func TestAnImpostorServerGetsNoSignature(t *testing.T) {
 	near, far := tcpPair(t)
 	dialled := make(chan error)
 	go func() {
-		_, err := Client(t.Context(), near, clientSecret, only(serverSecret), Limits{})
+		_, err := Client(t.Context(), near, clientSecret, KeyOf(serverSecret), Limits{})
 		dialled <- err
 	}()
-	Accept(t.Context(), far, strangerSecret, func(Key) bool { t.Error("it learnt the key"); return true }, Limits{})
+	Accept(t.Context(), far, strangerSecret, func(Key) bool { t.Error("the client proved its key"); return true }, Limits{})
 	wantError(t, <-dialled, ErrWrongKey)
 }
 
@@ -63,36 +64,53 @@ func TestForgedHandshakesFail(t *testing.T) {
 			near, far := tcpPair(t)
 			config := must(newConfig(clientSecret))
 			forge(config)
-			forger, honest := tls.Server(near, config), Client
-			if forgerDials {
-				forger, honest = tls.Client(near, config), Accept
-			}
 			go func() {
+				forger := tls.Server(near, config)
+				if forgerDials {
+					near.Write(anyKnock())
+					forger = tls.Client(near, config)
+				} else {
+					readKnock(near)
+				}
 				forger.Write(greeting{welcome: true}.encode())
 				io.Copy(io.Discard, forger)
 			}()
-			if _, err := honest(t.Context(), far, serverSecret, only(clientSecret), Limits{}); (err == nil) != (name == "none") {
+			var err error
+			if forgerDials {
+				_, err = Accept(t.Context(), far, serverSecret, only(clientSecret), Limits{})
+			} else {
+				_, err = Client(t.Context(), far, serverSecret, KeyOf(clientSecret), Limits{})
+			}
+			if (err == nil) != (name == "none") {
 				t.Errorf("%s, forger dials %v: %v", name, forgerDials, err)
 			}
 		}
 	}
 }
 
+func anyKnock() []byte {
+	k := newKnock(clientSecret, KeyOf(serverSecret), time.Now())
+	return k[:]
+}
+
 func TestOtherProgramsAreCalledWhatTheyAre(t *testing.T) {
 	web := script{says: strings.NewReader("HTTP/1.1 400 Bad Request\r\n\r\n")}
-	_, err := Client(t.Context(), web, clientSecret, only(serverSecret), Limits{})
+	_, err := Client(t.Context(), web, clientSecret, KeyOf(serverSecret), Limits{})
 	wantError(t, err, ErrNotPeer)
 
 	near, far := tcpPair(t)
 	config := must(newConfig(serverSecret))
 	config.NextProtos = []string{"h2"}
-	go tls.Server(far, config).Handshake()
-	_, err = Client(t.Context(), near, clientSecret, only(serverSecret), Limits{})
+	go func() {
+		readKnock(far)
+		tls.Server(far, config).Handshake()
+	}()
+	_, err = Client(t.Context(), near, clientSecret, KeyOf(serverSecret), Limits{})
 	wantError(t, err, ErrNotPeer)
 }
 
 func TestAStrangerCannotMakeTheHandshakeBufferMuch(t *testing.T) {
-	hello := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, 1<<16)...)
+	hello := slices.Concat(anyKnock(), []byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, 1<<16))
 	says := bytes.NewReader(hello)
 	_, err := Accept(t.Context(), script{says: says}, serverSecret, only(clientSecret), Limits{})
 	if wantError(t, err, ErrNotPeer); len(hello)-says.Len() > maxHandshakeBytes {

@@ -2,7 +2,11 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"time"
+
+	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 const (
@@ -19,10 +23,12 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// An honest handshake is about 2 kB each way. TLS by itself would buffer 256 kB.
 	maxHandshakeBytes = 8 << 10
-	// Enough for every member of the largest pool to connect at once.
-	maxHandshakes = 4096
-	// A member's newest links win: the old ones may be what is left of a crash.
-	maxLinksPerKey = 8
+	// Handshakes in a second, for all strangers together and for each member.
+	strangerHandshakes, memberHandshakes = 50, 20
+	// knockMemory is how long a member's next knock must have a later stamp.
+	knockMemory = 10 * time.Second
+	// A member's newest connections win: the old ones may be what is left of a crash.
+	maxHandshakesPerKey, maxLinksPerKey = 2, 2
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 250 * time.Millisecond
@@ -52,26 +58,12 @@ func (lim Limits) withDefaults() Limits {
 	return lim
 }
 
-// A throttle is a token bucket, kept as the time up to which its rate is spent.
-type throttle struct {
-	perSecond  int
-	spentUntil time.Time
-}
-
-// spend takes n units, and waits until they are within the rate or done closes.
-func (t *throttle) spend(n int, done <-chan struct{}) {
-	if t.perSecond <= 0 {
+// throttle spends n units of a read limit, and waits until they are within it.
+func throttle(ctx context.Context, b *gate.Bucket, n int) {
+	if b.PerSecond <= 0 {
 		return
 	}
-	now := time.Now()
-	if full := now.Add(-burst); t.spentUntil.Before(full) {
-		t.spentUntil = full
-	}
-	t.spentUntil = t.spentUntil.Add(time.Duration(n) * time.Second / time.Duration(t.perSecond))
-	if wait := t.spentUntil.Sub(now); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-done:
-		}
+	if wait := b.Spend(n); wait > 0 {
+		sleep.For(ctx, wait)
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"tieline.dev/tieline/internal/gate"
 )
 
 // On the wire a frame is its length, in four big-endian bytes, and its content.
@@ -43,7 +45,7 @@ type Link struct {
 	life   context.Context // its cause is why the link ended
 	end    context.CancelCauseFunc
 
-	bytesRead, framesRead throttle
+	bytesRead, framesRead gate.Bucket
 	prefix                [prefixBytes]byte
 
 	mu          sync.Mutex // guards the rest
@@ -56,7 +58,8 @@ type Link struct {
 func newLink(raw io.Closer, conn net.Conn, peer Key, lim Limits, peerIdleTimeout time.Duration) *Link {
 	l := &Link{raw: raw, conn: conn, peer: peer, limits: lim.withDefaults()}
 	l.life, l.end = context.WithCancelCause(context.Background())
-	l.bytesRead.perSecond, l.framesRead.perSecond = lim.ReadBytesPerSecond, lim.ReadFramesPerSecond
+	l.bytesRead = gate.Bucket{PerSecond: lim.ReadBytesPerSecond, Burst: burst}
+	l.framesRead = gate.Bucket{PerSecond: lim.ReadFramesPerSecond, Burst: burst}
 	if peerIdleTimeout > 0 {
 		l.keepAlive(max(peerIdleTimeout/4, minKeepalivePeriod))
 	}
@@ -89,7 +92,7 @@ func (l *Link) fail(reason error) error {
 // that the link has ended, and says why.
 func (l *Link) Receive() ([]byte, error) {
 	for {
-		l.framesRead.spend(1, l.life.Done())
+		throttle(l.life, &l.framesRead, 1)
 		if err := l.fill(l.prefix[:]); err != nil {
 			return nil, err
 		}
@@ -133,7 +136,7 @@ func (l *Link) fill(b []byte) error {
 		n, err := l.conn.Read(b)
 		switch b = b[n:]; {
 		case err == nil || len(b) == 0:
-			l.bytesRead.spend(n, l.life.Done())
+			throttle(l.life, &l.bytesRead, n)
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return l.fail(fmt.Errorf("%w for %v", ErrIdle, l.limits.IdleTimeout))
 		case errors.Is(err, io.EOF):

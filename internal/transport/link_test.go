@@ -35,10 +35,8 @@ func secret(n uint64) ed25519.PrivateKey {
 
 var serverSecret, clientSecret, strangerSecret = secret(1 << 40), secret(1<<40 + 1), secret(1<<40 + 2)
 
-func public(key ed25519.PrivateKey) Key { return Key(key[32:]) }
-
 func only(key ed25519.PrivateKey) func(Key) bool {
-	return func(k Key) bool { return k == public(key) }
+	return func(k Key) bool { return k == KeyOf(key) }
 }
 
 // A tap is someone on the path, beneath TLS.
@@ -66,7 +64,7 @@ func pair(t testing.TB, lim Limits) (client, server *Link, path *tap) {
 	path = &tap{Conn: near}
 	var accepting sync.WaitGroup
 	accepting.Go(func() { server = must(Accept(t.Context(), far, serverSecret, only(clientSecret), lim)) })
-	client = must(Client(t.Context(), path, clientSecret, only(serverSecret), lim))
+	client = must(Client(t.Context(), path, clientSecret, KeyOf(serverSecret), lim))
 	accepting.Wait()
 	t.Cleanup(client.Close)
 	t.Cleanup(server.Close)
@@ -75,7 +73,7 @@ func pair(t testing.TB, lim Limits) (client, server *Link, path *tap) {
 
 func TestFramesOfConcurrentSendersArriveWholeAndInOrder(t *testing.T) {
 	client, server, _ := pair(t, Limits{})
-	if client.Peer() != public(serverSecret) || server.Peer() != public(clientSecret) {
+	if client.Peer() != KeyOf(serverSecret) || server.Peer() != KeyOf(clientSecret) {
 		t.Fatal("wrong peer")
 	}
 	sizes := []int{1, 2, 16379, 16380, 16381, 16384, 16385, 100, 1 << 20, 3}

@@ -2,21 +2,22 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
-	"slices"
 	"sync"
+	"time"
 
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/sleep"
 )
 
 // Serve accepts links until ctx ends, and runs handle for each in a goroutine of
 // its own. A link is closed when its handle returns, when ctx ends, or when its
-// key has opened 8 newer ones. Serve closes the listener and waits for every
+// key has opened two newer ones. Serve closes the listener and waits for every
 // handle before it returns; the error is nil if it was ctx that stopped it.
-func Serve(ctx context.Context, l net.Listener, self Identity, accept func(Key) bool, lim func(Key) Limits, handle func(*Link)) error {
+func Serve(ctx context.Context, l net.Listener, lobby *Lobby, self Identity, accept func(Key) bool, lim func(Key) Limits, handle func(*Link)) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer l.Close()
@@ -24,7 +25,8 @@ func Serve(ctx context.Context, l net.Listener, self Identity, accept func(Key) 
 	defer cancel()
 	context.AfterFunc(ctx, func() { l.Close() })
 
-	waiting, members := newLobby(maxHandshakes), &roll{links: map[Key][]*Link{}}
+	gate.DeferAccept(l)
+	begun := make(chan struct{})
 	for {
 		raw, err := l.Accept()
 		if err != nil {
@@ -34,134 +36,51 @@ func Serve(ctx context.Context, l net.Listener, self Identity, accept func(Key) 
 			if errors.Is(err, net.ErrClosed) {
 				return fmt.Errorf("cannot listen for links any longer: %w", err)
 			}
-			// Most likely the descriptors have run out, and strangers may hold them.
-			waiting.evict()
 			sleep.For(ctx, minBackoff)
 			continue
 		}
-		leave := waiting.enter(raw)
 		running.Go(func() {
-			link, err := acceptWith(ctx, raw, self(), accept, lim)
-			leave()
-			if err != nil {
+			link := lobby.admit(ctx, raw, begun, self, accept, lim)
+			if link == nil {
 				return // the dialling end reports it; a stranger must not fill our log
 			}
+			leave := lobby.member(link.peer).links.Enter("", link.Close)
 			// A fresh goroutine, so that the stack which the handshake grew is freed.
 			running.Go(func() {
-				defer members.add(link)()
+				defer leave()
 				use(ctx, link, handle)
 			})
 		})
+		// Under a flood, new connections could otherwise push this one out before
+		// its goroutine had read the knock that came with it.
+		<-begun
 	}
 }
 
-// A lobby holds the connections whose handshake is under way.
-//
-// If a full lobby turned newcomers away, strangers could lock members out just
-// by sitting in it. So it throws out the oldest connection of whichever source
-// has the most. A flood then displaces only itself, and even a member who shares
-// its source is safe unless a whole lobby arrives during one handshake.
-type lobby struct {
-	capacity int
-
-	mu       sync.Mutex
-	count    int
-	arrivals uint64
-	bySource map[netip.Prefix][]*visitor // oldest first
-}
-
-type visitor struct {
-	conn    net.Conn
-	source  netip.Prefix
-	arrival uint64
-}
-
-func newLobby(capacity int) *lobby {
-	return &lobby{capacity: capacity, bySource: map[netip.Prefix][]*visitor{}}
-}
-
-// sourceOf returns a connection's IPv4 address, or its IPv6 /64, which is what
-// one host can have for nothing.
-func sourceOf(conn net.Conn) netip.Prefix {
-	tcp, ok := conn.RemoteAddr().(*net.TCPAddr)
-	if !ok {
-		return netip.Prefix{}
+// admit takes a connection through the lobby, or closes it and returns nil.
+func (lb *Lobby) admit(ctx context.Context, raw net.Conn, begun chan<- struct{}, self Identity, accept func(Key) bool, lim func(Key) Limits) *Link {
+	evict := func() { gate.Reset(raw) }
+	leave := lb.arrivals.Enter(gate.Source(raw), evict)
+	defer leave()
+	defer context.AfterFunc(ctx, evict)()
+	_ = raw.SetReadDeadline(time.Now().Add(handshakeTimeout)) // if closed, Read says so
+	begun <- struct{}{}
+	k, err := readKnock(raw)
+	if err != nil {
+		evict()
+		return nil
 	}
-	addr := tcp.AddrPort().Addr().Unmap()
-	source, _ := addr.Prefix(min(addr.BitLen(), 64)) // the length always fits
-	return source
-}
-
-// enter admits a connection, making room if need be.
-func (lb *lobby) enter(conn net.Conn) (leave func()) {
-	lb.mu.Lock()
-	lb.arrivals++
-	v := &visitor{conn, sourceOf(conn), lb.arrivals}
-	lb.bySource[v.source] = append(lb.bySource[v.source], v)
-	lb.count++
-	overfull := lb.count > lb.capacity
-	lb.mu.Unlock()
-	if overfull {
-		lb.evict()
+	_ = raw.SetReadDeadline(time.Time{})
+	key := self()
+	if accept(k.client()) && lb.honours(lb.member(k.client()), &k, key) {
+		leave()
+		defer lb.member(k.client()).handshakes.Enter("", evict)()
+	} else if !lb.hearsStranger() {
+		evict()
+		return nil
 	}
-	return func() {
-		lb.mu.Lock()
-		defer lb.mu.Unlock()
-		lb.remove(v)
-	}
-}
-
-func (lb *lobby) evict() {
-	lb.mu.Lock()
-	defer lb.mu.Unlock()
-	var most []*visitor
-	for _, these := range lb.bySource {
-		if len(these) > len(most) || len(these) == len(most) && these[0].arrival < most[0].arrival {
-			most = these
-		}
-	}
-	if len(most) > 0 {
-		most[0].conn.Close()
-		lb.remove(most[0])
-	}
-}
-
-func (lb *lobby) remove(v *visitor) {
-	if removeFrom(lb.bySource, v.source, v) {
-		lb.count--
-	}
-}
-
-// A roll lists the open links of each key, and bounds their number. Otherwise a
-// member could get round its Limits by opening more.
-type roll struct {
-	mu    sync.Mutex
-	links map[Key][]*Link // oldest first
-}
-
-func (r *roll) add(link *Link) (remove func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.links[link.peer] = append(r.links[link.peer], link)
-	if links := r.links[link.peer]; len(links) > maxLinksPerKey {
-		links[0].Close()
-		removeFrom(r.links, link.peer, links[0])
-	}
-	return func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		removeFrom(r.links, link.peer, link)
-	}
-}
-
-// removeFrom takes item out of a group, if it is there, and leaves no empty group.
-func removeFrom[K, V comparable](groups map[K][]V, key K, item V) bool {
-	at := slices.Index(groups[key], item)
-	if at < 0 {
-		return false
-	}
-	if groups[key] = slices.Delete(groups[key], at, at+1); len(groups[key]) == 0 {
-		delete(groups, key)
-	}
-	return true
+	link, _ := handshake(ctx, raw, key, func(under net.Conn, config *tls.Config) (*Link, error) {
+		return welcome(raw, tls.Server(under, config), accept, lim)
+	})
+	return link
 }

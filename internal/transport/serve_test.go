@@ -23,11 +23,15 @@ func echo(link *Link) {
 
 // serveEcho serves until the test ends, and then waits for Serve to return.
 func serveEcho(t testing.TB, accept func(Key) bool, lim Limits) (addr string) {
+	return serveEchoThrough(t, NewLobby(1024), accept, lim)
+}
+
+func serveEchoThrough(t testing.TB, lobby *Lobby, accept func(Key) bool, lim Limits) (addr string) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		self := func() ed25519.PrivateKey { return serverSecret }
-		if err := Serve(t.Context(), l, self, accept, func(Key) Limits { return lim }, echo); err != nil {
+		if err := Serve(t.Context(), l, lobby, self, accept, func(Key) Limits { return lim }, echo); err != nil {
 			t.Error(err)
 		}
 	})
@@ -49,7 +53,7 @@ func connectAll(t testing.TB, addr string, n int) (links []*Link, failedDials in
 	for i := range links {
 		members.Go(func() {
 			for range 10 {
-				link, err := Dial(t.Context(), addr, secret(uint64(i)), only(serverSecret), Limits{})
+				link, err := Dial(t.Context(), addr, secret(uint64(i)), KeyOf(serverSecret), Limits{})
 				if err == nil && echoes(link, fmt.Append(nil, i)) {
 					links[i] = link
 					t.Cleanup(link.Close)
@@ -68,55 +72,11 @@ func TestAWholePoolCanConnectAtOnce(t *testing.T) {
 	connectAll(t, serveEcho(t, anyone, Limits{}), 400)
 }
 
-func TestStrangersInTheLobbyCannotLockAMemberOut(t *testing.T) {
-	addr := serveEcho(t, anyone, Limits{})
-	var first net.Conn
-	for i := range maxHandshakes + 10 {
-		conn := must(net.Dial("tcp", addr))
-		defer conn.Close()
-		if i == 0 {
-			first = conn
-		}
-	}
-	link := must(Dial(t.Context(), addr, clientSecret, only(serverSecret), Limits{}))
-	defer link.Close()
-	if _, err := first.Read([]byte{0}); err == nil || !echoes(link, []byte("in")) {
-		t.Fatal("the stranger stayed, or the member did not")
-	}
-}
-
-type caller struct {
-	net.Conn
-	ip     string
-	closed bool
-}
-
-func (c *caller) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.ip)} }
-func (c *caller) Close() error         { c.closed = true; return nil }
-
-func TestAFloodDisplacesOnlyItself(t *testing.T) {
-	lb, member := newLobby(10), &caller{ip: "192.0.2.1"}
-	leave := lb.enter(member)
-	var flood []*caller
-	for i := range 100 {
-		flood = append(flood, &caller{ip: fmt.Sprintf("2001:db8::%x", i)})
-		lb.enter(flood[i])
-	}
-	for i, c := range flood {
-		if c.closed != (i < 91) {
-			t.Fatalf("stranger %d: closed is %v", i, c.closed)
-		}
-	}
-	if leave(); member.closed || lb.count != 9 || len(lb.bySource) != 1 {
-		t.Fatalf("member closed %v; %d left", member.closed, lb.count)
-	}
-}
-
 func TestOneKeyCannotHoldManyLinks(t *testing.T) {
 	addr := serveEcho(t, anyone, Limits{})
 	var links []*Link
 	for i := range maxLinksPerKey + 3 {
-		links = append(links, must(Dial(t.Context(), addr, clientSecret, only(serverSecret), Limits{})))
+		links = append(links, must(Dial(t.Context(), addr, clientSecret, KeyOf(serverSecret), Limits{})))
 		defer links[i].Close()
 		echoes(links[i], nil)
 	}
@@ -140,7 +100,7 @@ func TestMaintainRedialsWithTheRotatedKeyAndStopsWithItsContext(t *testing.T) {
 			link.Receive()
 		}
 	}
-	Maintain(ctx, addr, func() ed25519.PrivateKey { return key }, only(serverSecret), Limits{}, handle, func(err error) {
+	Maintain(ctx, addr, func() ed25519.PrivateKey { return key }, func() Key { return KeyOf(serverSecret) }, Limits{}, handle, func(err error) {
 		wantError(t, err, ErrRefused)
 		key = clientSecret
 	})
@@ -183,7 +143,7 @@ func BenchmarkEcho(b *testing.B) {
 	lim := Limits{MaxFrameBytes: 256 << 20, IdleTimeout: time.Minute}
 	for _, size := range []int{1000, 1 << 20, 256 << 20} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			link, frame := must(Dial(b.Context(), serveEcho(b, anyone, lim), clientSecret, anyone, lim)), make([]byte, size)
+			link, frame := must(Dial(b.Context(), serveEcho(b, anyone, lim), clientSecret, KeyOf(serverSecret), lim)), make([]byte, size)
 			defer link.Close()
 			b.SetBytes(2 * int64(size))
 			for b.Loop() {

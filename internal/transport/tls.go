@@ -14,10 +14,13 @@ import (
 
 // protocolName is negotiated in the handshake. It keeps other programs out,
 // and other versions of the framing.
-const protocolName = "tieline/1"
+const protocolName = "tieline/2"
 
 // Key is an Ed25519 public key: all that identifies an end of a link.
 type Key = [32]byte
+
+// KeyOf is the public half of a private key.
+func KeyOf(private ed25519.PrivateKey) Key { return Key(private.Public().(ed25519.PublicKey)) }
 
 // Identity returns this end's key. It is asked at each handshake, so keys can rotate.
 type Identity func() ed25519.PrivateKey

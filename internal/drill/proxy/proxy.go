@@ -157,7 +157,7 @@ func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 	}
 	defer front.Close()
 	caller, callee := keys.holders[front.Peer()], pool.Replica(replica)
-	back, err := transport.Client(ctx, behind, caller.key, func(k transport.Key) bool { return keys.holders[k].party == callee }, limits)
+	back, err := transport.Client(ctx, behind, caller.key, transport.KeyOf(keys.replicas[replica-1]), limits)
 	if err != nil {
 		return
 	}

@@ -50,7 +50,7 @@ func newRig(t testing.TB, network workload.Network) *rig {
 		t.Fatal(err)
 	}
 	ctx, crash := context.WithCancel(t.Context())
-	go transport.Serve(ctx, l, func() ed25519.PrivateKey { return keys.replicas[0] }, anyKey,
+	go transport.Serve(ctx, l, transport.NewLobby(64), func() ed25519.PrivateKey { return keys.replicas[0] }, anyKey,
 		func(transport.Key) transport.Limits { return limits }, func(link *transport.Link) {
 			for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
 				link.Send(frame)
@@ -65,7 +65,7 @@ func newRig(t testing.TB, network workload.Network) *rig {
 }
 
 func (r *rig) dial() (*transport.Link, error) {
-	return transport.Dial(r.Context(), r.config.Fronts[0], r.agentKey, anyKey, limits)
+	return transport.Dial(r.Context(), r.config.Fronts[0], r.agentKey, transport.KeyOf(r.keys.Load().replicas[0]), limits)
 }
 
 func (r *rig) link() *transport.Link {

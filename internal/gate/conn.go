@@ -1,0 +1,146 @@
+package gate
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// A conn is a connection to a Port, and the places that it holds there.
+type conn struct {
+	net.Conn
+	port   *Port
+	source string
+	life   context.Context // ends when the connection is closed
+	end    context.CancelFunc
+	begun  chan struct{}
+	begin  func()
+	disarm func() bool
+
+	mu    sync.Mutex
+	leave func() // gives up its place in a room of connections
+
+	// These belong to the goroutine that serves the connection.
+	class   *class
+	name    string // of the token's holder, or else the source
+	release func() // gives up its place for a large answer; nil without one
+}
+
+type connKey struct{}
+
+func (p *Port) newConn(open context.Context, raw net.Conn) *conn {
+	c := &conn{Conn: raw, port: p, source: Source(raw), begun: make(chan struct{}), leave: func() {}}
+	c.life, c.end = context.WithCancel(open)
+	c.disarm = context.AfterFunc(open, c.evict)
+	c.class, c.name, c.begin = &p.guests, c.source, sync.OnceFunc(func() { close(c.begun) })
+	LimitUnsent(raw, unsentBytes)
+	c.moveTo(p.arrivals)
+	return c
+}
+
+// moveTo takes the newest place in a room, so idle connections are evicted first.
+func (c *conn) moveTo(room *Room) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leave(); c.life.Err() == nil {
+		c.leave = room.Enter(c.name, c.evict)
+	}
+}
+
+// evict takes no lock, since it is called from another connection's moveTo.
+func (c *conn) evict() {
+	c.end()
+	Reset(c.Conn)
+}
+
+func (c *conn) Close() error {
+	c.begin()
+	c.disarm()
+	c.end()
+	err := c.Conn.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leave()
+	return err
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	c.begin()
+	return c.Conn.Read(b)
+}
+
+// Write gives each piece a deadline, so a client that stops reading is dropped
+// and one on a slow line is not.
+func (c *conn) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if closed, Write says so
+		var n int
+		n, err = c.Conn.Write(b[written:min(written+pieceBytes, len(b))])
+		written += n
+	}
+	return written, err
+}
+
+// CloseWrite lets package http end an answer without cutting it short.
+func (c *conn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+// awaitHandshake comes before the costly part of TLS. A connection that has
+// waited for that becomes a guest, so that new arrivals cannot waste the work.
+func (c *conn) awaitHandshake() error {
+	err := c.port.handshakes.Spend(c.life, c.source, 1)
+	if err == nil {
+		c.moveTo(c.port.guests.connections)
+	}
+	return err
+}
+
+// admit comes before each request.
+func (c *conn) admit(holder string) error {
+	if c.class, c.name = &c.port.guests, c.source; holder != "" {
+		c.class, c.name = &c.port.members, holder
+	}
+	c.moveTo(c.class.connections)
+	return c.class.requests.Spend(c.life, c.name, 1)
+}
+
+// Reserve waits until the request of this context may hold something large in
+// memory. It then may until Release, or until it ends. Outside a Port, Reserve
+// and Work do not wait.
+func Reserve(ctx context.Context) (err error) {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok && c.release == nil {
+		c.release, err = c.class.answers.Wait(c.life, c.name, c.evict)
+	}
+	return err
+}
+
+// Release says that a request no longer holds anything large.
+func Release(ctx context.Context) {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok && c.release != nil {
+		c.release()
+		c.release = nil
+	}
+}
+
+// Work calls Reserve, and then does costly work for a request in its turn. The
+// work must not wait for the client.
+func Work[T any](ctx context.Context, work func() (T, error)) (none T, err error) {
+	if err := Reserve(ctx); err != nil {
+		return none, err
+	}
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	if c, ok := ctx.Value(connKey{}).(*conn); ok {
+		if err := c.port.workers.Take(ctx, c.name); err != nil {
+			return none, err
+		}
+		defer c.port.workers.Done()
+	}
+	return work()
+}

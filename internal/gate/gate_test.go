@@ -1,0 +1,92 @@
+package gate
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAFloodDisplacesOnlyItself(t *testing.T) {
+	room := NewRoom(10, 0)
+	leave := room.Enter("honest", func() { t.Error("the honest caller was evicted") })
+	for range 100 {
+		room.Enter("flood", func() {})
+	}
+	leave()
+	leave()
+	if held, evicted := room.Use(); held != 9 || evicted != 91 || len(room.byName) != 1 {
+		t.Fatalf("%d held, %d evicted", held, evicted)
+	}
+}
+
+// The flood would turn the whole room over in 10 ms, and a caller needs 200.
+func TestSomeCallersOutlastAFloodOfTheirOwnName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		room, outlasted := NewRoom(100, Grace), 0
+		for range 50_000 {
+			entered := time.Now()
+			room.Enter("shared", func() {
+				if time.Since(entered) >= 200*time.Millisecond {
+					outlasted++
+				}
+			})
+			time.Sleep(100 * time.Microsecond)
+		}
+		if outlasted < 150 {
+			t.Fatalf("only %d outlasted it", outlasted)
+		}
+	})
+}
+
+func TestWaitingEvictsOnlyAfterTheGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		room, started := NewRoom(1, Grace), time.Now()
+		time.AfterFunc(Grace/2, room.Enter("quick", func() { t.Error("evicted within its grace") }))
+		evicted := false
+		room.Wait(t.Context(), "slow", func() { evicted = true })
+		room.Wait(t.Context(), "next", func() {})
+		if !evicted || time.Since(started) != Grace/2+Grace {
+			t.Fatalf("evicted is %v after %v", evicted, time.Since(started))
+		}
+	})
+}
+
+func TestABudgetIsSharedInRotationAndQuittersSpendNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(10, 0)
+		ctx, quit := context.WithCancel(t.Context())
+		var flood sync.WaitGroup
+		for range 1000 {
+			flood.Go(func() { budget.Spend(ctx, "flood", 1) })
+		}
+		for _, then := range []func(){synctest.Wait, func() { quit(); flood.Wait() }} {
+			then()
+			started := time.Now()
+			if budget.Spend(t.Context(), "honest", 1); time.Since(started) > 300*time.Millisecond {
+				t.Fatal("the honest caller waited", time.Since(started))
+			}
+		}
+	})
+}
+
+type caller struct {
+	net.Conn
+	ip string
+}
+
+func (c caller) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.ip)} }
+
+func TestOneHostIsOneSource(t *testing.T) {
+	sources := map[string]bool{}
+	for i := range 10 {
+		sources[Source(caller{ip: fmt.Sprintf("2001:db8::%x", i)})] = true
+		sources[Source(caller{ip: fmt.Sprintf("192.0.2.%d", i)})] = true
+	}
+	if len(sources) != 11 {
+		t.Fatal(sources)
+	}
+}

@@ -1,0 +1,50 @@
+package gate
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// baseDescriptors are kept for the store, the ledger, logs and listeners.
+	baseDescriptors = 64
+	// A connection holds up to about 60 kB, so memory sets the largest room.
+	minPlaces, maxPlaces = 8, 1024
+
+	// Grace is what a handshake and a request may take on a long link.
+	Grace = time.Second
+
+	// Requests in a second. Each costs tens of microseconds before it takes a turn.
+	guestRequests, memberRequests = 2000, 10000
+	// TLS handshakes in a second, for each worker. With RSA, one takes 1 to 2 ms.
+	handshakesPerWorker = 250
+
+	// So many guests, and as many members, may hold a large answer in memory.
+	// While others wait, each has answerGrace to read it.
+	largeAnswers = 32
+	answerGrace  = 3 * time.Second
+
+	// unsentBytes is how much of an answer may wait in the kernel. Its default is
+	// megabytes, out of memory that the pool's links need too.
+	unsentBytes = 64 << 10
+
+	maxHeaderBytes = 8 << 10
+	headerTimeout  = 10 * time.Second
+	requestTimeout = time.Minute
+	idleTimeout    = 2 * time.Minute
+	writeTimeout   = 30 * time.Second // for each piece of an answer
+	pieceBytes     = 16 << 10
+	acceptPause    = 20 * time.Millisecond
+)
+
+// Workers is how many requests may compute at once: a quarter of the cores.
+func Workers() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), 4) }
+
+// Places sizes the rooms of a process whose own links and folders need so many
+// descriptors. A process has at most four rooms of connections, and together
+// they get half of what is left. The other half is for a pool that grows. If
+// enough is false, the limit on open files is too low even without strangers.
+func Places(needed int) (places int, enough bool) {
+	places = (descriptorLimit() - baseDescriptors - needed) / 8
+	return min(max(places, minPlaces), maxPlaces), places >= minPlaces
+}

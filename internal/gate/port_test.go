@@ -1,0 +1,96 @@
+package gate
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type byToken struct{ http.HandlerFunc }
+
+func (byToken) Holder(req *http.Request) string { return req.URL.Query().Get("token") }
+
+// serveTLS returns a function that opens a connection and sends one request.
+func serveTLS(t *testing.T, p *Port, h http.HandlerFunc) (ask func(path string) (net.Conn, error)) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := p.Serve(t.Context(), l, &certified.TLS.Certificates[0], byToken{h}, 0, log.New(io.Discard, "", 0)); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(serving.Wait)
+	return func(path string) (net.Conn, error) {
+		conn, err := tls.Dial("tcp", l.Addr().String(), &tls.Config{InsecureSkipVerify: true})
+		if err == nil {
+			t.Cleanup(func() { conn.NetConn().Close() })
+			_, err = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: pool\r\n\r\n", path)
+		}
+		return conn, err
+	}
+}
+
+func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
+	p, polling, settled := NewPort(4), make(chan struct{}, 100), make(chan struct{})
+	ask := serveTLS(t, p, func(w http.ResponseWriter, req *http.Request) {
+		polling <- struct{}{}
+		select {
+		case <-settled:
+		case <-req.Context().Done():
+		}
+	})
+	member := must(ask("/?token=reader"))
+	<-polling
+	for range 50 {
+		must(ask("/"))
+		<-polling
+	}
+	if held, evicted := p.guests.connections.Use(); held != 4 || evicted != 46 {
+		t.Errorf("guests hold %d places, and %d were evicted", held, evicted)
+	}
+	close(settled)
+	must(http.ReadResponse(bufio.NewReader(member), nil))
+}
+
+func TestClientsThatDoNotReadHoldFewLargeAnswers(t *testing.T) {
+	p, large := NewPort(64), make([]byte, 16<<20)
+	p.guests.answers = NewRoom(2, 20*time.Millisecond)
+	var begun, ended atomic.Int32
+	ask := serveTLS(t, p, func(w http.ResponseWriter, req *http.Request) {
+		if body, err := Work(req.Context(), func() ([]byte, error) { return large, nil }); err == nil {
+			begun.Add(1)
+			defer ended.Add(1)
+			w.Write(body)
+		}
+	})
+	for range 20 {
+		must(ask("/"))
+	}
+	for end := time.Now().Add(writeTimeout / 2); begun.Load() < 20 || ended.Load() < 18; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("%d answers were begun, and %d let go", begun.Load(), ended.Load())
+		}
+	}
+	answer := must(http.ReadResponse(bufio.NewReader(must(ask("/"))), nil))
+	if n := must(io.Copy(io.Discard, answer.Body)); n != int64(len(large)) {
+		t.Fatalf("a client that reads got %d bytes", n)
+	}
+}

@@ -1,0 +1,189 @@
+package gate
+
+import (
+	"container/heap"
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Room is a fixed number of places, for connections or anything else that a
+// caller can hold on to. When it is full, the caller with the most places loses
+// one, so a flood displaces only itself and those who share its name.
+type Room struct {
+	capacity int
+	grace    time.Duration
+	queue    *Turns        // of those who Wait
+	freed    chan struct{} // wakes the first of them
+
+	mu       sync.Mutex
+	count    int
+	evicted  uint64
+	byName   map[string]*holder
+	heaviest holders
+}
+
+// A holder is one caller, with its places, oldest first.
+type holder struct {
+	name   string
+	places []*place
+	index  int // in the heap
+}
+
+type place struct {
+	holder *holder // nil once the place has been given up
+	since  time.Time
+	evict  func()
+}
+
+// NewRoom returns an empty room. grace is how long an honest caller may need a place.
+func NewRoom(capacity int, grace time.Duration) *Room {
+	return &Room{capacity: capacity, grace: grace, queue: NewTurns(1), freed: make(chan struct{}, 1), byName: map[string]*holder{}}
+}
+
+// Enter takes a place at once. evict is called if the place is taken away again.
+// leave gives it up, and may be called more than once.
+//
+// Evicting the oldest is best against callers who sit still. But one who opens
+// connections fast enough would then push out everyone of its name before they
+// could finish. So the older half of a caller's places is left alone for the
+// grace period, and only the newer half turns over. Some newcomers always pass
+// from the one into the other, and so an honest caller who tries again gets in.
+func (r *Room) Enter(name string, evict func()) (leave func()) {
+	r.mu.Lock()
+	p := r.add(name, evict)
+	var victim *place
+	if r.count > r.capacity {
+		places := r.heaviest[0].places
+		if victim = places[0]; p.since.Sub(victim.since) < r.grace {
+			victim = places[(len(places)-1)/2]
+		}
+		r.remove(victim)
+		r.evicted++
+	}
+	r.mu.Unlock()
+	if victim != nil {
+		victim.evict()
+	}
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.remove(p)
+	}
+}
+
+// Wait is Enter for those who can afford to queue. It evicts only a holder
+// whose grace is over, so honest callers never displace each other.
+func (r *Room) Wait(ctx context.Context, name string, evict func()) (leave func(), err error) {
+	if err := r.queue.Take(ctx, name); err != nil {
+		return nil, err
+	}
+	defer r.queue.Done()
+	for wait := r.untilPlace(); wait > 0; wait = r.untilPlace() {
+		select {
+		case <-r.freed:
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return r.Enter(name, evict), nil
+}
+
+func (r *Room) untilPlace() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.count < r.capacity {
+		return 0
+	}
+	return r.grace - time.Since(r.heaviest[0].places[0].since)
+}
+
+// Use says how many places are held now, and how many were ever taken away.
+func (r *Room) Use() (held int, evicted uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.count, r.evicted
+}
+
+func (r *Room) add(name string, evict func()) *place {
+	p := &place{holder: r.byName[name], since: time.Now(), evict: evict}
+	if p.holder == nil {
+		p.holder = &holder{name: name, places: []*place{p}}
+		r.byName[name] = p.holder
+		heap.Push(&r.heaviest, p.holder)
+	} else {
+		p.holder.places = append(p.holder.places, p)
+		heap.Fix(&r.heaviest, p.holder.index)
+	}
+	r.count++
+	return p
+}
+
+func (r *Room) remove(p *place) {
+	h := p.holder
+	if h == nil {
+		return
+	}
+	if at := slices.Index(h.places, p); len(h.places) > 1 {
+		h.places = slices.Delete(h.places, at, at+1)
+		heap.Fix(&r.heaviest, h.index)
+	} else {
+		heap.Remove(&r.heaviest, h.index)
+		delete(r.byName, h.name)
+	}
+	p.holder = nil
+	r.count--
+	select {
+	case r.freed <- struct{}{}:
+	default:
+	}
+}
+
+// holders is a heap. Its first has the most places, and of those the oldest.
+type holders []*holder
+
+func (h holders) Len() int { return len(h) }
+
+func (h holders) Less(i, j int) bool {
+	a, b := h[i].places, h[j].places
+	return len(a) > len(b) || len(a) == len(b) && a[0].since.Before(b[0].since)
+}
+
+func (h holders) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *holders) Push(x any) {
+	x.(*holder).index = len(*h)
+	*h = append(*h, x.(*holder))
+}
+
+func (h *holders) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// Source names a caller by its IPv4 address or its IPv6 /64, which is what one
+// host can have for nothing.
+func Source(conn net.Conn) string {
+	tcp, ok := conn.RemoteAddr().(*net.TCPAddr)
+	if !ok {
+		return ""
+	}
+	addr := tcp.AddrPort().Addr().Unmap()
+	return netip.PrefixFrom(addr, min(addr.BitLen(), 64)).Masked().String()
+}
+
+// Reset closes a connection, and has the kernel forget what is still unsent.
+func Reset(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only if it is closed already
+	}
+	conn.Close()
+}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"container/heap"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+)
+
+// An inbox holds what the links have received until the loop takes it.
+//
+// It shares out the loop's time, not its turns: the next message is that of
+// whichever member has had the least (this is start-time fair queueing). So a
+// member whose messages are many, or costly, delays only its own. No one is
+// slowed while the loop has time to spare.
+type inbox struct {
+	ready chan struct{} // has a token whenever something waits
+	waits atomic.Uint64 // for room in a window
+
+	mu      sync.Mutex
+	senders map[pool.Party]*sender
+	waiting senders
+	clock   time.Duration // what the sender that was served last had had
+}
+
+// A sender is one member's share of an inbox. It outlives the member's links.
+type sender struct {
+	inbox   *inbox
+	window  chan struct{} // holds the credits of its frames, from decoding to delivery
+	reading sync.Mutex    // held by the goroutine of its link
+
+	// The inbox's lock guards the rest.
+	closeLink func() // its newest
+	weight    int
+	had       time.Duration // of the loop's time, over its weight
+	queue     []arrival
+}
+
+func newInbox() *inbox {
+	return &inbox{ready: make(chan struct{}, 1), senders: map[pool.Party]*sender{}}
+}
+
+func (in *inbox) sender(p pool.Party, weight int) *sender {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.senders[p] == nil {
+		in.senders[p] = &sender{inbox: in, window: make(chan struct{}, windowCredits), closeLink: func() {}}
+	}
+	in.senders[p].weight = weight
+	return in.senders[p]
+}
+
+// takeOver closes the member's last link, which is most likely what is left of a
+// crash, and waits until its goroutine is done.
+func (s *sender) takeOver(closeLink func()) (done func()) {
+	s.inbox.mu.Lock()
+	closeLast := s.closeLink
+	s.closeLink = closeLink
+	s.inbox.mu.Unlock()
+	closeLast()
+	s.reading.Lock()
+	return s.reading.Unlock
+}
+
+// reserve waits for room in the window, and reports false if ctx ends first.
+func (s *sender) reserve(ctx context.Context, credits int) bool {
+	if len(s.window)+credits > windowCredits {
+		s.inbox.waits.Add(1)
+	}
+	for taken := range credits {
+		if !put(ctx, s.window, struct{}{}) {
+			s.refund(taken)
+			return false
+		}
+	}
+	return true
+}
+
+func (s *sender) refund(credits int) {
+	for range credits {
+		<-s.window
+	}
+}
+
+// put queues an arrival whose credits have been reserved.
+func (s *sender) put(a arrival) {
+	in := s.inbox
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s.queue = append(s.queue, a); len(s.queue) == 1 {
+		s.had = max(s.had, in.clock) // time that it did not use is not saved up
+		heap.Push(&in.waiting, s)
+	}
+	in.signal()
+}
+
+func (in *inbox) signal() {
+	select {
+	case in.ready <- struct{}{}:
+	default:
+	}
+}
+
+// serve delivers the next arrival, if there is one, and charges its sender for
+// the time. Only the loop may call it.
+func (in *inbox) serve(deliver func(arrival)) bool {
+	in.mu.Lock()
+	if len(in.waiting) == 0 {
+		select {
+		case <-in.ready: // spares the loop an empty step
+		default:
+		}
+		in.mu.Unlock()
+		return false
+	}
+	// The arrival stays in its queue meanwhile, so that put leaves s out of the heap.
+	s := heap.Pop(&in.waiting).(*sender)
+	a := s.queue[0]
+	in.clock = s.had
+	in.mu.Unlock()
+
+	started := time.Now()
+	deliver(a)
+	s.refund(a.credits)
+
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	s.had += 1 + time.Since(started)/time.Duration(s.weight)
+	s.queue[0] = arrival{}
+	if s.queue = s.queue[1:]; len(s.queue) > 0 {
+		heap.Push(&in.waiting, s)
+	}
+	if len(in.waiting) > 0 {
+		in.signal()
+	}
+	return true
+}
+
+// senders is a heap. Its first has had the least, and of those weighs the most.
+type senders []*sender
+
+func (h senders) Len() int      { return len(h) }
+func (h senders) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *senders) Push(x any)   { *h = append(*h, x.(*sender)) }
+
+func (h senders) Less(i, j int) bool {
+	return h[i].had < h[j].had || h[i].had == h[j].had && h[i].weight > h[j].weight
+}
+
+func (h *senders) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
