@@ -13,6 +13,7 @@ import (
 
 func drillCommand() *cobra.Command {
 	var options drill.Options
+	var load workload.Options
 	cmd := &cobra.Command{
 		Use:   "drill WORKLOAD --out DIR",
 		Short: "Play a workload, with its faults, on a real cluster",
@@ -28,13 +29,16 @@ became of it.`,
 			if options.Out == "" {
 				return errors.New("say where to write the results, with --out DIR")
 			}
-			w, err := workload.Load(args[0], workload.Options{})
+			w, err := loadWorkload(args[0], load)
 			if err != nil {
 				return err
 			}
 			debug.SetGCPercent(400) // the proxy's pauses would count against the pool
 			options.Progress = cmd.OutOrStdout()
-			return drill.Run(cmd.Context(), w, options)
+			if err := drill.Run(cmd.Context(), w, options); err != nil {
+				return err
+			}
+			return warnOfBrokenAngles(cmd, w, options.Out)
 		},
 	}
 	f := cmd.Flags()
@@ -43,6 +47,7 @@ became of it.`,
 	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see docs/record.md)")
 	f.BoolVar(&options.Quiet, "record-quietly", false, "a record for timing: no extra reads, no debug logs, and frames are described after the run")
 	f.BoolVar(&options.Keep, "keep", false, "leave the pool's keys and disks in the result folder")
+	addIgnoreFlag(cmd, &load)
 	return cmd
 }
 

@@ -41,6 +41,7 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 			if err != nil {
 				return err
 			}
+			warnOfDroppedAngles(cmd, w)
 			o.Name, o.Regions, o.Schedule = cmp.Or(o.Name, filepath.Base(args[0])), w.Base(), w.Schedule
 			if !cmd.Flags().Changed("replicas") {
 				o.Replicas = w.Scenario.Replicas
@@ -65,6 +66,7 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 	f.SortFlags = false
 	f.StringVar(&from, "from", "", "a workload folder or a case `file` (default: the synthetic Westmark grid)")
 	addRegionFlags(cmd, &load)
+	addIgnoreFlag(cmd, &load)
 	f.StringVar(&o.Name, "name", "", "the pool's name (default: DIR's)")
 	f.IntVar(&o.Replicas, "replicas", 0, "how many replicas (default: the workload's, or 3)")
 	settings.addAll(f, "now")
@@ -76,7 +78,7 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 func loadOrSynthesise(from string, load workload.Options) (*workload.Workload, error) {
 	switch {
 	case from != "":
-		return workload.Load(from, load)
+		return loadWorkload(from, load)
 	case load.RegionsFile != "":
 		return nil, errors.New("--regions-file needs the case that it divides: add --from")
 	}
@@ -99,10 +101,11 @@ loads and offers, so keep it private; it holds nothing of any other region's.`,
 			if err := needFlags(cmd, "region", "out"); err != nil {
 				return err
 			}
-			w, err := workload.Load(args[0], load)
+			w, err := loadWorkload(args[0], load)
 			if err != nil {
 				return err
 			}
+			warnOfDroppedAngles(cmd, w)
 			regions := w.Base()
 			i := slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == id })
 			if i < 0 {
@@ -118,5 +121,6 @@ loads and offers, so keep it private; it holds nothing of any other region's.`,
 	cmd.Flags().IntVar(&id, "region", 0, "the `number` of the region")
 	cmd.Flags().StringVar(&out, "out", "", "the `file` to write")
 	addRegionFlags(cmd, &load)
+	addIgnoreFlag(cmd, &load)
 	return cmd
 }

@@ -32,7 +32,7 @@ feasible dispatch is refused, with the cause; that is a result, not an error.`,
 			if out == "" {
 				return errors.New("say where to write the result, with --out DIR")
 			}
-			w, err := workload.Load(args[0], opts)
+			w, err := loadWorkload(args[0], opts)
 			if err != nil {
 				return err
 			}
@@ -43,12 +43,13 @@ feasible dispatch is refused, with the cause; that is a result, not an error.`,
 				return err
 			}
 			p.summarise(out)
-			return nil
+			return warnOfBrokenAngles(cmd, w, out)
 		},
 	}
 	f := cmd.Flags()
 	f.StringVar(&out, "out", "", "the result `folder` to write")
 	addRegionFlags(cmd, &opts)
+	addIgnoreFlag(cmd, &opts)
 	f.BoolVarP(&verbose, "verbose", "v", false, "print every round's distance from the optimum")
 	return cmd
 }

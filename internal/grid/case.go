@@ -34,6 +34,17 @@ type CaseBranch struct {
 	Tap          float64 // 0 means 1
 	ShiftDeg     float64
 	LimitMW      float64 // 0 means no limit
+	// AngleMinDeg and AngleMaxDeg bound the angle at From less that at To, unless
+	// both are 0. The optimisation does not keep them: they serve only for a warning.
+	AngleMinDeg, AngleMaxDeg float64
+}
+
+// HasAngleLimit reports whether the case bounds the angle across b.
+func (b CaseBranch) HasAngleLimit() bool { return b.AngleMinDeg != 0 || b.AngleMaxDeg != 0 }
+
+// HasAngleLimits reports whether any branch has an angle limit.
+func (c *Case) HasAngleLimits() bool {
+	return slices.ContainsFunc(c.Branches, CaseBranch.HasAngleLimit)
 }
 
 // BreakerMWPerRad is the susceptance of a branch with no reactance, such as a

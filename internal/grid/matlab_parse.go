@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,9 +26,10 @@ type table struct {
 // would give a confident answer for some other grid.
 type parser struct {
 	*scanner
-	file   string
-	result string // the variable that the function returns, usually "mpc"
-	tables map[string]*table
+	file    string
+	result  string // the variable that the function returns, usually "mpc"
+	tables  map[string]*table
+	ignored []string // of UnmodelledTables
 }
 
 var neededFields = []string{"baseMVA", "bus", "gen", "branch", "gencost"}
@@ -57,6 +59,12 @@ func (p *parser) statement(first token) error {
 		return p.function(first)
 	case name != p.result:
 		return p.skip(first)
+	}
+	if err := p.unmodelled(first); err != nil {
+		if p.emptyAssignment() {
+			return nil
+		}
+		return err
 	}
 	switch field {
 	case "version":
@@ -103,14 +111,19 @@ func (p *parser) function(first token) error {
 // span. An assignment may hide in it after a comma, as in "if x, mpc.bus = y".
 func (p *parser) skip(first token) error {
 	depth, target := 0, token{}
+	var unmodelled error
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
 		if field, ok := strings.CutPrefix(t.text, p.result+"."); ok && slices.Contains(neededFields, field) {
 			target = t
 		}
+		unmodelled = cmp.Or(unmodelled, p.unmodelled(t))
 		switch t.text {
 		case "=":
 			if target.text != "" {
 				return p.computed(target)
+			}
+			if unmodelled != nil {
+				return unmodelled
 			}
 		case "[", "{", "(":
 			depth++

@@ -12,14 +12,16 @@ const (
 	busID, busType, busPD, busGS, busArea                = 0, 1, 2, 4, 6
 	genBus, genStatus, genPMax, genPMin                  = 0, 7, 8, 9
 	brFrom, brTo, brX, brRateA, brTap, brShift, brStatus = 0, 1, 3, 5, 8, 9, 10
+	brAngleMin, brAngleMax                               = 11, 12
 	costModel, costCount, costFirst                      = 0, 3, 4
 	isolatedBus, piecewiseLinearModel, polynomialModel   = 4, 1, 2
 )
 
 // ParseCase reads a MATPOWER version 2 case. Errors begin with file and a
-// line number. Every region split from the result is valid.
-func ParseCase(file string, data []byte) (*Case, error) {
-	p := &parser{scanner: newScanner(data), file: file, result: "mpc", tables: map[string]*table{}}
+// line number. Every region split from the result is valid. Any of the
+// UnmodelledTables is an error, unless it is empty or named in ignored.
+func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
+	p := &parser{scanner: newScanner(data), file: file, result: "mpc", tables: map[string]*table{}, ignored: ignored}
 	if err := p.parse(); err != nil {
 		return nil, err
 	}
@@ -132,10 +134,23 @@ func (c *caseBuilder) addBranch(v []float64) error {
 	if row.LimitMW > MaxMW {
 		row.LimitMW = 0
 	}
+	if len(v) > brAngleMax && (math.Abs(v[brAngleMin]) < fullTurnDeg || math.Abs(v[brAngleMax]) < fullTurnDeg) {
+		row.AngleMinDeg, row.AngleMaxDeg = angleLimit(v[brAngleMin], -fullTurnDeg), angleLimit(v[brAngleMax], fullTurnDeg)
+	}
 	c.Branches = append(c.Branches, row)
 	b := row.Branch(c.BaseMVA)
 	b.InService = b.InService && c.live[b.From] && c.live[b.To]
 	return b.validate()
+}
+
+// fullTurnDeg is how a case writes that an angle has no limit on one side.
+const fullTurnDeg = 360
+
+func angleLimit(deg, none float64) float64 {
+	if math.Abs(deg) < fullTurnDeg {
+		return deg
+	}
+	return none
 }
 
 // readCosts ignores a second set of rows, which prices reactive power.

@@ -1,6 +1,8 @@
 package grid_test
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"regexp"
@@ -198,4 +200,30 @@ func FuzzParseCase(f *testing.F) {
 			t.Fatalf("wrote %+v\nread back %+v", c, again)
 		}
 	})
+}
+
+func TestACaseIsNeverReadAsAnotherGrid(t *testing.T) {
+	for _, table := range []string{"dcline", "branchdc", "convdc", "dcbranch", "dcconv", "switch"} {
+		for statement, harmless := range map[string]bool{
+			"mpc.%s = [10 20 1];":           false,
+			"mpc.%s = [\n10 20 1;\n];":      false,
+			"mpc.%s(1, :) = [10 20 1];":     false,
+			"mpc.%s = links;":               false,
+			"if 1, mpc.%s = [10 20 1]; end": false,
+			"mpc.%s = [];":                  true,
+			"mpc.%s = [\n%% 10 20 1;\n];":   true,
+			"%% mpc.%s = [10 20 1];":        true,
+			"mpc.%s_name = {'a'};":          true,
+		} {
+			text := []byte(plainCase + fmt.Sprintf(statement, table))
+			_, err := grid.ParseCase("case.m", text, "another")
+			var unmodelled *grid.UnmodelledError
+			if harmless && err != nil || !harmless && !(errors.As(err, &unmodelled) && unmodelled.Table == table) {
+				t.Errorf("%q of %s: got %v", statement, table, err)
+			}
+			if c, err := grid.ParseCase("case.m", text, table); err != nil || !reflect.DeepEqual(c, parse(t, plainCase)) {
+				t.Errorf("%q of %s was not ignored: %v", statement, table, err)
+			}
+		}
+	}
 }

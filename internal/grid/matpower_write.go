@@ -17,7 +17,10 @@ func (c *Case) Format() []byte {
 		return []float64{float64(g.Bus), 0, 0, 0, 0, 1, c.BaseMVA, status(g.InService), g.MaxMW, g.MinMW}
 	})
 	out = appendTable(out, "branch", "fbus tbus r x b rateA rateB rateC ratio angle status angmin angmax", c.Branches, func(b CaseBranch) []float64 {
-		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, 0, b.Tap, b.ShiftDeg, status(b.InService), -360, 360}
+		if !b.HasAngleLimit() {
+			b.AngleMinDeg, b.AngleMaxDeg = -fullTurnDeg, fullTurnDeg
+		}
+		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, 0, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
 	})
 	return appendTable(out, "gencost", "model startup shutdown n c2 c1 c0", c.Gens, func(g Gen) []float64 {
 		return []float64{polynomialModel, 0, 0, 3, g.C2, g.C1, g.C0}

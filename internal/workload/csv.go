@@ -44,29 +44,14 @@ func (f format) readOptional(dir string, add func(row []float64) error) error {
 
 // exists counts a dangling link as a file, so that reading it fails aloud.
 // Workloads share big files by links, which a careless copy breaks.
+// exists is true of a link that leads nowhere, so that reading it fails aloud.
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// readFile also follows a link that a checkout without support for links has
-// left as a file holding only its target: a sibling folder's file of that name.
-func readFile(path string) ([]byte, error) {
-	const maxLinks, maxLinkBytes = 4, 300
-	data, err := os.ReadFile(path)
-	for i := 0; i < maxLinks && err == nil && len(data) <= maxLinkBytes; i++ {
-		parts := strings.Split(string(data), "/")
-		if len(parts) != 3 || parts[0] != ".." || parts[2] != filepath.Base(path) {
-			break
-		}
-		path = filepath.Join(filepath.Dir(path), string(data))
-		data, err = os.ReadFile(path)
-	}
-	return data, err
-}
-
 func (f format) read(path string, add func(row []float64) error) error {
-	data, err := readFile(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type Options struct {
 	RegionsFile string // read bus,region lines, with or without a header, from this file
 	// IgnoreFaults drops the scenario's faults, which then need not fit the regions.
 	IgnoreFaults bool
+	// IgnoreTables names those of grid.UnmodelledTables that the case may have.
+	IgnoreTables []string
 }
 
 // Load reads a workload folder, or a bare case file as a workload of one
@@ -73,11 +75,11 @@ func Load(path string, opts Options) (*Workload, error) {
 }
 
 func loadCase(path string, opts Options) (*Workload, error) {
-	data, err := readFile(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	c, err := grid.ParseCase(path, data)
+	c, err := grid.ParseCase(path, data, opts.IgnoreTables...)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +96,7 @@ func (w *Workload) readScenario(dir string, opts Options) error {
 		w.Scenario = DefaultScenario(max(1, w.Schedule.last))
 		return w.Scenario.Validate()
 	}
-	data, err := readFile(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
