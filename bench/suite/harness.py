@@ -83,27 +83,28 @@ class Bench:
         return [self.synth(min(each, samples - done) + spare) for done in range(0, samples, each)]
 
     def public_names(self):
-        folder = self.scratch / "public"
-        if not (SHARED / "workloads").is_dir():
+        folder = SHARED / "workloads"
+        if not folder.is_dir():
             self.table.note("skipped: the public workloads, as there is no ../shared/workloads")
             return []
-        if not folder.exists():
-            subprocess.run([ROOT / "scripts/copy-workloads", SHARED / "workloads", folder], check=True)
-        return sorted(path.name for path in folder.iterdir())
+        return sorted(path.name for path in folder.iterdir() if path.is_dir())
 
     def public(self, name, **scenario):
         """A list of that public workload, or an empty one. A quick run takes a small grid in its place."""
         if name not in self.public_names():
             return []
-        folder = self.scratch / "public" / name
+        folder = SHARED / "workloads" / name
         if self.quick and name.startswith("goc10000"):
             network = json.loads((folder / "scenario.json").read_text()).get("network", {})
-            return [self.vary(self.scratch / "public/goc2000-40", **{"intervals": 3, "network": network, **scenario})]
+            return [self.vary(SHARED / "workloads/goc2000-40", **{"intervals": 3, "network": network, **scenario})]
         return [self.vary(folder, **scenario)]
 
     def vary(self, workload, **scenario):
         """A copy of a workload with changes to its scenario."""
-        folder = shutil.copytree(workload, self.folder(re.sub(r"^\d+-", "", workload.name)))
+        folder = self.folder(re.sub(r"^\d+-", "", workload.name))
+        folder.mkdir(parents=True)
+        for file in workload.iterdir():
+            shutil.copyfile(file, folder / file.name)  # without its permissions: the original may be read-only
         path = folder / "scenario.json"
         path.write_text(json.dumps(json.loads(path.read_text()) | scenario))
         return folder
