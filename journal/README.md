@@ -20,6 +20,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
+| [breakers](breakers.md) | A closed breaker's flow lies past the last digit of its ends' angles, so regions that have one get 16 digits more. No tolerance grows. |
 | [synth](synth.md) | Synthetic grids are feasible and yet congested because their lines are rated last. |
 | [real-grids](real-grids.md) | On 119 published grids, six feasible intervals never converged. Now none fails, and four take over 30 rounds. |
 

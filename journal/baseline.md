@@ -1,6 +1,6 @@
 # The baseline, and what we gained on it
 
-The baseline is tag `v0.1.0`, commit `bf4a1160b5623fc6ac1ab4d918249294a3e40c8c`: the first version that
+The baseline is commit `bf4a116`: the first version that
 worked end to end. Its fault-free public drills passed the judge and `tieline verify`, and the demo and
 `go test ./...` passed on 32 cores. On 2 cores one script test failed by chance: a pattern matched a random
 key that ended in "c1" (fixed in `67ff763`). It already handled faults, but had holes that

@@ -1,5 +1,6 @@
-// Package admm finds the least-cost dispatch of a grid whose regions keep
-// their offers and loads to themselves. It has no I/O, clock or cryptography.
+// Package admm finds the least-cost dispatch of a grid whose regions send no
+// offer or load as such; SECURITY.md says how much their reports reveal all the
+// same. It has no I/O, clock or cryptography.
 //
 // The method is variable-metric ADMM in price space. Each generator stands in
 // as a straight supply line through a point of its true offer curve
