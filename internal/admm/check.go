@@ -82,6 +82,9 @@ func (m *market) fits(u *Update) bool {
 		if s.validate(m.equivalents[i], len(m.in[i].lines())) != nil || s.Signals != u.Slices[0].Signals {
 			return false
 		}
+		if (len(s.FinePrices) > 0) != m.stiff[i] || (len(s.FineAngles) > 0) != m.stiff[i] {
+			return false
+		}
 	}
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/grid"
@@ -135,11 +136,43 @@ func TestFinePartsHoldOnlyLastDigits(t *testing.T) {
 	if len(u.Slices[2].FinePrices)+len(u.Slices[2].FineAngles) > 0 {
 		t.Error("a region with no breaker was sent fine parts")
 	}
+	padded := resend(t, u)
+	padded.Slices[2].FineAngles = make([]float64, 2)
+	if v := NewSolver().Check(in, padded); v != Contradicts {
+		t.Errorf("an update with needless fine parts %v", v)
+	}
 	s := u.Slices[1]
 	s.Prices, s.FinePrices = slices.Clone(s.Prices), slices.Clone(s.FinePrices)
 	s.Prices[0]--
 	s.FinePrices[0]++
 	if s.validate(in[1].Equivalent, 0) == nil || newBoundary(in[1].Equivalent, &s, nil, nil).Validate() == nil {
 		t.Error("a fine part of $1/MWh is valid")
+	}
+}
+
+func TestAnOverloadedBreakerIsProvenInfeasible(t *testing.T) {
+	for _, inside := range []bool{false, true} {
+		data, want := breakerRing(), "branch 11 (a tie"
+		data[0].Ties[0].LimitMW, data[1].Ties[0].LimitMW = 10, 10
+		if inside {
+			data, want = ring(), "branch 2 (region 2)"
+			data[1].Lines[0].MWPerRad, data[1].Lines[0].LimitMW = grid.BreakerMWPerRad, 1
+		}
+		data[2].Buses[0].LoadMW = 250
+		if _, proof := newTestPool().refuse(t, data); !strings.Contains(proof.Cause, want) {
+			t.Errorf("the cause is %v, want %s", proof, want)
+		}
+	}
+}
+
+func TestBreakersAreSolvedCentrallyToo(t *testing.T) {
+	for seed := range 64 {
+		data, twin := withBreakers(seed, 0)
+		p := judgedAs(twin)
+		p.leader.Overdue, p.witness.Overdue = true, true
+		iv, err := p.play(data)
+		if err != nil || !iv.updates[iv.final-1].Slices[0].Disclose {
+			t.Errorf("seed %d: no central solve in %d rounds: %v", seed, iv.round, err)
+		}
 	}
 }

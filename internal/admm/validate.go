@@ -95,10 +95,6 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 		return nil
 	}
 	piece, _ := sparse.Pieces(e.Links, len(e.Buses))
-	maxSize := maxMWPerRad
-	if e.stiff() {
-		maxSize = maxStiffMWPerRad
-	}
 	for _, l := range limits {
 		ok := l.Branch > 0 && l.Branch <= maxID && l.LowMW < l.HighMW && within(2*maxMWPerRad, l.LowMW, l.HighMW)
 		last, sum, size := -1, 0.0, 0.0
@@ -106,7 +102,8 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 			ok = ok && t.Bus > last && t.Bus < len(piece) && piece[t.Bus] == piece[l.Terms[0].Bus]
 			last, sum, size = t.Bus, sum+t.MWPerRad, size+math.Abs(t.MWPerRad)
 		}
-		if !ok || !within(maxSize, size) || !within(1e-13*size, sum) {
+		sane := within(maxMWPerRad, size) || within(maxStiffMWPerRad, size) && e.stiff()
+		if !ok || !sane || !within(1e-13*size, sum) {
 			return fmt.Errorf("line %d needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
 		}
 	}
@@ -173,11 +170,7 @@ func (s *StandIn) Validate() error {
 
 // validate checks a slice for a region with that equivalent and so many lines.
 func (s *Slice) validate(e *Equivalent, lines int) error {
-	fine := 0
-	if e.stiff() {
-		fine = len(e.Buses)
-	}
-	if len(s.FinePrices) != fine || len(s.FineAngles) != fine || len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
+	if len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
 		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines {
 		return errors.New("the slice does not fit the report that it answers")
 	}
