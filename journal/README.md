@@ -20,6 +20,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
+| [breakers](breakers.md) | A closed breaker's flow lies past the last digit of its ends' angles, so regions that have one get 16 digits more. No tolerance grows. |
 | [synth](synth.md) | Synthetic grids are feasible and yet congested because their lines are rated last. |
 | [real-grids](real-grids.md) | On 119 published grids, six feasible intervals never converged. Now none fails, and four take over 30 rounds. |
 
@@ -44,6 +45,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [catching-up](catching-up.md) | A replica with an empty disk checks every record, in parallel. Seven years would take about an hour. |
 | [links](links.md) | Mutual TLS with a greeting, a lobby that evicts, and no goroutine for an idle writer. |
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
+| [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
 | [setting-up](setting-up.md) | A pool is founded and amended by passing signed files, with no server or clerk to trust. |
 
 ## Reading it

@@ -32,13 +32,22 @@ const (
 )
 
 // Check judges whether an update, which may be hostile, follows from the
-// inputs. Its verdict does not depend on what the solver has seen before.
+// inputs. Its verdict does not depend on what the solver has seen before, and
+// whether it is Contradicts does not depend on Overdue either.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
 	m, err := s.market(in)
 	if errors.Is(err, errInputs) {
 		return Doubtful
 	}
 	if err != nil || !m.fits(u) { // an honest leader issues no update if ties do not match
+		return Contradicts
+	}
+	switch {
+	case m.disclosed():
+		return m.checkSchedule(u)
+	case len(u.Slices) > 0 && u.Slices[0].Disclose:
+		return s.checkRequest(m, u)
+	case m.anyReport(discloses):
 		return Contradicts
 	}
 	p, ok := m.read(u)
@@ -73,6 +82,9 @@ func (m *market) fits(u *Update) bool {
 		if s.validate(m.equivalents[i], len(m.in[i].lines())) != nil || s.Signals != u.Slices[0].Signals {
 			return false
 		}
+		if (len(s.FinePrices) > 0) != m.stiff[i] || (len(s.FineAngles) > 0) != m.stiff[i] {
+			return false
+		}
 	}
 	return true
 }
@@ -85,6 +97,10 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 	for i, s := range u.Slices {
 		copy(m.buses(p.prices, i), s.Prices)
 		copy(m.buses(p.angles, i), s.Angles)
+		if m.stiff[i] {
+			copy(m.buses(p.finePrices, i), s.FinePrices)
+			copy(m.buses(p.fineAngles, i), s.FineAngles)
+		}
 		copy(m.lines(p.multipliers, i), s.LineShadows)
 		for _, shadow := range s.TieShadows {
 			if shadow != 0 {

@@ -60,6 +60,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 		}
 		lastMW = worstMW
 	}
+	m.work += c.dual.work
 	return c.point
 }
 
@@ -74,7 +75,7 @@ func (c *clearing) step() {
 	for i, j := range c.members {
 		p.multipliers[j], change[j] = c.dual.rows[i].multiplier, c.dual.rows[i].change
 	}
-	if largest(change) < 1e-3*largest(p.multipliers) {
+	if !c.wide && largest(change) < 1e-3*largest(p.multipliers) {
 		c.nudge(p, change)
 	} else {
 		c.reprice(p)

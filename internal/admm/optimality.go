@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
 )
 
 // What a region tolerates in a dispatch that it signs. Each is a small multiple
@@ -22,6 +23,9 @@ const (
 	step         = 1 / stepsPerUnit
 )
 
+// A leeway is a multiple of those tolerances. A region signs with a leeway of 1.
+type leeway float64
+
 // CheckResult checks a region's own part of the optimality conditions: its
 // generators run at their best response, every bus balances, every line and
 // tie is within its limit and priced only if at it, prices follow from shadow
@@ -31,6 +35,10 @@ const (
 // neighbours must hold every neighbouring region in the dispatch, absent or
 // not. A tie to any other counts as open.
 func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
+	return leeway(1).checkResult(data, own, neighbours)
+}
+
+func (k leeway) checkResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
 	b := &own.Boundary
 	if err := errors.Join(data.Validate(), own.Outputs.Validate(), b.Validate()); err != nil {
 		return err
@@ -57,42 +65,46 @@ func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) e
 			outputMW = append(outputMW, own.Outputs.Gens[i].MW)
 		}
 	}
-	prices, pull := n.prices(b.Prices, lines, shadows)
+	prices := n.prices(b.Prices, lines, shadows)
 	if !own.Outputs.agree(publish(data, units, outputMW, prices, b)) {
 		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
-	angles, roundingMW := n.withdrawals(data), min(b.RoundingMW, 10*step*float64(len(units)))
-	tolerance := signedPrice * roundingOf(prices)
+	angles, roundingMW := n.vector(n.withdrawals(data)), min(b.RoundingMW, 10*step*float64(len(units)))
+	tolerance := float64(k) * signedPrice * roundingOf(prices)
 	for i, mw := range outputMW {
 		u := &units[i]
 		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
 			return err
 		}
-		angles[u.bus] += mw
+		angles.Coarse[u.bus] += mw
 	}
-	injectionsMW := n.spread(angles, b.Angles)
+	injectionsMW := n.spread(angles, b.angles())
 	for l, line := range n.lines {
 		bound := boundMW(line.LimitMW, b.SlackMW)
-		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
+		if err := k.checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
 			return err
 		}
 	}
-	return b.checkBorder(n.equivalent.Links, injectionsMW, pull, signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
+	return k.checkBorder(b, n.equivalent.Links, injectionsMW, n.pull(lines, shadows), float64(k)*signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
 }
 
 // CheckStandIn is CheckResult for an absent region, which has no generator to
 // check. s must be valid.
 func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error {
+	return leeway(1).checkStandIn(s, own, neighbours)
+}
+
+func (k leeway) checkStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error {
 	if err := own.Validate(); err != nil {
 		return err
 	}
 	if !own.isOf(&s.Equivalent) {
 		return errors.New("the boundary values do not list the stand-in's buses and ties")
 	}
-	pull, priced, slack := make([]float64, len(own.Buses)), 0, own.SlackMW
+	pull, priced, slack := sparse.NewVector(make([]float64, len(own.Buses)), s.Equivalent.stiff()), 0, own.SlackMW
 	for _, g := range s.Guards {
 		shadow := own.shadow(g.Branch)
-		if err := checkLimit(g.Branch, flowOf(g.Terms, own.Angles), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
+		if err := k.checkLimit(g.Branch, flowOf(g.Terms, own.angles()), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
 			return err
 		}
 		if shadow != 0 {
@@ -103,16 +115,7 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 	if priced != len(own.Binding) {
 		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
 	}
-	return own.checkBorder(s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, signedMismatchMW, neighbours)
-}
-
-// pullOn adds a line's pull on the prices of the buses that drive its flow. It
-// is the transpose of flowOf.
-func pullOn(pull []float64, terms []Term, shadow float64) {
-	for _, t := range terms {
-		pull[t.Bus] -= shadow * t.MWPerRad
-		pull[terms[0].Bus] += shadow * t.MWPerRad
-	}
+	return k.checkBorder(own, s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, float64(k)*signedMismatchMW, neighbours)
 }
 
 func (b *Boundary) isOf(e *Equivalent) bool {
@@ -153,8 +156,8 @@ func (u *unit) checkResponse(mw, price, tolerance float64) error {
 	return nil
 }
 
-func checkLimit(branch int, flowMW, lowMW, highMW, shadow float64) error {
-	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(signedOverloadMW, breach) {
+func (k leeway) checkLimit(branch int, flowMW, lowMW, highMW, shadow float64) error {
+	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(float64(k)*signedOverloadMW, breach) {
 		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, breach)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
 )
 
 // A Region is one operator's side of the optimisation. One goroutine at a time
@@ -27,7 +28,7 @@ type state struct {
 	supplies []supply
 	steepest float64 // see easeSlopes
 	report   *Report
-	slice    *Slice     // the one answered; nil in the opening state
+	slice    *Slice     // the one answered; nil in an opening or cold state
 	watch    []*watched // the report's lines, which include all that the slice priced
 	shadows  []float64  // the slice's, for those lines
 }
@@ -46,13 +47,18 @@ func NewRegion() *Region { return &Region{} }
 // returns report 0. The equivalent is the same pointer while the region's
 // branches are unchanged. The caller must not modify data during the interval.
 func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
+	return r.open(data, nil)
+}
+
+// open also makes a boundary bus of any whose ID is in promoted.
+func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, error) {
 	r.states = nil
 	if err := data.Validate(); err != nil {
 		return nil, nil, err
 	}
 	var err error
 	if r.interior == nil || !r.interior.describes(data) {
-		r.interior, err = newInterior(data, nil)
+		r.interior, err = newInterior(data, promoted)
 	}
 	if err != nil {
 		r.interior = nil
@@ -74,7 +80,27 @@ func (r *Region) Open(data *grid.Region) (*Equivalent, *Report, error) {
 			s.watch = append(s.watch, r.newWatched(l))
 		}
 	}
-	return r.interior.equivalent, r.report(s, eps), nil
+	s.report = r.report(s, eps)
+	if s.report.Validate(r.interior.equivalent) != nil {
+		s = r.coldState()
+	}
+	if err := s.report.Validate(r.interior.equivalent); err != nil {
+		return nil, nil, fmt.Errorf("region %d: its figures are too large to dispatch: %w", data.ID, err)
+	}
+	r.states = []*state{s}
+	return r.interior.equivalent, s.report, nil
+}
+
+// coldState depends on the region's own data alone. A region falls back on it
+// when others have driven its supply lines beyond what a report may hold, so
+// that nobody else can make it send a report that is not valid.
+func (r *Region) coldState() *state {
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
+	for i := range r.units {
+		s.supplies[i] = r.units[i].cold()
+	}
+	s.report = r.report(s, coldEps)
+	return s
 }
 
 func unitsOf(data *grid.Region, n *interior) (units []unit) {
@@ -127,19 +153,19 @@ func (r *Region) forget(inUse *state) {
 }
 
 // injections returns each bus's injection, given each generator's output.
-func (r *Region) injections(s *state, outputMW func(*unit, supply) float64) []float64 {
+func (r *Region) injections(s *state, outputMW func(*unit, supply) float64) sparse.Vector {
 	x := slices.Clone(r.idle)
 	for i := range r.units {
 		x[r.units[i].bus] += outputMW(&r.units[i], s.supplies[i])
 	}
-	return x
+	return r.interior.vector(x)
 }
 
 // powerFlow returns every bus's angle, and the equivalent injections at the
 // boundary, with generators at the outputs of a state.
-func (r *Region) powerFlow(s *state) (angles, boundaryMW []float64) {
+func (r *Region) powerFlow(s *state) (angles sparse.Vector, boundaryMW []float64) {
 	angles = r.injections(s, func(_ *unit, s supply) float64 { return s.mw })
-	return angles, r.interior.spread(angles, s.slice.Angles)
+	return angles, r.interior.spread(angles, s.slice.angles())
 }
 
 // prices returns every bus's price, given those at the boundary and the shadow
@@ -149,8 +175,7 @@ func (r *Region) prices(s *state, boundary, shadows []float64) []float64 {
 	for i, w := range s.watch {
 		lines[i] = w.line
 	}
-	prices, _ := r.interior.prices(boundary, lines, shadows)
-	return prices
+	return r.interior.prices(boundary, lines, shadows)
 }
 
 // changes returns how far a slice moves every bus's price from a state's anchors.

@@ -49,8 +49,8 @@ func ownEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 func validSlack(mw float64) bool { return mw >= 0 && mw <= maxSlackMW }
 
 func validBranch(b *grid.Branch) bool {
-	return within(maxMWPerRad, b.MWPerRad, b.ShiftMW, b.LimitMW) && b.LimitMW >= 0 &&
-		(!b.InService || math.Abs(b.MWPerRad) >= 1/maxMWPerRad)
+	return within(maxStiffMWPerRad, b.MWPerRad, b.ShiftMW) && within(maxMWPerRad, b.LimitMW) && b.LimitMW >= 0 &&
+		(!b.InService || math.Abs(b.MWPerRad) >= 1/maxMWPerRad && within(maxMWPerRad, b.ShiftMW))
 }
 
 func validateBorder(region int, buses []int, ties []grid.Tie) error {
@@ -80,7 +80,7 @@ func (e *Equivalent) Validate() error {
 	var last sparse.Edge
 	for _, l := range e.Links {
 		inOrder := l.From > last.From || l.From == last.From && l.To > last.To
-		if !inOrder || l.From >= l.To || l.To >= len(e.Buses) || l.Weight == 0 || !within(maxMWPerRad, l.Weight) {
+		if !inOrder || l.From >= l.To || l.To >= len(e.Buses) || l.Weight == 0 || !within(maxStiffMWPerRad, l.Weight) {
 			return errors.New("links must join boundary buses, in ascending order, with sane weights")
 		}
 		last = l
@@ -102,7 +102,8 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 			ok = ok && t.Bus > last && t.Bus < len(piece) && piece[t.Bus] == piece[l.Terms[0].Bus]
 			last, sum, size = t.Bus, sum+t.MWPerRad, size+math.Abs(t.MWPerRad)
 		}
-		if !ok || !within(maxMWPerRad, size) || !within(1e-13*size, sum) {
+		sane := within(maxMWPerRad, size) || within(maxStiffMWPerRad, size) && e.stiff()
+		if !ok || !sane || !within(1e-13*size, sum) {
 			return fmt.Errorf("line %d needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
 		}
 	}
@@ -123,8 +124,8 @@ func (r *Report) Validate(e *Equivalent) error {
 		}
 		longest = len(row) - 1
 	}
-	if r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps, r.Peak) {
-		return errors.New("a report's count of generators or its scale is out of range")
+	if r.Steps < 0 || r.Steps > patientSteps || r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps, r.Peak) {
+		return errors.New("a report's count of steps or generators, or its scale, is out of range")
 	}
 	if x := r.Residuals; x != nil && !(within(maxMoney, x.MismatchMW, x.Price, x.OverloadMW, x.Energy) &&
 		min(x.MismatchMW, x.Price, x.OverloadMW, x.Energy) >= 0) {
@@ -132,6 +133,16 @@ func (r *Report) Validate(e *Equivalent) error {
 	}
 	if r.Reach != nil && !r.Reach.valid(e, size) {
 		return errors.New("a report's reach is out of range, or does not fit its equivalent")
+	}
+	if r.Disclosure != nil {
+		return r.validateDisclosure(e)
+	}
+	branches := make([]int, len(r.Watched))
+	for i, l := range r.Watched {
+		branches[i] = l.Branch
+	}
+	if slices.Sort(branches); len(slices.Compact(branches)) < len(r.Watched) {
+		return errors.New("a report may watch each line only once")
 	}
 	return validateLimits(r.Watched, e)
 }
@@ -163,7 +174,11 @@ func (s *Slice) validate(e *Equivalent, lines int) error {
 		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines {
 		return errors.New("the slice does not fit the report that it answers")
 	}
+	if s.Schedule != nil && !(s.Disclose && s.Closing) {
+		return errors.New("only a central solve has a schedule")
+	}
 	if !within(maxPrice, s.Prices...) || !within(maxAngle, s.Angles...) ||
+		!validFine(s.FinePrices, s.Prices) || !validFine(s.FineAngles, s.Angles) ||
 		!within(maxMultiplier, s.TieShadows...) || !within(maxMultiplier, s.LineShadows...) ||
 		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {
 		return errors.New("a number in the slice is out of range")

@@ -1,6 +1,8 @@
 package grid_test
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"regexp"
@@ -88,7 +90,7 @@ func TestACaseIsSplitByTheDCModelsRules(t *testing.T) {
 	ties := func(neighbour int) []grid.Tie {
 		return []grid.Tie{
 			{Branch: grid.Branch{ID: 2, From: 10, To: 20, InService: true, MWPerRad: -200, ShiftMW: 100 * math.Pi}, Neighbour: neighbour},
-			{Branch: grid.Branch{ID: 3, From: 30, To: 20, LimitMW: 40}, Neighbour: neighbour}}
+			{Branch: grid.Branch{ID: 3, From: 30, To: 20, MWPerRad: grid.BreakerMWPerRad, LimitMW: 40}, Neighbour: neighbour}}
 	}
 	want := []*grid.Region{{
 		ID: 1, Buses: []grid.Bus{{ID: 10, LoadMW: 90}, {ID: 30, LoadMW: 10, ShuntMW: 1}},
@@ -141,7 +143,7 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 		{"20 0 0 0 0", "21 0 0 0 0", "12: generator 2: bus 21 is not in"},
 		{"30 10 0 0.1", "30 11 0 0.1", "16: branch 1: bus 11 is not in"},
 		{"30 10 0 0.1", "30 30 0 0.1", "16: branch 1: both its ends"},
-		{"30 10 0 0.1", "30 10 0 0", "16: branch 1: it has zero reactance"},
+		{"10 20 0 -0.25", "10 20 0 0", "17: branch 2: it shifts the phase but has next to no reactance"},
 		{"30 10 0 0.1", "30 10 0 Inf", "16: branch 1: the reactance is +Inf"},
 		{"0 120", "0 -120", "16: branch 1: the limit is -120"},
 		{"0 120", "0 NaN", "16: branch 1: the limit is NaN"},
@@ -198,4 +200,30 @@ func FuzzParseCase(f *testing.F) {
 			t.Fatalf("wrote %+v\nread back %+v", c, again)
 		}
 	})
+}
+
+func TestACaseIsNeverReadAsAnotherGrid(t *testing.T) {
+	for _, table := range []string{"dcline", "branchdc", "convdc", "dcbranch", "dcconv", "switch"} {
+		for statement, harmless := range map[string]bool{
+			"mpc.%s = [10 20 1];":           false,
+			"mpc.%s = [\n10 20 1;\n];":      false,
+			"mpc.%s(1, :) = [10 20 1];":     false,
+			"mpc.%s = links;":               false,
+			"if 1, mpc.%s = [10 20 1]; end": false,
+			"mpc.%s = [];":                  true,
+			"mpc.%s = [\n%% 10 20 1;\n];":   true,
+			"%% mpc.%s = [10 20 1];":        true,
+			"mpc.%s_name = {'a'};":          true,
+		} {
+			text := []byte(plainCase + fmt.Sprintf(statement, table))
+			_, err := grid.ParseCase("case.m", text, "another")
+			var unmodelled *grid.UnmodelledError
+			if harmless && err != nil || !harmless && !(errors.As(err, &unmodelled) && unmodelled.Table == table) {
+				t.Errorf("%q of %s: got %v", statement, table, err)
+			}
+			if c, err := grid.ParseCase("case.m", text, table); err != nil || !reflect.DeepEqual(c, parse(t, plainCase)) {
+				t.Errorf("%q of %s was not ignored: %v", statement, table, err)
+			}
+		}
+	}
 }
