@@ -2,10 +2,15 @@
 // time go in; what to store and send comes out. It has no socket, disk, clock
 // or goroutine.
 //
-// An agent trusts no single replica. It acts on an update only with a
-// certificate (round.go), seals only a dispatch whose own part it has checked,
-// and only one for each interval (seal.go), and puts a dispatch in force only
-// on a majority's receipts (outcome.go).
+// An agent trusts no single replica. In reading order:
+//
+//	interval.go  it opens an interval, and acts on an update only with a certificate
+//	inbox.go     it shows every replica each header that it is sent
+//	sign.go      it signs one header at most for a round, and confirms outcomes
+//	numbers.go   and remembers the round numbers across a restart
+//	seal.go      it seals only a dispatch whose own part it has checked
+//	outcome.go   it puts a dispatch in force only once that is settled
+//	standing.go  it catches up after a start, and repeats what was lost
 package agent
 
 import (
@@ -18,6 +23,9 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/timer"
+	"tieline.dev/tieline/internal/turn"
+	"tieline.dev/tieline/internal/vote"
 )
 
 // Config is what an agent starts from.
@@ -35,38 +43,32 @@ type Config struct {
 
 // An Agent serves one region. It is not safe for concurrent use.
 type Agent struct {
-	cfg  Config
-	self pool.Party
-	pool *pool.Pool
-	now  time.Time
-	out  protocol.Output
+	cfg   Config
+	self  pool.Party
+	pool  *pool.Pool
+	clock timer.Clock
+	out   protocol.Output
 
-	promises promises         // on disk
-	notice   *protocol.Notice // on disk; nil until the first outcome
+	// These are on disk.
+	notice  *protocol.Notice // nil until the first outcome
+	turns   *turn.Tracker
+	voter   *vote.Voter
+	numbers *numbers
 
+	// challenge is drawn at the start, and is zero once a majority has shown
+	// that the agent has missed nothing. Until then it signs nothing.
 	challenge uint64
-	views     map[int]*protocol.View // by replica
-	// rejoined is set once a majority has shown that the agent has missed no
-	// outcome. Until then it signs nothing.
-	rejoined bool
-	// doubtful is the newest interval for which it may have made a promise
-	// that its disk has forgotten.
-	doubtful uint64
+	replicas  [pool.MaxReplicas + 1]replica
+	nudge     timer.Timer
 
+	inbox      *inbox    // for the oldest interval that is not settled
+	interval   *interval // the one that it is working on; nil between intervals
 	optimiser  *admm.Region
 	equivalent *protocol.Equivalent
-	interval   *interval // nil between intervals
-	pledge     *protocol.Pledge
-	proofs     [pool.MaxReplicas + 1]*protocol.Proof // by the replica accused
-	quietSince time.Time
 	complained uint64 // the last interval whose inputs it could not use
 }
 
-// Keys of what an agent stores.
-const (
-	promisesKey = "promises"
-	noticeKey   = "notice"
-)
+const noticeKey = "notice"
 
 // New starts an agent. It cannot tell whether what was stored is up to date,
 // so it begins by asking the replicas.
@@ -75,13 +77,13 @@ func New(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{
-		cfg: cfg, self: pool.Agent(cfg.Region), pool: p,
-		challenge: protocol.RandomNumber(cfg.Random), views: map[int]*protocol.View{},
-		optimiser: admm.NewRegion(),
-	}
+	a := &Agent{cfg: cfg, self: pool.Agent(cfg.Region), pool: p, challenge: protocol.RandomNumber(cfg.Random) | 1, optimiser: admm.NewRegion()}
 	var notice protocol.Notice
-	if err := errors.Join(protocol.Load(cfg.Stored, promisesKey, &a.promises), protocol.Load(cfg.Stored, noticeKey, &notice)); err != nil {
+	var errs [3]error
+	a.turns, errs[0] = turn.Load(cfg.Stored)
+	a.voter, errs[1] = vote.Load(cfg.Stored)
+	a.numbers, errs[2] = loadNumbers(cfg.Stored)
+	if err := errors.Join(append(errs[:], protocol.Load(cfg.Stored, noticeKey, &notice))...); err != nil {
 		return nil, err
 	}
 	if notice.Latest != nil {
@@ -91,6 +93,7 @@ func New(cfg Config) (*Agent, error) {
 		a.notice = &notice
 	}
 	a.cfg.Stored = nil
+	a.nextInterval()
 	return a, nil
 }
 
@@ -99,13 +102,15 @@ func (a *Agent) Pool() *pool.Pool { return a.pool }
 
 // Connected tells the agent that a link to a replica has come up.
 func (a *Agent) Connected(now time.Time, replica int) {
-	a.now = now
-	a.repeat(pool.Replica(replica), true)
+	a.setTime(now)
+	if a.pool.Current().Member(pool.Replica(replica)) != nil {
+		a.greet(replica)
+	}
 }
 
 // Receive hands the agent a message from a replica. Call Step afterwards.
 func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
-	a.now = now
+	a.setTime(now)
 	if a.pool.Current().Member(pool.Replica(replica)) == nil {
 		return
 	}
@@ -113,14 +118,18 @@ func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
 	switch m := m.(type) {
 	case *protocol.View:
 		a.onView(replica, m)
+	case *protocol.Handover:
+		err = a.turns.Add(a.pool, a.latest().Version(a.pool), m.Done, &a.out)
 	case *protocol.Update:
-		err = a.onUpdate(m)
+		err = a.take(replica, &delivery{header: m.Header, update: m})
 	case *protocol.Final:
-		err = a.onFinal(m)
+		err = a.take(replica, &delivery{header: m.Header, final: m})
+	case *protocol.Proposal:
+		err = a.take(replica, &delivery{header: m.Header, proposal: m})
 	case *protocol.Certificate:
 		err = a.onCertificate(m)
-	case *protocol.SealRequest:
-		a.onSealRequest(replica, m)
+	case *protocol.Lock:
+		err = a.onLock(m)
 	case *protocol.Notice:
 		err = a.onNotice(m)
 	case *protocol.Amendments:
@@ -132,22 +141,16 @@ func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
 }
 
 // Step does whatever has become possible. Call it after each message, and at
-// least every 50 ms.
+// least every 50 ms while an interval is open.
 func (a *Agent) Step(now time.Time) protocol.Output {
-	a.now = now
-	a.rejoin()
-	if a.rejoined {
+	a.setTime(now)
+	if a.rejoin(); a.rejoined() {
 		a.open()
-		a.givePledge()
-	}
-	if a.interval != nil {
 		a.act()
+		a.confirm()
 	}
-	if a.interval != nil {
-		a.attest()
-		a.seal()
-	}
-	a.nudge()
+	a.attest()
+	a.sendStandings()
 	out := a.out
 	a.out = protocol.Output{}
 	return out
@@ -166,18 +169,29 @@ type Status struct {
 
 // Status says where the agent stands.
 func (a *Agent) Status() Status {
-	s := Status{Rejoined: a.rejoined, Settled: a.latest().Last(), Notice: a.notice}
+	s := Status{Rejoined: a.rejoined(), Settled: a.latest().Last(), Notice: a.notice}
 	if it := a.interval; it != nil {
-		s.Open, s.Round = it.number, it.acted
+		s.Open, s.Round = it.number, it.report.Round
 	}
 	return s
 }
+
+func (a *Agent) setTime(now time.Time) { a.clock.Set(now, protocol.IdleStanding) }
+
+// secret is the agent's keys under the present roster, or nil if it lists none.
+func (a *Agent) secret() *pool.Secret { return a.cfg.Keys.For(a.pool.Current(), a.self) }
 
 func (a *Agent) broadcast(m protocol.Message) {
 	for _, replica := range a.pool.Current().Replicas {
 		a.out.Post(replica.Party, m)
 	}
-	a.quietSince = a.now
+}
+
+// answer broadcasts something that moves the interval on, after which the agent
+// gives the pool a moment before it nudges anyone.
+func (a *Agent) answer(m protocol.Message) {
+	a.broadcast(m)
+	a.nudge.Set(a.clock.Running + protocol.NudgeAfter(len(a.pool.Current().Agents)))
 }
 
 func (a *Agent) event(e protocol.Event) {

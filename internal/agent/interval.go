@@ -2,47 +2,30 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// An interval is what the agent holds, in memory only, while one is open.
+// An interval is the agent's work on the one that it has open. In a pool that
+// runs by the clock, that may be later than the oldest unsettled one.
 type interval struct {
 	number uint64
 	data   *grid.Region
 	opened time.Time
 
 	// The agent's present life in this interval: see protocol.Report.
-	roster       *pool.Roster
-	life         uint64
+	life, after  uint64
 	lives        int
 	report       *protocol.Report // the newest
 	reportDigest protocol.Hash
-	sent         []sentReport // those that an update may be based on
-	closing      uint64       // the newest round for which it showed a result
-
-	headers     protocol.Archive
-	deliveries  [pool.MaxReplicas + 1]*delivery // the newest that each replica signed
-	certificate *protocol.Certificate           // the newest
-	acted       uint64
-
-	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see mayShow
-	showingSince time.Time
-
-	signed      map[uint64]protocol.Hash // by round
-	signedTerm  uint64
-	signedRound uint64
-	uncertified int // headers signed in signedTerm since the last certificate
-
-	attested  map[protocol.Hash]bool // dispatches whose final round is certified
-	nonce     *musig.SecretNonce
-	requests  [pool.MaxReplicas + 1]*protocol.SealRequest // by sender
-	sealShare *protocol.SealShare
+	answered     *protocol.Certificate // of the round that it answers
+	sent         []sentReport          // those that an update may be based on
+	offers       []*offer
 }
 
 type sentReport struct {
@@ -52,29 +35,22 @@ type sentReport struct {
 
 // open starts the next interval when it is due and its inputs are there.
 func (a *Agent) open() {
-	settings := a.pool.Current().Settings
-	number, opened := a.latest().Last()+1, a.now
+	settings, now := a.pool.Current().Settings, a.clock.Wall
+	number, opened := a.inbox.number, now
 	if !settings.OnDemand() {
-		due := settings.IntervalAt(a.now)
-		if due < number || !a.now.Before(settings.Opening(due).Add(settings.Deadline())) {
+		due := settings.IntervalAt(now)
+		if due < number || !now.Before(settings.Opening(due).Add(settings.Deadline())) {
 			return
 		}
 		number, opened = due, settings.Opening(due)
 	}
 	if a.interval != nil && a.interval.number == number {
-		return // a later one was opened by a clock that has been put right since
-	}
-	data := a.cfg.Inputs(number)
-	if data == nil {
 		return
 	}
-	a.close()
-	a.interval = &interval{
-		number: number, data: data, opened: opened,
-		signed: map[uint64]protocol.Hash{}, attested: map[protocol.Hash]bool{},
-	}
-	if a.begin() {
-		a.event(protocol.Event{Kind: protocol.Opened})
+	if data := a.cfg.Inputs(number); data != nil {
+		if a.interval = (&interval{number: number, data: data, opened: opened}); a.begin() {
+			a.event(protocol.Event{Kind: protocol.Opened})
+		}
 	}
 }
 
@@ -98,55 +74,65 @@ func (a *Agent) begin() bool {
 		}
 	}
 	const randomBits = 16
-	it.life = max(it.life+1, uint64(a.now.UnixMilli())<<randomBits|protocol.RandomNumber(a.cfg.Random)%(1<<randomBits))
-	it.roster, it.sent, it.closing = a.pool.Current(), nil, 0
-	it.lives++
+	it.life = max(it.life+1, uint64(a.clock.Wall.UnixMilli())<<randomBits|protocol.RandomNumber(a.cfg.Random)%(1<<randomBits))
+	it.lives, it.after, it.answered, it.sent, it.offers = it.lives+1, 0, nil, nil, nil
+	if it.number == a.numbers.interval {
+		it.after = a.numbers.acted
+		a.numbers.prepare(0, &a.out)
+	}
 	a.sendReport(0, protocol.RandomHash(a.cfg.Random), values, nil)
 	return true
 }
 
 func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	roster := a.pool.Current()
-	if a.cfg.Keys.For(roster, a.self) == nil {
+	if a.secret() == nil {
 		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
 	}
 	if territory := pool.TerritoryOf(a.interval.data); !territory.Equal(&roster.Member(a.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
+	a.optimiser.ClaimFrom(roster.Settings.MinRounds)
 	return a.optimiser.Open(a.interval.data)
 }
 
 func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Report, result *protocol.Result) {
 	it := a.interval
 	it.report = &protocol.Report{
-		Roster: it.roster.Hash, Interval: it.number, Region: a.self.ID, Life: it.life,
+		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, After: it.after,
 		Round: round, Answers: answers, Equivalent: a.equivalent.Digest(), Values: *values, Result: result,
 	}
-	it.report.Sign(a.cfg.Keys.For(it.roster, a.self))
+	it.report.Sign(a.secret())
 	it.reportDigest = it.report.Digest()
-	it.sent = append(it.sent, sentReport{it.reportDigest, round})
-	if len(it.sent) > protocol.MaxRounds {
-		it.sent = it.sent[1:]
-	}
-	a.broadcast(it.report)
+	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, round})
+	a.answer(it.report)
 }
 
-// close leaves the open interval. A header that the agent never saw certified
-// may be a lie told while it was cut off, so it shows those once more.
-func (a *Agent) close() {
-	it := a.interval
-	if it == nil {
+// act is the only place where an update reaches the optimiser: once it is
+// certified, and only if its round is later than any acted on before.
+func (a *Agent) act() {
+	it, c := a.interval, a.inbox.certificate
+	if it == nil || c == nil || c.Header.Interval != it.number || !a.numbers.mayAct(&c.Header) || !a.follows(&c.Header) {
 		return
 	}
-	for _, d := range it.deliveries {
-		if d != nil && (it.certificate == nil || d.digest != it.certificate.Header.Digest()) {
-			a.broadcast(&protocol.Share{Header: d.header})
-		}
+	h, d := &c.Header, a.inbox.find(c.Header.Digest())
+	if d == nil || d.update == nil {
+		return
 	}
-	a.interval = nil
-}
-
-// inTime reports whether the open interval's deadline is still ahead.
-func (a *Agent) inTime() bool {
-	return a.now.Before(a.interval.opened.Add(a.interval.roster.Settings.Deadline()))
+	base := slices.IndexFunc(it.sent, func(s sentReport) bool { return s.digest == d.update.BasedOn })
+	if base < 0 {
+		return // it is for an earlier life, which may have answered it already
+	}
+	a.numbers.act(h.Round, &a.out)
+	values, err := a.optimiser.Step(h.Round, it.sent[base].round, &d.update.Slice)
+	if err != nil {
+		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
+		if it.lives < protocol.MaxLives {
+			a.begin()
+		}
+		return
+	}
+	it.answered = c
+	a.event(protocol.Event{Kind: protocol.Acted, Round: h.Round, Digest: d.digest})
+	a.sendReport(h.Round, d.digest, values, a.offer(h))
 }

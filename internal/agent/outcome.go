@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -24,14 +23,13 @@ func (a *Agent) inForce() *protocol.Head {
 	return a.notice.Dispatch().Head
 }
 
-// current reports whether a roster is at least as new as the latest outcome's.
-// Versions only move forward, so retired keys can sign nothing new.
-func (a *Agent) current(r *pool.Roster) bool {
-	if a.latest() == nil {
-		return true
+// nextInterval turns to the oldest interval that is not settled.
+func (a *Agent) nextInterval() {
+	a.inbox = &inbox{number: a.latest().Last() + 1}
+	a.numbers.advance(a.inbox.number)
+	if a.voter.Advance(a.inbox.number); a.voter.Interval() == a.inbox.number {
+		a.inbox.lock = a.voter.Lock()
 	}
-	last, _ := a.latest().Roster(a.pool)
-	return r.Version >= last.Version
 }
 
 // onNotice puts a dispatch in force, or records that the old one stays.
@@ -50,7 +48,8 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	if err := a.checkSuccession(n.Latest); err != nil {
 		return err
 	}
-	a.notice, a.pledge = n, nil
+	a.notice = n
+	a.turns.Reach(n.Latest.Ballot.Turn, &a.out)
 	a.out.Put(noticeKey, n)
 
 	e := protocol.Event{Kind: protocol.Saved, Interval: n.Latest.Last(), Digest: n.Latest.Digest()}
@@ -59,11 +58,19 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	}
 	a.event(e)
 	if it := a.interval; it != nil && it.number <= e.Interval {
-		if head := a.inForce(); head != nil && head.Interval == it.number && head.Covers(a.self.ID) && it.closing > 0 {
-			a.optimiser.Keep(it.closing)
+		if head := a.inForce(); head != nil && a.offerFor(head) != nil {
+			a.optimiser.Keep(a.offerFor(head).round.Round) // the next interval starts from there
 		}
-		a.close()
+		a.interval = nil
 	}
+	// A header that the agent never saw certified may be a lie told while it was
+	// cut off, so it shows those once more.
+	for _, s := range a.inbox.uncertified() {
+		if s.Header.Update != n.Latest.Digest() {
+			a.broadcast(&protocol.Share{Header: s.Header})
+		}
+	}
+	a.nextInterval()
 	return nil
 }
 
@@ -104,7 +111,7 @@ func (a *Agent) checkSuccession(o *protocol.Outcome) error {
 	held, digest := a.latest().InForce()
 	inForce, _ := o.InForce()
 	roster, _ := o.Roster(a.pool)
-	if first <= a.latest().Last()+1 && o.Previous() != digest || inForce < held || !a.current(roster) {
+	if first <= a.latest().Last()+1 && o.Previous() != digest || inForce < held || roster.Version < a.latest().Version(a.pool) {
 		return fmt.Errorf("the outcome of interval %d does not follow the dispatch in force", o.Last())
 	}
 	return nil
@@ -119,9 +126,9 @@ func (a *Agent) onAmendments(m *protocol.Amendments) error {
 	}
 	a.pool = p
 	a.out.PutPool(p)
-	for replica, proof := range a.proofs {
-		if proof != nil && !proof.Bars(p, p.Current()) {
-			a.proofs[replica] = nil
+	for i := range a.replicas {
+		if r := &a.replicas[i]; r.proof != nil && !r.proof.Bars(p, p.Current()) {
+			r.proof = nil
 		}
 	}
 	a.event(protocol.Event{Kind: protocol.Amended, Digest: p.Current().Hash, Detail: fmt.Sprint("version ", p.Current().Version)})

@@ -123,6 +123,26 @@ func (o *Outcome) Roster(p *pool.Pool) (*pool.Roster, error) {
 	return p.Roster(o.Refusal.Roster)
 }
 
+// Version is that of o's roster, or 0 if o is nil. Once o is settled, nothing that
+// is signed under an older roster counts, so retired keys can sign nothing new.
+func (o *Outcome) Version(p *pool.Pool) int {
+	if o != nil {
+		if r, err := o.Roster(p); err == nil {
+			return r.Version
+		}
+	}
+	return 0
+}
+
+// Follows reports whether o could be the next outcome after latest, which is nil
+// before the first.
+func (o *Outcome) Follows(p *pool.Pool, latest *Outcome) bool {
+	first, _ := o.Span()
+	inForce, previous := latest.InForce()
+	return first == latest.Last()+1 && o.Previous() == previous && (o.Saved() || o.Refusal.InForce == inForce) &&
+		o.Version(p) >= max(latest.Version(p), 1)
+}
+
 // Summary is o without its parts. It still shows that o is settled.
 func (o *Outcome) Summary() *Outcome {
 	if o == nil {

@@ -24,6 +24,10 @@ type Output struct {
 	Prepare map[string][]byte
 }
 
+// A Job is slow work that touches nothing that its state machine does. Run it on
+// any goroutine, then call done where the machine runs, and then step the machine.
+type Job func() (done func())
+
 // Put asks for v to be stored under key, or for the key's removal if v is nil.
 func (o *Output) Put(key string, v wire.Value) {
 	if o.Store == nil {

@@ -24,8 +24,8 @@ type Report struct {
 	Life     uint64 // rises with the agent's clock, and ends in random bits
 	Round    uint64
 	Answers  Hash // the round's header; random in an opening report
-	// After says, in an opening report, that the agent will act only on later
-	// rounds than this, because it may have acted on this one in an earlier life.
+	// After says that in this life the agent acts only on later rounds than this,
+	// because it may have acted on this one in an earlier life.
 	After uint64
 
 	Equivalent Hash // the region's network, which is sent apart

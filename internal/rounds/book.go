@@ -28,6 +28,7 @@ type Round struct {
 	Proposal *protocol.Proposal
 	// Checked says that this replica made the content, or found it right.
 	Checked bool
+	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
 
 	Shown     attendance.Roll // the agents that have shown the header
 	Shares    *vote.Tally
@@ -109,11 +110,12 @@ type Book struct {
 	certified map[protocol.Hash]uint64 // the number of every certified round, by its digest
 	newest    *Round                   // of those
 	update    *Round                   // the newest of those whose update is at hand
+	finals    map[protocol.Ballot]bool // every final header that a leader signed in its turn
 }
 
 // NewBook returns an empty book.
 func NewBook(roster *pool.Roster) *Book {
-	return &Book{roster: roster, certified: map[protocol.Hash]uint64{}}
+	return &Book{roster: roster, certified: map[protocol.Hash]uint64{}, finals: map[protocol.Ballot]bool{}}
 }
 
 // All lists the rounds in the order in which they were first seen.
@@ -160,7 +162,9 @@ func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
 	}
 	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Witnesses: map[int]*protocol.Countersignature{}}
-	b.rounds = append(b.rounds, rd)
+	if b.rounds = append(b.rounds, rd); h.Final && h.InTurn(b.roster) {
+		b.finals[h.Ballot()] = true
+	}
 	return rd
 }
 
@@ -185,6 +189,18 @@ func (b *Book) Highest(turn uint64) (highest uint64) {
 		}
 	}
 	return highest
+}
+
+// Rivalled reports whether a final round's leader has signed another since the
+// round that the dispatch closes on. An agent's nonce signs once, so if that other
+// round reached it first, the agent cannot be blamed for giving no seal.
+func (b *Book) Rivalled(final *Round, closing uint64) bool {
+	for ballot := range b.finals {
+		if ballot.Turn == final.Header.Turn && ballot.Round > closing && ballot != final.Header.Ballot() {
+			return true
+		}
+	}
+	return false
 }
 
 // Certify records a round's verified certificate. It reports whether that round

@@ -1,0 +1,77 @@
+package agent
+
+import (
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+const numbersKey = "rounds"
+
+// numbers keeps the rounds that an agent signs, and those that it acts on, rising
+// through an interval, even if every machine in the pool loses power.
+//
+// Writing each number down would put a disk in the path of every round. So the
+// agent marks a block of numbers as used ahead of time, and after a restart goes
+// on from the end of that block. Its opening report tells the leader to skip there.
+type numbers struct {
+	interval      uint64
+	reserved      uint64 // on disk: no later round has been signed or acted on
+	signed, acted uint64
+}
+
+func loadNumbers(stored map[string][]byte) (*numbers, error) {
+	n := new(numbers)
+	err := protocol.Load(stored, numbersKey, n)
+	n.signed, n.acted = n.reserved, n.reserved
+	return n, err
+}
+
+// advance starts over for a later interval. It never goes back, so an agent that
+// has lost its last outcome uses no number until it has caught up.
+func (n *numbers) advance(interval uint64) {
+	if interval > n.interval {
+		*n = numbers{interval: interval}
+	}
+}
+
+func (n *numbers) maySign(h *protocol.Header) bool {
+	return h.Interval == n.interval && h.Round > max(n.signed, n.acted)
+}
+
+func (n *numbers) mayAct(h *protocol.Header) bool {
+	return h.Interval == n.interval && h.Round > n.acted
+}
+
+func (n *numbers) sign(round uint64, out *protocol.Output) {
+	n.signed = round
+	n.cover(round, out)
+}
+
+func (n *numbers) act(round uint64, out *protocol.Output) {
+	n.acted = round
+	n.cover(round, out)
+	n.prepare(round, out)
+}
+
+// cover writes before anything is sent, if a round has jumped past the block.
+func (n *numbers) cover(round uint64, out *protocol.Output) {
+	if round > n.reserved {
+		n.reserved = round + protocol.RoundsReserved
+		out.Put(numbersKey, n)
+		delete(out.Prepare, numbersKey)
+	}
+}
+
+// prepare extends the block, after the agent's report has left, if the round
+// after this one would not fit.
+func (n *numbers) prepare(round uint64, out *protocol.Output) {
+	if round >= n.reserved {
+		n.reserved = round + protocol.RoundsReserved
+		out.Prepare = map[string][]byte{numbersKey: wire.Encode(n)}
+	}
+}
+
+func (n *numbers) Code(c *wire.Coder) {
+	wire.Uint(c, &n.interval)
+	wire.Uint(c, &n.reserved)
+}

@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A replica is what the agent holds of one.
+type replica struct {
+	proof    *protocol.Proof    // against it
+	admitted *protocol.Position // where it stood when it repeated the agent's challenge
+	probe    uint64             // its newest
+	told     protocol.Standing  // the last that it was sent
+
+	// A replica could ask for things until the agent's link was full, and its
+	// region late. So it gets small things only so often, and a report ever
+	// more seldom.
+	help   timer.Timer
+	resend timer.Backoff
+	resent protocol.Hash
+}
+
+func (a *Agent) position() protocol.Position {
+	return protocol.Position{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Settled: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
+}
+
+func (a *Agent) rejoined() bool { return a.challenge == 0 }
+
+// rejoin lets the agent take part once it has caught up with a majority of the
+// replicas, each of which made a probe after the agent started. One of them is
+// honest, and so knows of every outcome that was settled by then, or of a lock on
+// it. The agent may have confirmed that lock and forgotten, so it adopts it.
+func (a *Agent) rejoin() {
+	if a.rejoined() {
+		return
+	}
+	count := 0
+	for i := range a.replicas {
+		if p := a.replicas[i].admitted; p != nil && a.position().Covers(*p) {
+			count++
+		}
+	}
+	if count >= a.pool.Current().Majority() {
+		a.challenge = 0
+		a.voter.Adopt(a.inbox.lock, &a.out)
+		a.event(protocol.Event{Kind: protocol.Rejoined, Interval: a.latest().Last()})
+	}
+}
+
+// onView sends a replica whatever it lacks. Agents are thereby the outside
+// witnesses of a replica's old disk.
+func (a *Agent) onView(id int, v *protocol.View) {
+	r, to, own := &a.replicas[id], pool.Replica(id), a.position()
+	if r.probe = v.Probe; v.Challenge == a.challenge && !a.rejoined() {
+		r.admitted = &v.Position
+	}
+	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, protocol.Heartbeat) {
+		if v.Version < own.Version {
+			a.out.Post(to, &protocol.Amendments{List: a.pool.Since(v.Version)})
+		}
+		if v.Turn < own.Turn {
+			a.out.Post(to, a.turns.Handover())
+		}
+		if v.Settled < own.Settled {
+			a.out.Post(to, a.latest())
+		}
+		if v.LacksLock(own) {
+			a.out.Post(to, a.inbox.lock)
+		}
+		if v.LacksVotes {
+			a.repeatVotes(to)
+		}
+	}
+	if it := a.interval; it != nil && v.LacksReport {
+		if r.resent != it.reportDigest {
+			r.resent, r.resend = it.reportDigest, timer.Backoff{}
+		}
+		if r.resend.Due(a.clock.Running, protocol.Retry) {
+			a.out.Post(to, a.equivalent)
+			a.out.Post(to, it.report)
+		}
+	}
+}
+
+// repeatVotes sends a replica the agent's small, recent messages again.
+func (a *Agent) repeatVotes(to pool.Party) {
+	in := a.inbox
+	if it := a.interval; it != nil && it.answered != nil && it.answered != in.certificate {
+		a.out.Post(to, it.answered)
+	}
+	if in.certificate != nil {
+		a.out.Post(to, in.certificate)
+	}
+	for _, s := range in.uncertified() {
+		a.out.Post(to, s)
+	}
+	if in.vote != nil {
+		a.out.Post(to, in.vote)
+	}
+}
+
+// uncertified lists the agent's answers to all but certified updates. Any of their
+// headers may be a lie told while the agent was cut off.
+func (in *inbox) uncertified() (shares []*protocol.Share) {
+	for _, list := range in.deliveries {
+		for _, d := range list {
+			if d.share != nil && !d.certified {
+				shares = append(shares, d.share)
+			}
+		}
+	}
+	return shares
+}
+
+// greet tells a replica on a new link all that it may have missed.
+func (a *Agent) greet(id int) {
+	to := pool.Replica(id)
+	if a.equivalent != nil {
+		a.out.Post(to, a.equivalent)
+	}
+	a.sendStanding(id)
+	a.repeatVotes(to)
+	if a.interval != nil {
+		a.out.Post(to, a.interval.report)
+	}
+}
+
+// sendStandings tells the replicas where the agent stands: at once if a turn has
+// begun or a probe has come, and otherwise whenever it has been kept waiting. Each
+// answers with whatever the agent lacks, which is the cure for any lost message.
+func (a *Agent) sendStandings() {
+	wait := protocol.IdleStanding
+	if a.interval != nil || a.inbox.lastShown != (protocol.Hash{}) || a.inbox.lock != nil || !a.rejoined() {
+		wait = protocol.NudgeAfter(len(a.pool.Current().Agents))
+	}
+	waiting := a.nudge.Due(a.clock.Running, wait)
+	for _, m := range a.pool.Current().Replicas {
+		if r := &a.replicas[m.Party.ID]; waiting || r.told.Echo != r.probe || r.told.Turn != a.turns.Turn() {
+			a.sendStanding(m.Party.ID)
+		}
+	}
+}
+
+func (a *Agent) sendStanding(id int) {
+	r, to := &a.replicas[id], pool.Replica(id)
+	for i := range a.replicas {
+		if proof := a.replicas[i].proof; proof != nil {
+			a.out.Post(to, proof)
+		}
+	}
+	r.told = protocol.Standing{
+		Position: a.position(), Challenge: a.challenge, Echo: r.probe,
+		Signed: max(a.numbers.signed, a.numbers.acted), Acted: a.numbers.acted, Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
+	}
+	if it := a.interval; it != nil {
+		r.told.Interval, r.told.AgeMs, r.told.Report = it.number, max(a.clock.Wall.Sub(it.opened).Milliseconds(), 0), it.reportDigest
+	}
+	a.out.Post(to, new(r.told))
+}

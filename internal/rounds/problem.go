@@ -1,0 +1,52 @@
+package rounds
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+var errNotAsked = errors.New("it answers a round that held no update for it")
+
+// A Problem is a round's inputs, laid out for the optimiser and for a proof.
+type Problem struct {
+	Inputs    []admm.Input
+	Materials protocol.Materials
+}
+
+// LookUp finds what a round's inputs name, or else lists the digests that are
+// missing. standIn finds a stand-in by its digest, or returns nil.
+func (rs *Reports) LookUp(inputs protocol.Inputs, standIn func(protocol.Hash) *admm.StandIn) (p Problem, missing []protocol.Hash) {
+	for i, in := range inputs {
+		region, rep := rs.roster.Region(i), rs.byDigest[in.Digest]
+		switch {
+		case in.Absent && standIn(in.Digest) != nil:
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: standIn(in.Digest)})
+			p.Materials.StandIns = append(p.Materials.StandIns, standIn(in.Digest))
+		case !in.Absent && rep != nil && rep.Region == region:
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values})
+			rep.AddTo(&p.Materials)
+		default:
+			missing = append(missing, in.Digest)
+		}
+	}
+	return p, missing
+}
+
+// AddTo adds the report, with its equivalent, to some materials.
+func (a *Report) AddTo(m *protocol.Materials) {
+	m.Reports, m.Equivalents = append(m.Reports, a.Report), append(m.Equivalents, a.Network)
+}
+
+// StandIn finds a part's stand-in among its agent's reports, or returns nil.
+func (rs *Reports) StandIn(part *protocol.Part) *admm.StandIn {
+	if position, ok := rs.roster.Position(part.Region); ok {
+		for _, rep := range rs.Of(position) {
+			if rep.Result != nil && rep.Part().StandIn == part.StandIn {
+				return &rep.Result.StandIn
+			}
+		}
+	}
+	return nil
+}
