@@ -2,38 +2,29 @@
 // Messages and the time go in; what to store and send comes out. It has no
 // socket, disk, clock or goroutine: slow work is handed out as jobs.
 //
-// Step, in replica.go, calls all the rest. An interval, in reading order:
+// The scripts in internal/sim/testdata show it at work, message by message.
 //
-//	reports.go     every replica collects the agents' reports
-//	leader.go      the leader computes an update, signs it and sends it
-//	witness.go     the witnesses check it
-//	round.go       shares and countersignatures make a certificate
-//	pace.go        the leader goes on to another round, or to the last
-//	draft.go       which carries the dispatch
-//	log.go         that goes through Raft
-//	seal.go        and all agents seal it
-//	refusal.go     or else the interval is refused
-//	receipt.go     each replica signs for one outcome
-//	settle.go      receipts settle it, and it enters the ledger
+// What a replica knows is kept by parts that each own their state, and are tested
+// alone:
 //
-// When an agent is slow or gone:
+//	vote        its promises about the outcome, on which safety rests
+//	turn        who leads, and when a leader has had long enough
+//	raftlog     the turn's Raft log, which carries final rounds to the witnesses
+//	probe       whether it is up to date, after a start and before a read
+//	rounds      the headers, shares and reports of the open interval
+//	attendance  which regions the interval goes on without
+//	evidence    proofs, and who is barred
+//	history     the ledger's end, and the dispatches and stand-ins on disk
 //
-//	roll.go        how long a round waits
-//	relay.go       answers that reach the leader by way of a witness
-//	agents.go      helping an agent that has missed something
-//	attendance.go  who is absent
-//	standins.go    what an absent region left behind
-//	spoilers.go    agents that keep failing at the last step
+// What it does is divided among roles, which share those parts (state.go) and
+// keep the rest to themselves. A Replica only passes messages to them:
 //
-// When a replica lies or fails:
-//
-//	evidence.go    proofs, and barring
-//	shutout.go     a leader that ignores agents
-//	watch.go       one that gets nowhere
-//	election.go    who leads, and deposing them
-//	rejoin.go      starting with a disk that may be old
-//	catchup.go     fetching history
-//
-// Raft only orders the work. Safety rests on signatures, and on each replica
-// signing a receipt for one outcome of an interval at most.
+//	intake.go     files what agents and peers send, and takes attendance
+//	leader.go     runs the rounds (pace.go), and ends the interval (propose.go)
+//	witness.go    checks the leader's rounds (check.go) and countersigns them
+//	settler.go    confirms an outcome, counts receipts, and appends to the ledger
+//	courier.go    sends an agent whatever it lacks
+//	gossip.go     does the same for the other replicas
+//	rotation.go   signs that the replica is done with a leader
+//	barrier.go    holds the replica, and reads, back until it has caught up
 package coordinator

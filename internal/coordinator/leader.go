@@ -1,229 +1,244 @@
 package coordinator
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
+	"tieline.dev/tieline/internal/timer"
 )
 
-// leading is what a leader holds, for one interval and term, beyond what the
-// witnesses hold too.
-type leading struct {
-	term      protocol.Term
-	started   bool   // it has had every region's report, and set to work
-	round     *round // the last that it issued
-	issued    int    // how many; their numbers may have been run up by a liar
-	repeatAt  time.Duration
-	announces bool // an agent has gone without a witness's certificate
+// A leader runs one interval, in one turn. It holds little that the witnesses do
+// not, so the next leader takes over from the last certified round.
+type leader struct {
+	*state
+	standing func(position int) *protocol.Standing
+	seated   bool
+	greet    timer.Timer
 
-	absent   []int
-	progress *admm.Progress // of the regions that are not absent
+	round         *rounds.Round // the last that it issued
+	issued        int
+	countersigned time.Duration // when a witness was first seen to have signed that
+
+	absent   []int          // regions
+	progress *admm.Progress // of the others
 	news     bool           // a report has come since it last weighed them
 	unused   bool           // a report has come since it last solved
+	started  bool           // it has had every region's report, and set to work
 	obstacle string         // why it cannot go on, should it have to refuse
+	// withoutAbsent is why there is no dispatch without some regions. It stays the
+	// reason if they are taken back, and fail again.
+	withoutAbsent string
 
 	finalTries int
 	finalAfter uint64 // only a later round may become the dispatch
-	proposed   protocol.Hash
-	attempt    *attempt
-	asking     asking
+
+	lack   protocol.Lack
+	askFor timer.Timer
 }
 
-func (l *leading) heard(rep *report, reborn bool) {
-	if _, out := slices.BinarySearch(l.absent, rep.Region); l.progress == nil || out {
+// step takes the interval one step further, if it can. filed are the reports that
+// have come since the last step.
+func (l *leader) step(filed []filing, standing func(position int) *protocol.Standing) {
+	l.standing = standing
+	l.log.Lead(l.now())
+	for _, f := range filed {
+		l.heard(f)
+	}
+	if !l.takeSeat() {
 		return
 	}
-	if reborn && rep.Round > 0 {
-		l.progress = nil // its opening was missed, so nothing else says that it restarted
-	} else {
-		l.progress.Heard(rep.Region, rep.Round, &rep.Values)
-	}
-	l.news, l.unused = true, true
-}
-
-// lead takes the interval one step further, if it can.
-func (r *Replica) lead() {
-	it := r.interval
-	if term := protocol.NewTerm(r.log.State().Term, r.salt); it.leading == nil || it.leading.term != term {
-		it.leading, it.witnessing = &leading{term: term}, nil
-	}
-	l := it.leading
-	if it.open && r.age() >= r.giveUp() || it.refusal != nil {
-		r.proposeRefusal()
-	}
-	r.askAround()
-	if it.proposal != nil {
-		r.driveSeal()
-		return
-	}
-	if it.refusal != nil || r.solving {
-		return
-	}
-	if rd := l.round; rd != nil && !r.awaitCertificate(rd) && !r.hopeless(rd) {
-		if r.every(&l.repeatAt, protocol.Retry) {
-			r.toPeers(rd.body)
+	it, rd := l.it, l.round
+	pending := rd != nil && !l.awaitCertificate(rd) && !l.hopeless(rd)
+	refusing := rd != nil && rd.Header.Refuses && (pending || rd.Certificate != nil)
+	switch {
+	case it.lock != nil:
+		l.carry(it.lock, pending)
+	case refusing:
+	case it.overdue(l.clock.Wall) != 0:
+		l.refuseForTime()
+	default:
+		if l.askAround(); !pending && !l.busy {
+			l.optimise()
 		}
-		return
 	}
-	absent, err := r.absentees(func(s *seat) bool { return s.absent || s.missing })
-	if err != nil {
-		l.obstacle = err.Error()
-		return
+}
+
+// takeSeat reports whether the leader may start. Raft must have seated it, and
+// enough voters must have said that they are in its turn, and shown it their locks.
+//
+// Those voters confirm nothing more from earlier turns, so the leader knows of any
+// outcome that may be settled. And a probe will always find one of them, so if the
+// leader restarts it learns that it may have signed headers in this turn.
+func (l *leader) takeSeat() bool {
+	if l.seated {
+		return true
 	}
-	if l.progress == nil || !slices.Equal(absent, l.absent) {
-		r.weighAfresh(absent)
+	own, roster := l.position(), l.it.roster
+	follows := func(p protocol.Position) bool { return p.Turn == own.Turn && own.Covers(p) }
+	replicas, agents := 1, 0
+	for _, p := range l.peers {
+		if follows(p.status.Position) && !p.status.HeldBack && !l.docket.Bars(p.party) {
+			replicas++
+		}
 	}
-	if rd := l.round; rd != nil && rd.header.Final && r.awaitApprovals(rd) {
-		return
+	greet := l.greet.Due(l.now(), protocol.Retry)
+	handover := l.turns.Handover()
+	for position := range roster.Agents {
+		if p := l.standing(position).Position; follows(p) {
+			agents++
+		} else if greet && p.Turn < own.Turn {
+			l.out.Post(l.agent(position), handover)
+		}
 	}
-	r.nextRound()
+	// Only a refusal can do without the agents. Waiting for them otherwise costs
+	// nothing, and tells the leader which round numbers they have used.
+	l.seated = l.log.Leads() && protocol.Enough(roster, agents >= roster.Quorum(), replicas, l.it.overdue(l.clock.Wall) != 0 || l.it.lock != nil && l.it.lock.Head == nil)
+	return l.seated
 }
 
 // awaitCertificate reports whether the leader's round is certified. Of three
-// replicas a witness usually sees to that: see certifiesFirst. The leader steps
-// in if only the other witness answers, or if agents have been left without.
-func (r *Replica) awaitCertificate(rd *round) bool {
-	l := r.interval.leading
-	if rd.certificate == nil && r.roster().Majority() == 2 &&
-		(len(rd.witnesses) == 0 || !l.announces && r.since(rd.countersignedAt) < protocol.ShortGrace) {
-		r.closeRoll(&rd.showing, rd)
+// replicas a witness usually sees to that: see witness.certifiesFirst. The leader
+// steps in if only the other witness answers, or if agents have been left without.
+func (l *leader) awaitCertificate(rd *rounds.Round) bool {
+	if len(rd.Witnesses) == 0 {
+		l.countersigned = l.now()
+	}
+	if rd.Certificate == nil && l.roster().Majority() == 2 && (len(rd.Witnesses) == 0 || !l.it.announce && l.clock.Since(l.countersigned) < protocol.ShortGrace) {
+		l.shownByAll(rd)
 		return false
 	}
-	if !r.certify(rd) {
+	if !l.certify(rd) {
 		return false
 	}
-	if l.announces && !rd.announced {
-		r.announce(rd)
+	if l.it.announce && !rd.Announced {
+		l.announce(rd)
 	}
 	return true
 }
 
-// hopeless reports whether a round can no longer be certified: a later one has
-// been, or the agents have its header and will not sign, or it is a dispatch
-// that covers a region barred since.
-func (r *Replica) hopeless(rd *round) bool {
-	it := r.interval
-	unsigned := rd.showing.closed && r.since(rd.showing.closedAt) > protocol.LeaderTimeout && r.aggregate(rd) == nil
-	if rd.header.Round <= it.floor || unsigned {
+// hopeless reports whether the leader should stop waiting for a round's certificate.
+// A later round may have one, or the agents may have the header and not sign, or
+// the round may leave out other regions than the witnesses now would.
+func (l *leader) hopeless(rd *rounds.Round) bool {
+	it := l.it
+	if rd.Header.Round <= it.certified() || rd.Shown.ClosedFor(it.timing.Silence, l.now()) && l.aggregate(rd.Shares) == nil && !rd.Header.Refuses {
 		return true
 	}
-	return rd.header.Final && (rd.declined && it.leading.finalTries < protocol.MaxFinalTries ||
-		slices.ContainsFunc(it.seats, func(s *seat) bool { return r.isBarred(s) && !rd.body.Absent(s.position) }))
-}
-
-// weighAfresh starts the stopping rule over from the reports that are held.
-func (r *Replica) weighAfresh(absent []int) {
-	it, l := r.interval, r.interval.leading
-	var present []int
-	for _, s := range it.seats {
-		if _, out := slices.BinarySearch(absent, s.region); !out {
-			present = append(present, s.region)
-		}
+	if rd.Body == nil {
+		return rd.Shown.ClosedFor(it.watch.Scale(it.timing.Silence), l.now()) && l.aggregate(rd.Shares) == nil
 	}
-	l.absent, l.progress, l.news, l.unused = absent, admm.NewProgress(present), true, true
-	for _, region := range present {
-		for _, rep := range it.seat(region).reports {
-			l.progress.Heard(region, rep.Round, &rep.Values)
-		}
+	if rd.Draft() != nil && l.sealFailed(rd) {
+		return true
 	}
-}
-
-// sameAbsent reports whether a round leaves out just whom the leader would now.
-func (r *Replica) sameAbsent(rd *round) bool {
-	for _, s := range r.interval.seats {
-		if _, out := slices.BinarySearch(r.interval.leading.absent, s.region); out != rd.body.Absent(s.position) {
-			return false
-		}
-	}
-	return true
-}
-
-// awaitApprovals proposes a certified final round once every agent in it has
-// approved, since each of them will have to seal it. It returns false if the
-// leader should go back to the rounds instead.
-func (r *Replica) awaitApprovals(rd *round) bool {
-	l := r.interval.leading
-	if l.finalAfter >= rd.header.Round {
-		return false
-	}
-	// A region that has returned too late does not undo a dispatch.
-	lost := slices.ContainsFunc(l.absent, rd.body.Draft.Head.Covers)
-	if lost || rd.certificate == nil || rd.declined && l.finalTries < protocol.MaxFinalTries {
-		l.finalTries, l.finalAfter, l.news, l.unused = l.finalTries+1, rd.header.Round, true, true
-		return false
-	}
-	if !slices.ContainsFunc(r.interval.seats, func(s *seat) bool { return !rd.body.Absent(s.position) && !rd.approved[s.position] }) {
-		r.propose(rd.header.Update, &protocol.Entry{Round: rd.body, Certificate: rd.certificate})
-	}
-	return true
-}
-
-// solve computes an update. The solver returns none that a witness would not
-// accept, so the leader never signs a header that could be held against it.
-func (r *Replica) solve(inputs protocol.Inputs) {
-	it, l, solver := r.interval, r.interval.leading, r.solver
-	p, _ := r.lookUp(inputs)
-	r.solving, l.unused = true, false
-	r.out.Jobs = append(r.out.Jobs, func() func() {
-		update, err := solver.Solve(p.inputs)
-		return func() {
-			r.solving = false
-			if r.interval != it || it.leading != l || !r.leads() || it.proposal != nil {
-				return
-			}
-			var cause *admm.Infeasible
-			switch {
-			case err == nil:
-				l.obstacle = ""
-				r.issue(&protocol.Round{Inputs: inputs, Update: update}, p)
-			case errors.As(err, &cause):
-				r.onInfeasible(inputs, cause)
-			default:
-				l.obstacle = "the optimisation failed: " + err.Error()
-				r.trouble(errors.New(l.obstacle))
-			}
-		}
+	absent, err := l.absentees()
+	return l.clock.Since(rd.Seen) > protocol.Retry+protocol.LongGrace && err == nil && slices.ContainsFunc(l.absent, func(region int) bool {
+		return !slices.Contains(absent, region)
 	})
 }
 
-// issue signs a round under the next unused number, and sends it.
-func (r *Replica) issue(body *protocol.Round, p problem) {
-	it, l := r.interval, r.interval.leading
-	_, previous := r.latest.InForce()
-	body.Header = protocol.Header{
-		Roster: it.roster.Hash, Interval: it.number, Term: l.term, Round: it.highestRound() + 1, Leader: r.self.ID, Previous: previous,
+// nextNumber picks the number of the next round. It is past all that the leader
+// knows to be used, as far as the agents will go at once. It returns 0 if the turn
+// has no number left.
+func (l *leader) nextNumber() uint64 {
+	it, turn := l.it, l.turns.Turn()
+	used := max(it.certified(), it.signed)
+	if it.number <= l.start.interval && l.start.turn >= uint64(l.self.ID) {
+		// It may have led this interval before it restarted, and must not sign any of
+		// those numbers again. They were all in earlier turns.
+		used = max(used, protocol.LastRound(turn-1))
 	}
-	if l.round != nil && l.round == it.certified {
-		body.Header.Round = it.floor + 1 // the agents follow it, whatever numbers others sign
+	ceiling, skip := protocol.RoundCeiling(turn, it.certified()), used
+	unsure := l.round == nil || l.round.Certificate == nil // of what the agents have signed
+	if unsure {
+		skip = max(skip, it.book.Highest(turn-1))
 	}
-	if l.round != nil {
-		body.Header.Round = max(body.Header.Round, l.round.header.Round+1) // never two headers for one slot
-	}
-	if parent := it.certified; parent != nil {
-		body.Header.Parent, body.Parent = parent.digest, parent.certificate
-	}
-	body.Sign(r.secret)
-	rd := r.addRound(&body.Header)
-	rd.body, rd.checked, rd.cut = body, true, cutter(it.roster, body)
-	l.round, l.repeatAt, l.issued = rd, r.clock+protocol.Retry, l.issued+1
-	if !body.Header.Final {
-		basedOn := map[int]uint64{}
-		for _, rep := range p.materials.Reports {
-			basedOn[rep.Region] = rep.Round
+	for position := range it.roster.Agents {
+		if rep := it.reports.Newest(position); rep != nil {
+			skip = max(skip, rep.After)
 		}
-		if l.progress != nil {
-			l.progress.Issued(body.Header.Round, basedOn)
+		if m := l.standing(position); unsure && m.Settled+1 == it.number {
+			skip = max(skip, m.Signed)
 		}
-		it.noteProgress(body.Header.Round, p)
 	}
-	r.toPeers(body)
-	for _, s := range it.seats {
-		if !body.Absent(s.position) {
-			r.out.Post(pool.Agent(s.region), rd.cut(s.position))
+	// Those were only the agents' word, so they cannot take all the room that is left.
+	if next := max(used, min(skip, ceiling-protocol.MaxRoundJump/2)) + 1; next <= ceiling {
+		return next
+	}
+	return 0
+}
+
+// header returns the next round's header, unsigned, or false if there can be none.
+func (l *leader) header() (protocol.Header, bool) {
+	_, previous := l.chain.Latest().InForce()
+	h := protocol.Header{
+		Roster: l.it.roster.Hash, Interval: l.it.number, Turn: l.turns.Turn(), Round: l.nextNumber(), Leader: l.self.ID, Previous: previous,
+	}
+	return h, h.Round != 0
+}
+
+// issue sends a round that the leader has signed. A final round is also the
+// leader's own vote, so it is dropped unless the voter's rule allows that.
+func (l *leader) issue(h *protocol.Header, body *protocol.Round, proposal *protocol.Proposal) *rounds.Round {
+	it := l.it
+	var earlier *protocol.Lock
+	if proposal != nil {
+		earlier = proposal.Earlier
+	}
+	if h.Final && !l.voter.Sign(h, earlier, &l.out.Output) {
+		return nil
+	}
+	rd := it.book.Add(h, l.now())
+	rd.Body, rd.Proposal, rd.Checked = body, proposal, true
+	it.signed, l.round, l.issued = h.Round, rd, l.issued+1
+	if h.Final && !h.Refuses {
+		l.shelf.Store(h.Update, &l.out.Output)
+	}
+	if h.Final {
+		l.log.Propose(protocol.Encode(rd.Content()))
+		l.flushLog()
+	} else {
+		l.toPeers(body)
+	}
+	for position := range it.roster.Agents {
+		if m := rd.For(it.roster, position); m != nil {
+			l.out.Post(l.agent(position), m)
 		}
+	}
+	return rd
+}
+
+// askAround asks the witnesses for the last few answers of a step, once a quorum has
+// answered and the rest have stopped coming in.
+func (l *leader) askAround() {
+	it, rd := l.it, l.round
+	lack := protocol.Lack{Interval: it.number}
+	lacks := func(position int) bool { return it.reports.Newest(position) == nil }
+	switch {
+	case rd == nil:
+	case rd.Draft() != nil:
+		lack.Final = rd.Digest
+		lacks = func(position int) bool { return !rd.LeavesOut(position) && !rd.Seal.Has(position) }
+	case rd.Certificate == nil || rd.Body == nil:
+		return
+	default:
+		lack.Round = rd.Header.Round
+		lacks = func(position int) bool { return it.reports.Expects(position, rd) }
+	}
+	for position, agent := range it.roster.Agents {
+		if out, _ := it.register.Out(position); !out && lacks(position) && !l.barred(position) {
+			if lack.Regions = append(lack.Regions, agent.Party.ID); len(lack.Regions) > len(it.roster.Agents)-it.roster.Quorum() {
+				return
+			}
+		}
+	}
+	if lack.Round != l.lack.Round || lack.Final != l.lack.Final || len(lack.Regions) != len(l.lack.Regions) {
+		l.lack = lack
+		l.askFor.Set(l.now() + protocol.ShortGrace)
+	}
+	if len(lack.Regions) > 0 && l.askFor.Due(l.now(), protocol.AskAgain) {
+		l.toPeers(&lack)
 	}
 }

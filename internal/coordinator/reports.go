@@ -1,277 +1,168 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
+	"maps"
 	"slices"
-	"time"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
 )
 
-// A report is a protocol.Report that has passed every check.
-type report struct {
-	*protocol.Report
-	equivalent *protocol.Equivalent
-	arrived    time.Duration
+// A filing is a report that has become its agent's newest.
+type filing struct {
+	*rounds.Report
+	newLife bool
 }
 
-// compare orders an agent's reports by life, and then by round.
-func (a *report) compare(b *report) int {
-	return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.Round, b.Round))
+type waitingReport struct {
+	*rounds.Report
+	direct bool // it came from its own agent
 }
 
-// newest is the agent's newest report, or nil.
-func (s *seat) newest() *report {
-	if len(s.reports) == 0 {
-		return nil
-	}
-	return s.reports[len(s.reports)-1]
-}
-
-// answer is the agent's report on a round, in its present life, or nil.
-func (s *seat) answer(rd *round) *report {
-	for _, rep := range slices.Backward(s.reports) {
-		if rep.Round == rd.header.Round && rep.Answers == rd.digest {
-			return rep
-		}
-	}
-	return nil
-}
-
-func (r *Replica) onEquivalent(region int, e *protocol.Equivalent) error {
+func (in *intake) onEquivalent(region int, e *protocol.Equivalent) error {
 	if err := e.Verify(); err != nil {
 		return err
 	}
 	// Keeping the old pointer lets the solver see that nothing has changed.
-	if link := r.link(region); link.equivalent == nil || link.equivalent.Digest() != e.Digest() {
-		link.equivalent = e
+	if old := in.equivalents[region]; old == nil || old.Digest() != e.Digest() {
+		in.equivalents[region] = e
 	}
 	return nil
 }
 
 // onReport takes a report from its own agent.
-func (r *Replica) onReport(region int, m *protocol.Report) error {
-	link := r.link(region)
+func (in *intake) onReport(region int, m *protocol.Report) error {
 	if m.Region != region {
 		return errors.New("it sent another region's report")
 	}
-	if m.Interval > r.interval.number {
-		link.early = m
+	if m.Interval > in.it.number {
+		in.early[region] = m
 		return nil
 	}
-	link.early = nil // the agent has gone back on it, so its clock was ahead
-	if link.equivalent == nil || link.equivalent.Digest() != m.Equivalent {
+	delete(in.early, region) // if there was one, the agent's clock was ahead
+	e := in.equivalents[region]
+	if e == nil || e.Digest() != m.Equivalent {
 		return nil // its next standing will bring both
 	}
-	rep, err := r.admit(m, link.equivalent)
+	rep, err := in.admit(m, e)
 	if rep != nil {
-		r.file(rep, true)
+		in.consider(rep, true)
 	}
 	return err
 }
 
-// seatEarlyComers files the reports that arrived before their interval's turn.
-func (r *Replica) seatEarlyComers() {
-	for _, s := range r.interval.seats {
-		link, party := r.link(s.region), pool.Agent(s.region)
-		if m := link.early; m != nil && m.Interval <= r.interval.number && !r.barred[party] {
-			link.early = nil
-			r.reject(party, r.onReport(s.region, m))
-		}
-	}
-}
-
-// admit checks a report, and convicts an agent that has signed two for one
-// round. A nil report with no error is one that is of no use now.
-func (r *Replica) admit(m *protocol.Report, e *protocol.Equivalent) (*report, error) {
-	it := r.interval
-	if m.Interval != it.number || m.Roster != it.roster.Hash {
-		return nil, nil
-	}
-	if err := m.Verify(it.roster); err != nil {
-		return nil, err
-	}
-	if known := it.reports[m.Digest()]; known != nil {
-		return known, nil
-	}
-	s := it.seat(m.Region)
-	if other := s.byRound[m.Round]; other != nil && m.Contradicts(other.Report) {
-		if proof := protocol.ProveDoubleReport(other.Report, m); proof.Verify(r.pool) == nil { // unless too large
-			r.convict(proof)
-		}
-	}
-	if err := m.Fits(it.roster, e); err != nil {
-		return nil, err
-	}
-	rep := &report{m, e, r.clock}
-	if (m.Round == 0) != (m.Values.Residuals == nil) || m.Round == 0 && m.Result != nil {
-		return nil, errors.New("only an opening report has no residuals, and it has no result")
-	}
-	if m.Round > it.floor+protocol.MaxRoundJump {
-		return nil, nil
-	}
-	s.byRound[m.Round] = rep
-	if len(s.byRound) > protocol.RoundWindow {
-		oldest := m.Round
-		for round := range s.byRound {
-			oldest = min(oldest, round)
-		}
-		delete(s.byRound, oldest)
-	}
-	return rep, nil
-}
-
-// file makes a report its agent's newest, if it is. A link keeps its order, so
-// a new life that the agent itself shows replaces the old even if its clock has
-// gone back. Of a report that a peer passes on, only the numbers can tell.
-func (r *Replica) file(rep *report, direct bool) {
-	it := r.interval
-	s, rd := it.seat(rep.Region), it.round(rep.Answers)
-	if rep.Round > it.floor && (rd == nil || rd.header.Round != rep.Round) {
-		return // it answers no round that has begun
-	}
-	if rd != nil && rd.body != nil && !rep.echoes(rd, s.position) {
-		r.reject(pool.Agent(s.region), errors.New("its result does not repeat the boundary values that it was sent"))
-		return
-	}
-	old := s.newest()
-	reborn := old == nil || old.Life != rep.Life
-	if old != nil && rep.compare(old) <= 0 && !(direct && reborn) || reborn && s.lives >= protocol.MaxLives {
-		return
-	}
-	if reborn {
-		// The old life's reports stay known by digest, since a round under way
-		// may name one, and no witness could check it otherwise.
-		s.reports, s.lives = nil, s.lives+1
-	}
-	for len(s.reports) >= protocol.RoundWindow {
-		delete(it.reports, s.reports[0].Digest())
-		s.reports = slices.Delete(s.reports, 0, 1)
-	}
-	s.reports, it.reports[rep.Digest()] = append(s.reports, rep), rep
-	r.noteReport(s, rep)
-	if it.leading != nil {
-		it.leading.heard(rep, reborn)
-	}
-}
-
-// echoes reports whether a result's boundary values are those that its agent
-// was sent. If they were not, its honest neighbours would decline the dispatch,
-// and be blamed for it.
-func (rep *report) echoes(rd *round, position int) bool {
-	if rep.Result == nil {
-		return true
-	}
-	if rd.header.Final || rd.body.Absent(position) {
-		return false
-	}
-	return rep.Result.Boundary.Matches(&rep.equivalent.Network, &rd.body.Update.Slices[position])
-}
-
-// A problem is a round's inputs, laid out for the optimiser and for a proof.
-type problem struct {
-	inputs    []admm.Input
-	materials protocol.Materials
-}
-
-// lookUp finds what the inputs name, or else lists the digests that it lacks.
-func (r *Replica) lookUp(inputs protocol.Inputs) (p problem, missing []protocol.Hash) {
-	it := r.interval
-	for i, in := range inputs {
-		region := it.roster.Region(i)
-		standIn, rep := r.standIns[in.Digest], it.reports[in.Digest]
-		switch {
-		case in.Absent && standIn != nil:
-			p.inputs = append(p.inputs, admm.Input{Region: region, StandIn: standIn})
-			p.materials.StandIns = append(p.materials.StandIns, standIn)
-		case !in.Absent && rep != nil && rep.Region == region:
-			p.inputs = append(p.inputs, admm.Input{Region: region, Equivalent: &rep.equivalent.Network, Report: &rep.Values})
-			p.materials.Reports = append(p.materials.Reports, rep.Report)
-			p.materials.Equivalents = append(p.materials.Equivalents, rep.equivalent)
-		default:
-			missing = append(missing, in.Digest)
-		}
-	}
-	return p, missing
-}
-
-// lend sends a peer the reports and stand-ins that it lacks.
-func (r *Replica) lend(p *peer, need *protocol.Need) {
-	var m protocol.Materials
-	asked := map[protocol.Hash]bool{}
-	for _, digest := range need.Digests[:min(len(need.Digests), len(r.interval.seats))] {
-		if asked[digest] {
-			continue
-		}
-		asked[digest] = true
-		if rep := r.interval.reports[digest]; rep != nil {
-			m.Reports, m.Equivalents = append(m.Reports, rep.Report), append(m.Equivalents, rep.equivalent)
-		} else if standIn := r.standIns[digest]; standIn != nil {
-			m.StandIns = append(m.StandIns, standIn)
-		}
-	}
-	if len(m.Reports)+len(m.StandIns) > 0 {
-		r.out.Post(p.party, &m)
-	}
-}
-
-// onMaterials takes what a peer lends or forwards. A report that is not its
-// agent's newest is kept only if this replica asked for it.
-func (r *Replica) onMaterials(p *peer, m *protocol.Materials) error {
-	it := r.interval
+// onMaterials takes what a peer lends or forwards. A report that is not its agent's
+// newest is kept only if this replica asked for it, and so is a stand-in.
+func (in *intake) onMaterials(p *peer, m *protocol.Materials) error {
 	if len(m.Reports) != len(m.Equivalents) {
 		return errors.New("a report came without its equivalent")
 	}
 	for i, sent := range m.Reports {
-		e := m.Equivalents[i]
-		if link := r.agents[sent.Region]; link != nil && link.equivalent != nil && link.equivalent.Digest() == sent.Equivalent {
-			e = link.equivalent
+		e := in.equivalents[sent.Region]
+		if e == nil || e.Digest() != sent.Equivalent {
+			e = m.Equivalents[i]
 		}
-		rep, err := r.admit(sent, e)
+		rep, err := in.admit(sent, e)
 		if err != nil {
 			return err
 		}
 		if rep == nil {
 			continue
 		}
-		if !r.barred[pool.Agent(rep.Region)] {
-			r.file(rep, false)
-		}
-		if it.reports[rep.Digest()] == nil && p.asked[rep.Digest()] {
-			it.borrow(rep)
+		if in.consider(rep, false); p.wanted[rep.Digest()] {
+			in.it.reports.Borrow(rep)
 		}
 	}
 	for _, standIn := range m.StandIns {
-		if digest := protocol.StandInDigest(standIn); p.asked[digest] && standIn.Validate() == nil {
-			r.standIns[digest] = standIn
+		if digest := protocol.StandInDigest(standIn); p.wanted[digest] && standIn.Validate() == nil {
+			in.shelf.PutStandIn(digest, standIn)
 		}
 	}
 	return nil
 }
 
-// borrow keeps a report that belongs to no seat. A round needs at most one for
-// each region, so when there are many more the old ones can go.
-func (it *interval) borrow(rep *report) {
-	if it.lent++; it.lent > 2*len(it.seats) {
-		it.lent = 1
-		clear(it.reports)
-		for _, s := range it.seats {
-			for _, own := range s.reports {
-				it.reports[own.Digest()] = own
-			}
-		}
+// admit checks a report by itself, and convicts an agent whose own signatures show
+// that it lied. A nil report with no error is one that is of no use now.
+func (in *intake) admit(m *protocol.Report, e *protocol.Equivalent) (*rounds.Report, error) {
+	if m.Interval != in.it.number || m.Roster != in.it.roster.Hash {
+		return nil, nil
 	}
-	it.reports[rep.Digest()] = rep
+	rep, proof, err := in.it.reports.Admit(m, e, in.now())
+	if proof != nil {
+		_ = in.convict(proof) // if it is too large to keep, the report still counts as silence
+	}
+	return rep, err
 }
 
-// ask requests materials from a peer, in place of any earlier request.
-func (r *Replica) ask(p *peer, digests []protocol.Hash) {
-	p.asked = map[protocol.Hash]bool{}
-	for _, digest := range digests {
-		p.asked[digest] = true
+// consider files an admitted report if it opens the interval, or answers a certified
+// round as an honest agent would. If it answers one as no honest agent would, the
+// region is out of the interval, and the peers are shown why.
+func (in *intake) consider(rep *rounds.Report, direct bool) {
+	it, position := in.it, rep.Position
+	if in.barred(position) || it.register.AtFault(position) {
+		return
 	}
-	r.out.Post(p.party, &protocol.Need{Digests: digests})
+	if !in.timely(rep) {
+		if old, ok := in.waiting[position]; !ok || direct || rep.Later(old.Report) {
+			in.waiting[position] = waitingReport{rep, direct}
+		}
+		return
+	}
+	rd := it.book.Find(rep.Answers)
+	if rep.Round == 0 {
+		rd = nil
+	}
+	if _, fault := it.reports.Judge(rep, rd); fault != nil {
+		in.expel(rep, fault)
+		return
+	}
+	filed, newLife := it.reports.File(rep, direct)
+	if !filed {
+		return
+	}
+	if it.register.Reported(position, rep.Round, newLife, in.now()); rd != nil {
+		it.register.Answer(&rd.Answered, position, in.now())
+	}
+	if newLife {
+		it.opening.note(rep.Region, in.clock.Wall)
+	}
+	if old, ok := in.waiting[position]; ok && (direct || !old.Later(rep)) {
+		delete(in.waiting, position)
+	}
+	in.filed = append(in.filed, filing{rep, newLife})
+}
+
+// timely reports whether the round numbers in a report are ones that the pool has
+// reached. A made-up round would let an agent seem to answer, and escape judgement.
+func (in *intake) timely(rep *rounds.Report) bool {
+	it := in.it
+	reachable := protocol.RoundCeiling(in.turns.Turn(), it.certified()) + 2*protocol.RoundsReserved + protocol.MaxRoundJump
+	return rep.After <= reachable && (rep.Round == 0 || it.book.Certifies(rep.Answers, rep.Round))
+}
+
+func (in *intake) fileWaiting() {
+	if len(in.waiting) == 0 {
+		return
+	}
+	for _, position := range slices.Sorted(maps.Keys(in.waiting)) {
+		if w := in.waiting[position]; in.timely(w.Report) {
+			delete(in.waiting, position)
+			in.consider(w.Report, w.direct)
+		}
+	}
+}
+
+// pending reports whether an agent's report is waiting for a certificate.
+func (in *intake) pending(position int) bool {
+	_, ok := in.waiting[position]
+	return ok
+}
+
+// expel leaves a region out for a report that does not follow from its round.
+func (s *state) expel(rep *rounds.Report, fault error) {
+	s.it.register.Fault(rep.Position, fault.Error(), s.now())
+	var shown protocol.Materials
+	rep.AddTo(&shown)
+	s.toPeers(&shown)
 }

@@ -1,12 +1,11 @@
 package coordinator
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
 )
 
 // A Snapshot is one replica's own, unsigned account of the pool, for people.
@@ -14,8 +13,8 @@ type Snapshot struct {
 	Replica  int    `json:"replica"`
 	Version  int    `json:"version"`
 	HeldBack bool   `json:"held_back"` // catching up after a start, barred, or without its key
-	Term     uint64 `json:"term"`
-	Leader   int    `json:"leader"` // 0 if none
+	Turn     uint64 `json:"turn"`
+	Leader   int    `json:"leader"` // 0 if it hears none
 	Settled  uint64 `json:"settled"`
 	InForce  uint64 `json:"in_force"`
 	Peers    []Peer `json:"peers"`
@@ -31,8 +30,15 @@ type Snapshot struct {
 	Reported     int          `json:"reported"` // agents that have opened the interval
 	Late         []int        `json:"late"`
 	Absent       []int        `json:"absent"`
+	LeftOut      []LeftOut    `json:"left_out"` // why each of those is absent
 	Disconnected []int        `json:"disconnected"`
 	Barred       []pool.Party `json:"barred"`
+}
+
+// LeftOut says why a replica would leave a region out of the open interval.
+type LeftOut struct {
+	Region int    `json:"region"`
+	Reason string `json:"reason"`
 }
 
 // A Peer is another replica, as this one hears it.
@@ -62,9 +68,9 @@ type Progress struct {
 	OverloadMW float64 `json:"overload_mw"`
 }
 
-func (it *interval) noteProgress(round uint64, p problem) {
+func (it *interval) noteProgress(round uint64, p rounds.Problem) {
 	point, answered := Progress{Round: round}, false
-	for _, rep := range p.materials.Reports {
+	for _, rep := range p.Materials.Reports {
 		if res := rep.Values.Residuals; res != nil {
 			point.MismatchMW += res.MismatchMW
 			point.Price, point.OverloadMW = max(point.Price, res.Price), max(point.OverloadMW, res.OverloadMW)
@@ -77,49 +83,53 @@ func (it *interval) noteProgress(round uint64, p problem) {
 }
 
 // HeldBack is that field of the snapshot, which costs nothing to ask for.
-func (r *Replica) HeldBack() bool { return !r.active() }
+func (r *Replica) HeldBack() bool { return !r.s.active() }
 
 // Snapshot says where the replica stands. The result shares nothing with it.
 func (r *Replica) Snapshot() Snapshot {
-	it := r.interval
-	s := Snapshot{
-		Replica: r.self.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Term: r.log.State().Term, Leader: r.leader,
-		Settled: r.latest.Last(), Interval: it.number, Phase: r.phase(), Opened: it.opened, Round: it.floor,
-		Progress: append([]Progress{}, it.trace...), Peers: []Peer{}, Late: []int{}, Absent: []int{}, Disconnected: []int{},
-		Barred: append([]pool.Party{}, slices.SortedFunc(maps.Keys(r.barred), pool.Party.Compare)...),
+	s, it := r.s, r.s.it
+	snap := Snapshot{
+		Replica: s.self.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Turn: s.turns.Turn(),
+		Settled: s.chain.Latest().Last(), Interval: it.number, Phase: r.phase(), Opened: it.opening.at, Round: it.certified(),
+		Progress: append([]Progress{}, it.trace...), LastProgress: append([]Progress{}, r.lastTrace...),
+		Peers: []Peer{}, Late: []int{}, Absent: []int{}, LeftOut: []LeftOut{}, Disconnected: []int{},
+		Barred: append([]pool.Party{}, s.docket.Barred()...),
 	}
-	s.InForce, _ = r.latest.InForce()
-	s.LastProgress = append([]Progress{}, r.lastTrace...)
-	for _, p := range r.peers {
-		if p != nil {
-			s.Peers = append(s.Peers, Peer{p.party.ID, r.hears(p) && !r.barred[p.party], p.status.HeldBack, p.status.Settled})
+	snap.InForce, _ = s.chain.Latest().InForce()
+	if p := s.peers.find(s.leader()); s.leads() || s.active() && snap.Turn > 0 && p != nil && s.hears(p) && !p.status.HeldBack {
+		snap.Leader = s.leader().ID
+	}
+	for _, p := range s.peers {
+		snap.Peers = append(snap.Peers, Peer{p.party.ID, s.hears(p) && p.status.Version > 0, p.status.HeldBack, p.status.Settled})
+	}
+	for position, agent := range it.roster.Agents {
+		region := agent.Party.ID
+		if it.reports.Newest(position) != nil {
+			snap.Reported++
+		}
+		if out, reason := it.register.Out(position); out {
+			snap.Absent, snap.LeftOut = append(snap.Absent, region), append(snap.LeftOut, LeftOut{region, reason})
+		} else if it.register.Late(position) {
+			snap.Late = append(snap.Late, region)
+		}
+		if !r.courier.link(region).connected {
+			snap.Disconnected = append(snap.Disconnected, region)
 		}
 	}
-	for _, seat := range it.seats {
-		if seat.newest() != nil {
-			s.Reported++
-		}
-		if seat.absent {
-			s.Absent = append(s.Absent, seat.region)
-		} else if !seat.keepingUp || seat.silence > protocol.LongGrace {
-			s.Late = append(s.Late, seat.region)
-		}
-		if !r.link(seat.region).connected {
-			s.Disconnected = append(s.Disconnected, seat.region)
-		}
-	}
-	return s
+	return snap
 }
 
 func (r *Replica) phase() Phase {
-	switch it := r.interval; {
-	case it.refusal != nil:
+	it := r.s.it
+	latest := it.book.Latest(r.s.turns.Turn())
+	switch {
+	case it.lock != nil && it.lock.Head == nil || it.lock == nil && latest != nil && latest.Header.Refuses:
 		return Refusing
-	case it.proposal != nil:
+	case it.lock != nil || latest != nil && latest.Header.Final:
 		return Sealing
-	case len(it.rounds) > 0:
+	case len(it.book.All()) > 0:
 		return Optimising
-	case it.open:
+	case it.opening.open:
 		return Collecting
 	}
 	return Idle

@@ -3,228 +3,248 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
+	"tieline.dev/tieline/internal/timer"
 )
 
-// witnessing is how far a witness has got with the leader's newest round.
-type witnessing struct {
-	round   *round
-	askAt   time.Duration
-	checked bool // its check has been started
-	signed  *protocol.Countersignature
+// A witness follows the leader of one turn, through one interval. It countersigns the
+// leader's latest round if the content is right (check.go), if it agrees on who is
+// left out, and if no agent has shown it another header.
+type witness struct {
+	*state
+	round       *rounds.Round // the leader's latest
+	checking    bool
+	signed      *protocol.Countersignature
+	ask, repeat timer.Timer
+	objection   error // something that an honest leader would not have done
+	dispatches  int   // how many it has signed
+
+	forwarded map[int]forwarding // by position
+	trial     trial
 }
 
-// onRound puts a round by until the replica can tell whether its sender leads.
-func (r *Replica) onRound(p *peer, body *protocol.Round) error {
-	if body.Header.Leader != p.party.ID {
-		return errors.New("it sent another replica's round")
+// A forwarding is a report that the witness has sent to a leader that had not used it.
+type forwarding struct {
+	report *rounds.Report
+	at     time.Duration
+}
+
+// step returns a reason to be done with the leader, if there is one.
+func (w *witness) step() error {
+	leader := w.peers.find(w.leader())
+	if leader == nil || w.docket.Bars(leader.party) {
+		return nil
 	}
-	if _, err := r.observe(&body.Header); err != nil {
+	if rd := w.it.book.Latest(w.turns.Turn()); rd != w.round {
+		w.round, w.checking, w.signed = rd, false, nil
+		w.ask.Set(w.now() + protocol.InFlight)
+	}
+	if w.round != nil {
+		w.object(w.follow(leader, w.round))
+	}
+	w.tryWhenSlow()
+	return w.objection
+}
+
+func (w *witness) object(err error) {
+	if w.objection == nil {
+		w.objection = err
+	}
+}
+
+func (w *witness) follow(leader *peer, rd *rounds.Round) error {
+	switch {
+	case rd.Content() == nil:
+		if w.ask.Due(w.now(), protocol.Retry) {
+			leader.ask(rd.Digest)
+		}
+		if rd.Certificate == nil && w.clock.Since(rd.Seen) > w.it.watch.Scale(w.it.timing.Objection) {
+			return errors.New("it sends agents a header that it does not show the witnesses")
+		}
+	case rd.Header.Turn != w.turns.Turn():
+		// Either this replica is about to learn of that turn, or the leader will stall.
+	case w.signed != nil:
+		if rd.Certificate == nil && !(w.certifiesFirst() && w.certify(rd)) && w.repeat.Due(w.now(), protocol.Retry) {
+			w.out.Post(leader.party, w.signed)
+		}
+	default:
+		if !w.checking {
+			if err := w.check(leader, rd); err != nil {
+				return err
+			}
+		}
+		agreed, err := w.agreeOnAbsent(leader, rd)
+		// A refusal may be certified without the agents, so it waits for them only briefly.
+		shown := w.shownByAll(rd) || rd.Header.Refuses && w.clock.Since(rd.Seen) > protocol.LongGrace
+		if shown && agreed && rd.Checked && rd.Certificate == nil {
+			w.countersign(leader, rd)
+		}
 		return err
 	}
-	p.round = body
 	return nil
 }
 
-// witness countersigns the leader's newest round if the update follows from the
-// signed reports, the leader shuts out nobody whom this replica hears, and no
-// agent has shown another header. Had one, the leader would be barred by now.
-func (r *Replica) witness() {
-	it, leader := r.interval, r.peers[r.leader]
-	it.leading = nil
-	if body := leader.round; body != nil && body.Header.Interval <= it.number {
-		leader.round = nil
-		if err := r.takeRound(leader, body); err != nil {
-			r.depose(err)
-			return
-		}
+// countersign signs a round. For a final round that is a vote, which the voter's
+// rule must allow, and for which a dispatch must be on the disk.
+func (w *witness) countersign(leader *peer, rd *rounds.Round) {
+	h := &rd.Header
+	var earlier *protocol.Lock
+	if rd.Proposal != nil {
+		earlier = rd.Proposal.Earlier
 	}
-	w := it.witnessing
-	if w == nil || w.signed != nil || w.round.header.Leader != r.leader {
-		return
+	if h.Final && !w.voter.Sign(h, earlier, &w.out.Output) {
+		return // gossip shows the leader the lock that stands in the way
 	}
-	rd := w.round
-	if slices.ContainsFunc(it.rounds, rd.disguises) {
-		r.depose(errors.New("it signs under two terms at once"))
-		return
+	if h.Final && !h.Refuses {
+		w.shelf.Store(h.Update, &w.out.Output)
 	}
-	if !w.checked {
-		r.check(leader, w)
-	}
-	agreed, err := r.agreeOnAbsent(rd)
-	if err != nil {
-		r.depose(err)
-		return
-	}
-	// A newer header by the same leader may be this round's twin in disguise.
-	if r.closeRoll(&rd.showing, rd) && rd.checked && agreed && rd == it.newestBy(r.leader) {
-		w.signed = protocol.Countersign(rd.digest, r.self.ID, r.secret)
-		rd.witnesses[r.self.ID] = w.signed
-		if !r.certifiesFirst() || !r.certify(rd) {
-			r.out.Post(leader.party, w.signed)
-		}
+	w.signed = protocol.Countersign(rd.Digest, w.self.ID, w.secret)
+	rd.Witnesses[w.self.ID] = w.signed
+	if !w.certifiesFirst() || !w.certify(rd) {
+		w.out.Post(leader.party, w.signed)
+		w.repeat.Set(w.now() + protocol.Retry)
 	}
 }
 
-// certifiesFirst reports whether this witness is the one to make certificates.
-// Of three replicas, the leader and one witness are a majority, and that witness
-// has all the shares; going back through the leader would cost a hop each round.
-// It is the one after the leader, unless that one is out.
-func (r *Replica) certifiesFirst() bool {
-	if r.roster().Majority() != 2 {
+// certifiesFirst reports whether this witness is the one to make certificates. Of
+// three replicas, the leader and one witness are a majority, and that witness has
+// all the shares; going back through the leader would cost a hop each round. It is
+// the one after the leader, unless that one is out of action.
+func (w *witness) certifiesFirst() bool {
+	if w.roster().Majority() != 2 {
 		return false
 	}
-	next := r.peers[r.leader%len(r.roster().Replicas)+1]
-	return next == nil || r.barred[next.party] || !r.hears(next) || next.lags() || next.status.HeldBack || next.status.Backs != r.leader
+	next := w.peers.find(pool.Replica(protocol.LeaderOf(w.roster(), w.turns.Turn()+1)))
+	return next == nil || !w.hears(next) || next.lags(w.it.timing) || next.status.HeldBack || !next.status.Follows
 }
 
-// disguises reports whether one leader has signed both rounds in one Raft term
-// with different salts, which is how it could equivocate and leave no proof.
-func (rd *round) disguises(other *round) bool {
-	a, b := &rd.header, &other.header
-	return a.Leader == b.Leader && a.Term.Raft() == b.Term.Raft() && a.Term != b.Term
-}
-
-// takeRound makes the checks that need nothing but the round. An error is
-// something that an honest leader would not have sent.
-func (r *Replica) takeRound(leader *peer, body *protocol.Round) error {
-	it, h := r.interval, &body.Header
-	if h.Interval != it.number || h.Roster != it.roster.Hash || h.Term.Raft() != r.log.State().Term {
-		return nil
-	}
-	rd := r.addRound(h)
-	if w := it.witnessing; w != nil && w.round.header.Term == h.Term && h.Round <= w.round.header.Round {
-		if w.round == rd && w.signed != nil {
-			r.out.Post(leader.party, w.signed) // it was lost
+// agreeOnAbsent reports whether this replica's own register lets a round leave out
+// the regions that it does. While one is only beginning to look late, it cannot tell
+// yet. If one is answering, the leader is sent its report, and had better use it.
+func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, err error) {
+	it, absent := w.it, 0
+	agreed = true
+	var forward protocol.Materials
+	for position := 0; rd.Body != nil && position < len(it.roster.Agents); position++ {
+		if !rd.LeavesOut(position) {
+			agreed = agreed && !(rd.Header.Final && w.barred(position)) // the leader will soon hold the proof too
+			continue
 		}
-		return nil
+		if absent++; w.barred(position) || it.register.Agrees(position, rd.Header.Final) {
+			continue
+		}
+		agreed = false
+		rep := it.reports.Newest(position)
+		if rep == nil || it.register.Owes(position) {
+			continue
+		}
+		if w.forward(rep, &forward) && w.try() {
+			continue // the leader's solve may have pointed at it
+		}
+		if !w.trial.running && w.clock.Since(max(rd.Seen, w.forwarded[position].at)) > it.watch.Scale(it.timing.Silence) {
+			err = fmt.Errorf("it calls region %d absent, which this replica hears", rep.Region)
+		}
 	}
-	if err := body.Verify(it.roster); err != nil {
-		return err
+	if len(forward.Reports) > 0 {
+		w.out.Post(leader.party, &forward)
 	}
-	if err := r.checkLineage(body); err != nil {
-		return err
+	if absent > it.roster.MaxAbsent() {
+		return false, errors.New("it leaves out more regions than the pool allows")
 	}
-	if it.certified != nil && rd.certificate == nil && h.Round <= it.certified.header.Round {
-		r.out.Post(leader.party, it.certified.certificate) // it does not know that the number is taken
-		return nil
-	}
-	rd.body, it.witnessing = body, &witnessing{round: rd}
-	if h.Final {
-		return nil
-	}
-	if rd.certificate != nil {
-		r.noteUse(rd)
-	}
-	return r.checkShutOut(leader, body)
+	return agreed, err
 }
 
-// checkLineage sees that a round builds on the ledger and on a certified round.
-func (r *Replica) checkLineage(body *protocol.Round) error {
-	it, h := r.interval, &body.Header
-	if _, previous := r.latest.InForce(); h.Previous != previous {
-		return errors.New("its round does not build on the dispatch in force")
+// forward adds a report to those for the leader, unless it has been sent already.
+func (w *witness) forward(rep *rounds.Report, to *protocol.Materials) bool {
+	if w.forwarded[rep.Position].report == rep {
+		return false
 	}
-	if c := body.Parent; c != nil {
-		if c.Header.Digest() != h.Parent || c.Header.Interval != h.Interval || c.Header.Round >= h.Round {
-			return errors.New("its round does not follow the certified round that it shows")
-		}
-		if err := errors.Join(c.Verify(it.roster), r.onCertificate(c)); err != nil {
-			return err
-		}
-	} else if !h.Parent.IsZero() {
-		return errors.New("it does not show the round that it builds on")
+	if w.forwarded == nil {
+		w.forwarded = map[int]forwarding{}
 	}
-	if h.Round > it.floor+protocol.MaxRoundJump {
-		return errors.New("its round number is far ahead")
-	}
-	if d := body.Draft; d != nil && (d.Head.Interval != h.Interval || d.Head.Previous != h.Previous || d.Head.Rounds != h.Parent) {
-		return errors.New("its dispatch and its header disagree")
-	}
-	return r.checkStandIns(body.Inputs)
+	w.forwarded[rep.Position] = forwarding{rep, w.now()}
+	rep.AddTo(to)
+	return true
 }
 
-// checkStandIns sees that each stand-in is the one that its region left.
-func (r *Replica) checkStandIns(inputs protocol.Inputs) error {
-	for i, in := range inputs {
-		if region := r.interval.roster.Region(i); in.Absent {
-			if part := r.heldPart(region); part == nil || part.StandIn != in.Digest {
-				return fmt.Errorf("its stand-in for region %d is not the one that the region left", region)
+// checkShutOut forwards the reports that an update should have used by now, and
+// objects if the leader goes on ignoring them.
+func (w *witness) checkShutOut(leader *peer, body *protocol.Round) (err error) {
+	it := w.it
+	var forward protocol.Materials
+	for position, in := range body.Inputs {
+		used, sent := it.reports.Find(in.Digest), w.forwarded[position]
+		if in.Absent || used == nil {
+			continue
+		}
+		if sent.report != nil && sent.report.Later(used) {
+			if w.clock.Since(sent.at) > it.watch.Scale(it.timing.Objection) && it.defended[position] < it.roster.Majority() {
+				// An agent could play the replicas off against each other, so each
+				// defends it only against as many leaders as might be dishonest.
+				it.defended[position]++
+				delete(w.forwarded, position)
+				err = fmt.Errorf("it ignores the reports of region %d", used.Region)
+			}
+			continue
+		}
+		for _, rep := range it.reports.Of(position) {
+			if rep.Later(used) && w.clock.Since(rep.Arrived) > it.timing.Silence {
+				w.forward(it.reports.Newest(position), &forward)
+				break
 			}
 		}
 	}
-	return nil
+	if len(forward.Reports) > 0 {
+		w.out.Post(leader.party, &forward)
+	}
+	return err
 }
 
-// check gathers what a round names, and starts a job to check it.
-func (r *Replica) check(leader *peer, w *witnessing) {
-	it, rd, body := r.interval, w.round, w.round.body
-	p, missing := r.lookUp(body.Inputs)
-	if body.Header.Final && len(missing) == 0 {
-		missing = r.collectStandIns(body.Draft.Parts)
+// A trial is a witness's own run of the solve that the leader should be making. It
+// shows how long that takes, so that the leader is allowed as long, and whether it
+// fails in a way that points at a region.
+type trial struct {
+	running bool
+	after   uint64 // the certified round that the last one followed, plus one
+}
+
+func (w *witness) working() bool { return w.trial.running }
+
+// tryWhenSlow starts a trial if the leader is taking a good while over its next round.
+func (w *witness) tryWhenSlow() {
+	it, rd := w.it, w.round
+	if it.watch.Stalled() > it.timing.Stall/4 && it.lock == nil && (rd == nil || rd.Certificate != nil && !rd.Header.Final) {
+		w.try()
 	}
-	if len(missing) > 0 {
-		if r.every(&w.askAt, protocol.Retry) {
-			r.ask(leader, missing)
-		}
-		return
+}
+
+// try starts a trial, once after each certified round, and reports whether it has.
+func (w *witness) try() bool {
+	if w.trial.running || w.trial.after == w.it.certified()+1 {
+		return false
 	}
-	if r.solving {
-		return
+	absent, err := w.absentees()
+	if err != nil {
+		return false
 	}
-	r.solving, w.checked = true, true
-	solver, whole, last, closing := r.solver, r.pool, r.inForceHead(), it.answered(p)
-	rd.untraced = closing == nil
-	r.out.Jobs = append(r.out.Jobs, func() func() {
-		proof, err := judge(solver, whole, it.roster, last, body, p)
-		if err == nil && body.Header.Final {
-			err = body.CheckResults(p.materials, closing)
-		}
+	it, inputs := w.it, w.newestInputs(absent)
+	if inputs == nil {
+		return false
+	}
+	p, _ := it.reports.LookUp(inputs, w.shelf.StandIn)
+	w.trial = trial{running: true, after: it.certified() + 1}
+	w.out.Jobs = append(w.out.Jobs, func() func() {
+		_, err := admm.NewSolver().Solve(p.Inputs)
 		return func() {
-			r.solving, rd.checked = false, err == nil
-			switch {
-			case proof != nil:
-				r.convict(proof)
-			case err != nil && r.leader == body.Header.Leader:
-				r.depose(err)
-			case err == nil && !body.Header.Final:
-				it.noteProgress(body.Header.Round, p)
+			if w.trial.running = false; w.it == it {
+				w.blame(err)
 			}
 		}
 	})
-}
-
-// answered is the round that the first of some reports answers, or nil if the
-// replica does not hold its content.
-func (it *interval) answered(p problem) *protocol.Round {
-	if reports := p.materials.Reports; len(reports) > 0 {
-		if rd := it.round(reports[0].Answers); rd != nil {
-			return rd.body
-		}
-	}
-	return nil
-}
-
-// judge checks a round's content. Between what it accepts and what it can prove
-// wrong lies a gap, so that rounding never makes a leader look guilty.
-func judge(solver *admm.Solver, whole *pool.Pool, roster *pool.Roster, last *protocol.Head, body *protocol.Round, p problem) (*protocol.Proof, error) {
-	var err error
-	if body.Header.Final {
-		if err = body.Draft.CheckEndorsements(roster); err == nil {
-			return nil, body.Draft.CheckHeld(whole, roster, last)
-		}
-	} else if solver.Check(p.inputs, body.Update) != admm.Follows {
-		err = errors.New("its update does not follow from the signed reports")
-	}
-	if err != nil {
-		if proof := protocol.ProveMiscomputation(*body, p.materials); proof.Verify(whole) == nil {
-			return proof, err
-		}
-	}
-	return nil, err
+	return true
 }

@@ -65,9 +65,14 @@ func (f *Fetcher) send(peers []Source, request *protocol.Fetch, out *protocol.Ou
 	out.Post(pool.Replica(replica), request)
 }
 
-// Extended notes that a batch has lengthened the ledger, so that the next is
-// asked for at once, and of the same peer.
-func (f *Fetcher) Extended() { f.fetch, f.turn = 0, max(f.turn-1, 0) }
+// Extended notes that a batch has lengthened the ledger, so that the next is asked
+// for at once. A peer that has sent a generous batch is asked again, and one that
+// doles out a few records at a time is not.
+func (f *Fetcher) Extended(generous bool) {
+	if f.fetch = 0; generous {
+		f.turn--
+	}
+}
 
 // Check returns the jobs that verify a peer's batch, several at once, since
 // signatures are most of the cost of catching up. When the last has finished, use

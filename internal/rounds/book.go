@@ -38,6 +38,7 @@ type Round struct {
 
 	Certificate *protocol.Certificate
 	CertifiedAt time.Duration
+	Announced   bool            // by this replica
 	Answered    attendance.Roll // the agents that have reported on it
 
 	cut func(position int) protocol.Message
@@ -203,16 +204,16 @@ func (b *Book) Rivalled(final *Round, closing uint64) bool {
 	return false
 }
 
-// Certify records a round's verified certificate. It reports whether that round
-// is now the newest that is certified.
-func (b *Book) Certify(rd *Round, c *protocol.Certificate, now time.Duration) bool {
+// Certify records a round's verified certificate.
+func (b *Book) Certify(rd *Round, c *protocol.Certificate, now time.Duration) {
 	rd.Certificate, rd.CertifiedAt, b.certified[rd.Digest] = c, now, rd.Header.Round
-	if b.newest != nil && rd.Header.Round <= b.newest.Header.Round {
-		return false
+	if b.newest == nil || rd.Header.Round > b.newest.Header.Round {
+		b.newest = rd
 	}
-	b.newest = rd
-	return true
 }
+
+// CertifiedCount is how many rounds the replica has seen certified.
+func (b *Book) CertifiedCount() int { return len(b.certified) }
 
 // Certified is the newest certified round, or nil.
 func (b *Book) Certified() *Round { return b.newest }

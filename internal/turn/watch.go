@@ -37,6 +37,9 @@ func (w *Watch) Begin() {
 // Progress notes that a round has been certified.
 func (w *Watch) Progress() { w.stalled = 0 }
 
+// Stalled is how long the leader has been charged for since it last got anywhere.
+func (w *Watch) Stalled() time.Duration { return w.stalled }
+
 // Run adds some time in which the interval was open, and had this age.
 //
 // The leader is not charged while this replica is itself busy with a job that

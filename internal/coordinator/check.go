@@ -1,0 +1,199 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/musig"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
+)
+
+// check starts the check of a round's content, once the witness holds all that the
+// round names. It is called until it has. An error, here or from the job, is
+// something that an honest leader would not have sent.
+func (w *witness) check(leader *peer, rd *rounds.Round) error {
+	it, h := w.it, &rd.Header
+	if _, previous := w.chain.Latest().InForce(); h.Previous != previous || !h.InTurn(it.roster) {
+		return errors.New("its round does not build on the dispatch in force, or has another turn's number")
+	}
+	if rd.Certificate == nil && h.Round <= it.certified() {
+		return nil // gossip will show it that the number is taken
+	}
+	switch {
+	case w.busy:
+		return nil
+	case rd.Body == nil && rd.Proposal.Earlier != nil:
+		return w.checkEarlier(rd)
+	case rd.Body == nil:
+		return w.checkRefusal(leader, rd)
+	}
+	if c := rd.Body.Parent; c == nil && !h.Parent.IsZero() || c != nil && (!it.book.Certifies(h.Parent, c.Header.Round) || c.Header.Round >= h.Round) {
+		return errors.New("its round does not follow a certified round")
+	}
+	if h.Round > protocol.RoundCeiling(h.Turn, it.certified()) && w.clock.Since(rd.Seen) > it.timing.Silence {
+		return errors.New("its round number is far ahead")
+	}
+	p, ok, err := w.gather(leader, rd.Body.Inputs)
+	switch {
+	case !ok:
+		return err
+	case h.Final:
+		return w.checkDispatch(leader, rd, p)
+	}
+	w.judge(rd, p, func(solver *admm.Solver) error {
+		if solver.Check(p.Inputs, rd.Body.Update) != admm.Follows {
+			return errors.New("its update does not follow from the signed reports")
+		}
+		return nil
+	}, func() { it.noteProgress(h.Round, p) })
+	return w.checkShutOut(leader, rd.Body)
+}
+
+// gather looks up what some inputs name, and asks the leader for what is missing.
+func (w *witness) gather(leader *peer, inputs protocol.Inputs) (p rounds.Problem, ok bool, err error) {
+	for position, in := range inputs {
+		if region := w.it.roster.Region(position); in.Absent {
+			if part := w.chain.Part(region); part == nil || part.StandIn != in.Digest {
+				return p, false, fmt.Errorf("its stand-in for region %d is not the one that the region left", region)
+			}
+		}
+	}
+	p, missing := w.it.reports.LookUp(inputs, w.shelf.StandIn)
+	w.request(leader, missing...)
+	return p, len(missing) == 0, nil
+}
+
+func (w *witness) request(leader *peer, digests ...protocol.Hash) {
+	if len(digests) > 0 && (!leader.wanted[digests[0]] || w.ask.Due(w.now(), protocol.Retry)) {
+		w.ask.Set(w.now() + protocol.Retry)
+		leader.ask(digests...)
+	}
+}
+
+// judge runs a check as a job, and calls passed if the round is right. If it is not,
+// the round and its inputs may be a proof. Between what a witness accepts and what it
+// can prove lies a gap, so that rounding never makes a leader look guilty.
+func (w *witness) judge(rd *rounds.Round, p rounds.Problem, check func(*admm.Solver) error, passed func()) {
+	whole := w.pool
+	w.checking = true
+	w.work(func(solver *admm.Solver) func() {
+		err := check(solver)
+		var proof *protocol.Proof
+		if err != nil && rd.Body != nil {
+			if proof = protocol.ProveMiscomputation(*rd.Body, p.Materials); proof.Verify(whole) != nil {
+				proof = nil
+			}
+		}
+		return func() {
+			if rd.Checked = err == nil; rd.Checked {
+				passed()
+			}
+			if w.object(err); proof != nil {
+				_ = w.convict(proof) // it has just been verified
+			}
+		}
+	})
+}
+
+// checkDispatch checks a new dispatch so thoroughly that every honest agent will
+// approve its part. That needs the round that the results answer, and the reports
+// that this was solved with, which the witness fetches if it has missed them.
+func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem) error {
+	it, h, body := w.it, &rd.Header, rd.Body
+	if !h.Proposes(&protocol.Outcome{Head: &body.Draft.Head}) {
+		return errors.New("its dispatch and its header disagree")
+	}
+	closing := it.book.Find(body.Draft.Head.Rounds)
+	if closing == nil || closing.Content() == nil {
+		w.request(leader, body.Draft.Head.Rounds)
+		return nil
+	}
+	if c := &closing.Header; c.Final || c.Turn != h.Turn || c.Round >= h.Round {
+		return errors.New("its dispatch does not close on one of its own earlier rounds")
+	}
+	if _, ok, err := w.gather(leader, closing.Body.Inputs); !ok {
+		return err
+	}
+	for position, in := range body.Inputs {
+		if in.Absent {
+			continue
+		}
+		rep := it.reports.Find(in.Digest)
+		if rep.Result == nil || rep.Answers != closing.Digest || rep.Round != closing.Header.Round {
+			return fmt.Errorf("region %d's part of its dispatch is not from the same round as the rest", rep.Region)
+		}
+		if _, fault := it.reports.Judge(rep, closing); fault != nil {
+			w.expel(rep, fault)
+			return fmt.Errorf("its dispatch holds a result that does not follow from its round: region %d: %w", rep.Region, fault)
+		}
+	}
+	if w.dispatches++; w.dispatches > protocol.MaxDispatchesPerTurn {
+		return errors.New("it issues one dispatch after another")
+	}
+	whole, last := w.pool, w.chain.Head()
+	w.judge(rd, p, func(*admm.Solver) error {
+		if sum, err := musig.SumNonces(nonces(p)); err != nil || sum != h.Nonces {
+			return errors.New("its header does not hold the sum of the agents' nonces")
+		}
+		if err := body.Draft.CheckEndorsements(it.roster); err != nil {
+			return err
+		}
+		if err := body.Draft.Check(whole, it.roster, last, p.Materials); err != nil {
+			return err
+		}
+		return body.CheckResults(p.Materials, closing.Body)
+	}, func() {
+		w.shelve(body, p)
+		rd.Closing = closing.Header.Round
+		w.object(rd.Seal.Open(it.roster, body, nonces(p)))
+	})
+	return nil
+}
+
+// checkEarlier passes an outcome that has a certificate, since that was checked when
+// it was new. The settler fetches its content, if the witness lacks it.
+func (w *witness) checkEarlier(rd *rounds.Round) error {
+	lock := rd.Proposal.Earlier
+	if !w.chain.Accepts(w.pool, lock.Outcome()) {
+		return errors.New("its proposal does not follow the ledger")
+	}
+	rd.Checked = w.shelved(lock)
+	w.checking = rd.Checked
+	return nil
+}
+
+// checkRefusal passes a refusal only for a reason that this replica sees for itself.
+// Otherwise a leader could refuse whatever it disliked.
+func (w *witness) checkRefusal(leader *peer, rd *rounds.Round) error {
+	it, m := w.it, rd.Proposal
+	if m.Refusal.Roster != it.roster.Hash || !w.chain.Accepts(w.pool, m.Outcome()) {
+		return errors.New("its refusal does not follow the ledger")
+	}
+	clockError := min(time.Second, it.timing.Deadline/10)
+	if m.Refusal.Last <= it.overdue(w.clock.Wall.Add(clockError)) {
+		rd.Checked, w.checking = true, true
+		return nil
+	}
+	if m.Cause == nil || len(m.Inputs) != len(it.roster.Agents) || w.awaitsReturn(m.Inputs) {
+		if w.clock.Since(rd.Seen) > it.watch.Scale(it.timing.Objection) {
+			return fmt.Errorf("it refuses interval %d for no reason that this replica sees", m.Refusal.Last)
+		}
+		return nil
+	}
+	if *m.Refusal != *w.refusal(it.number, w.infeasibleReason(m.Inputs, m.Cause)) {
+		return errors.New("its refusal does not say what its proof of infeasibility does")
+	}
+	p, ok, err := w.gather(leader, m.Inputs)
+	if ok {
+		w.judge(rd, p, func(solver *admm.Solver) error {
+			if !solver.CheckInfeasible(p.Inputs, m.Cause) {
+				return errors.New("its proof that the interval is infeasible does not hold")
+			}
+			return nil
+		}, func() {})
+	}
+	return err
+}

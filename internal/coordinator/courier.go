@@ -1,0 +1,212 @@
+package coordinator
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A courier sends agents whatever they lack. Every replica has one, which is why a
+// leader cannot starve an agent into silence.
+type courier struct {
+	*state
+	links   map[int]*link // by region
+	waiting []int         // regions whose standing has not been answered
+	push    timer.Timer
+}
+
+// A link is what a courier holds of one agent, from interval to interval.
+type link struct {
+	connected bool
+	standing  protocol.Standing // its newest
+	waiting   bool
+	answer    timer.Timer
+
+	challenge, probe uint64 // of its present start, and the probe begun for that
+
+	// Rounds are sent again ever more seldom while they get no answer.
+	resend timer.Backoff
+	resent [2]protocol.Hash // the agent's newest report then, and the final round if any
+}
+
+func newCourier(s *state) *courier { return &courier{state: s, links: map[int]*link{}} }
+
+func (c *courier) link(region int) *link {
+	if c.links[region] == nil {
+		c.links[region] = new(link)
+	}
+	return c.links[region]
+}
+
+// standing is the newest that the agent at a position has sent.
+func (c *courier) standing(position int) *protocol.Standing {
+	return &c.link(c.it.roster.Region(position)).standing
+}
+
+func (c *courier) onStanding(region int, m *protocol.Standing) {
+	l := c.link(region)
+	l.connected, l.standing = true, *m
+	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
+	if m.Interval == c.it.number {
+		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
+		c.it.opening.note(region, c.clock.Wall.Add(-age))
+	}
+	if !l.waiting {
+		l.waiting, c.waiting = true, append(c.waiting, region)
+	}
+}
+
+// probeAgents asks the agents to echo the replica's probe.
+func (c *courier) probeAgents() {
+	view := &protocol.View{Position: c.position(), Probe: c.prober.ForAgents()}
+	for _, agent := range c.roster().Agents {
+		if c.link(agent.Party.ID).connected && c.prober.Awaits(agent.Party) {
+			c.out.Post(agent.Party, view)
+		}
+	}
+}
+
+// step answers the agents' standings, and helps those who are late without being
+// asked. pending says whether an agent's report is waiting for a certificate, and
+// hasVote whether its confirmation of the latest lock is in.
+func (c *courier) step(pending, hasVote func(position int) bool) {
+	it, still := c.it, c.waiting[:0]
+	for _, region := range c.waiting {
+		position, member := it.roster.Position(region)
+		if l := c.link(region); member && !c.answer(l, position, pending(position), hasVote(position)) {
+			still = append(still, region)
+		} else {
+			l.waiting = false
+		}
+	}
+	c.waiting = still
+	if !c.active() || c.leads() || !c.push.Due(c.now(), attendanceEvery) {
+		return
+	}
+	for position, agent := range it.roster.Agents {
+		if !it.register.NeedsHelp(position) || it.reports.Newest(position) == nil {
+			continue
+		}
+		if l := c.link(agent.Party.ID); l.connected && c.sendRounds(l, position, 0) && pending(position) {
+			c.out.Post(agent.Party, &protocol.View{Position: c.position(), Probe: c.prober.ForAgents(), LacksVotes: true})
+		}
+	}
+}
+
+// answer replies to an agent's newest standing, unless that must wait. An agent is
+// answered only so often, and one that has just started only after a fresh probe.
+func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered bool) {
+	m, to, own := &l.standing, c.agent(position), c.position()
+	starting := m.Challenge != 0
+	admitted := starting && m.Challenge == l.challenge && c.active() && c.prober.Passed() >= l.probe
+	if !l.answer.Due(c.now(), protocol.InFlight) && !(admitted && l.probe != 0) {
+		return false
+	}
+	if starting && m.Challenge != l.challenge {
+		l.challenge, l.probe = m.Challenge, c.prober.Start()
+	}
+	if m.Version < own.Version {
+		c.out.Post(to, &protocol.Amendments{List: c.pool.Since(m.Version)})
+	}
+	view := protocol.View{Position: own, Probe: c.prober.ForAgents()}
+	if c.active() && (!starting || admitted) {
+		c.sendOutcomes(m, to)
+		if m.Settled == own.Settled && !starting {
+			c.sendRounds(l, position, c.helpAge())
+		}
+	}
+	if admitted {
+		view.Challenge, l.probe = m.Challenge, 0
+	}
+	if m.Interval == c.it.number && m.Version == own.Version {
+		newest := c.it.reports.Newest(position)
+		view.LacksReport = !pending && !c.it.register.AtFault(position) && (newest == nil || newest.Digest() != m.Report)
+	}
+	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote))
+	if admitted || view.LacksReport || view.LacksVotes || !own.Covers(m.Position) || c.prober.Awaits(to) {
+		c.out.Post(to, &view)
+	}
+	return !starting || admitted
+}
+
+// sendOutcomes sends an agent the turn, the outcome and the lock, if it lacks them.
+func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party) {
+	it, own := c.it, c.position()
+	if m.Turn < own.Turn {
+		c.out.Post(to, c.turns.Handover())
+	}
+	if m.Settled < own.Settled {
+		c.out.Post(to, c.chain.Notice(to.ID))
+	}
+	if m.LacksLock(own) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= protocol.InFlight) {
+		c.out.Post(to, it.lock)
+	}
+}
+
+// helpAge is how old a round must be for an agent's asking to show that it was lost.
+// A witness leaves that to the leader at first, or the agent would get three copies.
+func (c *courier) helpAge() time.Duration {
+	if c.leads() {
+		return protocol.InFlight
+	}
+	return c.it.timing.Silence
+}
+
+// sendRounds sends an agent the newest certified update if it has not answered that,
+// and the leader's latest round if it has not signed or sealed that. It leaves out
+// what is younger than minAge, and reports whether it has sent anything.
+func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
+	it := c.it
+	var send []protocol.Message
+	var state [2]protocol.Hash
+	if rep := it.reports.Newest(position); rep != nil {
+		state[0] = rep.Digest()
+	}
+	if rd := it.book.Update(); rd != nil && it.reports.Expects(position, rd) && c.clock.Since(rd.CertifiedAt) >= minAge &&
+		!(l.standing.Interval == it.number && l.standing.Acted >= rd.Header.Round && minAge > 0) {
+		send = append(send, rd.Certificate, rd.For(it.roster, position))
+		it.announce = it.announce || c.leads()
+	} else if it.certificate != nil && l.standing.Certified < it.certified() && minAge > 0 {
+		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
+	}
+	if rd := it.book.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, position) {
+		if send = append(send, rd.For(it.roster, position)); rd.Header.Final {
+			state[1] = rd.Digest
+		}
+	}
+	if len(send) == 0 {
+		return false
+	}
+	if state != l.resent {
+		l.resent, l.resend = state, timer.Backoff{}
+	}
+	if !l.resend.Due(c.now(), min(it.register.HelpAfter(), protocol.Retry)) {
+		return false
+	}
+	for _, m := range send {
+		c.out.Post(c.agent(position), m)
+	}
+	return true
+}
+
+// awaits reports whether a checked round still needs something of an agent.
+func (c *courier) awaits(rd *rounds.Round, position int) bool {
+	if rd.LeavesOut(position) || c.it.lock.Ballot() == rd.Header.Ballot() {
+		return false
+	}
+	return rd.Certificate == nil && rd.Shares.Wants(position) || rd.Draft() != nil && !rd.Seal.Has(position)
+}
+
+// lacksVotes reports whether a standing shows that something small has been lost
+// on its way here.
+func (c *courier) lacksVotes(m *protocol.Standing, position int, hasVote bool) bool {
+	it := c.it
+	if m.Certified > it.certified() || it.lock != nil && m.Locked == it.lock.Ballot() && !hasVote {
+		return true
+	}
+	shown := it.book.Find(m.Shown)
+	return !m.Shown.IsZero() && (shown == nil || !shown.Shown.Has(position))
+}

@@ -1,0 +1,177 @@
+package coordinator
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// gossip keeps the other replicas up to date. Each tells the rest where it stands,
+// in a Status, and is sent whatever that shows it to lack.
+type gossip struct {
+	*state
+	sent      protocol.Status
+	heartbeat timer.Timer
+}
+
+func (g *gossip) onStatus(p *peer, m *protocol.Status) error {
+	// One status may cross with the news that it lacks, but two in a row do not.
+	before := p.status
+	p.status, p.heardAt, p.down = *m, g.now(), false
+	g.timeRoundTrip(p)
+	g.prober.Heard(p.party, m.Echo, m.Position)
+	if before.Position == m.Position && before.Certified == m.Certified && p.help.Due(g.now(), protocol.Retry) {
+		g.help(p)
+	}
+	return g.turns.Add(g.pool, g.chain.Latest().Version(g.pool), m.Handover.Done, &g.out.Output)
+}
+
+// help sends a peer the small things that it lacks. It fetches history for itself.
+func (g *gossip) help(p *peer) {
+	it, own := g.it, g.position()
+	if p.status.Version < own.Version {
+		g.out.Post(p.party, &protocol.Amendments{List: g.pool.Since(p.status.Version)})
+		return
+	}
+	for _, party := range g.docket.Barred() {
+		if p.status.Version == own.Version && !slices.Contains(p.status.Barred, party) {
+			g.out.Post(p.party, g.docket.Against(party))
+		}
+	}
+	if p.status.Settled != own.Settled {
+		return
+	}
+	if p.status.Certified < it.certified() {
+		g.out.Post(p.party, it.certificate)
+	}
+	if p.status.LacksLock(own) {
+		g.out.Post(p.party, it.lock)
+	}
+}
+
+// timeRoundTrip measures the way to a peer and back, from its status, and notes
+// whether that is in line with the other peers'. A replica whose own link is slow
+// finds them all alike.
+func (g *gossip) timeRoundTrip(p *peer) {
+	p.roundTrip = g.now() - time.Duration(min(p.status.YourMs, g.now().Milliseconds()))*time.Millisecond
+	var others []time.Duration
+	for _, q := range g.peers {
+		if q != p && g.hears(q) && q.status.Version > 0 {
+			others = append(others, q.roundTrip)
+		}
+	}
+	slices.Sort(others)
+	// This replica and enough others must be able to do better without it.
+	if needed := g.roster().Majority() - 1; len(others) < needed || p.roundTrip <= 2*others[needed-1]+protocol.Heartbeat {
+		p.promptAt = g.now()
+	}
+}
+
+func (g *gossip) onNeed(p *peer, m *protocol.Need) {
+	room := 2*len(g.it.roster.Agents) + protocol.RoundWindow - len(p.needs)
+	p.needs = append(p.needs, m.Digests[:min(len(m.Digests), max(room, 0))]...)
+}
+
+// lend sends a peer what it has asked for by digest.
+func (g *gossip) lend(p *peer) {
+	var m protocol.Materials
+	lent, large := map[protocol.Hash]bool{}, 0
+	for _, digest := range p.needs {
+		if lent[digest] {
+			continue
+		}
+		lent[digest] = true
+		if rep := g.it.reports.Find(digest); rep != nil {
+			rep.AddTo(&m)
+		} else if standIn := g.shelf.StandIn(digest); standIn != nil {
+			m.StandIns = append(m.StandIns, standIn)
+		} else if whole := g.whole(p, digest); whole != nil && large < 2 {
+			g.out.Post(p.party, whole)
+			large++
+		}
+	}
+	if p.needs = nil; len(m.Reports)+len(m.StandIns) > 0 {
+		g.out.Post(p.party, &m)
+	}
+}
+
+// whole is the dispatch or the round with this digest, or nil. It leaves out a
+// final round that Raft is still delivering to the peer.
+func (g *gossip) whole(p *peer, digest protocol.Hash) protocol.Message {
+	if content := g.shelf.Dispatch(digest); content != nil {
+		return content
+	}
+	rd := g.it.book.Find(digest)
+	if rd == nil || rd.Header.Final && g.log.Leads() && !g.log.Delivered(p.party.ID) {
+		return nil
+	}
+	return rd.Content()
+}
+
+// onLack passes the leader the answers that have reached this replica but not it.
+// Three steps of an interval need every agent, and with hundreds of agents some
+// link to the leader is always slow. Rarely are all of an agent's links.
+func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
+	it := g.it
+	if !g.active() || p.party != g.leader() || lack.Interval != it.number || !p.relay.Due(g.now(), protocol.ShortGrace) {
+		return
+	}
+	var reports protocol.Materials
+	relay, final := protocol.Relay{Final: lack.Final}, it.book.Find(lack.Final)
+	for position, agent := range it.roster.Agents {
+		if _, lacking := slices.BinarySearch(lack.Regions, agent.Party.ID); !lacking {
+			continue
+		}
+		if rep := it.reports.Newest(position); lack.Final.IsZero() && rep != nil && rep.Round >= lack.Round {
+			rep.AddTo(&reports)
+		} else if final != nil && final.Seal.Has(position) {
+			share, _ := final.Seal.Share(position)
+			relay.Shares = append(relay.Shares, protocol.SealShare{Region: agent.Party.ID, Share: share})
+		}
+	}
+	if len(reports.Reports) > 0 {
+		g.out.Post(p.party, &reports)
+	}
+	if len(relay.Shares) > 0 {
+		g.out.Post(p.party, &relay)
+	}
+}
+
+// step meets the peers' requests and makes this replica's. It sends a status at
+// each heartbeat, whenever there is news, and in answer to a probe.
+func (g *gossip) step(founded bool) {
+	leader := g.peers.find(g.leader())
+	status := protocol.Status{
+		Position: g.position(), Handover: *g.turns.Handover(), Barred: g.docket.Barred(), Probe: g.prober.Newest(),
+		HeldBack: !g.active(), Founded: founded, Follows: leader == nil || g.hears(leader),
+	}
+	news := !reflect.DeepEqual(status, g.sent)
+	if g.sent = status; news {
+		g.heartbeat = 0
+	}
+	news = g.heartbeat.Due(g.now(), protocol.Heartbeat)
+	for _, p := range g.peers {
+		if len(p.needs) > 0 && p.lend.Due(g.now(), protocol.AnswerEvery) {
+			g.lend(p)
+		}
+		if len(p.asking) > 0 {
+			g.out.Post(p.party, &protocol.Need{Digests: p.asking})
+			p.asking = nil
+		}
+		// A replica that cannot read its ledger would show less than it has signed.
+		probed := p.echoed != p.status.Probe && g.chain.Unread() == 0
+		if probed {
+			p.echoed = p.status.Probe
+		}
+		if news || probed {
+			m := status
+			m.Certified, m.Echo = g.it.certified(), p.echoed
+			m.MyMs, m.YourMs = g.now().Milliseconds(), min(p.status.MyMs, math.MaxInt64/2)+g.clock.Since(p.heardAt).Milliseconds()
+			g.out.Post(p.party, &m)
+		}
+	}
+}

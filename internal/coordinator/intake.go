@@ -1,0 +1,268 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// An intake files what agents and peers send about the open interval, and takes
+// attendance from it. It signs nothing, so it runs while the replica is held back.
+// This file has the headers and signatures, and reports.go the reports.
+type intake struct {
+	*state
+	headers protocol.Archive
+
+	// These are by region, and last from interval to interval.
+	equivalents map[int]*protocol.Equivalent
+	early       map[int]*protocol.Report // for an interval whose turn has not come
+
+	ahead   map[*peer]aheadRound
+	waiting map[int]waitingReport // by position: it answers a round not known to be certified
+	filed   []filing              // since the last step
+	marked  uint64                // the newest round that the agents have been charged for
+	tick    timer.Timer
+}
+
+// An aheadRound is a peer's round for an interval or a roster that may come next.
+type aheadRound struct {
+	header  *protocol.Header
+	content protocol.Message
+}
+
+const attendanceEvery = 25 * time.Millisecond
+
+func newIntake(s *state) *intake {
+	return &intake{state: s, equivalents: map[int]*protocol.Equivalent{}, early: map[int]*protocol.Report{}, ahead: map[*peer]aheadRound{}}
+}
+
+// restart takes up whatever arrived early for the interval that has just begun.
+func (in *intake) restart() {
+	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
+	for _, agent := range in.it.roster.Agents {
+		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.docket.Bars(agent.Party) {
+			in.reject(agent.Party, in.onReport(agent.Party.ID, m))
+		}
+	}
+	for _, p := range in.peers {
+		clear(p.wanted)
+		if rd, ok := in.ahead[p]; ok && rd.header.Interval <= in.it.number {
+			delete(in.ahead, p)
+			in.reject(p.party, in.onRound(p, rd.header, rd.content))
+		}
+	}
+}
+
+// observe is where every header that reaches a replica, by whatever way, is
+// compared with the others. It returns the header's round, or nil if the header is
+// not for the open interval and roster.
+func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
+	it := in.it
+	if rd := it.book.Holding(h); rd != nil {
+		return rd, nil
+	}
+	roster, err := in.pool.Roster(h.Roster)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.Verify(roster); err != nil {
+		return nil, err
+	}
+	if _, proof := in.headers.Add(roster, h); proof != nil {
+		_ = in.convict(proof) // both signatures have just been checked
+	}
+	if h.Interval != it.number || roster != it.roster {
+		return nil, nil
+	}
+	return it.book.Add(h, in.now()), nil
+}
+
+func (in *intake) onProof(from pool.Party, proof *protocol.Proof) error {
+	if !from.IsReplica() && proof.Offence != protocol.Equivocation {
+		return errors.New("an agent can only prove equivocation")
+	}
+	return in.convict(proof)
+}
+
+// onRound takes a round's content from the replica that signed it, or from one
+// that was asked for it. This shows only that the content is what was signed.
+func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message) error {
+	rd, err := in.observe(h)
+	if rd == nil && h.Interval >= in.it.number && (err == nil || errors.Is(err, pool.ErrUnknownRoster)) {
+		in.ahead[p] = aheadRound{h, content}
+	}
+	if rd == nil || rd.Content() != nil {
+		return err
+	}
+	if h.Leader != p.party.ID && !p.wanted[rd.Digest] {
+		return errors.New("it sent another replica's round")
+	}
+	switch m := content.(type) {
+	case *protocol.Proposal:
+		if err := m.Verify(in.pool); err != nil {
+			return err
+		}
+		if rd.Proposal = m; m.Earlier != nil {
+			return in.onLock(m.Earlier)
+		}
+	case *protocol.Round:
+		if err := m.Verify(in.it.roster); err != nil {
+			return err
+		}
+		if rd.Body = m; m.Parent != nil {
+			return in.onCertificate(m.Parent)
+		}
+	}
+	return nil
+}
+
+// onContent takes a dispatch that this replica has asked for.
+func (in *intake) onContent(p *peer, m *protocol.Content) error {
+	if !p.wanted[m.Head.Digest()] {
+		return nil
+	}
+	roster, err := in.pool.Roster(m.Head.Roster)
+	if err == nil {
+		err = m.Head.CheckParts(roster, m.Parts)
+	}
+	if err == nil {
+		in.shelf.Put(m)
+	}
+	return err
+}
+
+func (in *intake) onShare(position int, m *protocol.Share) error {
+	rd, err := in.observe(&m.Header)
+	if rd == nil {
+		return err
+	}
+	if in.it.register.Answer(&rd.Shown, position, in.now()); m.Signed && rd.Certificate == nil {
+		rd.Shares.Add(position, m.Share)
+	}
+	if !rd.Header.Final || rd.LeavesOut(position) {
+		return nil
+	}
+	if rd.Declined = rd.Declined || m.Declined; m.Sealed && !rd.Seal.Add(position, m.Seal, false) {
+		return errBadSeal
+	}
+	return nil
+}
+
+var errBadSeal = errors.New("its share of the seal is invalid")
+
+// onRelay fills the leader's gaps in a seal. The link does not show that these
+// shares are the agents' own, so each is checked by itself. A bad one may be the
+// agent's doing or the witness's, and is held against neither.
+func (in *intake) onRelay(p *peer, m *protocol.Relay) {
+	rd := in.it.book.Find(m.Final)
+	if rd == nil || !rd.Checked || !p.relay.Due(in.now(), 0) {
+		return
+	}
+	for _, s := range m.Shares {
+		if position, ok := in.it.roster.Position(s.Region); ok && !rd.Seal.Add(position, s.Share, true) {
+			p.relay.Set(in.now() + protocol.Retry) // checks are slow, so no more for now
+			return
+		}
+	}
+}
+
+func (in *intake) onCountersignature(m *protocol.Countersignature) error {
+	rd := in.it.book.Find(m.Header)
+	if rd == nil || rd.Certificate != nil || m.Witness == rd.Header.Leader || rd.Witnesses[m.Witness] != nil {
+		return nil
+	}
+	if err := m.Verify(in.it.roster); err != nil {
+		return err
+	}
+	rd.Witnesses[m.Witness] = m
+	return nil
+}
+
+func (in *intake) onCertificate(c *protocol.Certificate) error {
+	rd, err := in.observe(&c.Header)
+	if err != nil || c.Header.Interval != in.it.number || rd != nil && rd.Certificate != nil {
+		return err
+	}
+	roster, _ := in.pool.Roster(c.Header.Roster)
+	if roster.Version < in.chain.Latest().Version(in.pool) {
+		return nil
+	}
+	if err := c.Verify(roster); err != nil {
+		return err
+	}
+	in.noteCertificate(rd, c)
+	return nil
+}
+
+func (in *intake) onLock(l *protocol.Lock) error {
+	if l.Certificate.Header.Interval != in.it.number || !in.it.lock.Ballot().Before(l.Ballot()) {
+		return nil
+	}
+	if err := l.Verify(in.pool); err != nil {
+		return err
+	}
+	if !in.chain.Accepts(in.pool, l.Outcome()) {
+		return errors.New("the lock's outcome does not follow the ledger")
+	}
+	in.it.lock, in.it.lockedAt = l, in.now()
+	return in.onCertificate(&l.Certificate)
+}
+
+// step files the reports whose rounds have been certified since they came. Many
+// times a second it also finds out whether the interval has opened, and who is late.
+func (in *intake) step() {
+	it := in.it
+	in.fileWaiting()
+	if in.tick.Due(in.now(), attendanceEvery) {
+		if it.opening.find(it.roster, it.number, in.clock.Wall) {
+			in.event(protocol.Event{Kind: protocol.Opened})
+		}
+		in.chargeReports()
+		in.chargeSeal()
+		it.register.Tick(in.now(), it.opening.age(in.clock.Wall))
+	}
+	for _, change := range it.register.Changes() {
+		e := protocol.Event{Kind: protocol.Returned, Party: pool.Agent(change.Region), Detail: change.Reason}
+		if change.Out {
+			e.Kind = protocol.Absent
+		}
+		in.event(e)
+	}
+}
+
+// chargeReports notes who has not answered the newest round that a quorum has. It
+// counts only a round whose update and certificate this replica holds. The courier
+// can then send them, so a leader cannot make an agent late by withholding them.
+func (in *intake) chargeReports() {
+	var newest *rounds.Round
+	for _, rd := range in.it.book.All() {
+		if rd.Header.Round > in.marked && rd.Answered.Quorate() && rd.Body != nil && rd.Certificate != nil {
+			newest, in.marked = rd, rd.Header.Round
+		}
+	}
+	for position := 0; newest != nil && position < len(in.it.roster.Agents); position++ {
+		if in.it.reports.Expects(position, newest) {
+			in.it.register.Owe(position, in.marked, in.now())
+		}
+	}
+}
+
+// chargeSeal notes who owes a share of the seal. An agent owes one only for a
+// dispatch that this replica has checked, because an honest agent approves any such.
+// So declining a dispatch for a reason that a witness can see is never silence.
+func (in *intake) chargeSeal() {
+	it := in.it
+	rd := it.book.Latest(in.turns.Turn())
+	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.Quorate() && it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
+	for position := range it.roster.Agents {
+		if due && !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.restarted(position, rd) {
+			it.register.OweSeal(position, rd.Header.Round, true, in.now())
+		} else {
+			it.register.OweSeal(position, 0, false, in.now())
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/musig"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
+)
+
+// A leader ends an interval with one of three final rounds: a new dispatch, a
+// refusal, or an outcome that voters may already be locked on.
+
+// closingRound returns the certified round of this number if it could become the
+// dispatch. It must be the leader's own, and later than its last dispatch, since
+// only then are the agents' nonces unused. It must leave out the right regions, and
+// every other must have answered it with a good result.
+func (l *leader) closingRound(number uint64) *rounds.Round {
+	it := l.it
+	all := it.book.All()
+	i := slices.IndexFunc(all, func(rd *rounds.Round) bool { return rd.Header.Round == number && rd.Certificate != nil })
+	if i < 0 || number <= l.finalAfter || number < it.roster.Settings.MinRounds {
+		return nil
+	}
+	rd := all[i]
+	if rd.Header.Turn != l.turns.Turn() || rd.Body == nil || rd.Header.Final || !l.sameAbsent(rd) {
+		return nil
+	}
+	for position := range it.roster.Agents {
+		if rd.LeavesOut(position) {
+			continue
+		}
+		if rep := it.reports.Answer(position, rd); rep == nil || rep.Result == nil {
+			return nil
+		} else if judged, fault := it.reports.Judge(rep, rd); !judged || fault != nil {
+			return nil
+		}
+	}
+	return rd
+}
+
+// draft puts the regions' results for a round together as the dispatch, checks it as
+// a witness will, and issues it. The leader adds nothing of its own but the boundary
+// values of the absent.
+func (l *leader) draft(closing *rounds.Round) {
+	it, n := l.it, len(l.it.roster.Agents)
+	if it.opening.find(it.roster, it.number, l.clock.Wall) {
+		l.event(protocol.Event{Kind: protocol.Opened})
+	}
+	if it.opening.at.IsZero() {
+		return
+	}
+	_, previous := l.chain.Latest().InForce()
+	d := &protocol.Draft{
+		Head: protocol.Head{
+			Roster: it.roster.Hash, Interval: it.number, OpenedMs: max(it.opening.at.UnixMilli(), 0),
+			Previous: previous, Rounds: closing.Digest, Absent: l.absent,
+		},
+		Parts: make([]protocol.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+	}
+	body := &protocol.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
+	var err error
+	for position := range n {
+		if closing.LeavesOut(position) {
+			err = errors.Join(err, l.hold(d, position, &closing.Body.Update.Slices[position]))
+			continue
+		}
+		rep := it.reports.Answer(position, closing)
+		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
+		body.Inputs[position].Digest = rep.Digest()
+	}
+	p, _ := it.reports.LookUp(body.Inputs, l.shelf.StandIn)
+	whole, last := l.pool, l.chain.Head()
+	l.finalAfter = closing.Header.Round // whatever comes of this try
+	l.whileLeading(func(*admm.Solver) func() {
+		if err == nil {
+			d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+			body.Header.Nonces, err = musig.SumNonces(nonces(p))
+			err = errors.Join(err, d.Check(whole, it.roster, last, p.Materials))
+		}
+		return func() { l.issueDraft(body, closing, p, err) }
+	})
+}
+
+func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p rounds.Problem, err error) {
+	l.news, l.unused = true, true
+	if err != nil {
+		l.obstacle = err.Error()
+		l.event(protocol.Event{Kind: protocol.Trouble, Detail: "the dispatch failed its check: " + err.Error()})
+		return
+	}
+	if !l.sign(body) {
+		return
+	}
+	l.shelve(body, p)
+	if rd := l.issue(&body.Header, body, nil); rd != nil {
+		rd.Closing = closing.Header.Round
+		_ = rd.Seal.Open(l.it.roster, body, nonces(p)) // if the keys made no group, no agent could seal either
+	}
+}
+
+// nonces lists those of the regions that a dispatch covers, in order.
+func nonces(p rounds.Problem) (list []musig.PublicNonce) {
+	for _, rep := range p.Materials.Reports {
+		list = append(list, rep.Result.Nonce)
+	}
+	return list
+}
+
+// shelve keeps a checked dispatch and its stand-ins, ready to be stored.
+func (s *state) shelve(body *protocol.Round, p rounds.Problem) {
+	s.shelf.Put(&protocol.Content{Head: body.Draft.Head, Parts: body.Draft.Parts})
+	for _, rep := range p.Materials.Reports {
+		s.shelf.PutStandIn(rep.Part().StandIn, &rep.Result.StandIn)
+	}
+}
+
+// shelved reports whether the shelf holds an outcome's content and stand-ins.
+func (s *state) shelved(lock *protocol.Lock) bool {
+	content := s.shelf.Dispatch(lock.Digest())
+	return lock.Head == nil || content != nil && len(s.shelf.Gather(content.Parts, s.it.reports.StandIn)) == 0
+}
+
+// hold fills in an absent region's part from the dispatch in force.
+func (l *leader) hold(d *protocol.Draft, position int, slice *admm.Slice) error {
+	region := l.it.roster.Region(position)
+	part := *l.chain.Part(region)
+	standIn := l.shelf.StandIn(part.StandIn)
+	boundary, err := standIn.Boundary(slice)
+	if err != nil {
+		return err
+	}
+	d.Held = append(d.Held, protocol.Held{StandIn: *standIn, Before: part.Leaf(), Path: l.chain.Path(region)})
+	part.Boundary = protocol.BoundaryDigest(boundary)
+	d.Parts[position], d.Boundaries[position] = part, *boundary
+	return nil
+}
+
+// sealFailed reports whether a dispatch lacks a share that is not going to come.
+func (l *leader) sealFailed(rd *rounds.Round) bool {
+	if rd.Declined && l.finalTries < protocol.MaxFinalTries {
+		return true
+	}
+	for position := range l.it.roster.Agents {
+		if rd.LeavesOut(position) {
+			continue
+		}
+		out, _ := l.it.register.Out(position)
+		if l.barred(position) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.barred(position) || l.restarted(position, rd)) {
+			return true
+		}
+	}
+	return false
+}
+
+// carry sees the outcome of the latest lock through. Some voter may have settled it,
+// and those who are locked on it would sign no other. pending says that the leader's
+// own last round may still be certified.
+func (l *leader) carry(lock *protocol.Lock, pending bool) {
+	rd := l.round
+	switch {
+	case rd != nil && rd.Header.Ballot() == lock.Ballot():
+		// The confirming round is under way.
+	case rd != nil && rd.Proposal != nil && lock.Ballot().Before(rd.Header.Ballot()) && (pending || rd.Certificate != nil):
+		// Its certificate will be later than this lock's. Changing horses now could
+		// leave the leader one certificate behind for ever.
+	case l.shelved(lock):
+		l.propose(&protocol.Proposal{Earlier: lock})
+	}
+}
+
+func (l *leader) propose(p *protocol.Proposal) {
+	var ok bool
+	if p.Header, ok = l.header(); ok {
+		p.Sign(l.secret)
+		l.issue(&p.Header, nil, p)
+	}
+}
+
+// onInfeasible refuses an interval that has no dispatch. If that is for want of a
+// region that may yet return, it waits for the region instead.
+func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
+	if l.obstacle = l.infeasibleReason(inputs, cause); l.awaitsReturn(inputs) {
+		l.withoutAbsent = l.obstacle
+	} else {
+		l.propose(&protocol.Proposal{Refusal: l.refusal(l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
+	}
+}
+
+// infeasibleReason words the refusal of an infeasible interval. Witnesses insist on
+// these words, so the leader cannot blame another region.
+func (s *state) infeasibleReason(inputs protocol.Inputs, cause *admm.Infeasible) string {
+	const mostNamed = 8
+	var held []int
+	for position, in := range inputs {
+		if in.Absent && len(held) < mostNamed {
+			held = append(held, s.it.roster.Region(position))
+		}
+	}
+	if len(held) > 0 {
+		return fmt.Sprintf("with regions %v held at their last outputs, %s", held, cause.Error())
+	}
+	return cause.Error()
+}
+
+// awaitsReturn reports whether some inputs leave out a region that may be taken back.
+func (s *state) awaitsReturn(inputs protocol.Inputs) bool {
+	for position, in := range inputs {
+		if in.Absent && !s.barred(position) && !s.it.register.AtFault(position) {
+			return true
+		}
+	}
+	return false
+}
+
+// refuseForTime refuses every interval whose time is up.
+func (l *leader) refuseForTime() {
+	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.withoutAbsent)
+	switch {
+	case last > l.it.number || l.it.certificate == nil && reason == "":
+		reason = "too few agents or replicas were up"
+	case reason == "":
+		reason = "no dispatch was attested in time"
+	}
+	l.propose(&protocol.Proposal{Refusal: l.refusal(last, reason)})
+}
+
+func (s *state) refusal(last uint64, reason string) *protocol.Refusal {
+	inForce, previous := s.chain.Latest().InForce()
+	return &protocol.Refusal{
+		Roster: s.it.roster.Hash, First: s.it.number, Last: last, InForce: inForce, Previous: previous,
+		Reason: strings.ToValidUTF8(reason[:min(len(reason), protocol.MaxReasonBytes)], ""),
+	}
+}

@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A rotation signs that this replica is done with a turn. The replica goes on
+// following that turn's leader until a majority are done too, so a replica that is
+// mistaken, or merely cut off from the leader, costs the pool nothing.
+type rotation struct {
+	*state
+	steppedAt time.Duration
+	pause     timer.Timer
+	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
+}
+
+// step times the leader. busy says that the witness is itself at work.
+func (r *rotation) step(busy bool) {
+	it := r.it
+	if it.opening.open {
+		it.watch.Run(min(r.clock.Since(r.steppedAt), protocol.Retry), it.opening.age(r.clock.Wall), busy || r.busy)
+	}
+	r.steppedAt = r.now()
+	// Its own signature helps to show others that the present turn has begun, also
+	// once an amendment has retired the keys of those who began it.
+	own, turn := r.turns.Done(r.self.ID), r.turns.Turn()
+	switch {
+	case own != nil && own.Roster != r.roster().Hash && own.Turn+1 >= turn:
+		r.sign(own.Turn)
+	case turn > 0 && (own == nil || own.Turn+1 < turn):
+		r.sign(turn - 1)
+	}
+	if !r.turns.IsDone(r.self.ID) {
+		r.done(r.objection())
+	}
+}
+
+// objection says why the present leader should go, or returns nil.
+func (r *rotation) objection() error {
+	leader := r.peers.find(r.leader())
+	switch {
+	case r.turns.Turn() == 0:
+		return r.startPool()
+	case leader == nil && !r.leads():
+		return errors.New("it has restarted")
+	case leader == nil:
+		return r.it.watch.Expired()
+	case r.docket.Bars(leader.party):
+		return errors.New("it is barred")
+	case !r.hears(leader):
+		return errors.New("it is silent")
+	case leader.status.HeldBack:
+		return errors.New("it has restarted")
+	case r.turns.IsDone(leader.party.ID):
+		return errors.New("it has resigned")
+	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number:
+		r.lagged = r.it.number // only once, in case every leader looks slow from here
+		return errors.New("its link is far slower than the other replicas'")
+	}
+	return r.it.watch.Expired()
+}
+
+// startPool ends turn 0, once replica 1 is ready for its turn or has had its chance.
+func (r *rotation) startPool() error {
+	first := r.peers.find(pool.Replica(1))
+	if first == nil || r.hears(first) && !first.status.HeldBack || r.clock.Since(r.start.at) > r.it.timing.Silence {
+		return errNewPool
+	}
+	return nil
+}
+
+var errNewPool = errors.New("the pool is new")
+
+// done signs off the present turn, unless the reason is nil. It signs off at most
+// one turn in each heartbeat, so that turns cannot spin while no leader can be had.
+func (r *rotation) done(reason error) {
+	if reason == nil || r.turns.IsDone(r.self.ID) || !r.pause.Due(r.now(), protocol.Heartbeat) {
+		return
+	}
+	if reason == errNewPool {
+		r.pause = 0
+	} else {
+		r.event(protocol.Event{Kind: protocol.Deposed, Party: r.leader(), Detail: reason.Error()})
+	}
+	r.sign(r.turns.Turn())
+}
+
+func (r *rotation) sign(turn uint64) {
+	done := protocol.NewDone(r.roster(), turn, r.self.ID, r.secret)
+	_ = r.turns.Add(r.pool, r.chain.Latest().Version(r.pool), []protocol.Done{done}, &r.out.Output) // its own signature is good
+}
