@@ -75,7 +75,9 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("pool.json: %w", err)
 	}
 	// Adding up the keys now takes that work out of the first read.
-	if _, err := p.Current().SealGroup(nil); err != nil {
+	_, errSeal := p.Current().SealGroup(nil)
+	_, errRound := p.Current().RoundGroup()
+	if err := errors.Join(errSeal, errRound); err != nil {
 		return nil, fmt.Errorf("pool.json: %w", err)
 	}
 	c := &Client{http: config.HTTPClient}
@@ -190,7 +192,7 @@ func (c *Client) seen() uint64 {
 // consistent checks b against a, as far as two outcomes alone allow.
 func consistent(a, b *Outcome) error {
 	switch {
-	case a.covers(b.First) && a.Saved != b.Saved, a.covers(b.First) && a.InForceDigest() != b.InForceDigest():
+	case a.covers(b.First) && a.Digest != b.Digest:
 		return fmt.Errorf("%w: interval %d has two outcomes", ErrForked, b.First)
 	case b.First == a.Interval+1 && (b.Previous != a.InForceDigest() || !b.Saved && b.InForce != a.InForce):
 		return fmt.Errorf("%w: interval %d does not follow from interval %d", ErrForked, b.First, a.Interval)

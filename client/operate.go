@@ -21,8 +21,8 @@ type Status struct {
 	Version  int    `json:"version"`   // of the roster
 	HeldBack bool   `json:"held_back"` // it has restarted, and is catching up
 	Leader   int    `json:"leader"`    // the replica that it follows, or 0
-	Term     uint64 `json:"term"`
-	Settled  uint64 `json:"settled"` // the newest interval in its ledger
+	Turn     uint64 `json:"turn"`      // the newest that it knows to have begun
+	Settled  uint64 `json:"settled"`   // the newest interval in its ledger
 
 	// Raw is the whole answer, which tells far more: see docs/openapi.yaml.
 	Raw []byte `json:"-"`

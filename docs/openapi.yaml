@@ -9,9 +9,10 @@ info:
     replica's word.
 
     **Time never goes back.** A settled outcome never changes. Before an honest
-    replica says what is newest, or that an interval is not settled, it checks
-    with a majority. No signature can show that nothing is newer, so to rule out
-    a lying replica, ask a majority and take the newest, as the Go client does.
+    replica says what is newest, or that an interval is not settled, it probes
+    the other replicas, and the agents too if a replica is silent. No signature
+    can show that nothing is newer, so to rule out a lying replica, ask a
+    majority and take the newest, as the Go client does.
 
     **When a replica cannot answer** the status is 503, and another may. One
     that has restarted or is barred is *held back*, and serves only `/v1/status`,
@@ -34,7 +35,7 @@ paths:
       summary: The dispatch in force, its age, and whether it is fresh, partial or carried over
       responses:
         "200":
-          description: A majority knows of nothing newer.
+          description: Enough voters have just said that they know of nothing newer.
           content: {application/json: {schema: {$ref: "#/components/schemas/InForce"}}}
         "503":
           description: With the code `no_majority`, the body also says what this replica last knew, as unconfirmed.
@@ -407,7 +408,7 @@ components:
         certificate:
           type: object
           additionalProperties: false
-          required: [pool, version, roster, rounds, parts, seal_key, seal, receipts]
+          required: [pool, version, roster, rounds, parts, seal_key, seal, voters, ballot, confirmed, receipts]
           properties:
             pool: {$ref: "#/components/schemas/Hash"}
             version: {type: integer}
@@ -416,17 +417,41 @@ components:
             parts: {$ref: "#/components/schemas/Hash"}
             seal_key: {$ref: "#/components/schemas/Hash"}
             seal: {$ref: "#/components/schemas/Signature"}
+            voters: {$ref: "#/components/schemas/Voters"}
+            ballot: {$ref: "#/components/schemas/Ballot"}
+            confirmed: {$ref: "#/components/schemas/Confirmed"}
             receipts: {$ref: "#/components/schemas/Receipts"}
+
+    Voters:
+      type: string
+      pattern: "^[0-9a-f]{64}$"
+      description: The roster whose members confirmed the outcome. It is the outcome's own, or a newer one.
+
+    Ballot:
+      type: object
+      description: The final round that they confirmed.
+      additionalProperties: false
+      required: [turn, round]
+      properties: {turn: {type: integer}, round: {type: integer}}
+
+    Confirmed:
+      type: object
+      description: One BLS signature by a quorum of the agents. Only a refusal that has every replica's receipt may lack it.
+      additionalProperties: false
+      required: [signers, signature]
+      properties:
+        signers: {type: string, pattern: "^([0-9a-f]{2})+$", description: A bitmap of the agents by position.}
+        signature: {type: string, pattern: "^[0-9a-f]{96}$"}
 
     Receipts:
       type: array
+      description: The replicas' confirmations. Each also says that the whole outcome is on that replica's disk.
       items:
         type: object
         additionalProperties: false
-        required: [replica, roster, signature]
+        required: [replica, signature]
         properties:
           replica: {type: integer}
-          roster: {$ref: "#/components/schemas/Hash"}
           signature: {$ref: "#/components/schemas/Signature"}
 
     Refusal:
@@ -445,17 +470,14 @@ components:
         certificate:
           type: object
           additionalProperties: false
-          required: [pool, version, roster, excused, receipts]
+          required: [pool, version, roster, voters, ballot, receipts]
           properties:
             pool: {$ref: "#/components/schemas/Hash"}
             version: {type: integer}
             roster: {$ref: "#/components/schemas/Hash"}
-            pledges:
-              type: object
-              additionalProperties: false
-              required: [signers, signature]
-              properties: {signers: {type: string}, signature: {type: string}}
-            excused: {type: array, items: {$ref: "#/components/schemas/Proof"}}
+            voters: {$ref: "#/components/schemas/Voters"}
+            ballot: {$ref: "#/components/schemas/Ballot"}
+            confirmed: {$ref: "#/components/schemas/Confirmed"}
             receipts: {$ref: "#/components/schemas/Receipts"}
 
     Proof:
@@ -475,22 +497,24 @@ components:
         key: {$ref: "#/components/schemas/Hash"}
         headers:
           type: array
-          description: Two for an equivocation, and one for a miscomputation.
+          description: Two for an equivocation, which may be of different turns and rosters, and one for a miscomputation.
           items:
             type: object
             additionalProperties: false
-            required: [roster, interval, term, round, leader, final, previous, parent, inputs, update, signature]
+            required: [roster, interval, turn, round, leader, final, refuses, previous, parent, inputs, update, signature]
             properties:
               roster: {$ref: "#/components/schemas/Hash"}
               interval: {type: integer}
-              term: {type: string, pattern: "^[0-9]+$"}
+              turn: {type: integer}
               round: {type: integer}
               leader: {type: integer}
               final: {type: boolean}
+              refuses: {type: boolean}
               previous: {$ref: "#/components/schemas/Hash"}
               parent: {$ref: "#/components/schemas/Hash"}
               inputs: {$ref: "#/components/schemas/Hash"}
               update: {$ref: "#/components/schemas/Hash"}
+              nonces: {type: string, pattern: "^[0-9a-f]{128}$", description: Only a final header has them.}
               signature: {$ref: "#/components/schemas/Signature"}
         reports:
           type: array
@@ -611,7 +635,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [replica, pool, fingerprint, version, held_back, leader, term, settled, snapshot]
+      required: [replica, pool, fingerprint, version, held_back, leader, turn, settled, snapshot]
       properties:
         replica: {type: integer}
         pool: {type: string}
@@ -619,7 +643,7 @@ components:
         version: {type: integer}
         held_back: {type: boolean}
         leader: {type: integer, description: 0 if it follows none.}
-        term: {type: integer}
+        turn: {type: integer, description: "The newest that it knows to have begun. The replicas lead by turns, in the order of their numbers."}
         settled: {type: integer}
         last_known:
           type: object
@@ -634,7 +658,7 @@ components:
         snapshot:
           type: object
           description: The running interval and the other parties. It may gain fields.
-          required: [peers, interval, phase, round, progress, reported, late, absent, disconnected, barred]
+          required: [peers, interval, phase, round, progress, reported, late, absent, left_out, disconnected, barred]
           properties:
             peers:
               type: array
@@ -663,5 +687,12 @@ components:
             reported: {type: integer, description: How many agents have opened the interval.}
             late: {$ref: "#/components/schemas/Regions"}
             absent: {$ref: "#/components/schemas/Regions"}
+            left_out:
+              type: array
+              description: Why this replica holds that regions are absent.
+              items:
+                type: object
+                required: [region, reason]
+                properties: {region: {type: integer}, reason: {type: string}}
             disconnected: {$ref: "#/components/schemas/Regions"}
             barred: {type: array, items: {$ref: "#/components/schemas/Party"}}

@@ -1,6 +1,6 @@
 // Command history fills the ledgers of a new whole-pool folder with years of
 // dispatches, for benchmarks. Each repeats one solved dispatch's outputs, and
-// is chained, sealed and receipted with the pool's real keys, so that no replica
+// is chained, sealed and confirmed with the pool's real keys, so that no replica
 // can tell it from one that the pool has saved.
 //
 //	history POOL DISPATCH.json COUNT
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/disk"
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/ledger"
@@ -119,10 +120,22 @@ func (f *forge) sign(o *protocol.Outcome) ledger.Record {
 		shares[i] = must(group.Sign(f.secrets[m.Party].Seal, nonces[i], sum, digest[:]))
 	}
 	o.Seal = pool.Signature(must(group.Combine(sum, digest[:], shares)))
-	for _, m := range f.roster.Replicas[:f.roster.Majority()] {
-		o.AddReceipt(protocol.NewReceipt(o, f.roster, m.Party.ID, f.secrets[m.Party]))
-	}
+	f.confirm(o)
 	return ledger.Record{First: o.Last(), Last: o.Last(), Data: wire.Encode(&protocol.Record{Outcome: *o})}
+}
+
+// confirm adds the votes of a quorum of the agents and a majority of the replicas.
+func (f *forge) confirm(o *protocol.Outcome) {
+	o.Voters, o.Ballot = f.roster.Hash, protocol.Ballot{Turn: 1, Round: 1}
+	digest, shares := o.ConfirmationDigest(), map[int]bls.Share{}
+	for i, m := range f.roster.Agents[:f.roster.Quorum()] {
+		shares[i] = f.secrets[m.Party].Round.Sign(digest[:])
+	}
+	signature, signers, _ := must(f.roster.RoundGroup()).Aggregate(digest[:], shares)
+	o.Confirmed = &protocol.Aggregate{Signers: signers, Signature: signature}
+	for _, m := range f.roster.Replicas[:f.roster.Majority()] {
+		o.AddReceipt(protocol.NewReceipt(o, m.Party.ID, f.secrets[m.Party]))
+	}
 }
 
 func parallel(n int, do func(i int)) {

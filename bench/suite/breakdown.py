@@ -88,7 +88,7 @@ def split_interval(lines):
     final = attestation(lines, rounds[-1], leader)
     certified = max(final[-1][1], starts[-1])
     yield "final", steps(starts[-1], certified, final)
-    yield "seal", steps(certified, outcome[DELIVERED], sealing(lines, leader, outcome["interval"]))
+    yield "confirm", steps(certified, outcome[DELIVERED], confirming(lines, leader, outcome["interval"]))
 
 
 def by_receiver(frames):
@@ -108,7 +108,7 @@ def attestation(lines, frames, leader):
     witnesses = [f for f in of_round(lines["Countersignature"], frames) if f["to"] == leader]
     return [
         ("update", last(updates, SENT)), ("wire", last(updates, DELIVERED)), ("share", last(shares, SENT)), ("wire", last(shares, DELIVERED)),
-        ("witness", first(witnesses, SENT)), ("wire", first(witnesses, DELIVERED)), ("aggregate", first(of_round(lines["Certificate"], frames), SENT)),
+        ("witness", first(witnesses, SENT)), ("wire", first(witnesses, DELIVERED)), ("aggregate", first(of_round(lines["Certificate"] + lines["Lock"], frames), SENT)),
     ]
 
 
@@ -117,14 +117,14 @@ def delivery(lines, frames):
     return [("certificate", last(certificates, SENT)), ("wire", last(certificates, DELIVERED))]
 
 
-def sealing(lines, leader, interval):
-    shares = [f for f in lines["SealShare"] if f["to"] == leader]
-    views = [f for f in lines["View"] if f["from"] != leader and f["holding"].strip("0") and f[SENT] <= last(shares, SENT)]
-    asked = lines["SealRequest"] + [min(group, key=lambda f: f[DELIVERED]) for group in by_receiver(views)]
+def confirming(lines, leader, interval):
+    locks = [min(group, key=lambda f: f[SENT]) for group in by_receiver(lines["Lock"]) if group[0]["to"].startswith("agent")]
     receipts = [f for f in lines["Outcome"] if f["outcome"]["last"] == interval]
     saved = [e for e in lines["saved"] if e["interval"] == interval and e["self"].startswith("replica")]
+    # A receipt waits for a quorum's confirmations only, so later ones cost no time.
+    votes = [f for f in lines["Confirmation"] if f["to"] == leader and f[DELIVERED] <= first(receipts, SENT)]
     return [
-        ("commit", last(asked, SENT)), ("wire", last(asked, DELIVERED)), ("share", last(shares, SENT)), ("wire", last(shares, DELIVERED)),
+        ("lock", last(locks, SENT)), ("wire", last(locks, DELIVERED)), ("confirm", last(votes, SENT)), ("wire", last(votes, DELIVERED)),
         ("receipt", first(receipts, SENT)), ("wire", first(receipts, DELIVERED)), ("ledger", first(saved, DELIVERED)), ("read", None),
     ]
 

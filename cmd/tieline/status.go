@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -150,10 +152,10 @@ func (s *poolStatus) print(out io.Writer) {
 		printRunning(out, now)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nAPI\treplica\tsettled\tterm\troster\tstate")
+	fmt.Fprintln(table, "\nAPI\treplica\tsettled\tturn\troster\tstate")
 	for _, r := range s.Replicas {
 		if now := r.Snapshot; now != nil {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\n", r.URL, now.Replica, now.Settled, now.Term, now.Version, roleOf(now))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\n", r.URL, now.Replica, now.Settled, now.Turn, now.Version, roleOf(now))
 		} else {
 			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
 		}
@@ -164,7 +166,7 @@ func (s *poolStatus) print(out io.Writer) {
 // bestInformed is the leader's snapshot, or else that of any active replica.
 func (s *poolStatus) bestInformed() (best *coordinator.Snapshot) {
 	for _, r := range s.Replicas {
-		if now := r.Snapshot; now != nil && !now.HeldBack && (best == nil || now.Leader == now.Replica && now.Term >= best.Term) {
+		if now := r.Snapshot; now != nil && !now.HeldBack && (best == nil || now.Leader == now.Replica && now.Turn >= best.Turn) {
 			best = now
 		}
 	}
@@ -182,9 +184,22 @@ func printRunning(out io.Writer, now *coordinator.Snapshot) {
 		fmt.Fprintf(out, "next        interval %d has not opened\n", now.Interval)
 	}
 	printRegions(out, "absent", now.Absent)
+	printReasons(out, now.LeftOut)
 	printRegions(out, "no link", now.Disconnected)
 	if len(now.Barred) > 0 {
 		fmt.Fprintf(out, "barred      %s\n", strings.Trim(fmt.Sprint(now.Barred), "[]"))
+	}
+}
+
+// printReasons says why regions are left out. A reason is one replica's word, so
+// it is quoted, and regions with the same reason share a line.
+func printReasons(out io.Writer, leftOut []coordinator.LeftOut) {
+	regions := map[string][]int{}
+	for _, l := range leftOut {
+		regions[l.Reason] = append(regions[l.Reason], l.Region)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(regions)) {
+		fmt.Fprintf(out, "left out    %s: %q\n", listSome(regions[reason]), reason)
 	}
 }
 

@@ -103,16 +103,27 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 		return err
 	}
 	o := read.Outcome
-	roster, _ := o.Roster(p) // it has been verified under that roster
+	// It has been verified under these rosters.
+	roster, _ := o.Roster(p)
+	voters, _ := p.Roster(o.Voters)
 	v.Interval, v.Digest = o.Last(), o.Digest()
 	if o.Saved() {
 		v.dispatch(read.Dispatch, market.Sum(o.Parts...))
 	} else {
 		v.refusal(o)
 	}
-	v.say("  receipts  from %d of %d replicas", len(o.Receipts), len(roster.Replicas))
+	v.votes(o, voters)
 	v.say("  pool      %q (%s), version %d", p.Founding.Name, p.Fingerprint().Short(), roster.Version)
 	return nil
+}
+
+func (v *verdict) votes(o *protocol.Outcome, voters *pool.Roster) {
+	agents := 0
+	if o.Confirmed != nil {
+		agents = o.Confirmed.Signers.Count()
+	}
+	v.say("  confirmed by %d of %d agents and %d of %d replicas, in turn %d, round %d",
+		agents, len(voters.Agents), len(o.Receipts), len(voters.Replicas), o.Ballot.Turn, o.Ballot.Round)
 }
 
 func (v *verdict) dispatch(d *document.Dispatch, t market.Totals) {
@@ -143,12 +154,6 @@ func (v *verdict) refusal(o *protocol.Outcome) {
 		v.say("  in force  no dispatch")
 	} else {
 		v.say("  in force  the dispatch of interval %d (%s)", f.InForce, f.Previous.Short())
-	}
-	if o.Pledges != nil {
-		v.say("  pledges   from %d agents, never to seal it", o.Pledges.Signers.Count())
-	}
-	for _, proof := range o.Excused {
-		v.say("  excused   %s, which is proven to have lied", proof.Accused())
 	}
 }
 

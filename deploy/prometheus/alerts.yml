@@ -71,7 +71,7 @@ groups:
           runbook: docs/runbook.md#tielinenoleader
 
       - alert: TielineLeaderUnsteady
-        expr: delta(tieline_term[15m]) > 3
+        expr: delta(tieline_turn[15m]) > 3
         labels: {severity: warning}
         annotations:
           summary: "The leader has changed more than three times in 15 minutes."

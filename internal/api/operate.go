@@ -20,7 +20,7 @@ type status struct {
 	Version     int       `json:"version"`
 	HeldBack    bool      `json:"held_back"`
 	Leader      int       `json:"leader"`
-	Term        uint64    `json:"term"`
+	Turn        uint64    `json:"turn"`
 	Settled     uint64    `json:"settled"`
 	// LastKnown is what this replica's own ledger ends on. It is unconfirmed.
 	LastKnown *standing            `json:"last_known,omitempty"`
@@ -33,7 +33,7 @@ func (s *Server) status(w http.ResponseWriter, _ *http.Request) error {
 	known, _ := s.standing(latest) // a damaged record must not hide the rest
 	return writeJSON(w, http.StatusOK, status{
 		s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
-		snapshot.HeldBack, snapshot.Leader, snapshot.Term, latest, known, snapshot,
+		snapshot.HeldBack, snapshot.Leader, snapshot.Turn, latest, known, snapshot,
 	})
 }
 

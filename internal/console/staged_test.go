@@ -43,7 +43,8 @@ func (s *stage) Snapshot() coordinator.Snapshot {
 		Peers: []coordinator.Peer{{Replica: 2, Up: true, Settled: latest}, {Replica: 3}},
 		Phase: coordinator.Optimising, Opened: time.UnixMilli(s.nowMs.Load()), Round: 3,
 		Progress: []coordinator.Progress{{Round: 2, MismatchMW: 800}, {Round: 3, MismatchMW: 12.5}}, LastProgress: []coordinator.Progress{},
-		Late: []int{5}, Absent: []int{}, Disconnected: []int{}, Barred: []pool.Party{pool.Agent(2)},
+		Late: []int{5}, Absent: []int{8, 9, 11}, Disconnected: []int{}, Barred: []pool.Party{pool.Agent(2)},
+		Turn: 4, LeftOut: []coordinator.LeftOut{{Region: 8, Reason: "it is silent"}, {Region: 9, Reason: "it is silent"}, {Region: 11, Reason: hostile}},
 	}
 }
 
@@ -77,8 +78,8 @@ func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
 	b.open(s.url)
 	b.shows("#standing", "None yet")
 	b.shows("#running", "round 3", "12.50 MW")
-	b.shows("#attendance", "1 barred2", "1 late5", "10 of 12")
-	b.shows("#replicas", "2 of 3 up", "Not heard")
+	b.shows("#attendance", "1 barred2", "1 late5", "3 absent8–911", "8–9Left out: it is silent", "7 of 12")
+	b.shows("#replicas", "2 of 3 up", "turn 4", "Not heard")
 
 	s.pool.Save()
 	s.show(1)
@@ -118,6 +119,7 @@ func TestHostileTextIsOnlyEverText(t *testing.T) {
 	b.open(s.url)
 	b.shows("#standing", hostile+"\ufffd")
 	b.shows("#replicas", hostile)
+	b.shows("#attendance", hostile)
 	b.do(chromedp.SendKeys(chromedp.CSS(".map input[type=search]"), "9"))
 	b.shows(".card", "Region 9", hostile, "Mean price")
 	harmless()

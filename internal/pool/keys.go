@@ -16,7 +16,7 @@ import (
 type Secret struct {
 	Seed  [32]byte
 	Link  ed25519.PrivateKey // TLS
-	Round *bls.SecretKey     // shares and pledges; agents only
+	Round *bls.SecretKey     // shares and confirmations; agents only
 	Seal  *musig.SecretKey   // dispatches; agents only
 
 	message ed25519.PrivateKey

@@ -38,6 +38,15 @@ export function regionList(regions, most = maxNamed) {
   ];
 }
 
+// reasons says why this replica holds that regions are left out. Regions with the
+// same reason share a line.
+function reasons(leftOut) {
+  const regions = new Map();
+  for (const { region, reason } of leftOut) regions.set(reason, [...(regions.get(reason) ?? []), region]);
+  return regions.size > 0 && h('ul.attendance.reasons', [...regions].map(([reason, ids]) =>
+    h('li', h('span.chips', regionList(ids.sort((a, b) => a - b))), h('span.quiet', 'Left out: ', foreign(reason)))));
+}
+
 export function attendance() {
   if (!known.status) return heading('Regions');
   const ailing = trouble();
@@ -49,6 +58,7 @@ export function attendance() {
   return [
     heading('Regions', total && `${number(total - ailing.size)} of ${number(total)} keeping up`),
     ailing.size > 0 ? h('ul.attendance', kinds.map(row)) : empty('None is late, absent or barred.'),
+    reasons(known.status.snapshot.left_out),
   ];
 }
 
@@ -72,7 +82,7 @@ export function replicas() {
     return [h(href ? 'a' : 'span', { href }, `Replica ${replica}`), given && h('span.quiet', ' ', foreign(given))];
   };
   return [
-    heading('Replicas', !known.failure && `${serving} of ${all.length} up, ${Math.floor(all.length / 2) + 1} needed · ${s.leader ? `term ${s.term}` : 'no leader'}`),
+    heading('Replicas', !known.failure && `${serving} of ${all.length} up, ${Math.floor(all.length / 2) + 1} needed · ${s.leader ? `turn ${s.turn}` : 'no leader'}`),
     table([
       { title: 'Replica', cell: name, kind: 'wide' },
       { title: 'Role', cell: (r) => (r.replica === s.leader ? 'Leader' : s.leader && r.up && !r.held_back ? 'Witness' : '–') },
