@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/api/apitest"
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
@@ -47,8 +48,10 @@ func writeVectors() {
 	p := pooltest.New(4, 2)
 	outcomes := map[string]*protocol.Outcome{"dispatch-1": p.Save()}
 	p.Rotate(pool.Agent(2))
-	outcomes["dispatch-2"], outcomes["refusal-4"] = p.Save(3), p.Refuse(2, "too few agents or replicas were up")
-	outcomes["refusal-5"] = p.RefuseExcusing("the dispatch was not sealed by all in time")
+	outcomes["dispatch-2"], outcomes["refusal-4"] = p.Save(3), p.Refuse(2, "the pool was down")
+	outcomes["refusal-5"] = p.RefuseWithoutAgents("too few agents were up")
+	sealed, acrossRosters := p.NextDispatch(), p.EquivocationAcrossRosters()
+	outcomes["dispatch-6"] = p.Settle(sealed)
 	for name, o := range outcomes {
 		var indented bytes.Buffer
 		must(0, json.Indent(&indented, must(document.WriteOutcome(p.Pool, o)), "", "  "))
@@ -56,6 +59,7 @@ func writeVectors() {
 	}
 	for name, proof := range map[string]*protocol.Proof{
 		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
+		"equivocation-across": acrossRosters,
 	} {
 		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
 	}
@@ -89,7 +93,8 @@ func steps() string {
 	show("Head", wire.Encode(o.Head))
 	hash("its digest", o.Digest())
 	show("seal key", v.Dispatch.Certificate.SealKey[:])
-	hash("pledge, refusal 4", must(document.ReadOutcome(p, vector("refusal-4"))).Outcome.Refusal.PledgeDigest())
+	hash("confirmation", o.ConfirmationDigest())
+	hash("receipt", pool.Digest("receipt", new(o.ConfirmationDigest())))
 	hash("header's digest", header.Digest())
 	return out.String()
 }
@@ -106,12 +111,12 @@ func TestTheVectorsStillVerify(t *testing.T) {
 	if err != nil {
 		t.Fatalf("pool.json: %v\n%s", err, changed)
 	}
-	for _, name := range []string{"equivocation", "double-report", "miscomputation", "miscomputation-final"} {
+	for _, name := range []string{"equivocation", "equivocation-across", "double-report", "miscomputation", "miscomputation-final"} {
 		if _, err := document.ReadProof(p, vector(name)); err != nil {
 			t.Errorf("%s: %v\n%s", name, err, changed)
 		}
 	}
-	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5"} {
+	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5", "dispatch-6"} {
 		if _, err := document.ReadOutcome(p, vector(name)); err != nil {
 			t.Fatalf("%s: %v\n%s", name, err, changed)
 		}
@@ -171,7 +176,7 @@ func TestThePythonExampleAgrees(t *testing.T) {
 			url = filepath.Join(dir, "dispatch.json")
 			write(url, dispatch)
 		}
-		out, err := exec.Command("python3", "../examples/python/verify.py", filepath.Join(dir, "pool.json"), fingerprint.String(), url).CombinedOutput()
+		out, err := exec.Command("python3", "-B", "../examples/python/verify.py", filepath.Join(dir, "pool.json"), fingerprint.String(), url).CombinedOutput()
 		return string(out), err
 	}
 	poolFile, second := vector("pool"), vector("dispatch-2")
@@ -179,12 +184,12 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	if !bytes.Contains(must(os.ReadFile("../examples/README.md")), []byte(fingerprint.String())) {
 		t.Error("examples/README.md should give the fingerprint", fingerprint)
 	}
-	for _, dispatch := range [][]byte{vector("dispatch-1"), second} {
+	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6")} {
 		if out, err := run(poolFile, fingerprint, dispatch, ""); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
-	for _, marker := range []string{`"cost": `, `"mw": `, `"lmp": `, `"previous": "`, `"seal_key": "`, `"seal": "`, `"signature": "`} {
+	for _, marker := range []string{`"cost": `, `"mw": `, `"lmp": `, `"previous": "`, `"seal_key": "`, `"seal": "`, `"signature": "`, `"voters": "`, `"turn": `, `"round": `, `"signers": "0`} {
 		if out, err := run(poolFile, fingerprint, flip(second, marker), ""); err == nil || !strings.Contains(out, "REJECTED") {
 			t.Errorf("with another %s %s", marker, out)
 		}
@@ -196,11 +201,27 @@ func TestThePythonExampleAgrees(t *testing.T) {
 		}
 	}
 
+	// Every signature below is genuine, and yet nothing is saved.
+	before := pooltest.New(4, 2)
+	after, o, ballot := *before, before.NextDispatch(), protocol.Ballot{Turn: 1, Round: 3}
+	after.Rotate(pool.Agent(1))
+	mixed, mixedReceipts, other := after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, protocol.Ballot{Turn: 1, Round: 4}, 3, 1, 2)
+	mixed.Confirmed, mixedReceipts.Receipts = other.Confirmed, other.Receipts
+	for want, unsettled := range map[string]*protocol.Outcome{
+		"no quorum": after.Confirm(o, ballot, 0, 1, 2, 3), "too few agents": after.Confirm(o, ballot, 2, 1, 2, 3),
+		"a majority's receipts": after.Confirm(o, ballot, 4, 1), "older roster": before.Confirm(after.NextDispatch(), ballot, 3, 1, 2),
+		"confirmation is not genuine": mixed, "receipt is not genuine": mixedReceipts,
+	} {
+		if out, err := run(after.Pool.Marshal(), after.Pool.Fingerprint(), must(document.WriteOutcome(after.Pool, unsettled)), ""); err == nil || !strings.Contains(out, want) {
+			t.Errorf("want %q: %s", want, out)
+		}
+	}
+
 	// Eleven regions give the Merkle tree nodes without a partner.
 	p := pooltest.New(11, 30)
 	p.Save()
 	p.Save(2, 11)
-	server := httptest.NewServer(api.New(api.Config{Replica: pooltest.NewReplica(p)}))
+	server := httptest.NewServer(api.New(api.Config{Replica: apitest.NewReplica(p)}))
 	defer server.Close()
 	if out, err := run(p.Pool.Marshal(), p.Pool.Fingerprint(), nil, server.URL+"/v1/dispatch"); err != nil {
 		t.Errorf("over the API: %v: %s", err, out)

@@ -4,8 +4,12 @@
 usage: verify.py POOL.json FINGERPRINT DISPATCH.json|URL
 
 It checks the pool's fingerprint and amendments, and the dispatch's content,
-digest, seal and receipts. It is short rather than strict: `tieline verify` also
-rejects unknown fields and lists out of order, and checks proofs of possession.
+digest and seal, the replicas' receipts and the agents' aggregate confirmation.
+It is short rather than strict: `tieline verify` also rejects unknown fields and
+lists out of order, and checks proofs of possession.
+
+The BLS pairing is in check/bls.py, which is plain Python too. To use this file
+outside the repository, copy that one beside it.
 """
 import json
 import struct
@@ -13,6 +17,10 @@ import sys
 import urllib.request
 from decimal import Decimal
 from hashlib import sha256, sha512
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parent / "../../check"))
+import bls
 
 raw = bytes.fromhex
 
@@ -183,13 +191,26 @@ def verify(known, d):
     need(head.hex() == d["digest"], "the content does not give the digest")
     key = seal_key([raw(m["keys"]["seal"]) for region, m in agents.items() if region not in d["absent"]])
     need(key.hex() == c["seal_key"] and signed(key, head, raw(c["seal"])), "the seal is not the agents' signature")
+    confirmed(known, roster, c, head)
 
+def confirmed(known, roster, c, head):
+    """A seal alone does not save a dispatch: enough voters must confirm it, all in one ballot."""
+    need(c["voters"] in known, "it is confirmed under a newer pool.json")
+    voters = known[c["voters"]]
+    need(voters["version"] >= roster["version"], "it is confirmed under an older roster than its own")
+    confirmation = digest("confirmation", raw(c["voters"]) + uint(c["ballot"]["turn"]) + uint(c["ballot"]["round"]) + head)
+
+    replicas = role(voters, "replica")
     for r in c["receipts"]:
-        then = known[r["roster"]]
-        replica_key = raw(role(then, "replica")[r["replica"]]["keys"]["message"])
-        need(then["version"] >= roster["version"] and signed(replica_key, digest("receipt", raw(r["roster"]) + head), raw(r["signature"])),
-             "a receipt is not genuine")
-    need(2 * len({r["replica"] for r in c["receipts"]}) > len(role(roster, "replica")), "it lacks a majority's receipts")
+        need(signed(raw(replicas[r["replica"]]["keys"]["message"]), digest("receipt", confirmation), raw(r["signature"])), "a receipt is not genuine")
+    need(2 * len({r["replica"] for r in c["receipts"]}) > len(replicas), "it lacks a majority's receipts")
+
+    need("confirmed" in c, "no quorum of agents has confirmed it")
+    agents, bitmap = list(role(voters, "agent").values()), raw(c["confirmed"]["signers"])
+    need(len(bitmap) == (len(agents) + 7) // 8 and number(bitmap) >> len(agents) == 0, "the bitmap does not fit the roster")
+    keys = tuple(m["keys"]["round"] for i, m in enumerate(agents) if number(bitmap) >> i & 1)
+    need(len(keys) >= quorum(voters), "too few agents have confirmed it")
+    need(bls.verify_all([(keys, confirmation.hex(), c["confirmed"]["signature"])]), "the agents' confirmation is not genuine")
 
 
 def load(place):
