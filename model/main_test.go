@@ -1,0 +1,53 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/model/headers"
+	"tieline.dev/tieline/model/settling"
+)
+
+// TestSmallCases keeps the models working. The script run checks the real cases.
+func TestSmallCases(t *testing.T) {
+	for _, line := range []string{
+		"settling liars=1/1 outcomes=RA : one_outcome kept fresh settles saves",
+		"settling liars=1/1 outcomes=RA NO_CONFIRMING_ROUND : !one_outcome",
+		"settling liars=1/1 outcomes=RA tries=7 CONFIRM_FROM_ANYONE : !settles",
+		"headers liars=1/0 interval=2 : rising one_header !idle",
+		"headers interval=2 JUMP_IN_ONE_INTERVAL : !one_header",
+	} {
+		if report, ok := check(line, false); !ok {
+			t.Error(report)
+		}
+	}
+}
+
+func TestWrongCasesFail(t *testing.T) {
+	for _, line := range []string{
+		"settling liars=1/1 ballots=1 : !one_outcome",
+		"headers NO_PROBE : one_header",
+		"headers NO_SUCH_VARIANT : !idle",
+		"headers : !no_such_property",
+		"headers :",
+	} {
+		if report, ok := check(line, false); ok {
+			t.Error(report)
+		}
+	}
+}
+
+func TestEveryVariantHasACase(t *testing.T) {
+	for model, variants := range map[string][]string{"settling": settling.Variants, "headers": headers.Variants} {
+		for _, variant := range variants {
+			tries := func(line string) bool {
+				words := strings.Fields(line)
+				return words[0] == model && slices.Contains(words, variant)
+			}
+			if !slices.ContainsFunc(lines(usualCases), tries) {
+				t.Errorf("no case of %s tries %s", model, variant)
+			}
+		}
+	}
+}

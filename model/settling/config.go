@@ -1,0 +1,79 @@
+// Package settling is a model of how one interval gets its outcome.
+//
+// rules.go is the protocol, and properties.go is what must be true of it.
+// faults.go puts the voters through every run that faults and liars can bring
+// about. From each state that it reaches, recovery.go stops the faults and has an
+// honest leader finish the interval.
+package settling
+
+import (
+	"errors"
+	"strings"
+
+	"tieline.dev/tieline/model/search"
+)
+
+type config struct {
+	agents, quorum, replicas   int
+	lyingAgents, lyingReplicas int
+	oldAgents, oldReplicas     int
+	awayAgents, awayReplicas   int // of the sound ones, after the faults stop
+	ballots                    int // in the time of faults
+	tries                      int // that the honest leader gets afterwards
+	variant                    string
+
+	votes     []vote // every outcome in every ballot, in order
+	recovered map[key]bool
+}
+
+// Variants are the changes that a case can make to the protocol. README.md says
+// what each does.
+var Variants = []string{
+	"NO_CONFIRMING_ROUND", "NO_LOCK", "REPLICAS_DO_NOT_LOCK", "CONFIRM_LATE", "ANY_CERTIFICATE_RELEASES",
+	"PROMISE_IN_MEMORY", "LOCK_IN_MEMORY", "CONTENT_IN_MEMORY", "MAJORITY_REFUSES", "REPLICAS_ALONE_SAVE",
+	"AGENTS_ALONE", "NO_REPLICA_REFUSAL", "CONFIRM_UNSEALED", "SEAL_ONCE", "LOCK_ON_SIGHT", "PROBE_A_MAJORITY",
+	"NO_HANDSHAKE", "CONFIRM_IN_ANY_TURN", "CONFIRM_FROM_ANYONE", "ONLY_DECLINERS_SHOW_LOCKS", "CONTENT_REACHES_ALL",
+}
+
+func (c *config) is(variant string) bool { return c.variant == variant }
+
+func parse(setting []string) (*config, error) {
+	c := &config{agents: 4, quorum: 3, replicas: 3, ballots: 2, tries: 2, recovered: map[key]bool{}}
+	letters := "RAB"
+	var err error
+	c.variant, err = search.ReadSetting(setting, map[string][]any{
+		"agents": {&c.agents}, "quorum": {&c.quorum}, "replicas": {&c.replicas},
+		"liars": {&c.lyingAgents, &c.lyingReplicas}, "old": {&c.oldAgents, &c.oldReplicas}, "away": {&c.awayAgents, &c.awayReplicas},
+		"ballots": {&c.ballots}, "tries": {&c.tries}, "outcomes": {&letters},
+	}, Variants)
+	if err != nil {
+		return nil, err
+	}
+	for ballot := 1; ballot <= c.ballots; ballot++ {
+		for o, letter := range "RSAB" {
+			if strings.ContainsRune(letters, letter) {
+				c.votes = append(c.votes, voteFor(ballot, outcome(o)))
+			}
+		}
+	}
+	switch {
+	case len(c.votes) != c.ballots*len(letters):
+		return nil, errors.New("the outcomes are R, S, A and B, each once at most")
+	case len(c.votes) > maxVotes || c.ballots > 4 || c.ballots+c.tries > 9 || c.agents+c.replicas > maxVoters:
+		return nil, errors.New("the case is too large for a packed state")
+	}
+	return c, nil
+}
+
+// Check searches one setting for runs that break the named properties.
+func Check(setting, names []string) (search.Result, error) {
+	c, err := parse(setting)
+	if err != nil {
+		return search.Result{}, err
+	}
+	chosen, err := search.Select(c, properties, names)
+	if err != nil {
+		return search.Result{}, err
+	}
+	return search.All(c, chosen), nil
+}

@@ -1,0 +1,222 @@
+package settling
+
+// This file is the time of faults. Leaders and messages have no state of their
+// own here: any outcome may be put to any voter in any ballot, in any order. That
+// covers lying leaders, two leaders at once, and every loss, delay and replay.
+// Faulty voters (liars and old disks) are taken to have signed everything, so
+// only the sound ones have a state.
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+const (
+	maxVoters = 11
+	maxVotes  = 10
+)
+
+type state struct {
+	v         [maxVoters]voter // the sound agents, and then the sound replicas
+	certified uint64           // votes whose final round has enough signatures
+	sealed    uint8            // dispatches that all their agents signed in one ballot
+	settled   uint8            // outcomes that enough voters confirmed in one ballot
+}
+
+// A set holds voters by their places in a state.
+type set uint16
+
+func first(n int) set        { return 1<<n - 1 }
+func (s set) has(i int) bool { return s>>i&1 == 1 }
+func (s set) size() int      { return bits.OnesCount16(uint16(s)) }
+
+func (c *config) soundAgents() int     { return c.agents - c.lyingAgents - c.oldAgents }
+func (c *config) sound() int           { return c.soundAgents() + c.replicas - c.lyingReplicas - c.oldReplicas }
+func (c *config) isReplica(i int) bool { return i >= c.soundAgents() }
+
+// withFaulty counts some sound voters together with all the faulty ones.
+func (c *config) withFaulty(voters set) (agents, replicas int) {
+	agents = (voters & first(c.soundAgents())).size()
+	return agents + c.lyingAgents + c.oldAgents, voters.size() - agents + c.lyingReplicas + c.oldReplicas
+}
+
+// isLock reports whether anyone could put together a valid lock for p.
+func (c *config) isLock(s *state, p vote) bool {
+	o := p.outcome()
+	return s.certified&p.bit() != 0 && (!o.isDispatch() || s.sealed&o.bit() != 0 || c.is("CONFIRM_UNSEALED"))
+}
+
+// tally assembles all that the signatures allow. Then, to keep the search small,
+// it forgets those that can add nothing any more: what they count towards either
+// exists already, or needs a voter that has moved on to a later ballot.
+func (c *config) tally(s *state) {
+	sound, goesBack := s.v[:c.sound()], c.is("PROMISE_IN_MEMORY") || c.is("CONFIRM_LATE")
+	for _, p := range c.votes {
+		o, ballot, bit := p.outcome(), p.ballot(), p.bit()
+		var signed, confirmed, maySign, mayConfirm, sealers set
+		for i := range sound {
+			v := &sound[i]
+			signed |= set(v.signed>>p&1) << i
+			confirmed |= set(v.confirmed>>p&1) << i
+			if v.promised < ballot || goesBack {
+				maySign |= 1 << i
+			}
+			if v.promised <= ballot || goesBack {
+				mayConfirm |= 1 << i
+			}
+		}
+		enough := func(voters set) bool {
+			agents, replicas := c.withFaulty(voters)
+			return c.enough(agents, replicas, o)
+		}
+		if sealers = first(c.soundAgents()); o == partial {
+			sealers &^= 1
+		}
+		if enough(signed) {
+			s.certified |= bit
+		}
+		if o.isDispatch() && sealers&^signed == 0 {
+			s.sealed |= o.bit()
+		}
+		if c.isLock(s, p) && (enough(confirmed) || c.is("NO_CONFIRMING_ROUND")) {
+			s.settled |= o.bit()
+		}
+
+		var useful set
+		if s.certified&bit == 0 && enough(signed|maySign) {
+			useful = signed
+		} else if o.isDispatch() && s.sealed&o.bit() == 0 && sealers&^(signed|maySign) == 0 {
+			useful = sealers
+		}
+		maySettle := s.settled&o.bit() == 0 && enough(confirmed|mayConfirm)
+		for i := range sound {
+			if !useful.has(i) {
+				sound[i].signed &^= bit
+			}
+			if !maySettle {
+				sound[i].confirmed &^= bit
+			}
+		}
+	}
+	for i := c.soundAgents(); c.is("CONTENT_REACHES_ALL") && i < c.sound(); i++ {
+		s.v[i].content |= s.sealed
+	}
+}
+
+// Start is the state in which no sound voter has signed anything.
+func (c *config) Start() (s state) {
+	c.tally(&s)
+	return s
+}
+
+// Next calls f with each state that one step of one voter leads to.
+func (c *config) Next(s *state, f func(*state, move)) {
+	var t state
+	for i := range c.sound() {
+		replica := c.isReplica(i)
+		try := func(does string, p vote, v voter) {
+			if v == s.v[i] {
+				return
+			}
+			t = *s
+			t.v[i] = v
+			c.tally(&t)
+			m := move{"agent", i, does, p, t.settled != s.settled}
+			if replica {
+				m.role, m.number = "replica", i-c.soundAgents()
+			}
+			f(&t, m)
+		}
+		var latest [outcomes]vote // of an outcome's earlier locks, the latest releases the most voters
+		for _, p := range c.votes {
+			if v := s.v[i]; c.sign(&v, replica, p, latest[p.outcome()]) {
+				try("signs the final round of", p, v)
+			}
+			if !c.isLock(s, p) {
+				continue
+			}
+			latest[p.outcome()] = p
+			// Every ballot counts as one of the present turn, which only allows more runs.
+			if v := s.v[i]; c.confirm(&v, replica, p, true) {
+				try("confirms", p, v)
+			}
+			// Replicas show the latest lock that they know of, whoever confirmed it, so
+			// a voter that restarts may be shown any lock that exists.
+			v := s.v[i]
+			v.adopt(p)
+			try("restarts and adopts", p, v)
+		}
+		// A restart changes nothing else, unless something is not on the disk.
+		v := s.v[i]
+		switch {
+		case c.is("PROMISE_IN_MEMORY"):
+			v.promised = v.lock.ballot()
+		case c.is("LOCK_IN_MEMORY"):
+			v.lock = 0
+		case c.is("CONTENT_IN_MEMORY"):
+			v.content &= v.lock.outcome().bit()
+		}
+		try("restarts", 0, v)
+	}
+}
+
+type move struct {
+	role    string
+	number  int
+	does    string
+	p       vote
+	settles bool
+}
+
+func (m move) String() string {
+	text := fmt.Sprintf("%s %d %s", m.role, m.number, m.does)
+	if m.p != 0 {
+		names := [outcomes]string{"refusal R", "refusal S", "dispatch A", "dispatch B"}
+		text += fmt.Sprintf(" %s in ballot %d", names[m.p.outcome()], m.p.ballot())
+	}
+	if m.settles {
+		text += ", which settles it"
+	}
+	return text
+}
+
+// A key is a packed state, with voters that are interchangeable in order.
+type key [maxVoters + 1]uint32
+
+// Pack implements search.Model.
+func (c *config) Pack(s *state) (k key) {
+	squeeze := func(votes uint64) (packed uint32) {
+		for n := 0; votes != 0 && n < len(c.votes); n++ {
+			packed |= uint32(votes>>c.votes[n]&1) << n
+		}
+		return packed
+	}
+	for i := range c.sound() {
+		v := &s.v[i]
+		k[i] = squeeze(v.signed) | squeeze(v.confirmed)<<10 | uint32(v.lock)<<20 | uint32(v.promised)<<25 | uint32(v.content)<<28
+	}
+	alike := 0
+	if c.votes[len(c.votes)-1].outcome() == partial {
+		alike = 1 // agent 0 differs from the rest, since a dispatch leaves it out
+	}
+	slices.Sort(k[alike:c.soundAgents()])
+	slices.Sort(k[c.soundAgents():c.sound()])
+	k[maxVoters] = squeeze(s.certified) | uint32(s.sealed)<<16 | uint32(s.settled)<<24
+	return k
+}
+
+// Unpack implements search.Model.
+func (c *config) Unpack(k *key) (s state) {
+	spread := func(packed uint32) (votes uint64) {
+		for n, p := range c.votes {
+			votes |= uint64(packed>>n&1) << p
+		}
+		return votes
+	}
+	for i := range c.sound() {
+		s.v[i] = voter{uint8(k[i] >> 25 & 7), vote(k[i] >> 20 & 31), uint8(k[i] >> 28), spread(k[i]), spread(k[i] >> 10)}
+	}
+	s.certified, s.sealed, s.settled = spread(k[maxVoters]), uint8(k[maxVoters]>>16), uint8(k[maxVoters]>>24)
+	return s
+}

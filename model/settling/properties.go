@@ -1,0 +1,71 @@
+package settling
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// properties must be true in every state that the faults can bring about.
+var properties = map[string]func(*config, *state) bool{
+	// All the signatures that exist settle one outcome at most.
+	"one_outcome": func(_ *config, s *state) bool { return bits.OnesCount8(s.settled) <= 1 },
+
+	// They settle one dispatch at most.
+	"one_dispatch": func(_ *config, s *state) bool { return bits.OnesCount8(s.settled&dispatches) <= 1 },
+
+	// A saved dispatch is sealed by all its agents, and is on a sound replica's disk.
+	"kept": func(c *config, s *state) bool {
+		var held uint8
+		for _, v := range s.v[c.soundAgents():c.sound()] {
+			held |= v.content
+		}
+		return s.settled&dispatches&^(s.sealed&held) == 0
+	},
+
+	// Once an outcome is settled, the latest lock that a probe finds is for it.
+	"fresh": (*config).probesAreFresh,
+
+	// If the faults stop and time is up, the interval is settled.
+	"settles": func(c *config, s *state) bool { return c.recovers(s, true) },
+
+	// If they stop in time, a dispatch is saved. A certified refusal shows that
+	// they did not, since no honest witness signs one without a reason.
+	"saves": func(c *config, s *state) bool { return c.hasLock(s, false) || c.recovers(s, false) },
+
+	// However many agents are away, the interval is settled when time is up,
+	// unless a dispatch has a lock and some replica is locked.
+	"refuses": func(c *config, s *state) bool {
+		locked := slices.ContainsFunc(s.v[c.soundAgents():], func(v voter) bool { return v.lock != 0 })
+		return locked && c.hasLock(s, true) || c.recovers(s, true)
+	},
+}
+
+// hasLock reports whether a lock exists for some dispatch, or for some refusal.
+func (c *config) hasLock(s *state, dispatch bool) bool {
+	return slices.ContainsFunc(c.votes, func(p vote) bool { return p.outcome().isDispatch() == dispatch && c.isLock(s, p) })
+}
+
+// probesAreFresh tries every set of voters that could answer the probe behind a
+// read or a restart. A sound agent shows its own lock. A sound replica shows that
+// or any later one that it knows of. The faulty show whichever suits them, or none.
+func (c *config) probesAreFresh(s *state) bool {
+	for voters := set(0); s.settled != 0 && voters <= first(c.sound()); voters++ {
+		agents, replicas := c.withFaulty(voters)
+		if !c.enough(agents, replicas, refusal) && !(c.is("PROBE_A_MAJORITY") && replicas > c.replicas/2) {
+			continue
+		}
+		var latest vote
+		for i := range c.sound() {
+			if voters.has(i) {
+				latest = max(latest, s.v[i].lock)
+			}
+		}
+		misleads := func(p vote) bool {
+			return p.ballot() >= latest.ballot() && c.isLock(s, p) && s.settled != p.outcome().bit()
+		}
+		if latest == 0 || slices.ContainsFunc(c.votes, misleads) {
+			return false
+		}
+	}
+	return true
+}

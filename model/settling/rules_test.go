@@ -1,0 +1,107 @@
+package settling
+
+import (
+	"fmt"
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	code "tieline.dev/tieline/internal/vote"
+)
+
+// The real ballots that the model's ballots 1 to 4 stand for. They differ by turn,
+// by round and by both, and a later turn may have a lower round.
+var ballots = []protocol.Ballot{{}, {Turn: 1, Round: 7}, {Turn: 1, Round: 9}, {Turn: 2, Round: 3}, {Turn: 3, Round: 3}}
+
+const interval = 5
+
+func realHeader(p vote) *protocol.Header {
+	b := ballots[p.ballot()]
+	return &protocol.Header{
+		Interval: interval, Turn: b.Turn, Round: b.Round,
+		Final: true, Refuses: !p.outcome().isDispatch(), Update: protocol.Hash{1, byte(p.outcome())},
+	}
+}
+
+func realLock(p vote) *protocol.Lock {
+	if p == 0 {
+		return nil
+	}
+	l := &protocol.Lock{Certificate: protocol.Certificate{Header: *realHeader(p)}}
+	l.Refusal = &protocol.Refusal{First: interval, Last: interval} // a Voter reads only the header
+	return l
+}
+
+// A twin is a voter of the model beside a real one, which is known only by what
+// it has stored. So a promise that the real one keeps only in memory is a difference.
+type twin struct {
+	model voter
+	disk  map[string][]byte
+}
+
+// TestRulesAreTheRealVoters gives the model's voter and a real one every input in
+// every state that they can reach together, and compares each answer.
+func TestRulesAreTheRealVoters(t *testing.T) {
+	c, votes := new(config), []vote{0}
+	for ballot := 1; ballot < len(ballots); ballot++ {
+		votes = append(votes, voteFor(ballot, refusal), voteFor(ballot, full), voteFor(ballot, partial))
+	}
+	queue, seen := []twin{{}}, map[string]bool{}
+	for n := 0; n < len(queue); n++ {
+		from := queue[n]
+		step := func(input string, model func(*voter) bool, real func(*code.Voter, *protocol.Output) bool) {
+			v, err := code.Load(from.disk)
+			if err != nil {
+				t.Fatal(err)
+			}
+			v.Advance(interval)
+			to, out := from, new(protocol.Output)
+			if want, got := model(&to.model), real(v, out); want != got {
+				t.Fatalf("%+v, %s: the model says %v and vote.Voter says %v", from.model, input, want, got)
+			}
+			if want, got := realLock(to.model.lock), v.Lock(); want.Ballot() != got.Ballot() || want != nil && want.Digest() != got.Digest() {
+				t.Fatalf("%+v, %s: the model and vote.Voter have different locks", from.model, input)
+			}
+			if to.model = (voter{promised: to.model.promised, lock: to.model.lock}); out.Store != nil {
+				to.disk = out.Store
+			}
+			if key := fmt.Sprint(to); !seen[key] {
+				seen[key], queue = true, append(queue, to)
+			}
+		}
+		for _, p := range votes[1:] {
+			for _, earlier := range votes {
+				step(fmt.Sprintf("sign %d with %d", p, earlier),
+					func(v *voter) bool { return c.sign(v, false, p, earlier) },
+					func(v *code.Voter, out *protocol.Output) bool { return v.Sign(realHeader(p), realLock(earlier), out) })
+			}
+			for turn := range uint64(5) {
+				step(fmt.Sprintf("confirm %d in turn %d", p, turn),
+					func(v *voter) bool { return c.confirm(v, false, p, ballots[p.ballot()].Turn == turn) },
+					func(v *code.Voter, out *protocol.Output) bool { return v.Confirm(realLock(p), turn, out) })
+			}
+			step(fmt.Sprintf("adopt %d", p),
+				func(v *voter) bool { v.adopt(p); return true },
+				func(v *code.Voter, out *protocol.Output) bool { v.Adopt(realLock(p), out); return true })
+		}
+	}
+	// Each promise with no lock, and each lock with each promise that is not before it.
+	if want := 5 + 3*(4+3+2+1); len(seen) != want {
+		t.Errorf("the voters reached %d states, and should reach %d", len(seen), want)
+	}
+}
+
+func TestEnoughIsTheRealEnough(t *testing.T) {
+	for size := 1; size <= 7; size++ {
+		c, roster := &config{agents: 4, quorum: 3, replicas: size}, &pool.Roster{Replicas: make([]*pool.Member, size)}
+		for agents := range c.agents + 1 {
+			for replicas := range size + 1 {
+				for o := range outcome(outcomes) {
+					if want := c.enough(agents, replicas, o); want != protocol.Enough(roster, agents >= c.quorum, replicas, !o.isDispatch()) {
+						t.Errorf("%d agents and %d of %d replicas, for outcome %d: only the model says %v", agents, replicas, size, o, want)
+					}
+				}
+			}
+		}
+	}
+}
