@@ -29,9 +29,10 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | --- | --- |
 | [signatures](signatures.md) | BLS for rounds, which must not wait for a late agent; MuSig2 for the dispatch, which OpenSSL can check. |
 | [attestation](attestation.md) | BLS stays. MuSig2 ties until shares are late, and pairwise words are 15% faster but quadratic. Catching liars costs 0.7 s of 1.8. |
-| [saving](saving.md) | Raft only orders the work. Signatures decide each outcome, since Raft survives neither a liar nor an old disk. |
+| [settling](settling.md) | A seal binds nobody, and a quorum confirms it, so no one party can stall the pool. CometBFT decides in 57 to 68 ms, but not with one site of three lost. |
+| [saving](saving.md) | *Superseded by settling.* Raft only orders the work. Signatures decide each outcome, since Raft survives neither a liar nor an old disk. |
 | [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |
-| [no-framing](no-framing.md) | A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |
+| [no-framing](no-framing.md) | *Superseded for leaders.* A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |
 | [stand-in-storage](stand-in-storage.md) | The ledger keeps only digests of boundaries and stand-ins, and every agent checks every absent region. |
 | [waiting](waiting.md) | A witness sends the certificate, witnesses relay late answers, and rounds start before an absence is certain. |
 | [stakes](stakes.md) | Kept up, the demo's lie would move $30 an hour, and no check of the total cost would see it. |
@@ -60,7 +61,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | --- | --- |
 | [simulator](simulator.md) | Seeded faults at steps of the protocol found bugs that need several at once. Random mutants did not replace reading. |
 | [drill](drill.md) | Faults come from a proxy that holds the keys, so the product has no switch that makes it lie. |
-| [model](model.md) | Safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads, now closed. |
+| [model](model.md) | *Superseded by settling.* In the first design, safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
 | [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, and a clock that kept a region out. |
 

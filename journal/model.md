@@ -1,5 +1,8 @@
 # The formal model
 
+> **Superseded by [settling.md](settling.md).** This entry is about the Promela model of the design
+> that lost, which is in `model/` at commit bfefb97. [model/](../model) now holds models of the present one.
+
 **The problem.** An interval must have one outcome although two majorities of replicas can overlap in
 a liar or an old disk alone. The argument is spread over seven files, and the runs that could break
 it are too particular for random testing to meet often. Someone who had not written the protocol

@@ -1,5 +1,10 @@
 # A party that has forgotten what it signed must not look guilty
 
+> **Superseded for leaders by [settling.md](settling.md).** Headers no longer hold a random number,
+> because a liar could vary it and never be named. Any two headers for one round are now proof, and
+> [the formal model](../model/README.md#one-header-for-each-round) shows what keeps an honest leader
+> from signing two. The reasoning about agents and about rounding still applies.
+
 ## The problem
 
 A proof is two signatures that no honest party would give. A party that restarts has forgotten its

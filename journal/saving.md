@@ -1,5 +1,9 @@
 # Saving: what goes through Raft, and what does not
 
+> **Superseded by [settling.md](settling.md).** This is the design of commit bfefb97. It is still true
+> that Raft only orders the work and that signatures decide. Pledges, the three-step refusal, the
+> separate round for the seal and suspensions are gone, and so are the stalls that are admitted below.
+
 ## The problem
 
 Raft keeps a log safe against crashes. Our replicas may also lie, or come back with an old disk,
