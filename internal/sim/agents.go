@@ -7,41 +7,75 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// Spoilers are agents that do all but give a good share of the seal.
+// Spoilers are agents that do all but give a good share of the seal to everyone.
 var Spoilers = []Harm{
-	spoiler("withheld seal share", func(protocol.SealShare) []protocol.Message { return nil }),
-	spoiler("seal share of another session", func(s protocol.SealShare) []protocol.Message {
-		s.Sum = s.Nonce
-		return []protocol.Message{&s}
-	}),
-	spoiler("bad seal share", func(s protocol.SealShare) []protocol.Message {
-		s.Share[0] ^= 1
-		return []protocol.Message{&s}
-	}),
-	// This one takes back each nonce as it offers it, so that nobody is asked to seal.
-	treachery("withdrawn nonce", pool.AgentRole, func(traitor) plot {
-		return func(p packet) []packet {
-			if share, ok := p.Message.(*protocol.Share); ok && share.Approved {
-				return carrying(p, share, &protocol.SealShare{SealRequest: protocol.SealRequest{Nonce: share.Nonce}})
-			}
-			if _, share := p.Message.(*protocol.SealShare); share {
-				return nil
-			}
-			return []packet{p}
+	spoiler("withheld seal share", func(_ traitor, _ pool.Party, s *protocol.Share) { s.Sealed = false }),
+	spoiler("bad seal share", func(_ traitor, _ pool.Party, s *protocol.Share) { s.Seal[0] ^= 1 }),
+	spoiler("seal share for witnesses only", func(t traitor, to pool.Party, s *protocol.Share) { s.Sealed = to != t.w.leader().party }),
+	// The witnesses then see no reason to leave the region out, and the leader cannot do with it.
+	spoiler("bad seal share for the leader only", func(t traitor, to pool.Party, s *protocol.Share) {
+		if to == t.w.leader().party {
+			s.Seal[0] ^= 1
 		}
 	}),
+	spoiler("declines to the leader only", func(t traitor, to pool.Party, s *protocol.Share) {
+		if to == t.w.leader().party {
+			*s = protocol.Share{Header: s.Header, Declined: true}
+		}
+	}),
+	BorrowedNonce,
 }
 
-func spoiler(name string, spoil func(protocol.SealShare) []protocol.Message) Harm {
-	return treachery(name, pool.AgentRole, func(traitor) plot {
+func spoiler(name string, spoil func(t traitor, to pool.Party, s *protocol.Share)) Harm {
+	return treachery(name, pool.AgentRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if share, ok := p.Message.(*protocol.SealShare); ok {
-				return carrying(p, spoil(*share)...)
+			if genuine, ok := p.Message.(*protocol.Share); ok && genuine.Sealed {
+				s := *genuine
+				spoil(t, p.To, &s)
+				return carrying(p, &s)
 			}
 			return []packet{p}
 		}
 	})
 }
+
+// Dawdler is an agent that gives each answer as late as it thinks that it can.
+var Dawdler = treachery("dawdler", pool.AgentRole, func(t traitor) plot {
+	timing := protocol.TimingOf(t.w.pool.Current())
+	delay := pick(t.w.rng, protocol.LongGrace, timing.Slack, timing.Patience/2, timing.Patience) * 9 / 10
+	return func(p packet) []packet {
+		if _, standing := p.Message.(*protocol.Standing); p.From == t.party && !standing {
+			t.later(delay, p)
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// Partisan is an agent that answers some replicas and never the others. The leader
+// and the witnesses then disagree about whether it is there.
+var Partisan = treachery("answers some replicas only", pool.AgentRole, func(t traitor) plot {
+	kind, favourite := t.w.rng.IntN(3), pick(t.w.rng, t.w.replicas...).party
+	return func(p packet) []packet {
+		leads := p.To == t.w.leader().party
+		if p.From == t.party && ![]bool{leads, !leads, p.To == favourite}[kind] {
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// FalseConfirmer is an agent whose confirmations are of something else.
+var FalseConfirmer = treachery("bad confirmations", pool.AgentRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		if genuine, ok := p.Message.(*protocol.Confirmation); ok {
+			other := protocol.RandomHash(t.w.entropy)
+			share := t.secret(other).Round.Sign(other[:])
+			return carrying(p, &protocol.Confirmation{Digest: other, Share: share}, &protocol.Confirmation{Digest: genuine.Digest, Share: share})
+		}
+		return []packet{p}
+	}
+})
 
 // Decliner is an agent that finds fault with every dispatch.
 var Decliner = treachery("declines everything", pool.AgentRole, func(traitor) plot {
@@ -68,24 +102,6 @@ var Parrot = treachery("duplicate shares", pool.AgentRole, func(t traitor) plot 
 	}
 })
 
-// Absurd is an agent that signs values that no grid has, or that are no numbers.
-var Absurd = treachery("absurd values", pool.AgentRole, func(t traitor) plot {
-	value := pick(t.w.rng, math.NaN(), math.Inf(1), math.MaxFloat64, -1e300, 1e30, 1e15)
-	return func(p packet) []packet {
-		genuine, ok := p.Message.(*protocol.Report)
-		if !ok {
-			return []packet{p}
-		}
-		rep := clone(genuine)
-		rep.Values.BaseMW[0] = value
-		if t.w.Seed%2 == 0 && len(rep.Values.Slopes) > 0 {
-			rep.Values.BaseMW[0], rep.Values.Slopes[0][0] = genuine.Values.BaseMW[0], value
-		}
-		rep.Sign(t.secret(rep.Roster))
-		return carrying(p, rep)
-	}
-})
-
 // Flood is an agent that adds to each report a crowd of well-signed others: of
 // new lives, and of rounds and intervals yet to come.
 var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
@@ -109,7 +125,7 @@ var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
 			}
 			rep.Sign(t.secret(rep.Roster))
 			standing := &protocol.Standing{Challenge: sent, Interval: rep.Interval, AgeMs: math.MaxInt64}
-			packets = append(packets, carrying(p, rep, standing, &protocol.Pledge{Digest: rep.Answers})...)
+			packets = append(packets, carrying(p, rep, standing, &protocol.Confirmation{Digest: rep.Answers})...)
 		}
 		return packets
 	}

@@ -21,11 +21,21 @@ func Passing(c Counterfeit) Harm {
 	return treachery("counterfeit: "+c.name, pool.ReplicaRole, func(t traitor) plot {
 		victim := t.w.agents[len(t.w.agents)-1].party
 		return func(p packet) []packet {
-			genuine, ok := p.Message.(*protocol.Certificate)
-			if !ok || p.From != t.party || p.To.IsReplica() {
+			genuine, _ := p.Message.(*protocol.Certificate)
+			lock, final := p.Message.(*protocol.Lock)
+			if final {
+				genuine = &lock.Certificate
+			}
+			if genuine == nil || genuine.Agents == nil || p.From != t.party || p.To.IsReplica() {
 				return []packet{p}
 			}
 			packets := carrying(p, c.make(t, clone(genuine))...)
+			for i, q := range packets {
+				if counterfeit, ok := q.Message.(*protocol.Certificate); ok && final {
+					l := *lock
+					l.Certificate, packets[i].Message = *counterfeit, &l
+				}
+			}
 			if p.To == victim {
 				return packets
 			}
@@ -44,10 +54,10 @@ var Counterfeits = []Counterfeit{
 	{"a share counted twice", func(t traitor, c *protocol.Certificate) []protocol.Message {
 		all := c.Agents.Signers
 		t.shorten(c)
-		padded := *c
-		padded.Agents.Signers = append(slices.Clone(c.Agents.Signers), 0xff)
+		padded := clone(c)
+		padded.Agents.Signers = append(padded.Agents.Signers, 0xff)
 		c.Agents.Signers = all
-		return []protocol.Message{c, &padded}
+		return []protocol.Message{c, padded}
 	}},
 	{"short of witnesses", func(t traitor, c *protocol.Certificate) []protocol.Message {
 		own, twice := *c, *c
@@ -56,11 +66,22 @@ var Counterfeits = []Counterfeit{
 		twice.Witnesses = slices.Repeat(c.Witnesses, 2)
 		return []protocol.Message{c, &own, &twice}
 	}},
+	{"every replica and no agent", func(t traitor, c *protocol.Certificate) []protocol.Message {
+		c.Agents, c.Witnesses = nil, nil
+		for _, s := range overheard[*protocol.Countersignature](t.w) {
+			if s.Header == c.Header.Digest() && !slices.Contains(c.Witnesses, *s) {
+				c.Witnesses = append(c.Witnesses, *s)
+			}
+		}
+		slices.SortFunc(c.Witnesses, func(a, b protocol.Countersignature) int { return a.Witness - b.Witness })
+		return []protocol.Message{c}
+	}},
 	{"an earlier round's signatures", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		old := clone(overheard[*protocol.Certificate](t.w)[0])
-		if old.Header == c.Header {
+		list := overheard[*protocol.Certificate](t.w)
+		if len(list) == 0 || list[0].Header == c.Header {
 			return nil
 		}
+		old := clone(list[0])
 		c.Agents, old.Header = old.Agents, c.Header
 		return []protocol.Message{c, old}
 	}},
@@ -77,10 +98,10 @@ var Counterfeits = []Counterfeit{
 	}},
 	{"a round's certificate for the final one", func(t traitor, c *protocol.Certificate) []protocol.Message {
 		list := overheard[*protocol.Certificate](t.w)
-		if !c.Header.Final || len(list) < 2 || list[len(list)-2].Header.Final {
+		if !c.Header.Final || len(list) == 0 {
 			return []protocol.Message{c}
 		}
-		last, relabelled := list[len(list)-2], clone(list[len(list)-2])
+		last, relabelled := list[len(list)-1], clone(list[len(list)-1])
 		relabelled.Header = c.Header
 		return []protocol.Message{last, relabelled}
 	}},
@@ -89,7 +110,7 @@ var Counterfeits = []Counterfeit{
 // shorten makes a certificate's aggregate a valid one of one agent too few.
 func (t traitor) shorten(c *protocol.Certificate) {
 	roster, digest, shares := t.roster(c.Header.Roster), c.Header.Digest(), map[int]bls.Share{}
-	for i, n := range t.w.agents[:2*t.w.Regions/3] {
+	for i, n := range t.w.agents[:roster.Quorum()-1] {
 		shares[i] = n.keys.For(roster, n.party).Round.Sign(digest[:]) // as that agent has sent it
 	}
 	c.Agents.Signature, c.Agents.Signers, _ = must(roster.RoundGroup()).Aggregate(digest[:], shares)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -18,7 +17,7 @@ type Scheme string
 
 // The schemes.
 const (
-	// TwoDispatches gets a right dispatch sealed, and then tries for a second.
+	// TwoDispatches gets a right dispatch confirmed, and then tries for a second.
 	TwoDispatches Scheme = "two dispatches"
 	// DeratedTies solves as if every tie carried a little less.
 	DeratedTies Scheme = "derated ties"
@@ -31,20 +30,21 @@ const (
 // A junta is a coordinator of its own, with no witness to answer to. It keeps
 // the real replicas from the agents, and speaks in all their names.
 type junta struct {
-	w      *world
-	scheme Scheme
-	roster *pool.Roster
+	w        *world
+	scheme   Scheme
+	roster   *pool.Roster
+	handover protocol.Handover
 
 	reports    []*protocol.Report // the newest, by position
 	challenges []uint64
 	round      *protocol.Round
 	twin       *twin
 	certified  bool
-	nonces     map[int]musig.PublicNonce // by position, for this round
+	closing    *protocol.Round // the last that was not final
 }
 
 const (
-	juntaTerm   = 1 << 10
+	juntaTurn   = 1 + 15*64 // which is replica 1's, of three or of five
 	juntaRounds = 60
 )
 
@@ -57,6 +57,9 @@ func Coup(scheme Scheme) Harm {
 		j := &junta{
 			w: w, scheme: scheme, roster: w.pool.Current(),
 			reports: make([]*protocol.Report, w.Regions), challenges: make([]uint64, w.Regions),
+		}
+		for _, n := range w.replicas {
+			j.handover.Done = append(j.handover.Done, protocol.NewDone(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
 		}
 		return w.hatch(func(p packet) []packet {
 			if p.From.IsReplica() && p.To.IsReplica() {
@@ -78,11 +81,11 @@ func (j *junta) receive(position int, m protocol.Message) {
 	case *protocol.Report:
 		j.reports[position] = m
 		if !slices.ContainsFunc(j.reports, func(r *protocol.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
-			j.issue(j.next())
+			j.issue(j.next(true))
 		}
 	case *protocol.Share:
 		if j.round != nil && m.Header == j.round.Header {
-			j.onShare(position, m)
+			j.onShare(packet{From: j.w.agents[position].party, Message: m})
 		}
 	}
 }
@@ -99,27 +102,28 @@ func (j *junta) send(position int, m protocol.Message) {
 }
 
 func (j *junta) sendView(position int) {
-	v := &protocol.View{Challenge: j.challenges[position], Version: j.roster.Version, Term: juntaTerm, Leader: 1}
-	if j.round != nil && j.round.Draft != nil {
-		v.Holding = j.round.Header.Update
-	}
+	v := &protocol.View{Challenge: j.challenges[position], Position: protocol.Position{Version: j.roster.Version, Turn: juntaTurn}}
+	j.send(position, &j.handover)
 	for _, n := range j.w.replicas {
 		j.w.transmit(packet{From: n.party, To: j.w.agents[position].party, Message: v})
 	}
 }
 
 // next is the dispatch once every region shows a result, and else an update.
-func (j *junta) next() *protocol.Round {
+func (j *junta) next(mayClose bool) *protocol.Round {
 	r := new(protocol.Round)
 	for _, rep := range j.reports {
 		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
 	}
-	if !slices.ContainsFunc(j.reports, func(r *protocol.Report) bool { return r.Result == nil }) {
+	if mayClose && !slices.ContainsFunc(j.reports, func(r *protocol.Report) bool { return r.Result == nil }) {
 		r.Draft = new(protocol.Draft)
+		var nonces []musig.PublicNonce
 		for _, rep := range j.reports {
 			d := r.Draft
 			d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
+			nonces = append(nonces, rep.Result.Nonce)
 		}
+		r.Header.Nonces = must(musig.SumNonces(nonces))
 		return r
 	}
 	materials, _ := j.w.wiretap.materials(r.Inputs)
@@ -151,62 +155,51 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) {
 }
 
 func (j *junta) issue(r *protocol.Round) {
-	if r.Draft == nil && r.Update == nil {
+	if r.Draft == nil && r.Update == nil || j.number() >= juntaRounds {
 		return
 	}
 	interval := j.reports[0].Interval
 	_, previous := j.w.referee.Outcome(interval - 1).InForce()
-	r.Header = protocol.Header{Roster: j.roster.Hash, Interval: interval, Term: protocol.NewTerm(juntaTerm, 0), Round: j.number() + 1, Leader: 1, Previous: previous}
+	r.Header = protocol.Header{
+		Roster: j.roster.Hash, Interval: interval, Turn: juntaTurn, Round: j.number() + 1, Leader: 1, Previous: previous, Nonces: r.Header.Nonces,
+	}
+	if j.closing != nil {
+		r.Header.Parent = j.closing.Header.Digest()
+	}
 	if d := r.Draft; d != nil {
-		r.Header.Parent = j.round.Header.Digest()
 		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Parts: protocol.PartsTree(d.Parts).Root()}
+	} else {
+		j.closing = r
 	}
 	r.Sign(j.w.replicas[0].keys.For(j.roster, pool.Replica(1)))
-	j.round, j.certified, j.nonces = r, false, map[int]musig.PublicNonce{}
-	j.twin = &twin{r.Header, map[int]bls.Share{}, map[int]protocol.Countersignature{}}
+	j.round, j.certified, j.twin = r, false, newTwin(j.roster, r)
 	for _, n := range j.w.replicas[1:] {
-		j.twin.witnesses[n.party.ID] = *protocol.Countersign(r.Header.Digest(), n.party.ID, n.keys.For(j.roster, n.party))
+		j.twin.add(packet{From: n.party, Message: protocol.Countersign(r.Header.Digest(), n.party.ID, n.keys.For(j.roster, n.party))})
 	}
-	j.w.observe(referee.Said{From: pool.Replica(1), Message: r})
+	j.w.observe(referee.Forged{Message: r})
 	for position, n := range j.w.agents {
 		j.sendView(position)
 		j.send(position, cut(j.roster, r, n.party))
 	}
 }
 
-func (j *junta) onShare(position int, m *protocol.Share) {
-	if m.Signed {
-		j.twin.shares[position] = m.Share
-	}
-	if len(j.twin.shares) == j.w.Regions && !j.certified {
-		j.certified = true
-		c := j.twin.certificate(j.roster)
-		for position := range j.w.agents {
-			j.send(position, c)
-		}
-	}
-	if _, known := j.nonces[position]; known || !m.Approved {
+// onShare certifies a round once every agent has signed it. After a dispatch it
+// asks for the same nonces to sign again, which would give away the agents' keys,
+// and then goes back to the rounds for a second dispatch.
+func (j *junta) onShare(p packet) {
+	if j.twin.add(p); len(j.twin.shares) < j.w.Regions || j.certified {
 		return
 	}
-	j.nonces[position] = m.Nonce
-	if len(j.nonces) == j.w.Regions {
-		j.requestSeal()
+	j.certified = true
+	var next protocol.Message = j.twin.certificate()
+	if j.round.Draft != nil {
+		next = j.twin.lock()
+		again := clone(j.round)
+		again.Header.Nonces = j.reports[0].Result.Nonce
+		j.w.after(10*j.w.Latency, func() { j.issue(again) })
+		j.w.after(time.Second, func() { j.issue(j.next(false)) })
 	}
-}
-
-// requestSeal asks twice with each nonce, which would give away the agents' keys.
-// Then it offers another dispatch for the same interval.
-func (j *junta) requestSeal() {
-	var nonces []musig.PublicNonce
 	for position := range j.w.agents {
-		nonces = append(nonces, j.nonces[position])
-	}
-	dispatch, again := j.round.Header.Update, clone(j.round)
-	for position, nonce := range nonces {
-		j.send(position, &protocol.SealRequest{Dispatch: dispatch, Nonce: nonce, Sum: must(musig.SumNonces(nonces))})
-		j.w.after(10*j.w.Latency, func() { j.send(position, &protocol.SealRequest{Dispatch: dispatch, Nonce: nonce, Sum: nonce}) })
-	}
-	if j.number() < juntaRounds {
-		j.w.after(time.Second, func() { j.issue(again) })
+		j.send(position, next)
 	}
 }

@@ -22,6 +22,7 @@ func Calm(seed uint64) Scenario {
 func Mixed(seed uint64) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 2)), Calm(seed)}
 	d.Regions, d.Replicas = pick(d.Rand, 4, 4, 4, 4, 5, 5, 6, 7, 7, 10, 13), pick(d.Rand, 3, 3, 5)
+	d.lowerQuorum()
 	d.Intervals = pick[uint64](d.Rand, 1, 2, 2, 3, 3, 4)
 	d.Latency, d.Jitter = d.span(200*time.Microsecond, 40*time.Millisecond), d.span(time.Millisecond, 20*time.Millisecond)
 	d.SlowJobs = pick(d.Rand, 0, time.Millisecond, 50*time.Millisecond)
@@ -51,11 +52,12 @@ func Endgame(seed uint64) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 4)), Calm(seed)}
 	d.Regions, d.Replicas, d.Intervals, d.Settings.DeadlineMs = 4, pick(d.Rand, 3, 3, 5), 1, 10_000
 	d.Latency, d.Jitter = d.span(time.Millisecond, 40*time.Millisecond), d.span(time.Millisecond, 40*time.Millisecond)
-	giveUp, steps := protocol.GiveUp(d.Settings.Deadline()), 10*(d.Latency+d.Jitter)
+	giveUp, steps := protocol.TimingOf(&pool.Roster{Settings: d.Settings}).GiveUp, 10*(d.Latency+d.Jitter)
 	within := func(span time.Duration) time.Duration { return time.Duration(d.Int64N(int64(span))) }
-	for _, agent := range d.Perm(d.Regions)[:pick(d.Rand, 1, 1, 1, 2, 3, 4)] {
+	// No region has been dispatched yet, so the pool cannot go on without any.
+	for _, agent := range d.Perm(d.Regions)[:pick(d.Rand, 1, 1, 2, 2, 3, 4)] {
 		d.Faults = append(d.Faults, Fault{
-			At: Moment{Interval: 1, Message: "SealRequest"}, Whom: Agents(agent), Until: giveUp - steps/2 + within(steps),
+			At: Moment{Interval: 1, Message: pick(d.Rand, "Final", "Lock")}, Whom: Agents(agent), Until: giveUp - steps/2 + within(steps),
 			What: pick(d.Rand, Pause, Pause, Cut(Outbound), Crash(AfterWrite, pick(d.Rand, KeptDisk, EmptyDisk))),
 		})
 		if d.IntN(2) == 0 {
@@ -63,14 +65,14 @@ func Endgame(seed uint64) Scenario {
 		}
 	}
 	if d.IntN(3) == 0 {
-		d.Faults = append(d.Faults, Fault{At: Moment{Interval: 1}, Whom: pick(d.Rand, Leader, Witness), What: pick(d.Rand, TwoFaced, TwoFaced, SplitLog, Fuzzer(0.05))})
+		d.Faults = append(d.Faults, Fault{At: Moment{Interval: 1}, Whom: pick(d.Rand, Leader, Witness), What: pick(d.Rand, TwoFaced, Denier, Hoarder, Hoarder, SplitLog, Fuzzer(0.05))})
 	}
 	for range d.IntN(6) {
 		way, death := pick(d.Rand, Both, Inbound, Outbound, Patchy, Patchy), pick(d.Rand, Killed, InWrite, AfterWrite, InSend, InSend)
 		d.Faults = append(d.Faults, Fault{
 			At: Moment{
 				Interval: 1, Age: giveUp - steps/2 + within(steps), Skip: d.IntN(3),
-				Message: pick(d.Rand, "", "Raft", "View", "SealShare", "Pledge", "Outcome", "Outcome", "Outcome", "Answer"),
+				Message: pick(d.Rand, "", "Raft", "View", "Proposal", "Lock", "Lock", "Confirmation", "Outcome", "Outcome"),
 			},
 			Whom: pick(d.Rand, Sender, Sender, Sender, Leader, Witness), For: d.span(time.Millisecond, 3*time.Second),
 			What: pick(d.Rand, Crash(death, KeptDisk), Crash(death, EmptyDisk), Crash(death, EmptyDisk), Cut(way), Cut(way),
@@ -85,14 +87,80 @@ func Endgame(seed uint64) Scenario {
 // absent region at.
 func Attack(seed uint64) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 3)), Calm(seed)}
-	d.Regions, d.Replicas, d.Punctual = pick(d.Rand, 4, 4, 5, 7, 7, 10, 13), pick(d.Rand, 3, 3, 5), true
+	d.Regions, d.Replicas, d.Prompt = pick(d.Rand, 4, 4, 5, 7, 7, 10, 13), pick(d.Rand, 3, 3, 5), true
 	d.Latency, d.Jitter = d.span(200*time.Microsecond, 40*time.Millisecond), d.span(time.Millisecond, 10*time.Millisecond)
-	d.Faults = []Fault{d.attack(false)}
+	d.Faults, d.Owed = []Fault{d.attack(false)}, true
 	return d.Scenario
 }
 
+// Siege draws a pool in which one party is hostile, or one replica is away, for the
+// whole run, while others crash and restart. Nobody is called to help, and every
+// feasible interval must be saved on time. A hostile agent waits until its region
+// has been dispatched once, since until then there is nothing to hold it at.
+func Siege(seed uint64) Scenario {
+	d := drawer{rand.New(rand.NewPCG(seed, 5)), Calm(seed)}
+	d.Regions, d.Replicas, d.Intervals = pick(d.Rand, 4, 4, 4, 5, 7), pick(d.Rand, 3, 3, 5), pick[uint64](d.Rand, 2, 2, 3)
+	d.Latency, d.Jitter = d.span(time.Millisecond, 20*time.Millisecond), d.span(time.Millisecond, 5*time.Millisecond)
+	d.Settings.DeadlineMs, d.Owed, d.Unattended = 60_000, true, d.IntN(4) > 0
+	if d.lowerQuorum(); d.IntN(6) == 0 {
+		d.Settings.DeadlineMs, d.Settings.PeriodMs, d.Intervals = 40_000, 40_000, 2
+	}
+	agents, replica := d.Perm(d.Regions), pick(d.Rand, 1, 1, 1, 2, 1+d.IntN(d.Replicas))
+	others := []Target{Agents(agents[1]), Replicas(1 + (replica+d.IntN(d.Replicas-1))%d.Replicas)}
+	switch d.IntN(8) {
+	case 0:
+		d.Faults = []Fault{{At: pick(d.Rand, Moment{}, d.moment()), Whom: Replicas(replica), What: pick(d.Rand, Crash(PowerLost, KeptDisk), Cut(Both), Pause)}}
+		if d.IntN(2) == 0 {
+			failure := d.fault()
+			failure.At.Interval, failure.Whom, failure.For = max(failure.At.Interval, 2), Agents(agents[0]), 0
+			failure.What = pick(d.Rand, Crash(PowerLost, KeptDisk), Crash(InSend, KeptDisk), Cut(Both), Pause, FullDisk)
+			d.Faults = append(d.Faults, failure)
+		}
+	case 1, 2, 3:
+		d.Faults = []Fault{{At: Moment{Interval: 2}, Whom: Agents(agents[0]), What: d.hostileAgent()}}
+		others = append(others, Leader)
+	default:
+		d.Faults = []Fault{{Whom: Replicas(replica), What: d.hostileReplica()}}
+	}
+	for interval := uint64(1); interval <= d.Intervals; interval++ {
+		for _, i := range d.Perm(len(others))[:pick(d.Rand, 0, 1, 1, 2)] {
+			at := d.moment()
+			at.Interval, at.Delay = interval, min(at.Delay, time.Second)
+			disk := pick(d.Rand, KeptDisk, KeptDisk, OldDisk, EmptyDisk)
+			if i > 0 && d.Replicas == 3 {
+				disk = KeptDisk // with a second replica at fault, that would be no minority
+			}
+			d.Faults = append(d.Faults, Fault{
+				At: at, Whom: others[i], For: d.span(20*time.Millisecond, time.Second),
+				What: Crash(pick(d.Rand, Killed, PowerLost, InWrite, AfterWrite, InSend, AfterSend), disk),
+			})
+		}
+	}
+	return d.Scenario
+}
+
+// lowerQuorum gives some pools a lower quorum, which still outlasts one liar.
+func (d *drawer) lowerQuorum() {
+	if d.IntN(4) == 0 {
+		d.Regions = pick(d.Rand, 6, 6, 8, 10)
+		d.Settings.Quorum = d.Regions/2 + 1
+	}
+}
+
+func (d *drawer) hostileAgent() Harm {
+	return pick(d.Rand, pick(d.Rand, Spoilers...), pick(d.Rand, Spoilers...), pick(d.Rand, Spoilers...), Decliner, Parrot, Absurd, Flood, Shy,
+		Churner, Restless, Inflater, Dawdler, Partisan, FalseConfirmer, Boaster, Fuzzer(pick(d.Rand, 0.01, 0.1, 0.5)))
+}
+
+func (d *drawer) hostileReplica() Harm {
+	return pick(d.Rand, Squatter, Slowpoke, Deserter("Final"), Deserter("Lock"), Hoarder, Refuser, Decoy, NonceThief, WrongNonces, Leaper,
+		Spendthrift, Splitter(d.IntN(d.Regions), d.IntN(2) == 0), Deaf(d.IntN(d.Regions)), OtherRounds, OtherTurns, OtherParents, OneRoot,
+		AlteredReport, DroppedReports, SplitLog, FalseOutcome, FalseLog, Denier, TwoFaced, Boaster, Framing, BurntRounds,
+		Passing(pick(d.Rand, Counterfeits...)), Fuzzer(pick(d.Rand, 0.01, 0.1, 0.5)))
+}
+
 func (d *drawer) attack(mixed bool) Fault {
-	interval, round := d.Intervals, pick(d.Rand, 1, 2, 3, 1+d.IntN(10), 1000)
+	interval, round := d.Intervals, pick(d.Rand, 1, 2, 3, 1+d.IntN(10), finalRound)
 	if mixed {
 		interval = 1 + d.Uint64N(d.Intervals)
 	}
@@ -100,27 +168,22 @@ func (d *drawer) attack(mixed bool) Fault {
 	drill := func(kind workload.Kind, victims []int) Fault {
 		return Fault{At: Moment{Interval: interval - 1}, Whom: Leader, What: Drill(kind, interval, workload.Round(round), victims...)}
 	}
-	leader := func(harms ...Harm) Fault {
-		return Fault{At: Moment{Interval: interval, Message: "Round", Round: uint64(round)}, Whom: Sender, What: pick(d.Rand, harms...)}
+	leader := func(harm Harm) Fault {
+		return Fault{At: Moment{Interval: interval, Message: "Round", Round: uint64(round)}, Whom: Leader, What: harm}
 	}
-	other := func(whom Target, harms ...Harm) Fault {
-		return Fault{At: Moment{Interval: interval}, Whom: whom, What: pick(d.Rand, harms...)}
+	other := func(whom Target, harm Harm) Fault {
+		return Fault{At: Moment{Interval: interval}, Whom: whom, What: harm}
 	}
-	faults := []Fault{
+	return pick(d.Rand,
 		drill(workload.Equivocate, some), drill(workload.Equivocate, some[:1]), drill(workload.Skew, nil),
 		drill(pick(d.Rand, workload.Censor, workload.Replay), few),
 		drill(pick(d.Rand, workload.FalseReport, workload.DoubleSign, workload.BadShare), few),
-		leader(OtherRounds, OtherSalts, OtherTerms), leader(OneRoot, AlteredReport), leader(Collusion),
-		leader(Decoy, DroppedReports, SplitLog, FalseOutcome, TwoFaced), leader(Passing(pick(d.Rand, Counterfeits...))),
-		other(Witness, Framing, FalseOutcome, TwoFaced, BurntRounds), other(Agents(few...), Decliner, Parrot, Absurd, Flood),
-	}
-	if mixed {
-		fuzzer := Fuzzer(pick(d.Rand, 0.01, 0.1))
-		faults = append(faults, other(Agents(few...), pick(d.Rand, Spoilers...), fuzzer),
-			other(Leader, fuzzer, SplitLog, TwoFaced, FalseLog), other(Witness, fuzzer, FalseLog))
-	}
-	return pick(d.Rand, faults...)
+		leader(Collusion), leader(d.hostileReplica()), leader(d.hostileReplica()), leader(d.hostileReplica()), leader(d.hostileReplica()),
+		other(Witness, d.hostileReplica()), other(Agents(few...), d.hostileAgent()), other(Agents(few[0]), d.hostileAgent()))
 }
+
+// finalRound is a round number that only a final round's header matches.
+const finalRound = 1 << 30
 
 type drawer struct {
 	*rand.Rand
@@ -143,7 +206,7 @@ func (d *drawer) moment() Moment {
 	return Moment{
 		Interval: 1 + d.Uint64N(d.Intervals), Round: d.Uint64N(8), Skip: pick(d.Rand, 0, 0, 0, 1, 2, d.IntN(8)),
 		Message: pick(d.Rand, "", "Report", "Update", "Update", "Share", "Countersignature", "Certificate", "Final", "Raft",
-			"SealRequest", "SealRequest", "SealShare", "SealShare", "Outcome", "Outcome", "Notice", "Pledge", "Answer"),
+			"Final", "Lock", "Lock", "Confirmation", "Confirmation", "Outcome", "Outcome", "Notice", "Proposal", "Handover"),
 		Delay: pick(d.Rand, 0, 0, d.span(time.Millisecond, 200*time.Millisecond)),
 	}
 }
@@ -156,7 +219,7 @@ func (d *drawer) target() Target {
 
 func (d *drawer) fault() Fault {
 	way := pick(d.Rand, Both, Both, Inbound, Outbound, Patchy)
-	death := pick(d.Rand, Killed, PowerLost, InWrite, AfterWrite, InSend)
+	death := pick(d.Rand, Killed, PowerLost, InWrite, AfterWrite, InSend, AfterSend)
 	return Fault{
 		At: d.moment(), Whom: d.target(), For: pick(d.Rand, d.span(20*time.Millisecond, 3*time.Second), d.span(time.Second, 40*time.Second)),
 		What: pick(d.Rand,

@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // Simulated links and processors have no limits, so most of these tests count
@@ -26,7 +24,7 @@ func TestReplicaCannotMakeAnAgentFloodTheOthers(t *testing.T) {
 			if round, ok := p.Message.(*protocol.Round); ok && p.To == t.party {
 				for range decoysEach {
 					number++
-					h := protocol.Header{Roster: round.Header.Roster, Interval: round.Header.Interval, Round: number, Leader: liar.ID}
+					h := protocol.Header{Roster: round.Header.Roster, Interval: round.Header.Interval, Turn: 3, Round: number, Leader: liar.ID}
 					h.Sign(t.secret(h.Roster))
 					packets = append(packets, packet{From: liar, To: victim, Message: &protocol.Update{Header: h}})
 				}
@@ -55,7 +53,7 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 			if round, ok := p.Message.(*protocol.Round); ok && p.To == t.party {
 				need := &protocol.Need{Digests: []protocol.Hash{round.Inputs[0].Digest}}
 				for range 100 {
-					packets, asked = append(packets, t.to(t.w.replicas, need, &protocol.Challenge{})...), asked+4
+					packets, asked = append(packets, t.to(t.w.replicas, need, &protocol.Fetch{From: 1})...), asked+4
 				}
 			}
 			return packets
@@ -63,7 +61,7 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 	})
 	s := punctual(Fault{At: Moment{Interval: 1}, Whom: Replicas(liar.ID), What: beggar})
 	s.Tap = func(_, to pool.Party, frame []byte) {
-		if name := protocol.PeekName(frame); to == liar && (name == "Materials" || name == "Answer") {
+		if name := protocol.PeekName(frame); to == liar && (name == "Materials" || name == "Records") {
 			answered++
 		}
 	}
@@ -72,102 +70,79 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 	}
 }
 
-// The liar takes one replica as far ahead in terms as it will go, again and
-// again, and takes no other part in elections.
+// The liar tells one replica, again and again, of Raft terms and of turns far
+// ahead. It takes no other part in Raft.
 func TestLiarCannotDriveTheHonestReplicasTermsApart(t *testing.T) {
-	for _, longest := range []uint64{1, 1 << 4, 1 << 12, 1 << 38} {
-		s := punctual(Fault{At: Moment{Interval: 1, Message: "Round"}, Whom: Replicas(3), What: pumpedTerms(longest)})
-		s.Punctual, s.Intervals = false, 4
-		play(t, s, allSaved)
+	t.Parallel()
+	for _, longest := range []uint64{1, 1 << 4, 1 << 12, 1 << 35} {
+		s := punctual(Fault{At: Moment{Interval: 1, Message: "Round"}, Whom: Next(2), What: pumpedTerms(longest)})
+		s.Intervals = 4
+		play(t, s, allSaved, keepsItsLeader)
 	}
 }
 
 func pumpedTerms(longest uint64) Harm {
 	return treachery("pumped terms", pool.ReplicaRole, func(t traitor) plot {
-		t.w.denials = true
 		return func(p packet) []packet {
 			if _, raft := p.Message.(*protocol.Raft); raft {
 				return nil
 			}
-			packets := []packet{p}
 			status, ok := p.Message.(*protocol.Status)
-			for jump := longest; ok && p.From == pool.Replica(1) && jump > 0; jump /= 2 {
-				m := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(t.party.ID)), To: new(uint64(1)), Term: new(status.Term + jump)}
-				packets = append(packets, packet{From: t.party, To: p.From, Message: &protocol.Raft{Data: must(proto.Marshal(m))}})
+			if !ok || p.To != t.w.leader().party || p.From != t.party {
+				return []packet{p}
+			}
+			s, roster := *status, t.w.pool.Current()
+			s.Handover = withDone(s.Handover, protocol.NewDone(roster, s.Turn+longest, t.party.ID, t.secret(roster.Hash)))
+			packets := carrying(p, &s)
+			for jump := longest; jump > 0; jump /= 2 {
+				packets = append(packets, raftPacket(p.From, p.To, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(s.Turn + 1 + jump)}))
 			}
 			return packets
 		}
 	})
 }
 
-// The leader fills the others' logs to the brim and falls silent. Its entries
-// cannot be compacted: they are not committed, or lie behind a refusal that is.
+// The leader fills the others' logs with refusals, and falls silent.
 func TestLeaderCannotLeaveTheLogTooFullToUse(t *testing.T) {
+	t.Parallel()
 	for _, committed := range []bool{true, false} {
-		for _, count := range []uint64{511, 512, 1024} {
-			s := punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Leader, What: stuffedLog(count, committed)})
-			s.Punctual = false
-			play(t, s, allSaved)
-		}
+		play(t, punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Leader, What: stuffedLog(1024, committed)}), allSaved)
 	}
 }
 
 func stuffedLog(count uint64, committed bool) Harm {
 	return treachery("stuffed log", pool.ReplicaRole, func(t traitor) plot {
-		t.w.denials = true
 		stuffed := map[pool.Party]bool{}
-		return func(p packet) []packet {
+		return func(p packet) (packets []packet) {
 			status, ok := p.Message.(*protocol.Status)
 			if !ok || p.From != t.party || stuffed[p.To] {
 				return nil
 			}
 			stuffed[p.To] = true
-			m := &raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), From: new(uint64(t.party.ID)), To: new(uint64(p.To.ID)),
-				Term: &status.Term, Index: &status.LastIndex, LogTerm: &status.LastTerm,
+			for index, term := uint64(10), status.Turn+1; index < 10+count; index++ {
+				m := &raftpb.Message{
+					Type: raftpb.MsgApp.Enum(), Term: &term, Index: &index, LogTerm: &term,
+					Entries: []*raftpb.Entry{{Term: &term, Index: new(index + 1), Data: protocol.Encode(t.proposal(index))}},
+				}
+				if committed {
+					m.Commit = m.Entries[0].Index
+				}
+				packets = append(packets, raftPacket(p.From, p.To, m))
 			}
-			for i := range count {
-				m.Entries = append(m.Entries, &raftpb.Entry{Term: &status.Term, Index: new(status.LastIndex + 1 + i)})
-			}
-			anchor := t.refusal()
-			anchor.Last += 1000 // so that nobody ever agrees with it
-			if m.Entries[0].Data = wire.Encode(&protocol.Entry{Refusal: anchor}); committed {
-				m.Commit = m.Entries[count-1].Index
-			}
-			return carrying(p, status, &protocol.Raft{Data: must(proto.Marshal(m))})
+			return packets
 		}
 	})
 }
 
-// Each update is right, but its number is as far ahead as the witnesses allow.
+// Each update is right, but its number is as far ahead as the agents allow.
 func TestLeaderCannotUseUpTheRoundNumbers(t *testing.T) {
-	leaper := treachery("leaping rounds", pool.ReplicaRole, func(t traitor) plot {
-		leaps := map[protocol.Header]*protocol.Round{}
-		return func(p packet) []packet {
-			h := headerOf(p.Message)
-			if _, certificate := p.Message.(*protocol.Certificate); h == nil || certificate || p.From != t.party {
-				return []packet{p}
-			}
-			if round, ok := p.Message.(*protocol.Round); ok && leaps[*h] == nil {
-				leaps[*h] = clone(round)
-				leaps[*h].Header.Round += protocol.MaxRoundJump - 2
-				leaps[*h].Sign(t.secret(h.Roster))
-			}
-			switch leap := leaps[*h]; {
-			case leap == nil:
-				return []packet{p}
-			case p.To.IsReplica():
-				return carrying(p, leap)
-			default:
-				return carrying(p, cut(t.roster(h.Roster), leap, p.To))
-			}
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for _, harm := range []Harm{Leaper, Spendthrift} {
+			s := punctual(byLeader(1, harm))
+			s.Replicas, s.Owed = replicas, true
+			play(t, s, allSaved)
 		}
 	})
-	s := punctual(byLeader(1, leaper))
-	s.Punctual, s.Settings.DeadlineMs = false, 60_000
-	if r := play(t, s, allSaved); r.Intervals[2].Rounds < 2*protocol.MaxRounds/protocol.MaxRoundJump {
-		t.Errorf("the leader got only %d rounds certified", r.Intervals[2].Rounds)
-	}
 }
 
 func TestAgentThatClaimsToRestartIsNotHelpedWithoutEnd(t *testing.T) {

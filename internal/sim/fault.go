@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -19,6 +21,10 @@ type Fault struct {
 	// Until, if set, ends the fault once its interval is that old.
 	Until time.Duration
 	What  Harm
+}
+
+func (f Fault) String() string {
+	return fmt.Sprintf("%q at %d %s", f.What.name, f.At.Interval, f.At.Message)
 }
 
 // A Moment is when some state machine first wants to send a kind of message in
@@ -61,6 +67,11 @@ func Agents(positions ...int) Target {
 	}
 }
 
+// Next picks the replica whose turn comes so many after the present one.
+func Next(turns int) Target {
+	return func(w *world, _ *node) []*node { return []*node{w.replicas[(w.leader().party.ID-1+turns)%w.Replicas]} }
+}
+
 // Replicas picks the replicas with these numbers.
 func Replicas(ids ...int) Target {
 	return func(w *world, _ *node) (nodes []*node) {
@@ -71,16 +82,19 @@ func Replicas(ids ...int) Target {
 	}
 }
 
-// leader is the replica that last said that it leads.
-func (w *world) leader() *node { return w.replicas[max(w.leaderID, 1)-1] }
+// leader is the replica whose turn it is, or is about to be in a new pool.
+func (w *world) leader() *node {
+	return w.replicas[protocol.LeaderOf(w.pool.Current(), max(w.turn, 1))-1]
+}
 
 func (w *world) witnesses() []*node {
 	return slices.DeleteFunc(slices.Clone(w.replicas), func(n *node) bool { return n == w.leader() })
 }
 
 func (m *Moment) matches(e protocol.Envelope) bool {
-	h := headerOf(e.Message)
-	return (m.Message == "" || m.Message == protocol.Name(e.Message)) && (h == nil || h.Final || h.Round >= m.Round)
+	carried := attack.Carried(e.Message)
+	h := headerOf(carried)
+	return (m.Message == "" || m.Message == protocol.Name(e.Message) || m.Message == protocol.Name(carried)) && (h == nil || h.Final || h.Round >= m.Round)
 }
 
 func (w *world) reached(m *Moment) bool {
@@ -147,11 +161,13 @@ func (w *world) trouble(nodes ...*node) (undo func()) {
 }
 
 // affords reports whether the pool's assumptions leave room for a node to lie
-// or to forget: under a third of the agents may, and a minority of replicas.
+// or to forget. A minority of replicas may. So may fewer agents than any two
+// quorums share, and no more than a quorum can do without.
 func (w *world) affords(n *node) bool {
-	group, share := w.agents, 3
+	quorum := w.pool.Current().Quorum()
+	group, most := w.agents, min(2*quorum-w.Regions-1, w.Regions-quorum)
 	if n.party.IsReplica() {
-		group, share = w.replicas, 2
+		group, most = w.replicas, (w.Replicas-1)/2
 	}
 	faulty := 0
 	for _, other := range group {
@@ -159,7 +175,7 @@ func (w *world) affords(n *node) bool {
 			faulty++
 		}
 	}
-	return share*faulty < len(group)
+	return faulty <= most
 }
 
 func (w *world) corrupt(p pool.Party) {

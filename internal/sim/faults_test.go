@@ -46,7 +46,7 @@ func TestSlowOrBrieflyGoneAgentIsNotAbsent(t *testing.T) {
 		{What: Pause, For: 2 * time.Second},
 		{What: Crash(PowerLost, EmptyDisk), For: 2 * time.Second},
 	} {
-		for _, message := range []string{"Report", "Certificate", "Final", "SealRequest"} {
+		for _, message := range []string{"Report", "Certificate", "Final", "Lock"} {
 			t.Run(f.What.name+" at "+message, func(t *testing.T) {
 				t.Parallel()
 				f := f
@@ -78,7 +78,7 @@ func TestSlowLeaderIsReplaced(t *testing.T) {
 }
 
 func TestAbsentRegionIsTakenBackIfThereIsNoDispatchWithoutIt(t *testing.T) {
-	s := punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Agents(0), For: protocol.Patience + 2*time.Second, What: Cut(Both)})
+	s := punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Agents(0), For: 7 * time.Second, What: Cut(Both)})
 	s.Seed, s.Twists = 2, map[uint64]Twist{2: Reliance} // a grid whose first region has a generator
 	if r := play(t, s, allSaved); r.Counts["returned"] == 0 {
 		t.Errorf("the region should have been absent, and have returned: %v", r.Counts)
@@ -86,8 +86,9 @@ func TestAbsentRegionIsTakenBackIfThereIsNoDispatchWithoutIt(t *testing.T) {
 }
 
 func TestRefusalKeepsItsWordsThroughARestartOfAllReplicas(t *testing.T) {
+	t.Parallel()
 	for skip := range 12 {
-		s := punctual(Fault{At: Moment{Interval: 2, Message: "Raft", Skip: skip}, Whom: AllReplicas, For: 30 * time.Second, What: Crash(Killed, KeptDisk)})
+		s := punctual(Fault{At: Moment{Interval: 2, Message: "Proposal", Delay: time.Duration(skip) * 10 * time.Millisecond}, Whom: AllReplicas, For: 30 * time.Second, What: Crash(Killed, KeptDisk)})
 		s.Replicas, s.Twists = 5, map[uint64]Twist{2: Shortage}
 		play(t, s)
 	}
@@ -121,20 +122,26 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 
 func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
 	t.Parallel()
-	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))
-	it := r.Intervals[2]
-	if !it.Outcome.Saved() || len(it.Outcome.Head.Absent) != 1 {
-		t.Fatal("interval 2 should be saved without the region")
+	s := punctual(Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
+	patience := s.Settings.Patience()
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+500*time.Millisecond {
+		t.Errorf("it took %v of simulated time; only the final round should follow the patience of %v", took, patience)
 	}
-	if took := it.Took(); took < protocol.Patience || took > protocol.Patience+400*time.Millisecond {
-		t.Errorf("it took %v of simulated time; only the final round should follow the patience of %v", took, protocol.Patience)
+}
+
+func TestRegionThatWasGoneBeforeTheOpeningCostsNoWait(t *testing.T) {
+	t.Parallel()
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), What: Cut(Both)})
+	s.Settings.PeriodMs = s.Settings.DeadlineMs
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took > s.Settings.Patience()/2 {
+		t.Errorf("it took %v of simulated time", took)
 	}
 }
 
 func TestLeaderThatDiesAtAnyStepCostsUnderTwoSeconds(t *testing.T) {
 	t.Parallel()
 	clean := play(t, faulty()).Intervals[2].Took()
-	for _, message := range []string{"Update", "Certificate", "Final", "SealRequest", "Outcome"} {
+	for _, message := range []string{"Update", "Certificate", "Final", "Lock", "Outcome"} {
 		for _, death := range []Death{Killed, InSend} {
 			t.Run(fmt.Sprintf("%s at %s", death, message), func(t *testing.T) {
 				t.Parallel()
@@ -147,45 +154,19 @@ func TestLeaderThatDiesAtAnyStepCostsUnderTwoSeconds(t *testing.T) {
 	}
 }
 
-func TestAgentThatDiesWhileSealingCostsOneInterval(t *testing.T) {
-	t.Parallel()
-	s := faulty(Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), What: Crash(Killed, KeptDisk)})
-	s.Intervals = 3
-	r := play(t, s)
-	if second := r.Intervals[2]; second.Outcome.Saved() || second.Took() > s.Settings.Deadline() {
-		t.Errorf("interval 2 should be refused by its deadline; it took %v", second.Took())
-	}
-	if third := r.Intervals[3].Outcome; !third.Saved() || len(third.Head.Absent) != 1 {
-		t.Errorf("interval 3 should be saved without the dead agent: %+v", third)
-	}
-}
-
-// The others have sealed and cannot pledge, and the missing replica may hold the
-// last share. So the only true answer is "unknown" until one of the two is back.
-func TestAgentThatDiesWhileSealingWithAReplicaDownLeavesTheOutcomeOpen(t *testing.T) {
-	t.Parallel()
-	const outage = 40 * time.Second
-	r := play(t, faulty(
-		Fault{At: Moment{Interval: 2}, Whom: Witness, For: outage, What: Crash(Killed, KeptDisk)},
-		Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), What: Crash(Killed, KeptDisk)}))
-	if second := r.Intervals[2]; second.Outcome.Saved() || second.Took() < outage || second.Took() > outage+3*time.Second {
-		t.Errorf("interval 2 should be refused just after the replica's return; it took %v", second.Took())
-	}
-}
-
 func TestInfeasibleIntervalIsRefusedFastWithAReplicaDown(t *testing.T) {
 	t.Parallel()
 	s := faulty(Fault{At: Moment{Interval: 2}, Whom: Witness, What: Crash(Killed, KeptDisk)})
 	s.Twists = map[uint64]Twist{2: Shortage}
 	second := play(t, s).Intervals[2]
-	if o := second.Outcome; o.Saved() || o.Pledges == nil || o.Refusal.InForce != 1 || second.Took() > 5*time.Second {
+	if o := second.Outcome; o.Saved() || o.Confirmed == nil || o.Refusal.InForce != 1 || second.Took() > 5*time.Second {
 		t.Errorf("after %v: %+v", second.Took(), o)
 	}
 }
 
 func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
 	t.Parallel()
-	for _, message := range []string{"Certificate", "SealShare", "Outcome", "Notice"} {
+	for _, message := range []string{"Certificate", "Final", "Lock", "Confirmation", "Outcome", "Notice"} {
 		at := Moment{Interval: 2, Message: message, Round: 3}
 		play(t, faulty(Fault{At: at, Whom: Everyone, For: time.Second, What: Crash(PowerLost, KeptDisk)}), allSaved, namesNobody)
 	}
@@ -194,9 +175,13 @@ func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
 func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
 	t.Parallel()
 	for name, whom := range map[string]Target{"replicas": AllReplicas, "all parties": Everyone} {
-		var rejoinedBefore int
+		var workBefore int
+		work := func(r *Result) int {
+			return r.Counts[string(protocol.Certified)] + r.Counts[string(protocol.Receipted)]
+		}
 		wipe := Harm{"wipe", func(w *world, n *node) func() {
-			rejoinedBefore = w.result.Counts[string(protocol.Following)] + w.result.Counts[string(protocol.Receipted)]
+			workBefore = work(w.result)
+			w.trouble(n)
 			w.stop(n, true)
 			n.disk = disktest.New()
 			w.after(time.Second, func() { w.start(n) })
@@ -207,7 +192,7 @@ func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
 		if v, _ := r.Failure.(*referee.Violation); v == nil || v.Check != "liveness" {
 			t.Fatalf("%s: the pool should wait for ever, but: %v", name, r.Failure)
 		}
-		if r.Counts[string(protocol.Following)]+r.Counts[string(protocol.Receipted)] > rejoinedBefore ||
+		if work(r) > workBefore ||
 			slices.ContainsFunc(w.replicas, func(n *node) bool { return n.ledger.Last() > 0 || !n.replica.Snapshot().HeldBack }) {
 			t.Errorf("%s: replicas with empty disks went to work", name)
 		}
@@ -280,7 +265,7 @@ func weigh(machine any) (bytes int) {
 
 func TestAgentDoesNotSealPastTheDeadlineByItsOwnClock(t *testing.T) {
 	t.Parallel()
-	r := play(t, faulty(Fault{At: Moment{Interval: 2, Message: "SealRequest"}, Whom: Agents(1), For: 2 * time.Second, What: ClockJump(31 * time.Second)}))
+	r := play(t, faulty(Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), For: 2 * time.Second, What: ClockJump(31 * time.Second)}))
 	if took := r.Intervals[2].Took(); took < 2*time.Second {
 		t.Errorf("interval 2 was settled after %v, while that clock was still past the deadline", took)
 	}

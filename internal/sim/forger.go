@@ -6,13 +6,13 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// A forger is a leader that tells some parties another story of one round. It
-// hides that from its core, and certifies any story that gets enough signatures.
+// A forger is a leader that tells some parties another story of one round in
+// each interval. It hides that from its core, and certifies any story that gets
+// enough signatures.
 type forger struct {
 	traitor
 	// tell returns the story for each party that is not to get the true round.
@@ -23,13 +23,6 @@ type forger struct {
 	stories     map[pool.Party]*protocol.Round
 	twins       map[protocol.Hash]*twin
 	accomplices []*node // agents that sign anything, and show the witnesses nothing
-}
-
-// A twin is a forged header, and the signatures that it has drawn.
-type twin struct {
-	header    protocol.Header
-	shares    map[int]bls.Share // by position
-	witnesses map[int]protocol.Countersignature
 }
 
 func forgery(name string, tell func(*forger, *protocol.Round) map[pool.Party]*protocol.Round) Harm {
@@ -43,20 +36,39 @@ func (f *forger) intercept(p packet) []packet {
 		return f.shield(p)
 	}
 	h := headerOf(p.Message)
-	if round, ok := p.Message.(*protocol.Round); ok && len(f.stories) == 0 {
-		f.slot, f.stories = h.Slot(), f.tell(f, round)
+	if round := f.whole(p.Message); round != nil && h.Interval != f.slot.Interval {
+		if f.stories = f.tell(f, round); len(f.stories) > 0 {
+			f.slot = h.Slot()
+		}
 	}
 	story, deceived := f.stories[p.To]
 	if h == nil || h.Slot() != f.slot || !deceived {
 		return []packet{p}
 	}
-	if _, certificate := p.Message.(*protocol.Certificate); certificate || story == nil {
+	if !opensRound(p.Message) || story == nil {
 		return nil
 	}
 	if p.To.IsReplica() {
 		return carrying(p, story)
 	}
 	return carrying(p, cut(f.roster(h.Roster), story, p.To))
+}
+
+// whole is the round of the traitor's that a message is, or is cut from, or nil.
+func (t traitor) whole(m protocol.Message) *protocol.Round {
+	if h := headerOf(m); h != nil && opensRound(m) && h.Leader == t.party.ID {
+		return t.w.wiretap.rounds[h.Digest()]
+	}
+	return nil
+}
+
+// opensRound reports whether a message asks for signatures on a header.
+func opensRound(m protocol.Message) bool {
+	switch m.(type) {
+	case *protocol.Update, *protocol.Final, *protocol.Round, *protocol.Proposal:
+		return true
+	}
+	return false
 }
 
 func cut(roster *pool.Roster, r *protocol.Round, agent pool.Party) protocol.Message {
@@ -73,14 +85,12 @@ func (f *forger) shield(p packet) []packet {
 		return nil
 	case *protocol.Share:
 		if t := f.twins[m.Header.Digest()]; t != nil {
-			if position, _ := f.roster(t.header.Roster).Position(p.From.ID); m.Signed {
-				t.shares[position] = m.Share
-			}
+			t.add(p)
 			return f.certify(t)
 		}
 	case *protocol.Countersignature:
 		if t := f.twins[m.Header]; t != nil {
-			t.witnesses[m.Witness] = *m
+			t.add(p)
 			return f.certify(t)
 		}
 	}
@@ -93,28 +103,23 @@ func (f *forger) certify(t *twin) []packet {
 	if len(t.shares) == 0 {
 		return nil
 	}
-	return f.to(f.w.agents, t.certificate(f.roster(t.header.Roster)))
-}
-
-func (t *twin) certificate(roster *pool.Roster) *protocol.Certificate {
-	c, digest := &protocol.Certificate{Header: t.header}, t.header.Digest()
-	c.Agents.Signature, c.Agents.Signers, _ = must(roster.RoundGroup()).Aggregate(digest[:], t.shares)
-	for _, witness := range slices.Sorted(maps.Keys(t.witnesses)) {
-		c.Witnesses = append(c.Witnesses, t.witnesses[witness])
+	if t.round.Draft != nil {
+		return f.to(f.w.nodes, t.lock())
 	}
-	return c
+	return f.to(f.w.agents, t.certificate())
 }
 
 // sign signs a story, and has the accomplices sign it too.
 func (f *forger) sign(r *protocol.Round) *protocol.Round {
 	r.Sign(f.secret(r.Header.Roster))
 	digest, roster := r.Header.Digest(), f.roster(r.Header.Roster)
-	t := &twin{r.Header, map[int]bls.Share{}, map[int]protocol.Countersignature{}}
+	t := newTwin(roster, r)
 	for _, n := range f.accomplices {
 		position, _ := roster.Position(n.party.ID)
 		t.shares[position] = n.keys.For(roster, n.party).Round.Sign(digest[:])
 	}
 	f.twins[digest] = t
+	f.forged(r)
 	return r
 }
 
@@ -147,8 +152,8 @@ func toAll(nodes []*node, story *protocol.Round) map[pool.Party]*protocol.Round 
 	return stories
 }
 
-// disguised gives each victim's lie a slot of its own, so that no two headers
-// make a proof.
+// disguised gives each victim's lie a header that differs in more than its
+// content, in the hope that no two make a proof.
 func disguised(name string, move func(h *protocol.Header, by int)) Harm {
 	return forgery(name, func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
 		stories := map[pool.Party]*protocol.Round{}
@@ -163,11 +168,9 @@ func disguised(name string, move func(h *protocol.Header, by int)) Harm {
 
 // The leaders that forge a round.
 var (
-	OtherRounds = disguised("another round for each victim", func(h *protocol.Header, by int) { h.Round += uint64(by) })
-	OtherSalts  = disguised("another salt for each victim", func(h *protocol.Header, by int) { h.Term ^= protocol.Term(by) })
-	OtherTerms  = disguised("another term for each victim", func(h *protocol.Header, by int) {
-		h.Term = protocol.NewTerm(h.Term.Raft()+uint64(by), 0)
-	})
+	OtherRounds  = disguised("another round for each victim", func(h *protocol.Header, by int) { h.Round += uint64(by) })
+	OtherTurns   = disguised("another turn for each victim", func(h *protocol.Header, by int) { h.Turn += uint64(by) })
+	OtherParents = disguised("another parent for each victim", func(h *protocol.Header, by int) { h.Parent[0] ^= byte(by) })
 
 	// OneRoot sends all agents one header, under which one leaf is a lie. The
 	// witnesses get that header on the true content, or nothing at all.

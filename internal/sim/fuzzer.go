@@ -7,15 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // Fuzzer is a member that spoils a share of its messages, or adds to them any
 // that it has overheard or can dream up, and signs whatever it has the key for.
 func Fuzzer(share float64) Harm {
 	return treachery("fuzzer", 0, func(t traitor) plot {
-		t.w.denials = t.w.denials || t.party.IsReplica()
 		return func(p packet) []packet {
 			if p.From != t.party || !t.w.chance(share) {
 				return []packet{p}
@@ -42,9 +41,9 @@ func Fuzzer(share float64) Harm {
 var blanks = []protocol.Message{
 	new(protocol.Standing), new(protocol.View), new(protocol.Equivalent), new(protocol.Report), new(protocol.Update),
 	new(protocol.Final), new(protocol.Round), new(protocol.Share), new(protocol.Countersignature), new(protocol.Certificate),
-	new(protocol.SealRequest), new(protocol.SealShare), new(protocol.Pledge), new(protocol.Outcome), new(protocol.Notice),
-	new(protocol.Proof), new(protocol.Amendments), new(protocol.Status), new(protocol.Raft), new(protocol.Need), new(protocol.Lack), new(protocol.Relay),
-	new(protocol.Materials), new(protocol.Fetch), new(protocol.Records), new(protocol.Challenge), new(protocol.Answer),
+	new(protocol.Proposal), new(protocol.Lock), new(protocol.Confirmation), new(protocol.Outcome), new(protocol.Notice),
+	new(protocol.Handover), new(protocol.Proof), new(protocol.Amendments), new(protocol.Status), new(protocol.Raft), new(protocol.Need),
+	new(protocol.Lack), new(protocol.Relay), new(protocol.Materials), new(protocol.Content), new(protocol.Fetch), new(protocol.Records),
 }
 
 func (t traitor) anyMessage() protocol.Message {
@@ -71,7 +70,7 @@ func (t traitor) fuzz(m protocol.Message) protocol.Message {
 		u.mutate(mutant.Elem())
 	}
 	if m = mutant.Interface().(protocol.Message); !encodes(func() { t.resign(m); protocol.Encode(m) }) {
-		return new(protocol.Challenge)
+		return new(protocol.Amendments)
 	}
 	return m
 }
@@ -94,7 +93,7 @@ func (t traitor) fuzzRaft(u *mutator, raw *protocol.Raft) protocol.Message {
 		m.Type = new(raftpb.MsgSnap)
 		m.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(u.number(m.GetIndex())), Term: m.Term}}
 	case 2:
-		entry := wire.Encode(&protocol.Entry{Refusal: t.refusal()})
+		entry := protocol.Encode(t.proposal(1 + u.Uint64N(100)))
 		m.Entries = append(m.Entries, &raftpb.Entry{Term: m.Term, Index: new(m.GetIndex() + 1 + uint64(len(m.Entries))), Data: entry})
 	}
 	for range u.IntN(3) {
@@ -124,7 +123,19 @@ func (t traitor) resign(m protocol.Message) {
 		*m = *protocol.Countersign(m.Header, m.Witness, t.secret(protocol.Hash{}))
 	case *protocol.Outcome:
 		m.Receipts = slices.DeleteFunc(m.Receipts, func(rc protocol.Receipt) bool { return rc.Replica == t.party.ID })
-		m.AddReceipt(protocol.NewReceipt(m, t.w.pool.Current(), t.party.ID, t.secret(protocol.Hash{})))
+		m.AddReceipt(protocol.NewReceipt(m, t.party.ID, t.secret(m.Voters)))
+	case *protocol.Proposal:
+		m.Sign(t.secret(m.Header.Roster))
+	case *protocol.Confirmation:
+		m.Share = t.secret(protocol.Hash{}).Round.Sign(m.Digest[:])
+	case *protocol.Status:
+		t.resign(&m.Handover)
+	case *protocol.Handover:
+		for i, d := range m.Done {
+			if t.party == pool.Replica(d.Replica) {
+				m.Done[i] = protocol.NewDone(t.w.pool.Current(), d.Turn, d.Replica, t.secret(protocol.Hash{}))
+			}
+		}
 	case *protocol.Share:
 		digest := m.Header.Digest()
 		m.Share = t.secret(m.Header.Roster).Round.Sign(digest[:])

@@ -20,6 +20,7 @@ const (
 	InWrite    Death = "power lost in a write"
 	AfterWrite Death = "power lost between a write and its sends"
 	InSend     Death = "power lost amid its sends"
+	AfterSend  Death = "power lost between its sends and a write"
 )
 
 // A Disk is what a node comes back with.
@@ -33,8 +34,8 @@ const (
 )
 
 type doom struct {
-	inWrite, inSend bool
-	strike          func()
+	death  Death
+	strike func()
 }
 
 // Crash stops a node, and starts it again when the fault ends.
@@ -54,7 +55,7 @@ func Crash(death Death, disk Disk) Harm {
 		if death == Killed || death == PowerLost || n.doom != nil {
 			strike()
 		} else {
-			n.doom = &doom{death == InWrite, death == InSend, strike}
+			n.doom = &doom{death, strike}
 			w.after(time.Second, strike)
 		}
 		return func() {
@@ -116,6 +117,15 @@ var Pause = Harm{"pause", func(w *world, n *node) func() {
 	}
 }}
 
+// LongJobs makes each job take this long that a replica starts while it lasts.
+// That is no fault, so the referee makes no allowance for it.
+func LongJobs(each time.Duration) Harm {
+	return Harm{"long jobs", func(_ *world, n *node) func() {
+		n.laborious = func() time.Duration { return each }
+		return func() { n.laborious = nil }
+	}}
+}
+
 // ClockJump sets a node's clock off, and right again when the fault ends. Real
 // timers would not notice, but these do.
 func ClockJump(by time.Duration) Harm {
@@ -161,6 +171,10 @@ const (
 	Patchy Way = "patchy"
 	// ToLeader hits only what the node sends to whoever leads at the start.
 	ToLeader Way = "to the leader"
+	// PastLeader hits a replica's links to the others, but for the one to that leader.
+	PastLeader Way = "to all replicas but the leader"
+	// WithLeader hits both ways of the one link to that leader.
+	WithLeader Way = "to and from the leader"
 )
 
 // Cut lets no frame through, and keeps the links open.
@@ -181,13 +195,10 @@ func storm(name string, way Way, model weather) Harm {
 	return Harm{fmt.Sprintf("%s, %s", name, way), func(w *world, n *node) func() {
 		c, inbound, outbound := model, map[pool.Party]bool{}, map[pool.Party]bool{}
 		for _, peer := range w.peers(n) {
-			inbound[peer.party] = way == Both || way == Inbound || way == Patchy && w.chance(0.5)
-			outbound[peer.party] = way == Both || way == Outbound || way == Patchy && w.chance(0.5)
-		}
-		if way == ToLeader {
-			for _, leader := range Leader(w, nil) {
-				outbound[leader.party] = true
-			}
+			leads := peer == w.leader()
+			both := way == Both || way == WithLeader && leads || way == PastLeader && !leads && peer.party.IsReplica()
+			inbound[peer.party] = both || way == Inbound || way == Patchy && w.chance(0.5)
+			outbound[peer.party] = both || way == Outbound || way == Patchy && w.chance(0.5) || way == ToLeader && leads
 		}
 		c.hits = func(from, to pool.Party) bool {
 			return from == n.party && outbound[to] || to == n.party && inbound[from]
@@ -200,3 +211,13 @@ func storm(name string, way Way, model weather) Harm {
 		}
 	}}
 }
+
+// NoWrites is a disk that takes no writes at all.
+var NoWrites = Harm{"no writes", func(w *world, n *node) func() {
+	undo := w.trouble(n)
+	n.readOnly = true
+	return func() {
+		n.readOnly = false
+		w.after(respawn, undo)
+	}
+}}

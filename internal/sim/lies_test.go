@@ -7,30 +7,26 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/raftlog"
-	"tieline.dev/tieline/internal/wire"
 	"tieline.dev/tieline/internal/workload"
 )
 
 // punctual is a calm pool of four regions with some attacks in it.
 func punctual(faults ...Fault) Scenario {
 	s := Calm(1)
-	s.Regions, s.Punctual, s.Faults = 4, true, faults
+	s.Regions, s.Prompt, s.Faults = 4, true, faults
 	return s
 }
 
 // byLeader makes the leader a traitor as it sends out a round of interval 2.
 func byLeader(round uint64, what Harm) Fault {
-	return Fault{At: Moment{Interval: 2, Message: "Round", Round: round}, Whom: Sender, What: what}
+	return Fault{At: Moment{Interval: 2, Message: "Round", Round: round}, Whom: Leader, What: what}
 }
-
-const finalRound = 1000
 
 func TestLieCostsAtMostFourRoundsAndASecond(t *testing.T) {
 	t.Parallel()
 	for _, round := range []int{2, 140} {
 		s := Calm(1)
-		s.Regions, s.Intervals, s.Punctual = 10, 1, true
+		s.Regions, s.Intervals, s.Prompt = 10, 1, true
 		if s.Settings.DeadlineMs = 60_000; round > 2 {
 			s.Settings.MinRounds = 150
 		}
@@ -59,17 +55,29 @@ func TestDishonestLeader(t *testing.T) {
 		harm  Harm
 		named bool // a proof exists
 	}{
-		{OtherRounds, false}, {OtherSalts, false}, {OtherTerms, false}, {OneRoot, false}, {AlteredReport, false},
-		{Collusion, true}, {DroppedReports, false}, {SplitLog, false}, {FalseOutcome, false}, {TwoFaced, false},
+		{OtherRounds, false}, {OtherTurns, false}, {OtherParents, false}, {OneRoot, false}, {AlteredReport, false},
+		{Collusion, true}, {DroppedReports, false}, {SplitLog, false}, {FalseOutcome, false}, {TwoFaced, false}, {Denier, false},
+		{Squatter, false}, {Slowpoke, false}, {Hoarder, false}, {Refuser, false}, {Decoy, false}, {NonceThief, false},
+		{WrongNonces, false}, {Leaper, false}, {Spendthrift, false}, {Deaf(1), false}, {Boaster, false}, {FalseLog, false},
 	} {
 		for _, round := range []uint64{2, finalRound} {
 			t.Run(fmt.Sprintf("%s in round %d", c.harm.name, round), func(t *testing.T) {
 				t.Parallel()
-				r := play(t, punctual(byLeader(round, c.harm)), allSaved)
-				if c.named && !r.Named[pool.Replica(1)] {
-					t.Error("the leader is not named")
+				s := punctual(byLeader(round, c.harm))
+				s.Owed = true
+				if r := play(t, s, allSaved); c.named {
+					namesTheLeader(t, r)
 				}
 			})
+		}
+	}
+}
+
+func namesTheLeader(t *testing.T, r *Result) {
+	t.Helper()
+	for party := range r.Dishonest {
+		if party.IsReplica() && !r.Named[party] {
+			t.Errorf("%s lied, and %v were named", party, r.Named)
 		}
 	}
 }
@@ -88,7 +96,6 @@ func TestLieToAnAgentLeftOutOfTheCertificateIsProvenOnceItIsHeard(t *testing.T) 
 	s := punctual(
 		Fault{Whom: Leader, What: Drill(workload.Equivocate, 2, 3, 0)},
 		Fault{At: Moment{Interval: 2, Message: "Round", Round: 3}, Whom: Agents(0), For: 2 * time.Second, What: Cut(Outbound)})
-	s.Punctual = false
 	play(t, s, allSaved, namesTheLiars)
 }
 
@@ -123,14 +130,14 @@ func TestNobodyHeedsAnotherPoolOrAStranger(t *testing.T) {
 			for _, m := range other.wiretap.recent[protocol.Name(blank)] {
 				hand(w, m, pool.Replica(4), pool.Replica(5), pool.Agent(9999))
 				switch m.(type) {
-				case *protocol.Update, *protocol.Final, *protocol.Certificate, *protocol.Notice:
+				case *protocol.Update, *protocol.Final, *protocol.Certificate, *protocol.Lock, *protocol.Notice, *protocol.Handover:
 					hand(w, m, w.leader().party)
 				}
 			}
 		}
 		return func() {}
 	}}
-	for _, at := range []Moment{{Interval: 1, Message: "Report"}, {Interval: 1, Message: "Certificate"}, {Interval: 2, Message: "SealRequest"}} {
+	for _, at := range []Moment{{Interval: 1, Message: "Report"}, {Interval: 1, Message: "Certificate"}, {Interval: 2, Message: "Lock"}} {
 		play(t, punctual(Fault{At: at, Whom: Leader, What: foreign}), allSaved, namesNobody)
 	}
 }
@@ -149,7 +156,7 @@ func hand(w *world, m protocol.Message, senders ...pool.Party) {
 func TestWitnessCannotFrameTheLeader(t *testing.T) {
 	t.Parallel()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1}, Whom: Witness, What: Framing}), allSaved, namesNobody)
-	if r.Counts[string(protocol.Rejected)] == 0 || r.Counts[string(protocol.Deposed)] > 0 {
+	if r.Counts[string(protocol.Rejected)] == 0 || r.Intervals[1].Turns+r.Intervals[2].Turns > 0 {
 		t.Errorf("the false proofs should be rejected, and depose nobody: %v", r.Counts)
 	}
 }
@@ -168,7 +175,7 @@ func TestFalseLogDoesNotWedgeRaft(t *testing.T) {
 	t.Parallel()
 	campaign(t, 6, func(seed uint64) Scenario {
 		s := Calm(seed)
-		s.Regions, s.Intervals = 4, 3
+		s.Regions, s.Intervals, s.Owed = 4, 3, true
 		s.Faults = []Fault{
 			{Whom: Replicas(3), What: FalseLog},
 			{At: Moment{Interval: 1}, Whom: Replicas(1, 2), For: time.Millisecond, What: Crash(Killed, KeptDisk)},
@@ -179,40 +186,30 @@ func TestFalseLogDoesNotWedgeRaft(t *testing.T) {
 
 func TestDishonestAgentCostsOnlyItsOwnRegion(t *testing.T) {
 	t.Parallel()
-	for _, harm := range []Harm{Decliner, Parrot, Absurd, Flood} {
+	for _, harm := range append([]Harm{Decliner, Parrot, Absurd, Flood, Shy, Churner, Restless, Dawdler, Partisan, FalseConfirmer, Boaster}, Spoilers...) {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
-			play(t, punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: harm}), carriesOn, namesNobody)
+			s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: harm})
+			s.Intervals, s.Owed = 3, true
+			play(t, s, carriesOn)
 		})
 	}
 }
 
-func TestAgentThatSpoilsEverySealCannotVetoEveryInterval(t *testing.T) {
+func TestRegionThatSpoiledManySealsIsBackAsSoonAsItBehaves(t *testing.T) {
 	t.Parallel()
-	for _, harm := range Spoilers {
-		t.Run(harm.name, func(t *testing.T) {
-			t.Parallel()
-			s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: harm})
-			s.Intervals, s.Settings.DeadlineMs = 8, 20_000
-			r, saved := play(t, s), 0
-			for n := uint64(2); n <= s.Intervals; n++ {
-				if r.Intervals[n].Outcome.Saved() {
-					saved++
-				}
-			}
-			if saved < 4 {
-				t.Errorf("only %d of the 7 intervals that it took part in were saved", saved)
-			}
-		})
+	s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: Spoilers[0]})
+	s.Intervals, s.Owed = 6, true
+	if o := play(t, s, carriesOn, namesNobody).Intervals[7].Outcome; !o.Saved() || len(o.Head.Absent) > 0 {
+		t.Error("the region is not in the first dispatch after its last fault")
 	}
 }
 
 // The victim is first sent a header that seems newer than any that will follow.
 func TestLeaderCannotShutAnAgentOutWithADecoy(t *testing.T) {
 	t.Parallel()
-	for _, message := range []string{"Certificate", "SealRequest"} {
+	for _, message := range []string{"Certificate", "Final", "Lock"} {
 		s := punctual(Fault{At: Moment{Interval: 2, Message: message, Round: 2}, Whom: Leader, What: Decoy})
-		s.Punctual = false
 		play(t, s, allSaved)
 	}
 }
@@ -232,42 +229,42 @@ func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
 	}
 }
 
-// Replica 1 is elected by replicas 2 and 3 alone, signs a header, and loses its
-// disk. With replica 2 cut off and replica 3 denying all, it wins the same Raft
-// term again, and signs another header for the same round.
+// The leader signs a header that only the agents get, and loses its disk. One
+// replica is cut off, and another denies all that it knows.
 func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 	t.Parallel()
-	denial := treachery("denial", pool.ReplicaRole, func(tr traitor) plot {
+	amnesia := treachery("amnesia", pool.ReplicaRole, func(tr traitor) plot {
 		return func(p packet) []packet {
-			if answer, ok := p.Message.(*protocol.Answer); ok && p.From == tr.party {
-				log := raftlog.Initial()
-				return carrying(p, &protocol.Answer{Nonce: answer.Nonce, Founded: true, Log: wire.Encode(&log)})
+			if status, ok := p.Message.(*protocol.Status); ok && p.From == tr.party {
+				return carrying(p, &protocol.Status{Position: protocol.Position{Version: 1}, Founded: true, Echo: status.Echo})
 			}
-			if p.To == tr.party {
-				return []packet{p}
-			}
-			return nil
+			return []packet{p}
 		}
 	})
-	elected, signed := Moment{Message: "Raft"}, Moment{Interval: 1, Message: "Round"}
+	signed := Moment{Interval: 1, Message: "Round"}
 	s := faulty(
-		Fault{At: elected, Whom: Replicas(4, 5), For: firstOpening - 200*time.Millisecond, What: Pause},
-		Fault{At: elected, Whom: Replicas(4, 5), For: firstOpening - 200*time.Millisecond, What: Cut(Both)},
-		Fault{At: signed, Whom: Replicas(1), For: time.Millisecond, What: Cut(Outbound)},
-		Fault{At: signed, Whom: Replicas(2), What: Cut(Both)},
-		Fault{At: signed, Whom: Replicas(3), What: denial})
+		Fault{At: signed, Whom: Leader, For: time.Millisecond, What: Cut(PastLeader)},
+		Fault{At: signed, Whom: Next(1), What: Cut(Both)},
+		Fault{At: signed, Whom: Next(2), What: amnesia})
 	signed.Delay = time.Microsecond
 	s.Faults = append(s.Faults,
-		Fault{At: signed, Whom: Replicas(1), For: time.Millisecond, What: Crash(Killed, EmptyDisk)},
+		Fault{At: signed, Whom: Leader, For: time.Millisecond, What: Crash(Killed, EmptyDisk)},
 		Fault{At: signed, Whom: Agents(0), For: time.Millisecond, What: Crash(Killed, KeptDisk)})
 	s.Replicas, s.Intervals = 5, 1
-	terms := map[protocol.Term]bool{}
-	s.Tap = func(_, _ pool.Party, frame []byte) {
-		if h, ok := protocol.PeekHeader(frame); ok && h.Leader == 1 && h.Round == 1 && h.Term.Raft() == 2 {
-			terms[h.Term] = true
+	play(t, s, allSaved, namesNobody)
+}
+
+// Every replica restarts in each turn, so that the lead comes round to one that
+// has signed headers in this interval before, and has forgotten which.
+func TestLeaderThatLeadsTwiceInAnIntervalDoesNotEquivocate(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := faulty()
+		for range replicas + 1 {
+			s.Faults = append(s.Faults, Fault{
+				At: Moment{Interval: 1, Message: "Round", Skip: 2 * len(s.Faults)}, Whom: Leader, For: time.Millisecond, What: Crash(InSend, KeptDisk),
+			})
 		}
-	}
-	if play(t, s, allSaved, namesNobody); len(terms) != 2 {
-		t.Errorf("replica 1 should have begun round 1 twice in one Raft term: %v", terms)
-	}
+		s.Replicas, s.Intervals, s.Settings.MinRounds = replicas, 1, 30
+		play(t, s, allSaved, namesNobody)
+	})
 }

@@ -28,15 +28,19 @@ type market struct {
 	seed   uint64
 	twists map[uint64]Twist
 	grid   *gridtest.Grid
+	given  func(uint64) []*grid.Region
 	known  map[uint64][]*grid.Region
 }
 
 func newMarket(s Scenario) *market {
 	buses := s.Regions * (2 + int(s.Seed%3))
-	return &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), map[uint64][]*grid.Region{}}
+	return &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), s.Data, map[uint64][]*grid.Region{}}
 }
 
 func (m *market) data(interval uint64) []*grid.Region {
+	if m.known[interval] == nil && m.given != nil {
+		m.known[interval] = m.given(interval)
+	}
 	if m.known[interval] != nil {
 		return m.known[interval]
 	}

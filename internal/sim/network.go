@@ -129,19 +129,34 @@ func (w *world) checkKeys(n *node) {
 
 func (w *world) sendAll(n *node, envelopes []protocol.Envelope) {
 	doom := n.doom
-	if doom != nil && doom.inSend && len(envelopes) > 0 {
+	if doom != nil && doom.death == InSend && len(envelopes) > 0 {
 		envelopes = envelopes[:w.rng.IntN(len(envelopes))]
 		defer doom.strike()
 	}
 	var last protocol.Message
 	for _, e := range envelopes {
-		if _, routine := e.Message.(*protocol.Status); e.Message != last && !routine {
-			w.observe(referee.Said{From: n.party, Message: e.Message})
-			w.wiretap.record(e.Message)
+		if status, routine := e.Message.(*protocol.Status); routine {
+			w.noteTurn(status.Turn)
+		} else if e.Message != last {
+			m := attack.Carried(e.Message)
+			w.observe(referee.Said{From: n.party, Message: m, Clock: w.clock(n)})
+			w.wiretap.record(m)
+			if m != e.Message {
+				w.wiretap.record(e.Message)
+			}
 		}
 		last = e.Message
+	}
+	for _, e := range envelopes {
 		w.intercept(attack.Packet{From: n.party, To: e.To, Message: e.Message}, w.attackers)
 	}
+}
+
+func (w *world) noteTurn(turn uint64) {
+	if interval := w.result.Intervals[w.referee.Settled()+1]; interval != nil && turn > w.turn {
+		interval.Turns++
+	}
+	w.turn = max(w.turn, turn)
 }
 
 func (w *world) transmit(p attack.Packet) { w.transmitFrame(p.From, p.To, protocol.Encode(p.Message)) }
@@ -193,7 +208,7 @@ func (w *world) receive(from pool.Party, to *node, frame []byte) {
 	}
 	w.traceFrame(from, to.party, m)
 	if _, routine := m.(*protocol.Status); !routine {
-		w.observe(referee.Heard{From: from, To: to.party, Message: m})
+		w.observe(referee.Heard{From: from, To: to.party, Message: attack.Carried(m)})
 	}
 	// The state machines must not rely on Precheck, so odd seeds go without.
 	if w.Seed%2 == 0 && protocol.Precheck(to.pool(), m) != nil {

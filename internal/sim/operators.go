@@ -26,6 +26,7 @@ const (
 // were named, read outcomes, and see in the end that the pool has mended.
 type operators struct {
 	released uint64 // the newest interval that an on-demand pool has inputs for
+	opened   uint64 // the newest whose time has begun
 	seen     uint64 // the newest interval that they have seen settled
 	progress time.Duration
 	mended   time.Duration
@@ -50,8 +51,14 @@ func (w *world) operate() {
 		w.seen, w.progress = w.seen+1, w.now
 		w.settled(w.seen)
 	}
+	for due := w.pool.Current().Settings.IntervalAt(epoch.Add(w.now)); w.opened < due && w.fresh == 0; {
+		w.open()
+	}
+	w.observe(referee.Waited{})
+	// Faults end early only if they are too many for the pool to go on. While they
+	// are not, a halt is for the referee to judge.
 	switch stalled := w.now - w.progress; {
-	case !w.calm && (w.seen >= w.Intervals || stalled > 2*w.Settings.Deadline()):
+	case !w.calm && (w.seen >= w.Intervals || stalled > 2*w.Settings.Deadline() && !w.referee.Tolerates()):
 		w.becalm()
 	case w.fresh > 0:
 		w.finish()
@@ -85,21 +92,19 @@ func (w *world) settled(n uint64) {
 	case !w.calm || w.fresh > 0:
 	case o.Saved() && len(o.Head.Absent) == 0:
 		w.fresh = n
-	case o.Saved() && w.suspended(n, o.Head.Absent):
 	case interval.Opened >= w.mended && o.Saved():
 		w.fail("liveness", fmt.Errorf("regions %v are absent from interval %d although all faults are over", o.Head.Absent, n))
 	case interval.Opened >= w.mended:
 		w.fail("liveness", fmt.Errorf("interval %d is refused although all faults are over: %s", n, o.Refusal.Reason))
 	}
-	if w.Punctual || w.chance(0.5) {
+	if w.Prompt || !w.Unattended && w.chance(0.5) {
 		w.readmitBarred()
 	}
 }
 
-// suspended reports whether absent regions may still be sitting out the intervals
-// that spoiling seals has cost them: two, doubled for each further seal.
-func (w *world) suspended(interval uint64, regions []int) bool {
-	return !slices.ContainsFunc(regions, func(region int) bool { return !w.referee.Suspended(region, interval) })
+func (w *world) open() {
+	w.opened++
+	w.observe(referee.Opened{Interval: w.opened})
 }
 
 // release hands out the next interval's inputs, and starts its clock.
@@ -107,6 +112,7 @@ func (w *world) release() {
 	w.released++
 	interval := w.released
 	w.interval(interval)
+	w.open()
 	w.tracef("operators open interval %d", interval)
 	for _, n := range w.agents {
 		w.after(w.upTo(w.Jitter), func() { n.given = interval; w.input(n, n.process, func() {}) })
@@ -189,7 +195,7 @@ func (w *world) announce(p *pool.Pool) {
 		n := w.replicas[i]
 		if n.up() && n.pool().Current().Version < p.Current().Version {
 			w.input(n, n.process, func() { check(n.replica.Amend(w.clock(n), p.Amendments...)) })
-			if !w.Punctual {
+			if !w.Prompt {
 				break
 			}
 		}
@@ -210,9 +216,14 @@ func (w *world) announce(p *pool.Pool) {
 // some replica is likeliest to be behind.
 func (w *world) readSomewhere() {
 	for _, n := range w.replicas {
-		if !n.up() || len(n.reads) > 8 || w.progress != w.now && !w.chance(0.01) {
-			continue
+		if w.progress == w.now || w.chance(0.01) {
+			w.read(n)
 		}
+	}
+}
+
+func (w *world) read(n *node) {
+	if n.up() && len(n.reads) <= 8 {
 		w.reads++
 		number := w.reads
 		w.observe(referee.Asked{Read: number})

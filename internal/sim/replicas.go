@@ -8,8 +8,6 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/raftlog"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // DroppedReports is a leader that goes on with an old report of one region.
@@ -30,30 +28,36 @@ var DroppedReports = treachery("dropped reports", pool.ReplicaRole, func(t trait
 	}
 })
 
-// SplitLog is a leader that hands some witnesses other entries than the rest: a
-// refusal in the place of a dispatch, or rubbish, and calls them committed.
+// SplitLog is a leader that hands some witnesses other final rounds than the
+// rest: a refusal in the place of a dispatch, or one that is not what it says.
 var SplitLog = treachery("different ledger entries", pool.ReplicaRole, func(t traitor) plot {
 	var victims []*node
 	for _, i := range t.w.rng.Perm(t.w.Replicas)[:1+t.w.rng.IntN(t.w.Replicas-1)] {
 		victims = append(victims, t.w.replicas[i])
 	}
-	rubbish := t.w.chance(0.3)
+	rubbish, ahead := t.w.chance(0.3), t.w.rng.Uint64N(2)*protocol.MaxRoundJump/2
 	return func(p packet) []packet {
-		var m raftpb.Message
-		raw, ok := p.Message.(*protocol.Raft)
-		if !ok || !slices.Contains(victims, t.w.byParty[p.To]) || p.To == t.party || proto.Unmarshal(raw.Data, &m) != nil || len(m.Entries) == 0 {
+		round := t.whole(p.Message)
+		if round == nil || round.Draft == nil || !slices.Contains(victims, t.w.byParty[p.To]) {
 			return []packet{p}
 		}
-		for _, e := range m.Entries {
-			e.Data = wire.Encode(&protocol.Entry{Refusal: t.refusal()})
-			if rubbish {
-				e.Data = e.Data[1:]
-			}
-			m.Commit = e.Index
+		lie := t.proposal(round.Header.Round + ahead)
+		if rubbish {
+			lie.Header = round.Header
 		}
-		return carrying(p, &protocol.Raft{Data: must(proto.Marshal(&m))})
+		return carrying(p, lie)
 	}
 })
+
+// proposal puts forward a refusal of the open interval, in the present turn.
+func (t traitor) proposal(round uint64) *protocol.Proposal {
+	f := t.refusal()
+	p := &protocol.Proposal{Refusal: f, Header: protocol.Header{
+		Roster: f.Roster, Interval: f.First, Turn: t.w.turn, Round: round, Leader: t.party.ID, Previous: f.Previous,
+	}}
+	p.Sign(t.secret(f.Roster))
+	return p
+}
 
 // refusal is a well-formed refusal of the open interval.
 func (t traitor) refusal() *protocol.Refusal {
@@ -65,28 +69,38 @@ func (t traitor) refusal() *protocol.Refusal {
 // FalseOutcome is a replica that tells everyone, at each final round, that the
 // interval is settled, on its own receipt and others that it forges.
 var FalseOutcome = treachery("a save that did not happen", pool.ReplicaRole, func(t traitor) plot {
+	var draft *protocol.Draft
 	return func(p packet) []packet {
+		if lock, ok := p.Message.(*protocol.Lock); ok && lock.Head != nil && p.To.IsReplica() && draft != nil {
+			// The seal is genuine now, and the final round's signatures pass for confirmations.
+			o := lock.Outcome()
+			o.Confirmed, o.Parts = lock.Certificate.Agents, draft.Parts
+			o.AddReceipt(protocol.NewReceipt(o, t.party.ID, t.secret(o.Voters)))
+			return append(t.claim(o, draft), p)
+		}
 		round, ok := p.Message.(*protocol.Round)
 		if !ok || round.Draft == nil {
 			return []packet{p}
 		}
 		packets, roster, d := []packet{p}, t.roster(round.Header.Roster), round.Draft
 		secret := t.secret(roster.Hash)
+		draft = d
 		saved := protocol.Outcome{Head: &d.Head, Seal: secret.Sign(d.Head.Digest()), Parts: d.Parts}
 		for _, o := range []protocol.Outcome{saved, {Refusal: t.refusal()}} {
+			o.Voters, o.Ballot = roster.Hash, round.Header.Ballot()
 			for _, signers := range [][]*node{{t.node}, t.w.replicas} {
 				for _, n := range signers {
-					o.AddReceipt(protocol.NewReceipt(&o, roster, n.party.ID, secret))
+					o.AddReceipt(protocol.NewReceipt(&o, n.party.ID, secret))
 				}
-				packets = append(packets, t.claim(o, d)...)
+				packets = append(packets, t.claim(clone(&o), d)...)
 			}
 		}
 		return packets
 	}
 })
 
-func (t traitor) claim(o protocol.Outcome, d *protocol.Draft) []packet {
-	packets := t.to(t.w.replicas, &o, &protocol.Records{Records: []*protocol.Record{{Outcome: o}}})
+func (t traitor) claim(o *protocol.Outcome, d *protocol.Draft) []packet {
+	packets := t.to(t.w.replicas, o, &protocol.Records{Records: []*protocol.Record{{Outcome: *o}}})
 	for i, n := range t.w.agents {
 		notice := &protocol.Notice{Latest: o.Summary(), Part: &d.Parts[i], Path: protocol.PartsTree(d.Parts).Path(i)}
 		packets = append(packets, t.to([]*node{n}, notice)...)
@@ -94,38 +108,79 @@ func (t traitor) claim(o protocol.Outcome, d *protocol.Draft) []packet {
 	return packets
 }
 
-// TwoFaced is a replica that tells the agents and half of its peers that it refuses
-// the interval, and signs so, while its core goes on saving it with the rest.
-var TwoFaced = treachery("two-faced", pool.ReplicaRole, func(t traitor) plot {
-	t.w.denials = true
-	return func(p packet) []packet {
-		refusal := t.refusal()
-		for _, v := range overheard[*protocol.View](t.w) {
-			if v.Refusing != nil && v.Refusing.First == refusal.First {
-				refusal = v.Refusing
+// Denier is a replica that answers every probe at once, and says that it knows of
+// no lock and no recent outcome. It keeps its receipts to itself, so it alone may
+// know that an interval is settled.
+var Denier = denial("denies what is newest", func(pool.Party) bool { return true })
+
+// TwoFaced denies to half of the parties only.
+var TwoFaced = denial("two-faced", func(p pool.Party) bool { return p.ID%2 == 0 })
+
+func denial(name string, deceives func(pool.Party) bool) Harm {
+	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
+		settled := t.w.referee.Settled()
+		return func(p packet) []packet {
+			if p.From != t.party || !deceives(p.To) {
+				return []packet{p}
+			}
+			switch m := p.Message.(type) {
+			case *protocol.Outcome, *protocol.Records, *protocol.Notice, *protocol.Content:
+				return nil
+			case *protocol.Lock:
+				if m.Certificate.Header.Leader != t.party.ID {
+					return nil
+				}
+			case *protocol.View:
+				v := *m
+				v.Settled, v.Locked = settled, protocol.Ballot{}
+				return carrying(p, &v)
+			case *protocol.Status:
+				s := *m
+				s.Settled, s.Locked, s.Certified, s.HeldBack = settled, protocol.Ballot{}, 0, false
+				return carrying(p, &s)
+			}
+			return []packet{p}
+		}
+	})
+}
+
+// Boaster is a member that claims to be further than it can show, so that others
+// might wait to catch up with it.
+var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
+	field, by := t.w.rng.IntN(5), pick[uint64](t.w.rng, 1, 1, 50, 1<<30)
+	boast := func(p *protocol.Position, rounds ...*uint64) {
+		switch field {
+		case 0:
+			p.Version += int(by)
+		case 1:
+			p.Turn += by
+		case 2:
+			p.Settled += by
+		case 3:
+			p.Locked = protocol.Ballot{Turn: p.Turn, Round: by}
+		default:
+			for _, round := range rounds {
+				*round += by
 			}
 		}
-		deceived := p.From == t.party && p.To.ID%2 == int(t.w.Seed%2)
+	}
+	return func(p packet) []packet {
+		if p.From != t.party {
+			return []packet{p}
+		}
 		switch m := p.Message.(type) {
-		case *protocol.Outcome, *protocol.Records:
-			if deceived {
-				return nil
-			}
-		case *protocol.Answer:
-			if a := *m; deceived {
-				a.Latest, a.Vote = nil, nil
-				return carrying(p, &a)
-			}
+		case *protocol.Standing:
+			s := *m
+			boast(&s.Position, &s.Signed, &s.Certified, &s.Acted)
+			return carrying(p, &s)
 		case *protocol.View:
 			v := *m
-			v.Refusing, v.Holding = refusal, protocol.Hash{}
+			boast(&v.Position)
 			return carrying(p, &v)
 		case *protocol.Status:
-			if s, o := *m, (protocol.Outcome{Refusal: refusal}); deceived {
-				s.Refusing, s.Resolved, s.Voted, s.Settled = refusal.Digest(), true, 0, 0
-				o.AddReceipt(protocol.NewReceipt(&o, t.w.pool.Current(), t.party.ID, t.secret(refusal.Roster)))
-				return carrying(p, &s, &o)
-			}
+			s := *m
+			boast(&s.Position, &s.Certified)
+			return carrying(p, &s)
 		}
 		return []packet{p}
 	}
@@ -171,61 +226,45 @@ var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
 var BurntRounds = treachery("burnt round numbers", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
 		round, ok := p.Message.(*protocol.Round)
-		if !ok || p.To != t.party {
+		if !ok || p.To != t.party || round.Verify(t.w.pool.Current()) != nil {
 			return []packet{p}
 		}
 		own := clone(round)
 		own.Header.Leader, own.Header.Round = t.party.ID, own.Header.Round+protocol.MaxRoundJump/2
+		for t.w.Seed%2 == 1 && protocol.LeaderOf(t.w.pool.Current(), own.Header.Turn) != t.party.ID {
+			own.Header.Turn++
+		}
 		own.Sign(t.secret(own.Header.Roster))
-		return append(t.to(t.w.replicas, own), p)
+		packets := t.to(t.w.replicas, own)
+		for _, n := range t.w.agents {
+			packets = append(packets, t.to([]*node{n}, cut(t.roster(own.Header.Roster), own, n.party))...)
+		}
+		return append(packets, p)
 	}
 })
 
-// FalseLog answers a replica that has restarted with a Raft log that seems far
-// ahead, and has little room left to grow.
+// FalseLog is a replica whose Raft messages speak of a log that is far ahead, and
+// has little room left to grow, or of a later term.
 var FalseLog = treachery("false Raft log", pool.ReplicaRole, func(t traitor) plot {
-	t.w.denials = true
+	index, terms := uint64(1)<<pick(t.w.rng, 10, 48, 63)-t.w.rng.Uint64N(3), pick[uint64](t.w.rng, 0, 0, 1, 1<<38)
 	return func(p packet) []packet {
-		genuine, ok := p.Message.(*protocol.Answer)
-		if !ok || p.From != t.party {
+		var m raftpb.Message
+		if raw, ok := p.Message.(*protocol.Raft); !ok || p.From != t.party || proto.Unmarshal(raw.Data, &m) != nil {
 			return []packet{p}
 		}
-		var log raftlog.State
-		check(wire.Decode(genuine.Log, &log))
-		answer, term := *genuine, log.Term+pick[uint64](t.w.rng, 0, 1, 1000, 1<<19)
-		for index := uint64(1) << 63; index > 0; index /= 2 {
-			for _, index := range []uint64{index * term, index} {
-				answer.Log = wire.Encode(&raftlog.State{Term: term, Commit: index, BaseIndex: index, BaseTerm: term})
-				if wire.Decode(answer.Log, new(raftlog.State)) == nil {
-					answer.Latest, answer.Vote = nil, nil
-					return carrying(p, &answer)
-				}
-			}
+		term := m.GetTerm() + terms
+		return []packet{
+			raftPacket(p.From, p.To, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: &term, Index: &index}),
+			raftPacket(p.From, p.To, &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &term, Index: &index, LogTerm: &term}),
+			raftPacket(p.From, p.To, &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: &term, Snapshot: &raftpb.Snapshot{
+				Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term},
+			}}),
+			p,
 		}
-		return nil
 	}
 })
 
-// Decoy is a leader that sends one agent, ahead of each message, two headers of
-// rounds far ahead, so that the true round looks stale.
-var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
-	victim := pick(t.w.rng, t.w.agents...).party
-	ahead := uint64(protocol.MaxRounds)
-	return func(p packet) []packet {
-		rounds := overheard[*protocol.Round](t.w)
-		if p.To != victim || len(rounds) == 0 || rounds[len(rounds)-1].Header.Leader != t.party.ID {
-			return []packet{p}
-		}
-		var decoys []protocol.Message
-		for range 2 {
-			decoy := clone(rounds[len(rounds)-1])
-			decoy.Header.Round, ahead = ahead, ahead+1
-			if decoy.Draft != nil {
-				decoy.Draft.Head.OpenedMs++
-			}
-			decoy.Sign(t.secret(decoy.Header.Roster))
-			decoys = append(decoys, cut(t.roster(decoy.Header.Roster), decoy, victim))
-		}
-		return append(carrying(p, decoys...), p)
-	}
-})
+func raftPacket(from, to pool.Party, m *raftpb.Message) packet {
+	m.From, m.To = new(uint64(from.ID)), new(uint64(to.ID))
+	return packet{From: from, To: to, Message: &protocol.Raft{Data: must(proto.Marshal(m))}}
+}

@@ -1,7 +1,8 @@
 // Package sim runs a whole pool in one goroutine: the real agents and replicas,
 // Raft included, with their real ledgers, stores and frames, on a fake network,
-// clock and disk. Faults and attackers strike for some intervals and then stop,
-// after which the pool must mend. Package referee judges all that happens.
+// clock and disk. Faults and attackers strike for some intervals. The pool must
+// go on while they last if they are few enough, and mend once they stop in any
+// case. Package referee judges all that happens.
 //
 // A scenario and its seed determine every byte, so any failure can be replayed:
 //
@@ -15,6 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/sim/referee"
@@ -27,14 +29,20 @@ type Scenario struct {
 	Intervals         uint64 // during which faults may start
 	Settings          pool.Settings
 	Twists            map[uint64]Twist // by interval
+	// Data, if set, takes the place of the small random grid and its twists.
+	Data func(interval uint64) []*grid.Region
 
 	// Each message takes Latency, and up to Jitter more.
 	Latency, Jitter time.Duration
 	SlowJobs        time.Duration // the longest that a replica's job is put off
 	Faults          []Fault
-	// Punctual says that no fault delays or stops an honest party, so that the
-	// referee may ask for lies to be caught in their own round.
-	Punctual bool
+	// Owed says that the pool must outlast these faults, whatever the referee's
+	// own estimate of their cost: each feasible interval must be saved on time.
+	Owed bool
+	// Operators give a barred party new keys after about every other interval.
+	// If Prompt is set they do so after each, and if Unattended is, only once all
+	// faults are over.
+	Prompt, Unattended bool
 
 	// Tap, if set, is shown every frame that is sent.
 	Tap    func(from, to pool.Party, frame []byte)
@@ -52,6 +60,8 @@ type Result struct {
 	Intervals map[uint64]*Interval
 	Named     map[pool.Party]bool // by honest parties, with proof
 	Dishonest map[pool.Party]bool
+	Plots     []string              // the names of the attacks that struck
+	Reasons   map[pool.Party]string // that honest replicas last gave for leaving a region out
 	// Counts says how often each fault struck and each kind of event was logged.
 	Counts map[string]int
 }
@@ -61,6 +71,7 @@ type Interval struct {
 	Outcome         *protocol.Outcome
 	Opened, Settled time.Duration
 	Rounds          int
+	Turns           int // that began while it was open
 	// Messages and Bytes count what passed between agents and replicas.
 	Messages, Bytes int
 }

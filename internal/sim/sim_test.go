@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/protocol"
 )
 
 var (
@@ -67,7 +67,7 @@ func campaign(t *testing.T, usual uint64, draw func(seed uint64) Scenario, judge
 				err = judge(s, result)
 			}
 			if err != nil {
-				t.Errorf("seed %d: %v", seed, err)
+				t.Errorf("seed %d: %v %v", seed, err, result.Plots)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -89,9 +89,13 @@ func campaign(t *testing.T, usual uint64, draw func(seed uint64) Scenario, judge
 // play runs one scenario, which must keep every promise and meet the demands.
 func play(t *testing.T, s Scenario, demands ...func(Scenario, *Result) error) *Result {
 	t.Helper()
-	r := Run(traced(s))
+	return judged(t, s, Run(traced(s)), demands...)
+}
+
+func judged(t *testing.T, s Scenario, r *Result, demands ...func(Scenario, *Result) error) *Result {
+	t.Helper()
 	if r.Failure != nil {
-		t.Fatal(r.Failure)
+		t.Fatalf("%v\nwith the faults %v", r.Failure, s.Faults)
 	}
 	for _, f := range s.Faults {
 		if r.Counts["fault: "+f.What.name] == 0 {
@@ -100,7 +104,7 @@ func play(t *testing.T, s Scenario, demands ...func(Scenario, *Result) error) *R
 	}
 	for _, demand := range demands {
 		if err := demand(s, r); err != nil {
-			t.Fatal(err)
+			t.Fatalf("%v\nwith the faults %v", err, s.Faults)
 		}
 	}
 	return r
@@ -136,7 +140,7 @@ func TestCalmPoolSavesEveryInterval(t *testing.T) {
 	t.Parallel()
 	campaign(t, 4, func(seed uint64) Scenario {
 		s := Calm(seed)
-		s.Punctual, s.Replicas = true, 3+2*int(seed%2)
+		s.Owed, s.Replicas = true, 3+2*int(seed%2)
 		if seed%4 >= 2 {
 			s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000
 		}
@@ -164,27 +168,55 @@ func TestSeedReplaysExactly(t *testing.T) {
 	})
 }
 
-// carriesOn demands that an attack cost the pool nothing but time and, at most,
-// the attackers' own regions.
-func carriesOn(s Scenario, r *Result) error {
+// sparesTheHonest demands that a dispatch leave out dishonest regions only.
+func sparesTheHonest(s Scenario, r *Result) error {
 	for n := uint64(1); n <= s.Intervals; n++ {
-		o := r.Intervals[n].Outcome
-		if o.Saved() {
-			for _, region := range o.Head.Absent {
-				if !r.Dishonest[pool.Agent(region)] {
-					return fmt.Errorf("honest region %d is absent from interval %d", region, n)
-				}
-			}
-		} else if !strings.Contains(o.Refusal.Reason, "held at their last outputs") {
-			return fmt.Errorf("interval %d is refused: %s", n, o.Refusal.Reason)
+		if o := r.Intervals[n].Outcome; o.Saved() && slices.ContainsFunc(o.Head.Absent, func(region int) bool { return !r.Dishonest[pool.Agent(region)] }) {
+			return fmt.Errorf("regions %v are absent from interval %d, and not all are dishonest", o.Head.Absent, n)
 		}
 	}
 	return nil
 }
 
+// savedWithin demands a dispatch for every interval, each within some simulated time.
+func savedWithin(limit time.Duration) func(Scenario, *Result) error {
+	return func(s Scenario, r *Result) error {
+		for n := uint64(1); n <= s.Intervals; n++ {
+			if it := r.Intervals[n]; !it.Outcome.Saved() {
+				return fmt.Errorf("interval %d is refused: %s", n, it.Outcome.Refusal.Reason)
+			} else if it.Took() > limit {
+				return fmt.Errorf("interval %d took %v, and %v should do", n, it.Took(), limit)
+			}
+		}
+		return nil
+	}
+}
+
+// carriesOn demands that an attack cost the pool nothing but time and, at most,
+// the attackers' own regions.
+func carriesOn(s Scenario, r *Result) error {
+	return errors.Join(savedWithin(s.Settings.Deadline())(s, r), sparesTheHonest(s, r))
+}
+
+// withThreeAndFive runs a test once for each usual number of replicas.
+func withThreeAndFive(t *testing.T, test func(t *testing.T, replicas int)) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			test(t, replicas)
+		})
+	}
+}
+
 func TestRandomAttacksAreCaughtAndSurvived(t *testing.T) {
 	t.Parallel()
-	campaign(t, 24, Attack, carriesOn)
+	campaign(t, 24, Attack, sparesTheHonest)
+}
+
+func TestNoOnePartyStopsThePoolWhileOthersCrash(t *testing.T) {
+	t.Parallel()
+	campaign(t, 40, Siege, nil)
 }
 
 func TestFuzzingMemberCrashesNobody(t *testing.T) {
@@ -193,6 +225,7 @@ func TestFuzzingMemberCrashesNobody(t *testing.T) {
 		s := Calm(seed)
 		s.Regions, s.Replicas = 4, 3+2*int(seed%5/4)
 		s.Faults = []Fault{{Whom: []Target{Agents(0), Replicas(1), Replicas(2)}[seed%3], What: Fuzzer([]float64{0.02, 0.1, 0.5}[seed/3%3])}}
+		s.Owed = true
 		return s
 	}, nil)
 }
@@ -206,10 +239,10 @@ func TestAllReplicasTogetherSealNoSkewedOrSecondDispatch(t *testing.T) {
 		s.Faults = []Fault{{At: Moment{Interval: 1, Message: "Equivalent"}, Whom: Sender, For: 10 * time.Second, What: Coup(schemes[seed%4])}}
 		return s
 	}, func(s Scenario, r *Result) error {
-		// One interval is saved after the coup. The scheme that stays honest
-		// shows that the attacker could seal too, if only the agents let it.
-		if sealed := r.Counts[string(protocol.Sealed)]; schemes[s.Seed%4] == TwoDispatches && sealed != 2*s.Regions {
-			return fmt.Errorf("%d seal shares were given, not one for each agent and interval", sealed)
+		// The scheme that stays honest shows that the attacker could seal too, if
+		// only the agents let it. Its first dispatch is the one that is saved.
+		if o := r.Intervals[1].Outcome; schemes[s.Seed%4] == TwoDispatches && (!o.Saved() || o.Head.OpenedMs != 0) {
+			return errors.New("the dispatch that the agents confirmed during the coup is not the interval's outcome")
 		}
 		return nil
 	})

@@ -41,26 +41,35 @@ func TestAgentCannotSlipFalseOutputsIntoALaggingLedger(t *testing.T) {
 			return []packet{p}
 		}
 	})
-	play(t, punctual(Fault{At: Moment{Interval: 1, Message: "SealRequest"}, Whom: Agents(0), What: smuggler}), allSaved)
+	play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Lock"}, Whom: Agents(0), What: smuggler}), allSaved)
 }
 
 func TestReplicaCannotSlipFalseOutputsToOneThatRejoins(t *testing.T) {
 	smuggler := treachery("false outputs", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if genuine, ok := p.Message.(*protocol.Answer); ok && p.From == t.party {
-				a := *genuine
-				a.Latest = withFalseParts(a.Latest, t.w.Regions)
-				return carrying(p, &a)
+			if p.From != t.party {
+				return []packet{p}
+			}
+			switch m := p.Message.(type) {
+			case *protocol.Outcome:
+				return carrying(p, withFalseParts(m, t.w.Regions))
+			case *protocol.Content:
+				return carrying(p, &protocol.Content{Head: m.Head, Parts: withFalseParts(&protocol.Outcome{Head: &m.Head}, t.w.Regions).Parts})
+			case *protocol.Records:
+				records := clone(m)
+				for _, r := range records.Records {
+					r.Outcome = *withFalseParts(&r.Outcome, t.w.Regions)
+				}
+				return carrying(p, records)
 			}
 			return []packet{p}
 		}
 	})
 	s := punctual(
 		Fault{Whom: Replicas(1), What: smuggler},
-		Fault{At: Moment{Interval: 1, Message: "SealRequest"}, Whom: Replicas(3), For: time.Second, What: Crash(Killed, KeptDisk)},
+		Fault{At: Moment{Interval: 1, Message: "Lock"}, Whom: Replicas(3), For: time.Second, What: Crash(Killed, KeptDisk)},
 		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0, 1, 2, 3), For: 4 * time.Second, What: Pause},
 		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Replicas(2), For: 3 * time.Second, What: Pause})
-	s.Punctual = false
 	play(t, s, allSaved)
 }
 
@@ -86,7 +95,7 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 	})
 	s := punctual(Fault{Whom: Replicas(3), What: loader}, Fault{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, What: Reset})
 	largest := 0
-	s.Punctual, s.Tap = false, func(from, _ pool.Party, frame []byte) {
+	s.Tap = func(from, _ pool.Party, frame []byte) {
 		if !from.IsReplica() {
 			largest = max(largest, len(frame))
 		}
@@ -96,33 +105,17 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 	}
 }
 
-// doctored is an agent that alters each result before it signs it.
-func doctored(name string, alter func(*protocol.Result)) Harm {
-	return treachery(name, pool.AgentRole, func(t traitor) plot {
-		return func(p packet) []packet {
-			genuine, ok := p.Message.(*protocol.Report)
-			if !ok || genuine.Result == nil {
-				return []packet{p}
-			}
-			rep := clone(genuine)
-			alter(rep.Result)
-			rep.Sign(t.secret(rep.Roster))
-			return carrying(p, rep)
-		}
-	})
-}
-
 func TestResultThatContradictsItsBoundaryCountsAsSilence(t *testing.T) {
 	for _, harm := range []Harm{
-		doctored("a boundary that its neighbours must decline", func(res *protocol.Result) {
+		altering("a boundary that its neighbours must decline", func(res *protocol.Result) {
 			res.Boundary.Binding = append(res.Boundary.Binding, admm.Constraint{})
 		}),
-		doctored("prices that it was not sent", func(res *protocol.Result) {
+		altering("prices that it was not sent", func(res *protocol.Result) {
 			for i := range res.Outputs.Prices {
 				res.Outputs.Prices[i].LMP = 9000
 			}
 		}),
-		doctored("a stand-in for another network", func(res *protocol.Result) {
+		altering("a stand-in for another network", func(res *protocol.Result) {
 			res.StandIn.Equivalent.Ties[0].MWPerRad++
 		}),
 	} {
@@ -168,7 +161,7 @@ func TestSpoiledStandInDoesNotMakeAnAgentDecline(t *testing.T) {
 	s := punctual(
 		Fault{At: Moment{Interval: 2}, Whom: Leader, What: spoil},
 		Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: Crash(Killed, KeptDisk)})
-	s.Regions, s.Punctual = 10, false
+	s.Regions = 10
 	play(t, s, onlyAbsent(2, 1))
 }
 
@@ -189,6 +182,7 @@ func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.
 		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
 		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
 		story.Sign(f.secret(rep.Roster))
+		f.forged(story)
 		stories := map[pool.Party]*protocol.Round{}
 		for _, n := range f.w.nodes {
 			stories[n.party] = story
@@ -205,6 +199,6 @@ func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.
 		}
 	})
 	s := punctual(byLeader(finalRound, trap), byLeader(finalRound, unaware))
-	s.Regions, s.Punctual = 10, false
+	s.Regions = 10
 	play(t, s, allSaved)
 }

@@ -19,12 +19,12 @@ func (w *world) write(n *node, out *coordinator.Output) bool {
 		return true
 	}
 	doom := n.doom
-	if doom != nil && doom.inWrite {
+	if doom != nil && doom.death == InWrite {
 		n.disk.FailAfter(w.rng.IntN(4))
 	}
 	err := n.persist(out)
 	switch {
-	case doom != nil && (err != nil || !doom.inSend):
+	case doom != nil && (err != nil || doom.death == InWrite || doom.death == AfterWrite):
 		n.disk.FailAfter(-1)
 		doom.strike()
 	case err != nil:
@@ -35,7 +35,21 @@ func (w *world) write(n *node, out *coordinator.Output) bool {
 	return n.up()
 }
 
+// prepare writes what a step may write after its sends.
+func (w *world) prepare(n *node, changes map[string][]byte) bool {
+	if doom := n.doom; doom != nil && doom.death == AfterSend && len(changes) > 0 {
+		doom.strike()
+		return false
+	}
+	var out coordinator.Output
+	out.Store = changes
+	return w.write(n, &out)
+}
+
 func (n *node) persist(out *coordinator.Output) error {
+	if n.readOnly {
+		return errors.New("the disk takes no writes")
+	}
 	if len(out.Append) > 0 {
 		if err := n.ledger.Append(out.Append...); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -40,27 +41,31 @@ func (w *world) traceFrame(from, to pool.Party, m protocol.Message) {
 func describe(m protocol.Message) string {
 	switch m := m.(type) {
 	case *protocol.Share:
-		return fmt.Sprintf("%s signed=%t approved=%t declined=%t", describeHeader(&m.Header), m.Signed, m.Approved, m.Declined)
+		return fmt.Sprintf("%s signed=%t sealed=%t declined=%t", describeHeader(&m.Header), m.Signed, m.Sealed, m.Declined)
 	case *protocol.Report:
-		return fmt.Sprintf("%d.%d %s result=%t", m.Interval, m.Round, m.Digest().Short(), m.Result != nil)
+		return fmt.Sprintf("%d.%d %s after=%d result=%t", m.Interval, m.Round, m.Digest().Short(), m.After, m.Result != nil)
 	case *protocol.Standing:
-		return fmt.Sprintf("v%d settled=%d open=%d acted=%d", m.Version, m.Settled, m.Interval, m.Acted)
+		return fmt.Sprintf("%+v starting=%t echo=%d open=%d signed=%d acted=%d", m.Position, m.Challenge != 0, m.Echo%1000, m.Interval, m.Signed, m.Acted)
 	case *protocol.View:
-		return fmt.Sprintf("v%d settled=%d term=%d leader=%d holding=%s refusing=%t resend=%t",
-			m.Version, m.Settled, m.Term, m.Leader, m.Holding.Short(), m.Refusing != nil, m.Resend)
+		return fmt.Sprintf("%+v lets-in=%t probe=%d lacks-report=%t lacks-votes=%t", m.Position, m.Challenge != 0, m.Probe%1000, m.LacksReport, m.LacksVotes)
 	case *protocol.Status:
-		return strings.Replace(fmt.Sprintf("%+v", *m), m.Refusing.String(), m.Refusing.Short(), 1)
+		return fmt.Sprintf("%+v %s certified=%d barred=%v held-back=%t probe=%d echo=%d",
+			m.Position, describe(&m.Handover), m.Certified, m.Barred, m.HeldBack, m.Probe%1000, m.Echo%1000)
+	case *protocol.Handover:
+		done := map[int]uint64{}
+		for _, d := range m.Done {
+			done[d.Replica] = d.Turn
+		}
+		return fmt.Sprint("done=", done)
 	case *protocol.Outcome:
-		return fmt.Sprintf("%d %s saved=%t receipts=%d pledged=%t", m.Last(), m.Digest().Short(), m.Saved(), len(m.Receipts), m.Pledges != nil)
+		return fmt.Sprintf("%d %s %v saved=%t receipts=%d confirmed=%t", m.Last(), m.Digest().Short(), m.Ballot, m.Saved(), len(m.Receipts), m.Confirmed != nil)
 	case *protocol.Notice:
 		return describe(m.Latest)
-	case *protocol.Answer:
-		return fmt.Sprintf("heldback=%t founded=%t leads=%t latest=%d vote=%d", m.HeldBack, m.Founded, m.Leads, m.Latest.Last(), m.Vote.Last())
 	case *protocol.Raft:
 		var r raftpb.Message
 		_ = proto.Unmarshal(m.Data, &r) // an attacker's may not parse, and shows as zeros
-		return fmt.Sprintf("%s term=%d log=%d/%d entries=%d commit=%d reject=%t",
-			r.GetType(), r.GetTerm(), r.GetLogTerm(), r.GetIndex(), len(r.GetEntries()), r.GetCommit(), r.GetReject())
+		return fmt.Sprintf("%s term=%d log=%d/%d entries=%d commit=%d reject=%t %s",
+			r.GetType(), r.GetTerm(), r.GetLogTerm(), r.GetIndex(), len(r.GetEntries()), r.GetCommit(), r.GetReject(), describeEntry(m))
 	}
 	if h := headerOf(m); h != nil {
 		return describeHeader(h)
@@ -68,8 +73,15 @@ func describe(m protocol.Message) string {
 	return ""
 }
 
+func describeEntry(m *protocol.Raft) string {
+	if entry := attack.Carried(m); headerOf(entry) != nil {
+		return protocol.Name(entry) + " " + describe(entry)
+	}
+	return ""
+}
+
 func describeHeader(h *protocol.Header) string {
-	return fmt.Sprintf("%d.%d term=%d by=%d final=%t %s", h.Interval, h.Round, h.Term.Raft(), h.Leader, h.Final, h.Digest().Short())
+	return fmt.Sprintf("%d.%d turn=%d by=%d final=%t %s", h.Interval, h.Round, h.Turn, h.Leader, h.Final, h.Digest().Short())
 }
 
 // headerOf is the header of a message that a leader sends about a round, or nil.
@@ -81,8 +93,12 @@ func headerOf(m protocol.Message) *protocol.Header {
 		return &m.Header
 	case *protocol.Round:
 		return &m.Header
+	case *protocol.Proposal:
+		return &m.Header
 	case *protocol.Certificate:
 		return &m.Header
+	case *protocol.Lock:
+		return &m.Certificate.Header
 	}
 	return nil
 }

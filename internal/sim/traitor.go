@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sim/referee"
 	"tieline.dev/tieline/internal/wire"
 	"tieline.dev/tieline/internal/workload"
 )
@@ -38,11 +40,12 @@ type wiretap struct {
 	recent      map[string][]protocol.Message // by name, oldest first
 	reports     map[protocol.Hash]*protocol.Report
 	equivalents map[protocol.Hash]*protocol.Equivalent
+	rounds      map[protocol.Hash]*protocol.Round // by header
 }
 
 func (t *wiretap) record(m protocol.Message) {
 	if t.recent == nil {
-		*t = wiretap{map[string][]protocol.Message{}, map[protocol.Hash]*protocol.Report{}, map[protocol.Hash]*protocol.Equivalent{}}
+		*t = wiretap{map[string][]protocol.Message{}, map[protocol.Hash]*protocol.Report{}, map[protocol.Hash]*protocol.Equivalent{}, map[protocol.Hash]*protocol.Round{}}
 	}
 	const kept = 256
 	name := protocol.Name(m)
@@ -52,6 +55,8 @@ func (t *wiretap) record(m protocol.Message) {
 		t.reports[m.Digest()] = m
 	case *protocol.Equivalent:
 		t.equivalents[m.Digest()] = m
+	case *protocol.Round:
+		t.rounds[m.Header.Digest()] = m
 	}
 }
 
@@ -84,21 +89,67 @@ type traitor struct {
 }
 
 // treachery makes a harm of a plot, which sees all that a traitor sends or is sent.
+// It sees a final round by itself, even if Raft carries it.
 func treachery(name string, role pool.Role, devise func(traitor) plot) Harm {
 	return Harm{name, func(w *world, n *node) func() {
 		if role != 0 && n.party.Role != role || !w.affords(n) {
 			return nil
 		}
 		w.corrupt(n.party)
-		p := devise(traitor{w, n})
+		w.result.Plots = append(w.result.Plots, name)
+		t := traitor{w, n}
+		p := devise(t)
 		return w.hatch(func(pk packet) []packet {
 			if pk.From != n.party && pk.To != n.party {
 				return []packet{pk}
 			}
-			return p(pk)
+			return attack.ThroughRaft(t.contest(pk), p)
 		})
 	}}
 }
+
+// contest has every dishonest replica fight for the lead. It says that it is done
+// with all the turns before its next, so that one honest replica fewer is needed
+// to end them, and never that it is done with its own.
+func (t traitor) contest(p packet) packet {
+	genuine, ok := p.Message.(*protocol.Status)
+	if !ok || p.From != t.party {
+		return p
+	}
+	s, roster, own := *genuine, t.pool().Current(), max(genuine.Turn, 1)
+	for protocol.LeaderOf(roster, own) != t.party.ID {
+		own++
+	}
+	if t.done.Turn != own-1 || t.done.Roster != roster.Hash {
+		t.done = protocol.NewDone(roster, own-1, t.party.ID, t.secret(roster.Hash))
+	}
+	s.Handover = withDone(s.Handover, t.done)
+	return packet{From: p.From, To: p.To, Message: &s}
+}
+
+// withDone is a handover with one replica's signature put in the place of its last.
+func withDone(h protocol.Handover, done protocol.Done) protocol.Handover {
+	list := append(slices.DeleteFunc(slices.Clone(h.Done), func(d protocol.Done) bool { return d.Replica == done.Replica }), done)
+	slices.SortFunc(list, func(a, b protocol.Done) int { return a.Replica - b.Replica })
+	return protocol.Handover{Done: list}
+}
+
+// leads reports whether it is the traitor's turn.
+func (t traitor) leads() bool { return t.w.leader() == t.node }
+
+// later sends packets after a delay, unless all faults have ended by then.
+func (t traitor) later(delay time.Duration, packets ...packet) {
+	t.w.after(delay, func() {
+		for _, p := range packets {
+			if !t.w.calm {
+				t.w.transmit(p)
+			}
+		}
+	})
+}
+
+// forged tells the referee what a header of the traitor's own making holds.
+func (t traitor) forged(m protocol.Message) { t.w.observe(referee.Forged{Message: m}) }
 
 // secret is the traitor's key under a roster, or its newest if there is none.
 func (t traitor) secret(roster protocol.Hash) *pool.Secret {
@@ -151,12 +202,16 @@ func Drill(kind workload.Kind, interval uint64, round workload.Round, victims ..
 			}
 			f.Agents = append(f.Agents, n.party.ID)
 		}
+		w.result.Plots = append(w.result.Plots, string(kind))
 		a := must(attack.New(f, attack.Loot{
 			Pool: func() *pool.Pool { return w.pool }, Keys: func(p pool.Party) pool.Keyring { return w.byParty[p].keys },
 		}))
 		return w.hatch(func(p packet) []packet {
 			if _, begun := a.Struck(); !begun && !w.affords(w.byParty[p.From]) && (byAgents || p.From.IsReplica()) {
 				return []packet{p}
+			}
+			if strike, begun := a.Struck(); begun && strike.Party == p.From {
+				p = traitor{w, w.byParty[p.From]}.contest(p)
 			}
 			packets := a.Intercept(p)
 			if strike, begun := a.Struck(); begun {

@@ -32,7 +32,7 @@ type world struct {
 	replicas []*node
 	agents   []*node
 	byParty  map[pool.Party]*node
-	leaderID int
+	turn     uint64 // the newest that a replica has announced
 	links    uint64 // how many have come up
 
 	waiting   []Fault // that have not started
@@ -40,7 +40,6 @@ type world struct {
 	weather   []*weather
 	attackers []*plot
 	wiretap   wiretap
-	denials   bool // some replica has lied in its heartbeats
 	calm      bool // all faults are over
 
 	operators
@@ -56,13 +55,13 @@ func newWorld(s Scenario) *world {
 		market: newMarket(s), byParty: map[pool.Party]*node{}, waiting: slices.Clone(s.Faults),
 		result: &Result{
 			Intervals: map[uint64]*Interval{}, Counts: map[string]int{},
-			Named: map[pool.Party]bool{}, Dishonest: map[pool.Party]bool{},
+			Named: map[pool.Party]bool{}, Dishonest: map[pool.Party]bool{}, Reasons: map[pool.Party]string{},
 		},
 	}
 	w.found()
 	w.referee = referee.New(referee.Config{
-		Pool: func() *pool.Pool { return w.pool }, Dishonest: w.result.Dishonest, Data: w.market.data, Punctual: s.Punctual,
-		Denies:  func() bool { return w.denials },
+		Pool: func() *pool.Pool { return w.pool }, Dishonest: w.result.Dishonest, Data: w.market.data,
+		RoundTime: 4*(s.Latency+s.Jitter+batching) + 2*s.SlowJobs + replicaTick, Owed: s.Owed,
 		Durable: func(p pool.Party, data []byte) bool { return w.byParty[p].holdsDurably(data) },
 	})
 	return w

@@ -1,27 +1,22 @@
 package referee
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/solve"
 )
 
-// rightAnswer checks each dispatch against the whole grid as soon as its seal
-// could exist, whether or not it is ever saved.
+// rightAnswer checks each dispatch against the whole grid, whether or not it is
+// ever saved. If all its agents are honest, their seal alone must make it right.
+// If one is not, it must be right once the witnesses have signed too.
 type rightAnswer struct {
 	judged map[hash]bool
-	// own are the outputs that agents' state machines computed from their true
-	// data. A dishonest agent that puts forward others lies about its own
-	// costs, which nobody can catch.
-	own map[hash]bool
+	own    map[hash]bool // outputs that agents' state machines computed from their true data
 }
 
 func newRightAnswer() *rightAnswer { return &rightAnswer{map[hash]bool{}, map[hash]bool{}} }
@@ -32,78 +27,129 @@ func (c *rightAnswer) check(f *facts, observation any) error {
 			c.own[protocol.OutputsDigest(&rep.Result.Outputs)] = true
 		}
 	}
-	_, share, ok := saidHonestly[*protocol.SealShare](f, observation)
-	if !ok || c.judged[share.Dispatch] || !f.sealable(share.Dispatch) {
-		return nil
+	headers := f.news.headers()
+	if _, share, ok := saidHonestly[*protocol.Share](f, observation); ok && f.news.sealed {
+		headers = append(headers, share.Header.Digest())
 	}
-	c.judged[share.Dispatch] = true
-	interval, parts := f.heads[share.Dispatch].Interval, f.parts[share.Dispatch]
-	if parts == nil {
-		return fmt.Errorf("interval %d is sealed, but no witness was shown the dispatch", interval)
-	}
-	if slices.ContainsFunc(parts, func(p protocol.Part) bool {
-		return !f.honest(pool.Agent(p.Region)) && !c.own[protocol.OutputsDigest(&p.Outputs)]
-	}) {
-		return nil
-	}
-	if err := judge(f, interval, parts); err != nil {
-		return fmt.Errorf("interval %d: %w", interval, err)
-	}
-	return nil
-}
-
-func judge(f *facts, interval uint64, parts []protocol.Part) error {
-	d := gridtest.NewDispatch()
-	for _, p := range parts {
-		add(d, &p.Outputs)
-	}
-	regions := slices.Clone(f.Data(interval))
-	_, previous := f.history[interval-1].InForce()
-	held := false
-	for i, p := range parts {
-		if p.Covered == interval {
+	for _, header := range headers {
+		h := f.headers[header]
+		if h == nil || c.judged[h.Update] || !f.sealable(h.Update) || f.count(f.roster(h.Roster).Agents, nil) > 0 && !f.certifiable(header) {
 			continue
 		}
-		before := f.parts[previous]
-		if before == nil || before[i].Covered != p.Covered || !slices.Equal(before[i].Outputs.Gens, p.Outputs.Gens) {
-			return fmt.Errorf("absent region %d is not held at its last saved outputs", p.Region)
+		c.judged[h.Update] = true
+		parts := f.partsOf(h.Update)
+		if parts == nil {
+			return fmt.Errorf("interval %d is sealed, but no witness was shown the dispatch", h.Interval)
 		}
-		regions[i], held = gridtest.Hold(f.Data(p.Covered)[i], d.MW), true
-	}
-	if held {
-		return judgeHeld(regions, d)
-	}
-	return gridtest.CheckOptimal(regions, d)
-}
-
-// judgeHeld judges by cost, since an absent region publishes no fresh prices
-// with which to prove the optimum. The dispatch that it compares with counts
-// only if the independent check proves that one optimal.
-func judgeHeld(regions []*grid.Region, d gridtest.Dispatch) error {
-	if err := gridtest.CheckFeasible(regions, d.MW); err != nil {
-		return err
-	}
-	best := gridtest.NewDispatch()
-	for _, result := range new(solve.Pool).Interval(context.Background(), regions, solve.Options{}).Results {
-		add(best, &result.Outputs)
-	}
-	if gridtest.CheckOptimal(regions, best) != nil {
-		return nil
-	}
-	if cost, least := gridtest.Cost(regions, d.MW), gridtest.Cost(regions, best.MW); cost > least+1e-6*math.Abs(least)+0.05 {
-		return fmt.Errorf("it costs %.2f $/h, and %.2f would do", cost, least)
+		if err := c.judge(f, h.Interval, parts); err != nil {
+			return fmt.Errorf("interval %d: %w", h.Interval, err)
+		}
 	}
 	return nil
 }
 
-func add(d gridtest.Dispatch, o *admm.Outputs) {
-	for _, g := range o.Gens {
-		d.MW[g.Gen] = g.MW
+// judge checks the optimality conditions. An absent region publishes no fresh
+// prices. What a dishonest one publishes of its offers, inner prices and lines
+// is its own word, but its outputs must still balance the grid, and the prices
+// of its boundary and ties must be right.
+func (c *rightAnswer) judge(f *facts, interval uint64, parts []protocol.Part) error {
+	d, regions := gridtest.NewDispatch(), slices.Clone(f.Data(interval))
+	unpriced, unseen, whole := map[int]bool{}, map[int]bool{}, true
+	_, previous := f.history[interval-1].InForce()
+	for i := range parts {
+		p := &parts[i]
+		for _, g := range p.Outputs.Gens {
+			d.MW[g.Gen] = g.MW
+		}
+		if p.Covered != interval {
+			if before := f.partsOf(previous); before == nil || before[i].Covered != p.Covered || protocol.OutputsDigest(&before[i].Outputs) != protocol.OutputsDigest(&p.Outputs) {
+				return fmt.Errorf("absent region %d is not held at its last saved outputs", p.Region)
+			}
+			regions[i], whole = hold(f, p, i), false
+			for _, branch := range pricedBy(regions[i]) {
+				unpriced[branch] = true
+			}
+			continue
+		}
+		if err := checkRevenue(regions[i], p); err != nil {
+			return err
+		}
+		trusted := f.honest(pool.Agent(p.Region)) || c.own[protocol.OutputsDigest(&p.Outputs)]
+		if !trusted {
+			regions[i], whole = hold(f, p, i), false
+			for k, line := range regions[i].Lines {
+				regions[i].Lines[k].LimitMW, unseen[line.ID] = 0, true
+			}
+		}
+		for _, price := range p.Outputs.Prices {
+			if trusted || slices.ContainsFunc(regions[i].Ties, func(t grid.Tie) bool { return t.InService && (t.From == price.Bus || t.To == price.Bus) }) {
+				d.LMP[price.Bus] = price.LMP
+			}
+		}
+		for _, constraint := range p.Outputs.Constraints {
+			if !unseen[constraint.Branch] {
+				d.Shadow[constraint.Branch] = constraint.Shadow
+			}
+		}
 	}
-	for _, price := range o.Prices {
-		d.LMP[price.Bus] = price.LMP
+	if err := checkBalance(parts); err != nil {
+		return err
 	}
-	for _, c := range o.Constraints {
-		d.Shadow[c.Branch] = c.Shadow
+	if whole {
+		return gridtest.CheckOptimal(regions, d)
 	}
+	return gridtest.CheckOptimalInPart(regions, d, unpriced, unseen)
+}
+
+// hold is the region at a position, fixed as a part of some dispatch has it.
+func hold(f *facts, p *protocol.Part, position int) *grid.Region {
+	mw := map[int]float64{}
+	for _, g := range p.Outputs.Gens {
+		mw[g.Gen] = g.MW
+	}
+	return gridtest.Hold(f.Data(p.Covered)[position], mw)
+}
+
+// pricedBy lists the branches whose shadow prices a region publishes.
+func pricedBy(r *grid.Region) (branches []int) {
+	for _, line := range r.Lines {
+		branches = append(branches, line.ID)
+	}
+	for _, tie := range r.Ties {
+		if slices.ContainsFunc(r.Buses, func(b grid.Bus) bool { return b.ID == tie.From }) {
+			branches = append(branches, tie.ID)
+		}
+	}
+	return branches
+}
+
+// checkRevenue sees that a region's revenue is that of its own outputs and prices.
+func checkRevenue(r *grid.Region, p *protocol.Part) error {
+	lmp, sum, size := map[int]float64{}, 0.0, 0.0
+	for _, price := range p.Outputs.Prices {
+		lmp[price.Bus] = price.LMP
+	}
+	for k, g := range p.Outputs.Gens {
+		earned := g.MW * lmp[r.Gens[k].Bus]
+		sum, size = sum+earned, size+math.Abs(earned)
+	}
+	if !(math.Abs(sum-p.Outputs.GenRevenuePerH) <= 0.5+1e-5*size) {
+		return fmt.Errorf("region %d publishes a revenue of %.2f $/h, and its outputs and prices make it %.2f", p.Region, p.Outputs.GenRevenuePerH, sum)
+	}
+	return nil
+}
+
+// checkBalance sees that the published outputs add up to the published loads.
+func checkBalance(parts []protocol.Part) error {
+	shortMW := 0.0
+	for _, p := range parts {
+		shortMW += p.Outputs.LoadMW
+		for _, g := range p.Outputs.Gens {
+			shortMW -= g.MW
+		}
+	}
+	if !(math.Abs(shortMW) <= gridtest.ToleranceMW*float64(len(parts))) {
+		return fmt.Errorf("by its own figures the dispatch is %.3f MW short", shortMW)
+	}
+	return nil
 }

@@ -10,19 +10,20 @@ import (
 // blame checks promise 5: no honest party is named, nor ever signs two things
 // that anyone could put side by side to name it.
 type blame struct {
-	headers map[protocol.Slot]hash
+	headers map[slot]hash
 	reports map[answer]*protocol.Report
 }
 
 // An answer is a place for which an agent may sign one report.
 type answer struct {
-	round
+	roster hash
+	place
 	agent   pool.Party
 	life    uint64 // either this is set,
 	answers hash   // or this
 }
 
-func newBlame() *blame { return &blame{map[protocol.Slot]hash{}, map[answer]*protocol.Report{}} }
+func newBlame() *blame { return &blame{map[slot]hash{}, map[answer]*protocol.Report{}} }
 
 func (c *blame) check(f *facts, observation any) error {
 	if logged, ok := loggedHonestly(f, observation, protocol.Proved); ok && f.honest(logged.Event.Party) {
@@ -54,21 +55,21 @@ func checkProof(f *facts, proof *protocol.Proof) error {
 
 func (c *blame) checkSaid(f *facts, said Said) error {
 	if h := headerOf(said.Message); h != nil && f.honest(said.From) && said.From == pool.Replica(h.Leader) {
-		if other, ok := c.headers[h.Slot()]; ok && other != h.Digest() {
-			return fmt.Errorf("%s signed two headers for %v in one term", said.From, place{h.Interval, h.Round})
+		if other, ok := c.headers[f.slot(h)]; ok && other != h.Digest() {
+			return fmt.Errorf("%s signed two headers for %v", said.From, place{h.Interval, h.Round})
 		}
-		c.headers[h.Slot()] = h.Digest()
+		c.headers[f.slot(h)] = h.Digest()
 	}
 	if _, rep, ok := saidHonestly[*protocol.Report](f, said); ok && rep.Round > 0 {
-		at := round{rep.Roster, place{rep.Interval, rep.Round}}
-		for _, key := range []answer{{at, said.From, rep.Life, hash{}}, {at, said.From, 0, rep.Answers}} {
+		at := place{rep.Interval, rep.Round}
+		for _, key := range []answer{{rep.Roster, at, said.From, rep.Life, hash{}}, {rep.Roster, at, said.From, 0, rep.Answers}} {
 			if other, ok := c.reports[key]; ok && other.Digest() != rep.Digest() {
-				return fmt.Errorf("%s signed two reports for %v", said.From, at.place)
+				return fmt.Errorf("%s signed two reports for %v", said.From, at)
 			}
 			c.reports[key] = rep
 		}
 		// Whatever the rule above says, the real check must not accept a pair.
-		key := answer{round: at, agent: said.From}
+		key := answer{roster: rep.Roster, place: at, agent: said.From}
 		if other := c.reports[key]; other != nil {
 			if err := checkProof(f, protocol.ProveDoubleReport(other, rep)); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 type hash = protocol.Hash
@@ -29,42 +30,76 @@ func (t table[K, V]) add(key K, value V) bool {
 // parties call settled. Only honest signers are listed.
 type facts struct {
 	Config
-	now time.Duration
+	troubles
+	now  time.Duration
+	news news
 
 	headers  map[hash]*protocol.Header // that their leaders really signed
 	attested table[hash, pool.Party]   // by header: its leader, witnesses and agents
 	rounds   table[uint64, uint64]     // by interval, as sent to agents
+	turn     uint64                    // the newest that an honest party has signed in
+	reached  place                     // the newest that is certifiable, or that an honest leader has begun
 
 	named map[pool.Party]bool // by an honest party, with proof
 
-	heads    map[hash]*protocol.Head
-	parts    map[hash][]protocol.Part
-	sealers  table[hash, pool.Party] // by dispatch
-	receipts table[hash, pool.Party] // by outcome
-	pledgers table[hash, pool.Party] // by pledge digest
+	heads      map[hash]*protocol.Head
+	parts      map[hash][]protocol.Part // by their root
+	refusals   map[hash]*protocol.Refusal
+	sealers    table[hash, pool.Party] // by dispatch
+	finals     map[uint64][]hash       // the final rounds of each interval
+	confirms   map[hash]hash           // from a confirmation's digest to its final round
+	confirmers table[hash, pool.Party] // by confirmation
 
 	history map[uint64]*protocol.Outcome // the first that an honest party called settled
 	settled uint64
+	// decided is the newest interval for which anyone, holding every signature,
+	// could show an outcome. It can be ahead of what honest parties know.
+	decided uint64
 	held    ledgers
+}
+
+// news is what the latest observation added.
+type news struct {
+	signed, confirmed []vote
+	sealed            bool
+	outcome           *protocol.Outcome // that an honest party is the first to call settled
+}
+
+// A vote is an honest party's signature on a header, or its confirmation of one.
+type vote struct {
+	voter  pool.Party
+	header hash
+}
+
+func (n *news) headers() (list []hash) {
+	for _, v := range n.signed {
+		list = append(list, v.header)
+	}
+	return list
 }
 
 func newFacts(cfg Config) *facts {
 	return &facts{
-		Config: cfg, headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint64]{},
+		Config: cfg, troubles: newTroubles(),
+		headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint64]{},
 		named: map[pool.Party]bool{}, heads: map[hash]*protocol.Head{}, parts: map[hash][]protocol.Part{},
-		sealers: table[hash, pool.Party]{}, receipts: table[hash, pool.Party]{}, pledgers: table[hash, pool.Party]{},
+		refusals: map[hash]*protocol.Refusal{}, sealers: table[hash, pool.Party]{}, finals: map[uint64][]hash{},
+		confirms: map[hash]hash{}, confirmers: table[hash, pool.Party]{},
 		history: map[uint64]*protocol.Outcome{}, held: ledgers{},
 	}
 }
 
 func (f *facts) take(at time.Duration, observation any) {
-	f.now = at
+	f.now, f.news = at, news{}
+	f.takeTrouble(observation)
 	switch o := observation.(type) {
 	case Said:
 		f.takeContent(o.Message)
 		if f.honest(o.From) {
 			f.takeSignature(o.From, o.Message)
 		}
+	case Forged:
+		f.takeContent(o.Message)
 	case Logged:
 		if o.Event.Kind == protocol.Proved && f.honest(o.Party) {
 			f.named[o.Event.Party] = true
@@ -72,144 +107,144 @@ func (f *facts) take(at time.Duration, observation any) {
 	case Served:
 		f.held[o.Replica] = max(f.held[o.Replica], o.Record.Outcome.Last())
 	case Heard:
-		f.takeContent(o.Message)
-		if h := offered(o.Message); h != nil && f.headers[h.Digest()] != nil {
+		if !f.honest(o.From) { // what the honest send was taken in when they said it
+			f.takeContent(o.Message)
+		}
+		if h := offered(o.Message); h != nil && !o.To.IsReplica() && f.headers[h.Digest()] != nil {
 			f.rounds.add(h.Interval, h.Round)
 		}
 	}
 	for _, outcome := range f.vouchedFor(observation) {
+		f.takeOutcome(outcome)
 		for _, rc := range outcome.Receipts {
-			f.receipts.add(outcome.Digest(), pool.Replica(rc.Replica))
+			f.takeConfirmation(pool.Replica(rc.Replica), confirmation(outcome.Voters, outcome.Ballot, outcome.Digest()))
 		}
 	}
 	if outcome := f.calledSettled(observation); outcome != nil {
-		f.takeParts(outcome.Head, outcome.Parts)
 		first, last := outcome.Span()
 		for n := first; n <= last; n++ {
 			if f.history[n] == nil {
-				f.history[n] = outcome
+				f.history[n], f.news.outcome = outcome, outcome
 			}
 		}
-		f.settled = max(f.settled, last)
+		f.settled, f.decided = max(f.settled, last), max(f.decided, last)
 	}
+}
+
+// confirmation is what voters sign in the confirming round.
+func confirmation(voters hash, b protocol.Ballot, outcome hash) hash {
+	return pool.Digest("confirmation", pool.Fields(func(c *wire.Coder) {
+		voters.Code(c)
+		b.Code(c)
+		outcome.Code(c)
+	}))
 }
 
 func (f *facts) takeContent(m protocol.Message) {
-	if h := headerOf(m); h != nil && f.headers[h.Digest()] == nil {
-		if r, err := f.Pool().Roster(h.Roster); err == nil && h.Verify(r) == nil {
-			f.headers[h.Digest()] = h
-			f.attested.add(h.Digest(), pool.Replica(h.Leader))
-		}
+	if h := headerOf(m); h != nil {
+		f.takeHeader(h)
 	}
 	switch m := m.(type) {
 	case *protocol.Final:
-		f.heads[m.Head.Digest()] = &m.Head
+		f.takeOutcome(&protocol.Outcome{Head: &m.Head})
 	case *protocol.Round:
 		if m.Draft != nil {
-			f.takeParts(&m.Draft.Head, m.Draft.Parts)
+			f.takeOutcome(&protocol.Outcome{Head: &m.Draft.Head, Parts: m.Draft.Parts})
 		}
+	case *protocol.Proposal:
+		f.takeOutcome(m.Outcome())
 	}
 }
 
-func (f *facts) takeParts(head *protocol.Head, parts []protocol.Part) {
-	if head == nil {
+func (f *facts) takeHeader(h *protocol.Header) {
+	digest := h.Digest()
+	if f.headers[digest] != nil {
 		return
 	}
-	digest := head.Digest()
-	f.heads[digest] = head
-	if f.parts[digest] == nil && protocol.PartsTree(parts).Root() == head.Parts {
-		f.parts[digest] = parts
+	if r, err := f.Pool().Roster(h.Roster); err != nil || h.Verify(r) != nil {
+		return
+	}
+	f.headers[digest] = h
+	if h.Final {
+		f.finals[h.Interval] = append(f.finals[h.Interval], digest)
+		f.confirms[confirmation(h.Roster, h.Ballot(), h.Update)] = digest
+	}
+	if leader := pool.Replica(h.Leader); f.honest(leader) {
+		f.takeAttestation(leader, digest)
+	}
+}
+
+func (f *facts) takeOutcome(o *protocol.Outcome) {
+	if !o.Saved() {
+		f.refusals[o.Digest()] = o.Refusal
+		return
+	}
+	f.heads[o.Digest()] = o.Head
+	if root := o.Head.Parts; f.parts[root] == nil && len(o.Parts) > 0 && protocol.PartsTree(o.Parts).Root() == root {
+		f.parts[root] = o.Parts
 	}
 }
 
 func (f *facts) takeSignature(from pool.Party, m protocol.Message) {
+	var certificate *protocol.Certificate
 	switch m := m.(type) {
 	case *protocol.Share:
 		if m.Signed {
-			f.attested.add(m.Header.Digest(), from)
+			f.takeAttestation(from, m.Header.Digest())
 		}
+		f.news.sealed = m.Sealed && f.sealers.add(m.Header.Update, from)
 	case *protocol.Countersignature:
-		f.attested.add(m.Header, pool.Replica(m.Witness))
+		f.takeAttestation(pool.Replica(m.Witness), m.Header)
 	case *protocol.Certificate:
-		for _, s := range m.Witnesses {
-			if s.Witness == from.ID {
-				f.attested.add(s.Header, from)
-			}
-		}
-	case *protocol.SealShare:
-		f.sealers.add(m.Dispatch, from)
-	case *protocol.Pledge:
-		f.pledgers.add(m.Digest, from)
+		certificate = m
+	case *protocol.Lock:
+		certificate = &m.Certificate
+	case *protocol.Confirmation:
+		f.takeConfirmation(from, m.Digest)
+	}
+	if certificate != nil && from.IsReplica() && slices.ContainsFunc(certificate.Witnesses, func(s protocol.Countersignature) bool { return s.Witness == from.ID }) {
+		f.takeAttestation(from, certificate.Header.Digest())
 	}
 }
 
-func (f *facts) honest(p pool.Party) bool { return !f.Dishonest[p] }
-
-// roster is the version that a header or an outcome which passed its checks names.
-func (f *facts) roster(h hash) *pool.Roster {
-	r, _ := f.Pool().Roster(h)
-	return r
-}
-
-// count is how many of the members have signed, or would if it did harm.
-func (f *facts) count(members []*pool.Member, signers map[pool.Party]bool) (n int) {
-	for _, m := range members {
-		if signers[m.Party] || !f.honest(m.Party) {
-			n++
+func (f *facts) takeAttestation(voter pool.Party, header hash) {
+	if !f.attested.add(header, voter) {
+		return
+	}
+	f.news.signed = append(f.news.signed, vote{voter, header})
+	if h := f.headers[header]; h != nil {
+		f.turn = max(f.turn, h.Turn)
+		if at := (place{h.Interval, h.Round}); f.reached.before(at) && (voter == pool.Replica(h.Leader) || f.certifiable(header)) {
+			f.reached = at
 		}
 	}
-	return n
 }
 
-func (f *facts) majority(r *pool.Roster, signers map[pool.Party]bool) bool {
-	return 2*f.count(r.Replicas, signers) > len(r.Replicas)
-}
-
-func (f *facts) quorum(r *pool.Roster, signers map[pool.Party]bool) bool {
-	if chosen := r.Settings.Quorum; chosen > 0 {
-		return f.count(r.Agents, signers) >= chosen
+func (f *facts) takeConfirmation(voter pool.Party, digest hash) {
+	if !f.honest(voter) || !f.confirmers.add(digest, voter) {
+		return
 	}
-	return 3*f.count(r.Agents, signers) > 2*len(r.Agents)
-}
-
-// overrun reports whether most replicas lie. All that is promised then is that
-// no skewed dispatch is sealed, nor two for one interval.
-func (f *facts) overrun() bool { return f.majority(f.Pool().Current(), nil) }
-
-// certifiable reports whether anyone could make a certificate for a header.
-func (f *facts) certifiable(header hash) bool {
-	h := f.headers[header]
-	return h != nil && f.quorum(f.roster(h.Roster), f.attested[header]) && f.majority(f.roster(h.Roster), f.attested[header])
-}
-
-// sealable reports whether every honest agent that a dispatch covers has given
-// a share of its seal.
-func (f *facts) sealable(dispatch hash) bool {
-	head := f.heads[dispatch]
-	if head == nil || f.sealers[dispatch] == nil {
-		return false
+	header := f.confirms[digest]
+	if f.news.confirmed = append(f.news.confirmed, vote{voter, header}); f.settles(header) {
+		f.decided = max(f.decided, f.last(f.headers[header]))
 	}
-	for _, m := range f.roster(head.Roster).Agents {
-		if head.Covers(m.Party.ID) && f.honest(m.Party) && !f.sealers[dispatch][m.Party] {
-			return false
-		}
-	}
-	return true
 }
 
-// ledgers are the newest interval that each replica has ever served.
-type ledgers map[pool.Party]uint64
-
-// common is the newest interval that a majority held without counting on any
-// replica that has lied, then or since.
-func (f *facts) common(held ledgers) uint64 {
-	var newest []uint64
-	for _, m := range f.Pool().Current().Replicas {
-		newest = append(newest, 0)
-		if f.honest(m.Party) {
-			newest[len(newest)-1] = held[m.Party]
-		}
+// partsOf is the content of a dispatch, or nil if no replica was ever shown it.
+func (f *facts) partsOf(dispatch hash) []protocol.Part {
+	if head := f.heads[dispatch]; head != nil {
+		return f.parts[head.Parts]
 	}
-	slices.Sort(newest)
-	return newest[len(newest)/2]
+	return nil
 }
+
+// last is the newest interval that a final round's outcome covers.
+func (f *facts) last(h *protocol.Header) uint64 {
+	if refusal := f.refusals[h.Update]; refusal != nil {
+		return refusal.Last
+	}
+	return h.Interval
+}
+
+// movedOn reports whether the pool is past a round.
+func (f *facts) movedOn(at place) bool { return at.before(f.reached) || at.interval <= f.settled }

@@ -9,6 +9,8 @@ func offered(m protocol.Message) *protocol.Header {
 		return &m.Header
 	case *protocol.Final:
 		return &m.Header
+	case *protocol.Proposal:
+		return &m.Header
 	}
 	return nil
 }
@@ -18,6 +20,10 @@ func headerOf(m protocol.Message) *protocol.Header {
 	case *protocol.Round:
 		return &m.Header
 	case *protocol.Certificate:
+		return &m.Header
+	case *protocol.Lock:
+		return &m.Certificate.Header
+	case *protocol.Share:
 		return &m.Header
 	}
 	return offered(m)
@@ -34,11 +40,8 @@ func (f *facts) vouchedFor(observation any) (list []*protocol.Outcome) {
 	}
 	add(f.calledSettled(observation))
 	if said, ok := observation.(Said); ok && f.honest(said.From) {
-		switch m := said.Message.(type) {
-		case *protocol.Outcome:
-			add(m)
-		case *protocol.Answer:
-			add(m.Latest, m.Vote)
+		if o, ok := said.Message.(*protocol.Outcome); ok {
+			add(o)
 		}
 	}
 	return list
@@ -72,15 +75,4 @@ func saidHonestly[M protocol.Message](f *facts, observation any) (said Said, m M
 func loggedHonestly(f *facts, observation any, kind protocol.EventKind) (Logged, bool) {
 	logged, ok := observation.(Logged)
 	return logged, ok && logged.Event.Kind == kind && f.honest(logged.Party)
-}
-
-// signed picks out the header that an honest party has just added its name to.
-func signed(f *facts, observation any) (header hash, ok bool) {
-	if _, share, ok := saidHonestly[*protocol.Share](f, observation); ok && share.Signed {
-		return share.Header.Digest(), true
-	}
-	if _, s, ok := saidHonestly[*protocol.Countersignature](f, observation); ok {
-		return s.Header, true
-	}
-	return hash{}, false
 }

@@ -23,11 +23,11 @@ type Config struct {
 	// Durable reports whether a party's disk would still hold these bytes if
 	// its power were cut now.
 	Durable func(p pool.Party, data []byte) bool
-	// Denies reports whether some replica has lied in its heartbeats.
-	Denies func() bool
-	// Punctual says that no honest party is ever late or down. Every lie then
-	// reaches an agent that is keeping up, and must be caught in its own round.
-	Punctual bool
+	// RoundTime is the longest that a round takes while nothing goes wrong.
+	RoundTime time.Duration
+	// Owed says that the run's faults are all of a kind that the pool must
+	// outlast. The referee then makes no allowance for them: see progress.
+	Owed bool
 }
 
 // The things that a referee observes.
@@ -40,8 +40,11 @@ type (
 	// Said is a message that left a state machine, before any attacker saw it.
 	Said struct {
 		From    pool.Party
-		Message protocol.Message
+		Message protocol.Message // or the final round in it, if it is Raft's
+		Clock   time.Time        // the party's own
 	}
+	// Forged is a round that an attacker has made, whoever is then shown it.
+	Forged struct{ Message protocol.Message }
 	// Heard is a message as it arrived.
 	Heard struct {
 		From, To pool.Party
@@ -75,6 +78,10 @@ type (
 		Party pool.Party
 		Is    bool
 	}
+	// Opened says that an interval's time has begun, by the true clock.
+	Opened struct{ Interval uint64 }
+	// Waited says only that time has passed.
+	Waited struct{}
 	// Ended gives each replica's whole ledger, once all faults are long over.
 	Ended struct {
 		Ledgers map[pool.Party][]*protocol.Record
@@ -103,14 +110,12 @@ type named struct {
 // A Referee judges one run.
 type Referee struct {
 	facts    *facts
-	absence  *absence
 	checkers []named
 }
 
 // New returns a referee that has seen nothing yet.
 func New(cfg Config) *Referee {
-	absence := newAbsence()
-	return &Referee{newFacts(cfg), absence, []named{
+	return &Referee{newFacts(cfg), []named{
 		{"promise 1 (saved by all, for ever)", newSaving()},
 		{"promise 2 (only fresh, attested updates)", newActing()},
 		{"promise 3 (differing updates are caught)", newEquivocation()},
@@ -118,12 +123,12 @@ func New(cfg Config) *Referee {
 		{"promise 5 (no honest party is named)", newBlame()},
 		{"promise 6 (a lie to all is caught)", newTruth()},
 		{"promise 7 (catch up before voting)", newRejoining()},
-		{"right answer", newRightAnswer()},
-		{"one outcome", newOneOutcome()},
-		{"one seal", newOneSeal()},
-		{"pledges kept", newPledges()},
+		{"promise 8 (nobody stops the pool)", new(progress)},
+		{"promise 9 (no honest region is left out)", absence{}},
+		{"promise 9 (right and consistent figures)", newRightAnswer()},
+		{"one outcome", oneOutcome{}},
+		{"the voters' rules", newVoting()},
 		{"fresh nonces", newNonces()},
-		{"justified absence", absence},
 		{"linearizable reads", newReads()},
 	}}
 }
@@ -145,10 +150,9 @@ func (r *Referee) Settled() uint64 { return r.facts.settled }
 // Outcome is what honest parties call the interval's outcome, or nil.
 func (r *Referee) Outcome(interval uint64) *protocol.Outcome { return r.facts.history[interval] }
 
-// Suspended reports whether a region may be left out for the seals that it spoiled.
-func (r *Referee) Suspended(region int, interval uint64) bool {
-	return r.absence.suspended(pool.Agent(region), interval)
-}
+// Tolerates reports whether the faults of this moment leave enough voters for the
+// pool to go on.
+func (r *Referee) Tolerates() bool { return r.facts.canSettle(r.facts.hinderedSince(r.facts.now)) }
 
 // Rounds counts the round numbers for which agents were sent a header.
 func (r *Referee) Rounds(interval uint64) int { return len(r.facts.rounds[interval]) }

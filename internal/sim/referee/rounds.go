@@ -21,10 +21,11 @@ func (p place) before(q place) bool {
 func (p place) String() string { return fmt.Sprintf("round %d of interval %d", p.round, p.interval) }
 
 // acting checks promise 2: an agent acts only on an update that it was sent,
-// whose certificate it was shown, and that is newer than all it has acted on.
+// whose certificate it was shown, and that is newer than all it has acted on. A
+// restart changes nothing in that, unless the agent's disk was lost or put back.
 type acting struct {
 	sent, shown table[pool.Party, hash] // updates and certificates, by header
-	last        map[pool.Party]place    // since the agent started
+	last        map[pool.Party]place    // since the agent last lost its disk
 	acted       table[pool.Party, hash]
 	genuine     map[string]bool // certificates that no attacker has touched
 }
@@ -36,7 +37,9 @@ func newActing() *acting {
 func (c *acting) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Started:
-		delete(c.last, o.Party)
+		if o.Forgetful {
+			delete(c.last, o.Party)
+		}
 	case Said:
 		if m, ok := o.Message.(*protocol.Certificate); ok {
 			c.genuine[string(wire.Encode(m))] = true
@@ -64,7 +67,7 @@ func (c *acting) check(f *facts, observation any) error {
 // attacker has made.
 func (c *acting) valid(f *facts, cert *protocol.Certificate) bool {
 	digest := cert.Header.Digest()
-	if h := f.headers[digest]; h == nil || *h != cert.Header {
+	if h := f.headers[digest]; h == nil || *h != cert.Header || cert.Agents == nil {
 		return false
 	}
 	roster, genuine := f.roster(cert.Header.Roster), c.genuine[string(wire.Encode(cert))]
@@ -75,7 +78,7 @@ func (c *acting) valid(f *facts, cert *protocol.Certificate) bool {
 		}
 	}
 	group, err := roster.RoundGroup()
-	return err == nil && 2*len(replicas) > len(roster.Replicas) && 3*cert.Agents.Signers.Count() > 2*len(roster.Agents) &&
+	return err == nil && 2*len(replicas) > len(roster.Replicas) && cert.Agents.Signers.Count() >= quorumOf(roster) &&
 		(genuine || group.Verify(digest[:], cert.Agents.Signers, cert.Agents.Signature) == nil)
 }
 

@@ -59,7 +59,7 @@ func (c *saving) checkReceipt(f *facts, replica pool.Party, o *protocol.Outcome)
 	if !o.Saved() || !o.HasReceipt(replica.ID) || !c.stored.add(o.Digest(), replica) {
 		return nil
 	}
-	parts := f.parts[o.Digest()]
+	parts := f.parts[o.Head.Parts]
 	content := pool.Fields(func(c *wire.Coder) { wire.List(c, &parts, len(parts)) })
 	if !f.Durable(replica, wire.Encode(content)) || !f.Durable(replica, o.Seal[:]) {
 		return fmt.Errorf("%s gave a receipt for interval %d before the sealed dispatch was on its disk", replica, o.Last())
@@ -125,8 +125,8 @@ func (c *refusing) check(f *facts, observation any) error {
 	if logged, ok := loggedHonestly(f, observation, protocol.Opened); ok {
 		c.opened[logged.Party] = logged.Clock
 	}
-	if logged, ok := loggedHonestly(f, observation, protocol.Sealed); ok {
-		return c.checkInTime(f, logged)
+	if said, share, ok := saidHonestly[*protocol.Share](f, observation); ok && f.news.sealed {
+		return c.checkInTime(f, said, &share.Header)
 	}
 	if started, ok := observation.(Started); ok {
 		delete(c.obeyed, started.Party)
@@ -142,13 +142,13 @@ func (c *refusing) check(f *facts, observation any) error {
 	return nil
 }
 
-func (c *refusing) checkInTime(f *facts, sealed Logged) error {
-	settings, opened := f.roster(f.heads[sealed.Event.Digest].Roster).Settings, c.opened[sealed.Party]
+func (c *refusing) checkInTime(f *facts, sealed Said, h *protocol.Header) error {
+	settings, opened := f.roster(h.Roster).Settings, c.opened[sealed.From]
 	if settings.PeriodMs > 0 {
-		opened = time.UnixMilli(settings.StartMs + int64(sealed.Event.Interval-1)*settings.PeriodMs)
+		opened = time.UnixMilli(settings.StartMs + int64(h.Interval-1)*settings.PeriodMs)
 	}
 	if age := sealed.Clock.Sub(opened); age.Milliseconds() > settings.DeadlineMs {
-		return fmt.Errorf("%s sealed interval %d after %v, past the deadline", sealed.Party, sealed.Event.Interval, age)
+		return fmt.Errorf("%s sealed interval %d after %v, past the deadline", sealed.From, h.Interval, age)
 	}
 	return nil
 }
@@ -178,7 +178,7 @@ func (c *refusing) checkObeyed(f *facts, o Obeyed) error {
 		}
 		return nil
 	}
-	if !slices.ContainsFunc(f.parts[digest], func(p protocol.Part) bool { return p.Region == o.Agent.ID && p.Leaf() == o.Notice.Part.Leaf() }) {
+	if !slices.ContainsFunc(f.partsOf(digest), func(p protocol.Part) bool { return p.Region == o.Agent.ID && p.Leaf() == o.Notice.Part.Leaf() }) {
 		return fmt.Errorf("%s follows set points that are not those of interval %d", o.Agent, inForce)
 	}
 	return nil

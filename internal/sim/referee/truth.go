@@ -1,0 +1,81 @@
+package referee
+
+import (
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// truth checks promise 6: an update that is not what the reports lead to can
+// never be certified, even if every agent is sent the same. The dishonest
+// leader's own state machine says what they lead to. If the witnesses are shown
+// the lie in full, and are keeping up, the liar is named in that round.
+type truth struct {
+	computed map[hash]*protocol.Round // by the digest of the inputs
+	skewed   map[hash]bool            // by header
+	shown    map[hash]pool.Party      // a liar's headers, and a witness that was sent their content
+}
+
+// skewPerMWh is the least change of a price that counts as a lie.
+const skewPerMWh = 0.01
+
+func newTruth() *truth {
+	return &truth{map[hash]*protocol.Round{}, map[hash]bool{}, map[hash]pool.Party{}}
+}
+
+func (c *truth) check(f *facts, observation any) error {
+	if f.overrun() {
+		return nil
+	}
+	suspects := f.news.headers()
+	switch o := observation.(type) {
+	case Said:
+		if r, ok := o.Message.(*protocol.Round); ok && r.Update != nil && r.Header.Leader == o.From.ID {
+			c.computed[r.Header.Inputs] = r
+		}
+	case Heard:
+		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
+			c.skewed[u.Header.Digest()], suspects = true, append(suspects, u.Header.Digest())
+		}
+		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
+			if at := (place{r.Header.Interval, r.Header.Round}); !f.movedOn(at) && r.Header.Turn >= f.turn {
+				c.shown[r.Header.Digest()] = o.To
+			}
+		}
+	}
+	for _, header := range suspects {
+		if h := f.headers[header]; c.skewed[header] && f.certifiable(header) {
+			return fmt.Errorf("a skewed update can be certified in %v", place{h.Interval, h.Round})
+		}
+	}
+	for header, witness := range c.shown {
+		h := f.headers[header]
+		if at, liar := (place{h.Interval, h.Round}), pool.Replica(h.Leader); f.movedOn(at) {
+			if delete(c.shown, header); c.skewed[header] && !f.named[liar] && f.keptUp(at.interval, witness) {
+				return fmt.Errorf("%s showed %s a skewed update in %v, and was not named in that round", liar, witness, at)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *truth) isSkewed(f *facts, agent pool.Party, u *protocol.Update) bool {
+	right := c.computed[u.Header.Inputs]
+	if right == nil || f.headers[u.Header.Digest()] == nil || right.Header.Update == u.Header.Update {
+		return false
+	}
+	roster := f.roster(u.Header.Roster)
+	position, _ := roster.Position(agent.ID)
+	prices := right.Update.Slices[position].Prices
+	if !u.Opens(roster, position) || len(prices) != len(u.Slice.Prices) {
+		return false
+	}
+	for i, price := range prices {
+		if math.Abs(price-u.Slice.Prices[i]) > skewPerMWh+1e-6*math.Abs(price) {
+			return true
+		}
+	}
+	return false
+}
