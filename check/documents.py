@@ -69,6 +69,7 @@ def encode_member(m):
     return b"".join([uint(1 + m["party"].startswith("agent"), number(m["party"])),
                      *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
                      *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
+                     listed(land.get("generator_buses", [])), bytes(land.get(k, False) for k in ("series_capacitors", "phase_shifters")),
                      *(raw(m["keys"].get(k, "00" * size)) for k, size in sizes.items()), raw(m["signature"])])
 
 
@@ -157,10 +158,14 @@ class Pool:
         return name
 
     def proof(self, d):
-        """A miscomputation's arithmetic is left to `tieline verify`, as docs/protocol.md leaves it to the code."""
+        """The arithmetic of a miscomputation or a contradiction is left to `tieline verify`, as docs/protocol.md leaves it to the code."""
         if d["offence"] == "double-report":
             a, b = (self.report(base64.b64decode(r["encoding"]), d) for r in d["reports"])
             need(a["digest"] < b["digest"] and (a["life"] == b["life"] or a["answers"] == b["answers"]), "its reports do not conflict")
+            return
+        if d["offence"] == "contradiction":
+            (only,) = d["reports"]
+            self.report(base64.b64decode(only["encoding"]), d)
             return
         names = [self.header(h) for h in d["headers"]]
         need(all(f"replica-{h['leader']}" == d["party"] for h in d["headers"]), "it names another party than the signer")

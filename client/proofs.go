@@ -15,7 +15,7 @@ import (
 // A Proof convicts a party by its own signatures.
 type Proof struct {
 	Digest   string
-	Offence  string // "equivocation", "miscomputation" or "double-report"
+	Offence  string // "equivocation", "miscomputation", "double-report" or "contradiction"
 	Party    string // "replica-N" or "agent-N"
 	Interval uint64
 	Round    int

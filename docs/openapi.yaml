@@ -331,7 +331,7 @@ components:
     Signature: {type: string, pattern: "^[0-9a-f]{128}$"}
     Party: {type: string, pattern: "^(replica|agent)-[1-9][0-9]*$"}
     Regions: {type: array, items: {type: integer}}
-    Offence: {type: string, enum: [equivocation, miscomputation, double-report]}
+    Offence: {type: string, enum: [equivocation, miscomputation, double-report, contradiction]}
     State:
       type: string
       enum: [none, fresh, partial, carried_over]
@@ -494,7 +494,7 @@ components:
               signature: {$ref: "#/components/schemas/Signature"}
         reports:
           type: array
-          description: The two of a double report.
+          description: The two of a double report, or the one of a contradiction.
           items:
             type: object
             additionalProperties: false
@@ -510,6 +510,7 @@ components:
               signature: {$ref: "#/components/schemas/Signature"}
               encoding: {type: string, format: byte}
         evidence: {type: string, format: byte, description: "A miscomputation's round, and the reports that it names."}
+        equivalent: {type: string, format: byte, description: "The network that a contradiction's report names."}
 
     ProofNote:
       type: object

@@ -56,6 +56,7 @@ func writeVectors() {
 	}
 	for name, proof := range map[string]*protocol.Proof{
 		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
+		"contradiction": p.Contradiction(),
 	} {
 		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
 	}
@@ -106,7 +107,7 @@ func TestTheVectorsStillVerify(t *testing.T) {
 	if err != nil {
 		t.Fatalf("pool.json: %v\n%s", err, changed)
 	}
-	for _, name := range []string{"equivocation", "double-report", "miscomputation", "miscomputation-final"} {
+	for _, name := range []string{"equivocation", "double-report", "miscomputation", "miscomputation-final", "contradiction"} {
 		if _, err := document.ReadProof(p, vector(name)); err != nil {
 			t.Errorf("%s: %v\n%s", name, err, changed)
 		}
@@ -193,6 +194,17 @@ func TestThePythonExampleAgrees(t *testing.T) {
 		forged := flip(flip(poolFile, marker), `{"region":2,"signature":"`)
 		if out, err := run(forged, fingerprint, second, ""); err == nil || !strings.Contains(out, "REJECTED") {
 			t.Errorf("with another %s in pool.json: %s", marker, out)
+		}
+	}
+
+	for complaint, alter := range map[string]func([]protocol.Part){
+		"revenue is wrong":   func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
+		"does not meet load": func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
+	} {
+		p := pooltest.New(4, 2)
+		signed := must(document.WriteOutcome(p.Pool, p.SaveAltered(alter)))
+		if out, _ := run(p.Pool.Marshal(), p.Pool.Fingerprint(), signed, ""); !strings.Contains(out, complaint) {
+			t.Errorf("want %q: %s", complaint, out)
 		}
 	}
 

@@ -23,6 +23,7 @@ import (
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -94,6 +95,7 @@ func (f *forge) readOutputs(path string) {
 		for _, bus := range m.Territory.Buses {
 			out.Prices = append(out.Prices, admm.Price{Bus: bus, LMP: lmp[bus]})
 		}
+		pooltest.AddUp(&out, &m.Territory)
 		f.outputs = append(f.outputs, out)
 	}
 }

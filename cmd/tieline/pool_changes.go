@@ -73,6 +73,15 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 		note(len(gained) > 0, "gains %s %s", kind, listSome(gained))
 		note(len(lost) > 0, "gives up %s %s", kind, listSome(lost))
 	}
+	for i, gen := range m.Territory.Gens {
+		if k, kept := slices.BinarySearch(old.Territory.Gens, gen); kept {
+			note(old.Territory.GenBuses[k] != m.Territory.GenBuses[i], "moves generator %d to bus %d", gen, m.Territory.GenBuses[i])
+		}
+	}
+	note(m.Territory.Capacitors && !old.Territory.Capacitors, "now has a series capacitor, so that its inner prices are its own word")
+	note(m.Territory.Shifters && !old.Territory.Shifters, "now has a phase shifter, so that its loads' payment is its own word")
+	note(old.Territory.Capacitors && !m.Territory.Capacitors, "no longer has a series capacitor")
+	note(old.Territory.Shifters && !m.Territory.Shifters, "no longer has a phase shifter")
 	for _, tie := range m.Territory.Ties {
 		altered := slices.ContainsFunc(old.Territory.Ties, func(t pool.Tie) bool { return t.Branch == tie.Branch && t != tie })
 		note(altered, "restates tie %d: bus %d to %d, with region %d, %g MW/rad, a shift of %g MW",

@@ -4,8 +4,8 @@
 usage: verify.py POOL.json FINGERPRINT DISPATCH.json|URL
 
 It checks the pool's fingerprint and amendments, and the dispatch's content,
-digest, seal and receipts. It is short rather than strict: `tieline verify` also
-rejects unknown fields and lists out of order, and checks proofs of possession.
+sums, digest, seal and receipts. It is short rather than strict: `tieline verify`
+also rejects unknown fields and lists out of order, and checks proofs of possession.
 """
 import json
 import struct
@@ -109,6 +109,7 @@ def member(m):
     return (uint({"replica": 1, "agent": 2}[role]) + uint(int(n))
             + b"".join(text(m.get(k, "")) for k in ("name", "address", "api"))
             + b"".join(each(uint, land.get(k)) for k in ("buses", "generators", "lines")) + each(tie, land.get("ties"))
+            + each(uint, land.get("generator_buses")) + bytes(land.get(k, False) for k in ("series_capacitors", "phase_shifters"))
             + b"".join(keys) + raw(m["signature"]))
 
 def role(roster, name):
@@ -168,6 +169,19 @@ def merkle_root(entries):
         level = [sha256(b"tieline/merkle/node/v1" + p[0] + p[1]).digest() if len(p) == 2 else p[0] for p in pairs]
     return sha256(b"tieline/merkle/root/v1" + len(entries).to_bytes(8, "big") + level[0]).digest()
 
+def check_sums(agents, d):
+    mw = {g["gen"]: g["mw"] for g in d["generators"] if g["region"] not in d["absent"]}
+    lmp = {b["bus"]: b["lmp"] for b in d["buses"] if b["region"] not in d["absent"]}
+    for r in d["regions"]:
+        if r["region"] not in d["absent"]:
+            land = agents[r["region"]]["territory"]
+            terms = [mw[gen] * lmp[bus] for gen, bus in zip(land.get("generators", []), land.get("generator_buses", []))]
+            error = r["generator_revenue"] - max(-9 * 10**10, min(sum(terms), 9 * 10**10))
+            need(abs(error) <= Decimal("2e-4") + Decimal("2e-9") * sum(map(abs, terms)), f"region {r['region']}'s revenue is wrong")
+    surplus = sum(g["mw"] for g in d["generators"]) - sum(r["load_mw"] for r in d["regions"])
+    allowed = Decimal("1e-5") * (len(d["generators"]) + len(d["buses"])) + Decimal("5e-4") * len(d["buses"]) * bool(d["absent"])
+    need(abs(surplus) <= allowed, "generation does not meet load")
+
 def verify(known, d):
     c = d["certificate"]
     need(c["roster"] in known, "it is of another pool, or of a newer pool.json")
@@ -181,6 +195,7 @@ def verify(known, d):
     head = digest("dispatch", raw(c["roster"]) + uint(d["interval"]) + uint(d["opened_ms"]) + raw(d["previous"]) + raw(c["rounds"])
                   + each(uint, d["absent"]) + merkle_root(list(leaves(d))))
     need(head.hex() == d["digest"], "the content does not give the digest")
+    check_sums(agents, d)
     key = seal_key([raw(m["keys"]["seal"]) for region, m in agents.items() if region not in d["absent"]])
     need(key.hex() == c["seal_key"] and signed(key, head, raw(c["seal"])), "the seal is not the agents' signature")
 

@@ -8,15 +8,45 @@ import (
 	"tieline.dev/tieline/internal/sparse"
 )
 
-// checkBorder checks the ties, and that both power and prices balance at each
-// boundary bus. surplusMW and pull come from inside the region, and are used up.
-func (k leeway) checkBorder(b *Boundary, links []sparse.Edge, surplusMW []float64, pull sparse.Vector, allowedMW float64, neighbours map[int]*Boundary) error {
-	plain(surplusMW).Drain(links, b.angles())
-	pull.Drain(links, b.prices())
-	stiffness, dear := stiffnessOf(links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))
-	for _, l := range b.Binding {
-		dear = max(dear, math.Abs(l.Shadow)/ordinaryPrice)
+// A tally holds, for each boundary bus, the power and the pull on its price that
+// are not yet accounted for.
+type tally struct {
+	surplusMW []float64
+	pull      sparse.Vector
+	stiffness []float64 // the size of the weights behind each pull
+	dear      float64   // how far above the ordinary the prices are, at least 1
+}
+
+func (t *tally) strainAllowed(bus int) float64 {
+	return signedStrain * t.dear * (t.stiffness[bus] + 100)
+}
+
+// inside tallies all but the ties: the region's injections, which it uses up, its
+// links and its priced lines.
+func (b *Boundary) inside(e *Equivalent, injectionsMW []float64, priced []Limit) *tally {
+	t := &tally{injectionsMW, sparse.NewVector(make([]float64, len(b.Buses)), e.stiff()),
+		stiffnessOf(e.Links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))}
+	for _, l := range priced {
+		shadow := b.shadow(l.Branch)
+		pullOn(t.pull, l.Terms, shadow)
+		t.dear = max(t.dear, math.Abs(shadow)/ordinaryPrice)
+		if t.pull.Fine == nil { // the terms bring their own rounding, however large a region makes them
+			for _, term := range l.Terms {
+				t.stiffness[term.Bus] += math.Abs(term.MWPerRad) / 100
+			}
+		}
 	}
+	plain(t.surplusMW).Drain(e.Links, b.angles())
+	t.pull.Drain(e.Links, b.prices())
+	return t
+}
+
+// checkBorder checks the ties, and that both power and prices balance at each
+// boundary bus. It allows allowedMW of imbalance on top of its own tolerance.
+func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []Limit, allowedMW float64, k leeway, neighbours map[int]*Boundary) error {
+	t := b.inside(e, injectionsMW, priced)
+	surplusMW, pull, stiffness := t.surplusMW, t.pull, t.stiffness
+	allowedMW += k * signedMismatchMW
 	for i := range b.Ties {
 		tie, far, farBus, err := b.acrossTie(i, neighbours)
 		if err != nil {
@@ -32,7 +62,7 @@ func (k leeway) checkBorder(b *Boundary, links []sparse.Edge, surplusMW []float6
 		}
 		exportMW := tie.MWPerRad*b.angles().At(bus).Minus(far.angles().At(farBus)).Coarse + outward*tie.ShiftMW
 		bound := boundMW(tie.LimitMW, b.SlackMW)
-		if err := k.checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i]); err != nil {
+		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i], k*signedOverloadMW); err != nil {
 			return err
 		}
 		surplusMW[bus] -= exportMW
@@ -45,7 +75,7 @@ func (k leeway) checkBorder(b *Boundary, links []sparse.Edge, surplusMW []float6
 		mismatchMW += math.Abs(surplusMW[bus])
 		// An island's root, whose angle is zero, gathers the rounding of all its
 		// other buses, and the island's slack. Its equations follow from theirs.
-		tolerance := float64(k) * signedStrain * dear * (stiffness[bus] + 100)
+		tolerance := k * t.strainAllowed(bus)
 		if b.Angles[bus] == 0 {
 			tolerance *= 1e4
 			allowedMW += max(idleIslandMW, islandShare*b.SlackMW)
@@ -60,13 +90,27 @@ func (k leeway) checkBorder(b *Boundary, links []sparse.Edge, surplusMW []float6
 	return nil
 }
 
+// validateAround checks b, and the boundary values across its ties.
+func (b *Boundary) validateAround(neighbours map[int]*Boundary) error {
+	if err := b.Validate(); err != nil {
+		return err
+	}
+	seen := map[int]bool{}
+	for _, tie := range b.Ties {
+		if far := neighbours[tie.Neighbour]; far != nil && !seen[tie.Neighbour] {
+			if err := far.Validate(); err != nil {
+				return fmt.Errorf("region %d: %w", tie.Neighbour, err)
+			}
+			seen[tie.Neighbour] = true
+		}
+	}
+	return nil
+}
+
 // acrossTie returns b's i-th tie as both ends have it, and its far end.
 func (b *Boundary) acrossTie(i int, neighbours map[int]*Boundary) (tie grid.Branch, far *Boundary, farBus int, err error) {
 	own, shadow := &b.Ties[i], 0.0
 	if far = neighbours[own.Neighbour]; far != nil {
-		if err := far.Validate(); err != nil {
-			return tie, nil, 0, fmt.Errorf("region %d: %w", own.Neighbour, err)
-		}
 		if j, ok := findTie(far.Ties, own.ID); ok {
 			tie, err = joinTie(b.Region, own, far.Region, &far.Ties[j])
 			farBus, _ = ownEnd(far.Buses, &far.Ties[j])

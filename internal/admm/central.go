@@ -6,14 +6,14 @@ import (
 	"slices"
 )
 
-// A schedule is checked by running, for every region, the very check that the
-// region will run before it signs. Each step from leader to witness to region
-// has more leeway than the last, by far more than processors differ. So a region
+// A schedule is checked by running, for every region, the very checks that the
+// region and the replicas will make of its claim, and later of its border. Each
+// step from leader to witness to region has more leeway than the last. So a region
 // never has to decline a schedule that an honest witness accepted, and a leader
 // cannot get it left out by aiming at the edge of a tolerance.
 const (
-	issuedLeeway  leeway = 0.75
-	followsLeeway leeway = 0.85
+	issuedLeeway  leeway = 0.7
+	followsLeeway leeway = 0.8
 	provenLeeway  leeway = 10
 )
 
@@ -118,6 +118,7 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 		if slice.Signals = signals; r != nil {
 			s := r.state(round)
 			slice.LineShadows, slice.Schedule = nil, &Schedule{Binding: r.result(s).Boundary.Binding}
+			slice.Schedule.InjectionsMW = own(s.promisedMW[:len(slice.Prices)])
 			for _, supply := range s.supplies {
 				slice.Schedule.OutputMW = append(slice.Schedule.OutputMW, supply.mw)
 			}
@@ -142,7 +143,7 @@ func (m *market) checkSchedule(u *Update) Verdict {
 
 // optimal checks every region's part of the optimality conditions.
 func (m *market) optimal(c *copies, u *Update, k leeway) error {
-	results, boundaries := make([]*Result, len(m.in)), map[int]*Boundary{}
+	claims, boundaries := make([]Claim, len(m.in)), map[int]*Boundary{}
 	for i, in := range m.in {
 		slice := &u.Slices[i]
 		if slice.Signals != m.centralSignals() || (in.StandIn == nil) == (slice.Schedule == nil) {
@@ -159,15 +160,19 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 		if err != nil {
 			return err
 		}
-		results[i] = c.regions[i].result(s)
-		boundaries[in.Region] = &results[i].Boundary
+		s.report = &Report{Residuals: &Residuals{}}
+		claims[i] = c.regions[i].claim(s)
+		if err := claims[i].Result.Validate(); err != nil {
+			return err
+		}
+		boundaries[in.Region] = &claims[i].Result.Boundary
 	}
 	errs := make([]error, len(m.in))
 	inParallel(len(m.in), func(i int) {
 		in := &m.in[i]
 		if in.StandIn != nil {
-			errs[i] = k.checkStandIn(in.StandIn, boundaries[in.Region], boundaries)
-		} else if err := k.checkResult(c.regions[i].data, results[i], boundaries); err != nil {
+			errs[i] = in.StandIn.check(boundaries[in.Region], k, boundaries)
+		} else if err := errors.Join(c.regions[i].checkClaim(claims[i], k), claims[i].checkBorder(k, boundaries)); err != nil {
 			errs[i] = fmt.Errorf("region %d: %w", in.Region, err)
 		}
 	})

@@ -9,16 +9,22 @@ import (
 )
 
 // dot keeps four sums, so that the processor need not wait for each addition.
+//
+// Here, in addScaled and in flowOf, each product is converted to float64, which
+// forbids the compiler to fuse it with the addition. Every processor then gets
+// the same bits. A lying leader can send prices and angles so large that rounding
+// exceeds any tolerance, and a region's check of its own claim must still come
+// out as a witness's does.
 func dot(a, b []float64) float64 {
 	var s0, s1, s2, s3 float64
 	b = b[:len(a)]
 	i := 0
 	for ; i < len(a)-3; i += 4 {
 		x, y := a[i:i+4:i+4], b[i:i+4:i+4]
-		s0, s1, s2, s3 = s0+x[0]*y[0], s1+x[1]*y[1], s2+x[2]*y[2], s3+x[3]*y[3]
+		s0, s1, s2, s3 = s0+float64(x[0]*y[0]), s1+float64(x[1]*y[1]), s2+float64(x[2]*y[2]), s3+float64(x[3]*y[3])
 	}
 	for ; i < len(a); i++ {
-		s0 += a[i] * b[i]
+		s0 += float64(a[i] * b[i])
 	}
 	return s0 + s1 + (s2 + s3)
 }
@@ -55,10 +61,10 @@ func addScaled(sum []float64, scale float64, v []float64) {
 	i := 0
 	for ; i < len(v)-3; i += 4 {
 		s, x := sum[i:i+4:i+4], v[i:i+4:i+4]
-		s[0], s[1], s[2], s[3] = s[0]+scale*x[0], s[1]+scale*x[1], s[2]+scale*x[2], s[3]+scale*x[3]
+		s[0], s[1], s[2], s[3] = s[0]+float64(scale*x[0]), s[1]+float64(scale*x[1]), s[2]+float64(scale*x[2]), s[3]+float64(scale*x[3])
 	}
 	for ; i < len(v); i++ {
-		sum[i] += scale * v[i]
+		sum[i] += float64(scale * v[i])
 	}
 }
 

@@ -28,8 +28,9 @@ type Disclosure struct{ grid.Region }
 
 // A Schedule is what a central solve adds to a region's slice.
 type Schedule struct {
-	OutputMW []float64    // of each generator in service
-	Binding  []Constraint // the region's own lines that have a shadow price, ascending
+	OutputMW     []float64    // of each generator in service
+	InjectionsMW []float64    // at each boundary bus, as its stand-in is to have them
+	Binding      []Constraint // the region's own lines that have a shadow price, ascending
 }
 
 // Code implements wire.Value.
@@ -55,6 +56,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 // Code implements wire.Value.
 func (s *Schedule) Code(c *wire.Coder) {
 	c.Floats(&s.OutputMW)
+	c.Floats(&s.InjectionsMW)
 	wire.Each(c, &s.Binding, maxWatched, codeConstraint)
 }
 
@@ -107,10 +109,11 @@ func (r *Region) disclose(from *state, slice *Slice) (next *state, err error) {
 func (r *Region) adopt(slice *Slice) (*state, error) {
 	plan := slice.Schedule
 	if plan == nil || len(plan.OutputMW) != len(r.units) || !within(2*maxMW, plan.OutputMW...) ||
+		len(plan.InjectionsMW) != len(slice.Prices) || !within(maxMWPerRad, plan.InjectionsMW...) ||
 		!ascending(plan.Binding, func(c Constraint) int { return c.Branch }) {
-		return nil, errors.New("a schedule needs one sane output for each generator in service, and its lines ascending")
+		return nil, errors.New("a schedule needs one sane output for each generator in service and injection for each boundary bus, and its lines ascending")
 	}
-	s := &state{slice: slice}
+	s := &state{slice: slice, promisedMW: plan.InjectionsMW}
 	for _, c := range plan.Binding {
 		l, ok := r.interior.line(c.Branch)
 		if !ok || c.Shadow == 0 || !within(maxMultiplier, c.Shadow) {

@@ -14,6 +14,8 @@
 // Nobody has to trust the solver. [Solver.Check] tells whether an update
 // follows from the reports, [Solver.CheckInfeasible] whether a refusal is
 // proven, and [CheckResult] whether a region's part of a dispatch is optimal.
+// Nor need anyone take a region's word for what its other figures can check:
+// see [Claim].
 //
 // Units are MW, $/MWh and radians. The stopping rule and the bounds on
 // messages are in limits.go.

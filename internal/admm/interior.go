@@ -147,21 +147,6 @@ func (n *interior) prices(boundary []float64, lines []int, shadows []float64) []
 	return x.Coarse
 }
 
-// pull returns how hard the shadow prices of some lines pull on each boundary
-// price. A stiff line pulls through the very terms that the coordinator was
-// given, since their last digits are a large amount.
-func (n *interior) pull(lines []int, shadows []float64) sparse.Vector {
-	pull, ordinary := sparse.NewVector(make([]float64, len(n.factor.Kept)), n.equivalent.stiff()), slices.Clone(shadows)
-	for i, l := range lines {
-		if sparse.Stiff(n.edges[l].Weight) {
-			pullOn(pull, n.terms(l), shadows[i])
-			ordinary[i] = 0
-		}
-	}
-	pull.Add(n.sources(lines, ordinary).Solve(n.factor, sparse.Vector{}))
-	return pull
-}
-
 // sensitivity returns the flow on a line for each MW injected at each bus,
 // while the boundary's angles are held.
 func (n *interior) sensitivity(l int) []float64 {

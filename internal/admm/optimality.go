@@ -7,14 +7,16 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/sparse"
 )
 
 // What a region tolerates in a dispatch that it signs. Each is a small multiple
 // of the stopping rule, so that a converged round passes, and no more, because
 // a coordinator could use up every region's tolerance in the same direction.
 const (
-	signedMismatchMW = 2 * settledMismatchMW // for each share; see sizeOf
+	// signedMismatchMW is allowed once between the scheduled injections and the
+	// flows at the border, and once for each share (see sizeOf) between those
+	// injections and the region's outputs.
+	signedMismatchMW = 1.5 * settledMismatchMW
 	signedOverloadMW = 3 * settledOverloadMW
 	signedPrice      = 1.5 * maxPriceLeeway * settledPrice
 	// signedStrain is by how many $/MWh a boundary price may differ from the
@@ -23,8 +25,18 @@ const (
 	step         = 1 / stepsPerUnit
 )
 
-// A leeway is a multiple of those tolerances. A region signs with a leeway of 1.
-type leeway float64
+// A leeway is a multiple of a check's tolerances. Each party that checks a thing
+// has more than the one before it, by far more than processors differ.
+type leeway = float64
+
+const (
+	// ownLeeway is for a region's check of its own claim. Replicas check that with
+	// a leeway of 1, so rounding cannot make the region look guilty.
+	ownLeeway leeway = 0.9
+	// borderLeeway is for the replicas' check of a border. A region signs with a
+	// leeway of 1, so it never has to decline a dispatch that they have passed.
+	borderLeeway leeway = 0.9
+)
 
 // CheckResult checks a region's own part of the optimality conditions: its
 // generators run at their best response, every bus balances, every line and
@@ -35,29 +47,44 @@ type leeway float64
 // neighbours must hold every neighbouring region in the dispatch, absent or
 // not. A tie to any other counts as open.
 func CheckResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
-	return leeway(1).checkResult(data, own, neighbours)
-}
-
-func (k leeway) checkResult(data *grid.Region, own *Result, neighbours map[int]*Boundary) error {
 	b := &own.Boundary
-	if err := errors.Join(data.Validate(), own.Outputs.Validate(), b.Validate()); err != nil {
+	if err := errors.Join(data.Validate(), own.Outputs.Validate(), b.validateAround(neighbours)); err != nil {
 		return err
 	}
-	n, err := newInterior(data, b.Buses)
+	n, err := newInterior(data, nil)
+	if err == nil && !slices.Equal(n.equivalent.Buses, b.Buses) { // another processor chose them
+		n, err = newInterior(data, b.Buses)
+	}
 	if err != nil {
 		return err
 	}
-	units := unitsOf(data, n)
+	injectionsMW, allowedMW, err := n.checkResult(data, own, 1)
+	if err != nil {
+		return err
+	}
+	priced := make([]Limit, len(b.Binding))
+	for i, c := range b.Binding {
+		l, _ := n.line(c.Branch)
+		priced[i] = Limit{Branch: c.Branch, Terms: n.terms(l)}
+	}
+	return b.checkBorder(n.equivalent, injectionsMW, priced, allowedMW, 1, neighbours)
+}
+
+// checkResult is the part of CheckResult that needs no neighbour, with some
+// leeway. It returns what the published outputs inject at the boundary,
+// and how far that may be from what was scheduled.
+func (n *interior) checkResult(data *grid.Region, own *Result, k leeway) (injectionsMW []float64, allowedMW float64, err error) {
+	b, units := &own.Boundary, unitsOf(data, n)
 	lines, shadows := make([]int, len(b.Binding)), make([]float64, len(b.Binding))
 	for i, c := range b.Binding {
 		l, ok := n.line(c.Branch)
 		if !ok {
-			return fmt.Errorf("branch %d has a shadow price, but is not in service in this region", c.Branch)
+			return nil, 0, fmt.Errorf("branch %d has a shadow price, but is not in service in this region", c.Branch)
 		}
 		lines[i], shadows[i] = l, c.Shadow
 	}
 	if !b.isOf(n.equivalent) || len(own.Outputs.Gens) != len(data.Gens) {
-		return errors.New("the result does not list this region's boundary buses, ties and generators")
+		return nil, 0, errors.New("the result does not list this region's boundary buses, ties and generators")
 	}
 	var outputMW []float64
 	for i, g := range data.Gens {
@@ -67,55 +94,62 @@ func (k leeway) checkResult(data *grid.Region, own *Result, neighbours map[int]*
 	}
 	prices := n.prices(b.Prices, lines, shadows)
 	if !own.Outputs.agree(publish(data, units, outputMW, prices, b)) {
-		return errors.New("the published prices, constraints or sums do not follow from the boundary values")
+		return nil, 0, errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
 	angles, roundingMW := n.vector(n.withdrawals(data)), min(b.RoundingMW, 10*step*float64(len(units)))
-	tolerance := float64(k) * signedPrice * roundingOf(prices)
+	tolerance := k * signedPrice * roundingOf(prices)
 	for i, mw := range outputMW {
 		u := &units[i]
 		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
-			return err
+			return nil, 0, err
 		}
 		angles.Coarse[u.bus] += mw
 	}
-	injectionsMW := n.spread(angles, b.angles())
+	injectionsMW = n.spread(angles, b.angles())
 	for l, line := range n.lines {
 		bound := boundMW(line.LimitMW, b.SlackMW)
-		if err := k.checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID)); err != nil {
-			return err
+		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID), k*signedOverloadMW); err != nil {
+			return nil, 0, err
 		}
 	}
-	return k.checkBorder(b, n.equivalent.Links, injectionsMW, n.pull(lines, shadows), float64(k)*signedMismatchMW*sizeOf(units)+roundingMW, neighbours)
+	return injectionsMW, k*signedMismatchMW*sizeOf(units) + roundingMW, nil
 }
 
 // CheckStandIn is CheckResult for an absent region, which has no generator to
 // check. s must be valid.
 func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error {
-	return leeway(1).checkStandIn(s, own, neighbours)
-}
-
-func (k leeway) checkStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error {
-	if err := own.Validate(); err != nil {
+	if err := own.validateAround(neighbours); err != nil {
 		return err
 	}
+	return s.check(own, 1, neighbours)
+}
+
+func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) error {
 	if !own.isOf(&s.Equivalent) {
 		return errors.New("the boundary values do not list the stand-in's buses and ties")
 	}
-	pull, priced, slack := sparse.NewVector(make([]float64, len(own.Buses)), s.Equivalent.stiff()), 0, own.SlackMW
 	for _, g := range s.Guards {
-		shadow := own.shadow(g.Branch)
-		if err := k.checkLimit(g.Branch, flowOf(g.Terms, own.angles()), g.LowMW-slack, g.HighMW+slack, shadow); err != nil {
+		flowMW := flowOf(g.Terms, own.angles())
+		if err := checkLimit(g.Branch, flowMW, g.LowMW-own.SlackMW, g.HighMW+own.SlackMW, own.shadow(g.Branch), k*signedOverloadMW); err != nil {
 			return err
 		}
-		if shadow != 0 {
-			priced++
-			pullOn(pull, g.Terms, shadow)
-		}
 	}
-	if priced != len(own.Binding) {
+	priced := own.priced(s.Guards)
+	if len(priced) != len(own.Binding) {
 		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
 	}
-	return k.checkBorder(own, s.Equivalent.Links, slices.Clone(s.InjectionsMW), pull, float64(k)*signedMismatchMW, neighbours)
+	return own.checkBorder(&s.Equivalent, slices.Clone(s.InjectionsMW), priced, 0, k, neighbours)
+}
+
+// priced picks out the lines that have a shadow price, in order of their IDs.
+func (b *Boundary) priced(lines []Limit) (priced []Limit) {
+	for _, l := range lines {
+		if b.shadow(l.Branch) != 0 {
+			priced = append(priced, l)
+		}
+	}
+	slices.SortFunc(priced, func(a, b Limit) int { return a.Branch - b.Branch })
+	return priced
 }
 
 func (b *Boundary) isOf(e *Equivalent) bool {
@@ -156,8 +190,8 @@ func (u *unit) checkResponse(mw, price, tolerance float64) error {
 	return nil
 }
 
-func (k leeway) checkLimit(branch int, flowMW, lowMW, highMW, shadow float64) error {
-	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(float64(k)*signedOverloadMW, breach) {
+func checkLimit(branch int, flowMW, lowMW, highMW, shadow, toleranceMW float64) error {
+	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(toleranceMW, breach) {
 		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, breach)
 	}
 	return nil

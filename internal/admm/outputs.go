@@ -3,6 +3,7 @@ package admm
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/wire"
 )
@@ -30,6 +31,12 @@ type Outputs struct {
 	LoadMW          float64
 	LoadPaymentPerH float64
 	GenRevenuePerH  float64
+}
+
+// Equal reports whether two regions' outputs are the same in every figure.
+func (o *Outputs) Equal(p *Outputs) bool {
+	return slices.Equal(o.Gens, p.Gens) && slices.Equal(o.Prices, p.Prices) && slices.Equal(o.Constraints, p.Constraints) &&
+		o.CostPerH == p.CostPerH && o.LoadMW == p.LoadMW && o.LoadPaymentPerH == p.LoadPaymentPerH && o.GenRevenuePerH == p.GenRevenuePerH
 }
 
 // An Output is what one generator produces.

@@ -17,12 +17,15 @@ const lost = -1
 // the leader reads the reports that have arrived, and sends an update if that
 // is worthwhile. It checks every message and every update as a replica would.
 type testPool struct {
-	regions  map[int]*Region
-	leader   *Solver
-	witness  *Solver
-	standIns map[int]*StandIn
-	savedMW  map[int]float64
-	covered  map[int]*grid.Region // each region's data when it last signed
+	regions   map[int]*Region
+	leader    *Solver
+	witness   *Solver
+	standIns  map[int]*StandIn
+	savedMW   map[int]float64
+	covered   map[int]*grid.Region // each region's data when it last signed
+	published map[int]*Outputs
+
+	claims, withdrawn int // those shown, and those that failed their region's own check
 
 	absent    map[int]bool
 	minRounds uint64
@@ -78,7 +81,7 @@ type letter struct {
 
 func newTestPool() *testPool {
 	return &testPool{regions: map[int]*Region{}, leader: NewSolver(), witness: NewSolver(),
-		standIns: map[int]*StandIn{}, savedMW: map[int]float64{}, covered: map[int]*grid.Region{}}
+		standIns: map[int]*StandIn{}, savedMW: map[int]float64{}, covered: map[int]*grid.Region{}, published: map[int]*Outputs{}}
 }
 
 // solve plays an interval that must end with a right answer.
@@ -220,11 +223,34 @@ func (iv *interval) issue() error {
 			return err
 		}
 		fault := errors.Join(report.Validate(in.Equivalent), CheckAnswer(in.Report, &u.Slices[i], report))
+		if fault == nil && iv.optimiser(in.Region) == Optimiser(iv.regions[in.Region]) {
+			fault = iv.judgeAnswer(i, report, &u.Slices[i])
+		}
 		arrival := max(iv.ticks+1+late, iv.nextFree[i])
 		iv.mail[arrival], iv.nextFree[i] = append(iv.mail[arrival], letter{i, iv.round, report, fault}), arrival
 	}
 	iv.updates = append(iv.updates, u)
 	return nil
+}
+
+// judgeAnswer holds a region's answer to all that a replica would hold it to.
+func (iv *interval) judgeAnswer(i int, report *Report, slice *Slice) error {
+	in, outline := iv.in[i], iv.data[i].Outline()
+	if err := report.Consistent(in.Equivalent, &outline); err != nil {
+		return err
+	}
+	if report.Residuals.MismatchMW == 2*settledMismatchMW {
+		iv.withdrawn++
+	}
+	claim := iv.regions[in.Region].state(iv.round).claim
+	if (claim != nil) != report.MustClaim(slice) {
+		return errors.New("a result is missing, or shown too soon")
+	}
+	if claim == nil {
+		return nil
+	}
+	iv.claims++
+	return errors.Join(claim.Consistent(&outline), claim.Follows(in.Report, slice))
 }
 
 // finish runs every region's own check, and then the independent one.
@@ -251,6 +277,17 @@ func (iv *interval) finish() (err error) {
 			return fmt.Errorf("region %d will not sign: %w", in.Region, err)
 		}
 	}
+	var balance Balance
+	for i, in := range iv.in {
+		if in.StandIn == nil {
+			iv.published[in.Region] = &iv.results[in.Region].Outputs
+			err = errors.Join(err, iv.published[in.Region].CheckRevenue(iv.data[i].Outline().GenBuses))
+		}
+		balance.Add(iv.published[in.Region])
+	}
+	if err := errors.Join(err, balance.Check(len(iv.absent) > 0)); err != nil {
+		return err
+	}
 	if iv.judge != nil {
 		iv.judge(judged)
 	}
@@ -274,7 +311,8 @@ func (iv *interval) sign(in Input, data *grid.Region) error {
 		for _, g := range data.Gens {
 			iv.dispatch.MW[g.ID] = iv.savedMW[g.ID]
 		}
-		return CheckStandIn(in.StandIn, iv.boundaries[in.Region], iv.boundaries)
+		own := iv.boundaries[in.Region]
+		return errors.Join(in.StandIn.CheckBorder(own, iv.boundaries), CheckStandIn(in.StandIn, own, iv.boundaries))
 	}
 	result := iv.results[in.Region]
 	for _, g := range result.Outputs.Gens {
@@ -286,5 +324,6 @@ func (iv *interval) sign(in Input, data *grid.Region) error {
 	for _, c := range result.Outputs.Constraints {
 		iv.dispatch.Shadow[c.Branch] = c.Shadow
 	}
-	return CheckResult(data, result, iv.boundaries)
+	claim := iv.regions[in.Region].state(iv.final).claim
+	return errors.Join(claim.CheckBorder(iv.boundaries), CheckResult(data, result, iv.boundaries))
 }

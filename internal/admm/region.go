@@ -19,6 +19,7 @@ type Region struct {
 	released []bool    // by line: it was watched and let go in this interval
 	states   []*state  // ascending by round
 	kept     *memory
+	minRound uint64 // see ClaimFrom
 }
 
 // A state is what lies behind one report.
@@ -31,6 +32,9 @@ type state struct {
 	slice    *Slice     // the one answered; nil in an opening or cold state
 	watch    []*watched // the report's lines, which include all that the slice priced
 	shadows  []float64  // the slice's, for those lines
+
+	promisedMW []float64 // what the slice scheduled, starting with the boundary's injections
+	claim      *Claim    // if the round may be the last
 }
 
 // A memory is the end of a saved interval, by ID so that it outlives a change

@@ -12,6 +12,9 @@ import (
 type Result struct {
 	Outputs  Outputs
 	Boundary Boundary
+	// Priced describes each of Boundary.Binding, so that replicas can check the
+	// prices at the region's border. It is no part of the dispatch.
+	Priced []Limit
 }
 
 // A Boundary is what a region and its neighbours need, at full precision, to
@@ -38,6 +41,7 @@ type Boundary struct {
 func (r *Result) Code(c *wire.Coder) {
 	r.Outputs.Code(c)
 	r.Boundary.Code(c)
+	wire.List(c, &r.Priced, maxWatched)
 }
 
 // Code implements wire.Value.
@@ -78,21 +82,20 @@ func (b *Boundary) Validate() error {
 	return nil
 }
 
-// Validate checks a result from a sender who may be hostile, as far as that can
-// be done without the region's data: what it publishes for its boundary buses,
-// ties and binding lines must be what it shows its neighbours.
-func (r *Result) Validate() error {
-	b, prices := &r.Boundary, r.Outputs.Prices
-	if err := errors.Join(r.Outputs.Validate(), b.Validate()); err != nil {
-		return err
-	}
+// Validate checks the shape of a result from a sender who may be hostile.
+func (r *Result) Validate() error { return errors.Join(r.Outputs.Validate(), r.Boundary.Validate()) }
+
+// checkPublished sees that what a region publishes for its boundary buses, ties
+// and binding lines is what it shows its neighbours.
+func (r *Result) checkPublished() error {
+	b := &r.Boundary
 	ok := slices.Equal(r.Outputs.Constraints, b.Constraints())
 	for i, bus := range b.Buses {
-		at, found := slices.BinarySearchFunc(prices, bus, func(p Price, bus int) int { return p.Bus - bus })
-		ok = ok && found && within(1.5*step, prices[at].LMP-b.Prices[i])
+		price, found := r.Outputs.price(bus)
+		ok = ok && found && within(1.5*step, price-b.Prices[i])
 	}
 	if !ok {
-		return errors.New("the published prices or constraints are not those of the boundary values")
+		return errors.New("its published prices or constraints are not those of its boundary values")
 	}
 	return nil
 }
@@ -103,12 +106,9 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 	return b.isOf(e) && b.isOf(&s.Equivalent) && slices.Equal(e.Links, s.Equivalent.Links)
 }
 
-// Matches reports whether b repeats the equivalent and slice that it came from.
-// A region that misstates its boundary makes its neighbours' checks fail, and
-// this tells whose fault that is.
-func (b *Boundary) Matches(e *Equivalent, s *Slice) bool {
-	return b.Region == e.Region && slices.Equal(b.Buses, e.Buses) && slices.Equal(b.Ties, e.Ties) &&
-		slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
+// Repeats reports whether b has the slice's values for its buses and ties.
+func (b *Boundary) Repeats(s *Slice) bool {
+	return slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
 		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) &&
 		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW
 }
@@ -152,20 +152,54 @@ func (b *Boundary) Constraints() []Constraint {
 	return list
 }
 
+// ClaimFrom says that no earlier round can be the last, which spares the region
+// the work of preparing results for them.
+func (r *Region) ClaimFrom(round uint64) { r.minRound = round }
+
 // Result returns what the region would publish if a round were the last, and
 // the stand-in that it would leave behind. It returns false unless the region
 // had settled and the round was Closing: a series of earlier results would
 // trace out its offers.
 func (r *Region) Result(round uint64) (*Result, *StandIn, bool) {
 	s := r.state(round)
-	if s == nil || !s.report.Settled() || !s.slice.Closing {
+	if s == nil || s.claim == nil {
 		return nil, nil, false
 	}
-	result := r.result(s)
-	if result.Outputs.Validate() != nil {
-		return nil, nil, false
+	return s.claim.Result, s.claim.StandIn, true
+}
+
+// attachClaim gives a new state its claim, if its report owes one. The region
+// first puts the claim through every check that others will make of it, and
+// through its own final check, with tighter tolerances. If it fails, the region
+// has not settled after all, and its report says so. Thus no slice and no data
+// can make a region sign a claim that could be held against it.
+func (r *Region) attachClaim(from, s *state) {
+	if s.round < r.minRound || s.slice == nil || !s.report.MustClaim(s.slice) {
+		return
 	}
-	return result, r.standIn(s), true
+	c := r.claim(s)
+	if r.checkClaim(c, ownLeeway) == nil && c.follows(from.report, s.slice, ownLeeway) == nil {
+		s.claim = &c
+	} else {
+		s.report.Residuals.MismatchMW = 2 * settledMismatchMW
+	}
+}
+
+func (r *Region) claim(s *state) Claim { return Claim{s.report, r.result(s), r.standIn(s)} }
+
+// checkClaim checks a claim against itself, and against the region's data.
+func (r *Region) checkClaim(c Claim, k leeway) error {
+	if err := errors.Join(c.Result.Validate(), c.StandIn.Validate()); err != nil {
+		return err
+	}
+	if err := c.consistent(new(r.data.Outline()), k); err != nil {
+		return err
+	}
+	injectionsMW, allowedMW, err := r.interior.checkResult(r.data, c.Result, k)
+	if err == nil && !within(allowedMW, distanceMW(injectionsMW, c.StandIn.InjectionsMW)) {
+		return errors.New("its rounded outputs are too far from what was scheduled")
+	}
+	return err
 }
 
 func (r *Region) result(s *state) *Result {
@@ -176,7 +210,11 @@ func (r *Region) result(s *state) *Result {
 		roundingMW[u.bus] += outputMW[i] - s.supplies[i].mw
 	}
 	b.RoundingMW = r.interior.atBoundaryMW(roundingMW)
-	return &Result{publish(r.data, r.units, outputMW, r.prices(s, s.slice.Prices, s.shadows), b), *b}
+	watched := make([]Limit, len(s.watch))
+	for i, w := range s.watch {
+		watched[i] = w.limit
+	}
+	return &Result{publish(r.data, r.units, outputMW, r.prices(s, s.slice.Prices, s.shadows), b), *b, b.priced(watched)}
 }
 
 // publish lists and sums the units' rounded outputs and the buses' prices.
@@ -202,7 +240,7 @@ func publish(data *grid.Region, units []unit, outputMW, prices []float64, b *Bou
 	o.LoadMW = rounded(o.LoadMW, stepsPerUnit)
 	o.CostPerH = rounded(o.CostPerH, stepsPerDollar)
 	for _, sum := range []*float64{&o.LoadPaymentPerH, &o.GenRevenuePerH} {
-		*sum = rounded(min(max(*sum, -maxPaymentPerH), maxPaymentPerH), stepsPerDollar)
+		*sum = rounded(capped(*sum), stepsPerDollar)
 	}
 	return o
 }

@@ -11,7 +11,7 @@ import (
 // as last saved, while its neighbours' power still flows through it.
 type StandIn struct {
 	Equivalent   Equivalent
-	InjectionsMW []float64 // at each boundary bus
+	InjectionsMW []float64 // at each boundary bus, as the last round scheduled them
 	// Guards bound the boundary's angles so that every line of the region stays
 	// within its limit. They are ascending by Branch. A line is left out if
 	// those angles cannot move its flow, or if another would always bind first.
@@ -33,6 +33,14 @@ func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
 		return nil, err
 	}
 	return newBoundary(&s.Equivalent, slice, slice.LineShadows, func(i int) int { return s.Guards[i].Branch }), nil
+}
+
+// guard finds a line's guard, or returns nil.
+func (s *StandIn) guard(branch int) *Limit {
+	if i, ok := slices.BinarySearchFunc(s.Guards, branch, func(g Limit, branch int) int { return g.Branch - branch }); ok {
+		return &s.Guards[i]
+	}
+	return nil
 }
 
 // A bundle is the lines whose flows move in proportion, as those in series or
@@ -92,9 +100,13 @@ func proportion(a, b []Term) (ratio float64, ok bool) {
 	return ratio, true
 }
 
+// standIn freezes a state. Its injections are those that the round scheduled,
+// which balance exactly and which anyone can work out again, and not those of the
+// outputs, which differ by as much as the stopping rule allows.
 func (r *Region) standIn(s *state) *StandIn {
 	n := r.interior
-	angles, injectionsMW := r.powerFlow(s)
+	angles, _ := r.powerFlow(s)
+	injectionsMW := own(s.promisedMW[:len(n.equivalent.Buses)])
 	standIn := &StandIn{Equivalent: *n.equivalent, InjectionsMW: injectionsMW, SlackMW: s.slice.SlackMW}
 	for _, b := range n.bundles() {
 		guards := make([]Limit, len(b.lines))

@@ -37,6 +37,7 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	}
 	next.round = round
 	next.report.echo(from.report, slice)
+	r.attachClaim(from, next)
 	r.states = append(r.states, next)
 	r.forget(from)
 	return next.report, nil
@@ -47,7 +48,7 @@ func (r *Region) advance(from *state, slice *Slice) *state {
 	prices, changes := r.prices(from, slice.Prices, slice.LineShadows), r.changes(from, slice)
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
 	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
-	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies)}
+	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies), promisedMW: promisedMW}
 	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.angles()), promisedMW)/sizeOf(r.units))
 	residuals, heldMW := r.slide(next, prices, changes)
 	// Generators' gaps can cancel at the boundary, or, behind series capacitors,

@@ -70,7 +70,7 @@ func largestTerm(terms []Term) (at int) {
 func flowOf(terms []Term, angles sparse.Vector) (mw float64) {
 	origin := largestTerm(terms)
 	for _, t := range terms {
-		mw += t.MWPerRad * angles.Between(t.Bus, terms[origin].Bus)
+		mw += float64(t.MWPerRad * angles.Between(t.Bus, terms[origin].Bus)) // see dot
 	}
 	return mw
 }

@@ -63,9 +63,12 @@ func (r *Region) strangest() (excess float64, figure string) {
 			excess, figure = e, fmt.Sprintf(format, id)
 		}
 	}
+	totalMW := 0.0
 	for _, b := range r.data.Buses {
+		totalMW += math.Abs(b.LoadMW + b.ShuntMW)
 		note(b.LoadMW+b.ShuntMW, ordinaryMW, "load at bus %d", b.ID)
 	}
+	note(totalMW, 10*ordinaryMW, "total load, over %d buses,", len(r.data.Buses))
 	for _, u := range r.units {
 		note(largest([]float64{u.MinMW, u.MaxMW}), ordinaryMW, "limit on generator %d", u.ID)
 		note(largest([]float64{u.offer(u.MinMW), u.offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)

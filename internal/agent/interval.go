@@ -113,6 +113,7 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	if territory := pool.TerritoryOf(a.interval.data); !territory.Equal(&roster.Member(a.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
+	a.optimiser.ClaimFrom(roster.Settings.MinRounds)
 	return a.optimiser.Open(a.interval.data)
 }
 

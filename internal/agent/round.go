@@ -250,9 +250,6 @@ func (a *Agent) act() {
 
 // result is what the region would publish if this round were the last, or nil.
 func (a *Agent) result(round uint64) *protocol.Result {
-	if round < a.interval.roster.Settings.MinRounds {
-		return nil
-	}
 	result, standIn, ok := a.optimiser.Result(round)
 	if !ok {
 		return nil

@@ -23,7 +23,12 @@ func (r *Replica) closingRound(number uint64) *round {
 			continue
 		}
 		for _, s := range it.seats {
-			if rep := s.answer(rd); !rd.body.Absent(s.position) && (rep == nil || rep.Result == nil || !rep.echoes(rd, s.position)) {
+			if rep := s.answer(rd); !rd.body.Absent(s.position) && (rep == nil || rep.Result == nil) {
+				return nil
+			}
+		}
+		for _, s := range it.seats {
+			if !rd.body.Absent(s.position) && !r.judgeAnswer(s.answer(rd), rd) {
 				return nil
 			}
 		}
@@ -62,7 +67,8 @@ func (r *Replica) issueFinal(closing *round) {
 	}
 	if err == nil {
 		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
-		err = d.CheckHeld(r.pool, it.roster, r.inForceHead())
+		p, _ := r.lookUp(inputs)
+		err = d.Check(r.pool, it.roster, r.inForceHead(), p.materials)
 	}
 	if err != nil {
 		l.finalAfter, l.obstacle, l.news, l.unused = closing.header.Round, err.Error(), true, true

@@ -60,7 +60,7 @@ func (r *Replica) reviewBars() {
 	}
 }
 
-func (r *Replica) isBarred(s *seat) bool { return r.barred[pool.Agent(s.region)] }
+func (r *Replica) isBarred(s *seat) bool { return s.expelled || r.barred[pool.Agent(s.region)] }
 
 // Incidents lists every proof that the replica holds, oldest first.
 func (r *Replica) Incidents() []protocol.Incident {

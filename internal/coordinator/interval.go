@@ -50,6 +50,7 @@ type seat struct {
 
 	presence
 	badShares int
+	expelled  bool // one of its answers did not follow from its round
 
 	nonce     *musig.PublicNonce // the newest that it offered, unless seen used
 	approval  *protocol.Share    // its newest, to pass on

@@ -106,10 +106,13 @@ func (r *Replica) admit(m *protocol.Report, e *protocol.Equivalent) (*report, er
 	if err := m.Fits(it.roster, e); err != nil {
 		return nil, err
 	}
-	rep := &report{m, e, r.clock}
-	if (m.Round == 0) != (m.Values.Residuals == nil) || m.Round == 0 && m.Result != nil {
-		return nil, errors.New("only an opening report has no residuals, and it has no result")
+	if err := m.Consistent(it.roster, e); err != nil {
+		if proof := protocol.ProveContradiction(m, e); proof.Verify(r.pool) == nil { // unless too large
+			r.convict(proof)
+		}
+		return nil, err
 	}
+	rep := &report{m, e, r.clock}
 	if m.Round > it.floor+protocol.MaxRoundJump {
 		return nil, nil
 	}
@@ -133,8 +136,10 @@ func (r *Replica) file(rep *report, direct bool) {
 	if rep.Round > it.floor && (rd == nil || rd.header.Round != rep.Round) {
 		return // it answers no round that has begun
 	}
-	if rd != nil && rd.body != nil && !rep.echoes(rd, s.position) {
-		r.reject(pool.Agent(s.region), errors.New("its result does not repeat the boundary values that it was sent"))
+	if rd != nil && rd.body != nil {
+		r.judgeAnswer(rep, rd)
+	}
+	if s.expelled {
 		return
 	}
 	old := s.newest()
@@ -158,17 +163,24 @@ func (r *Replica) file(rep *report, direct bool) {
 	}
 }
 
-// echoes reports whether a result's boundary values are those that its agent
-// was sent. If they were not, its honest neighbours would decline the dispatch,
-// and be blamed for it.
-func (rep *report) echoes(rd *round, position int) bool {
-	if rep.Result == nil {
-		return true
-	}
-	if rd.header.Final || rd.body.Absent(position) {
+// judgeAnswer reports whether an answer is known to follow from its round. One that
+// does not has its region expelled from the interval.
+func (r *Replica) judgeAnswer(rep *report, rd *round) bool {
+	it := r.interval
+	s := it.seat(rep.Region)
+	if rd.header.Final || rd.body.Absent(s.position) {
 		return false
 	}
-	return rep.Result.Boundary.Matches(&rep.equivalent.Network, &rd.body.Update.Slices[position])
+	basedOn := it.reports[rd.body.Inputs[s.position].Digest]
+	if basedOn == nil {
+		return false
+	}
+	err := rep.Follows(it.roster, basedOn.Report, rep.equivalent, &rd.body.Update.Slices[s.position])
+	if err != nil && !s.expelled {
+		s.expelled = true
+		r.reject(pool.Agent(s.region), err)
+	}
+	return err == nil
 }
 
 // A problem is a round's inputs, laid out for the optimiser and for a proof.

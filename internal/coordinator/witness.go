@@ -216,7 +216,7 @@ func judge(solver *admm.Solver, whole *pool.Pool, roster *pool.Roster, last *pro
 	var err error
 	if body.Header.Final {
 		if err = body.Draft.CheckEndorsements(roster); err == nil {
-			return nil, body.Draft.CheckHeld(whole, roster, last)
+			return nil, body.Draft.Check(whole, roster, last, p.materials)
 		}
 	} else if solver.Check(p.inputs, body.Update) != admm.Follows {
 		err = errors.New("its update does not follow from the signed reports")

@@ -54,6 +54,10 @@ func NewContrast(p *pool.Pool, proof *protocol.Proof) (*Contrast, error) {
 	case proof.Offence == protocol.DoubleReport:
 		deed = "two different reports"
 		c.reports(proof.Reports[0], proof.Reports[1])
+	case proof.Offence == protocol.Contradiction:
+		deed = "a report whose figures contradict one another"
+		c.Left, c.Right = "the agent signed", "an honest report has"
+		c.add("figures", proof.Reports[0].Consistent(r, proof.Equivalent), "figures that agree")
 	case proof.Round.Header.Final:
 		deed = "a dispatch with a part that its region never signed"
 		c.draft(r, proof.Round.Draft)

@@ -10,7 +10,8 @@ import (
 )
 
 // A Proof convicts a party. An equivocation has two Headers, a miscomputation
-// one header and Evidence, and a double report two Reports.
+// one header and Evidence, a double report two Reports, and a contradiction one
+// report and the Equivalent that it names.
 type Proof struct {
 	Kind     string     `json:"kind"`
 	Offence  string     `json:"offence"`
@@ -23,6 +24,8 @@ type Proof struct {
 	Headers  []Header `json:"headers,omitempty"`
 	Reports  []Report `json:"reports,omitempty"`
 	Evidence []byte   `json:"evidence,omitempty"` // the encoding of the whole proof
+
+	Equivalent []byte `json:"equivalent,omitempty"` // its encoding
 }
 
 // A Header is what a leader signed for one round.
@@ -71,6 +74,8 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 		d.Headers, d.Evidence = []Header{Header(proof.Round.Header)}, wire.Encode(proof)
 	case protocol.DoubleReport:
 		d.Reports = convert(proof.Reports[:], showReport)
+	case protocol.Contradiction:
+		d.Reports, d.Equivalent = convert(proof.Reports[:1], showReport), wire.Encode(proof.Equivalent)
 	}
 	return d, nil
 }
@@ -94,8 +99,11 @@ func (d *Proof) proof() (*protocol.Proof, error) {
 	case d.Offence == protocol.DoubleReport.String() && len(d.Reports) == 2:
 		proof.Offence, proof.Reports = protocol.DoubleReport, [2]*protocol.Report{{}, {}}
 		err = errors.Join(wire.Decode(d.Reports[0].Encoding, proof.Reports[0]), wire.Decode(d.Reports[1].Encoding, proof.Reports[1]))
+	case d.Offence == protocol.Contradiction.String() && len(d.Reports) == 1:
+		proof = protocol.ProveContradiction(&protocol.Report{}, &protocol.Equivalent{})
+		err = errors.Join(wire.Decode(d.Reports[0].Encoding, proof.Reports[0]), wire.Decode(d.Equivalent, proof.Equivalent))
 	default:
-		return nil, errors.New("it is not a proof: its offence is unknown, or it lacks the two statements")
+		return nil, errors.New("it is not a proof: its offence is unknown, or it lacks the statements")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the evidence is malformed: %w", err)

@@ -18,6 +18,7 @@ func secretOf(p Party, generation byte) *Secret {
 // generator n and line n, and tie 100+n leads to the next.
 func territoryOf(n int) Territory {
 	t := Territory{Buses: []int{10 * n, 10*n + 1}, Gens: []int{n}, Lines: []int{n}}
+	t.GenBuses = []int{10 * n}
 	if n > 1 {
 		t.Ties = append(t.Ties, Tie{Branch: 99 + n, From: 10*n - 9, To: 10 * n, Neighbour: n - 1, MWPerRad: 500})
 	}

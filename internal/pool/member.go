@@ -28,6 +28,7 @@ type Territory struct {
 	Gens  []int `json:"generators,omitempty"`
 	Lines []int `json:"lines,omitempty"`
 	Ties  []Tie `json:"ties,omitempty"`
+	grid.Outline
 }
 
 // A Tie is the part of a tie line that does not change between intervals. Its
@@ -43,7 +44,7 @@ type Tie struct {
 
 // TerritoryOf is the public outline of a region. It holds no load or offer.
 func TerritoryOf(r *grid.Region) Territory {
-	var t Territory
+	t := Territory{Outline: r.Outline()}
 	for _, b := range r.Buses {
 		t.Buses = append(t.Buses, b.ID)
 	}
@@ -69,7 +70,7 @@ func (t *Territory) HasTies(ties []grid.Tie) bool {
 // Equal reports whether two territories are the same.
 func (t *Territory) Equal(u *Territory) bool {
 	return slices.Equal(t.Buses, u.Buses) && slices.Equal(t.Gens, u.Gens) &&
-		slices.Equal(t.Lines, u.Lines) && slices.Equal(t.Ties, u.Ties)
+		slices.Equal(t.Lines, u.Lines) && slices.Equal(t.Ties, u.Ties) && t.Outline.Equal(&u.Outline)
 }
 
 // HasBus reports whether the bus lies in the territory.
@@ -125,6 +126,9 @@ func (m *Member) checkShape() error {
 	if len(t.Buses) == 0 {
 		return errors.New("its region has no bus")
 	}
+	if len(t.GenBuses) != len(t.Gens) || slices.ContainsFunc(t.GenBuses, func(bus int) bool { return !t.HasBus(bus) }) {
+		return errors.New("each of its generators must be at one of its buses")
+	}
 	branches := make([]int, len(t.Ties))
 	for i, tie := range t.Ties {
 		branches[i] = tie.Branch
@@ -153,6 +157,9 @@ func (m *Member) codeSigned(c *wire.Coder) {
 		wire.Each(c, ids, maxEquipment, wire.Uint[int])
 	}
 	wire.List(c, &m.Territory.Ties, maxEquipment)
+	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
+	c.Bool(&m.Territory.Capacitors)
+	c.Bool(&m.Territory.Shifters)
 	m.Keys.Code(c)
 }
 

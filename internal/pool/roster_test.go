@@ -53,7 +53,8 @@ func TestHostileEnrolmentIsRefused(t *testing.T) {
 			m.Keys.Link, m.Keys.LinkProof = m.Keys.Message, own.Sign(owner(testName, m.Party, m.Keys.Message))
 		}},
 		{"another's bus", "both claim bus 10", func(m, _ *Member) { m.Territory.Buses = []int{10, 40, 41} }},
-		{"another's generator", "both claim generator 1", func(m, _ *Member) { m.Territory.Gens = []int{1, 4} }},
+		{"another's generator", "both claim generator 1", func(m, _ *Member) { m.Territory.Gens, m.Territory.GenBuses = []int{1, 4}, []int{40, 40} }},
+		{"a generator at another's bus", "at one of its buses", func(m, _ *Member) { m.Territory.GenBuses = []int{10} }},
 		{"another's line", "both claim branch 1", func(m, _ *Member) { m.Territory.Lines = []int{1, 4} }},
 		{"another's tie as a line", "both claim branch 101", func(m, _ *Member) { m.Territory.Lines = []int{4, 101} }},
 		{"a bus twice", "rising order", func(m, _ *Member) { m.Territory.Buses = []int{40, 41, 41} }},
@@ -88,10 +89,13 @@ func TestOneSecretCannotHoldTwoSeats(t *testing.T) {
 
 func TestAssemblerCannotAlterAnEnrolment(t *testing.T) {
 	for name, alter := range map[string]func(f *Founding){
-		"address":   func(f *Founding) { f.member(Replica(2)).Address = "evil.example.net:7111" },
-		"API":       func(f *Founding) { f.member(Replica(2)).API = "https://evil.example.net" },
-		"name":      func(f *Founding) { f.member(Agent(2)).Name = "Somebody else" },
-		"generator": func(f *Founding) { f.member(Agent(2)).Territory.Gens = nil },
+		"address":         func(f *Founding) { f.member(Replica(2)).Address = "evil.example.net:7111" },
+		"API":             func(f *Founding) { f.member(Replica(2)).API = "https://evil.example.net" },
+		"name":            func(f *Founding) { f.member(Agent(2)).Name = "Somebody else" },
+		"generator":       func(f *Founding) { f.member(Agent(2)).Territory.Gens[0] = 99 },
+		"generator's bus": func(f *Founding) { f.member(Agent(2)).Territory.GenBuses[0]++ },
+		"capacitors":      func(f *Founding) { f.member(Agent(2)).Territory.Capacitors = true },
+		"shifters":        func(f *Founding) { f.member(Agent(2)).Territory.Shifters = true },
 		"both ends of a tie": func(f *Founding) {
 			f.member(Agent(1)).Territory.Ties[0].ShiftMW, f.member(Agent(2)).Territory.Ties[0].ShiftMW = 9, 9
 		},

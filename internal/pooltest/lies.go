@@ -1,6 +1,8 @@
 package pooltest
 
 import (
+	"math"
+
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -59,6 +61,16 @@ func (p *Pool) Miscomputation() *protocol.Proof {
 	}
 	round.Sign(p.Secret(pool.Replica(1)))
 	return protocol.ProveMiscomputation(round, m)
+}
+
+// Contradiction proves that agent 2 published 25 MW more than it exported.
+func (p *Pool) Contradiction() *protocol.Proof {
+	h, m := p.header(), p.Close().Answers
+	rep := *m.Reports[1]
+	rep.Round, rep.Answers = h.Round, h.Digest()
+	rep.Result.Outputs.Gens[0].MW = math.Round(rep.Result.Outputs.Gens[0].MW + 25)
+	rep.Sign(p.Secret(pool.Agent(2)))
+	return protocol.ProveContradiction(&rep, m.Equivalents[1])
 }
 
 // Forgery proves that replica 1 put forward a dispatch that no region endorsed.

@@ -71,6 +71,22 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 	return nil
 }
 
+// CheckSums makes the checks of a dispatch's figures that need nothing but its
+// parts, which must have passed CheckParts: each region's revenue, and the
+// pool's balance.
+func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
+	var balance admm.Balance
+	for i := range parts {
+		p := &parts[i]
+		if balance.Add(&p.Outputs); p.Covered == h.Interval {
+			if err := p.Outputs.CheckRevenue(r.Agents[i].Territory.GenBuses); err != nil {
+				return fmt.Errorf("region %d: %w", p.Region, err)
+			}
+		}
+	}
+	return balance.Check(len(h.Absent) > 0)
+}
+
 // A Part is one region's share of a dispatch. An absent region's part repeats
 // the outputs and the stand-in of the last dispatch that covered it.
 type Part struct {
@@ -89,6 +105,10 @@ func (p *Part) checkTerritory(r *pool.Roster) error {
 		return fmt.Errorf("region %d does not list exactly its own generators, buses and branches", p.Region)
 	}
 	return out.Validate()
+}
+
+func (p *Part) equal(q Part) bool {
+	return p.Region == q.Region && p.Covered == q.Covered && p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs)
 }
 
 // A Leaf is a Part with its outputs hashed: what the Merkle tree holds.

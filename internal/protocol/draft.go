@@ -78,47 +78,6 @@ func (d *Draft) CheckEndorsements(r *pool.Roster) error {
 	return nil
 }
 
-// CheckHeld runs Held.Check on each absent region.
-func (d *Draft) CheckHeld(p *pool.Pool, r *pool.Roster, last *Head) error {
-	if len(d.Held) != len(d.Head.Absent) {
-		return errors.New("an absent region has no stand-in")
-	}
-	for k, region := range d.Head.Absent {
-		i, _ := r.Position(region)
-		near := Neighbours(r, region, func(j int) *admm.Boundary { return &d.Boundaries[j] })
-		if err := d.Held[k].Check(p, last, &Opening{Leaf: d.Parts[i].Leaf(), Boundary: d.Boundaries[i]}, near); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// CheckResults sees that a final round is made as an honest leader makes it: of
-// the results in the reports that it names, which all answer one round and
-// repeat its update. closing is that round, or nil if the caller lacks it.
-//
-// Agents would not seal a wrong dispatch anyway. But one that is wrong in one
-// place only would be declined there only, and those regions called absent.
-func (r *Round) CheckResults(m Materials, closing *Round) error {
-	d, reports, standIns := r.Draft, 0, 0
-	for i, in := range r.Inputs {
-		ok := in.Absent == r.Absent(i) && (closing == nil || closing.Draft == nil && in.Absent == closing.Absent(i))
-		if ok && in.Absent && closing != nil {
-			b, err := m.StandIns[standIns].Boundary(&closing.Update.Slices[i])
-			ok, standIns = err == nil && BoundaryDigest(b) == d.Parts[i].Boundary, standIns+1
-		} else if ok && !in.Absent {
-			rep, e := m.Reports[reports], m.Equivalents[reports]
-			ok = rep.Result != nil && rep.Result.Endorsement == d.Endorsements[i] && rep.Answers == m.Reports[0].Answers &&
-				(closing == nil || rep.Result.Boundary.Matches(&e.Network, &closing.Update.Slices[i]))
-			reports++
-		}
-		if !ok {
-			return fmt.Errorf("region %d's part of its dispatch is not from the same round as the rest", d.Parts[i].Region)
-		}
-	}
-	return nil
-}
-
 // Finals cuts a final round into what each agent is sent.
 func (r *Round) Finals(roster *pool.Roster) func(position int) *Final {
 	d, tree := r.Draft, PartsTree(r.Draft.Parts)
@@ -198,8 +157,9 @@ func (h *Held) Opens(p *pool.Pool, last *Head, now *Opening) error {
 	return nil
 }
 
-// Check is Opens, and sees that the stand-in is in balance and within its
-// limits. neighbours are the boundary values around it.
+// Check is an agent's check of an absent region. It is Opens, and sees that the
+// stand-in is in balance and within its limits. neighbours are the boundary
+// values around it.
 func (h *Held) Check(p *pool.Pool, last *Head, now *Opening, neighbours map[int]*admm.Boundary) error {
 	if err := errors.Join(h.Opens(p, last, now), h.StandIn.Validate()); err != nil {
 		return err

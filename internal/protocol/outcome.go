@@ -161,7 +161,10 @@ func (o *Outcome) Verify(p *pool.Pool) error {
 		return err
 	}
 	r, _ := o.Roster(p)
-	return o.Head.CheckParts(r, o.Parts)
+	if err := o.Head.CheckParts(r, o.Parts); err != nil {
+		return err
+	}
+	return o.Head.CheckSums(r, o.Parts)
 }
 
 // VerifySummary checks that o is settled, and ignores its parts.

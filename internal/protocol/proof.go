@@ -20,10 +20,14 @@ const (
 	Miscomputation
 	// DoubleReport is two reports by one agent for one round.
 	DoubleReport
+	// Contradiction is a report whose figures contradict one another.
+	Contradiction
 )
 
 func (o Offence) String() string {
-	return [...]string{Equivocation: "equivocation", Miscomputation: "miscomputation", DoubleReport: "double-report"}[o]
+	return [...]string{
+		Equivocation: "equivocation", Miscomputation: "miscomputation", DoubleReport: "double-report", Contradiction: "contradiction",
+	}[o]
 }
 
 // A Proof convicts a party by its own signatures. Anyone can check it with
@@ -36,7 +40,8 @@ type Proof struct {
 	Round     *Round    // of a Miscomputation; only what its header commits to
 	Materials Materials // what that round names, unless it is final
 
-	Reports [2]*Report // of a DoubleReport
+	Reports    [2]*Report  // of a DoubleReport; a Contradiction has only the first
+	Equivalent *Equivalent // the one that a Contradiction's report names
 }
 
 func sorted(a, b Hash) bool { return bytes.Compare(a[:], b[:]) < 0 }
@@ -57,6 +62,12 @@ func ProveDoubleReport(a, b *Report) *Proof {
 	return &Proof{Offence: DoubleReport, Reports: [2]*Report{a, b}}
 }
 
+// ProveContradiction holds up a report that fits its equivalent, but is not
+// Consistent.
+func ProveContradiction(rep *Report, e *Equivalent) *Proof {
+	return &Proof{Offence: Contradiction, Reports: [2]*Report{rep}, Equivalent: e}
+}
+
 // ProveMiscomputation sets a round beside the materials that contradict it.
 func ProveMiscomputation(r Round, m Materials) *Proof {
 	r.Parent = nil
@@ -66,6 +77,8 @@ func ProveMiscomputation(r Round, m Materials) *Proof {
 	}
 	return &Proof{Offence: Miscomputation, Round: &r, Materials: m}
 }
+
+func (p *Proof) againstAgent() bool { return p.Offence == DoubleReport || p.Offence == Contradiction }
 
 // header is the accused replica's header, or one of them.
 func (p *Proof) header() *Header {
@@ -77,7 +90,7 @@ func (p *Proof) header() *Header {
 
 // Accused is the party that the proof names.
 func (p *Proof) Accused() pool.Party {
-	if p.Offence == DoubleReport {
+	if p.againstAgent() {
 		return pool.Agent(p.Reports[0].Region)
 	}
 	return pool.Replica(p.header().Leader)
@@ -85,7 +98,7 @@ func (p *Proof) Accused() pool.Party {
 
 // When says under which roster, and in which interval and round, the party lied.
 func (p *Proof) When() (roster Hash, interval uint64, round uint64) {
-	if p.Offence == DoubleReport {
+	if p.againstAgent() {
 		return p.Reports[0].Roster, p.Reports[0].Interval, p.Reports[0].Round
 	}
 	h := p.header()
@@ -125,6 +138,8 @@ func (p *Proof) Verify(of *pool.Pool) error {
 			return p.verifyEquivocation(r)
 		case DoubleReport:
 			return p.verifyDoubleReport(r)
+		case Contradiction:
+			return p.verifyContradiction(r)
 		}
 		return p.verifyMiscomputation(r)
 	})
@@ -146,6 +161,22 @@ func (p *Proof) verifyDoubleReport(r *pool.Roster) error {
 	_, errA := a.VerifySignature(r)
 	_, errB := b.VerifySignature(r)
 	return errors.Join(errA, errB)
+}
+
+// verifyContradiction relies only on what the agent signed: the report names the
+// equivalent by its digest, and the roster by its hash.
+func (p *Proof) verifyContradiction(r *pool.Roster) error {
+	rep := p.Reports[0]
+	if err := rep.Verify(r); err != nil {
+		return err
+	}
+	if err := rep.Fits(r, p.Equivalent); err != nil {
+		return err
+	}
+	if rep.Consistent(r, p.Equivalent) == nil {
+		return errors.New("that report's figures agree, as far as rounding lets anyone tell")
+	}
+	return nil
 }
 
 // verifyMiscomputation relies on nothing that the header does not commit to,
@@ -187,6 +218,9 @@ func (p *Proof) Code(c *wire.Coder) {
 	case DoubleReport:
 		wire.Ref(c, &p.Reports[0])
 		wire.Ref(c, &p.Reports[1])
+	case Contradiction:
+		wire.Ref(c, &p.Reports[0])
+		wire.Ref(c, &p.Equivalent)
 	default:
 		c.Fail("unknown offence")
 	}

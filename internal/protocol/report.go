@@ -32,8 +32,9 @@ type Report struct {
 
 	// Verify sets these, so that the work can be done before the report
 	// reaches a state machine.
-	verified Hash
-	part     Part
+	verified      Hash
+	part          Part
+	contradiction error // in the result
 }
 
 // A Result is what a region would put into the dispatch.
@@ -105,13 +106,14 @@ func (rep *Report) Verify(r *pool.Roster) error {
 		if err := errors.Join(rep.part.checkTerritory(r), res.Validate(), res.StandIn.Validate(), rep.part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
 			return err
 		}
+		rep.contradiction = rep.checkClaim(r)
 	}
 	rep.verified = digest
 	return nil
 }
 
-// Fits checks the report's values against the equivalent that it names, and
-// that against the roster. What passes is safe to hand to the optimiser, and no
+// Fits checks the shape of the report's values against the equivalent that it
+// names, and that against the roster. What fails is garbage. What passes is safe to hand to the optimiser, and no
 // larger than an honest report of that territory could be.
 func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := e.Verify(); err != nil {
@@ -121,6 +123,9 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if e.Digest() != rep.Equivalent || e.Network.Region != rep.Region || !territory.HasTies(e.Network.Ties) ||
 		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
 		return errors.New("the region's ties or buses are not those of the roster")
+	}
+	if (rep.Round == 0) != (rep.Values.Residuals == nil) {
+		return errors.New("an opening report has no residuals, and every other has")
 	}
 	if !ownLines(territory, rep.Values.Watched) {
 		return errors.New("the report watches lines that are not the region's")
@@ -162,8 +167,7 @@ func (rep *Report) Code(c *wire.Coder) {
 }
 
 func (res *Result) Code(c *wire.Coder) {
-	res.Outputs.Code(c)
-	res.Boundary.Code(c)
+	res.Result.Code(c)
 	res.StandIn.Code(c)
 	res.Endorsement.Code(c)
 }

@@ -11,6 +11,7 @@ const meanings = {
   equivocation: 'An honest leader signs one header for a round, so that every region acts on the same update. Both of these carry its signature.',
   miscomputation: 'A header names the signed reports that its update was worked out from. Anyone who works it out again gets another answer.',
   'double-report': 'An honest agent signs one report for a round, so that every replica sees the same boundary values. Both of these carry its signature.',
+  contradiction: 'A region’s outputs, prices, sums and boundary values state many things twice. In this signed report they disagree by more than rounding could explain.',
 };
 
 export function incidents(main) {

@@ -9,7 +9,10 @@ export function outcomeTag(summary) {
   return summary.absent.length > 0 ? tag('warn', 'Partial') : tag('good', 'Saved');
 }
 
-const offences = { equivocation: 'signed two updates', miscomputation: 'signed a wrong update', 'double-report': 'signed two reports' };
+const offences = {
+  equivocation: 'signed two updates', miscomputation: 'signed a wrong update',
+  'double-report': 'signed two reports', contradiction: 'signed figures that disagree',
+};
 
 export const deed = (proof) => `${proof.party} ${offences[proof.offence] ?? 'lied'}`;
 

@@ -1,0 +1,168 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// A region's figures are checked in four steps, each of which takes the ones
+// before it for granted. They differ in what a failure means.
+//
+//	Report.Verify and Fits   the report is garbage, and counts as silence
+//	Report.Consistent        the report proves that its agent lied
+//	Report.Follows           the region is left out of the interval
+//	Draft.Check              the dispatch is not signed, and nobody is blamed
+//
+// An honest agent never fails the first three, whatever it is sent. If all the
+// answers to a correct round pass them, the dispatch passes the fourth. And an
+// honest agent approves any dispatch that passes the fourth.
+
+func (rep *Report) claim() admm.Claim {
+	return admm.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn}
+}
+
+// Consistent reports what the report's own signed figures contradict. It must
+// have passed Verify and Fits. If it fails, ProveContradiction convicts its agent.
+func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
+	if rep.Round == 0 {
+		if err := admm.CheckOpening(&rep.Values); err != nil {
+			return err
+		}
+	}
+	if err := rep.Values.Consistent(&e.Network, &r.Member(pool.Agent(rep.Region)).Territory.Outline); err != nil || rep.Result == nil {
+		return err
+	}
+	if rep.verified.IsZero() {
+		return rep.checkClaim(r)
+	}
+	return rep.contradiction
+}
+
+// checkClaim is the costly part of Consistent. A stand-in holds a copy of the
+// equivalent, so Verify can do this before the equivalent itself is at hand. If
+// the shapes are wrong here, Fits fails too.
+func (rep *Report) checkClaim(r *pool.Roster) error {
+	res := rep.Result
+	e := &res.StandIn.Equivalent
+	if !e.Describes(&res.Boundary, &res.StandIn) {
+		return errors.New("the result is for another network than the report")
+	}
+	territory := &r.Member(pool.Agent(rep.Region)).Territory
+	if !ownLines(territory, res.Priced) {
+		return errors.New("it lists a tie, or another region's branch, among its own binding lines")
+	}
+	return rep.claim().Consistent(&territory.Outline)
+}
+
+// Follows checks a consistent report against the round that it answers. slice is
+// the region's slice of that round, basedOn the report that the round's inputs
+// name for the region, and e the equivalent that rep fits.
+//
+// An agent answers only a slice that was computed from a report of its present
+// life, and a life has one equivalent. So a failure is the agent's own doing,
+// even if the round itself was wrong.
+func (rep *Report) Follows(r *pool.Roster, basedOn *Report, e *Equivalent, slice *admm.Slice) error {
+	if rep.Life != basedOn.Life || rep.Equivalent != basedOn.Equivalent || e.Digest() != basedOn.Equivalent {
+		return errors.New("its answer is of another life, or for another network, than the report that the round was solved with")
+	}
+	if err := admm.CheckAnswer(&basedOn.Values, slice, &rep.Values); err != nil {
+		return err
+	}
+	switch owed := rep.Round >= r.Settings.MinRounds && rep.Values.MustClaim(slice); {
+	case owed && rep.Result == nil:
+		return errors.New("it has settled in a round that may be the last, but shows no result")
+	case rep.Result != nil:
+		return rep.claim().Follows(&basedOn.Values, slice)
+	}
+	return nil
+}
+
+// Check is the check of a whole dispatch, which the leader makes before it signs
+// a final round and a witness before it countersigns. The draft must be well
+// formed, as Round.Verify sees to. m holds the reports with the covered regions'
+// results and their equivalents, in order, which must have passed Verify and
+// Fits. last is the dispatch in force.
+//
+// It covers all that an agent checks and does not itself control, with tighter
+// tolerances. An agent checks the rest before it shows its result.
+func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, m Materials) error {
+	head := &d.Head
+	if len(d.Held) != len(head.Absent) || len(m.Reports) != len(d.Parts)-len(head.Absent) || len(m.Equivalents) != len(m.Reports) {
+		return errors.New("there must be a result or a stand-in for each region")
+	}
+	if s := r.Settings; !s.OnDemand() && head.OpenedMs != s.Opening(head.Interval).UnixMilli() {
+		return errors.New("the dispatch misstates when its interval opened")
+	}
+	// The absent before a position say where its report or its stand-in is.
+	each := func(do func(i, absentBefore int, absent bool) error) error {
+		return parallel.Each(len(d.Parts), runtime.GOMAXPROCS(0), func(i int) error {
+			absentBefore, absent := slices.BinarySearch(head.Absent, r.Region(i))
+			if err := do(i, absentBefore, absent); err != nil {
+				return fmt.Errorf("at region %d: %w", r.Region(i), err)
+			}
+			return nil
+		})
+	}
+	// Each border is checked against its neighbours', so all must be sound first.
+	if err := each(func(i, k int, absent bool) error {
+		b := &d.Boundaries[i]
+		switch {
+		case b.SlackMW != d.Boundaries[0].SlackMW || b.SlackMW != 0 && len(head.Absent) == 0:
+			return errors.New("limits may give way only for the sake of an absent region, and all alike")
+		case absent:
+			return errors.Join(b.Validate(), d.Held[k].StandIn.Validate(), d.Held[k].Opens(p, last, &Opening{Leaf: d.Parts[i].Leaf()}))
+		}
+		return d.checkPart(r, i, m.Reports[i-k], m.Equivalents[i-k])
+	}); err != nil {
+		return err
+	}
+	if err := each(func(i, k int, absent bool) error {
+		near := Neighbours(r, r.Region(i), func(j int) *admm.Boundary { return &d.Boundaries[j] })
+		if absent {
+			return d.Held[k].StandIn.CheckBorder(&d.Boundaries[i], near)
+		}
+		return m.Reports[i-k].claim().CheckBorder(near)
+	}); err != nil {
+		return err
+	}
+	return head.CheckSums(r, d.Parts)
+}
+
+// checkPart sees that a covered region's part is the result of a consistent report.
+func (d *Draft) checkPart(r *pool.Roster, position int, rep *Report, e *Equivalent) error {
+	if rep.Result == nil || rep.Result.Endorsement != d.Endorsements[position] || !d.Parts[position].equal(rep.Part()) {
+		return errors.New("its part is not the result that it signed")
+	}
+	return rep.Consistent(r, e)
+}
+
+// CheckResults sees that a final round is made as an honest leader makes it: of
+// results that all answer one round, which left out the same regions. closing is
+// that round, or nil if the caller lacks it.
+//
+// Draft.Check shows that a dispatch is right without this. But where several are
+// right, this keeps a leader to one that the witnesses saw computed.
+func (r *Round) CheckResults(m Materials, closing *Round) error {
+	d, reports, standIns := r.Draft, 0, 0
+	for i, in := range r.Inputs {
+		ok := in.Absent == r.Absent(i) && (closing == nil || closing.Draft == nil && in.Absent == closing.Absent(i))
+		if ok && in.Absent && closing != nil {
+			b, err := m.StandIns[standIns].Boundary(&closing.Update.Slices[i])
+			ok, standIns = err == nil && BoundaryDigest(b) == d.Parts[i].Boundary, standIns+1
+		} else if ok && !in.Absent {
+			rep := m.Reports[reports]
+			ok = rep.Answers == m.Reports[0].Answers && (closing == nil || d.Boundaries[i].Repeats(&closing.Update.Slices[i]))
+			reports++
+		}
+		if !ok {
+			return fmt.Errorf("region %d's part of its dispatch is not from the same round as the rest", d.Parts[i].Region)
+		}
+	}
+	return nil
+}

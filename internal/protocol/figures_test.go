@@ -1,0 +1,131 @@
+package protocol_test
+
+import (
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func wantError(t *testing.T, err error, about string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), about) {
+		t.Errorf("want an error about %q, got %v", about, err)
+	}
+}
+
+func TestOnlyAReportThatContradictsItselfIsAProof(t *testing.T) {
+	p := pooltest.New(4, 6)
+	if err := p.Contradiction().Verify(p.Pool); err != nil {
+		t.Fatal(err)
+	}
+	m := p.Close().Answers
+	rep, e := m.Reports[1], m.Equivalents[1]
+	wantError(t, protocol.ProveContradiction(rep, e).Verify(p.Pool), "figures agree")
+
+	// An accuser cannot supply the fault, in the equivalent or in the report.
+	other := &protocol.Equivalent{Network: e.Network}
+	other.Network.Links = append(other.Network.Links[:0:0], other.Network.Links...)
+	other.Network.Links[0].Weight *= -1
+	wantError(t, protocol.ProveContradiction(rep, other).Verify(p.Pool), "not those of the roster")
+	forged := p.Close().Answers.Reports[1]
+	forged.Result.Outputs.LoadMW++
+	wantError(t, protocol.ProveContradiction(forged, e).Verify(p.Pool), "signature")
+
+	tie := e.Network.Ties[0].ID
+	rep.Result.Boundary.Binding, rep.Result.Priced = []admm.Constraint{{Branch: tie, Shadow: 5000}}, []admm.Limit{{Branch: tie, LowMW: -1}}
+	rep.Result.Outputs.Constraints = rep.Result.Boundary.Constraints()
+	rep.Sign(p.Secret(pool.Agent(2)))
+	wantError(t, rep.Consistent(p.Pool.Current(), e), "lists a tie")
+
+	rep.Round = 0
+	rep.Sign(p.Secret(pool.Agent(2)))
+	wantError(t, rep.Consistent(p.Pool.Current(), e), "opening report")
+}
+
+func TestAnAnswerMustFollowFromItsRound(t *testing.T) {
+	p := pooltest.New(4, 6)
+	for about, lie := range map[string]func(*protocol.Report, *protocol.Equivalent){
+		"":                nil,
+		"another life":    func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Life++ },
+		"miscounted":      func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Values.Steps++ },
+		"shows no result": func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Result = nil },
+		"does not repeat": func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Result.Boundary.Prices = []float64{1, 2} },
+		"another network": func(rep *protocol.Report, e *protocol.Equivalent) {
+			e.Network.Ties[0].InService = false
+			rep.Equivalent = e.Digest()
+		},
+	} {
+		c := p.Close()
+		rep, e := c.Answers.Reports[1], c.Answers.Equivalents[1]
+		if lie != nil {
+			lie(rep, e)
+			wantError(t, rep.Follows(p.Pool.Current(), c.BasedOn[1], e, &c.Update.Slices[1]), about)
+		} else if err := rep.Follows(p.Pool.Current(), c.BasedOn[1], e, &c.Update.Slices[1]); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
+	p := pooltest.New(4, 6)
+	r := p.Pool.Current()
+	check := func(inResult func(*protocol.Result), inDraft func(*protocol.Draft)) error {
+		c := p.Close()
+		for _, rep := range c.Answers.Reports {
+			inResult(rep.Result)
+			rep.Sign(p.Secret(pool.Agent(rep.Region)))
+		}
+		d := c.Draft(r)
+		inDraft(d)
+		return d.Check(p.Pool, r, nil, c.Answers)
+	}
+	result, draft := func(*protocol.Result) {}, func(*protocol.Draft) {}
+	inRegion2 := func(alter func(*protocol.Result)) func(*protocol.Result) {
+		return func(res *protocol.Result) {
+			if res.Boundary.Region == 2 {
+				alter(res)
+			}
+		}
+	}
+	if err := check(result, draft); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, check(result, func(d *protocol.Draft) { d.Head.OpenedMs++ }), "opened")
+	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Outputs.CostPerH++ }), "not the result that it signed")
+	wantError(t, check(result, func(d *protocol.Draft) { d.Head.Absent = []int{2} }), "a result or a stand-in")
+	wantError(t, check(func(res *protocol.Result) { res.Boundary.SlackMW, res.StandIn.SlackMW = 1e-3, 1e-3 }, draft), "give way")
+	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Outputs.LoadMW++ }), draft), "less its load")
+	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Boundary.Angles[0] += 1e-8 }), draft), "out of balance")
+	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Boundary.Prices[0] += 1e-7 }), draft), "does not follow")
+	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Boundary.Ties[0].LimitMW = 1e-3 }), draft), "over its limit")
+}
+
+func TestAReaderRejectsWrongSumsThatEveryoneSigned(t *testing.T) {
+	for about, alter := range map[string]func([]protocol.Part){
+		"generators earn":          func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
+		"generation less its load": func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
+	} {
+		p := pooltest.New(4, 6)
+		wantError(t, p.SaveAltered(alter).Verify(p.Pool), about)
+	}
+}
+
+func BenchmarkDraftCheck(b *testing.B) {
+	p := pooltest.New(400, 20)
+	r, c := p.Pool.Current(), p.Close()
+	for i, rep := range c.Answers.Reports {
+		if err := rep.Verify(r); err != nil || rep.Fits(r, c.Answers.Equivalents[i]) != nil {
+			b.Fatal(err)
+		}
+	}
+	d := c.Draft(r)
+	for b.Loop() {
+		if err := d.Check(p.Pool, r, nil, c.Answers); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
