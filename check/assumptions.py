@@ -15,7 +15,7 @@ def too_few_replicas(run, n):
         started = max(t for t in run.process_times(replica, "started") if t <= run.opened[n])
         if not any(e["self"] == replica and started < e["time_us"] < run.opened[n] for e in run.of("rejoined")):
             faulty.add(replica)
-    return len(faulty) >= run.majority and any("for_s" not in f for f in faults)
+    return len(faulty) >= run.majority and any(f.get("for_s", FOR_EVER) > run.start["scenario"]["deadline_s"] for f in faults)
 
 
 def may_be_absent(run, n):

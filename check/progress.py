@@ -109,7 +109,8 @@ def drill_is_faithful(run):
             yield nobody or fault["kind"] not in OUTAGES + ("slow",) and not run.outcomes[n]["saved"], f"fault {i} was skipped in interval {n}"
             continue
         finals = [h["header"]["round"] for h in headers if h["header"]["interval"] == n and h["header"]["final"]]
-        due = min(finals + [r for r in [fault.get("round", 1)] if r != "final"], default=FOR_EVER)
+        numbers = [1] + sorted({h["header"]["round"] for h in headers if h["header"]["interval"] == n})[1:]  # by place: they may jump
+        due = min(finals + [number for place, number in enumerate(numbers, 1) if place == fault.get("round", 1)], default=FOR_EVER)
         at = max(1, f["started"].get("round", 0))
         on_time = at == due or not run.outcomes[n]["saved"]
         if fault["kind"] in AGENT_LIES + ("replay", "tamper"):  # these wait for a frame to spoil, which another fault may hold up

@@ -94,7 +94,7 @@ class Record:
         """Each fault that started: the scenario's fields, with `targets`, `hit`, `from_us`, `to_us` and the line `started`."""
         faults, lines = [], self.of("fault")
         for i, line in enumerate(lines):
-            if line["what"] == "started":  # one that the drill lifts at a deadline starts again
+            if line["what"] == "started":
                 end = next((later["time_us"] for later in lines[i + 1:] if later["number"] == line["number"]), FOR_EVER)
                 f = line["fault"] | {"started": line, "targets": line.get("targets") or [], "from_us": line["time_us"], "to_us": end}
                 f["hit"] = {f"agent-{a}" for a in f.get("agents", [])}

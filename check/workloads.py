@@ -78,25 +78,33 @@ class Faults:
     def on_the_path(self, n):
         return {"kind": self.rng.choice(["tamper", "replay"]), "agents": self.some(self.everyone)}
 
-    def replica_to_spare(self, n):
-        busy = sum(f.get("until_interval", f["interval"]) >= n for f in self.drawn
-                   if f["kind"] in LEADER_LIES + ("censor",) or "replica" in f)
-        return busy < self.scenario["replicas"] // 2 + self.beyond
+    def replica_faults(self, n):
+        return [f for f in self.drawn if f.get("until_interval", f["interval"]) >= n
+                and (f["kind"] in LEADER_LIES + ("censor",) or "replica" in f)]
+
+    def replicas_to_spare(self, n):
+        """How many more may fail for good. With a third of the agents away, even a refusal needs every replica."""
+        if len(self.frail) > (len(self.everyone) - 1) // 3:
+            return 0
+        return self.scenario["replicas"] // 2 - len(self.replica_faults(n))
 
     def lying_leader(self, n):
-        if self.replica_to_spare(n):
+        if self.replicas_to_spare(n) > 0:
             kind = self.rng.choice(["equivocate", "equivocate", "skew", "censor"])
             victims = sorted({self.spared[0], *self.some(self.some(self.everyone)[1:] or self.spared)})
             return {"kind": kind} | ({} if kind == "skew" else {"agents": victims})
 
     def replica(self, n):
         rng = self.rng
-        if not self.replica_to_spare(n):
+        spare = self.replicas_to_spare(n)
+        if spare + self.beyond <= 0:
             return None
         who = rng.choice(["leader", "leader", "leader", "follower", "follower", "all", rng.randint(1, self.scenario["replicas"])])
         fault = self.outage() if rng.random() < 0.85 else {"kind": "slow", "delay_ms": rng.choice([100, 500])}
         if who == "all":  # with every disk lost, not even safety is promised
             return {"kind": fault["kind"].replace("slow", "kill"), "replica": who, "for_s": rng.choice([0.2, 1, 2])}
+        if spare == 0:  # the drill lifts nothing early, so one too many must end by itself: maybe after the deadline
+            return {"kind": rng.choice(OUTAGES), "replica": who, "for_s": rng.choice([0.5, 3, self.scenario["deadline_s"] + 2])}
         return fault | {"replica": who} | rng.choice([self.lasting(n), {"for_s": rng.choice([0.1, 0.5, 1, 2, 3])}])
 
     def draw(self, n, feasible):

@@ -28,7 +28,7 @@ type charge struct {
 func (s *stage) rounds(interval int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.sight(uint64(interval)).rounds)
+	return s.sight(uint64(interval)).rounds.sent()
 }
 
 func (s *stage) detections(interval uint64) map[pool.Party]detection {
@@ -90,17 +90,6 @@ func (r *run) accuse(ctx context.Context, interval int) (barred []pool.Party, er
 		}
 	}
 	return barred, nil
-}
-
-// readmitMajority is for an interval in which so many replicas were named that
-// the rest cannot settle it. Operators would not wait for it to end.
-func (r *run) readmitMajority(ctx context.Context, interval int) ([]*process, error) {
-	named := slices.SortedFunc(maps.Keys(r.stage.detections(uint64(interval))), pool.Party.Compare)
-	named = slices.DeleteFunc(named, func(p pool.Party) bool { return !p.IsReplica() })
-	if len(named) < r.roster().Majority() {
-		return nil, nil
-	}
-	return r.readmit(ctx, named)
 }
 
 // file writes a proof to the result folder, and adds it to the report.

@@ -39,6 +39,7 @@ type cluster struct {
 	hosts      map[pool.Party]*process
 	proxy      *proxy.Proxy
 	relays     []*proxy.Relay
+	tapped     int // how many agents' links go through proxy, and not a relay
 	http       *http.Client
 	client     *client.Client
 	stage      *stage
@@ -66,7 +67,7 @@ func (c *cluster) warn(err error) {
 // start founds the pool, starts all its processes, and waits until they are
 // ready. Whether or not it succeeds, the caller must call stop.
 func (c *cluster) start(ctx context.Context, name string, regions []*grid.Region, settings pool.Settings) error {
-	settings.MaxAbsent = (len(regions) - 1) / 3 // as many as the protocol allows
+	settings.Quorum, settings.MaxAbsent = c.scenario.Quorum, len(regions) // as many as the quorum can spare
 	config, err := c.found(name, regions, settings)
 	if err != nil {
 		return err
@@ -89,21 +90,28 @@ func (c *cluster) start(ctx context.Context, name string, regions []*grid.Region
 
 // found makes the pool's folder, in which every replica's address is the proxy's.
 func (c *cluster) found(name string, regions []*grid.Region, settings pool.Settings) (config proxy.Config, err error) {
-	replicas, perProcess := c.scenario.Replicas, c.scenario.AgentsPerProcess
-	ports, err := launch.FreePorts(3*replicas + (len(regions)+perProcess-1)/perProcess)
+	var ids []int
+	for _, r := range regions {
+		ids = append(ids, r.ID)
+	}
+	replicas, groups := c.scenario.Replicas, launch.Groups(ids, c.scenario.AgentsPerProcess, c.loners()...)
+	ports, err := launch.FreePorts(3*replicas + len(groups))
 	if err != nil {
 		return config, err
 	}
 	c.ports = append(c.ports, ports)
 	at := ports.Addresses
-	config = proxy.Config{Fronts: at[:replicas], Backends: at[replicas : 2*replicas], Network: c.scenario.Network, Seed: c.scenario.Seed}
+	config = proxy.Config{Fronts: at[:replicas], Backends: at[replicas : 2*replicas], Network: c.scenario.Network, Seed: c.scenario.Seed, Agents: len(regions)}
 	apis, agentAPI := at[2*replicas:], map[int]string{}
-	for i, r := range regions {
-		agentAPI[r.ID] = apis[replicas+i/perProcess]
+	for i, group := range groups {
+		for _, region := range group {
+			agentAPI[region] = apis[replicas+i]
+		}
 	}
 	if c.dir, err = os.MkdirTemp(c.options.Out, "cluster-"); err != nil {
 		return config, err
 	}
+	config.WiresFile = filepath.Join(c.dir, "wires")
 	p, err := folder.Init(c.dir, folder.InitOptions{
 		Name: name, Regions: regions, Replicas: replicas, Settings: settings,
 		Addresses: func(n int) (listen, public, api string) { return config.Backends[n-1], config.Fronts[n-1], apis[n-1] },
@@ -123,7 +131,7 @@ func (c *cluster) plan(founded *pool.Pool) error {
 	if c.record != nil && !c.options.Quiet {
 		level = "debug"
 	}
-	for _, spec := range launch.Plan(c.dir, founded.Current(), c.scenario.AgentsPerProcess) {
+	for _, spec := range launch.Plan(c.dir, founded.Current(), c.scenario.AgentsPerProcess, c.loners()...) {
 		p := &process{record: c.record, restarted: make(chan struct{})}
 		for _, dir := range spec.Args[1:] {
 			party, err := folder.Open(dir)
@@ -133,6 +141,7 @@ func (c *cluster) plan(founded *pool.Pool) error {
 			p.parties, c.hosts[party.Config.Party], m.keys[party.Config.Party] = append(p.parties, party), p, party.Keys
 		}
 		spec.Binary, spec.Log = c.options.Binary, filepath.Join(c.options.Out, logsDir, spec.Name+".log")
+		spec.PipeLog = c.mayFillDisk(p.party())
 		spec.Args = append(spec.Args, "--log-format", "json", "--log-level", level)
 		if err := os.Remove(spec.Log); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err

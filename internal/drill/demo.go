@@ -63,6 +63,9 @@ func (d *Demo) Run(ctx context.Context, w *workload.Workload) error {
 }
 
 func (r *demoRun) run(ctx context.Context) (err error) {
+	if err := checkPlayable(r.scenario); err != nil {
+		return err
+	}
 	if r.results, err = workload.NewResultFolder(r.options.Out); err != nil {
 		return err
 	}

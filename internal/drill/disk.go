@@ -6,8 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/workload"
 )
 
 // A party's disk is every folder inside its own: all that it writes. Its keys
@@ -21,6 +25,42 @@ const stopTakes = 10 * time.Millisecond
 type diskCopy struct {
 	before int
 	dir    string
+}
+
+// loners are the regions whose disks will fill. Each needs a process to itself,
+// since that is what the kernel's limit applies to.
+func (c *cluster) loners() (regions []int) {
+	for _, f := range c.scenario.Faults {
+		if f.Kind == workload.DiskFull {
+			regions = append(regions, f.Agents...)
+		}
+	}
+	return regions
+}
+
+// mayFillDisk reports whether a fault could fill a party's disk.
+func (c *cluster) mayFillDisk(party pool.Party) bool {
+	if !party.IsReplica() {
+		return slices.Contains(c.loners(), party.ID)
+	}
+	return slices.ContainsFunc(c.scenario.Faults, func(f workload.Fault) bool { return f.Kind == workload.DiskFull && f.Replica != 0 })
+}
+
+// fillDisk has the process's writes fail for one more fault, or with -1 for one fewer.
+func (p *process) fillDisk(faults int) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	what := "disk filled"
+	if p.fills += faults; p.fills == 0 {
+		what = "disk freed"
+	}
+	p.note(what)
+	select {
+	case <-p.child.Done():
+		return nil // start will see to its next life
+	default:
+		return refuseWrites(p.child.PID(), p.fills > 0)
+	}
 }
 
 // copyDisk keeps the process's disks in a new folder under dir. A process that

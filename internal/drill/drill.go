@@ -15,11 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -35,17 +33,6 @@ type Options struct {
 	openFiles int // for tests: a lower limit than the process's own
 }
 
-const (
-	// recovery is how long before the deadline a majority must have been back
-	// for a late outcome to be the pool's own fault.
-	recovery = 10 * time.Second
-	// overtime is how long past its deadline an interval may stay unsettled
-	// before the drill lifts the faults that could be the reason.
-	overtime = 5 * time.Second
-	// giveUpAfter is how long it may stay so once no fault is left to end.
-	giveUpAfter = 2 * time.Minute
-)
-
 // A run is one playing of a workload.
 type run struct {
 	*cluster
@@ -57,8 +44,12 @@ type run struct {
 }
 
 // Run plays every interval of a workload, and writes the result folder. What
-// the pool makes of the intervals is for a judge to say, and is no error here.
+// the pool makes of the intervals is for a judge to say, and is no error here,
+// unless it leaves one unsettled.
 func Run(ctx context.Context, w *workload.Workload, options Options) (err error) {
+	if err := checkPlayable(w.Scenario); err != nil {
+		return err
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	r := &run{cluster: &cluster{options: options, scenario: w.Scenario, fail: fail}, workload: w, filed: map[charge]bool{}}
@@ -77,7 +68,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 		return err
 	}
 	defer r.readThroughout(ctx)()
-	r.counted = r.traffic()
+	r.tally(0) // the start-up is no part of interval 1
 	startUp, _ := r.costs()
 	for n := 1; n <= w.Scenario.Intervals && err == nil; n++ {
 		err = r.play(ctx, n)
@@ -101,62 +92,39 @@ func (r *run) play(ctx context.Context, n int) error {
 	r.stage.open(n)
 	r.feed(open, &telling, n, inputs)
 	r.announce(open, &telling, n)
-	outcome, restarted, err := r.await(open, n, opened)
-	elapsed := time.Since(opened)
+	read, err := r.await(open, n, opened)
 	settled()
 	telling.Wait()
 	if err != nil {
+		cost := r.tally(n)
+		return fmt.Errorf("interval %d, after %d rounds, %d messages and %d bytes: %w", n, cost.Rounds, cost.Messages, cost.Bytes, err)
+	}
+	r.record.write("outcome", describeOutcome(read.outcome, fields{"start_us": opened.UnixMicro(), "time_us": opened.Add(read.elapsed).UnixMicro(), "interval": n}))
+	if err := r.report(n, read); err != nil {
 		return err
 	}
-	r.record.write("outcome", describeOutcome(outcome, fields{"start_us": opened.UnixMicro(), "time_us": opened.Add(elapsed).UnixMicro(), "interval": n}))
-	if err := r.report(n, outcome, opened, elapsed); err != nil {
-		return err
-	}
-	return r.repair(ctx, n, append(restarted, r.stage.close(n, outcome.Saved)...))
+	return r.repair(ctx, n, append(read.restarted, r.stage.close(n, read.outcome.Saved)...))
 }
 
-// await reads an interval's outcome over the public API. At the deadline the
-// interval is over as far as its faults go, whether or not it is settled.
-func (r *run) await(ctx context.Context, n int, opened time.Time) (outcome *client.Outcome, restarted []*process, err error) {
-	patience := giveUpAfter
-	for _, f := range r.scenario.Faults {
-		patience = max(patience, giveUpAfter+f.For())
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, r.scenario.Deadline()+patience, errors.New("the pool has not settled it, long after its deadline"))
-	var overdue sync.WaitGroup
-	overdue.Go(func() {
-		if !sleep.For(ctx, time.Until(opened.Add(r.scenario.Deadline()))) {
-			return
-		}
-		restarted = r.stage.close(n, false)
-		if time.Since(r.stage.lastOutage()) < retryPause || sleep.For(ctx, overtime) {
-			restarted = append(restarted, r.stage.suspend()...)
-			readmitted, err := r.readmitMajority(context.WithoutCancel(ctx), n)
-			if restarted = append(restarted, readmitted...); err != nil {
-				r.fail(err)
-			}
-		}
-	})
-	if outcome, err = r.client.Await(ctx, uint64(n)); ctx.Err() != nil && err != nil {
-		err = errors.Join(append(r.crashes(), context.Cause(ctx))...)
-	}
-	cancel()
-	overdue.Wait()
-	if err != nil {
-		return nil, nil, fmt.Errorf("interval %d: %w", n, err)
-	}
-	return outcome, restarted, nil
-}
-
-func (r *run) report(n int, outcome *client.Outcome, opened time.Time, elapsed time.Duration) error {
-	seconds := func(d time.Duration) float64 { return math.Round(d.Seconds()*1e4) / 1e4 }
+// tally is what an interval has cost so far.
+func (r *run) tally(n int) workload.IntervalReport {
 	traffic := r.traffic()
 	entry := workload.IntervalReport{
-		Interval: n, Status: workload.Refused, Reason: outcome.Reason, InForce: int(outcome.InForce), Seconds: seconds(elapsed),
-		Rounds: r.stage.rounds(n), Messages: traffic.Messages - r.counted.Messages, Bytes: traffic.Bytes - r.counted.Bytes, Absent: outcome.Absent,
+		Interval: n, Rounds: r.stage.rounds(n), Messages: traffic.Messages - r.counted.Messages, Bytes: traffic.Bytes - r.counted.Bytes,
+		PeakMemoryBytes: map[string]int64{},
 	}
 	r.counted = traffic
-	if deadline := r.scenario.Deadline(); elapsed > deadline && r.stage.lastOutage().After(opened.Add(max(0, deadline-recovery))) {
+	for _, p := range r.processes {
+		entry.PeakMemoryBytes[p.spec.Name] = p.takePeak()
+	}
+	return entry
+}
+
+func (r *run) report(n int, read reading) error {
+	entry, outcome := r.tally(n), read.outcome
+	entry.Status, entry.Reason, entry.InForce, entry.Absent = workload.Refused, outcome.Reason, int(outcome.InForce), outcome.Absent
+	entry.Seconds = math.Round(read.elapsed.Seconds()*1e4) / 1e4
+	if read.outage && read.elapsed > r.scenario.Deadline() {
 		entry.Seconds, entry.SettledSeconds = r.scenario.DeadlineS, entry.Seconds
 	}
 	if outcome.Saved {

@@ -157,37 +157,6 @@ func TestCrashesAndOldDisksLoseNothing(t *testing.T) {
 	}
 }
 
-func TestWithNoMajorityTheDeadlineIsReportedAndTheOutcomeLater(t *testing.T) {
-	t.Parallel()
-	w := small(t, 4,
-		scripted{Kind: workload.Kill, Interval: 2, Round: 1, Replica: 1, UntilInterval: 3},
-		scripted{Kind: workload.Cut, Interval: 2, Round: 1, Replica: 2, UntilInterval: 3},
-	)
-	w.Scenario.DeadlineS = 4
-	r := play(t, w, Options{})
-	r.expectClean(1, 4)
-	for _, e := range r.Intervals[1:3] {
-		if e.Status != workload.Refused || e.InForce != 1 || e.Seconds != 4 || e.SettledSeconds <= 4 {
-			t.Errorf("%+v", e)
-		}
-	}
-	r.checkPromises()
-}
-
-func TestTwoLiarsOfThreeAreReadmittedAtTheDeadline(t *testing.T) {
-	t.Parallel()
-	w := small(t, 3,
-		scripted{Kind: workload.Equivocate, Interval: 2, Round: 1, Agents: regions{3}},
-		scripted{Kind: workload.Skew, Interval: 2, Round: 3},
-	)
-	w.Scenario.DeadlineS = 4
-	r := play(t, w, Options{})
-	r.expectClean(1, 3)
-	if e := r.Intervals[1]; e.Status != workload.Refused || len(e.Accused) != 2 {
-		t.Errorf("%+v", e)
-	}
-}
-
 func TestTheDemoCatchesItsLiarOnTheWallClock(t *testing.T) {
 	t.Parallel()
 	var events []string

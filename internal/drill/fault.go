@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/workload"
@@ -13,8 +12,8 @@ import (
 // A fault is one of the scenario's, as it is played.
 type fault struct {
 	workload.Fault
-	number int            // in the scenario, from 1
-	attack *attack.Attack // if it is dishonest and needs keys
+	number   int       // in the scenario, from 1
+	attacker *attacker // if it is dishonest and needs keys
 
 	state   state
 	targets []pool.Party // set once it has begun; for an attack, the first party to lie
@@ -27,7 +26,6 @@ type state int
 const (
 	waiting state = iota
 	active
-	suspended
 	over
 )
 
@@ -90,7 +88,9 @@ func (s *stage) begin(f *fault, targets []pool.Party, round uint64) {
 		for _, p := range s.hit(f) {
 			p.pause(+1)
 		}
-	case workload.Slow, workload.Cut, workload.Tamper:
+	case workload.DiskFull:
+		s.fillDisks(f, +1)
+	case workload.Slow, workload.Cut, workload.Tamper, workload.Star:
 		for _, party := range targets {
 			s.tamperOnce[party] = s.tamperOnce[party] || f.StrikesOnce()
 		}
@@ -100,22 +100,21 @@ func (s *stage) begin(f *fault, targets []pool.Party, round uint64) {
 		s.ending.Add(1)
 		f.timer = time.AfterFunc(f.For(), func() {
 			defer s.ending.Done()
-			s.end(over, func(g *fault) bool { return g == f })
+			s.end(func(g *fault) bool { return g == f })
 		})
 	}
 }
 
-// end moves the chosen faults to a new state, and returns the processes that
-// it has restarted. It starts them without the lock, which frames wait for.
-func (s *stage) end(next state, chosen func(*fault) bool) (restarted []*process) {
+// end ends the chosen faults, and returns the processes that it has restarted.
+// It starts them without the lock, which frames wait for.
+func (s *stage) end(chosen func(*fault) bool) (restarted []*process) {
 	s.mu.Lock()
-	s.noteOutage()
 	for _, f := range s.faults {
 		if f.state == over || !chosen(f) {
 			continue
 		}
 		was := f.state
-		f.state = next
+		f.state = over
 		if was == active {
 			restarted = append(restarted, s.lift(f)...)
 		}
@@ -143,12 +142,22 @@ func (s *stage) lift(f *fault) (dead []*process) {
 		for _, p := range s.hit(f) {
 			p.pause(-1)
 		}
-	case workload.Slow, workload.Cut, workload.Tamper:
+	case workload.DiskFull:
+		s.fillDisks(f, -1)
+	case workload.Slow, workload.Cut, workload.Tamper, workload.Star:
 		s.setConditions(s.conditions())
 	default:
-		f.attack.Stop()
+		f.attacker.Stop()
 	}
 	return dead
+}
+
+func (s *stage) fillDisks(f *fault, faults int) {
+	for _, p := range s.hit(f) {
+		if err := p.fillDisk(faults); err != nil {
+			s.fail(err)
+		}
+	}
 }
 
 // conditions adds up the network's faults that are in force.
@@ -167,6 +176,8 @@ func (s *stage) conditions() *proxy.Conditions {
 				c.Late[party] += f.Delay()
 			case workload.Cut:
 				c.Cut[party] = true
+			case workload.Star:
+				c.Hubs = append(c.Hubs, party)
 			case workload.Tamper:
 				c.Tampered[party] = true
 			}

@@ -3,9 +3,11 @@ package drill
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +81,9 @@ func play(t *testing.T, w *workload.Workload, options Options) result {
 	}
 	var previous pool.Hash
 	for _, entry := range report.Intervals {
+		if runtime.GOOS == "linux" && slices.Max(slices.Collect(maps.Values(entry.PeakMemoryBytes))) < 1<<20 {
+			t.Errorf("interval %d has no figures for memory: %v", entry.Interval, entry.PeakMemoryBytes)
+		}
 		if entry.Status == workload.Saved {
 			previous = r.checkDispatch(w, p, entry, previous)
 		}

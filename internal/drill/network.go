@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/launch"
 	"tieline.dev/tieline/internal/pool"
@@ -38,7 +37,11 @@ func (c *cluster) startNetwork(config proxy.Config) (err error) {
 	waiting := slices.SortedStableFunc(slices.Values(agents), func(p, q *process) int { return cmp.Compare(c.attacked(q), c.attacked(p)) })
 	waiting = waiting[fitting(waiting, room):]
 	if len(waiting) > 0 && c.attacked(waiting[0]) > 0 {
-		c.warn(errors.New("the limit on open files leaves some agents out of the attackers' reach"))
+		return errors.New("the limit on open files leaves some agents out of the attackers' reach: raise it with ulimit -n")
+	}
+	c.tapped = len(c.roster().Agents)
+	for _, p := range waiting {
+		c.tapped -= len(p.parties)
 	}
 	for len(waiting) > 0 {
 		n := max(1, fitting(waiting, budget/perAgent))
@@ -70,7 +73,7 @@ func fitting(processes []*process, agents int) int {
 func (c *cluster) attacked(p *process) (faults int) {
 	for _, f := range c.scenario.Faults {
 		named := slices.ContainsFunc(f.Agents, func(region int) bool { return c.hosts[pool.Agent(region)] == p })
-		if f.Kind == workload.Skew || named && (attack.Plays(f.Kind) || f.Kind == workload.Tamper) {
+		if f.Kind == workload.Skew || f.Kind == workload.Desert || named && (needsAttacker(f.Kind) || f.Kind == workload.Tamper) {
 			faults++
 		}
 	}

@@ -29,10 +29,12 @@ type process struct {
 	child         *launch.Process // nil until the first start
 	killed        bool            // by the drill
 	kills, pauses int
+	fills         int           // faults that keep its disk full
 	swap          func() error  // replaces its disk before the next start
 	restarted     chan struct{} // closed at the next start
 	copies        []diskCopy
 	earlier, now  usage // of its past lives, and of this one
+	peakBytes     int64 // since the last takePeak
 }
 
 func (p *process) party() pool.Party { return p.parties[0].Config.Party }
@@ -66,6 +68,11 @@ func (p *process) start() error {
 	p.earlier, p.now = p.earlier.plus(p.now), usage{}
 	close(p.restarted)
 	p.restarted = make(chan struct{})
+	if p.fills > 0 {
+		if err := refuseWrites(child.PID(), true); err != nil {
+			return err
+		}
+	}
 	if p.pauses > 0 {
 		return child.Signal(syscall.SIGSTOP)
 	}
@@ -146,8 +153,20 @@ func (p *process) usage() usage {
 
 func (p *process) measure() {
 	if u, ok := usageOf(p.child.PID()); ok {
-		p.now = u
+		p.now, p.peakBytes = usage{u.cpuSeconds, max(u.peakBytes, p.now.peakBytes)}, max(u.peakBytes, p.peakBytes)
 	}
+}
+
+// takePeak is the most memory that the process has held since the last call.
+func (p *process) takePeak() (bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.killed {
+		p.measure()
+		resetPeak(p.child.PID())
+	}
+	bytes, p.peakBytes = p.peakBytes, 0
+	return bytes
 }
 
 // errHopeless marks an answer that asking again will not change.

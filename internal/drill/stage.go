@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
@@ -29,18 +28,16 @@ type stage struct {
 	lastSaved  int
 	sights     map[uint64]*sight // by interval
 	claims     map[pool.Party]claim
-	heldBack   map[pool.Party]bool // by their own word
-	// outage is when a majority of replicas was last seen not to be up. One
-	// that is barred, or held back after a restart, serves nobody and is not up.
-	outage time.Time
 }
 
 func newStage(c *cluster) *stage {
-	s := &stage{cluster: c, tamperOnce: map[pool.Party]bool{}, sights: map[uint64]*sight{}, claims: map[pool.Party]claim{}, heldBack: map[pool.Party]bool{}}
+	s := &stage{cluster: c, tamperOnce: map[pool.Party]bool{}, sights: map[uint64]*sight{}, claims: map[pool.Party]claim{}}
 	loot := attack.Loot{Pool: c.pool, Keys: func(p pool.Party) pool.Keyring { return c.membership.Load().keys[p] }}
 	for i, f := range c.scenario.Faults {
 		staged := &fault{Fault: f, number: i + 1}
-		staged.attack, _ = attack.New(f, loot) // nil for the kinds that need no keys
+		if needsAttacker(f.Kind) {
+			staged.attacker = newAttacker(f, loot)
+		}
 		s.faults = append(s.faults, staged)
 	}
 	return s
@@ -53,42 +50,42 @@ func (s *stage) open(interval int) {
 	defer s.mu.Unlock()
 	s.interval, s.attackers = interval, nil
 	delete(s.sights, uint64(interval-sightsKept))
+	s.sight(uint64(interval - 1)).rounds.forgetCopies()
 	clear(s.tamperOnce)
 	leader := s.claimant()
 	for _, f := range s.faults {
-		if f.attack != nil && f.state != over && (f.Interval <= interval || f.Kind == workload.Replay) {
+		if f.attacker != nil && f.state != over && (f.Interval <= interval || f.Kind == workload.Replay) {
 			s.attackers = append(s.attackers, f)
 		}
 		switch {
-		case f.state == suspended:
-			s.begin(f, f.targets, 0)
 		case f.Interval != interval || f.Round > 1 || f.Round == workload.Final || leader == 0 && f.needsLeader():
 		case f.Kind == workload.Censor:
-			f.attack.Open(leader)
+			f.attacker.Open(leader)
 			s.begin(f, []pool.Party{pool.Replica(leader)}, 0)
-		case f.attack == nil && f.Kind != workload.Tamper:
+		case f.attacker == nil && f.Kind != workload.Tamper:
 			s.begin(f, s.targets(f, leader), 0)
 		}
 	}
 	s.attacked.Store(len(s.attackers) > 0)
-	s.reach(interval, 0, false, leader)
+	s.reach(interval, 0, 0, false, leader)
 }
 
 // sightsKept is how many intervals are remembered, so that a proof that comes
 // late can still be given the round in which it was first seen.
 const sightsKept = 64
 
-// reach notes that a round has begun, and starts the faults that were waiting
-// for it or for an earlier one. Attackers watch for their own rounds.
-func (s *stage) reach(interval int, round uint64, final bool, leader int) {
+// reach notes that an interval's n-th round has begun, with this number in its
+// header, and starts the faults that were waiting for it or for an earlier one.
+// Attackers start by themselves.
+func (s *stage) reach(interval int, n int, number uint64, final bool, leader int) {
 	pending := false
 	for _, f := range s.faults {
-		if f.state != waiting || f.attack != nil || f.Interval > s.interval {
+		if f.state != waiting || f.attacker != nil || f.Interval > s.interval {
 			continue
 		}
-		due := interval > f.Interval || interval == f.Interval && (final || f.Round != workload.Final && int(round) >= max(1, int(f.Round)))
-		if due && round > 0 && (leader != 0 || !f.needsLeader()) {
-			s.begin(f, s.targets(f, leader), round)
+		due := interval > f.Interval || interval == f.Interval && (final || f.Round != workload.Final && n >= max(1, int(f.Round)))
+		if due && n > 0 && (leader != 0 || !f.needsLeader()) {
+			s.begin(f, s.targets(f, leader), number)
 		} else {
 			pending = true
 		}
@@ -96,23 +93,22 @@ func (s *stage) reach(interval int, round uint64, final bool, leader int) {
 	s.pending.Store(pending)
 }
 
+// reachEnd starts the faults whose round an interval will never get to.
+func (s *stage) reachEnd(interval, leader int) {
+	seen := s.sight(uint64(interval))
+	s.reach(interval, seen.rounds.begun()+1, seen.newest+1, true, leader)
+}
+
 // close ends the faults that end with an interval, and returns the processes
-// that it has restarted. It may be called early, at the deadline.
+// that it has restarted. It may be called more than once.
 func (s *stage) close(interval int, saved bool) []*process {
 	s.mu.Lock()
 	if saved {
 		s.lastSaved = interval
 	}
-	s.reach(interval, s.sight(uint64(interval)).newest+1, true, s.claimant())
+	s.reachEnd(interval, s.claimant())
 	s.mu.Unlock()
-	return s.end(over, func(f *fault) bool { return f.ForS == 0 && f.LastInterval() <= interval })
-}
-
-// suspend lifts, until the next interval opens, the faults that end with a
-// later one. No later interval opens until this one is settled, so a fault that
-// keeps it from being settled would otherwise never end.
-func (s *stage) suspend() []*process {
-	return s.end(suspended, func(f *fault) bool { return f.state == active && f.ForS == 0 && f.attack == nil })
+	return s.end(func(f *fault) bool { return f.ForS == 0 && f.LastInterval() <= interval })
 }
 
 // finish ends the run: no fault starts or ends after it.
@@ -128,26 +124,11 @@ func (s *stage) finish() {
 	s.ending.Wait()
 }
 
-// lastOutage is when a majority of replicas was last not up. A barred replica
-// is no better than one that is down.
-func (s *stage) lastOutage() time.Time {
+// timed reports whether a fault in force will end by the clock.
+func (s *stage) timed() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.noteOutage()
-	return s.outage
-}
-
-// noteOutage records the time if fewer than a majority of replicas are up.
-func (s *stage) noteOutage() {
-	up := 0
-	for _, p := range s.replicas() {
-		if _, barred := s.sight(uint64(s.interval)).proofs[p.party()]; !barred && !s.heldBack[p.party()] && s.reachable(p.party()) {
-			up++
-		}
-	}
-	if up < s.roster().Majority() {
-		s.outage = time.Now()
-	}
+	return slices.ContainsFunc(s.faults, func(f *fault) bool { return f.state == active && f.ForS > 0 })
 }
 
 // hampers reports whether a fault in force has this party as its target.

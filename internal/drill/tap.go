@@ -11,7 +11,7 @@ import (
 
 // A sight is what the drill has seen on the links of one interval.
 type sight struct {
-	rounds map[protocol.Slot]bool
+	rounds roundCount
 	newest uint64
 	term   uint64 // the newest Raft term in a header
 	proofs map[pool.Party]detection
@@ -76,27 +76,33 @@ func decode(f proxy.Frame) protocol.Message {
 func (s *stage) sight(interval uint64) *sight {
 	seen := s.sights[interval]
 	if seen == nil {
-		seen = &sight{rounds: map[protocol.Slot]bool{}, proofs: map[pool.Party]detection{}}
+		seen = &sight{proofs: map[pool.Party]detection{}}
 		s.sights[interval] = seen
 	}
 	return seen
 }
 
 // sawHeader notes a round, starts the faults that wait for it before any of it
-// is forwarded, and marks the frame if it is to be tampered with. A forged twin
+// is forwarded, and marks the frame if it is to be tampered with. So a
+// fault at the final signing strikes as the final round goes out. A forged twin
 // is the same round, and a leader that has been replaced starts no fault.
 func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
+	seen := s.sight(h.Interval)
+	if !f.To.IsReplica() {
+		defer seen.rounds.copied(h.Slot(), f.To, s.tapped)
+	}
 	if f.From != pool.Replica(h.Leader) {
 		return
 	}
-	if seen := s.sight(h.Interval); !seen.rounds[h.Slot()] {
-		seen.rounds[h.Slot()], seen.newest = true, max(seen.newest, h.Round)
+	s.aimAttackers(h)
+	if seen.rounds.begin(h.Slot()) {
+		seen.newest = max(seen.newest, h.Round)
 		if _, named := seen.proofs[f.From]; !named && h.Term.Raft() >= seen.term {
 			seen.term = h.Term.Raft()
 			if len(seen.proofs) > 0 && seen.resumed.IsZero() {
 				seen.resumed = time.Now()
 			}
-			s.reach(int(h.Interval), h.Round, h.Final, h.Leader)
+			s.reach(int(h.Interval), seen.rounds.begun(), h.Round, h.Final, h.Leader)
 		}
 	}
 	f.Tampered = s.tamperOnce[f.To]
@@ -106,10 +112,6 @@ func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
 func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.heldBack[from] != status.HeldBack {
-		s.noteOutage()
-		s.heldBack[from] = status.HeldBack
-	}
 	delete(s.claims, from)
 	if status.Leads {
 		s.claims[from] = claim{status.Term, time.Now()}
@@ -120,7 +122,7 @@ func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
 func (s *stage) sawRefusal(view *protocol.View) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reach(int(view.Refusing.Last), s.sight(view.Refusing.Last).newest+1, true, view.Leader)
+	s.reachEnd(int(view.Refusing.Last), view.Leader)
 }
 
 func (s *stage) sawProof(proof *protocol.Proof) {
@@ -158,7 +160,7 @@ func (s *stage) concerns(f proxy.Frame) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, staged := range s.attackers {
-		if staged.attack.Concerns(f.From, f.To) {
+		if staged.attacker.Concerns(f.From, f.To) {
 			return true
 		}
 	}
@@ -170,13 +172,16 @@ func (s *stage) concerns(f proxy.Frame) bool {
 func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.Frame)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if h, ok := protocol.PeekHeader(f.Data); ok && f.From == pool.Replica(h.Leader) {
+		s.aimAttackers(&h)
+	}
 	// Attackers that have already lied come first, so that the rest see only
 	// what those let through.
 	var chain attack.Chain
 	for _, struck := range []bool{true, false} {
 		for _, staged := range s.attackers {
-			if _, ok := staged.attack.Struck(); ok == struck {
-				chain = append(chain, staged.attack)
+			if _, ok := staged.attacker.Struck(); ok == struck {
+				chain = append(chain, staged.attacker)
 			}
 		}
 	}
@@ -197,7 +202,7 @@ func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.
 		s.record.withheld(f)
 	}
 	for _, staged := range s.attackers {
-		if strike, ok := staged.attack.Struck(); ok && staged.state == waiting {
+		if strike, ok := staged.attacker.Struck(); ok && staged.state == waiting {
 			s.begin(staged, []pool.Party{strike.Party}, strike.Round)
 		}
 	}

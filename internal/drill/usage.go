@@ -37,3 +37,9 @@ func usageOf(pid int) (u usage, ok bool) {
 	}
 	return u, true
 }
+
+// resetPeak has Linux start a process's peak of memory again from what it holds
+// now. Where that fails, the peak is the one since the process started.
+func resetPeak(pid int) {
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", pid), []byte("5"), 0)
+}

@@ -23,6 +23,9 @@ type Spec struct {
 	Args   []string // such as "coordinator", "pool/replica-1"
 	Env    []string // KEY=value, on top of this process's own
 	Log    string   // the file to which its output is appended; none if empty
+	// PipeLog has this process write the log for the child, so that the log goes
+	// on while the child cannot write to any file.
+	PipeLog bool
 }
 
 // A Process is a child that has been started. On Linux the kernel kills it
@@ -46,16 +49,24 @@ func Start(spec Spec) (*Process, error) {
 	}
 	p := &Process{Spec: spec, cmd: exec.Command(binary, spec.Args...), done: make(chan struct{})}
 	p.cmd.Env, p.cmd.SysProcAttr = append(os.Environ(), spec.Env...), attributes()
+	closeLog := func() error { return nil }
 	if spec.Log != "" {
 		log, err := openLog(spec.Log)
 		if err != nil {
 			return nil, err
 		}
-		defer log.Close()
-		p.cmd.Stdout, p.cmd.Stderr = log, log
+		if p.cmd.Stdout = log; spec.PipeLog {
+			p.cmd.Stdout, closeLog = struct{ io.Writer }{log}, log.Close // exec makes a pipe for all but a file
+		} else {
+			defer log.Close()
+		}
+		p.cmd.Stderr = p.cmd.Stdout
 	}
 	started := make(chan error)
-	go p.run(started)
+	go func() {
+		defer closeLog()
+		p.run(started)
+	}()
 	if err := <-started; err != nil {
 		return nil, fmt.Errorf("starting %s: %w", spec.Name, err)
 	}

@@ -11,10 +11,28 @@ import (
 	"tieline.dev/tieline/internal/pool"
 )
 
+// Groups fills processes with regions, in their order. Those that are to be
+// alone are then taken out into processes of their own, and no other moves.
+func Groups(regions []int, perProcess int, alone ...int) (groups [][]int) {
+	for chunk := range slices.Chunk(regions, perProcess) {
+		var rest []int
+		for _, region := range chunk {
+			if slices.Contains(alone, region) {
+				groups = append(groups, []int{region})
+			} else {
+				rest = append(rest, region)
+			}
+		}
+		if len(rest) > 0 {
+			groups = append(groups, rest)
+		}
+	}
+	return groups
+}
+
 // Plan lists the processes of a whole-pool folder: the replicas, then the
-// agents, which fill processes in the order of their regions. Logs go to
-// dir/logs.
-func Plan(dir string, r *pool.Roster, agentsPerProcess int) []Spec {
+// agents, as Groups divides them. Logs go to dir/logs.
+func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec {
 	var specs []Spec
 	add := func(name, command string, members ...*pool.Member) {
 		spec := Spec{Name: name, Args: []string{command}, Log: filepath.Join(dir, "logs", name+".log")}
@@ -29,7 +47,15 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int) []Spec {
 	// Each process would take itself for alone on the machine, and its idle
 	// threads would spin on cores that the others need.
 	threads := max(2, 2*runtime.GOMAXPROCS(0)*agentsPerProcess/len(r.Agents))
-	for group := range slices.Chunk(r.Agents, agentsPerProcess) {
+	var regions []int
+	for _, m := range r.Agents {
+		regions = append(regions, m.Party.ID)
+	}
+	for _, regions := range Groups(regions, agentsPerProcess, alone...) {
+		var group []*pool.Member
+		for _, region := range regions {
+			group = append(group, r.Member(pool.Agent(region)))
+		}
 		name := group[0].Party.String()
 		if len(group) > 1 {
 			name = fmt.Sprintf("agents-%d-%d", group[0].Party.ID, group[len(group)-1].Party.ID)

@@ -47,7 +47,17 @@ const (
 	FalseReport Kind = "false_report" // agents claim an update that nobody signed
 	DoubleSign  Kind = "double_sign"  // agents sign two reports for one round
 	BadShare    Kind = "bad_share"    // agents send an invalid signature share
+	DiskFull    Kind = "disk_full"    // the target's disk takes no writes, and it runs on
+	Star        Kind = "star"         // the other replicas reach each other only through the target
+	Usurp       Kind = "usurp"        // a replica tries to take the lead, keep it, and settle nothing
+	Desert      Kind = "desert"       // the leader sends the final round to half of the agents, and falls silent
+	Spoil       Kind = "spoil"        // agents answer at once, but withhold their result or their share of the seal
+	Churn       Kind = "churn"        // agents answer at once, with values that never settle
+	Inflate     Kind = "inflate"      // agents publish twice their true outputs
 )
+
+// lasting are the kinds that go on until their interval ends, if given no end.
+var lasting = []Kind{Slow, Cut, Pause, Kill, Censor, DiskFull, Star, Usurp, Desert, Spoil, Churn, Inflate}
 
 // A Disk is what a killed process finds when it restarts.
 type Disk string
@@ -59,7 +69,8 @@ const (
 	DiskOld   Disk = "old" // a copy taken at least one saved dispatch earlier
 )
 
-// A Round is a round's number, from 1, or Final.
+// A Round is a round's place in its interval, from 1, or Final. It is not the
+// number in the round's header, which may jump when a leader restarts.
 type Round int
 
 // Final is the signing of the final digest.
@@ -128,13 +139,13 @@ func (f Fault) LastInterval() int { return max(f.Interval, f.UntilInterval) }
 
 // StrikesOnce reports whether the fault is one act rather than a condition.
 func (f Fault) StrikesOnce() bool {
-	return f.ForS == 0 && f.UntilInterval == 0 && !slices.Contains([]Kind{Slow, Cut, Pause, Kill, Censor}, f.Kind)
+	return f.ForS == 0 && f.UntilInterval == 0 && !slices.Contains(lasting, f.Kind)
 }
 
 func parseFault(text []byte, s Scenario, isRegion func(int) bool) (Fault, error) {
 	var f Fault
-	if err := json.Unmarshal(text, &f); err != nil {
-		_, err = explainJSON(err)
+	if err := decodeStrictly(text, &f); err != nil {
+		_, err = explainJSON(text, err)
 		return f, err
 	}
 	f.Round = cmp.Or(f.Round, 1)
@@ -166,6 +177,8 @@ func (f Fault) validate(s Scenario) error {
 		return fmt.Errorf("for_s is %g, but must be from 0 to %d", f.ForS, maxSeconds)
 	case f.Kind == Slow && !(f.DelayMS > 0 && f.DelayMS <= 1000*maxSeconds):
 		return errors.New("a slow fault needs a positive delay_ms, of a day at most")
+	case f.Kind != Slow && f.DelayMS != 0:
+		return errors.New("only a slow fault has a delay_ms")
 	case !(f.Share >= 0 && f.Share <= 1) || f.Share > 0 && f.Kind != Slow:
 		return errors.New("share must be from 0 to 1, and only a slow fault has one")
 	case !slices.Contains([]Disk{"", DiskKept, DiskEmpty, DiskOld}, f.Disk) || f.Disk != "" && f.Kind != Kill:
@@ -178,15 +191,19 @@ func (f Fault) validateTarget() error {
 	agents, replica, share := len(f.Agents) > 0, f.Replica != 0, f.Share != 0
 	otherThanLeader := replica && f.Replica != Leader
 	switch f.Kind {
-	case Slow, Cut, Pause, Kill:
+	case Slow, Cut, Pause, Kill, DiskFull:
 		if agents && replica || share == (agents || replica) {
 			return fmt.Errorf("a %s fault needs exactly one target: agents, a replica or, if slow, a share", f.Kind)
 		}
-	case Skew:
-		if agents || otherThanLeader {
-			return errors.New("a skew fault is the leader's lie to everyone, so it takes no target")
+	case Star, Usurp:
+		if agents || !replica || f.Replica == AllReplicas {
+			return fmt.Errorf("a %s fault needs one replica as its target", f.Kind)
 		}
-	case Equivocate, Censor, Tamper, Replay, FalseReport, DoubleSign, BadShare:
+	case Skew, Desert:
+		if agents || otherThanLeader {
+			return fmt.Errorf("a %s fault is the leader's doing and concerns everyone, so it takes no target", f.Kind)
+		}
+	case Equivocate, Censor, Tamper, Replay, FalseReport, DoubleSign, BadShare, Spoil, Churn, Inflate:
 		if !agents || otherThanLeader {
 			return fmt.Errorf("a fault of kind %s needs agents as its target", f.Kind)
 		}

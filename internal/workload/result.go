@@ -36,7 +36,8 @@ type IntervalReport struct {
 	// InForce is the interval whose dispatch holds afterwards, or 0 if none does.
 	InForce int `json:"in_force"`
 	// Seconds run from the opening until a client has read the outcome. If none
-	// could by the deadline, they are the deadline, and SettledSeconds is set.
+	// could by the deadline, because a majority of replicas were stopped or cut
+	// off, they are the deadline, and SettledSeconds is set.
 	Seconds        float64 `json:"seconds"`
 	SettledSeconds float64 `json:"settled_seconds,omitempty"`
 	// Rounds counts every update sent out, repeats included. Messages and Bytes
@@ -44,6 +45,9 @@ type IntervalReport struct {
 	Rounds   int   `json:"rounds"`
 	Messages int64 `json:"messages"`
 	Bytes    int64 `json:"bytes"`
+	// PeakMemoryBytes are the most that each process held in this interval, by
+	// its name: "replica-1", "agent-7" or "agents-1-10".
+	PeakMemoryBytes map[string]int64 `json:"peak_memory_bytes,omitempty"`
 	// Absent lists the regions that the saved dispatch does not cover.
 	Absent  []int        `json:"absent"`
 	Accused []Accusation `json:"accused"`

@@ -2,9 +2,11 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -16,24 +18,35 @@ type Scenario struct {
 	AgentsPerProcess int     `json:"agents_per_process"`
 	Seed             int64   `json:"seed"`
 	// MinRounds keeps the optimisation going even after it has converged.
-	MinRounds int     `json:"min_rounds,omitempty"`
-	Network   Network `json:"network,omitzero"`
-	Faults    []Fault `json:"faults,omitempty"`
+	MinRounds int `json:"min_rounds,omitempty"`
+	// Quorum is how many agents a certificate needs; 0 means just over two thirds.
+	Quorum int `json:"quorum,omitempty"`
+	// Method is how the pool finds its dispatch: ADMM, or empty for the default.
+	Method  string  `json:"method,omitempty"`
+	Network Network `json:"network,omitzero"`
+	Faults  []Fault `json:"faults,omitempty"`
 }
 
-// A Network is the delay added to the cluster's links.
+// ADMM is the method that needs no bids. So far there is no other.
+const ADMM = "admm"
+
+// A Network is the delay and the capacity of the cluster's links.
 type Network struct {
 	AgentRTTMS   float64 `json:"agent_rtt_ms"`
 	ReplicaRTTMS float64 `json:"replica_rtt_ms"`
 	JitterMS     float64 `json:"jitter_ms"` // a uniform extra of up to this much on each round trip
+	// These cap each party's whole link, each way. 0 means no cap.
+	AgentMbitS   float64 `json:"agent_mbit_s,omitempty"`
+	ReplicaMbitS float64 `json:"replica_mbit_s,omitempty"`
 }
 
 // Bounds that keep a mistyped scenario from asking for an endless run.
 const (
-	maxIntervals = 10_000_000
-	maxReplicas  = 15
-	maxRounds    = 100_000
-	maxSeconds   = 86_400
+	maxIntervals       = 10_000_000
+	maxReplicas        = 15
+	maxRounds          = 100_000
+	maxSeconds         = 86_400
+	minMbitS, maxMbitS = 0.001, 1e6
 )
 
 // DefaultScenario runs that many intervals with no delay and no faults.
@@ -55,7 +68,8 @@ func (n Network) Jitter() time.Duration { return duration(n.JitterMS, time.Milli
 
 func duration(v float64, unit time.Duration) time.Duration { return time.Duration(v * float64(unit)) }
 
-// Validate checks everything but that the faults' regions exist.
+// Validate checks everything but what depends on the regions: that those of the
+// faults exist, and that the quorum suits their number.
 func (s Scenario) Validate() error {
 	for _, f := range []struct {
 		name         string
@@ -69,10 +83,16 @@ func (s Scenario) Validate() error {
 		{"agent_rtt_ms", s.Network.AgentRTTMS, 0, 1000 * maxSeconds},
 		{"replica_rtt_ms", s.Network.ReplicaRTTMS, 0, 1000 * maxSeconds},
 		{"jitter_ms", s.Network.JitterMS, 0, 1000 * maxSeconds},
+		{"quorum", float64(s.Quorum), 0, 1e6},
+		{"agent_mbit_s", cmp.Or(s.Network.AgentMbitS, maxMbitS), minMbitS, maxMbitS},
+		{"replica_mbit_s", cmp.Or(s.Network.ReplicaMbitS, maxMbitS), minMbitS, maxMbitS},
 	} {
 		if !(f.v >= f.low && f.v <= f.high) {
 			return &fieldError{f.name, fmt.Errorf("%s is %.10g, but must be from %g to %.10g", f.name, f.v, f.low, f.high)}
 		}
+	}
+	if s.Method != "" && s.Method != ADMM {
+		return &fieldError{"method", fmt.Errorf("there is no method called %.40q, only %q", s.Method, ADMM)}
 	}
 	for i, f := range s.Faults {
 		if err := f.validate(s); err != nil {
@@ -88,8 +108,9 @@ type fieldError struct {
 	error
 }
 
-// parseScenario ignores fields that it does not know, since the format may
-// grow. isRegion tells which agents a fault may name.
+// parseScenario refuses keys that it does not know: a run that ignored one
+// would pass for a test of something that it never played. isRegion tells which
+// agents a fault may name.
 func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario, error) {
 	fail := func(offset int64, err error) (Scenario, error) {
 		line := 1 + bytes.Count(data[:min(max(offset, 0), int64(len(data)))], []byte("\n"))
@@ -99,8 +120,8 @@ func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario,
 		Scenario
 		Faults []json.RawMessage `json:"faults"`
 	}{Scenario: DefaultScenario(0)}
-	if err := json.Unmarshal(data, &file); err != nil {
-		return fail(explainJSON(err))
+	if err := decodeStrictly(data, &file); err != nil {
+		return fail(explainJSON(data, err))
 	}
 	s := file.Scenario
 	if bad, ok := errors.AsType[*fieldError](s.Validate()); ok {
@@ -118,8 +139,22 @@ func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario,
 	return s, nil
 }
 
-// explainJSON restates a decoding error without Go's type names.
-func explainJSON(err error) (offset int64, _ error) {
+// decodeStrictly is json.Unmarshal, but fails at a key that v has no field for.
+func decodeStrictly(data []byte, v any) error {
+	// A decoder alone would overlook text after the end.
+	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(v)
+}
+
+// explainJSON restates an error in decoding data without Go's type names.
+func explainJSON(data []byte, err error) (offset int64, _ error) {
+	if key, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
+		return int64(bytes.Index(data, []byte(key))), fmt.Errorf("there is no key called %.42s", key)
+	}
 	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
 		return e.Offset, err
 	}

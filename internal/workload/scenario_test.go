@@ -2,6 +2,8 @@ package workload
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -9,8 +11,8 @@ import (
 
 const sampleScenario = `{
   "intervals": 6,
-  "from_a_later_version": true,
-  "network": {"agent_rtt_ms": 40, "jitter_ms": 0.5},
+  "method": "admm", "quorum": 2,
+  "network": {"agent_rtt_ms": 40, "jitter_ms": 0.5, "agent_mbit_s": 1.5},
   "faults": [
     {"kind": "slow", "share": 0.01, "delay_ms": 500, "interval": 2, "until_interval": 4},
     {"kind": "equivocate", "agents": [2, 7], "interval": 3, "round": "final"},
@@ -26,8 +28,8 @@ func parseSample(text string) (Scenario, error) {
 func TestAScenarioGetsItsDefaults(t *testing.T) {
 	s, err := parseSample(sampleScenario)
 	must(t, err)
-	same(t, s, Scenario{Intervals: 6, DeadlineS: 60, Replicas: 3, AgentsPerProcess: 10, Seed: 1,
-		Network: Network{AgentRTTMS: 40, JitterMS: 0.5},
+	same(t, s, Scenario{Intervals: 6, DeadlineS: 60, Replicas: 3, AgentsPerProcess: 10, Seed: 1, Method: ADMM, Quorum: 2,
+		Network: Network{AgentRTTMS: 40, JitterMS: 0.5, AgentMbitS: 1.5},
 		Faults: []Fault{
 			{Kind: Slow, Share: 0.01, DelayMS: 500, Interval: 2, Round: 1, UntilInterval: 4},
 			{Kind: Equivocate, Agents: []int{2, 7}, Interval: 3, Round: Final},
@@ -41,7 +43,18 @@ func TestBadScenariosNameTheirLine(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{`"intervals": 6,`, ``, "1: intervals is 0"},
 		{`"intervals": 6`, `"intervals": "six"`, "2: intervals cannot be the string"},
-		{`true,`, `true`, "4: invalid character"},
+		{`"quorum": 2,`, `"quorum": 2`, "4: invalid character"},
+		{"]\n}", "]\n}}", "11: invalid character"},
+		{`"quorum"`, `"quota"`, `3: there is no key called "quota"`},
+		{`"jitter_ms"`, `"loss"`, `4: there is no key called "loss"`},
+		{`"for_s"`, `"for_ms"`, `8: fault 3: there is no key called "for_ms"`},
+		{`"for_s"`, `"delay_ms"`, "8: fault 3: only a slow fault has"},
+		{`"admm"`, `"bids"`, `3: there is no method called "bids"`},
+		{`1.5`, `-1.5`, "4: agent_mbit_s is -1.5"},
+		{`"cut", "replica": 3`, `"star", "replica": "all"`, "9: fault 4: a star fault needs one replica"},
+		{`"cut", "replica": 3`, `"usurp", "agents": [2]`, "9: fault 4: a usurp fault needs one replica"},
+		{`"cut"`, `"desert"`, "9: fault 4: a desert fault is the leader's"},
+		{`"cut"`, `"churn"`, "9: fault 4: a fault of kind churn needs agents"},
 		{`40`, `-40`, "4: agent_rtt_ms is -40"},
 		{`"slow"`, `"slo"`, `6: fault 1: there is no kind of fault called "slo"`},
 		{`"delay_ms": 500,`, ``, "6: fault 1: a slow fault needs a positive delay_ms"},
@@ -60,6 +73,26 @@ func TestBadScenariosNameTheirLine(t *testing.T) {
 		if err == nil || !strings.HasPrefix(err.Error(), "scenario.json:"+c.want) {
 			t.Errorf("got %v, want %s", err, c.want)
 		}
+	}
+}
+
+func TestTheKindsFromDiskFullOnLastForTheirInterval(t *testing.T) {
+	for _, fault := range []string{
+		`"disk_full", "agents": [2]`, `"disk_full", "replica": "all"`, `"star", "replica": "leader"`, `"usurp", "replica": "follower"`,
+		`"desert"`, `"spoil", "agents": [2]`, `"churn", "agents": [2]`, `"inflate", "agents": [2, 7]`,
+	} {
+		s, err := parseSample(strings.Replace(sampleScenario, `"cut", "replica": 3`, fault, 1))
+		if err != nil || s.Faults[3].StrikesOnce() {
+			t.Errorf("%s is refused, or strikes only once: %v", fault, err)
+		}
+	}
+}
+
+func TestAMarketIsRefusedRatherThanIgnored(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "market.json"), []byte("{}"), 0o600))
+	if _, err := Load(dir, Options{}); err == nil || !strings.Contains(err.Error(), "market.json") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -16,6 +16,9 @@ import (
 
 const caseFile, scenarioFile = "case.m", "scenario.json"
 
+// marketFiles belong to a workload with a market, which Load refuses.
+var marketFiles = []string{"market.json", "curves.csv", "ramps.csv", "telemetry.csv"}
+
 // A Workload is a whole pool's data. Only the tools that play every operator
 // at once hold one. Its methods are safe to call from several goroutines.
 type Workload struct {
@@ -56,6 +59,11 @@ func Load(path string, opts Options) (*Workload, error) {
 	}
 	if !info.IsDir() {
 		return loadCase(path, opts)
+	}
+	for _, name := range marketFiles {
+		if file := filepath.Join(path, name); exists(file) {
+			return nil, fmt.Errorf("%s: offer curves, ramp limits, penalty prices and contingencies are not supported, and the answer without them would be another", file)
+		}
 	}
 	if own := filepath.Join(path, regionsCSV.name); opts.Regions == 0 && opts.RegionsFile == "" && exists(own) {
 		opts.RegionsFile = own

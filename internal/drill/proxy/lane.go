@@ -3,6 +3,7 @@ package proxy
 import (
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,10 +79,7 @@ func (l *lane) enqueue(p parcel) {
 		return
 	}
 	now, c := time.Now(), l.proxy.Conditions()
-	p.due = now
-	if now.Before(l.ready) {
-		p.due = l.ready
-	}
+	p.due = slices.MaxFunc([]time.Time{now, l.ready, p.crossed}, time.Time.Compare)
 	p.due, p.late = p.due.Add(l.delay+time.Duration(l.random.Float64()*float64(l.jitter))), c.Late[l.from]
 	for _, lapse := range c.Lapses {
 		if !l.from.IsReplica() && l.random.Float64() < lapse.Share {
@@ -108,7 +106,7 @@ func (l *lane) release(now time.Time) {
 	if !l.alarm.After(now) {
 		l.alarm = time.Time{}
 	}
-	for len(l.queue) > 0 && !c.Cut[l.from] && !c.Cut[l.to] {
+	for len(l.queue) > 0 && !c.severed(l.from, l.to) {
 		p := l.queue[0]
 		due := p.due
 		if c.Late[l.from] > 0 || len(c.Lapses) > 0 && !l.from.IsReplica() {

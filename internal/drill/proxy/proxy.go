@@ -1,7 +1,7 @@
 // Package proxy is the network of a drill. It stands at the replicas' public
 // addresses and, holding every key, ends TLS on both sides of each link. So it
-// can count, delay, hold back and spoil frames, while the processes at either
-// end are those of production and know nothing of it.
+// can count, pace, delay, hold back and spoil frames, while the processes at
+// either end are those of production and know nothing of it.
 package proxy
 
 import (
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,10 @@ type Config struct {
 	Backends []string // and where it really listens
 	Network  workload.Network
 	Seed     int64
+	Agents   int // in the whole pool
+	// WiresFile is where the proxies of one drill keep account of the replicas'
+	// links, which they all share. It is needed if those have a cap.
+	WiresFile string
 
 	// Tap, if set, sees each frame as it leaves its sender, on that link's
 	// goroutine, and calls forward with whatever is to travel in its place.
@@ -41,14 +46,23 @@ type Frame struct {
 	Sent     time.Time
 	Forged   bool // an attacker made it, or sent it out of turn
 	Tampered bool // a bit of it is to be flipped, beneath TLS
+
+	crossed time.Time // when its last byte is through the capped links of both its ends
 }
 
 // Conditions are the faults of the network. They must not change once set.
 type Conditions struct {
 	Cut      map[pool.Party]bool
+	Hubs     []pool.Party                 // replicas; two others cannot reach each other
 	Late     map[pool.Party]time.Duration // added to all that a party sends
 	Lapses   []Lapse
 	Tampered map[pool.Party]bool // agents, all of whose incoming frames are spoiled
+}
+
+// severed reports whether nothing passes between two parties.
+func (c *Conditions) severed(a, b pool.Party) bool {
+	bypassed := func(hub pool.Party) bool { return hub != a && hub != b }
+	return c.Cut[a] || c.Cut[b] || a.IsReplica() && b.IsReplica() && slices.ContainsFunc(c.Hubs, bypassed)
 }
 
 // A Lapse makes a random share of all agents' messages late.
@@ -71,25 +85,34 @@ type Proxy struct {
 	keys       atomic.Pointer[Keys]
 	conditions atomic.Pointer[Conditions]
 	clock      *clock
+	wires      *wires
 	stop       context.CancelFunc
 	running    sync.WaitGroup
 
 	messages, bytes, links atomic.Int64
 
-	mu    sync.Mutex
-	lanes map[*lane]bool
-	ways  map[[2]pool.Party]*lane // the newest from one party to another
+	mu      sync.Mutex
+	changed chan struct{} // closed when the conditions are next set
+	lanes   map[*lane]bool
+	ways    map[[2]pool.Party]*lane // the newest from one party to another
 }
 
 // Start listens at the fronts, until Close.
 func Start(config Config, keys *Keys) (*Proxy, error) {
+	wires, err := openWires(config)
+	if err != nil {
+		return nil, fmt.Errorf("the drill's proxy cannot cap the replicas' links: %w", err)
+	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Proxy{config: config, stop: stop, clock: newClock(), lanes: map[*lane]bool{}, ways: map[[2]pool.Party]*lane{}}
+	p := &Proxy{
+		config: config, stop: stop, clock: newClock(), wires: wires,
+		changed: make(chan struct{}), lanes: map[*lane]bool{}, ways: map[[2]pool.Party]*lane{},
+	}
 	p.keys.Store(keys)
 	p.conditions.Store(new(Conditions))
 	p.running.Go(func() { p.clock.run(ctx) })
 	for i, address := range config.Fronts {
-		l, err := net.Listen("tcp", address)
+		l, err := (&net.ListenConfig{Control: config.narrow}).Listen(ctx, "tcp", address)
 		if err != nil {
 			p.Close()
 			return nil, fmt.Errorf("the drill's proxy cannot listen: %w", err)
@@ -104,6 +127,7 @@ func Start(config Config, keys *Keys) (*Proxy, error) {
 func (p *Proxy) Close() {
 	p.stop()
 	p.running.Wait()
+	p.wires.close()
 }
 
 // SetKeys replaces the keys, for links that are dialled from now on.
@@ -114,9 +138,18 @@ func (p *Proxy) Set(c *Conditions) {
 	p.conditions.Store(c)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	close(p.changed)
+	p.changed = make(chan struct{})
 	for l := range p.lanes {
 		l.flush()
 	}
+}
+
+// nextChange is closed when the conditions are next set.
+func (p *Proxy) nextChange() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.changed
 }
 
 // Conditions are those in force.
@@ -145,12 +178,14 @@ func (p *Proxy) serve(ctx context.Context, l net.Listener, replica int) {
 // a dead one's address hangs up before any handshake.
 func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 	defer raw.Close()
-	behind, err := new(net.Dialer).DialContext(ctx, "tcp", p.config.Backends[replica-1])
+	dialled, err := (&net.Dialer{Control: p.config.narrow}).DialContext(ctx, "tcp", p.config.Backends[replica-1])
 	if err != nil {
 		return
 	}
+	ahead, behind := p.newSocket(ctx, raw), p.newSocket(ctx, dialled)
+	defer ahead.Close()
 	defer behind.Close()
-	keys, path := p.keys.Load(), &tamperable{Conn: raw}
+	keys, path := p.keys.Load(), &tamperable{Conn: ahead}
 	front, err := transport.Accept(ctx, path, keys.replicas[replica-1], keys.knows, limits)
 	if err != nil {
 		return
@@ -165,16 +200,18 @@ func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 	defer context.AfterFunc(ctx, func() { front.Close(); back.Close() })()
 
 	up, down := p.newLane(caller.party, callee, back, nil), p.newLane(callee, caller.party, front, path)
+	ahead.connect(caller.party, callee, behind)
+	behind.connect(callee, caller.party, ahead)
 	p.add(up, down)
 	defer p.remove(up, down)
 	var both sync.WaitGroup
-	both.Go(func() { p.pump(back, down) })
-	p.pump(front, up)
+	both.Go(func() { p.pump(back, behind, down) })
+	p.pump(front, ahead, up)
 	both.Wait()
 }
 
 // pump reads one end of a link until that ends, and then has the other closed.
-func (p *Proxy) pump(in *transport.Link, l *lane) {
+func (p *Proxy) pump(in *transport.Link, beneath *socket, l *lane) {
 	forward := func(f Frame) {
 		if f.From == l.from && f.To == l.to {
 			l.push(f)
@@ -188,7 +225,7 @@ func (p *Proxy) pump(in *transport.Link, l *lane) {
 			l.hangUp()
 			return
 		}
-		if f := (Frame{From: l.from, To: l.to, Data: data, Sent: time.Now()}); p.config.Tap != nil {
+		if f := (Frame{From: l.from, To: l.to, Data: data, Sent: time.Now(), crossed: beneath.crossed()}); p.config.Tap != nil {
 			p.config.Tap(f, forward)
 		} else {
 			l.push(f)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -56,7 +57,8 @@ func newRig(t testing.TB, network workload.Network) *rig {
 				link.Send(frame)
 			}
 		})
-	p, err := Start(Config{Fronts: ports.Addresses[:1], Backends: ports.Addresses[1:], Network: network}, keys)
+	p, err := Start(Config{Fronts: ports.Addresses[:1], Backends: ports.Addresses[1:], Network: network,
+		Agents: 400, WiresFile: filepath.Join(t.TempDir(), "wires")}, keys)
 	if err != nil {
 		t.Fatal(err)
 	}
