@@ -1,7 +1,6 @@
 package admm_test
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -14,10 +13,7 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-var (
-	attackGrids    = flag.Int("grids", 12, "how many random grids each attacker is tried on")
-	attackWorkload = flag.String("workload", "", "a workload folder to try the attackers on, in place of random grids")
-)
+var attackWorkload = flag.String("workload", "", "a workload folder to try the attackers on, in place of random grids")
 
 type attacker func(*admm.Region) admm.Optimiser
 
@@ -91,7 +87,7 @@ func attacks(t *testing.T) (list []admm.Attack) {
 		}
 		regions = func(_, interval int) []*grid.Region { return w.Regions(interval) }
 	}
-	for seed := range *attackGrids {
+	for seed := range *admm.Grids {
 		a := admm.Attack{Before: regions(seed, 1), Data: regions(seed, 2), OverdueTicks: overdueTicks}
 		a.Liar = a.Data[seed*7%len(a.Data)].ID
 		slow := []int{0, a.Data[(seed*7+1)%len(a.Data)].ID, a.Liar}[seed%3]
@@ -113,7 +109,7 @@ const (
 )
 
 // Whatever one region does, the interval ends in time with a right dispatch, or
-// with a proof of infeasibility that names that region first. No other region
+// with a proof of infeasibility that names that region alone. No other region
 // is left out, and the next interval is right too.
 func TestNoRegionCanHoldUpAnInterval(t *testing.T) {
 	all, trials := attackers(), attacks(t)
@@ -130,7 +126,7 @@ func TestNoRegionCanHoldUpAnInterval(t *testing.T) {
 				switch mostTicks = max(mostTicks, out.Ticks); {
 				case out.Err != nil || out.Ticks > allowedTicks:
 					t.Errorf("seed %d: %+v", seed, out)
-				case out.Proof != nil && (out.LeftOut != nil || cmp.Or(out.Proof.Regions...) != a.Liar):
+				case out.Proof != nil && (out.LeftOut != nil || !slices.Equal(out.Proof.Regions, []int{a.Liar})):
 					t.Errorf("seed %d: region %d lied (left out: %v), but %v", seed, a.Liar, out.LeftOut, out.Proof)
 				case name == "churn" && out.LeftOut == nil, name == "honest" && out.LeftOut != nil:
 					t.Errorf("seed %d: %+v", seed, out)

@@ -23,7 +23,8 @@ type finding struct {
 	words   string
 	// needMW is each region's term in the miss: what it needs from the others even
 	// when it does its very best. It is negative if the region can help.
-	needMW map[int]float64
+	needMW     map[int]float64
+	sinceSaved bool // each term is measured from the last saved dispatch
 }
 
 // proof names the region with the greatest need, and any with over half as much.
@@ -71,10 +72,13 @@ func (f finding) cause(missMW float64, regions []int) string {
 	decimals := min(max(2, 2-int(math.Floor(math.Log10(missMW)))), 6)
 	text := "no feasible dispatch: " + f.words + " " + strconv.FormatFloat(missMW, 'f', decimals, 64) + " MW"
 	for i, region := range regions {
-		if i == 0 {
-			text += fmt.Sprintf("; region %d adds most to this", region)
-		} else {
+		switch {
+		case i > 0:
 			text += fmt.Sprintf(", then region %d", region)
+		case f.sinceSaved:
+			text += fmt.Sprintf("; since the last saved dispatch, region %d has added most to this", region)
+		default:
+			text += fmt.Sprintf("; region %d adds most to this", region)
 		}
 	}
 	return text

@@ -149,13 +149,22 @@ func (m *market) unbalancedIsland() (worst finding) {
 	if len(m.roots) > 1 {
 		worst.words = fmt.Sprintf("in the island of bus %d, %s", m.rows[at].key.root, worst.words)
 	}
+	// As a proof by weights, this has a price of 1 throughout the island, or of -1.
+	p, price := m.newPoint(), 1.0
+	if surplus {
+		price = -1
+	}
+	for bus, island := range m.island {
+		if island == at {
+			p.prices[bus] = price
+		}
+	}
 	m.exports(func(region, island int, leastMW, mostMW float64) {
-		if island == at && surplus {
-			worst.needMW[region] += leastMW
-		} else if island == at {
-			worst.needMW[region] -= mostMW
+		if island == at {
+			worst.needMW[region] -= max(price*leastMW, price*mostMW)
 		}
 	})
+	m.measureFromSaved(&worst, p, 1)
 	return worst
 }
 
@@ -200,6 +209,7 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 		f.needMW[in.Region] = -perH / heaviest
 		f.missMW += f.needMW[in.Region]
 	}
+	m.measureFromSaved(&f, p, heaviest)
 	return f
 }
 

@@ -119,6 +119,10 @@ type Input struct {
 	Equivalent *Equivalent
 	Report     *Report
 	StandIn    *StandIn
+	// Saved is the stand-in that a region which is present left in the last saved
+	// dispatch, if any. It only decides whom an *Infeasible names (see saved.go),
+	// so the leader and the witness of one must be given the same.
+	Saved *StandIn
 }
 
 // An Update is the coordinator's answer to a list of inputs: a slice for each.

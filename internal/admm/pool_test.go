@@ -157,7 +157,7 @@ func (iv *interval) open(i int) error {
 	if err != nil {
 		return err
 	}
-	iv.in[i] = Input{Region: id, Equivalent: e}
+	iv.in[i] = Input{Region: id, Equivalent: e, Saved: iv.standIns[id]}
 	return iv.hear(letter{i, 0, report, errors.Join(report.Validate(e), CheckOpening(report))})
 }
 
