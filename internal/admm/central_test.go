@@ -51,7 +51,6 @@ func TestHonestRegionsAreNotAskedForTheirData(t *testing.T) {
 			p.lateness = func(region int, _ uint64) int { return 12 * (1 / region) }
 		case 2:
 			p.minRounds = 3 * patientSteps
-			p.before = func(iv *interval) { iv.leader.Overdue = iv.round > 2*patientSteps }
 		}
 		for interval := range 3 {
 			if iv := p.solve(t, Simulated(seed, interval)); iv.disclosed() {

@@ -138,10 +138,8 @@ func (m *market) disclosed() bool {
 // disclosureDue reports whether it is time to give up on the rounds. Counting
 // the steps of the slowest region spares a pool that merely has a straggler.
 func (s *Solver) disclosureDue(m *market) bool {
-	if m.anyReport(discloses) {
-		return true
-	}
-	return !m.idle() && (s.Overdue || !m.anyReport(func(r *Report) bool { return r.Steps < patientSteps }))
+	early := m.anyReport(func(r *Report) bool { return r.Steps < patientSteps })
+	return s.Overdue || m.anyReport(discloses) || !early && !m.idle()
 }
 
 // request is the update that asks for disclosure. It holds nothing but zeros.

@@ -120,8 +120,8 @@ type Input struct {
 	Report     *Report
 	StandIn    *StandIn
 	// Saved is the stand-in that a region which is present left in the last saved
-	// dispatch, if any. It only decides whom an *Infeasible names (see saved.go),
-	// so the leader and the witness of one must be given the same.
+	// dispatch, if any. It only decides whom an *Infeasible or an *Unfit names
+	// (see saved.go), so the leader and the witness of one must be given the same.
 	Saved *StandIn
 }
 

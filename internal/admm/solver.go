@@ -13,6 +13,7 @@ type Solver struct {
 	// and to clear for the next. Solve then asks for disclosure without waiting for
 	// the regions to take their steps, and Check agrees to such a request. Without
 	// it, a region that answers slowly and never settles could use up the interval.
+	// Time spent on rounds that the pool's minimum demands should not count.
 	Overdue bool
 
 	network *network

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/sparse"
 )
 
 // The range of figures that real grids have. A region may go beyond it, and
@@ -13,7 +16,7 @@ const (
 	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
 	leastMWPerRad    = 1e-1
 	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
-	ordinaryLoopGain = 100 // MW at the boundary for each MW inside; over 1 only behind series capacitors
+	ordinaryLoopGain = 100 // MW of flow for each MW injected; over 1 only near series capacitors
 )
 
 // Unfit says that the disclosed data could not be solved, and that one region's
@@ -25,7 +28,7 @@ type Unfit struct {
 }
 
 func (u *Unfit) Error() string {
-	return fmt.Sprintf("the central solve failed, and its %s is beyond any real grid's", u.Figure)
+	return fmt.Sprintf("the central solve failed, and its %s is the most unusual figure in the pool", u.Figure)
 }
 
 // CheckUnfit reports whether the witness's own central solve also fails, and
@@ -45,11 +48,11 @@ func (m *market) explain(failure *Failure) error {
 	}
 	var blamed error = failure
 	worst := 1.0
-	for _, r := range c.regions {
+	for i, r := range c.regions {
 		if r == nil {
 			continue
 		}
-		if excess, figure := r.strangest(); excess > worst {
+		if excess, figure := r.strangest(m.in[i].Saved); excess > worst {
 			worst, blamed = excess, &Unfit{r.data.ID, figure}
 		}
 	}
@@ -57,7 +60,7 @@ func (m *market) explain(failure *Failure) error {
 }
 
 // strangest returns the region's figure that is the largest multiple of the ordinary.
-func (r *Region) strangest() (excess float64, figure string) {
+func (r *Region) strangest(saved *StandIn) (excess float64, figure string) {
 	note := func(value, ordinary float64, format string, id int) {
 		if e := math.Abs(value) / ordinary; e > excess {
 			excess, figure = e, fmt.Sprintf(format, id)
@@ -73,7 +76,19 @@ func (r *Region) strangest() (excess float64, figure string) {
 		note(largest([]float64{u.MinMW, u.MaxMW}), ordinaryMW, "limit on generator %d", u.ID)
 		note(largest([]float64{u.offer(u.MinMW), u.offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
 	}
-	for _, l := range r.interior.lines {
+	// A negative reactance can also cancel lines outside the region, which nothing
+	// here would show. But it did not in the last saved dispatch, so it is suspect
+	// only if the region's network has changed since.
+	rewired := saved != nil && !slices.EqualFunc(r.interior.equivalent.Links, saved.Equivalent.Links, func(a, b sparse.Edge) bool {
+		return a.From == b.From && a.To == b.To && within(1e-9*math.Abs(b.Weight), a.Weight-b.Weight)
+	})
+	for i, l := range r.interior.lines {
+		if l.MWPerRad < 0 {
+			note(largest(r.interior.sensitivity(i)), ordinaryLoopGain, "series compensation on branch %d", l.ID)
+			if rewired {
+				note(2, 1, "series compensation on branch %d", l.ID)
+			}
+		}
 		note(l.ShiftMW, ordinaryMW, "phase shift on branch %d", l.ID)
 		note(min(l.MWPerRad, 0), mostNegative, "reactance of branch %d", l.ID)
 		note(1/l.MWPerRad, 1/leastMWPerRad, "reactance of branch %d", l.ID)
