@@ -104,7 +104,8 @@ class Faults:
         if who == "all":  # with every disk lost, not even safety is promised
             return {"kind": fault["kind"].replace("slow", "kill"), "replica": who, "for_s": rng.choice([0.2, 1, 2])}
         if spare == 0:  # the drill lifts nothing early, so one too many must end by itself: maybe after the deadline
-            return {"kind": rng.choice(OUTAGES), "replica": who, "for_s": rng.choice([0.5, 3, self.scenario["deadline_s"] + 2])}
+            long = [self.scenario["deadline_s"] + 2] * (n > 1)  # by then each replica has a ledger to audit
+            return {"kind": rng.choice(OUTAGES), "replica": who, "for_s": rng.choice([0.5, 3] + long)}
         return fault | {"replica": who} | rng.choice([self.lasting(n), {"for_s": rng.choice([0.1, 0.5, 1, 2, 3])}])
 
     def draw(self, n, feasible):

@@ -72,4 +72,5 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | entry | conclusion |
 | --- | --- |
 | [baseline](baseline.md) | The first version that worked, timed alternately with the present one. |
+| [thin-links](thin-links.md) | The drill caps a link as it reads, so that the sender feels it. With several regions absent the protocol then carried up to 2.8 GB an interval, and saved nothing. |
 | [many-machines](many-machines.md) | On 44 machines an interval takes about 1.1 s at 40 ms and 1.9 s at 80. A leader that dies adds 0.1 s, or 1.2 s if it dies silently. |
