@@ -196,7 +196,7 @@ def leaf(d, r, roster):
         outputs += uint(len(own)) + b"".join(uint(ids[i + 1] - ids[i]) + signed_int(values[i + 1] - values[i] * (name == "buses"))
                                              for i in range(len(own)))
     sums = [signed_int(steps(r[k], n)) for k, n in (("cost", 4), ("load_mw", 6), ("load_payment", 4), ("generator_revenue", 4))]
-    return raw(digest("leaf", uint(region, r["covered"]), raw(digest("outputs", outputs, *sums)), raw(r["boundary"]), raw(r["stand_in"])))
+    return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), raw(digest("outputs", outputs, *sums)), raw(r["boundary"]), raw(r["stand_in"])))
 
 
 def merkle_root(entries):

@@ -88,7 +88,8 @@ def in_force(run):
         b = r["body"]
         if r["path"] == "/v1/dispatch":
             d = b.get("dispatch", {"interval": 0, "digest": NONE})
-            state = "none" if not d["interval"] else "carried_over" if d["interval"] < b["latest"] else "partial" if d["absent"] else "fresh"
+            own = "stale" if any(part["inputs"] < d["interval"] for part in d.get("regions", [])) else "fresh"
+            state = "none" if not d["interval"] else "carried_over" if d["interval"] < b["latest"] else "partial" if d["absent"] else own
             yield (after.get(b["latest"]) == (d["interval"], d["digest"]) and (b["in_force"], b["state"]) == (d["interval"], state),
                    f"{r['party']} has {b['in_force']} in force ({b['state']}) after interval {b['latest']}")
         elif "kind" in b:

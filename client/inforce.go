@@ -5,16 +5,21 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+
+	"tieline.dev/tieline/internal/market"
 )
 
 // A State says how the dispatch in force relates to the newest interval.
 type State string
 
-// The states. A partial dispatch is the newest interval's, but holds some
-// regions at their last outputs; one that is carried over is an older one.
+// The states. Only a fresh dispatch rests wholly on the newest interval's inputs.
+// In a stale one, some regions had only older inputs. A partial one holds some
+// regions at their last outputs, and may have stale ones too. One that is carried
+// over is an earlier interval's.
 const (
 	None        State = "none"
 	Fresh       State = "fresh"
+	Stale       State = "stale"
 	Partial     State = "partial"
 	CarriedOver State = "carried_over"
 )
@@ -105,10 +110,8 @@ func (c *Client) inForce(ctx context.Context, r replica) (*InForce, error) {
 	case err != nil:
 		return nil, err
 	case f.Latest == nil || f.Latest.InForce == 0:
-	case f.Latest.Saved && len(f.Latest.Absent) == 0:
-		f.State, f.Dispatch = Fresh, f.Latest
 	case f.Latest.Saved:
-		f.State, f.Dispatch = Partial, f.Latest
+		f.State, f.Dispatch = State(market.StateAfter(f.Latest.signed)), f.Latest
 	default:
 		f.State = CarriedOver
 		if f.Dispatch, err = c.accept(ctx, r, f.Latest.InForce, claim.Dispatch, Notes{}); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/market"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/sleep"
@@ -34,6 +35,8 @@ type Outcome struct {
 	Buses       []Bus
 	Constraints []Constraint
 	Absent      []int // regions, whose outputs and prices are held from before
+	// Held is the absent regions, and Stale those that took part on older inputs.
+	Held, Stale Lag
 
 	// Raw is the document as the API returned it; 'tieline verify' accepts it.
 	Raw []byte
@@ -41,6 +44,13 @@ type Outcome struct {
 	Notes Notes
 
 	signed *protocol.Outcome
+}
+
+// A Lag is a group of regions whose data is older than a dispatch.
+type Lag struct {
+	Regions   []int   `json:"regions"`
+	Intervals uint64  `json:"intervals"` // the longest that any has been held, or without inputs
+	LoadMW    float64 `json:"load_mw"`   // their load, as the dispatch has it
 }
 
 // A Generator is one unit's set point.
@@ -107,6 +117,8 @@ func readOutcome(p *pool.Pool, raw []byte) (*Outcome, error) {
 		return o, nil
 	}
 	o.Version, o.Opened, o.CostPerH, o.Absent = d.Certificate.Version, time.UnixMilli(d.OpenedMs), d.CostPerH, d.Absent
+	outdated := market.OutdatedIn(v.Outcome)
+	o.Held, o.Stale = Lag(outdated.Held), Lag(outdated.Stale)
 	o.Generators = convert(d.Generators, func(g document.Generator) Generator { return Generator(g) })
 	o.Buses = convert(d.Buses, func(b document.Bus) Bus { return Bus(b) })
 	o.Constraints = convert(d.Constraints, func(c document.Constraint) Constraint { return Constraint(c) })

@@ -31,7 +31,7 @@ paths:
   /v1/dispatch:
     get:
       operationId: getDispatchInForce
-      summary: The dispatch in force, its age, and whether it is fresh, partial or carried over
+      summary: The dispatch in force, its age, and whether it is fresh, stale, partial or carried over
       responses:
         "200":
           description: A majority knows of nothing newer.
@@ -147,9 +147,11 @@ paths:
 
         Each table starts with `Interval Start` and `Interval End` (UTC; a pool
         that runs on demand has no end), and ends with `Region`, `Interval`,
-        `State` and `Source Interval`. A refused interval repeats the dispatch
-        that stayed in force. `Source Interval` is when the row's region computed
-        its values, which for an absent region is earlier too. Between them:
+        `State`, `Source Interval` and `Inputs Interval`. A refused interval repeats
+        the dispatch that stayed in force. `Source Interval` is when the row's region
+        computed its values, which for an absent region is earlier too. `Inputs Interval`
+        is what its loads and offers dated from: earlier again if they were stale.
+        Between them:
 
         - `prices`: `Market`, `Location` (the bus), `Location Type`, `LMP`,
           `Energy` (the pool's load-weighted mean price), `Congestion` (`LMP` less
@@ -334,8 +336,30 @@ components:
     Offence: {type: string, enum: [equivocation, miscomputation, double-report, contradiction]}
     State:
       type: string
-      enum: [none, fresh, partial, carried_over]
-      description: The dispatch in force is the interval's own (`fresh`), its own with regions absent (`partial`), an earlier one (`carried_over`), or there is `none`.
+      enum: [none, fresh, stale, partial, carried_over]
+      description: >-
+        The dispatch in force is the interval's own, on every region's inputs for that
+        interval (`fresh`); its own, but some regions had only older inputs (`stale`);
+        its own with regions absent, and perhaps stale ones too (`partial`); an earlier
+        one (`carried_over`); or there is `none`.
+
+    Outdated:
+      type: object
+      description: The regions of a dispatch that took part on older inputs, and those that are absent.
+      additionalProperties: false
+      required: [stale, held]
+      properties:
+        stale: {$ref: "#/components/schemas/Lag"}
+        held: {$ref: "#/components/schemas/Lag"}
+
+    Lag:
+      type: object
+      additionalProperties: false
+      required: [regions, intervals, load_mw]
+      properties:
+        regions: {$ref: "#/components/schemas/Regions"}
+        intervals: {type: integer, description: "The longest that any of them has gone without inputs, or has been held."}
+        load_mw: {type: number, description: "Their load, as the dispatch has it."}
 
     InForce:
       type: object
@@ -349,6 +373,7 @@ components:
         in_force: {type: integer, description: "The newest saved interval, or 0."}
         state: {$ref: "#/components/schemas/State"}
         age_ms: {type: integer, description: Since the interval of the dispatch opened.}
+        outdated: {$ref: "#/components/schemas/Outdated"}
         refusal: {$ref: "#/components/schemas/Refusal"}
         dispatch: {$ref: "#/components/schemas/Dispatch"}
 
@@ -394,10 +419,11 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [region, covered, cost, load_mw, load_payment, generator_revenue, boundary, stand_in]
+            required: [region, covered, inputs, cost, load_mw, load_payment, generator_revenue, boundary, stand_in]
             properties:
               region: {type: integer}
               covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is absent."}
+              inputs: {type: integer, description: "The interval that its loads, offers and outages dated from; 0 if it had only its base case."}
               cost: {type: number}
               load_mw: {type: number}
               load_payment: {type: number}
@@ -555,6 +581,7 @@ components:
         reason: {type: string}
         opened_ms: {type: integer}
         absent: {$ref: "#/components/schemas/Regions"}
+        outdated: {$ref: "#/components/schemas/Outdated"}
         totals: {$ref: "#/components/schemas/Totals"}
         rounds: {type: integer}
         elapsed_ms: {type: integer}
@@ -579,11 +606,12 @@ components:
       allOf:
         - {$ref: "#/components/schemas/Totals"}
         - type: object
-          required: [region, absent, covered, binding]
+          required: [region, absent, covered, inputs, binding]
           properties:
             region: {type: integer}
             absent: {type: boolean}
             covered: {type: integer}
+            inputs: {type: integer}
             binding:
               type: array
               items:
@@ -631,6 +659,7 @@ components:
             latest: {type: integer}
             in_force: {type: integer}
             state: {$ref: "#/components/schemas/State"}
+            outdated: {$ref: "#/components/schemas/Outdated"}
             age_ms: {type: integer}
         snapshot:
           type: object

@@ -54,6 +54,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | entry | conclusion |
 | --- | --- |
 | [strict-json](strict-json.md) | A document is verified by writing it out again, so no value in it escapes the signatures. |
+| [stale-inputs](stale-inputs.md) | Each region signs the interval that its inputs date from, and only an entry for that very interval counts. |
 | [client-reads](client-reads.md) | What is newest takes a majority's answers; what became of one interval takes a single verified one. |
 | [console](console.md) | The map is made up from the graph of ties. The pages check no signature, since a liar could serve any page. |
 

@@ -43,9 +43,9 @@ The checks ensure only that the last dispatch stays feasible. SECURITY.md says s
 
 | test | results shown | failed a replica's check | withdrawn by the region itself |
 | --- | --- | --- | --- |
-| 5,000 random grids and 5,000 with breakers, with late and absent regions | 322,076 | 0 | 0 |
+| 5,000 random grids and 5,000 with breakers, with late and absent regions; 1,250 solved centrally | 304,013 | 0 | 0 |
 | the ten public workloads, likewise | 64,185 | 0 | 0 |
-| 150 random grids, with the last slice altered by 10⁻¹⁵ to 10¹⁵ | 7,238 | 0 | 145 |
+| 150 random grids, with the last slice altered by 10⁻¹⁵ to 10¹⁵ | 7,240 | 0 | 143 |
 
 `TIELINE_WORKLOADS=folder go test ./internal/admm -run Alarm -v` repeats the first two. The check of a whole
 dispatch takes 0.7 ms for a ring of 400 regions and 8,000 buses, on six cores of a shared machine. The work

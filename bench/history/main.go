@@ -103,7 +103,7 @@ func (f *forge) readOutputs(path string) {
 func (f *forge) draft(interval uint64, opened time.Time) *protocol.Outcome {
 	parts := make([]protocol.Part, len(f.outputs))
 	for i, out := range f.outputs {
-		parts[i] = protocol.Part{Region: f.roster.Region(i), Covered: interval, Outputs: out}
+		parts[i] = protocol.Part{Region: f.roster.Region(i), Covered: interval, Inputs: interval, Outputs: out}
 	}
 	head := &protocol.Head{Roster: f.roster.Hash, Interval: interval, OpenedMs: opened.UnixMilli(), Parts: protocol.PartsTree(parts).Root()}
 	return &protocol.Outcome{Head: head, Parts: parts}

@@ -27,6 +27,10 @@ set points and prices in force. The API needs the region's token file:
   PUT /v1/regions/{region}/inputs/{interval}
   GET /v1/regions/{region}/dispatch
 
+Inputs hold until they are changed, but the dispatch calls a region stale in any
+interval that has none of its own. If nothing has changed, put {} for the
+interval before it opens, or repeat any one row under its number.
+
 One process has one API, at the address in the first folder's config.json.`,
 		Example: "  tieline agent westmark/agent-7",
 		Args:    atLeastArgs(1),

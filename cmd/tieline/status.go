@@ -70,11 +70,13 @@ type poolStatus struct {
 }
 
 type inForceStatus struct {
-	Interval uint64  `json:"interval"`
-	Digest   string  `json:"digest"`
-	AgeMs    int64   `json:"age_ms"`
-	CostPerH float64 `json:"cost"`
-	Absent   []int   `json:"absent"`
+	Interval uint64     `json:"interval"`
+	Digest   string     `json:"digest"`
+	AgeMs    int64      `json:"age_ms"`
+	CostPerH float64    `json:"cost"`
+	Absent   []int      `json:"absent"`
+	Held     client.Lag `json:"held"`
+	Stale    client.Lag `json:"stale"`
 }
 
 type replicaStatus struct {
@@ -100,7 +102,7 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 			s.Latest, s.Reason = now.Latest.Interval, now.Latest.Reason
 		}
 		if d := now.Dispatch; d != nil {
-			s.InForce = &inForceStatus{d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent}
+			s.InForce = &inForceStatus{d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale}
 		}
 	}
 	for _, status := range <-statuses {
@@ -141,7 +143,8 @@ func (s *poolStatus) print(out io.Writer) {
 	default:
 		fmt.Fprintf(out, "%s  interval %d, %s, opened %s ago, $%.2f/h\n", heading, d.Interval,
 			strings.ReplaceAll(string(s.State), "_", " "), (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
-		printRegions(out, "held", d.Absent)
+		printLag(out, "held", d.Held)
+		printLag(out, "stale", d.Stale)
 	}
 	if s.Reason != "" {
 		fmt.Fprintf(out, "refused     interval %d: %q\n", s.Latest, s.Reason)
@@ -192,6 +195,17 @@ func printRegions(out io.Writer, label string, regions []int) {
 	if len(regions) > 0 {
 		fmt.Fprintf(out, "%-11s %s: %s\n", label, plural(len(regions), "region", "regions"), listSome(regions))
 	}
+}
+
+func printLag(out io.Writer, label string, l client.Lag) {
+	if len(l.Regions) > 0 {
+		fmt.Fprintf(out, "%-11s %s\n", label, describeLag(l))
+	}
+}
+
+func describeLag(l client.Lag) string {
+	return fmt.Sprintf("%s: %s; %.1f MW of load, for up to %s",
+		plural(len(l.Regions), "region", "regions"), listSome(l.Regions), l.LoadMW, plural(int(l.Intervals), "interval", "intervals"))
 }
 
 func roleOf(now *coordinator.Snapshot) string {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/market"
 	"tieline.dev/tieline/internal/pool"
@@ -106,7 +107,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	roster, _ := o.Roster(p) // it has been verified under that roster
 	v.Interval, v.Digest = o.Last(), o.Digest()
 	if o.Saved() {
-		v.dispatch(read.Dispatch, market.Sum(o.Parts...))
+		v.dispatch(read.Dispatch, market.Sum(o.Parts...), market.OutdatedIn(o))
 	} else {
 		v.refusal(o)
 	}
@@ -115,7 +116,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	return nil
 }
 
-func (v *verdict) dispatch(d *document.Dispatch, t market.Totals) {
+func (v *verdict) dispatch(d *document.Dispatch, t market.Totals, outdated market.Outdated) {
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding branch", "binding branches"))
@@ -128,6 +129,10 @@ func (v *verdict) dispatch(d *document.Dispatch, t market.Totals) {
 		v.say("  seal      by all %d agents", len(d.Regions))
 	} else {
 		v.say("  seal      by %d of %d agents; absent, and held at their last outputs: %s", len(d.Regions)-len(d.Absent), len(d.Regions), listSome(d.Absent))
+		v.say("  held      %s", describeLag(client.Lag(outdated.Held)))
+	}
+	if len(outdated.Stale.Regions) > 0 {
+		v.say("  stale     %s", describeLag(client.Lag(outdated.Stale)))
 	}
 }
 

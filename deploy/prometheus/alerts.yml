@@ -96,11 +96,32 @@ groups:
           runbook: docs/runbook.md#tielineagentsunreachable
 
       - alert: TielineRegionsAbsent
-        expr: tieline_dispatch_absent_regions{self=~"replica-.*"} > 0
+        expr: tieline_outdated_load_mw{why="held"} and tieline_outdated_regions > 0
         labels: {severity: warning}
         annotations:
-          summary: "The dispatch in force holds some regions at their last outputs."
+          summary: "The dispatch in force holds regions with {{ $value }} MW of load at their last outputs."
           runbook: docs/runbook.md#tielineregionsabsent
+
+      - alert: TielineRegionsStale
+        expr: tieline_outdated_load_mw{why="stale"} and tieline_outdated_regions > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Regions with {{ $value }} MW of load were dispatched on an earlier interval's inputs."
+          runbook: docs/runbook.md#tielineregionsstale
+
+      - alert: TielineRegionsLongOutdated
+        expr: tieline_outdated_intervals >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "A region has been {{ $labels.why }} for {{ $value }} intervals."
+          runbook: docs/runbook.md#tielineregionslongoutdated
+
+      - alert: TielineOwnInputsStale
+        expr: tieline_inputs_age_intervals > 0 unless tieline_region_absent == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The region of {{ $labels.self }} was dispatched on inputs that are {{ $value }} intervals old."
+          runbook: docs/runbook.md#tielineowninputsstale
 
       - alert: TielineOwnRegionAbsent
         expr: tieline_region_absent == 1

@@ -160,7 +160,8 @@ def leaves(d):
         outputs = (series(mine["generators"], "gen", "mw") + series(mine["buses"], "bus", "lmp", True)
                    + series(mine["constraints"], "branch", "shadow_price") + sint(steps(r["cost"], 4)) + sint(steps(r["load_mw"], 6))
                    + sint(steps(r["load_payment"], 4)) + sint(steps(r["generator_revenue"], 4)))
-        yield digest("leaf", uint(r["region"]) + uint(r["covered"]) + digest("outputs", outputs) + raw(r["boundary"]) + raw(r["stand_in"]))
+        yield digest("leaf", uint(r["region"]) + uint(r["covered"]) + uint(r["inputs"])
+                     + digest("outputs", outputs) + raw(r["boundary"]) + raw(r["stand_in"]))
 
 def merkle_root(entries):
     level = [sha256(b"tieline/merkle/leaf/v1" + e).digest() for e in entries]
@@ -189,6 +190,7 @@ def verify(known, d):
     agents = role(roster, "agent")
     need([r["region"] for r in d["regions"]] == list(agents), "its regions are not the roster's")
     need(d["absent"] == [r["region"] for r in d["regions"] if r["covered"] != d["interval"]], "it misstates who is absent")
+    need(all(r["inputs"] <= r["covered"] <= d["interval"] for r in d["regions"]), "a region's part dates from the future")
     need(len(d["absent"]) <= min(roster["settings"]["max_absent"], len(agents) - quorum(roster)), "too many regions are absent")
     need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "the cost is not the sum of the regions'")
 
@@ -226,3 +228,6 @@ if __name__ == "__main__":
     except (KeyError, TypeError, ValueError) as e:
         need(False, f"it is malformed: {e!r}")
     print(f"interval {dispatch['interval']} is genuine: digest {dispatch['digest']}, ${dispatch['cost']}/h")
+    for r in dispatch["regions"]:
+        if r["inputs"] < dispatch["interval"]:
+            print(f"  region {r['region']}, with {r['load_mw']} MW of load, rests on the inputs of interval {r['inputs']}")

@@ -30,7 +30,8 @@ type Config struct {
 
 	// Inputs returns the region's data for an interval, or nil if its operator
 	// has not given it yet. It is asked at each step until it returns some.
-	Inputs func(interval uint64) *grid.Region
+	// dated is the interval that the data dates from: see protocol.Part.Inputs.
+	Inputs func(interval uint64) (data *grid.Region, dated uint64)
 }
 
 // An Agent serves one region. It is not safe for concurrent use.

@@ -19,7 +19,7 @@ import (
 func start(t *testing.T, p *pooltest.Pool) (*Agent, time.Time) {
 	a, err := New(Config{
 		Region: 1, Pool: p.Pool, Keys: pool.Keyring{p.Secret(pool.Agent(1))}, Random: rand.Reader,
-		Inputs: func(uint64) *grid.Region { return p.Regions[0] },
+		Inputs: func(n uint64) (*grid.Region, uint64) { return p.Regions[0], n },
 	})
 	if err != nil {
 		t.Fatal(err)

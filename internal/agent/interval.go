@@ -15,6 +15,7 @@ import (
 type interval struct {
 	number uint64
 	data   *grid.Region
+	dated  uint64 // the interval that data dates from
 	opened time.Time
 
 	// The agent's present life in this interval: see protocol.Report.
@@ -64,13 +65,13 @@ func (a *Agent) open() {
 	if a.interval != nil && a.interval.number == number {
 		return // a later one was opened by a clock that has been put right since
 	}
-	data := a.cfg.Inputs(number)
+	data, dated := a.cfg.Inputs(number)
 	if data == nil {
 		return
 	}
 	a.close()
 	a.interval = &interval{
-		number: number, data: data, opened: opened,
+		number: number, data: data, dated: min(dated, number), opened: opened,
 		signed: map[uint64]protocol.Hash{}, attested: map[protocol.Hash]bool{},
 	}
 	if a.begin() {

@@ -255,5 +255,5 @@ func (a *Agent) result(round uint64) *protocol.Result {
 		return nil
 	}
 	a.interval.closing = round
-	return &protocol.Result{Result: *result, StandIn: *standIn}
+	return &protocol.Result{Result: *result, StandIn: *standIn, Inputs: a.interval.dated}
 }

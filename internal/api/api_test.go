@@ -34,6 +34,7 @@ func TestTheDispatchInForceIsLabelled(t *testing.T) {
 		{func() { p.Save(4) }, `"latest":3,"in_force":3,"state":"partial"`},
 		{func() { p.Refuse(5, "down \xff") }, `"latest":8,"in_force":3,"state":"carried_over"`},
 		{func() { p.RefuseExcusing("late") }, `"latest":9,"in_force":3,"state":"carried_over"`},
+		{func() { p.SaveAltered(func(parts []protocol.Part) { parts[1].Inputs = 7 }) }, `"outdated":{"stale":{"regions":[2],"intervals":3,"load_mw":`},
 	} {
 		step.settle()
 		replica.Show(p)
@@ -41,6 +42,7 @@ func TestTheDispatchInForceIsLabelled(t *testing.T) {
 	}
 	c.expect(200, "/v1/intervals/6", `"interval":8,"first_interval":4`)
 	c.expect(200, "/v1/intervals/1/regions", `"regions":[]`)
+	c.expect(200, "/v1/intervals/10/regions", `"state":"stale"`, `"covered":10,"inputs":7`)
 	c.expect(200, "/v1/intervals/6/regions", `"state":"carried_over"`, `"region":4,"absent":true,"covered":2`)
 	c.expect(200, "/v1/summaries", `"status":"saved"`, `"reason":"late"`)
 }

@@ -56,10 +56,11 @@ func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
 
 // A standing says which dispatch holds after the newest settled interval.
 type standing struct {
-	Latest  uint64       `json:"latest"`
-	InForce uint64       `json:"in_force"`
-	State   market.State `json:"state"`
-	AgeMs   *int64       `json:"age_ms,omitempty"` // since the dispatch's interval opened
+	Latest   uint64           `json:"latest"`
+	InForce  uint64           `json:"in_force"`
+	State    market.State     `json:"state"`
+	AgeMs    *int64           `json:"age_ms,omitempty"`   // since the dispatch's interval opened
+	Outdated *market.Outdated `json:"outdated,omitempty"` // in that dispatch
 
 	dispatch, refusal *settled
 }
@@ -82,6 +83,7 @@ func (s *Server) standing(latest uint64) (*standing, error) {
 			return nil, err
 		}
 		st.AgeMs = new(max(0, time.Now().UnixMilli()-st.dispatch.Outcome.Head.OpenedMs))
+		st.Outdated = new(market.OutdatedIn(&st.dispatch.Outcome))
 	}
 	return st, nil
 }

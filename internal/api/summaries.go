@@ -11,19 +11,20 @@ import (
 
 // A summary is an outcome at a glance. It carries no signature.
 type summary struct {
-	Interval  uint64         `json:"interval"`
-	First     uint64         `json:"first_interval"`
-	Status    string         `json:"status"`
-	State     market.State   `json:"state"`
-	InForce   uint64         `json:"in_force"`
-	Digest    pool.Hash      `json:"digest"`
-	Reason    string         `json:"reason,omitempty"`
-	OpenedMs  int64          `json:"opened_ms,omitempty"`
-	Absent    []int          `json:"absent"`
-	Totals    *market.Totals `json:"totals,omitempty"`
-	Rounds    uint64         `json:"rounds"`
-	ElapsedMs int64          `json:"elapsed_ms"`
-	Proofs    []proofNote    `json:"proofs"`
+	Interval  uint64           `json:"interval"`
+	First     uint64           `json:"first_interval"`
+	Status    string           `json:"status"`
+	State     market.State     `json:"state"`
+	InForce   uint64           `json:"in_force"`
+	Digest    pool.Hash        `json:"digest"`
+	Reason    string           `json:"reason,omitempty"`
+	OpenedMs  int64            `json:"opened_ms,omitempty"`
+	Absent    []int            `json:"absent"`
+	Outdated  *market.Outdated `json:"outdated,omitempty"`
+	Totals    *market.Totals   `json:"totals,omitempty"`
+	Rounds    uint64           `json:"rounds"`
+	ElapsedMs int64            `json:"elapsed_ms"`
+	Proofs    []proofNote      `json:"proofs"`
 }
 
 func summarise(r *protocol.Record) summary {
@@ -36,7 +37,7 @@ func summarise(r *protocol.Record) summary {
 	sum.InForce, _ = o.InForce()
 	if o.Saved() {
 		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(market.Sum(o.Parts...))
-		sum.Absent = append(sum.Absent, o.Head.Absent...)
+		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(market.OutdatedIn(o))
 	} else {
 		sum.Reason = o.Refusal.Reason
 	}
@@ -82,6 +83,7 @@ type regionSummary struct {
 	Region  int    `json:"region"`
 	Absent  bool   `json:"absent"`
 	Covered uint64 `json:"covered"`
+	Inputs  uint64 `json:"inputs"`
 	market.Totals
 	Binding []binding `json:"binding"`
 }
@@ -109,7 +111,7 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 	}
 	list := []regionSummary{}
 	for _, part := range record.Outcome.Parts {
-		region := regionSummary{part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, market.Sum(part), []binding{}}
+		region := regionSummary{part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs, market.Sum(part), []binding{}}
 		for _, c := range part.Outputs.Constraints {
 			region.Binding = append(region.Binding, binding{c.Branch, c.Shadow})
 		}

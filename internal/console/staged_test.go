@@ -107,6 +107,18 @@ func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
 	b.shows("#standing", "Interval 6Overdue")
 }
 
+func TestStaleInputsDoNotLookFresh(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save()
+	s.pool.Save()
+	s.pool.SaveAltered(func(parts []protocol.Part) { parts[2].Inputs = 1 })
+	s.show(3)
+	b.open(s.url)
+	b.shows("#standing", "Interval 3Stale inputs", "1 region on stale inputs (", " MW, up to 2 intervals)")
+	b.click(`#standing a[href="#/intervals/3"]`)
+	b.shows("main", "Inputs of interval 1")
+}
+
 func TestHostileTextIsOnlyEverText(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	s.pool.Save()

@@ -49,6 +49,7 @@ type Constraint struct {
 type Region struct {
 	Region          int       `json:"region"`
 	Covered         uint64    `json:"covered"`
+	Inputs          uint64    `json:"inputs"`
 	CostPerH        float64   `json:"cost"`
 	LoadMW          float64   `json:"load_mw"`
 	LoadPaymentPerH float64   `json:"load_payment"`
@@ -150,7 +151,7 @@ func (d *Dispatch) add(part *protocol.Part) {
 		d.Constraints = append(d.Constraints, Constraint{c.Branch, c.Shadow, part.Region})
 	}
 	d.Regions = append(d.Regions, Region{
-		part.Region, part.Covered, out.CostPerH, out.LoadMW, out.LoadPaymentPerH, out.GenRevenuePerH, part.Boundary, part.StandIn,
+		part.Region, part.Covered, part.Inputs, out.CostPerH, out.LoadMW, out.LoadPaymentPerH, out.GenRevenuePerH, part.Boundary, part.StandIn,
 	})
 }
 
@@ -189,7 +190,7 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 
 func (r Region) part() protocol.Part {
 	return protocol.Part{
-		Region: r.Region, Covered: r.Covered, Boundary: r.Boundary, StandIn: r.StandIn,
+		Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Boundary: r.Boundary, StandIn: r.StandIn,
 		Outputs: admm.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW, LoadPaymentPerH: r.LoadPaymentPerH, GenRevenuePerH: r.GenRevenuePerH},
 	}
 }

@@ -24,7 +24,7 @@ const (
 
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
-	const perEntry, perRegion = 3, 9
+	const perEntry, perRegion = 3, 10
 	total := maxOtherValues
 	count := func(members []*pool.Member) {
 		for _, m := range members {

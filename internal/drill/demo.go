@@ -89,9 +89,13 @@ func (r *demoRun) play(ctx context.Context, n int) error {
 	open, settled := context.WithCancel(ctx)
 	var telling sync.WaitGroup
 	r.stage.open(n)
-	if time.Until(opening) > 0 { // or else the last inputs hold
+	if time.Until(opening) > 0 {
 		r.feed(open, &telling, n, r.inputs(n))
 	}
+	// This interval may not be settled until the next has opened, which would then
+	// run on stale inputs. So those are given now too.
+	next := max(n, int(r.roster().Settings.IntervalAt(time.Now()))) + 1
+	r.feed(open, &telling, next, r.inputs(next))
 	outcome, err := r.client.Await(open, uint64(n))
 	elapsed := time.Since(opening)
 	settled()

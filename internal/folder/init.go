@@ -205,14 +205,16 @@ func everyConsent(dir string, r *pool.Roster, digest pool.Hash) ([]pool.Consent,
 	})
 }
 
-// ownSchedule is a region's part of a schedule, and reaches as far as the whole.
-// On demand an agent waits for files that reach the interval, so a region in
-// which nothing changes restates one load.
+// ownSchedule is a region's part of a schedule, with a row for each of the whole's
+// intervals. Where nothing changes in the region it restates one load, so that its
+// agent neither waits for inputs nor publishes them as stale.
 func ownSchedule(whole *workload.Schedule, r *grid.Region) *workload.Schedule {
 	own := whole.Only(r)
-	if last := whole.Last(); own.Last() < last {
-		unchanged := append(own.Inputs(r, last).Loads, grid.Load{Bus: r.Buses[0].ID, MW: r.Buses[0].LoadMW})
-		own.Add(last, grid.Inputs{Loads: unchanged[:1]})
+	for _, n := range whole.Intervals() {
+		if own.LastThrough(n) < n {
+			unchanged := append(own.Inputs(r, n).Loads, grid.Load{Bus: r.Buses[0].ID, MW: r.Buses[0].LoadMW})
+			own.Add(n, grid.Inputs{Loads: unchanged[:1]})
+		}
 	}
 	return own
 }

@@ -17,12 +17,14 @@ type State string
 
 const (
 	None        State = "none"         // no dispatch has been saved yet
-	Fresh       State = "fresh"        // it is the interval's own, by every region
+	Fresh       State = "fresh"        // it is the interval's own, by every region, on the interval's own inputs
+	Stale       State = "stale"        // it is the interval's own, by every region, but some had only older inputs
 	Partial     State = "partial"      // it is the interval's own, with regions absent
 	CarriedOver State = "carried_over" // the interval was refused
 )
 
-// StateAfter labels the dispatch that is in force after o, which may be nil.
+// StateAfter labels the dispatch that is in force after o, which may be nil
+// but must not be a summary.
 func StateAfter(o *protocol.Outcome) State {
 	switch inForce, _ := o.InForce(); {
 	case inForce == 0:
@@ -31,6 +33,8 @@ func StateAfter(o *protocol.Outcome) State {
 		return CarriedOver
 	case len(o.Head.Absent) > 0:
 		return Partial
+	case len(OutdatedIn(o).Stale.Regions) > 0:
+		return Stale
 	}
 	return Fresh
 }

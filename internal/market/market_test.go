@@ -1,6 +1,7 @@
 package market
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -13,11 +14,11 @@ import (
 // is refused, 2 is saved, 3 is saved without region 2, and 4 is refused.
 func history(n uint64) (*protocol.Outcome, error) {
 	parts := []protocol.Part{
-		{Region: 1, Covered: n, Outputs: admm.Outputs{
+		{Region: 1, Covered: n, Inputs: n, Outputs: admm.Outputs{
 			Gens: []admm.Output{{Gen: 1, MW: 150}}, Prices: []admm.Price{{Bus: 7, LMP: 20}}, Constraints: []admm.Constraint{{Branch: 3, Shadow: -10}},
 			CostPerH: 2500, LoadMW: 100, LoadPaymentPerH: 2000, GenRevenuePerH: 3000,
 		}},
-		{Region: 2, Covered: 2, Outputs: admm.Outputs{
+		{Region: 2, Covered: 2, Inputs: 2, Outputs: admm.Outputs{
 			Gens: []admm.Output{{Gen: 2, MW: 250}, {Gen: 3, MW: 0}}, Prices: []admm.Price{{Bus: 9, LMP: 30}},
 			CostPerH: 6000, LoadMW: 300, LoadPaymentPerH: 9000, GenRevenuePerH: 7500,
 		}},
@@ -30,6 +31,21 @@ func history(n uint64) (*protocol.Outcome, error) {
 	}[n-1], nil
 }
 
+func TestOldInputsAreNeverCalledFresh(t *testing.T) {
+	o, _ := history(2)
+	o.Parts[1].Inputs = 0
+	want := Outdated{Stale: Lag{[]int{2}, 2, 300}, Held: Lag{Regions: []int{}}}
+	if got := OutdatedIn(o); StateAfter(o) != Stale || !reflect.DeepEqual(got, want) {
+		t.Errorf("it is %s, with %+v", StateAfter(o), got)
+	}
+	o, _ = history(3)
+	o.Parts[0].Inputs = 1
+	want = Outdated{Stale: Lag{[]int{1}, 2, 100}, Held: Lag{[]int{2}, 1, 300}}
+	if got := OutdatedIn(o); StateAfter(o) != Partial || !reflect.DeepEqual(got, want) {
+		t.Errorf("it is %s, with %+v", StateAfter(o), got)
+	}
+}
+
 func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 	const second, fourth = "1970-01-01T00:05:00Z,1970-01-01T00:10:00Z,", "1970-01-01T00:15:00Z,1970-01-01T00:20:00Z,"
 	for _, c := range []struct {
@@ -38,16 +54,16 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 		want     []string
 	}{
 		{"prices", 1, 2, []string{
-			"Interval Start,Interval End,Market,Location,Location Type,LMP,Energy,Congestion,Loss,Region,Interval,State,Source Interval",
-			second + "REAL_TIME_5_MIN,7,Node,20,27.5,-7.5,0,1,2,fresh,2",
-			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2\n",
+			"Interval Start,Interval End,Market,Location,Location Type,LMP,Energy,Congestion,Loss,Region,Interval,State,Source Interval,Inputs Interval",
+			second + "REAL_TIME_5_MIN,7,Node,20,27.5,-7.5,0,1,2,fresh,2,2",
+			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2\n",
 		}},
 		{"regions", 2, 2, []string{
-			second + "150,100,50,20,2500,2000,3000,-1000,1,2,fresh,2",
-			second + "250,300,-50,30,6000,9000,7500,1500,2,2,fresh,2\n",
+			second + "150,100,50,20,2500,2000,3000,-1000,1,2,fresh,2,2",
+			second + "250,300,-50,30,6000,9000,7500,1500,2,2,fresh,2,2\n",
 		}},
-		{"constraints", 3, 3, []string{",3,to-from,-10,1,3,partial,3\n"}},
-		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3", fourth + "2,250,2,4,carried_over,2", fourth + "3,0,2,4,carried_over,2\n"}},
+		{"constraints", 3, 3, []string{",3,to-from,-10,1,3,partial,3,3\n"}},
+		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3", fourth + "2,250,2,4,carried_over,2,2", fourth + "3,0,2,4,carried_over,2,2\n"}},
 	} {
 		table, err := Lookup(c.table)
 		if err != nil {

@@ -63,9 +63,10 @@ func Lookup(name string) (*Table, error) {
 
 // Columns are the table's headings. Source Interval is the interval in which
 // the row's region computed its values: an earlier one if the region is absent
-// or the interval was refused.
+// or the interval was refused. Inputs Interval is the one from which the loads and
+// offers behind those values date.
 func (t *Table) Columns() []string {
-	return slices.Concat([]string{"Interval Start", "Interval End"}, t.columns, []string{"Region", "Interval", "State", "Source Interval"})
+	return slices.Concat([]string{"Interval Start", "Interval End"}, t.columns, []string{"Region", "Interval", "State", "Source Interval", "Inputs Interval"})
 }
 
 // Walk emits the rows of the intervals from one to another, which must all be
@@ -105,7 +106,7 @@ func (t *Table) interval(s pool.Settings, n uint64, o, dispatch *protocol.Outcom
 		part := &dispatch.Parts[i]
 		t.rows(part, energy, func(values ...any) {
 			if err == nil {
-				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered)
+				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered, part.Inputs)
 				err = emit(row)
 			}
 		})

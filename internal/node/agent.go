@@ -26,7 +26,7 @@ func (n *agentNode) build(now time.Time) error {
 	n.built = n.keys.all()
 	machine, err := agent.New(agent.Config{
 		Region: n.self.ID, Pool: n.filed, Keys: n.built, Random: rand.Reader, Stored: n.store.All(),
-		Inputs: func(interval uint64) *grid.Region {
+		Inputs: func(interval uint64) (*grid.Region, uint64) {
 			return n.inputs.Open(interval, n.party.Config.WaitForInputs || n.machine.Pool().Current().Settings.OnDemand())
 		},
 	})

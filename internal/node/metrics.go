@@ -104,6 +104,9 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		s.flag("held_back", "1 from a start until the party has caught up.", !state.Rejoined)
 		s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(state.Round))
 		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))
+		if inForce != nil && state.Notice.Part != nil {
+			s.gauge("inputs_age_intervals", "How much older this region's inputs are than the dispatch in force.", float64(inForce.Interval-state.Notice.Part.Inputs))
+		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")
 	}

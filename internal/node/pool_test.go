@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,9 +19,11 @@ import (
 	"tieline.dev/tieline/internal/disk"
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/market"
 	"tieline.dev/tieline/internal/operator"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/workload"
 )
 
 // checkBalance sees that the operators were told a dispatch for these loads.
@@ -129,6 +132,38 @@ func TestFilesFeedAPoolOnTheClock(t *testing.T) {
 	}
 	if math.Abs(loadMW) > 0.01 {
 		t.Fatalf("interval %d was dispatched for other loads than the files', by %g MW", saved, loadMW)
+	}
+}
+
+func TestADeadFeedIsPublishedAsStale(t *testing.T) {
+	p := newPool(t, pool.Settings{StartMs: time.Now().UnixMilli(), PeriodMs: 3000, DeadlineMs: 3000})
+	for _, r := range p.workload.Base()[1:] { // region 1's operator sends nothing
+		unchanged := new(workload.Schedule)
+		for n := 1; n < 1000; n++ {
+			unchanged.Add(n, grid.Inputs{Loads: []grid.Load{{Bus: r.Buses[0].ID, MW: r.Buses[0].LoadMW}}})
+		}
+		check(unchanged.Write(p.party(pool.Agent(r.ID)).InputsDir()))
+	}
+	p.startAll()
+	var saved uint64
+	p.until("an interval was saved", func() bool {
+		saved = p.replicas[1].Snapshot().InForce
+		return saved > 0
+	})
+	o := p.read(1, int(saved))
+	if stale := market.OutdatedIn(o).Stale; !slices.Equal(stale.Regions, []int{1}) || stale.Intervals != saved || market.StateAfter(o) != market.Stale {
+		t.Fatalf("interval %d is %s, with %+v", saved, market.StateAfter(o), stale)
+	}
+	p.until("its operator was told", func() bool { d := p.dispatch(1).InForce; return d != nil && d.Stale })
+
+	figures := map[string]float64{}
+	for _, family := range must(p.replicas[1].metrics.registry.Gather()) {
+		for _, m := range family.Metric {
+			figures[family.GetName()] += m.GetGauge().GetValue()
+		}
+	}
+	if figures["tieline_outdated_regions"] < 1 || figures["tieline_outdated_intervals"] < 1 || figures["tieline_outdated_load_mw"] <= 0 {
+		t.Errorf("the metrics do not show it: %v", figures)
 	}
 }
 

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/market"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -14,7 +16,13 @@ import (
 type replicaMetrics struct {
 	registry               *prometheus.Registry
 	steps, seconds, rounds prometheus.Histogram
-	inForce                atomic.Pointer[protocol.Head] // saves reading it at each scrape
+	inForce                atomic.Pointer[inForceMetrics] // saves reading it at each scrape
+}
+
+// inForceMetrics are what is kept of the dispatch in force.
+type inForceMetrics struct {
+	head     *protocol.Head
+	outdated market.Outdated
 }
 
 func newReplicaMetrics(r *Replica) *replicaMetrics {
@@ -44,14 +52,23 @@ func (m *replicaMetrics) observe(appended []ledger.Record) {
 
 func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	v := r.Snapshot()
-	if head := r.metrics.inForce.Load(); v.InForce != 0 && (head == nil || head.Interval != v.InForce) {
+	inForce := cmp.Or(r.metrics.inForce.Load(), &inForceMetrics{})
+	if v.InForce != 0 && (inForce.head == nil || inForce.head.Interval != v.InForce) {
 		if record, err := r.Record(v.InForce); err == nil {
-			r.metrics.inForce.Store(record.Outcome.Head)
+			inForce = &inForceMetrics{record.Outcome.Head, market.OutdatedIn(&record.Outcome)}
+			r.metrics.inForce.Store(inForce)
 		}
 	}
-	s := r.collect(out, v.Settled, r.metrics.inForce.Load())
+	s := r.collect(out, v.Settled, inForce.head)
 	s.port("link", r.lobby.Figures())
 	s.port("api", r.port.Figures())
+	if inForce.head != nil {
+		for why, lag := range map[string]market.Lag{"stale": inForce.outdated.Stale, "held": inForce.outdated.Held} {
+			s.gauge("outdated_regions", "Regions of the dispatch in force that had stale inputs, or are held.", float64(len(lag.Regions)), "why", why)
+			s.gauge("outdated_intervals", "The longest that any of those regions has been so.", float64(lag.Intervals), "why", why)
+			s.gauge("outdated_load_mw", "The load of those regions, as the dispatch has it.", lag.LoadMW, "why", why)
+		}
+	}
 	s.flag("held_back", "1 from a start until the party has caught up.", v.HeldBack)
 	s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(v.Round))
 	s.flag("interval_running", "1 while an interval is open.", v.Phase != coordinator.Idle)

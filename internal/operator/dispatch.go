@@ -60,6 +60,10 @@ type InForce struct {
 	// that joined the pool later, and so has none.
 	Absent  bool   `json:"absent"`
 	Covered uint64 `json:"covered"`
+	// Inputs is the interval that the region's loads, offers and outages dated from.
+	// Stale says that the dispatch covers the region, but on inputs older than itself.
+	Inputs uint64 `json:"inputs"`
+	Stale  bool   `json:"stale"`
 
 	CostPerH    float64      `json:"cost"`
 	LoadMW      float64      `json:"load_mw"`
@@ -118,6 +122,7 @@ func describeInForce(n *protocol.Notice, now time.Time) *InForce {
 	}
 	outputs := &n.Part.Outputs
 	f.Covered, f.CostPerH, f.LoadMW = n.Part.Covered, outputs.CostPerH, outputs.LoadMW
+	f.Inputs, f.Stale = n.Part.Inputs, !f.Absent && n.Part.Inputs < head.Interval
 	for _, g := range outputs.Gens {
 		f.Generators = append(f.Generators, SetPoint(g))
 	}

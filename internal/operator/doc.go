@@ -12,6 +12,10 @@
 // Either way an input is a change that holds from its interval on. For each
 // bus, generator and branch the change with the newest interval counts; within
 // one interval, the API's.
+//
+// A dispatch says from which interval each region's inputs date, and calls them
+// stale unless that is its own. An operator with nothing to change says so by
+// putting {} for the interval, or by repeating any one row under its number.
 package operator
 
 import "time"

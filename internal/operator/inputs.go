@@ -41,6 +41,7 @@ type Inputs struct {
 
 	opened  uint64       // the newest interval for which the region's data is fixed
 	data    *grid.Region // that data, unless it was fixed before this start
+	dated   uint64       // the interval that it dates from
 	settled uint64
 }
 
@@ -83,26 +84,39 @@ func (in *Inputs) announce() {
 // with the newest inputs at or before the interval. If exact, the operator must
 // have spoken for that very interval, by the API or by files that reach it.
 //
-// Without data it returns nil, and the region is held at its last dispatch for
-// all to see. That is better than a bid that only looks fresh.
-func (in *Inputs) Open(interval uint64, exact bool) *grid.Region {
+// dated is the newest interval, up to this one, for which the operator has spoken.
+// The dispatch publishes it, so that old inputs never look fresh. Without data
+// Open returns nil, and the region is held at its last dispatch for all to see.
+func (in *Inputs) Open(interval uint64, exact bool) (data *grid.Region, dated uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if interval == in.opened && in.data != nil {
-		return in.data
+		return in.data, in.dated
 	}
 	if in.files.schedule == nil {
-		return nil
+		return nil, 0
 	}
 	if _, given := in.given[interval]; (exact || in.lost) && !given && uint64(in.files.schedule.Last()) < interval {
-		return nil
+		return nil, 0
 	}
 	data, err := in.at(interval, in.given)
 	if err != nil {
-		return nil // not reached: each change was checked against the base case
+		return nil, 0 // not reached: each change was checked against the base case
 	}
-	in.opened, in.data = interval, data // an earlier one only if the clock was put back
-	return data
+	in.opened, in.data, in.dated = interval, data, in.dateOf(interval) // an earlier one only if the clock was put back
+	return in.data, in.dated
+}
+
+// dateOf ignores inputs for later intervals. An outage that is planned for next
+// month says nothing of whether today's loads are still being sent.
+func (in *Inputs) dateOf(interval uint64) uint64 {
+	dated := uint64(in.files.schedule.LastThrough(int(min(interval, grid.MaxID))))
+	for n := range in.given {
+		if n <= interval {
+			dated = max(dated, n)
+		}
+	}
+	return dated
 }
 
 // Passed notes what the pool has settled, and the last interval in which it

@@ -52,7 +52,7 @@ func (f *fixture) expect(got, want error) {
 func (f *fixture) expectLoads(interval uint64, exact bool, wantMW ...float64) {
 	f.Helper()
 	var gotMW []float64
-	if r := f.Open(interval, exact); r != nil {
+	if r, _ := f.Open(interval, exact); r != nil {
 		gotMW = []float64{r.Buses[0].LoadMW, r.Buses[1].LoadMW}
 	}
 	if !reflect.DeepEqual(gotMW, wantMW) {
@@ -128,6 +128,36 @@ func TestBadFilesLeaveTheLastGoodOnes(t *testing.T) {
 	f.disk = disktest.New()
 	f.restart()
 	f.expectLoads(3, false) // not the base case
+}
+
+func TestInputsDateFromWhenTheOperatorLastSpoke(t *testing.T) {
+	f := newFixture(t)
+	expect := func(interval, want uint64) {
+		t.Helper()
+		if _, dated := f.Open(interval, false); dated != want {
+			t.Errorf("interval %d's inputs date from %d, not %d", interval, dated, want)
+		}
+	}
+	expect(1, 0)
+	f.expect(f.Put(2, 0, load(1, 11)), nil)
+	f.expect(f.Put(900, 0, load(1, 99)), nil)
+	expect(2, 2)
+	expect(3, 2)
+	f.expect(f.Put(3, 0, grid.Inputs{}), nil) // too late for interval 3
+	expect(3, 2)
+	f.expect(f.Put(4, 0, grid.Inputs{}), nil)
+	expect(4, 4)
+	expect(20, 4)
+	f.expect(f.Put(901, 0, grid.Inputs{}), nil) // which prunes the past
+	f.restart()
+	expect(21, 4)
+
+	if err := os.WriteFile(filepath.Join(f.folder, "loads.csv"), []byte("interval,bus,mw\n22,1,12\n800,1,13\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f.restart()
+	expect(22, 22)
+	expect(23, 22)
 }
 
 func TestLostInputsAreNotBidAsFresh(t *testing.T) {

@@ -55,11 +55,11 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 	}
 	for i := range parts {
 		p := &parts[i]
-		fresh := p.Covered == h.Interval
-		if p.Region != r.Region(i) || p.Covered > h.Interval || fresh != h.Covers(p.Region) {
+		covered := p.Covered == h.Interval
+		if p.Region != r.Region(i) || p.Covered > h.Interval || p.Inputs > p.Covered || covered != h.Covers(p.Region) {
 			return fmt.Errorf("region %d's part is out of place", p.Region)
 		}
-		if fresh {
+		if covered {
 			if err := p.checkTerritory(r); err != nil {
 				return err
 			}
@@ -88,10 +88,15 @@ func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
 }
 
 // A Part is one region's share of a dispatch. An absent region's part repeats
-// the outputs and the stand-in of the last dispatch that covered it.
+// the outputs, the date of the inputs and the stand-in of the last dispatch that
+// covered it.
 type Part struct {
-	Region   int
-	Covered  uint64 // the interval in which the region computed these outputs
+	Region  int
+	Covered uint64 // the interval in which the region computed these outputs
+	// Inputs is the newest interval for which its operator had then given loads,
+	// offers and outages, or said that they were unchanged. It is 0 if the region
+	// has only its base case.
+	Inputs   uint64
 	Outputs  admm.Outputs
 	Boundary Hash // its boundary values, which only its neighbours need
 	StandIn  Hash // what it leaves behind in case it is absent next
@@ -108,19 +113,20 @@ func (p *Part) checkTerritory(r *pool.Roster) error {
 }
 
 func (p *Part) equal(q Part) bool {
-	return p.Region == q.Region && p.Covered == q.Covered && p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs)
+	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs &&
+		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs)
 }
 
 // A Leaf is a Part with its outputs hashed: what the Merkle tree holds.
 type Leaf struct {
 	Region                     int
-	Covered                    uint64
+	Covered, Inputs            uint64
 	Outputs, Boundary, StandIn Hash
 }
 
 // Leaf is p's leaf.
 func (p *Part) Leaf() Leaf {
-	return Leaf{p.Region, p.Covered, OutputsDigest(&p.Outputs), p.Boundary, p.StandIn}
+	return Leaf{p.Region, p.Covered, p.Inputs, OutputsDigest(&p.Outputs), p.Boundary, p.StandIn}
 }
 
 // OutputsDigest names a region's outputs in its leaf.
@@ -180,6 +186,7 @@ func (h *Head) Code(c *wire.Coder) {
 func (p *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Region)
 	wire.Uint(c, &p.Covered)
+	wire.Uint(c, &p.Inputs)
 	p.Outputs.Code(c)
 	p.Boundary.Code(c)
 	p.StandIn.Code(c)
@@ -188,6 +195,7 @@ func (p *Part) Code(c *wire.Coder) {
 func (l *Leaf) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Region)
 	wire.Uint(c, &l.Covered)
+	wire.Uint(c, &l.Inputs)
 	l.Outputs.Code(c)
 	l.Boundary.Code(c)
 	l.StandIn.Code(c)

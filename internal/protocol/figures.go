@@ -57,6 +57,9 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if !ownLines(territory, res.Priced) {
 		return errors.New("it lists a tie, or another region's branch, among its own binding lines")
 	}
+	if res.Inputs > rep.Interval {
+		return errors.New("it dates its inputs from an interval that is yet to come")
+	}
 	return rep.claim().Consistent(&territory.Outline)
 }
 

@@ -96,6 +96,8 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 	}
 	wantError(t, check(result, func(d *protocol.Draft) { d.Head.OpenedMs++ }), "opened")
 	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Outputs.CostPerH++ }), "not the result that it signed")
+	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Inputs = 1 }), "not the result that it signed")
+	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Inputs = 2 }), draft), "yet to come")
 	wantError(t, check(result, func(d *protocol.Draft) { d.Head.Absent = []int{2} }), "a result or a stand-in")
 	wantError(t, check(func(res *protocol.Result) { res.Boundary.SlackMW, res.StandIn.SlackMW = 1e-3, 1e-3 }, draft), "give way")
 	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Outputs.LoadMW++ }), draft), "less its load")
@@ -106,12 +108,41 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 
 func TestAReaderRejectsWrongSumsThatEveryoneSigned(t *testing.T) {
 	for about, alter := range map[string]func([]protocol.Part){
+		"out of place":             func(parts []protocol.Part) { parts[1].Inputs++ },
 		"generators earn":          func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
 		"generation less its load": func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
 	} {
 		p := pooltest.New(4, 6)
 		wantError(t, p.SaveAltered(alter).Verify(p.Pool), about)
 	}
+}
+
+func TestALeaderCannotMakeOldInputsLookNew(t *testing.T) {
+	p := pooltest.New(4, 6)
+	r := p.Pool.Current()
+	for inputs, honest := range []bool{true, false} {
+		d := p.Close().Draft(r)
+		d.Parts[1].Inputs = uint64(inputs)
+		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+		round := &protocol.Round{Header: protocol.Header{Interval: d.Head.Interval}, Draft: d}
+		round.Sign(p.Secret(pool.Replica(1)))
+		if _, err := round.Finals(r)(1).Open(r, 2); (err == nil) != honest {
+			t.Errorf("with inputs of interval %d, the agent says: %v", inputs, err)
+		}
+	}
+
+	last := p.SaveAltered(func(parts []protocol.Part) { parts[1].Inputs = 0 })
+	c := p.Close()
+	held := protocol.Held{StandIn: c.Answers.Reports[1].Result.StandIn}
+	last.Parts[1].StandIn = protocol.StandInDigest(&held.StandIn)
+	tree := protocol.PartsTree(last.Parts)
+	last.Head.Parts, held.Before, held.Path = tree.Root(), last.Parts[1].Leaf(), tree.Path(1)
+	now := &protocol.Opening{Leaf: held.Before}
+	if err := held.Opens(p.Pool, last.Head, now); err != nil {
+		t.Fatal(err)
+	}
+	now.Leaf.Inputs = 1
+	wantError(t, held.Opens(p.Pool, last.Head, now), "not held as it last signed")
 }
 
 func BenchmarkDraftCheck(b *testing.B) {

@@ -41,6 +41,7 @@ type Report struct {
 type Result struct {
 	admm.Result
 	StandIn admm.StandIn
+	Inputs  uint64 // see Part
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
 	// the leaf can be checked without the report, even by a restarted agent.
 	Endorsement pool.Signature
@@ -52,7 +53,7 @@ func (rep *Report) Part() Part {
 		return rep.part
 	}
 	res := rep.Result
-	return Part{rep.Region, rep.Interval, res.Outputs, BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)}
+	return Part{rep.Region, rep.Interval, res.Inputs, res.Outputs, BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)}
 }
 
 // Digest is what the agent signs.
@@ -169,6 +170,7 @@ func (rep *Report) Code(c *wire.Coder) {
 func (res *Result) Code(c *wire.Coder) {
 	res.Result.Code(c)
 	res.StandIn.Code(c)
+	wire.Uint(c, &res.Inputs)
 	res.Endorsement.Code(c)
 }
 

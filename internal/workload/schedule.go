@@ -14,7 +14,8 @@ type Schedule struct {
 	loads   timeline[grid.Load]
 	offers  timeline[grid.Offer]
 	outages timeline[grid.Outage]
-	last    int
+
+	intervals []int // ascending
 }
 
 // A timeline holds each bus's, generator's or branch's changes, in order.
@@ -62,7 +63,9 @@ func (t timeline[T]) rows(values func(T) []float64) [][]float64 {
 
 // Add records changes that hold from an interval on. It does not check them.
 func (s *Schedule) Add(interval int, in grid.Inputs) {
-	s.last = max(s.last, interval)
+	if at, known := slices.BinarySearch(s.intervals, interval); !known {
+		s.intervals = slices.Insert(s.intervals, at, interval)
+	}
 	for _, l := range in.Loads {
 		s.loads.add(l.Bus, interval, l)
 	}
@@ -94,11 +97,22 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 }
 
 // Last is the newest interval in which something changes, or 0.
-func (s *Schedule) Last() int { return s.last }
+func (s *Schedule) Last() int { return s.LastThrough(grid.MaxID) }
+
+// LastThrough is the newest interval, up to this one, that Add was given, or 0.
+func (s *Schedule) LastThrough(interval int) int {
+	if n := sort.SearchInts(s.intervals, interval+1); n > 0 {
+		return s.intervals[n-1]
+	}
+	return 0
+}
+
+// Intervals lists the intervals that Add was given, in order.
+func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 
 // Clone returns a schedule that can be added to without changing s.
 func (s *Schedule) Clone() *Schedule {
-	return &Schedule{s.loads.clone(), s.offers.clone(), s.outages.clone(), s.last}
+	return &Schedule{s.loads.clone(), s.offers.clone(), s.outages.clone(), s.Intervals()}
 }
 
 func (t timeline[T]) clone() timeline[T] {

@@ -101,7 +101,7 @@ func loadCase(path string, opts Options) (*Workload, error) {
 func (w *Workload) readScenario(dir string, opts Options) error {
 	path := filepath.Join(dir, scenarioFile)
 	if !exists(path) {
-		w.Scenario = DefaultScenario(max(1, w.Schedule.last))
+		w.Scenario = DefaultScenario(max(1, w.Schedule.Last()))
 		return w.Scenario.Validate()
 	}
 	data, err := os.ReadFile(path)

@@ -207,7 +207,7 @@ func FuzzCSV(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, n := range []int{1, 2, 3, w.Schedule.last} {
+		for _, n := range []int{1, 2, 3, w.Schedule.Last()} {
 			w.Regions(n)
 		}
 	})

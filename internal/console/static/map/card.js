@@ -1,7 +1,7 @@
 // A region's figures, as they appear over the map.
 
 import { facts, h, tag } from '../dom.js';
-import { count, dollars, number, signed } from '../format.js';
+import { count, dollars, number, signed, staleInputs } from '../format.js';
 
 export function card(roster, id, figures, trouble) {
   const { buses, ties } = roster.region(id);
@@ -17,6 +17,7 @@ export function card(roster, id, figures, trouble) {
       ['Net export', `${signed(figures.net_export_mw, 1)} MW`],
       ['Net payment', `${dollars(figures.load_payment - figures.generator_revenue, 0)}/h`],
       figures.absent && ['Held since', `interval ${figures.covered}`],
+      staleInputs(figures) && ['Stale', staleInputs(figures)],
     ) : h('p.quiet', 'No dispatch covers this region.'),
   ];
 }

@@ -2,7 +2,7 @@
 
 import { get, lasting } from '../api.js';
 import { empty, facts, foreign, h, heading, patch, table, tag } from '../dom.js';
-import { count, moment, number, seconds, signed, span } from '../format.js';
+import { count, moment, number, seconds, signed, span, staleInputs } from '../format.js';
 import { MapPanel } from '../map/panel.js';
 import { regionList } from '../panels/health.js';
 import { bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
@@ -13,8 +13,9 @@ const rowsAtOnce = 100;
 
 const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => show(value(r)) });
 const price = (x) => number(x, 2);
+const warnings = (r) => [r.absent && `Held since ${r.covered}`, staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
 const columns = [
-  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [known.roster?.title(r.region) ?? r.region, r.absent && [' ', tag('warn', `Held since ${r.covered}`)]] },
+  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [known.roster?.title(r.region) ?? r.region, warnings(r)] },
   numeric('Mean $/MWh', (r) => r.mean_lmp, price),
   numeric('Lowest', (r) => r.min_lmp, price),
   numeric('Highest', (r) => r.max_lmp, price),
@@ -51,6 +52,7 @@ function record(s) {
       s.reason && ['Reason', foreign(s.reason)],
       ['In force after', s.in_force ? h('a', { href: `#/intervals/${s.in_force}` }, `Interval ${s.in_force}`) : 'No dispatch'],
       s.absent.length > 0 && ['Absent', h('span.chips', regionList(s.absent, 60))],
+      s.outdated?.stale.regions.length > 0 && ['Stale inputs', h('span.chips', regionList(s.outdated.stale.regions, 60))],
       s.proofs.length > 0 && ['Incidents', s.proofs.map((proof) => h('div', incidentLink(proof, s.interval)))],
       ['Digest', h('code', s.digest)]),
   ];

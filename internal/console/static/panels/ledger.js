@@ -1,11 +1,12 @@
 // Tables of settled intervals, of binding lines, and of what can be downloaded.
 
 import { empty, foreign, h, heading, table, tag } from '../dom.js';
-import { clock, count, dollars, moment, number, seconds, span } from '../format.js';
+import { clock, dollars, lags, moment, number, seconds, span } from '../format.js';
 import { known } from '../watch.js';
 
 export function outcomeTag(summary) {
   if (summary.status === 'refused') return tag('bad', 'Refused');
+  if (summary.state === 'stale') return tag('warn', 'Stale inputs');
   return summary.absent.length > 0 ? tag('warn', 'Partial') : tag('good', 'Saved');
 }
 
@@ -22,7 +23,7 @@ export const incidentLink = (proof, filedIn) =>
 
 function notes(s) {
   return h('span.notes', s.proofs.map((proof) => incidentLink(proof, s.interval)),
-    s.absent.length > 0 && h('span', `${count(s.absent.length, 'region')} absent`), s.reason && foreign(s.reason));
+    lags(s).map((lag) => h('span', lag)), s.reason && foreign(s.reason));
 }
 
 // intervalTable lists summaries, newest first. A long one has more columns.
@@ -48,7 +49,7 @@ export function intervalTable(summaries, long) {
 // timeline has a mark for each interval, oldest first.
 export const timeline = (summaries) => h('span.timeline', summaries.map((s) => {
   const label = `Interval ${span(s)}: ${outcomeTag(s).textContent.toLowerCase()}${s.proofs.length > 0 ? ', with an incident' : ''}`;
-  return h(`a.${s.status}.${s.absent.length > 0 ? 'partial' : ''}.${s.proofs.length > 0 ? 'proved' : ''}`,
+  return h(`a.${s.status}.${lags(s).length > 0 ? 'partial' : ''}.${s.proofs.length > 0 ? 'proved' : ''}`,
     { href: `#/intervals/${s.interval}`, title: label, 'aria-label': label, tabindex: -1 });
 }));
 

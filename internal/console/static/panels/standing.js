@@ -2,10 +2,13 @@
 
 import { now } from '../api.js';
 import { foreign, h, tag } from '../dom.js';
-import { clock, count, dollars, duration, number, span } from '../format.js';
+import { clock, count, dollars, duration, lags, number, span } from '../format.js';
 import { known, trust } from '../watch.js';
 
-const states = { fresh: ['good', 'Fresh'], partial: ['warn', 'Partial'], carried_over: ['warn', 'Carried over'], none: ['plain', 'None'] };
+const states = {
+  fresh: ['good', 'Fresh'], stale: ['warn', 'Stale inputs'], partial: ['warn', 'Partial'],
+  carried_over: ['warn', 'Carried over'], none: ['plain', 'None'],
+};
 
 export const figure = (name, value, note) => h('div.figure', h('h2', name), h('div.value', value), h('p.quiet', note));
 export const unit = (text) => h('small', text);
@@ -24,7 +27,7 @@ export function marketFigures(market, roster) {
 
 export function explanation(summary) {
   if (summary.status === 'refused') return [`Interval ${span(summary)} was refused: `, foreign(summary.reason ?? '')];
-  return summary.absent.length > 0 ? `${count(summary.absent.length, 'region')} absent, held at the last set points` : 'Sealed by every region';
+  return lags(summary).join('; ') || 'Sealed by every region';
 }
 
 // overdue is whether the next interval has passed its deadline unsettled. The
