@@ -60,6 +60,7 @@ func writeVectors() {
 	for name, proof := range map[string]*protocol.Proof{
 		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
 		"equivocation-across": acrossRosters,
+		"contradiction": p.Contradiction(),
 	} {
 		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
 	}
@@ -111,7 +112,7 @@ func TestTheVectorsStillVerify(t *testing.T) {
 	if err != nil {
 		t.Fatalf("pool.json: %v\n%s", err, changed)
 	}
-	for _, name := range []string{"equivocation", "equivocation-across", "double-report", "miscomputation", "miscomputation-final"} {
+	for _, name := range []string{"equivocation", "equivocation-across", "double-report", "miscomputation", "miscomputation-final", "contradiction"} {
 		if _, err := document.ReadProof(p, vector(name)); err != nil {
 			t.Errorf("%s: %v\n%s", name, err, changed)
 		}
@@ -214,6 +215,16 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	} {
 		if out, err := run(after.Pool.Marshal(), after.Pool.Fingerprint(), must(document.WriteOutcome(after.Pool, unsettled)), ""); err == nil || !strings.Contains(out, want) {
 			t.Errorf("want %q: %s", want, out)
+		}
+	}
+	for complaint, alter := range map[string]func([]protocol.Part){
+		"revenue is wrong":   func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
+		"does not meet load": func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
+	} {
+		p := pooltest.New(4, 2)
+		signed := must(document.WriteOutcome(p.Pool, p.SaveAltered(alter)))
+		if out, _ := run(p.Pool.Marshal(), p.Pool.Fingerprint(), signed, ""); !strings.Contains(out, complaint) {
+			t.Errorf("want %q: %s", complaint, out)
 		}
 	}
 

@@ -35,6 +35,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |
 | [no-framing](no-framing.md) | *Superseded for leaders.* A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |
 | [stand-in-storage](stand-in-storage.md) | The ledger keeps only digests of boundaries and stand-ins, and every agent checks every absent region. |
+| [checking-figures](checking-figures.md) | A report states most things twice. Replicas compare them, and a region first checks itself more strictly, so it is never blamed. |
 | [waiting](waiting.md) | A witness sends the certificate, witnesses relay late answers, and rounds start before an absence is certain. |
 | [stakes](stakes.md) | Kept up, the demo's lie would move $30 an hour, and no check of the total cost would see it. |
 
@@ -54,6 +55,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | entry | conclusion |
 | --- | --- |
 | [strict-json](strict-json.md) | A document is verified by writing it out again, so no value in it escapes the signatures. |
+| [stale-inputs](stale-inputs.md) | Each region signs the interval that its inputs date from, and only an entry for that very interval counts. |
 | [client-reads](client-reads.md) | What is newest takes a majority's answers; what became of one interval takes a single verified one. |
 | [console](console.md) | The map is made up from the graph of ties. The pages check no signature, since a liar could serve any page. |
 
@@ -72,4 +74,5 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | entry | conclusion |
 | --- | --- |
 | [baseline](baseline.md) | The first version that worked, timed alternately with the present one. |
+| [thin-links](thin-links.md) | The drill caps a link as it reads, so that the sender feels it. With several regions absent the protocol then carried up to 2.8 GB an interval, and saved nothing. |
 | [many-machines](many-machines.md) | On 44 machines an interval takes about 1.1 s at 40 ms and 1.9 s at 80. A leader that dies adds 0.1 s, or 1.2 s if it dies silently. |

@@ -24,6 +24,7 @@ import (
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -95,6 +96,7 @@ func (f *forge) readOutputs(path string) {
 		for _, bus := range m.Territory.Buses {
 			out.Prices = append(out.Prices, admm.Price{Bus: bus, LMP: lmp[bus]})
 		}
+		pooltest.AddUp(&out, &m.Territory)
 		f.outputs = append(f.outputs, out)
 	}
 }
@@ -102,7 +104,7 @@ func (f *forge) readOutputs(path string) {
 func (f *forge) draft(interval uint64, opened time.Time) *protocol.Outcome {
 	parts := make([]protocol.Part, len(f.outputs))
 	for i, out := range f.outputs {
-		parts[i] = protocol.Part{Region: f.roster.Region(i), Covered: interval, Outputs: out}
+		parts[i] = protocol.Part{Region: f.roster.Region(i), Covered: interval, Inputs: interval, Outputs: out}
 	}
 	head := &protocol.Head{Roster: f.roster.Hash, Interval: interval, OpenedMs: opened.UnixMilli(), Parts: protocol.PartsTree(parts).Root()}
 	return &protocol.Outcome{Head: head, Parts: parts}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/market"
 	"tieline.dev/tieline/internal/pool"
@@ -108,7 +109,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	voters, _ := p.Roster(o.Voters)
 	v.Interval, v.Digest = o.Last(), o.Digest()
 	if o.Saved() {
-		v.dispatch(read.Dispatch, market.Sum(o.Parts...))
+		v.dispatch(read.Dispatch, market.Sum(o.Parts...), market.OutdatedIn(o))
 	} else {
 		v.refusal(o)
 	}
@@ -126,7 +127,7 @@ func (v *verdict) votes(o *protocol.Outcome, voters *pool.Roster) {
 		agents, len(voters.Agents), len(o.Receipts), len(voters.Replicas), o.Ballot.Turn, o.Ballot.Round)
 }
 
-func (v *verdict) dispatch(d *document.Dispatch, t market.Totals) {
+func (v *verdict) dispatch(d *document.Dispatch, t market.Totals, outdated market.Outdated) {
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding branch", "binding branches"))
@@ -139,6 +140,10 @@ func (v *verdict) dispatch(d *document.Dispatch, t market.Totals) {
 		v.say("  seal      by all %d agents", len(d.Regions))
 	} else {
 		v.say("  seal      by %d of %d agents; absent, and held at their last outputs: %s", len(d.Regions)-len(d.Absent), len(d.Regions), listSome(d.Absent))
+		v.say("  held      %s", describeLag(client.Lag(outdated.Held)))
+	}
+	if len(outdated.Stale.Regions) > 0 {
+		v.say("  stale     %s", describeLag(client.Lag(outdated.Stale)))
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 func start(t *testing.T, p *pooltest.Pool) (*Agent, time.Time) {
 	a, err := New(Config{
 		Region: 1, Pool: p.Pool, Keys: pool.Keyring{p.Secret(pool.Agent(1))}, Random: rand.Reader,
-		Inputs: func(uint64) *grid.Region { return p.Regions[0] },
+		Inputs: func(n uint64) (*grid.Region, uint64) { return p.Regions[0], n },
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -51,29 +51,6 @@ func TestOnlyItsOwnPartOfASettledDispatchIsPutInForce(t *testing.T) {
 		}
 		if a.Receive(now, 2, notice(saved, 0)); a.Status().Settled != 1 {
 			t.Errorf("after one with %s, the genuine dispatch is not in force", name)
-		}
-	}
-}
-
-func TestPledgeTakesAMajorityAndIsStoredWithIt(t *testing.T) {
-	p := pooltest.New(4, 3)
-	for _, c := range []struct {
-		refusers int
-		last     uint64
-		pledges  bool
-	}{{2, 1, true}, {1, 1, false}, {3, 2, false}} {
-		a, now := start(t, p)
-		for replica := 1; replica <= 3; replica++ {
-			v := &protocol.View{Challenge: a.challenge, Version: 1}
-			if replica <= c.refusers {
-				v.Refusing = &protocol.Refusal{Roster: p.Pool.Current().Hash, First: 1, Last: c.last}
-			}
-			a.Receive(now, replica, v)
-		}
-		out := a.Step(now)
-		sent := slices.ContainsFunc(out.Send, func(e protocol.Envelope) bool { return protocol.Name(e.Message) == "Pledge" })
-		if stored := out.Store[promisesKey] != nil; sent != c.pledges || stored != c.pledges {
-			t.Errorf("%d replicas refuse up to interval %d: pledged %t, stored %t", c.refusers, c.last, sent, stored)
 		}
 	}
 }

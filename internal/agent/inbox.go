@@ -23,6 +23,7 @@ type inbox struct {
 
 	certificate *protocol.Certificate // the newest
 	lock        *protocol.Lock        // the latest, whether confirmed or not
+	asked       protocol.Ballot       // the latest that its leader has asked to have confirmed
 	confirmed   protocol.Ballot
 	vote        *protocol.Confirmation // in that ballot
 
@@ -168,18 +169,26 @@ func (a *Agent) onCertificate(c *protocol.Certificate) error {
 	return nil
 }
 
-func (a *Agent) onLock(l *protocol.Lock) error {
+// onLock keeps the latest lock from anyone, so as to show it to the next leader.
+// But only its own leader can ask for it to be confirmed.
+func (a *Agent) onLock(from int, l *protocol.Lock) error {
+	in := a.inbox
 	roster, _, err := a.inspect(&l.Certificate.Header)
-	if roster == nil || !a.inbox.lock.Ballot().Before(l.Ballot()) {
+	if roster == nil {
 		return err
 	}
-	if err := l.Verify(a.pool); err != nil {
-		return err
+	if in.lock.Ballot().Before(l.Ballot()) {
+		if err := l.Verify(a.pool); err != nil {
+			return err
+		}
+		if !l.Outcome().Follows(a.pool, a.latest()) {
+			return errors.New("the lock's outcome does not follow the dispatch in force")
+		}
+		in.lock = l
+		a.turns.Reach(l.Ballot().Turn, &a.out)
 	}
-	if !l.Outcome().Follows(a.pool, a.latest()) {
-		return errors.New("the lock's outcome does not follow the dispatch in force")
+	if in.lock.Ballot() == l.Ballot() && from == protocol.LeaderOf(roster, l.Ballot().Turn) {
+		in.asked = l.Ballot()
 	}
-	a.inbox.lock = l
-	a.turns.Reach(l.Ballot().Turn, &a.out)
 	return a.onCertificate(&l.Certificate)
 }

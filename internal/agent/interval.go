@@ -16,6 +16,7 @@ import (
 type interval struct {
 	number uint64
 	data   *grid.Region
+	dated  uint64 // the interval that data dates from
 	opened time.Time
 
 	// The agent's present life in this interval: see protocol.Report.
@@ -47,8 +48,8 @@ func (a *Agent) open() {
 	if a.interval != nil && a.interval.number == number {
 		return
 	}
-	if data := a.cfg.Inputs(number); data != nil {
-		if a.interval = (&interval{number: number, data: data, opened: opened}); a.begin() {
+	if data, dated := a.cfg.Inputs(number); data != nil {
+		if a.interval = (&interval{number: number, data: data, dated: min(dated, number), opened: opened}); a.begin() {
 			a.event(protocol.Event{Kind: protocol.Opened})
 		}
 	}

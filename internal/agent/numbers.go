@@ -53,10 +53,11 @@ func (n *numbers) act(round uint64, out *protocol.Output) {
 	n.prepare(round, out)
 }
 
-// cover writes before anything is sent, if a round has jumped past the block.
+// cover writes before anything is sent, if a round has jumped past the block, or if
+// the block was extended in this very step and so is not on the disk yet.
 func (n *numbers) cover(round uint64, out *protocol.Output) {
-	if round > n.reserved {
-		n.reserved = round + protocol.RoundsReserved
+	if round > n.reserved || out.Prepare[numbersKey] != nil {
+		n.reserved = max(n.reserved, round+protocol.RoundsReserved)
 		out.Put(numbersKey, n)
 		delete(out.Prepare, numbersKey)
 	}

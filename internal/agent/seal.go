@@ -35,7 +35,7 @@ func (a *Agent) offer(round *protocol.Header) *protocol.Result {
 	}
 	it := a.interval
 	it.offers = append(it.offers[max(0, len(it.offers)+1-protocol.RoundWindow):], &offer{round: *round, digest: round.Digest(), nonce: nonce})
-	return &protocol.Result{Result: *result, StandIn: *standIn, Nonce: nonce.Public()}
+	return &protocol.Result{Result: *result, StandIn: *standIn, Inputs: it.dated, Nonce: nonce.Public()}
 }
 
 // offerFor returns the offer that a dispatch would take up, or nil.

@@ -70,11 +70,12 @@ func (a *Agent) mayPropose(p *protocol.Proposal) bool {
 	return o.Follows(a.pool, a.latest()) && (p.Earlier != nil || o.Last() <= opened)
 }
 
-// confirm votes for the latest lock, if the voter's rule allows it.
+// confirm votes for the latest lock, if its leader has asked and the voter's rule
+// allows it.
 func (a *Agent) confirm() {
 	in := a.inbox
 	l := in.lock
-	if l.Ballot() == in.confirmed || l.Certificate.Header.Roster != a.pool.Current().Hash || a.secret() == nil ||
+	if l.Ballot() == in.confirmed || l.Ballot() != in.asked || l.Certificate.Header.Roster != a.pool.Current().Hash || a.secret() == nil ||
 		!a.voter.Confirm(l, a.turns.Turn(), &a.out) {
 		return
 	}

@@ -205,6 +205,17 @@ func (r *Register) Agrees(position int, final bool) bool {
 	return r.agents[position].mayBeOut || r.agents[position].mayLag && !final
 }
 
+// HearsQuorum reports whether a quorum of the agents has been heard lately.
+func (r *Register) HearsQuorum(now time.Duration) bool {
+	count := 0
+	for i := range r.agents {
+		if now-r.agents[i].heardAt < protocol.IdleStanding+r.timing.Silence {
+			count++
+		}
+	}
+	return count >= r.roster.Quorum()
+}
+
 // AtFault reports whether a region is out for good.
 func (r *Register) AtFault(position int) bool { return r.agents[position].atFault }
 

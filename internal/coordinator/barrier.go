@@ -73,7 +73,7 @@ func (b *barrier) rejoin() {
 	}
 	// The replica may have confirmed the lock that the probe found. And if that
 	// outcome is settled, it may have gone on to lead the next interval.
-	b.start = &start{at: b.now(), turn: b.turns.Turn(), interval: max(b.it.number, b.voter.Interval()+1)}
+	b.start = &start{at: b.now(), turn: b.turns.Turn(), interval: max(b.it.number, b.voter.Interval())}
 	if lock := b.it.lock; lock != nil {
 		b.voter.Adopt(lock, &b.out.Output)
 		b.start.interval = max(b.start.interval, lock.Outcome().Last()+1)

@@ -34,11 +34,12 @@ func (s *state) certify(rd *rounds.Round) bool {
 	s.noteCertificate(rd, c)
 	s.toPeers(c)
 	s.announce(rd)
+	s.makeLock(rd)
 	return true
 }
 
 // announce sends an update's certificate to its agents, who may then act. That of a
-// final round is of no use to them without the seal, so the settler sends both.
+// final round is of no use to them without the seal, so the leader sends both as a lock.
 func (s *state) announce(rd *rounds.Round) {
 	rd.Announced = true
 	for position := 0; !rd.Header.Final && position < len(s.it.roster.Agents); position++ {
@@ -77,4 +78,29 @@ func (s *state) noteCertificate(rd *rounds.Round, c *protocol.Certificate) {
 func (s *state) restarted(position int, final *rounds.Round) bool {
 	used, newest := s.it.reports.Find(final.Body.Inputs[position].Digest), s.it.reports.Newest(position)
 	return used != nil && newest != nil && used.Life != newest.Life
+}
+
+// makeLock joins a certified final round to its seal. Every replica can, but only
+// the leader asks the voters to confirm the result.
+func (s *state) makeLock(rd *rounds.Round) {
+	it := s.it
+	if !rd.Header.Final || !it.lock.Ballot().Before(rd.Header.Ballot()) {
+		return
+	}
+	var o *protocol.Outcome
+	seal, bad := rd.Seal.Combine()
+	for _, position := range bad {
+		s.reject(s.agent(position), errBadSeal)
+	}
+	switch {
+	case rd.Certificate == nil:
+	case rd.Proposal != nil:
+		o = rd.Proposal.Outcome()
+	case seal != nil:
+		o = &protocol.Outcome{Head: &rd.Draft().Head, Seal: *seal}
+	}
+	if o == nil || !s.chain.Accepts(s.pool, o) {
+		return
+	}
+	it.lock, it.lockedAt = &protocol.Lock{Certificate: *rd.Certificate, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal}, s.now()
 }

@@ -117,7 +117,7 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 	if _, ok, err := w.gather(leader, closing.Body.Inputs); !ok {
 		return err
 	}
-	for position, in := range body.Inputs {
+	for _, in := range body.Inputs {
 		if in.Absent {
 			continue
 		}

@@ -113,7 +113,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 	}
 	view := protocol.View{Position: own, Probe: c.prober.ForAgents()}
 	if c.active() && (!starting || admitted) {
-		c.sendOutcomes(m, to)
+		c.sendOutcomes(m, to, hasVote)
 		if m.Settled == own.Settled && !starting {
 			c.sendRounds(l, position, c.helpAge())
 		}
@@ -133,7 +133,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 }
 
 // sendOutcomes sends an agent the turn, the outcome and the lock, if it lacks them.
-func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party) {
+func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool) {
 	it, own := c.it, c.position()
 	if m.Turn < own.Turn {
 		c.out.Post(to, c.turns.Handover())
@@ -141,7 +141,8 @@ func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party) {
 	if m.Settled < own.Settled {
 		c.out.Post(to, c.chain.Notice(to.ID))
 	}
-	if m.LacksLock(own) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= protocol.InFlight) {
+	unconfirmed := c.leads() && it.lock != nil && it.lock.Ballot().Turn == own.Turn && !hasVote
+	if (m.LacksLock(own) || unconfirmed) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= protocol.InFlight) {
 		c.out.Post(to, it.lock)
 	}
 }

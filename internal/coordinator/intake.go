@@ -217,6 +217,9 @@ func (in *intake) onLock(l *protocol.Lock) error {
 func (in *intake) step() {
 	it := in.it
 	in.fileWaiting()
+	for _, rd := range it.book.All() {
+		in.makeLock(rd)
+	}
 	if in.tick.Due(in.now(), attendanceEvery) {
 		if it.opening.find(it.roster, it.number, in.clock.Wall) {
 			in.event(protocol.Event{Kind: protocol.Opened})

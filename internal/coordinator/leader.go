@@ -32,6 +32,7 @@ type leader struct {
 	// reason if they are taken back, and fail again.
 	withoutAbsent string
 
+	asked      protocol.Ballot // the last that it asked to have confirmed
 	finalTries int
 	finalAfter uint64 // only a later round may become the dispatch
 
@@ -54,7 +55,7 @@ func (l *leader) step(filed []filing, standing func(position int) *protocol.Stan
 	pending := rd != nil && !l.awaitCertificate(rd) && !l.hopeless(rd)
 	refusing := rd != nil && rd.Header.Refuses && (pending || rd.Certificate != nil)
 	switch {
-	case it.lock != nil:
+	case it.lock != nil && !l.abandons(it.lock):
 		l.carry(it.lock, pending)
 	case refusing:
 	case it.overdue(l.clock.Wall) != 0:
@@ -106,7 +107,7 @@ func (l *leader) awaitCertificate(rd *rounds.Round) bool {
 	if len(rd.Witnesses) == 0 {
 		l.countersigned = l.now()
 	}
-	if rd.Certificate == nil && l.roster().Majority() == 2 && (len(rd.Witnesses) == 0 || !l.it.announce && l.clock.Since(l.countersigned) < protocol.ShortGrace) {
+	if rd.Certificate == nil && !rd.Header.Final && l.roster().Majority() == 2 && (len(rd.Witnesses) == 0 || !l.it.announce && l.clock.Since(l.countersigned) < protocol.ShortGrace) {
 		l.shownByAll(rd)
 		return false
 	}

@@ -159,6 +159,13 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 	return false
 }
 
+// abandons reports whether the leader should try a refusal in spite of a lock on a
+// dispatch. Without a quorum of agents that dispatch cannot be settled, whereas the
+// replicas can refuse by themselves, unless one of them is locked on it.
+func (l *leader) abandons(lock *protocol.Lock) bool {
+	return lock.Head != nil && l.voter.Lock() == nil && l.it.overdue(l.clock.Wall) != 0 && !l.it.register.HearsQuorum(l.now())
+}
+
 // carry sees the outcome of the latest lock through. Some voter may have settled it,
 // and those who are locked on it would sign no other. pending says that the leader's
 // own last round may still be certified.
@@ -166,7 +173,11 @@ func (l *leader) carry(lock *protocol.Lock, pending bool) {
 	rd := l.round
 	switch {
 	case rd != nil && rd.Header.Ballot() == lock.Ballot():
-		// The confirming round is under way.
+		if l.asked != lock.Ballot() { // this starts the confirming round
+			l.asked = lock.Ballot()
+			l.toPeers(lock)
+			l.toAgents(lock)
+		}
 	case rd != nil && rd.Proposal != nil && lock.Ballot().Before(rd.Header.Ballot()) && (pending || rd.Certificate != nil):
 		// Its certificate will be later than this lock's. Changing horses now could
 		// leave the leader one certificate behind for ever.

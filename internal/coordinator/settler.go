@@ -66,42 +66,10 @@ func (s *settler) onOutcome(from pool.Party, o *protocol.Outcome) error {
 }
 
 func (s *settler) step() {
-	for _, rd := range s.it.book.All() {
-		s.makeLock(rd)
-	}
 	if s.active() {
 		s.confirm()
 	}
 	s.count()
-}
-
-// makeLock joins a certified final round to its seal. Every replica can, but only
-// the leader and the one that made the certificate tell the others.
-func (s *settler) makeLock(rd *rounds.Round) {
-	it := s.it
-	if !rd.Header.Final || !it.lock.Ballot().Before(rd.Header.Ballot()) {
-		return
-	}
-	var o *protocol.Outcome
-	seal, bad := rd.Seal.Combine()
-	for _, position := range bad {
-		s.reject(s.agent(position), errBadSeal)
-	}
-	switch {
-	case rd.Certificate == nil:
-	case rd.Proposal != nil:
-		o = rd.Proposal.Outcome()
-	case seal != nil:
-		o = &protocol.Outcome{Head: &rd.Draft().Head, Seal: *seal}
-	}
-	if o == nil || !s.chain.Accepts(s.pool, o) {
-		return
-	}
-	it.lock, it.lockedAt = &protocol.Lock{Certificate: *rd.Certificate, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal}, s.now()
-	if s.active() && (rd.Announced || s.leads()) {
-		s.toPeers(it.lock)
-		s.toAgents(it.lock)
-	}
 }
 
 // confirm signs a receipt for the latest lock, if the voter's rule allows it. For a
@@ -126,7 +94,10 @@ func (s *settler) confirm() {
 		}
 		return
 	}
-	if !held || o.Saved() && o.Confirmed == nil || !s.voter.Confirm(lock, s.turns.Turn(), &s.out.Output) {
+	// A quorum's confirmation shows that the leader has asked for it.
+	leader := s.peers.find(s.leader())
+	asked := o.Confirmed != nil || !o.Saved() && (leader == nil || leader.status.Position == s.position())
+	if !held || !asked || !s.voter.Confirm(lock, s.turns.Turn(), &s.out.Output) {
 		return
 	}
 	if o.Saved() {

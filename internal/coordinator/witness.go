@@ -69,7 +69,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 	case rd.Header.Turn != w.turns.Turn():
 		// Either this replica is about to learn of that turn, or the leader will stall.
 	case w.signed != nil:
-		if rd.Certificate == nil && !(w.certifiesFirst() && w.certify(rd)) && w.repeat.Due(w.now(), protocol.Retry) {
+		if rd.Certificate == nil && !(w.certifiesFirst(rd) && w.certify(rd)) && w.repeat.Due(w.now(), protocol.Retry) {
 			w.out.Post(leader.party, w.signed)
 		}
 	default:
@@ -105,18 +105,18 @@ func (w *witness) countersign(leader *peer, rd *rounds.Round) {
 	}
 	w.signed = protocol.Countersign(rd.Digest, w.self.ID, w.secret)
 	rd.Witnesses[w.self.ID] = w.signed
-	if !w.certifiesFirst() || !w.certify(rd) {
+	if !w.certifiesFirst(rd) || !w.certify(rd) {
 		w.out.Post(leader.party, w.signed)
 		w.repeat.Set(w.now() + protocol.Retry)
 	}
 }
 
-// certifiesFirst reports whether this witness is the one to make certificates. Of
+// certifiesFirst reports whether this witness makes the certificate of an update. Of
 // three replicas, the leader and one witness are a majority, and that witness has
 // all the shares; going back through the leader would cost a hop each round. It is
 // the one after the leader, unless that one is out of action.
-func (w *witness) certifiesFirst() bool {
-	if w.roster().Majority() != 2 {
+func (w *witness) certifiesFirst(rd *rounds.Round) bool {
+	if w.roster().Majority() != 2 || rd.Header.Final {
 		return false
 	}
 	next := w.peers.find(pool.Replica(protocol.LeaderOf(w.roster(), w.turns.Turn()+1)))

@@ -34,10 +34,12 @@ func describeMessage(m protocol.Message) fields {
 		return fields{"header": describeHeader(&m.Header), "based_on": m.BasedOn}
 	case *protocol.Final:
 		return fields{"header": describeHeader(&m.Header), "absent": append([]int{}, m.Head.Absent...)}
+	case *protocol.Proposal:
+		return fields{"header": describeHeader(&m.Header)}
 	case *protocol.Round:
 		return fields{"header": describeHeader(&m.Header)}
 	case *protocol.Share:
-		line := fields{"header": describeHeader(&m.Header), "approved": m.Approved, "declined": m.Declined}
+		line := fields{"header": describeHeader(&m.Header), "sealed": m.Sealed, "declined": m.Declined}
 		if m.Signed {
 			line["share"] = hex.EncodeToString(m.Share[:])
 		}
@@ -46,13 +48,9 @@ func describeMessage(m protocol.Message) fields {
 		return describeCountersignature(m)
 	case *protocol.Certificate:
 		return describeCertificate(m)
-	case *protocol.SealRequest:
-		return fields{"dispatch": m.Dispatch, "nonce": hex.EncodeToString(m.Nonce[:]), "nonce_sum": hex.EncodeToString(m.Sum[:])}
-	case *protocol.SealShare:
-		line := describeMessage(&m.SealRequest)
-		line["share"] = hex.EncodeToString(m.Share[:])
-		return line
-	case *protocol.Pledge:
+	case *protocol.Lock:
+		return describeCertificate(&m.Certificate)
+	case *protocol.Confirmation:
 		return fields{"digest": m.Digest, "share": hex.EncodeToString(m.Share[:])}
 	case *protocol.Outcome:
 		return fields{"outcome": describeSettlement(m)}
@@ -66,9 +64,9 @@ func describeMessage(m protocol.Message) fields {
 	case *protocol.Standing:
 		return fields{"version": m.Version, "settled": m.Settled, "interval": m.Interval, "acted": m.Acted}
 	case *protocol.View:
-		return fields{"version": m.Version, "settled": m.Settled, "raft_term": m.Term, "leader": m.Leader, "holding": m.Holding, "refusing": m.Refusing != nil}
+		return fields{"version": m.Version, "settled": m.Settled, "turn": m.Turn}
 	case *protocol.Status:
-		return fields{"version": m.Version, "settled": m.Settled, "raft_term": m.Term, "leads": m.Leads, "held_back": m.HeldBack, "barred": append([]pool.Party{}, m.Barred...)}
+		return fields{"version": m.Version, "settled": m.Settled, "turn": m.Turn, "held_back": m.HeldBack, "barred": append([]pool.Party{}, m.Barred...)}
 	}
 	return fields{}
 }
@@ -91,10 +89,12 @@ func describeCertificate(c *protocol.Certificate) fields {
 	for i := range c.Witnesses {
 		witnesses = append(witnesses, describeCountersignature(&c.Witnesses[i]))
 	}
-	return fields{
-		"header": describeHeader(&c.Header), "witnesses": witnesses, "signer_count": c.Agents.Signers.Count(),
-		"signers": hex.EncodeToString(c.Agents.Signers), "signature": hex.EncodeToString(c.Agents.Signature[:]),
+	line := fields{"header": describeHeader(&c.Header), "witnesses": witnesses}
+	if c.Agents != nil {
+		line["signer_count"] = c.Agents.Signers.Count()
+		line["signers"], line["signature"] = hex.EncodeToString(c.Agents.Signers), hex.EncodeToString(c.Agents.Signature[:])
 	}
+	return line
 }
 
 func describeSettlement(o *protocol.Outcome) fields {

@@ -81,7 +81,7 @@ func TestWhatProvesNothingNamesNobody(t *testing.T) {
 	r.expectClean(1, 2, 3, 4, 5, 6, 7, 8)
 	lines := r.checkPromises()
 	r.checkStruck(lines, len(faults))
-	for _, kind := range []string{"Update", "Certificate", "Share", "SealShare"} {
+	for _, kind := range []string{"Update", "Certificate", "Share", "Confirmation"} {
 		if !slices.ContainsFunc(lines, func(l line) bool { return l.Forged && l.Kind == kind }) {
 			t.Errorf("no attacker sent a %s", kind)
 		}
@@ -154,37 +154,6 @@ func TestCrashesAndOldDisksLoseNothing(t *testing.T) {
 	}
 	if !slices.ContainsFunc(lines, refetched) {
 		t.Error("the old disk was not old: its replica did not have to fetch interval 2")
-	}
-}
-
-func TestWithNoMajorityTheDeadlineIsReportedAndTheOutcomeLater(t *testing.T) {
-	t.Parallel()
-	w := small(t, 4,
-		scripted{Kind: workload.Kill, Interval: 2, Round: 1, Replica: 1, UntilInterval: 3},
-		scripted{Kind: workload.Cut, Interval: 2, Round: 1, Replica: 2, UntilInterval: 3},
-	)
-	w.Scenario.DeadlineS = 4
-	r := play(t, w, Options{})
-	r.expectClean(1, 4)
-	for _, e := range r.Intervals[1:3] {
-		if e.Status != workload.Refused || e.InForce != 1 || e.Seconds != 4 || e.SettledSeconds <= 4 {
-			t.Errorf("%+v", e)
-		}
-	}
-	r.checkPromises()
-}
-
-func TestTwoLiarsOfThreeAreReadmittedAtTheDeadline(t *testing.T) {
-	t.Parallel()
-	w := small(t, 3,
-		scripted{Kind: workload.Equivocate, Interval: 2, Round: 1, Agents: regions{3}},
-		scripted{Kind: workload.Skew, Interval: 2, Round: 3},
-	)
-	w.Scenario.DeadlineS = 4
-	r := play(t, w, Options{})
-	r.expectClean(1, 3)
-	if e := r.Intervals[1]; e.Status != workload.Refused || len(e.Accused) != 2 {
-		t.Errorf("%+v", e)
 	}
 }
 

@@ -11,9 +11,9 @@ import (
 
 // A sight is what the drill has seen on the links of one interval.
 type sight struct {
-	rounds map[protocol.Slot]bool
+	rounds roundCount
 	newest uint64
-	term   uint64 // the newest Raft term in a header
+	turn   uint64 // the newest in a header
 	proofs map[pool.Party]detection
 	// resumed is when the first round after a proof began, under another leader.
 	resumed time.Time
@@ -27,7 +27,7 @@ type detection struct {
 
 // A claim is a replica's word that it leads.
 type claim struct {
-	term uint64
+	turn uint64
 	at   time.Time
 }
 
@@ -42,10 +42,10 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 		if status, ok := decode(f).(*protocol.Status); ok {
 			s.sawStatus(f.From, status)
 		}
-	case "View":
+	case "Proposal":
 		if s.pending.Load() {
-			if view, ok := decode(f).(*protocol.View); ok && view.Refusing != nil {
-				s.sawRefusal(view)
+			if proposal, ok := decode(f).(*protocol.Proposal); ok && proposal.Refusal != nil {
+				s.sawRefusal(proposal)
 			}
 		}
 	case "Proof":
@@ -76,27 +76,33 @@ func decode(f proxy.Frame) protocol.Message {
 func (s *stage) sight(interval uint64) *sight {
 	seen := s.sights[interval]
 	if seen == nil {
-		seen = &sight{rounds: map[protocol.Slot]bool{}, proofs: map[pool.Party]detection{}}
+		seen = &sight{proofs: map[pool.Party]detection{}}
 		s.sights[interval] = seen
 	}
 	return seen
 }
 
 // sawHeader notes a round, starts the faults that wait for it before any of it
-// is forwarded, and marks the frame if it is to be tampered with. A forged twin
+// is forwarded, and marks the frame if it is to be tampered with. So a
+// fault at the final signing strikes as the final round goes out. A forged twin
 // is the same round, and a leader that has been replaced starts no fault.
 func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
+	seen := s.sight(h.Interval)
+	if !f.To.IsReplica() {
+		defer seen.rounds.copied(h.Slot(), f.To, s.tapped)
+	}
 	if f.From != pool.Replica(h.Leader) {
 		return
 	}
-	if seen := s.sight(h.Interval); !seen.rounds[h.Slot()] {
-		seen.rounds[h.Slot()], seen.newest = true, max(seen.newest, h.Round)
-		if _, named := seen.proofs[f.From]; !named && h.Term.Raft() >= seen.term {
-			seen.term = h.Term.Raft()
+	s.aimAttackers(h)
+	if seen.rounds.begin(h.Slot()) {
+		seen.newest = max(seen.newest, h.Round)
+		if _, named := seen.proofs[f.From]; !named && h.Turn >= seen.turn {
+			seen.turn = h.Turn
 			if len(seen.proofs) > 0 && seen.resumed.IsZero() {
 				seen.resumed = time.Now()
 			}
-			s.reach(int(h.Interval), h.Round, h.Final, h.Leader)
+			s.reach(int(h.Interval), seen.rounds.begun(), h.Round, h.Final, h.Leader)
 		}
 	}
 	f.Tampered = s.tamperOnce[f.To]
@@ -106,21 +112,17 @@ func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
 func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.heldBack[from] != status.HeldBack {
-		s.noteOutage()
-		s.heldBack[from] = status.HeldBack
-	}
 	delete(s.claims, from)
-	if status.Leads {
-		s.claims[from] = claim{status.Term, time.Now()}
+	if !status.HeldBack && int(status.Turn)%s.scenario.Replicas == from.ID%s.scenario.Replicas {
+		s.claims[from] = claim{status.Turn, time.Now()}
 	}
 }
 
 // sawRefusal treats the signing of a refusal as the interval's final signing.
-func (s *stage) sawRefusal(view *protocol.View) {
+func (s *stage) sawRefusal(p *protocol.Proposal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reach(int(view.Refusing.Last), s.sight(view.Refusing.Last).newest+1, true, view.Leader)
+	s.reachEnd(int(p.Refusal.Last), p.Header.Leader)
 }
 
 func (s *stage) sawProof(proof *protocol.Proof) {
@@ -132,7 +134,7 @@ func (s *stage) sawProof(proof *protocol.Proof) {
 	}
 }
 
-// leader is the replica that has lately claimed the newest term, or 0.
+// leader is the replica that has lately claimed the newest turn, or 0.
 func (s *stage) leader() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -144,10 +146,10 @@ func (s *stage) claimant() (leader int) {
 	if s.scenario.Replicas == 1 {
 		return 1
 	}
-	var term uint64
+	var turn uint64
 	for party, c := range s.claims {
-		if c.term > term && time.Since(c.at) < claimLasts && s.reachable(party) {
-			leader, term = party.ID, c.term
+		if c.turn > turn && time.Since(c.at) < claimLasts && s.reachable(party) {
+			leader, turn = party.ID, c.turn
 		}
 	}
 	return leader
@@ -158,7 +160,7 @@ func (s *stage) concerns(f proxy.Frame) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, staged := range s.attackers {
-		if staged.attack.Concerns(f.From, f.To) {
+		if staged.attacker.Concerns(f.From, f.To) {
 			return true
 		}
 	}
@@ -170,13 +172,16 @@ func (s *stage) concerns(f proxy.Frame) bool {
 func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.Frame)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if h, ok := protocol.PeekHeader(f.Data); ok && f.From == pool.Replica(h.Leader) {
+		s.aimAttackers(&h)
+	}
 	// Attackers that have already lied come first, so that the rest see only
 	// what those let through.
 	var chain attack.Chain
 	for _, struck := range []bool{true, false} {
 		for _, staged := range s.attackers {
-			if _, ok := staged.attack.Struck(); ok == struck {
-				chain = append(chain, staged.attack)
+			if _, ok := staged.attacker.Struck(); ok == struck {
+				chain = append(chain, staged.attacker)
 			}
 		}
 	}
@@ -197,7 +202,7 @@ func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.
 		s.record.withheld(f)
 	}
 	for _, staged := range s.attackers {
-		if strike, ok := staged.attack.Struck(); ok && staged.state == waiting {
+		if strike, ok := staged.attacker.Struck(); ok && staged.state == waiting {
 			s.begin(staged, []pool.Party{strike.Party}, strike.Round)
 		}
 	}

@@ -76,6 +76,10 @@ func (v *Voter) Sign(h *protocol.Header, earlier *protocol.Lock, out *protocol.O
 // signed no later final round. It also confirms only in the present turn, so
 // that the locks which it showed that turn's leader remain the whole story.
 //
+// Call it only once the turn's leader has asked for l to be confirmed. Safety does
+// not need that. But a liar could otherwise complete the certificate of each try
+// that an honest leader gives up, and have voters lock on it to spoil the next.
+//
 // Confirm reports whether the voter may confirm l, and if so locks on it.
 func (v *Voter) Confirm(l *protocol.Lock, turn uint64, out *protocol.Output) bool {
 	if l.Certificate.Header.Interval != v.interval || l.Ballot().Turn != turn || l.Ballot().Before(v.promised) {
