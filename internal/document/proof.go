@@ -73,9 +73,9 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 	}
 	switch proof.Offence {
 	case protocol.Equivocation:
-		d.Headers = []Header{showHeader(&proof.Headers[0]), showHeader(&proof.Headers[1])}
+		d.Headers = []Header{ShowHeader(&proof.Headers[0]), ShowHeader(&proof.Headers[1])}
 	case protocol.Miscomputation:
-		d.Headers, d.Evidence = []Header{showHeader(&proof.Round.Header)}, wire.Encode(proof)
+		d.Headers, d.Evidence = []Header{ShowHeader(&proof.Round.Header)}, wire.Encode(proof)
 	case protocol.DoubleReport:
 		d.Reports = convert(proof.Reports[:], showReport)
 	case protocol.Contradiction:
@@ -84,7 +84,8 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 	return d, nil
 }
 
-func showHeader(h *protocol.Header) Header {
+// ShowHeader is a header in its JSON form.
+func ShowHeader(h *protocol.Header) Header {
 	d := Header{h.Roster, h.Interval, h.Turn, h.Round, h.Leader, h.Final, h.Refuses, h.Previous, h.Parent, h.Inputs, h.Update, "", h.Signature}
 	if h.Final {
 		d.Nonces = hex.EncodeToString(h.Nonces[:])

@@ -77,7 +77,7 @@ type digestedHeader struct {
 }
 
 func describeHeader(h *protocol.Header) digestedHeader {
-	return digestedHeader{document.Header(*h), h.Digest()}
+	return digestedHeader{document.ShowHeader(h), h.Digest()}
 }
 
 func describeCountersignature(s *protocol.Countersignature) fields {

@@ -70,7 +70,7 @@ func TestFloodingAgentOnlyLosesItsOwnPlace(t *testing.T) {
 	p := runningPool(t)
 	p.stop(pool.Agent(4))
 	forged := &protocol.Report{Roster: p.replicas[1].Pool().Current().Hash, Interval: 2, Region: 4}
-	p.flood(pool.Agent(4), 1, protocol.Encode(&protocol.Standing{Challenge: 1, Version: 1}))
+	p.flood(pool.Agent(4), 1, protocol.Encode(&protocol.Standing{Challenge: 1, Position: protocol.Position{Version: 1}}))
 	p.flood(pool.Agent(4), 2, protocol.Encode(forged))
 	p.flood(pool.Agent(4), 3, bytes.Repeat([]byte{0xff}, 100))
 	if o := p.save(2); !slices.Equal(o.Head.Absent, []int{4}) {
