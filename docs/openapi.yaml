@@ -540,7 +540,7 @@ components:
               parent: {$ref: "#/components/schemas/Hash"}
               inputs: {$ref: "#/components/schemas/Hash"}
               update: {$ref: "#/components/schemas/Hash"}
-              nonces: {type: string, pattern: "^[0-9a-f]{128}$", description: Only a final header has them.}
+              nonces: {type: string, pattern: "^[0-9a-f]{128}$", description: Only the final header of a new dispatch has them.}
               signature: {$ref: "#/components/schemas/Signature"}
         reports:
           type: array

@@ -1,10 +1,10 @@
 package document
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 
+	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
@@ -32,19 +32,19 @@ type Proof struct {
 
 // A Header is what a leader signed for one round.
 type Header struct {
-	Roster    pool.Hash      `json:"roster"`
-	Interval  uint64         `json:"interval"`
-	Turn      uint64         `json:"turn"`
-	Round     uint64         `json:"round"`
-	Leader    int            `json:"leader"`
-	Final     bool           `json:"final"`
-	Refuses   bool           `json:"refuses"`
-	Previous  pool.Hash      `json:"previous"`
-	Parent    pool.Hash      `json:"parent"`
-	Inputs    pool.Hash      `json:"inputs"`
-	Update    pool.Hash      `json:"update"`
-	Nonces    string         `json:"nonces,omitempty"` // in hexadecimal; only a final round has them
-	Signature pool.Signature `json:"signature"`
+	Roster    pool.Hash         `json:"roster"`
+	Interval  uint64            `json:"interval"`
+	Turn      uint64            `json:"turn"`
+	Round     uint64            `json:"round"`
+	Leader    int               `json:"leader"`
+	Final     bool              `json:"final"`
+	Refuses   bool              `json:"refuses"`
+	Previous  pool.Hash         `json:"previous"`
+	Parent    pool.Hash         `json:"parent"`
+	Inputs    pool.Hash         `json:"inputs"`
+	Update    pool.Hash         `json:"update"`
+	Nonces    musig.PublicNonce `json:"nonces,omitzero"` // only a new dispatch has them
+	Signature pool.Signature    `json:"signature"`
 }
 
 // A Report is what an agent signed for one round.
@@ -73,34 +73,15 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 	}
 	switch proof.Offence {
 	case protocol.Equivocation:
-		d.Headers = []Header{showHeader(&proof.Headers[0]), showHeader(&proof.Headers[1])}
+		d.Headers = []Header{Header(proof.Headers[0]), Header(proof.Headers[1])}
 	case protocol.Miscomputation:
-		d.Headers, d.Evidence = []Header{showHeader(&proof.Round.Header)}, wire.Encode(proof)
+		d.Headers, d.Evidence = []Header{Header(proof.Round.Header)}, wire.Encode(proof)
 	case protocol.DoubleReport:
 		d.Reports = convert(proof.Reports[:], showReport)
 	case protocol.Contradiction:
 		d.Reports, d.Equivalent = convert(proof.Reports[:1], showReport), wire.Encode(proof.Equivalent)
 	}
 	return d, nil
-}
-
-func showHeader(h *protocol.Header) Header {
-	d := Header{h.Roster, h.Interval, h.Turn, h.Round, h.Leader, h.Final, h.Refuses, h.Previous, h.Parent, h.Inputs, h.Update, "", h.Signature}
-	if h.Final {
-		d.Nonces = hex.EncodeToString(h.Nonces[:])
-	}
-	return d
-}
-
-func (d *Header) header() protocol.Header {
-	h := protocol.Header{
-		Roster: d.Roster, Interval: d.Interval, Turn: d.Turn, Round: d.Round, Leader: d.Leader, Final: d.Final, Refuses: d.Refuses,
-		Previous: d.Previous, Parent: d.Parent, Inputs: d.Inputs, Update: d.Update, Signature: d.Signature,
-	}
-	// Malformed nonces are not written back as they were read, and so are rejected.
-	nonces, _ := hex.DecodeString(d.Nonces)
-	copy(h.Nonces[:], nonces)
-	return h
 }
 
 func showReport(rep *protocol.Report) Report {
@@ -114,7 +95,7 @@ func (d *Proof) proof() (*protocol.Proof, error) {
 	var err error
 	switch {
 	case d.Offence == protocol.Equivocation.String() && len(d.Headers) == 2:
-		proof.Offence, proof.Headers = protocol.Equivocation, [2]protocol.Header{d.Headers[0].header(), d.Headers[1].header()}
+		proof.Offence, proof.Headers = protocol.Equivocation, [2]protocol.Header{protocol.Header(d.Headers[0]), protocol.Header(d.Headers[1])}
 	case d.Offence == protocol.Miscomputation.String():
 		err = wire.Decode(d.Evidence, proof)
 	case d.Offence == protocol.DoubleReport.String() && len(d.Reports) == 2:
