@@ -41,15 +41,15 @@ func (r *Register) Tick(now, age time.Duration) {
 	}
 	for i := range r.agents {
 		a := &r.agents[i]
-		oldest := a.seal
+		oldest, inherited := a.seal, a.unsealed
 		if len(a.debts) > 0 && (oldest == nil || a.debts[0].since < oldest.since) {
-			oldest = &a.debts[0]
+			oldest, inherited = &a.debts[0], a.unanswered
 		}
 		if a.silence = 0; oldest == nil {
 			continue
 		}
-		a.silence = now - oldest.since
-		a.late += min(elapsed, max(a.silence-r.slack(), 0))
+		a.silence = now - oldest.since + inherited
+		a.late += min(elapsed, max(now-oldest.since-r.slack(), 0))
 
 		patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
 		if a.lives == 0 && now-a.heardAt >= r.goneAfter() {

@@ -40,8 +40,11 @@ type agent struct {
 
 	debts   []debt        // the reports that it owes, oldest first
 	seal    *debt         // a share of the seal that it owes
-	silence time.Duration // the age of the oldest of those
-	late    time.Duration // all the time that it has owed something for more than the slack
+	silence time.Duration // the age of the oldest of those, with what it inherited
+	// An unpaid debt that is cancelled shortens the patience for the next one, or an
+	// agent could start its clock afresh by restarting, or with each new dispatch.
+	unanswered, unsealed time.Duration
+	late                 time.Duration // all the time that it has owed something for more than the slack
 
 	// The leader goes by the first two. A witness goes by the others, which come
 	// sooner and are never taken back, so that it has made up its mind when asked.
@@ -110,7 +113,8 @@ func (r *Register) Recall(now time.Duration) {
 
 func (r *Register) takeBack(position int, now time.Duration) {
 	a := &r.agents[position]
-	a.out, a.missing, a.debts, a.seal, a.silence, a.late = false, false, nil, nil, 0, 0
+	a.out, a.missing, a.debts, a.seal = false, false, nil, nil
+	a.silence, a.unanswered, a.unsealed, a.late = 0, 0, 0, 0
 	if a.lives == 0 && r.opened >= r.roster.Quorum() {
 		a.debts = []debt{{0, now}}
 	}
@@ -123,6 +127,10 @@ func (r *Register) takeBack(position int, now time.Duration) {
 func (r *Register) Reported(position int, round uint64, newLife bool, now time.Duration) {
 	r.Heard(position, now)
 	a := &r.agents[position]
+	before := a.unanswered
+	if a.unanswered = 0; newLife && a.lives > 0 {
+		a.unanswered = max(a.silence, before)
+	}
 	a.debts = slices.DeleteFunc(a.debts, func(d debt) bool { return newLife || d.round <= round })
 	if a.silence, a.missing = 0, false; !newLife {
 		return
@@ -160,9 +168,11 @@ func (r *Register) Owe(position int, round uint64, now time.Duration) {
 // OweSeal says whether an agent owes a share of the seal of the final round with
 // this number. The debt dates from the first call that says so.
 func (r *Register) OweSeal(position int, round uint64, owes bool, now time.Duration) {
-	if a := &r.agents[position]; !owes {
-		a.seal = nil
-	} else if a.seal == nil || a.seal.round != round {
+	a := &r.agents[position]
+	if a.seal != nil && (!owes || a.seal.round != round) {
+		a.seal, a.unsealed = nil, a.unsealed+max(now-a.seal.since-r.slack(), 0)
+	}
+	if owes && a.seal == nil {
 		a.seal = &debt{round, now}
 	}
 }

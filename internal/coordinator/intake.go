@@ -216,6 +216,11 @@ func (in *intake) onLock(l *protocol.Lock) error {
 // times a second it also finds out whether the interval has opened, and who is late.
 func (in *intake) step() {
 	it := in.it
+	for _, party := range in.docket.Barred() {
+		if position, ok := it.roster.Position(party.ID); ok && !party.IsReplica() {
+			it.register.Fault(position, "it is barred, by a proof of "+in.docket.Against(party).Offence.String(), in.now())
+		}
+	}
 	in.fileWaiting()
 	for _, rd := range it.book.All() {
 		in.makeLock(rd)

@@ -229,7 +229,7 @@ func (l *leader) askAround() {
 		lacks = func(position int) bool { return it.reports.Expects(position, rd) }
 	}
 	for position, agent := range it.roster.Agents {
-		if out, _ := it.register.Out(position); !out && lacks(position) && !l.barred(position) {
+		if out, _ := it.register.Out(position); !out && lacks(position) {
 			if lack.Regions = append(lack.Regions, agent.Party.ID); len(lack.Regions) > len(it.roster.Agents)-it.roster.Quorum() {
 				return
 			}

@@ -152,7 +152,7 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 			continue
 		}
 		out, _ := l.it.register.Out(position)
-		if l.barred(position) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.barred(position) || l.restarted(position, rd)) {
+		if l.barred(position) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.restarted(position, rd)) {
 			return true
 		}
 	}
@@ -223,7 +223,7 @@ func (s *state) infeasibleReason(inputs protocol.Inputs, cause *admm.Infeasible)
 // awaitsReturn reports whether some inputs leave out a region that may be taken back.
 func (s *state) awaitsReturn(inputs protocol.Inputs) bool {
 	for position, in := range inputs {
-		if in.Absent && !s.barred(position) && !s.it.register.AtFault(position) {
+		if in.Absent && !s.it.register.AtFault(position) {
 			return true
 		}
 	}

@@ -90,7 +90,10 @@ func (in *intake) admit(m *protocol.Report, e *protocol.Equivalent) (*rounds.Rep
 	}
 	rep, proof, err := in.it.reports.Admit(m, e, in.now())
 	if proof != nil {
-		_ = in.convict(proof) // if it is too large to keep, the report still counts as silence
+		if position, _ := in.it.roster.Position(m.Region); err != nil {
+			in.it.register.Fault(position, err.Error(), in.now())
+		}
+		_ = in.convict(proof) // if it is too large to keep, the region is still left out
 	}
 	return rep, err
 }

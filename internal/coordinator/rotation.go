@@ -68,7 +68,7 @@ func (r *rotation) objection() error {
 // startPool ends turn 0, once replica 1 is ready for its turn or has had its chance.
 func (r *rotation) startPool() error {
 	first := r.peers.find(pool.Replica(1))
-	if first == nil || r.hears(first) && !first.status.HeldBack || r.clock.Since(r.start.at) > r.it.timing.Silence {
+	if first == nil || first.status.Version > 0 && !first.status.HeldBack || r.clock.Since(r.start.at) > r.it.timing.Silence {
 		return errNewPool
 	}
 	return nil

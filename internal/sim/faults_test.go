@@ -122,9 +122,9 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 
 func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
 	t.Parallel()
-	s := punctual(Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
 	patience := s.Settings.Patience()
-	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+500*time.Millisecond {
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+400*time.Millisecond {
 		t.Errorf("it took %v of simulated time; only the final round should follow the patience of %v", took, patience)
 	}
 }
