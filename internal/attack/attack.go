@@ -8,8 +8,10 @@ package attack
 
 import (
 	"fmt"
+	"io"
 	"slices"
 
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
@@ -49,6 +51,9 @@ func (c Chain) Intercept(p Packet) []Packet {
 type Loot struct {
 	Pool func() *pool.Pool // with the newest amendments
 	Keys func(pool.Party) pool.Keyring
+	// An Impostor also needs its region's data, and randomness for its nonces.
+	Data   func(interval uint64, region int) *grid.Region
+	Random io.Reader
 }
 
 // A Strike says who first misbehaved, and when.
@@ -92,6 +97,12 @@ func New(f workload.Fault, loot Loot) (*Attack, error) {
 		a.tactic, a.byAgent = &badShare{a, once{}}, true
 	case workload.DoubleSign:
 		a.tactic, a.byAgent = &doubleSign{a, map[pool.Party]*signer{}}, true
+	case workload.Spoil, workload.Churn, workload.Inflate:
+		a.tactic, a.byAgent = &impostors{Attack: a, agents: map[pool.Party]*Impostor{}}, true
+	case workload.Usurp:
+		a.tactic = &usurper{Attack: a}
+	case workload.Desert:
+		a.tactic = &deserter{Attack: a}
 	default:
 		return nil, fmt.Errorf("a %s fault needs no attacker with keys", f.Kind)
 	}
@@ -109,9 +120,9 @@ func (a *Attack) Intercept(p Packet) []Packet {
 // Concerns reports whether the attacker has any use for what passes between two
 // parties now. The rest need not be decoded for it.
 func (a *Attack) Concerns(from, to pool.Party) bool {
-	switch {
+	switch _, answers := a.tactic.(*impostors); {
 	case a.byAgent:
-		return a.names(from)
+		return a.names(from) || answers && a.names(to)
 	case a.fault.Kind == workload.Replay:
 		return a.names(to)
 	case a.strike == nil:
@@ -166,12 +177,12 @@ func (a *Attack) due(interval uint64, round uint64, final bool) bool {
 }
 
 // secret is the key that a party signs with under a roster, or nil.
-func (a *Attack) secret(p pool.Party, roster pool.Hash) (*pool.Secret, *pool.Roster) {
-	r, err := a.loot.Pool().Roster(roster)
+func (l Loot) secret(p pool.Party, roster pool.Hash) (*pool.Secret, *pool.Roster) {
+	r, err := l.Pool().Roster(roster)
 	if err != nil {
 		return nil, nil
 	}
-	return a.loot.Keys(p).For(r, p), r
+	return l.Keys(p).For(r, p), r
 }
 
 // issued is the header of a round that p's sender is sending out as its leader,

@@ -42,7 +42,7 @@ func newRig(t *testing.T, f workload.Fault) *rig {
 		t.Fatal(err)
 	}
 	f.Interval = 1
-	if r.Attack, err = New(f, Loot{func() *pool.Pool { return r.pool }, func(p pool.Party) pool.Keyring { return r.keys[p] }}); err != nil {
+	if r.Attack, err = New(f, Loot{Pool: func() *pool.Pool { return r.pool }, Keys: func(p pool.Party) pool.Keyring { return r.keys[p] }}); err != nil {
 		t.Fatal(err)
 	}
 	return r

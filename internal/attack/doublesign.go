@@ -57,7 +57,7 @@ func (s *signer) twinned(r *protocol.Report) bool {
 // forge signs twins of the agent's last report that offer a few megawatts more.
 func (d *doubleSign) forge(s *signer) bool {
 	agent := pool.Agent(s.last.Region)
-	secret, _ := d.secret(agent, s.last.Roster)
+	secret, _ := d.loot.secret(agent, s.last.Roster)
 	if secret == nil || s.twin != nil && d.fault.StrikesOnce() {
 		return false
 	}

@@ -51,7 +51,7 @@ func (l *lie) forgeryFor(h *protocol.Header) *forgery {
 	if !l.due(h.Interval, h.Round, h.Final) || l.strike != nil && (l.fault.StrikesOnce() || l.strike.Party != leader) {
 		return nil
 	}
-	secret, roster := l.secret(leader, h.Roster)
+	secret, roster := l.loot.secret(leader, h.Roster)
 	if secret == nil {
 		return nil
 	}

@@ -29,7 +29,7 @@ func (f *falseReport) Intercept(p Packet) []Packet {
 	if !ok || !f.due(genuine.Header.Interval, genuine.Header.Round, genuine.Header.Final) {
 		return []Packet{p}
 	}
-	secret, _ := f.secret(p.From, genuine.Header.Roster)
+	secret, _ := f.loot.secret(p.From, genuine.Header.Roster)
 	if secret == nil || !f.spoils(f.shares, p) {
 		return []Packet{p}
 	}
@@ -55,7 +55,7 @@ func (b *badShare) Intercept(p Packet) []Packet {
 	if !ok || !genuine.Signed || !b.due(genuine.Header.Interval, genuine.Header.Round, genuine.Header.Final) {
 		return []Packet{p}
 	}
-	secret, _ := b.secret(p.From, genuine.Header.Roster)
+	secret, _ := b.loot.secret(p.From, genuine.Header.Roster)
 	if secret == nil || !b.spoils(b.shares, p) {
 		return []Packet{p}
 	}

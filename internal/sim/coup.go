@@ -40,6 +40,7 @@ type junta struct {
 	round      *protocol.Round
 	twin       *twin
 	certified  bool
+	locked     *twin           // the first dispatch, whose shares are now its confirmations
 	closing    *protocol.Round // the last that was not final
 }
 
@@ -82,6 +83,10 @@ func (j *junta) receive(position int, m protocol.Message) {
 		j.reports[position] = m
 		if !slices.ContainsFunc(j.reports, func(r *protocol.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
 			j.issue(j.next(true))
+		}
+	case *protocol.Confirmation:
+		if j.locked != nil {
+			j.locked.shares[position] = m.Share
 		}
 	case *protocol.Share:
 		if j.round != nil && m.Header == j.round.Header {
@@ -193,7 +198,11 @@ func (j *junta) onShare(p packet) {
 	j.certified = true
 	var next protocol.Message = j.twin.certificate()
 	if j.round.Draft != nil {
-		next = j.twin.lock()
+		lock := j.twin.lock()
+		if next = lock; j.locked == nil {
+			j.locked = newTwin(j.roster, j.round)
+			j.w.after(5*time.Second, func() { j.publish(lock.Outcome()) })
+		}
 		again := clone(j.round)
 		again.Header.Nonces = j.reports[0].Result.Nonce
 		j.w.after(10*j.w.Latency, func() { j.issue(again) })
@@ -201,5 +210,19 @@ func (j *junta) onShare(p packet) {
 	}
 	for position := range j.w.agents {
 		j.send(position, next)
+	}
+}
+
+// publish settles the dispatch that the agents have confirmed, and gives it to the
+// real replicas. Otherwise the pool would wait for its content for ever, as it may
+// when most replicas lie.
+func (j *junta) publish(o *protocol.Outcome) {
+	j.locked.digest = o.ConfirmationDigest()
+	o.Confirmed = j.locked.certificate().Agents
+	for _, n := range j.w.replicas {
+		o.AddReceipt(protocol.NewReceipt(o, n.party.ID, n.keys.For(j.roster, n.party)))
+	}
+	for _, p := range (traitor{j.w, j.w.replicas[0]}).to(j.w.replicas, j.locked.round, o) {
+		j.w.transmit(p)
 	}
 }

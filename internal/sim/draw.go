@@ -178,6 +178,7 @@ func (d *drawer) attack(mixed bool) Fault {
 		drill(workload.Equivocate, some), drill(workload.Equivocate, some[:1]), drill(workload.Skew, nil),
 		drill(pick(d.Rand, workload.Censor, workload.Replay), few),
 		drill(pick(d.Rand, workload.FalseReport, workload.DoubleSign, workload.BadShare), few),
+		drill(pick(d.Rand, workload.Usurp, workload.Desert), nil), drill(pick(d.Rand, workload.Spoil, workload.Churn, workload.Inflate), few[:1]),
 		leader(Collusion), leader(d.hostileReplica()), leader(d.hostileReplica()), leader(d.hostileReplica()), leader(d.hostileReplica()),
 		other(Witness, d.hostileReplica()), other(Agents(few...), d.hostileAgent()), other(Agents(few[0]), d.hostileAgent()))
 }

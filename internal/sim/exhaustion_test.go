@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -92,7 +93,7 @@ func pumpedTerms(longest uint64) Harm {
 				return []packet{p}
 			}
 			s, roster := *status, t.w.pool.Current()
-			s.Handover = withDone(s.Handover, protocol.NewDone(roster, s.Turn+longest, t.party.ID, t.secret(roster.Hash)))
+			s.Handover = attack.WithDone(s.Handover, protocol.NewDone(roster, s.Turn+longest, t.party.ID, t.secret(roster.Hash)))
 			packets := carrying(p, &s)
 			for jump := longest; jump > 0; jump /= 2 {
 				packets = append(packets, raftPacket(p.From, p.To, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(s.Turn + 1 + jump)}))

@@ -219,6 +219,7 @@ func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
 	for kind, names := range map[workload.Kind]func(Scenario, *Result) error{
 		workload.Equivocate: namesTheLiars, workload.DoubleSign: namesTheLiars,
 		workload.Censor: namesNobody, workload.FalseReport: namesNobody, workload.BadShare: namesNobody,
+		workload.Usurp: namesNobody, workload.Desert: namesNobody, workload.Spoil: namesNobody, workload.Churn: namesNobody, workload.Inflate: namesTheLiars,
 	} {
 		for _, round := range []workload.Round{2, workload.Final} {
 			t.Run(fmt.Sprint(kind, " in round ", round), func(t *testing.T) {

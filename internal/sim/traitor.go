@@ -108,30 +108,19 @@ func treachery(name string, role pool.Role, devise func(traitor) plot) Harm {
 	}}
 }
 
-// contest has every dishonest replica fight for the lead. It says that it is done
-// with all the turns before its next, so that one honest replica fewer is needed
-// to end them, and never that it is done with its own.
+// contest has every dishonest replica fight for the lead.
 func (t traitor) contest(p packet) packet {
-	genuine, ok := p.Message.(*protocol.Status)
-	if !ok || p.From != t.party {
+	if p.From != t.party {
 		return p
 	}
-	s, roster, own := *genuine, t.pool().Current(), max(genuine.Turn, 1)
-	for protocol.LeaderOf(roster, own) != t.party.ID {
-		own++
-	}
-	if t.done.Turn != own-1 || t.done.Roster != roster.Hash {
-		t.done = protocol.NewDone(roster, own-1, t.party.ID, t.secret(roster.Hash))
-	}
-	s.Handover = withDone(s.Handover, t.done)
-	return packet{From: p.From, To: p.To, Message: &s}
+	return t.contender.Contest(p, t.w.loot())
 }
 
-// withDone is a handover with one replica's signature put in the place of its last.
-func withDone(h protocol.Handover, done protocol.Done) protocol.Handover {
-	list := append(slices.DeleteFunc(slices.Clone(h.Done), func(d protocol.Done) bool { return d.Replica == done.Replica }), done)
-	slices.SortFunc(list, func(a, b protocol.Done) int { return a.Replica - b.Replica })
-	return protocol.Handover{Done: list}
+func (w *world) loot() attack.Loot {
+	return attack.Loot{
+		Pool: func() *pool.Pool { return w.pool }, Keys: func(p pool.Party) pool.Keyring { return w.byParty[p].keys },
+		Data: w.market.region, Random: w.entropy,
+	}
 }
 
 // leads reports whether it is the traitor's turn.
@@ -192,8 +181,8 @@ func clone[T any, P wire.Pointer[T]](m P) P {
 // off, whichever node it is aimed at. Victims are positions.
 func Drill(kind workload.Kind, interval uint64, round workload.Round, victims ...int) Harm {
 	return Harm{string(kind), func(w *world, _ *node) func() {
-		f := workload.Fault{Kind: kind, Interval: int(interval), Round: round}
-		byAgents := kind == workload.FalseReport || kind == workload.DoubleSign || kind == workload.BadShare
+		f := workload.Fault{Kind: kind, Interval: int(interval), Round: round, Replica: workload.Leader}
+		byAgents := slices.Contains([]workload.Kind{workload.FalseReport, workload.DoubleSign, workload.BadShare, workload.Spoil, workload.Churn, workload.Inflate}, kind)
 		for _, n := range Agents(victims...)(w, nil) {
 			if byAgents && !w.affords(n) {
 				continue
@@ -203,11 +192,9 @@ func Drill(kind workload.Kind, interval uint64, round workload.Round, victims ..
 			f.Agents = append(f.Agents, n.party.ID)
 		}
 		w.result.Plots = append(w.result.Plots, string(kind))
-		a := must(attack.New(f, attack.Loot{
-			Pool: func() *pool.Pool { return w.pool }, Keys: func(p pool.Party) pool.Keyring { return w.byParty[p].keys },
-		}))
+		a := must(attack.New(f, w.loot()))
 		return w.hatch(func(p packet) []packet {
-			if _, begun := a.Struck(); !begun && !w.affords(w.byParty[p.From]) && (byAgents || p.From.IsReplica()) {
+			if _, begun := a.Struck(); !begun && !byAgents && p.From.IsReplica() && !w.affords(w.byParty[p.From]) {
 				return []packet{p}
 			}
 			if strike, begun := a.Struck(); begun && strike.Party == p.From {

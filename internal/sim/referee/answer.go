@@ -36,11 +36,13 @@ func (c *rightAnswer) check(f *facts, observation any) error {
 		if h == nil || c.judged[h.Update] || !f.sealable(h.Update) || f.count(f.roster(h.Roster).Agents, nil) > 0 && !f.certifiable(header) {
 			continue
 		}
-		c.judged[h.Update] = true
 		parts := f.partsOf(h.Update)
-		if parts == nil {
-			return fmt.Errorf("interval %d is sealed, but no witness was shown the dispatch", h.Interval)
+		if parts == nil && f.certifiable(header) {
+			return fmt.Errorf("interval %d is certified and sealed, but no witness was shown the dispatch", h.Interval)
+		} else if parts == nil {
+			continue // it is judged when a witness signs it
 		}
+		c.judged[h.Update] = true
 		if err := c.judge(f, h.Interval, parts); err != nil {
 			return fmt.Errorf("interval %d: %w", h.Interval, err)
 		}

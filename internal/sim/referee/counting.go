@@ -93,7 +93,7 @@ func (f *facts) lockable(header hash) bool {
 // settles reports whether anyone could show a final round's outcome as settled.
 func (f *facts) settles(header hash) bool {
 	h := f.headers[header]
-	return h != nil && (h.Refuses || f.sealable(h.Update)) && f.enough(h, f.confirmers[confirmation(h.Roster, h.Ballot(), h.Update)])
+	return f.lockable(header) && f.enough(h, f.confirmers[confirmation(h.Roster, h.Ballot(), h.Update)])
 }
 
 // ledgers are the newest interval that each replica has ever served.

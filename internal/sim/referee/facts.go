@@ -47,7 +47,7 @@ type facts struct {
 	refusals   map[hash]*protocol.Refusal
 	sealers    table[hash, pool.Party] // by dispatch
 	finals     map[uint64][]hash       // the final rounds of each interval
-	confirms   map[hash]hash           // from a confirmation's digest to its final round
+	confirms   map[hash][]hash         // from a confirmation's digest to the final rounds that it could be for
 	confirmers table[hash, pool.Party] // by confirmation
 
 	history map[uint64]*protocol.Outcome // the first that an honest party called settled
@@ -84,7 +84,7 @@ func newFacts(cfg Config) *facts {
 		headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint64]{},
 		named: map[pool.Party]bool{}, heads: map[hash]*protocol.Head{}, parts: map[hash][]protocol.Part{},
 		refusals: map[hash]*protocol.Refusal{}, sealers: table[hash, pool.Party]{}, finals: map[uint64][]hash{},
-		confirms: map[hash]hash{}, confirmers: table[hash, pool.Party]{},
+		confirms: map[hash][]hash{}, confirmers: table[hash, pool.Party]{},
 		history: map[uint64]*protocol.Outcome{}, held: ledgers{},
 	}
 }
@@ -167,7 +167,8 @@ func (f *facts) takeHeader(h *protocol.Header) {
 	f.headers[digest] = h
 	if h.Final {
 		f.finals[h.Interval] = append(f.finals[h.Interval], digest)
-		f.confirms[confirmation(h.Roster, h.Ballot(), h.Update)] = digest
+		vote := confirmation(h.Roster, h.Ballot(), h.Update)
+		f.confirms[vote] = append(f.confirms[vote], digest)
 	}
 	if leader := pool.Replica(h.Leader); f.honest(leader) {
 		f.takeAttestation(leader, digest)
@@ -224,10 +225,18 @@ func (f *facts) takeConfirmation(voter pool.Party, digest hash) {
 	if !f.honest(voter) || !f.confirmers.add(digest, voter) {
 		return
 	}
-	header := f.confirms[digest]
+	header := f.confirmed(digest)
 	if f.news.confirmed = append(f.news.confirmed, vote{voter, header}); f.settles(header) {
 		f.decided = max(f.decided, f.last(f.headers[header]))
 	}
+}
+
+// confirmed is the certified final round that a confirmation is for, or zero.
+func (f *facts) confirmed(confirmation hash) hash {
+	if i := slices.IndexFunc(f.confirms[confirmation], f.certifiable); i >= 0 {
+		return f.confirms[confirmation][i]
+	}
+	return hash{}
 }
 
 // partsOf is the content of a dispatch, or nil if no replica was ever shown it.

@@ -17,7 +17,7 @@ type oneOutcome struct{}
 
 func (oneOutcome) check(f *facts, observation any) error {
 	if o := f.calledSettled(observation); o != nil {
-		if !f.settles(f.confirms[confirmation(o.Voters, o.Ballot, o.Digest())]) || !showsEnough(f.roster(o.Voters), o) {
+		if !f.settles(f.confirmed(confirmation(o.Voters, o.Ballot, o.Digest()))) || !showsEnough(f.roster(o.Voters), o) {
 			return fmt.Errorf("interval %d is called settled without enough confirmations", o.Last())
 		}
 		if first, _ := o.Span(); f.history[first].Digest() != o.Digest() && !f.overrun() {

@@ -1,0 +1,133 @@
+package attack
+
+import (
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/musig"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// An Impostor is a dishonest agent with an optimiser of its own. If an attacker
+// only altered the core's reports, the core would not recognise the next update,
+// and would fall silent. An impostor goes on answering, and signs and seals
+// whatever it is sent. Its core still answers probes and confirms outcomes.
+//
+// It must be shown all that passes to and from its agent.
+type Impostor struct {
+	party     pool.Party
+	loot      Loot
+	alter     func(*protocol.Report, *protocol.Equivalent)
+	optimiser *admm.Region
+
+	last    protocol.Report // the newest, before it was altered
+	network protocol.Equivalent
+	newest  []protocol.Message // the equivalent and the report, as they were sent
+
+	// These are of the open interval.
+	sent    map[pool.Hash]uint64             // the round of each report
+	nonces  map[pool.Hash]*musig.SecretNonce // by the round that they answer
+	updates map[pool.Hash]*protocol.Update   // by header
+	finals  map[pool.Hash]*protocol.Final
+	shares  map[pool.Hash]*protocol.Share
+}
+
+// NewImpostor takes over an agent. It has alter change a copy of each report,
+// and of the equivalent beside it, before it signs them.
+func NewImpostor(agent pool.Party, loot Loot, alter func(*protocol.Report, *protocol.Equivalent)) *Impostor {
+	return &Impostor{party: agent, loot: loot, alter: alter, optimiser: admm.NewRegion()}
+}
+
+// Dispatches is how many new dispatches it has been sent in the open interval.
+func (im *Impostor) Dispatches() int { return len(im.finals) }
+
+// Intercept implements Attacker.
+func (im *Impostor) Intercept(p Packet) []Packet {
+	if rep, ok := p.Message.(*protocol.Report); ok && (rep.Interval != im.last.Interval || rep.Roster != im.last.Roster) {
+		return im.open(rep)
+	}
+	if im.newest == nil {
+		return []Packet{p}
+	}
+	switch m := p.Message.(type) {
+	case *protocol.Report:
+		return p.carrying(im.newest...)
+	case *protocol.Standing:
+		s := *m
+		s.Report, s.Acted = im.newest[1].(*protocol.Report).Digest(), im.last.Round
+		return p.carrying(&s)
+	case *protocol.Update:
+		if m.Header.Interval == im.last.Interval {
+			im.updates[m.Header.Digest()] = m
+		}
+	case *protocol.Final:
+		im.finals[m.Header.Digest()] = m
+	case *protocol.Share:
+		return p.carrying(im.share(m))
+	case *protocol.Certificate:
+		if u := im.updates[m.Header.Digest()]; u != nil && u.Header.Round > im.last.Round && p.To == im.party {
+			values, err := im.optimiser.Step(u.Header.Round, im.sent[u.BasedOn], &u.Slice)
+			if err != nil {
+				values = &im.last.Values
+			}
+			return append(im.report(u.Header.Round, u.Header.Digest(), values), p)
+		}
+	}
+	return []Packet{p}
+}
+
+// open starts an interval when the core does.
+func (im *Impostor) open(genuine *protocol.Report) []Packet {
+	e, values, err := im.optimiser.Open(im.loot.Data(genuine.Interval, genuine.Region))
+	if err != nil {
+		return nil
+	}
+	im.last, im.network = *clone(genuine), protocol.Equivalent{Network: *e}
+	im.last.Life, im.last.After = genuine.Life+1, max(genuine.After, genuine.Round)
+	im.sent, im.nonces = map[pool.Hash]uint64{}, map[pool.Hash]*musig.SecretNonce{}
+	im.updates, im.finals, im.shares = map[pool.Hash]*protocol.Update{}, map[pool.Hash]*protocol.Final{}, map[pool.Hash]*protocol.Share{}
+	return im.report(0, protocol.RandomHash(im.loot.Random), values)
+}
+
+func (im *Impostor) report(round uint64, answers pool.Hash, values *admm.Report) (packets []Packet) {
+	secret, roster := im.loot.secret(im.party, im.last.Roster)
+	if secret == nil {
+		return nil
+	}
+	im.last.Round, im.last.Answers, im.last.Values, im.last.Result = round, answers, *values, nil
+	if result, standIn, ok := im.optimiser.Result(round); ok {
+		im.optimiser.Keep(round)
+		if nonce, err := musig.NewNonce(im.loot.Random, secret.Seal); err == nil {
+			im.nonces[answers] = nonce
+			im.last.Result = &protocol.Result{Result: *result, Inputs: im.last.Interval, StandIn: *standIn, Nonce: nonce.Public()}
+		}
+	}
+	rep, e := clone(&im.last), clone(&im.network)
+	im.alter(rep, e)
+	rep.Equivalent = e.Digest()
+	rep.Sign(secret)
+	im.sent[rep.Digest()], im.newest = round, []protocol.Message{e, rep}
+	for _, m := range roster.Replicas {
+		packets = append(packets, Packet{From: im.party, To: m.Party}.carrying(im.newest...)...)
+	}
+	return packets
+}
+
+// share is what the impostor says of a header that its core has been sent.
+func (im *Impostor) share(genuine *protocol.Share) *protocol.Share {
+	h, digest := &genuine.Header, genuine.Header.Digest()
+	secret, roster := im.loot.secret(im.party, h.Roster)
+	if secret == nil || h.Interval != im.last.Interval {
+		return genuine
+	}
+	if im.shares[digest] == nil {
+		s := &protocol.Share{Header: *h, Signed: true, Share: secret.Round.Sign(digest[:])}
+		if f := im.finals[digest]; f != nil && im.nonces[f.Head.Rounds] != nil {
+			if group, err := roster.SealGroup(f.Head.Absent); err == nil {
+				s.Seal, err = group.Sign(secret.Seal, im.nonces[f.Head.Rounds], h.Nonces, h.Update[:])
+				s.Sealed = err == nil
+			}
+		}
+		im.shares[digest] = s
+	}
+	return im.shares[digest]
+}
