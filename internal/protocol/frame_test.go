@@ -16,15 +16,18 @@ import (
 const kinds = 27
 
 // realFrames returns a few frames of each kind, from a pool that suffers a lie,
-// a slow link, an empty disk, an absent region and an infeasible interval.
+// a slow link, an infeasible interval, a new leader that lacks the locked dispatch,
+// an absent region and an empty disk.
 func realFrames(tb testing.TB) (*pool.Pool, [][]byte) {
 	s := sim.Calm(1)
-	s.Regions, s.Intervals, s.Twists = 4, 4, map[uint64]sim.Twist{4: sim.Shortage}
+	s.Regions, s.Intervals, s.Twists = 4, 6, map[uint64]sim.Twist{3: sim.Shortage}
 	s.Faults = []sim.Fault{
 		{Whom: sim.Leader, What: sim.Drill(workload.Skew, 1, 2)},
 		{At: sim.Moment{Interval: 2}, Whom: sim.Agents(1), For: 2 * time.Second, What: sim.Slow(sim.ToLeader, time.Second)},
-		{At: sim.Moment{Interval: 3}, Whom: sim.Agents(0), For: 7 * time.Second, What: sim.Cut(sim.Both)},
-		{At: sim.Moment{Interval: 4}, Whom: sim.Replicas(1), For: time.Second, What: sim.Crash(sim.Killed, sim.EmptyDisk)},
+		{At: sim.Moment{Interval: 4, Message: "Final"}, Whom: sim.Next(1), For: 2 * time.Second, What: sim.Cut(sim.WithLeader)},
+		{At: sim.Moment{Interval: 4, Message: "Confirmation"}, Whom: sim.Leader, For: 2 * time.Second, What: sim.Cut(sim.Both)},
+		{At: sim.Moment{Interval: 5}, Whom: sim.Agents(0), For: 7 * time.Second, What: sim.Cut(sim.Both)},
+		{At: sim.Moment{Interval: 6}, Whom: sim.Replicas(1), For: time.Second, What: sim.Crash(sim.Killed, sim.EmptyDisk)},
 	}
 	byKind := map[byte][][]byte{}
 	s.Tap = func(_, _ pool.Party, frame []byte) { byKind[frame[0]] = append(byKind[frame[0]], frame) }
