@@ -56,7 +56,7 @@ paths:
           description: The interval is settled, for ever.
           headers:
             Tieline-State: {required: true, schema: {$ref: "#/components/schemas/State"}}
-            Tieline-Rounds: {required: true, schema: {type: integer}, description: The last certified round.}
+            Tieline-Rounds: {required: true, schema: {type: integer}, description: How many rounds the replica saw certified.}
             Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica settled it.}
             Tieline-Proofs: {required: true, schema: {type: integer}, description: How many proofs are filed with it.}
           content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
@@ -719,7 +719,7 @@ components:
             absent: {$ref: "#/components/schemas/Regions"}
             left_out:
               type: array
-              description: Why this replica holds that regions are absent.
+              description: Why this replica would leave those regions out of the open interval.
               items:
                 type: object
                 required: [region, reason]

@@ -20,19 +20,21 @@ function chart(progress) {
   const exponent = (x) => Math.max(leastExponent, Math.log10(x || Number.MIN_VALUE));
   const highest = Math.max(3, ...progress.flatMap((p) => series.map(([key]) => exponent(p[key]))));
   const stride = 3 * Math.ceil((highest - leastExponent) / 15);
-  const [first, last] = [progress[0]?.round ?? 1, progress.at(-1)?.round ?? 1];
-  const rounds = Math.max(6, last - first);
-  const x = (round) => plot.left + ((round - first) / rounds) * (plot.right - plot.left);
+  // Round numbers jump after a restart, so the rounds are spaced evenly whatever their numbers.
+  const last = Math.max(0, progress.length - 1);
+  const rounds = Math.max(6, last);
+  const numberOf = (i) => progress[i]?.round ?? (progress.at(-1)?.round ?? 1) + i - last;
+  const x = (i) => plot.left + (i / rounds) * (plot.right - plot.left);
   const y = (e) => plot.bottom - ((e - leastExponent) / (highest - leastExponent)) * (plot.bottom - plot.top);
   const steps = (from, to, by) => Array.from({ length: Math.floor((to - from) / by) + 1 }, (_, i) => from + i * by);
   return svg('svg.convergence', { viewBox: '0 0 400 142', role: 'img', 'aria-label': 'Distance from the optimum by round' },
     steps(leastExponent, highest, stride).map((e) => [
       svg('path.rule', { d: `M${plot.left} ${y(e)}H${plot.right}` }),
       svg('text', { x: 4, y: y(e) + 4 }, e ? powerOfTen(e) : '1')]),
-    steps(first, first + rounds, Math.ceil(rounds / 6)).map((round, i) =>
-      svg('text', { x: x(round), y: 138, 'text-anchor': i ? 'middle' : 'start' }, i ? round : `Round ${round}`)),
+    steps(0, rounds, Math.ceil(rounds / 6)).map((i) =>
+      svg('text', { x: x(i), y: 138, 'text-anchor': i ? 'middle' : 'start' }, i ? numberOf(i) : `Round ${numberOf(i)}`)),
     progress.length > 0 && series.map(([key]) => [
-      svg(`polyline.${key}`, { points: progress.map((p) => `${x(p.round).toFixed(1)},${y(exponent(p[key])).toFixed(1)}`).join(' ') }),
+      svg(`polyline.${key}`, { points: progress.map((p, i) => `${x(i).toFixed(1)},${y(exponent(p[key])).toFixed(1)}`).join(' ') }),
       svg(`circle.${key}`, { cx: x(last), cy: y(exponent(progress.at(-1)[key])), r: 2.5 })]));
 }
 
