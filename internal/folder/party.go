@@ -47,6 +47,8 @@ type Config struct {
 	API string `json:"api,omitempty"`
 	// Replicas overrides the roster's addresses, by replica, for dialling.
 	Replicas map[int]string `json:"replicas,omitempty"`
+	// UplinkMbitS is the rate of the line on which the party sends, if it is known.
+	UplinkMbitS float64 `json:"uplink_mbit_s,omitempty"`
 	// TLSCert and TLSKey are the paths of PEM files that put the API on HTTPS.
 	TLSCert string `json:"tls_cert,omitempty"`
 	TLSKey  string `json:"tls_key,omitempty"`
@@ -78,6 +80,8 @@ func Open(dir string) (*Party, error) {
 		return nil, err
 	case p.Config.Party.ID == 0 || p.Config.Pool == "":
 		return nil, fmt.Errorf(`%s must give "party" and "pool"`, p.Path(ConfigFile))
+	case p.Config.UplinkMbitS < 0 || p.Config.UplinkMbitS > 1e6:
+		return nil, fmt.Errorf(`"uplink_mbit_s" in %s must be a rate in Mbit/s, or left out`, p.Path(ConfigFile))
 	case (p.Config.TLSCert == "") != (p.Config.TLSKey == ""):
 		return nil, fmt.Errorf(`%s must give both "tls_cert" and "tls_key", or neither`, p.Path(ConfigFile))
 	}

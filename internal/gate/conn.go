@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -18,12 +19,13 @@ type conn struct {
 	begin  func()
 	disarm func() bool
 
+	// Only the goroutine that serves the connection changes these, under the lock.
 	mu    sync.Mutex
 	leave func() // gives up its place in a room of connections
+	class *class
+	name  string // of the token's holder, or else the source
 
-	// These belong to the goroutine that serves the connection.
-	class   *class
-	name    string // of the token's holder, or else the source
+	// This belongs to that goroutine.
 	release func() // gives up its place for a large answer; nil without one
 }
 
@@ -73,13 +75,27 @@ func (c *conn) Read(b []byte) (int, error) {
 // Write gives each piece a deadline, so a client that stops reading is dropped
 // and one on a slow line is not.
 func (c *conn) Write(b []byte) (written int, err error) {
-	for written < len(b) && err == nil {
+	for piece := range slices.Chunk(b, pieceBytes) {
+		if err := c.awaitUplink(len(piece)); err != nil {
+			return written, err
+		}
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if closed, Write says so
-		var n int
-		n, err = c.Conn.Write(b[written:min(written+pieceBytes, len(b))])
-		written += n
+		n, err := c.Conn.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
 	}
-	return written, err
+	return written, nil
+}
+
+func (c *conn) awaitUplink(bytes int) error {
+	if from, ok := c.RemoteAddr().(*net.TCPAddr); c.port.uplink == nil || ok && from.IP.IsLoopback() {
+		return nil
+	}
+	c.mu.Lock()
+	member, name := c.class == &c.port.members, c.name
+	c.mu.Unlock()
+	return c.port.uplink.spendOnClient(c.life, member, name, bytes)
 }
 
 // CloseWrite lets package http end an answer without cutting it short.
@@ -102,9 +118,11 @@ func (c *conn) awaitHandshake() error {
 
 // admit comes before each request.
 func (c *conn) admit(holder string) error {
+	c.mu.Lock()
 	if c.class, c.name = &c.port.guests, c.source; holder != "" {
 		c.class, c.name = &c.port.members, holder
 	}
+	c.mu.Unlock()
 	c.moveTo(c.class.connections)
 	return c.class.requests.Spend(c.life, c.name, 1)
 }

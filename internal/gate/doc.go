@@ -4,5 +4,6 @@
 // A plain cap would let a stranger lock everyone else out just by filling it.
 // So nothing here refuses a newcomer. A [Room] that is full throws out whoever
 // holds most of it, and [Turns] and a [Budget] serve each caller in rotation.
-// A [Port] puts those in front of an HTTP handler.
+// A [Port] puts those in front of an HTTP handler, and an [Uplink] shares out
+// the bytes that a party sends.
 package gate

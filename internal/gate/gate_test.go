@@ -90,3 +90,26 @@ func TestOneHostIsOneSource(t *testing.T) {
 		t.Fatal(sources)
 	}
 }
+
+func TestClientsGetOnlyPartOfTheLineWhileRoundsRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		uplink := NewUplink(0)
+		read := func(member bool, pieces int) time.Duration {
+			started := time.Now()
+			for range pieces {
+				uplink.spendOnClient(t.Context(), member, "client", pieceBytes)
+			}
+			return time.Since(started)
+		}
+		if took := read(false, 10_000); took != 0 {
+			t.Error("between intervals a read took", took)
+		}
+		uplink.SetBusy(true)
+		if took := read(true, 30); took != 0 {
+			t.Error("the read of one dispatch took", took)
+		}
+		if took := read(false, 10_000); took < busyFor {
+			t.Error("during the rounds a long read took only", took)
+		}
+	})
+}

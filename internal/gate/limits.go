@@ -28,6 +28,15 @@ const (
 	// megabytes, out of memory that the pool's links need too.
 	unsentBytes = 64 << 10
 
+	// pacedShare leaves room on a line for packet headers and for urgent frames.
+	pacedShare = 0.9
+	paceBurst  = 20 * time.Millisecond
+	// While rounds run, guests get this share of the line, and members as much
+	// again. If its rate is not known, it is taken to be what a replica should have.
+	clientShare  = 0.125
+	assumedMbitS = 100
+	busyFor      = time.Second // after the last frame of a round
+
 	maxHeaderBytes = 8 << 10
 	headerTimeout  = 10 * time.Second
 	requestTimeout = time.Minute

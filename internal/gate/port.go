@@ -30,6 +30,7 @@ type Port struct {
 	guests, members class
 	handshakes      *Budget
 	workers         *Turns
+	uplink          *Uplink
 }
 
 // A class is the bounds that guests share, or that members do.
@@ -38,14 +39,15 @@ type class struct {
 	requests             *Budget
 }
 
-// NewPort returns a port whose three rooms each have so many places.
-func NewPort(places int) *Port {
+// NewPort returns a port whose three rooms each have so many places. Answers
+// to other machines share the uplink, unless that is nil.
+func NewPort(places int, uplink *Uplink) *Port {
 	newClass := func(requests int) class {
 		return class{NewRoom(places, Grace), NewRoom(largeAnswers, answerGrace), NewBudget(requests, time.Second)}
 	}
 	return &Port{
 		arrivals: NewRoom(places, Grace), guests: newClass(guestRequests), members: newClass(memberRequests),
-		handshakes: NewBudget(handshakesPerWorker*Workers(), time.Second), workers: NewTurns(Workers()),
+		handshakes: NewBudget(handshakesPerWorker*Workers(), time.Second), workers: NewTurns(Workers()), uplink: uplink,
 	}
 }
 

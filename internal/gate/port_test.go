@@ -49,7 +49,7 @@ func serveTLS(t *testing.T, p *Port, h http.HandlerFunc) (ask func(path string) 
 }
 
 func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
-	p, polling, settled := NewPort(4), make(chan struct{}, 100), make(chan struct{})
+	p, polling, settled := NewPort(4, nil), make(chan struct{}, 100), make(chan struct{})
 	ask := serveTLS(t, p, func(w http.ResponseWriter, req *http.Request) {
 		polling <- struct{}{}
 		select {
@@ -71,7 +71,7 @@ func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
 }
 
 func TestClientsThatDoNotReadHoldFewLargeAnswers(t *testing.T) {
-	p, large := NewPort(64), make([]byte, 16<<20)
+	p, large := NewPort(64, nil), make([]byte, 16<<20)
 	p.guests.answers = NewRoom(2, 20*time.Millisecond)
 	var begun, ended atomic.Int32
 	ask := serveTLS(t, p, func(w http.ResponseWriter, req *http.Request) {

@@ -95,7 +95,7 @@ func (n *agentNode) step(ctx context.Context, now time.Time) {
 		n.wrote()
 	}
 	n.publish(n.machine.Status())
-	n.emit(&out)
+	n.emit(&out, n.status.Load().Settled)
 	n.adopt(ctx, n.machine.Pool())
 	if n.rekeyed() {
 		n.discard()

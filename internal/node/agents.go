@@ -153,7 +153,7 @@ func (as *Agents) serveAPI(first *folder.Party, log *slog.Logger) error {
 	registry := sync.OnceValue(func() *prometheus.Registry { return newRegistry(collector(as.collect)) })
 	metrics := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { gate.ServeMetrics(w, r, registry()) })
 	needed := len(as.nodes) * (descriptorsPerAgent + descriptorsPerPeer*len(as.nodes[0].filed.Current().Replicas))
-	as.api, as.port = l.Addr(), gate.NewPort(places(needed, log))
+	as.api, as.port = l.Addr(), gate.NewPort(places(needed, log), nil)
 	as.serveHTTP(as.port, l, certificate, operator.Handler(regions, metrics), log)
 	return nil
 }

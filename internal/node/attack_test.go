@@ -93,7 +93,7 @@ func TestFloodingReplicaDoesNotShutOutAgents(t *testing.T) {
 	p.stop(pool.Replica(1))
 	for _, victim := range []int{2, 3} {
 		p.flood(pool.Replica(1), victim, protocol.Encode(&protocol.Challenge{Nonce: 1}))
-		p.until("the flood began", func() bool { return p.replicas[victim].received.messages.Load() > 5000 })
+		p.until("the flood began", func() bool { return p.replicas[victim].traffic.messagesReceived() > 5000 })
 	}
 	p.checkBalance(p.save(2), 2)
 }

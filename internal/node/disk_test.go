@@ -41,7 +41,7 @@ func TestEmptyDisksStartNoSecondHistory(t *testing.T) {
 		p.wipe(party)
 	}
 	p.startAll()
-	p.until("the replicas had heard each other many times", func() bool { return p.replicas[1].received.messages.Load() > 80 })
+	p.until("the replicas had heard each other many times", func() bool { return p.replicas[1].traffic.messagesReceived() > 80 })
 	for _, r := range p.replicas[1:] {
 		if s := r.Snapshot(); !s.HeldBack || s.Settled != 0 {
 			t.Fatalf("a replica went on from nothing: %+v", s)

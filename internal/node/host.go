@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/disk"
 	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -37,7 +38,7 @@ func newHost(party *folder.Party, p *pool.Pool, data disk.FS, log *slog.Logger, 
 		return nil, fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
 	h := &host{party: party, filed: p, store: store, links: links{
-		self: self, overrides: party.Config.Replicas, spawn: spawn, inbox: newInbox(),
+		self: self, overrides: party.Config.Replicas, spawn: spawn, inbox: newInbox(), uplink: gate.NewUplink(party.Config.UplinkMbitS),
 		keys: &keys{dir: party.Dir, self: self, ring: party.Keys}, log: newEventLog(log, self),
 		open: map[pool.Party]*link{}, dialling: map[int]dialler{}, frames: map[protocol.Message][]byte{},
 	}}
@@ -90,8 +91,10 @@ func (h *host) problem() string {
 	return ""
 }
 
-// emit lets out what a step said, once what it stored is durable.
-func (h *host) emit(out *protocol.Output) {
+// emit lets out what a step said, once what it stored is durable. settled
+// is the newest interval whose outcome the party holds.
+func (h *host) emit(out *protocol.Output, settled uint64) {
+	h.settle(settled)
 	h.send(out.Send)
 	for _, e := range out.Events {
 		h.log.event(e)

@@ -83,6 +83,6 @@ func (g *group) ServeProfiles(address string) error {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	g.serveHTTP(gate.NewPort(profilePlaces), l, nil, tokenless{mux}, slog.New(slog.DiscardHandler))
+	g.serveHTTP(gate.NewPort(profilePlaces, nil), l, nil, tokenless{mux}, slog.New(slog.DiscardHandler))
 	return nil
 }

@@ -31,12 +31,12 @@ type sender struct {
 	inbox   *inbox
 	window  chan struct{} // holds the credits of its frames, from decoding to delivery
 	reading sync.Mutex    // held by the goroutine of its link
+	newest  atomic.Pointer[link]
 
 	// The inbox's lock guards the rest.
-	closeLink func() // its newest
-	weight    int
-	had       time.Duration // of the loop's time, over its weight
-	queue     []arrival
+	weight int
+	had    time.Duration // of the loop's time, over its weight
+	queue  []arrival
 }
 
 func newInbox() *inbox {
@@ -47,20 +47,18 @@ func (in *inbox) sender(p pool.Party, weight int) *sender {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.senders[p] == nil {
-		in.senders[p] = &sender{inbox: in, window: make(chan struct{}, windowCredits), closeLink: func() {}}
+		in.senders[p] = &sender{inbox: in, window: make(chan struct{}, windowCredits)}
 	}
 	in.senders[p].weight = weight
 	return in.senders[p]
 }
 
 // takeOver closes the member's last link, which is most likely what is left of a
-// crash, and waits until its goroutine is done.
-func (s *sender) takeOver(closeLink func()) (done func()) {
-	s.inbox.mu.Lock()
-	closeLast := s.closeLink
-	s.closeLink = closeLink
-	s.inbox.mu.Unlock()
-	closeLast()
+// crash or a blackout, and waits until its goroutine is done.
+func (s *sender) takeOver(l *link) (done func()) {
+	if last := s.newest.Swap(l); last != nil {
+		last.Close()
+	}
 	s.reading.Lock()
 	return s.reading.Unlock
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/transport"
@@ -33,7 +34,7 @@ type dialler struct {
 	stop    context.CancelFunc
 }
 
-// links are all of one party's links. Only its loop may touch open and dialling.
+// links are all of one party's links. Only its loop may touch the last group of fields.
 type links struct {
 	self      pool.Party
 	overrides map[int]string // where to dial a replica, if not where the roster says
@@ -45,18 +46,24 @@ type links struct {
 
 	pool                     atomic.Pointer[pool.Pool]
 	replicaCount, agentCount atomic.Int32 // of open links
-	sent, received           traffic
+	traffic                  traffic
+	uplink                   *gate.Uplink
 
+	settled  uint64
 	open     map[pool.Party]*link
 	dialling map[int]dialler
 	frames   map[protocol.Message][]byte // scratch space for send
 }
 
-type traffic struct{ messages, bytes atomic.Uint64 }
-
-func (t *traffic) add(frame []byte) {
-	t.messages.Add(1)
-	t.bytes.Add(uint64(len(frame)))
+// limits are those of a link to a party. On the uplink each other
+// replica has a turn of its own, and all the agents have one between them.
+func (ls *links) limits(peer pool.Party) transport.Limits {
+	lim := limitsFrom(peer.Role, ls.self.Role)
+	lim.Uplink, lim.Share, lim.Watch = ls.uplink, "agents", ls.traffic.watch
+	if peer.IsReplica() {
+		lim.Share = peer.String()
+	}
+	return lim
 }
 
 func (ls *links) member(key transport.Key) *pool.Member {
@@ -100,6 +107,25 @@ func (ls *links) count(p pool.Party) *atomic.Int32 {
 	return &ls.agentCount
 }
 
+// settle drops what is still queued for the intervals up to this one.
+func (ls *links) settle(interval uint64) {
+	if interval <= ls.settled {
+		return
+	}
+	ls.settled = interval
+	for _, l := range ls.open {
+		l.Settle(interval)
+	}
+	ls.uplink.SetBusy(false)
+}
+
+// noteRound tells the uplink that rounds are running, if a message shows it.
+func (ls *links) noteRound(m protocol.Message) {
+	if protocol.Route(m).Interval > ls.settled {
+		ls.uplink.SetBusy(true)
+	}
+}
+
 // send never blocks. What finds no link is lost, which the protocol allows for.
 func (ls *links) send(envelopes []protocol.Envelope) {
 	for _, e := range envelopes {
@@ -111,13 +137,14 @@ func (ls *links) send(envelopes []protocol.Envelope) {
 		if frame == nil {
 			frame = protocol.Encode(e.Message)
 			ls.frames[e.Message] = frame
+			ls.noteRound(e.Message)
 		}
 		// The peer would close the link on a frame that is too large, each time.
 		if len(frame) > limitsFrom(ls.self.Role, e.To.Role).MaxFrameBytes {
 			ls.log.complain("not sent", e.To, fmt.Errorf("a %s of %d bytes is too large", protocol.Name(e.Message), len(frame)))
-		} else if l.Send(frame) {
-			ls.sent.add(frame)
+			continue
 		}
+		l.Post(frame, protocol.Route(e.Message))
 	}
 	clear(ls.frames)
 }

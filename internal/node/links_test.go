@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/disk/disktest"
+	"tieline.dev/tieline/internal/outbox"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/transport"
@@ -47,7 +48,7 @@ func TestAFloodHoldsOneWindowOfTheQueue(t *testing.T) {
 	for i := range floodFrames {
 		flooder.Send(protocol.Encode(&protocol.Standing{Challenge: uint64(i)}))
 	}
-	p.until("the window was full", func() bool { return ls.received.messages.Load() >= windowCredits })
+	p.until("the window was full", func() bool { return ls.traffic.messagesReceived() >= windowCredits })
 	if n := queued(ls, 1); n > windowCredits {
 		t.Fatalf("the flood holds %d places", n)
 	}
@@ -113,13 +114,24 @@ func TestFrameThatThePeerWouldRefuseIsNotSent(t *testing.T) {
 	dial(1)
 	ls.admit(next(ls))
 	// An agent's links, with that one standing for its link to a replica.
+	counted := &ls.traffic
 	ls = &links{
 		self: pool.Agent(2), log: ls.log, frames: map[protocol.Message][]byte{},
 		open: map[pool.Party]*link{pool.Replica(1): ls.open[pool.Agent(1)]},
 	}
 	large := &protocol.Raft{Data: make([]byte, protocol.MaxAgentFrameBytes)}
 	ls.send([]protocol.Envelope{{To: pool.Replica(1), Message: large}, {To: pool.Replica(1), Message: &protocol.Standing{}}})
-	if sent := ls.sent.bytes.Load(); sent == 0 || sent > protocol.MaxAgentFrameBytes {
-		t.Errorf("%d bytes were sent, where only the small frame should be", sent)
+	queued := func(m protocol.Message) uint64 {
+		return counted[protocol.Encode(m)[0]].fates[outbox.Queued].messages.Load()
 	}
+	if queued(large) != 0 || queued(&protocol.Standing{}) != 1 {
+		t.Error("only the small frame should have been sent")
+	}
+}
+
+func (t *traffic) messagesReceived() (total uint64) {
+	for i := range t {
+		total += t[i].received.messages.Load()
+	}
+	return total
 }

@@ -79,6 +79,9 @@ func (r *Replica) deliver(now time.Time, a arrival) {
 	case a.message == nil:
 		r.machine.Disconnected(now, a.link.party)
 	default:
+		if a.link.party.IsReplica() {
+			r.noteRound(a.message)
+		}
 		r.machine.Receive(now, a.link.party, a.message)
 		r.track(r.machine.Pool())
 	}
@@ -115,7 +118,7 @@ func (r *Replica) step(now time.Time) {
 		r.running.Go(func() { put(r.ctx, r.finished, finishedJob{machine, job()}) })
 	}
 	r.announceGrowth()
-	r.emit(&out.Output)
+	r.emit(&out.Output, r.ledger.Last())
 	r.answer(now, out.Read)
 	r.metrics.observe(out.Append)
 	for _, party := range r.adopt(r.ctx, machine.Pool()) {

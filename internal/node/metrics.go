@@ -70,10 +70,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *pr
 	for kind, count := range h.log.totals() {
 		s.counter("events", "Events since the start: saved and refused intervals, rejected messages, proofs and so on.", count, "event", string(kind))
 	}
-	for direction, t := range map[string]*traffic{"sent": &h.sent, "received": &h.received} {
-		s.counter("messages", "Messages over links.", t.messages.Load(), "direction", direction)
-		s.counter("message_bytes", "Bytes of messages over links.", t.bytes.Load(), "direction", direction)
-	}
+	h.traffic.collect(s)
 	s.counter("window_waits", "Times that a member had to wait, because the loop had not taken its earlier frames.", h.inbox.waits.Load())
 	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load())
 	s.flag("disk_failing", "1 if the last write failed.", h.problem() != "")

@@ -23,9 +23,9 @@ func (ls *links) serve(ctx context.Context, l net.Listener, lobby *transport.Lob
 	}
 	limits := func(key transport.Key) transport.Limits {
 		if m := ls.member(key); m != nil {
-			return limitsFrom(m.Party.Role, ls.self.Role)
+			return ls.limits(m.Party)
 		}
-		return limitsFrom(pool.AgentRole, ls.self.Role)
+		return ls.limits(pool.Party{Role: pool.AgentRole})
 	}
 	var turn atomic.Uint32
 	identity := func() ed25519.PrivateKey {
@@ -56,7 +56,7 @@ func (ls *links) dial(ctx context.Context, replica pool.Party, address string) {
 		turn++
 		ls.log.complain("no link", replica, err)
 	}
-	transport.Maintain(ctx, address, identity, server, limitsFrom(replica.Role, ls.self.Role), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
+	transport.Maintain(ctx, address, identity, server, ls.limits(replica), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
 }
 
 // read passes a link's messages to the loop. It decodes them and checks their
@@ -69,19 +69,23 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 	l, from := &link{raw, m.Party}, ls.inbox.sender(m.Party, weight(m.Party, ls.pool.Load().Current()))
 	// A member's newer link waits for the older one's last check, or else it
 	// could multiply its share by dialling again and again.
-	defer from.takeOver(raw.Close)()
-	if !from.reserve(ctx, 1) {
+	defer from.takeOver(l)()
+	if from.newest.Load() != l || !from.reserve(ctx, 1) {
 		return
 	}
 	from.put(arrival{link: l, up: true, credits: 1})
-	defer from.put(arrival{link: l})
+	defer func() {
+		if from.newest.Load() == l { // or else the member has not gone
+			from.put(arrival{link: l})
+		}
+	}()
 	for {
 		frame, err := raw.Receive()
 		if err != nil {
 			ls.log.Debug("link ended", "party", l.party, "error", err)
 			return
 		}
-		ls.received.add(frame)
+		ls.traffic.receive(frame)
 		a := arrival{link: l, credits: min(1+len(frame)/creditBytes, windowCredits)}
 		if !from.reserve(ctx, a.credits) {
 			return

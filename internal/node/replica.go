@@ -102,7 +102,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	}
 	r.look()
 	room := places(descriptorsPerPeer*len(r.Pool().Current().Members()), r.log.Logger)
-	r.lobby, r.port = transport.NewLobby(room), gate.NewPort(room)
+	r.lobby, r.port = transport.NewLobby(room), gate.NewPort(room, r.uplink)
 	return nil
 }
 

@@ -61,6 +61,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	}
 	s := r.collect(out, v.Settled, inForce.head)
 	s.port("link", r.lobby.Figures())
+	s.port("uplink", r.uplink.Figures())
 	s.port("api", r.port.Figures())
 	if inForce.head != nil {
 		for why, lag := range map[string]market.Lag{"stale": inForce.outdated.Stale, "held": inForce.outdated.Held} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"tieline.dev/tieline/internal/sleep"
@@ -13,33 +14,79 @@ import (
 
 // Dial connects to a TCP address and makes a link of it, as Client does.
 func Dial(ctx context.Context, addr string, self ed25519.PrivateKey, server Key, lim Limits) (*Link, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
-	raw, err := dialer.DialContext(ctx, "tcp", addr)
+	return dialIf(ctx, addr, self, server, lim, always)
+}
+
+func dialIf(ctx context.Context, addr string, self ed25519.PrivateKey, server Key, lim Limits, wanted func() bool) (*Link, error) {
+	raw, err := connect(ctx, addr)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach %s; check that it is running: %w", addr, err)
 	}
-	link, err := Client(ctx, raw, self, server, lim)
+	link, err := clientIf(ctx, raw, self, server, lim, wanted)
 	if err != nil {
 		return nil, fmt.Errorf("no link to %s: %w", addr, err)
 	}
 	return link, nil
 }
 
+// connect adds a new attempt every connectEvery, and takes the first that is
+// answered. TCP by itself would repeat a lost request only after a second.
+func connect(ctx context.Context, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	type answer struct {
+		conn net.Conn
+		err  error
+	}
+	answers, taken := make(chan answer), make(chan struct{})
+	defer close(taken)
+	for {
+		go func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			select {
+			case answers <- answer{conn, err}:
+			case <-taken:
+				if err == nil {
+					conn.Close()
+				}
+			}
+		}()
+		select {
+		case a := <-answers:
+			return a.conn, a.err
+		case <-time.After(connectEvery):
+		}
+	}
+}
+
 // Maintain keeps one link to addr until ctx ends. It gives each link to handle,
 // which should return when Receive fails; then it closes the link and dials
-// again. onError, if not nil, hears of each dial that fails.
+// again. A link whose packets are being lost is replaced before it is closed, so
+// two calls of handle can overlap briefly. onError, if not nil, hears of each
+// dial that fails while there is no link.
 func Maintain(ctx context.Context, addr string, self Identity, server func() Key, lim Limits, handle func(*Link), onError func(error)) {
+	var handling sync.WaitGroup
+	defer handling.Wait()
+	dial := func(ctx context.Context, wanted func() bool) (*Link, error) {
+		return dialIf(ctx, addr, self(), server(), lim, wanted)
+	}
 	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
-		link, err := Dial(ctx, addr, self(), server(), lim)
-		if err == nil {
-			started := time.Now()
-			use(ctx, link, handle)
-			// A peer that hangs up at once is no better than one that refuses.
-			if time.Since(started) > maxBackoff {
-				backoff = minBackoff
-			}
-		} else if onError != nil && ctx.Err() == nil {
+		link, err := dial(ctx, always)
+		if err != nil && onError != nil && ctx.Err() == nil {
 			onError(err)
+		}
+		started := time.Now()
+		for link != nil {
+			current := link
+			handling.Go(func() { use(ctx, current, handle) })
+			if link = current.awaitSpare(ctx, dial); link != nil {
+				time.AfterFunc(minBackoff, current.Close)
+			}
+		}
+		handling.Wait()
+		// A peer that hangs up at once is no better than one that refuses.
+		if time.Since(started) > maxBackoff {
+			backoff = minBackoff
 		}
 		// The jitter spreads out those who lost the same peer at the same moment.
 		sleep.For(ctx, backoff-rand.N(backoff/2))

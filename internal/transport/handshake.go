@@ -24,6 +24,14 @@ var (
 // that the other end must hold. ctx bounds only the handshake. If that
 // fails, raw is closed.
 func Client(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, server Key, lim Limits) (*Link, error) {
+	return clientIf(ctx, raw, self, server, lim, always)
+}
+
+func always() bool { return true }
+
+// clientIf gives up, with no effect on the server, unless the link is still
+// wanted when only the greeting is left.
+func clientIf(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, server Key, lim Limits, wanted func() bool) (*Link, error) {
 	return handshake(ctx, raw, self, func(under net.Conn, config *tls.Config) (*Link, error) {
 		var peer Key
 		// This runs before our certificate is sent, so we sign nothing for an impostor.
@@ -38,6 +46,12 @@ func Client(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, server K
 			return nil, err
 		}
 		conn := tls.Client(under, config)
+		if err := conn.Handshake(); err != nil {
+			return nil, err
+		}
+		if !wanted() {
+			return nil, ErrClosed
+		}
 		if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
 			return nil, err
 		}

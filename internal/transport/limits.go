@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/outbox"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -18,7 +19,25 @@ const (
 	// However short a peer says its IdleTimeout is, it gets no more keepalives than this.
 	minKeepalivePeriod = 20 * time.Millisecond
 
+	// unsentBytes is about how much may wait in the kernel, beyond what TCP has in flight.
+	unsentBytes = 16 << 10
+	// A write's batch grows to maxBatchBytes, and starts again from one chunk
+	// whenever the kernel has taken longer than slowWrite to make room.
+	firstBatchBytes, maxBatchBytes = 8 << 10, 64 << 10
+	slowWrite                      = 20 * time.Millisecond
+	// grantBytes is the most that a link takes of a paced uplink in one turn.
+	grantBytes = 16 << 10
+	// backgroundWindowBytes bounds the history in flight while rounds are running,
+	// and so what it can add to any queue on the way: 20 ms at 100 Mbit/s.
+	backgroundWindowBytes = 256 << 10
+
+	// watchEvery is how often a dialler looks whether TCP is backing off.
+	watchEvery = 400 * time.Millisecond
+	// answerWait is the old link's head start over a spare.
+	answerWait   = 150 * time.Millisecond
+	spareTimeout = 4 * time.Second
 	// A lost connection request is better made afresh than left to TCP's backoff.
+	connectEvery     = 200 * time.Millisecond
 	connectTimeout   = 2 * time.Second
 	handshakeTimeout = 10 * time.Second
 	// An honest handshake is about 2 kB each way. TLS by itself would buffer 256 kB.
@@ -39,7 +58,7 @@ type Limits struct {
 	// MaxFrameBytes is the largest frame to receive; a larger one closes the
 	// link. 0 means 4 MiB.
 	MaxFrameBytes int
-	// MaxQueueBytes bounds what has been given to Send but not yet to the
+	// MaxQueueBytes bounds what has been given to Post but not yet to the
 	// network. An empty queue takes one frame of any size. 0 means 16 MiB.
 	MaxQueueBytes int
 	// These throttle a flooding peer by not reading, so nothing is lost and it
@@ -50,6 +69,14 @@ type Limits struct {
 	// The peer learns it in the handshake and sends keepalives by itself, so a
 	// link that is merely quiet stays up. 0 means never.
 	IdleTimeout time.Duration
+
+	// Uplink, if set, is the line that this link shares with others. Those with
+	// the same Share take one turn on it between them.
+	Uplink *gate.Uplink
+	Share  string
+	// Watch, if set, hears what becomes of each frame that is posted. It is called
+	// under the link's lock.
+	Watch func(frame []byte, fate outbox.Fate)
 }
 
 func (lim Limits) withDefaults() Limits {

@@ -1,65 +1,85 @@
 // Package transport carries frames of opaque bytes over mutual TLS 1.3 links
 // whose ends know each other by their Ed25519 keys.
+//
+// What a link sends next is decided by its outbox. The link takes from that only
+// as fast as the network takes from the link, so that the queue stays where
+// frames can still be replaced, dropped and overtaken.
 package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"math"
 	"net"
-	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/outbox"
 )
 
-// On the wire a frame is its length, in four big-endian bytes, and its content.
-// The largest length stands for a keepalive, which has no content.
+// On the wire a link is a series of records. Each begins with its type (1 byte)
+// and a number (4, big-endian).
 const (
-	prefixBytes     = 4
-	keepalivePrefix = math.MaxUint32
+	// The first chunk of a frame has the frame's length as its number, and each
+	// further chunk has 0. The lane is added to the type. Then come chunkBytes of
+	// the frame, or what is left of it.
+	firstChunk = 0x10
+	nextChunk  = 0x20
+	// These have no content. Their number is the low 32 bits of how many bytes of
+	// chunks have been received. An ask also wants an acknowledgement at once.
+	// Otherwise one goes only ahead of chunks, or as a keepalive.
+	acknowledgement = 0x30
+	ask             = 0x31
 
-	// Receive allocates no more than this, one TLS record, until bytes arrive.
-	firstReadBytes = 16 << 10
+	headerBytes = outbox.HeaderBytes
+	chunkBytes  = 4 << 10
 )
 
 // Why a link ended, to test for with errors.Is.
 var (
 	ErrClosed        = errors.New("the link was closed")
-	ErrQueueFull     = errors.New("the peer does not take frames as fast as they are sent")
+	ErrQueueFull     = outbox.ErrFull
 	ErrFrameTooLarge = errors.New("the frame is too large")
+	ErrMalformed     = errors.New("the peer broke the rules of the link")
 	ErrIdle          = errors.New("the peer has gone silent")
 )
 
-// Link is an authenticated, ordered stream of frames. Any goroutine may call
-// Send and Close; only one at a time may call Receive.
+// Link is an authenticated stream of frames, in order within each lane. Any
+// goroutine may send and Close. One at a time must call Receive, which also
+// takes in the peer's acknowledgements.
 type Link struct {
-	raw    io.Closer
+	raw    net.Conn
 	conn   net.Conn // TLS over raw
 	peer   Key
 	limits Limits
 	life   context.Context // its cause is why the link ended
 	end    context.CancelCauseFunc
 
-	bytesRead, framesRead gate.Bucket
-	prefix                [prefixBytes]byte
+	reader   reader
+	received atomic.Uint64 // bytes of chunks
+	heard    atomic.Uint64 // rises whenever anything arrives
+	wrote    chan struct{} // has a token if anything was written: see awaitBackOff
 
-	mu          sync.Mutex // guards the rest
-	queue       [][]byte
-	queuedBytes int // of the queue and of the frames being written
-	writing     bool
-	keepalive   *time.Timer
+	writer writer // belongs to whoever set writing
+
+	mu        sync.Mutex // guards the rest
+	outbox    *outbox.Outbox
+	writing   bool
+	owed      byte   // acknowledgement or ask, if one must go even with no chunk
+	reported  uint64 // the last count of received that went to the peer
+	credit    int    // bytes that the uplink has granted
+	applying  bool   // for more
+	keepalive *time.Timer
 }
 
-func newLink(raw io.Closer, conn net.Conn, peer Key, lim Limits, peerIdleTimeout time.Duration) *Link {
-	l := &Link{raw: raw, conn: conn, peer: peer, limits: lim.withDefaults()}
+func newLink(raw, conn net.Conn, peer Key, lim Limits, peerIdleTimeout time.Duration) *Link {
+	l := &Link{raw: raw, conn: conn, peer: peer, limits: lim.withDefaults(), wrote: make(chan struct{}, 1)}
 	l.life, l.end = context.WithCancelCause(context.Background())
-	l.bytesRead = gate.Bucket{PerSecond: lim.ReadBytesPerSecond, Burst: burst}
-	l.framesRead = gate.Bucket{PerSecond: lim.ReadFramesPerSecond, Burst: burst}
+	l.outbox, l.writer.batchBytes = outbox.New(l.limits.MaxQueueBytes, lim.Watch), firstBatchBytes
+	l.reader.bytes = gate.Bucket{PerSecond: lim.ReadBytesPerSecond, Burst: burst}
+	l.reader.frames = gate.Bucket{PerSecond: lim.ReadFramesPerSecond, Burst: burst}
+	gate.LimitUnsent(raw, unsentBytes)
 	if peerIdleTimeout > 0 {
 		l.keepAlive(max(peerIdleTimeout/4, minKeepalivePeriod))
 	}
@@ -81,69 +101,9 @@ func (l *Link) fail(reason error) error {
 	l.raw.Close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue = nil
+	l.outbox.Close()
 	if l.keepalive != nil {
 		l.keepalive.Stop()
 	}
 	return context.Cause(l.life)
-}
-
-// Receive waits for the next frame, which the caller then owns. Any error means
-// that the link has ended, and says why.
-func (l *Link) Receive() ([]byte, error) {
-	for {
-		throttle(l.life, &l.framesRead, 1)
-		if err := l.fill(l.prefix[:]); err != nil {
-			return nil, err
-		}
-		length := int64(binary.BigEndian.Uint32(l.prefix[:]))
-		if length == keepalivePrefix {
-			continue
-		}
-		if length > int64(l.limits.MaxFrameBytes) {
-			return nil, l.fail(fmt.Errorf("%w: the peer announced %d bytes and the limit is %d",
-				ErrFrameTooLarge, length, l.limits.MaxFrameBytes))
-		}
-		return l.readContent(int(length))
-	}
-}
-
-// readContent grows its buffer only as bytes arrive, so announcing a large
-// frame costs this end nothing.
-func (l *Link) readContent(length int) ([]byte, error) {
-	frame := []byte{}
-	for len(frame) < length {
-		grown := make([]byte, min(length, max(firstReadBytes, 4*len(frame))))
-		have := copy(grown, frame)
-		frame = grown
-		if err := l.fill(frame[have:]); err != nil {
-			return nil, err
-		}
-	}
-	return frame, nil
-}
-
-// fill reads all of b. The idle timeout starts afresh with each piece, so a
-// large frame on a slow line does not trip it, and nor does our own throttle.
-func (l *Link) fill(b []byte) error {
-	for len(b) > 0 {
-		if l.life.Err() != nil {
-			return context.Cause(l.life)
-		}
-		if l.limits.IdleTimeout > 0 {
-			_ = l.conn.SetReadDeadline(time.Now().Add(l.limits.IdleTimeout)) // if closed, Read says so
-		}
-		n, err := l.conn.Read(b)
-		switch b = b[n:]; {
-		case err == nil || len(b) == 0:
-			throttle(l.life, &l.bytesRead, n)
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			return l.fail(fmt.Errorf("%w for %v", ErrIdle, l.limits.IdleTimeout))
-		case errors.Is(err, io.EOF):
-			return l.fail(fmt.Errorf("the peer closed the link: %w", err))
-		default:
-			return l.fail(fmt.Errorf("the link broke: %w", err))
-		}
-	}
-	return nil
 }

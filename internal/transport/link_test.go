@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tieline.dev/tieline/internal/outbox"
 )
 
 func must[T any](value T, err error) T {
@@ -73,10 +75,11 @@ func pair(t testing.TB, lim Limits) (client, server *Link, path *tap) {
 
 func TestFramesOfConcurrentSendersArriveWholeAndInOrder(t *testing.T) {
 	client, server, _ := pair(t, Limits{})
+	go client.Receive() // takes the acknowledgements
 	if client.Peer() != KeyOf(serverSecret) || server.Peer() != KeyOf(clientSecret) {
 		t.Fatal("wrong peer")
 	}
-	sizes := []int{1, 2, 16379, 16380, 16381, 16384, 16385, 100, 1 << 20, 3}
+	sizes := []int{1, 2, chunkBytes - 1, chunkBytes, chunkBytes + 1, 4 * chunkBytes, 4*chunkBytes + 1, 100, 1 << 20, 3}
 	for sender := range byte(4) {
 		go func() {
 			for _, size := range sizes {
@@ -106,7 +109,7 @@ func TestQueuedFramesShareAWrite(t *testing.T) {
 	for range 100 {
 		must(server.Receive())
 	}
-	if n := path.writes.Load() - before; n > 2 {
+	if n := path.writes.Load() - before; n > 3 {
 		t.Fatalf("%d writes", n)
 	}
 }
@@ -115,7 +118,7 @@ func TestAPeerThatDoesNotReadCannotBlockSendOrFillMemory(t *testing.T) {
 	for _, size := range []int{0, 1000} {
 		client, _, _ := pair(t, Limits{MaxQueueBytes: 10_000})
 		for sent := 0; client.Send(make([]byte, size)); sent++ {
-			if sent*(size+prefixBytes) > 30_000 {
+			if sent*(size+headerBytes) > 30_000 {
 				t.Fatal("the queue has no bound")
 			}
 		}
@@ -136,7 +139,7 @@ func TestAnOversizedFrameEndsTheLink(t *testing.T) {
 func TestAnnouncingAHugeFrameAllocatesLittle(t *testing.T) {
 	client, server, _ := pair(t, Limits{MaxFrameBytes: 256 << 20})
 	go func() {
-		client.conn.Write(append(binary.BigEndian.AppendUint32(nil, 256<<20), "only this"...))
+		client.conn.Write(append(appendHeader(nil, firstChunk, 256<<20), "only this"...))
 		client.Close()
 	}()
 	var before, after runtime.MemStats
@@ -176,7 +179,7 @@ func TestAFloodIsSlowedAndNothingIsLost(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			client, server, _ := pair(t, lim)
 			for range 140 {
-				client.Send(make([]byte, 100-prefixBytes))
+				client.Send(make([]byte, 100-headerBytes))
 			}
 			started := time.Now()
 			for i := range 140 {
@@ -212,16 +215,16 @@ func (s script) SetWriteDeadline(time.Time) error { return nil }
 func (s script) Close() error                     { return nil }
 
 func FuzzReceive(f *testing.F) {
-	f.Add([]byte{0, 0, 0, 1, 'a', 255, 255, 255, 255, 0, 0, 0, 0, 0, 0, 1, 0})
+	f.Add([]byte{firstChunk, 0, 0, 0, 1, 'a', ask, 0, 0, 0, 0, firstChunk | 2, 0, 0, 0, 0, nextChunk, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		conn := script{says: bytes.NewReader(stream)}
 		link := newLink(conn, conn, Key{}, Limits{MaxFrameBytes: 50}, 0)
 		for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
-			for bytes.HasPrefix(stream, []byte{255, 255, 255, 255}) {
-				stream = stream[prefixBytes:]
+			for stream[0] == acknowledgement || stream[0] == ask {
+				stream = stream[headerBytes:]
 			}
 			var found bool
-			stream, found = bytes.CutPrefix(stream, append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...))
+			stream, found = bytes.CutPrefix(stream, append(appendHeader(nil, firstChunk|stream[0]%outbox.Lanes, uint32(len(frame))), frame...))
 			if !found || len(frame) > 50 {
 				t.Fatalf("made up the frame %x", frame)
 			}

@@ -1,113 +1,193 @@
 package transport
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"sync"
 	"time"
+
+	"tieline.dev/tieline/internal/outbox"
 )
 
-// A queued frame costs its prefix and its place in the queue, even if empty.
-const queueOverheadBytes = 32
+// Links borrow a buffer, and have a writing goroutine, only while they have
+// something to write. Thousands of quiet links cost neither.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Links borrow a write buffer, and have a writing goroutine, only while they
-// have something to write. Thousands of quiet links cost neither.
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+// A writer is what belongs to the goroutine that is writing.
+type writer struct {
+	batchBytes     int // how much it takes from the outbox for one write
+	uncheckedBytes int // written since it last saw that the kernel had room
+}
 
-// Send queues a frame and never blocks. Frames arrive in order; those that are
-// queued together share a write. Send does not change or copy the frame, so it
-// may be given to many links, and the caller must not change it afterwards.
+// Post queues a frame and never blocks. Frames that are queued together share a
+// write. Post does not change or copy the frame, so it may be given to many
+// links, and the caller must not change it afterwards.
 //
-// Send returns false if the link has ended. A full queue ends it, since
-// dropping a frame would leave a gap that the peer cannot see.
-func (l *Link) Send(frame []byte) bool {
-	err := l.enqueue(frame)
+// Post returns false if the link has ended, as it does when its outbox is full.
+func (l *Link) Post(frame []byte, route outbox.Route) bool {
+	err := l.push(frame, route)
 	if err != nil {
 		l.fail(err)
 	}
 	return err == nil
 }
 
-func (l *Link) enqueue(frame []byte) error {
+// Send is Post for a caller that wants every frame to arrive, and all in order.
+func (l *Link) Send(frame []byte) bool { return l.Post(frame, outbox.Route{Repeat: true}) }
+
+// Settle drops what is still queued for the intervals up to this one.
+func (l *Link) Settle(interval uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	costBytes := len(frame) + queueOverheadBytes
+	l.outbox.Settle(interval)
+}
+
+func (l *Link) push(frame []byte, route outbox.Route) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	switch {
 	case l.life.Err() != nil:
 		return ErrClosed
-	case int64(len(frame)) >= keepalivePrefix:
+	case int64(len(frame)) > math.MaxUint32:
 		return ErrFrameTooLarge
-	case l.queuedBytes > 0 && l.queuedBytes+costBytes > l.limits.MaxQueueBytes:
-		return fmt.Errorf("%w: %d bytes are waiting", ErrQueueFull, l.queuedBytes)
 	}
-	l.queue, l.queuedBytes = append(l.queue, frame), l.queuedBytes+costBytes
-	if !l.writing {
-		l.writing = true
-		go l.drain(false)
-	}
-	return nil
+	defer l.wake()
+	return l.outbox.Push(frame, route)
 }
 
-// keepAlive sends a keepalive every period, unless a write is under way.
+// owe sends an acknowledgement or an ask, even if there is nothing else to send.
+func (l *Link) owe(record byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.owed = max(l.owed, record)
+	l.wake()
+}
+
 func (l *Link) keepAlive(period time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.keepalive = time.AfterFunc(period, func() {
+		l.owe(acknowledgement)
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.life.Err() != nil {
-			return
-		}
-		l.keepalive.Reset(period)
-		if !l.writing {
-			l.writing = true
-			go l.drain(true)
+		if l.life.Err() == nil {
+			l.keepalive.Reset(period)
 		}
 	})
 }
 
-// drain writes until the queue is empty. A bufio.Writer remembers its first
-// error, so it is enough to check Flush.
-func (l *Link) drain(keepalive bool) {
-	w := writers.Get().(*bufio.Writer)
-	w.Reset(l.conn)
-	defer writers.Put(w)
-	defer w.Reset(nil)
-	if keepalive {
-		w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), keepalivePrefix))
+// wake starts a writer unless there is one. The caller holds the lock.
+func (l *Link) wake() {
+	if !l.writing && l.life.Err() == nil {
+		l.writing = true
+		go l.drain()
 	}
-	for more := true; more; more = l.moreQueued() {
-		for _, frame := range l.takeQueue() {
-			w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), uint32(len(frame))))
-			w.Write(frame)
-			l.release(len(frame) + queueOverheadBytes)
+}
+
+// drain writes until nothing more may be written.
+func (l *Link) drain() {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	for {
+		l.awaitRoom()
+		if *buffer = l.nextBatch((*buffer)[:0]); len(*buffer) == 0 {
+			return
 		}
-		if err := w.Flush(); err != nil {
+		l.writer.uncheckedBytes += len(*buffer)
+		select {
+		case l.wrote <- struct{}{}:
+		default:
+		}
+		if _, err := l.conn.Write(*buffer); err != nil {
 			l.fail(fmt.Errorf("the link broke: %w", err))
 			return
 		}
 	}
 }
 
-func (l *Link) takeQueue() [][]byte {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	frames := l.queue
-	l.queue = nil
-	return frames
+// awaitRoom waits until the kernel has sent nearly all that it was given. What
+// it holds is beyond the outbox's reach, so a link that makes the writer wait
+// long gets small batches, and a fast one gets large ones, which cost less.
+func (l *Link) awaitRoom() {
+	w := &l.writer
+	if w.uncheckedBytes < chunkBytes {
+		return
+	}
+	started := time.Now()
+	awaitWritable(l.raw)
+	if time.Since(started) > slowWrite {
+		w.batchBytes = chunkBytes
+	} else if w.uncheckedBytes >= w.batchBytes {
+		w.batchBytes = min(w.batchBytes+chunkBytes, maxBatchBytes)
+	}
+	w.uncheckedBytes = 0
 }
 
-func (l *Link) release(costBytes int) {
+// nextBatch appends the records of the next write. If there are none, the writer
+// is done, and the next wake starts another.
+func (l *Link) nextBatch(batch []byte) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queuedBytes -= costBytes
+	// The acknowledgement goes first: the peer must know of it before it reads
+	// a request that this end made after receiving.
+	received := l.received.Load()
+	if received != l.reported || l.owed == acknowledgement {
+		batch = appendHeader(batch, acknowledgement, uint32(received))
+	}
+	needed := l.owed != 0
+	for len(batch) < l.writer.batchBytes {
+		c, ok := l.nextChunk()
+		if !ok {
+			break
+		}
+		if needed = true; c.From == 0 {
+			batch = appendHeader(batch, firstChunk|byte(c.Lane), uint32(len(c.Frame)))
+		} else {
+			batch = appendHeader(batch, nextChunk|byte(c.Lane), 0)
+		}
+		batch = append(batch, c.Frame[c.From:c.To]...)
+	}
+	if l.outbox.Ask() || l.owed == ask {
+		batch, needed = appendHeader(batch, ask, uint32(received)), true
+	}
+	if l.writing = needed; !needed {
+		return batch[:0]
+	}
+	l.owed, l.reported = 0, received
+	return batch
 }
 
-// moreQueued reports whether drain must go on. If not, the next Send starts another.
-func (l *Link) moreQueued() bool {
+func appendHeader(batch []byte, kind byte, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(batch, kind), number)
+}
+
+// nextChunk takes a chunk that the uplink has room for. Urgent ones never wait for that.
+func (l *Link) nextChunk() (outbox.Chunk, bool) {
+	uplink, last := l.limits.Uplink, outbox.Background
+	if l.outbox.Unacknowledged() >= backgroundWindowBytes && uplink.Busy() {
+		last = outbox.Bulk
+	}
+	if uplink.Paced() && l.credit <= 0 {
+		last = outbox.Urgent
+		if lane, leftBytes, any := l.outbox.Waiting(); any && lane != outbox.Urgent && !l.applying {
+			l.applying = true
+			go l.applyForCredit(min(headerBytes+leftBytes, grantBytes) - l.credit)
+		}
+	}
+	c, ok := l.outbox.Next(chunkBytes, last)
+	if ok && c.Lane != outbox.Urgent {
+		l.credit -= c.Bytes()
+	}
+	return c, ok
+}
+
+func (l *Link) applyForCredit(bytes int) {
+	if l.limits.Uplink.Spend(l.life, l.limits.Share, bytes) != nil {
+		return // the link has ended
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.writing = len(l.queue) > 0
-	return l.writing
+	l.credit, l.applying = l.credit+bytes, false
+	l.wake()
 }

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"tieline.dev/tieline/internal/outbox"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// maxKinds exceeds the first byte of every message. Frames beyond it count as the last.
+const maxKinds = 48
+
+// traffic counts the frames of all of a party's links, by kind of message.
+type traffic [maxKinds]struct {
+	received tally
+	fates    [outbox.Fates]tally
+}
+
+type tally struct{ messages, bytes atomic.Uint64 }
+
+func (t *tally) add(frame []byte) {
+	t.messages.Add(1)
+	t.bytes.Add(uint64(len(frame)))
+}
+
+func kindOf(frame []byte) int {
+	if len(frame) == 0 {
+		return maxKinds - 1
+	}
+	return min(int(frame[0]), maxKinds-1)
+}
+
+func (t *traffic) receive(frame []byte) { t[kindOf(frame)].received.add(frame) }
+
+func (t *traffic) watch(frame []byte, fate outbox.Fate) { t[kindOf(frame)].fates[fate].add(frame) }
+
+// collect leaves out the kinds that this party has neither sent nor received.
+func (t *traffic) collect(s scrape) {
+	for i := range t {
+		k, kind := &t[i], protocol.PeekName([]byte{byte(i)})
+		if kind == "" || k.received.messages.Load()+k.fates[outbox.Queued].messages.Load() == 0 {
+			continue
+		}
+		for direction, of := range map[string]*tally{"sent": &k.fates[outbox.Sent], "received": &k.received} {
+			s.counter("messages", "Messages over links.", of.messages.Load(), "direction", direction, "kind", kind)
+			s.counter("message_bytes", "Bytes of messages over links.", of.bytes.Load(), "direction", direction, "kind", kind)
+		}
+		for _, fate := range []outbox.Fate{outbox.Duplicate, outbox.Replaced, outbox.Settled, outbox.Lost} {
+			if unsent := k.fates[fate].bytes.Load(); unsent > 0 {
+				s.counter("unsent_bytes", "Bytes of messages that were dropped before they were sent in full.", unsent, "reason", fate.String(), "kind", kind)
+			}
+		}
+		// What has left is read first, so that the difference is never negative.
+		var leftMessages, leftBytes uint64
+		for _, fate := range []outbox.Fate{outbox.Sent, outbox.Replaced, outbox.Settled, outbox.Lost} {
+			leftMessages, leftBytes = leftMessages+k.fates[fate].messages.Load(), leftBytes+k.fates[fate].bytes.Load()
+		}
+		queued := &k.fates[outbox.Queued]
+		s.gauge("queued_messages", "Messages that wait in the links' outboxes.", float64(queued.messages.Load()-leftMessages), "kind", kind)
+		s.gauge("queued_bytes", "Bytes of those messages.", float64(queued.bytes.Load()-leftBytes), "kind", kind)
+	}
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/outbox"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestRepeatsAndSettledIntervalsCostASlowPeerNothing(t *testing.T) {
+	p := newPool(t, onDemand())
+	ls, dial := p.idleLinks()
+	slow := dial(1) // it reads nothing
+	ls.admit(next(ls))
+	post := func(m protocol.Message) { ls.send([]protocol.Envelope{{To: pool.Agent(1), Message: m}}) }
+	post(&protocol.Raft{Data: make([]byte, 2*outbox.WindowBytes)})
+	update := func(interval uint64) protocol.Message {
+		return &protocol.Update{Header: protocol.Header{Interval: interval}}
+	}
+	for range 100 {
+		post(update(1))
+		post(update(2))
+	}
+	ls.settle(1)
+	fates := &ls.traffic[protocol.Encode(update(1))[0]].fates
+	if copies, settled := fates[outbox.Duplicate].messages.Load(), fates[outbox.Settled].messages.Load(); copies != 198 || settled != 1 {
+		t.Fatalf("%d copies and %d settled frames were dropped", copies, settled)
+	}
+	slow.Close()
+	p.until("what was left was counted as lost", func() bool { return fates[outbox.Lost].messages.Load() == 1 })
+}
+
+func TestNothingOvertakesWhatItNames(t *testing.T) {
+	lane := protocol.Route(&protocol.Report{}).Lane
+	for _, m := range []protocol.Message{&protocol.Amendments{}, &protocol.Equivalent{}, &protocol.Standing{}} {
+		if protocol.Route(m).Lane != lane {
+			t.Errorf("a %s does not keep its order with a report", protocol.Name(m))
+		}
+	}
+	if protocol.Route(&protocol.Raft{}).Topic != 0 || protocol.PeekName([]byte{maxKinds - 1}) != "" {
+		t.Error("Raft's messages replace each other, or there are more kinds than traffic counts")
+	}
+}

@@ -1,0 +1,19 @@
+// Package outbox decides what one link sends next, and what it need not send at
+// all. It has no socket, clock or goroutine, so the simulator runs the same code
+// as a real link.
+//
+// The state machines send a message again whenever a peer says that it lacks
+// it. On a slow link that would queue copy after copy. An outbox makes it free:
+//
+//   - A frame is dropped if an identical one is still queued or unacknowledged.
+//   - A frame replaces a queued one of the same topic.
+//   - The frames of an interval are dropped when that interval is settled.
+//   - Frames leave in chunks, the most urgent lane first, so a heartbeat waits
+//     for one chunk of a large frame and not for all of it.
+//
+// Within a lane, a frame never overtakes one that was pushed before it.
+//
+// The link must deliver chunks in order, and the peer must say how much it has
+// received ahead of anything else that it sends. Then a peer that did get a frame
+// and still asks for it is always answered, since its acknowledgement came first.
+package outbox

@@ -1,0 +1,73 @@
+package outbox
+
+// A Lane is a queue. A chunk is taken from it only if the lanes before it are empty.
+type Lane uint8
+
+const (
+	Urgent     Lane = iota // small, and waited for: heartbeats, shares, certificates
+	Log                    // the replicated log, whose heartbeats must keep their order with its entries
+	Bulk                   // the content of rounds
+	Background             // history
+
+	Lanes = 4
+)
+
+// A Route says how a frame may be treated.
+type Route struct {
+	Lane Lane
+	// Topic, unless it is 0, says that this frame makes useless any earlier one
+	// whose route is the same.
+	Topic uint8
+	// Interval, unless it is 0, says that the frame is useless once that is settled.
+	Interval uint64
+	// Repeat says to send the frame even if an identical one is on its way.
+	Repeat bool
+}
+
+// A Fate is something that happens to a frame. Each is a Duplicate or Queued,
+// and one that is Queued later meets exactly one of the others.
+type Fate uint8
+
+const (
+	Duplicate Fate = iota
+	Queued
+	Sent     // its last chunk was taken
+	Replaced // by a newer frame of its topic
+	Settled  // its interval was
+	Lost     // the link ended
+
+	Fates = 6
+)
+
+func (f Fate) String() string {
+	return [Fates]string{"duplicate", "queued", "sent", "replaced", "settled", "lost"}[f]
+}
+
+// A Chunk is Frame[From:To]. One that starts a frame cancels any unfinished
+// frame of its lane.
+type Chunk struct {
+	Lane     Lane
+	Frame    []byte
+	From, To int
+}
+
+// Last reports whether the chunk completes its frame.
+func (c Chunk) Last() bool { return c.To == len(c.Frame) }
+
+// Bytes is what the chunk costs the link, and adds to the count that the peer acknowledges.
+func (c Chunk) Bytes() int { return HeaderBytes + c.To - c.From }
+
+const (
+	// HeaderBytes is what a link adds to each chunk.
+	HeaderBytes = 5
+	// WindowBytes is how much may be unacknowledged before only urgent frames go,
+	// and they stop at twice that. It is as much as Linux lets TCP have in flight
+	// by default, so it does not slow a fast, long link.
+	WindowBytes = 4 << 20
+	// AskBytes is how much is sent before an acknowledgement is asked for. A
+	// round of an ordinary region is far less, and so costs no extra message.
+	AskBytes = 64 << 10
+
+	// queueOverheadBytes is what a queued frame costs, even if it is empty.
+	queueOverheadBytes = 128
+)
