@@ -79,13 +79,16 @@ One link on loopback carries frames of 1 MiB at about 435 MB/s, where it did 520
 | a replica's peak memory | 7.3 GB | 0.8 GB |
 
 So a backlog no longer outlives its interval, but links alone do not meet the targets. Each agent is
-still sent every absent region, by each replica, in each final round.
+still sent every absent region, by each replica, in each final round. In a recorded run with the 26 regions
+cut off, there were 11 final rounds of about 170 kB an agent, 957 MB in all. Three in ten of those frames were
+second copies. We suspect a request that was made before the first copy arrived and was read after its
+acknowledgement, which the proxy's early acknowledgements make likelier.
 
 ## Wrong guesses
 
 - **We made the standing urgent,** as an agent's heartbeat. It then overtook the report that it names,
   the replica asked for that report, and the agent sent its equivalent again: 385 equivalents in three
-  intervals in place of about 120, and a cold interval of 13.3 s in place of 10.7. Behind the report it is 10.9 s.
+  intervals in place of 120, and a cold interval of 13.3 s in place of 10.7. Behind the report it is 10.9 s.
 - **We took any byte from the peer to mean that the old link worked.** But each direction backs off by
   itself, and a keepalive often came through first. Three blackouts in ten then took 0.8 s.
 - **Updates were to replace each other.** A replica helps a late agent with the certified round and then
