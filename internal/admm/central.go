@@ -77,6 +77,7 @@ func (c *copies) solve(m *market) (*Update, error) {
 				return nil, f.proof(proof.Weights)
 			}
 		}
+		linear.budget = maxDualWork
 		u, err := solver.clear(linear)
 		if err != nil {
 			return nil, err

@@ -10,7 +10,6 @@ const (
 	admitMW       = 1e-5 // a row that is breached by less stays out of the working set
 	exactMW       = 1e-8 // refinement ends at this error, or when it stops paying
 	maxRefinement = 12   // passes in a row that admit nothing
-	maxDualWork   = 2e10 // some seconds
 )
 
 // A clearing solves one market. Few of its thousands of rows ever bind, so it
@@ -29,7 +28,7 @@ type clearing struct {
 // clear solves the market, starting from the multipliers of an earlier one. If
 // it runs out of passes or work, the point that it returns will fail the check.
 func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
-	c := &clearing{market: m, point: m.newPoint(), factors: factors, dual: dual{ceiling: m.ceiling}, member: make([]bool, len(m.rows))}
+	c := &clearing{market: m, point: m.newPoint(), factors: factors, dual: dual{ceiling: m.ceiling, budget: m.budget}, member: make([]bool, len(m.rows))}
 	var start []int
 	for j := range m.rows {
 		r := &m.rows[j]
@@ -46,7 +45,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 	for range maxPasses {
 		c.step()
 		breached, worstMW := c.survey()
-		if c.dual.work >= maxDualWork || len(c.members)+len(breached) > maxWorkingSet {
+		if c.dual.work >= m.budget || len(c.members)+len(breached) > maxWorkingSet {
 			break
 		}
 		if len(breached) > 0 {

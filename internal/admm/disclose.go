@@ -157,10 +157,12 @@ func (s *Solver) checkRequest(m *market, u *Update) Verdict {
 	if s.disclosureDue(m) || m.factorise() != nil {
 		return Follows
 	}
-	// A leader also asks when it cannot clear the market. The margin is for
-	// another processor, and a market that is clear of it is not worth the doubt.
+	// A leader also asks when it cannot clear the market. The witness tries with
+	// less work and more precision, so that it fails whenever an honest leader did.
+	m.budget /= 2
 	p := m.clear(nil, s.factors)
-	if s.factors.trim(len(m.island)); m.fault(p).excess > issuedExcess/10.0 || !m.fits(m.update(p)) {
+	if s.factors.trim(len(m.island)); m.fault(p).excess > issuedExcess/10.0 ||
+		m.work >= m.budget || !m.fits(m.update(p)) {
 		return Follows
 	}
 	return Doubtful

@@ -17,6 +17,9 @@
 // Nor need anyone take a region's word for what its other figures can check:
 // see [Claim].
 //
+// Nobody has to trust a region either. Rounds that lead nowhere end in a central
+// solve (disclose.go), and [CheckAnswer] tells when a region stands in its way.
+//
 // Units are MW, $/MWh and radians. The stopping rule and the bounds on
 // messages are in limits.go.
 package admm

@@ -25,8 +25,8 @@ type dual struct {
 	active   []int // the rows held at a bound, in the order of factor
 	factor   cholesky
 
-	work        int64     // multiplications so far
-	step, moves []float64 // scratch
+	work, budget int64     // multiplications so far, and at most
+	step, moves  []float64 // scratch
 }
 
 type dualRow struct {
@@ -95,7 +95,7 @@ func (d *dual) solve() {
 	for j := range d.rows {
 		d.rows[j].refused = false
 	}
-	for changes := 0; changes < 4*len(d.rows)+200 && d.work < maxDualWork; changes++ {
+	for changes := 0; changes < 4*len(d.rows)+200 && d.work < d.budget; changes++ {
 		d.work += int64(len(d.active) * len(d.rows))
 		if k := d.advance(); k >= 0 {
 			d.deactivate(k)

@@ -65,6 +65,13 @@ const (
 	patientSteps     = 50
 	maxCentralRounds = 200
 	maxCentralWork   = 2 * maxDualWork
+
+	// Absurd reports can overload every line at once, and make a market very slow to
+	// clear. An ordinary round gives up after about a second on a grid of 500 boundary
+	// buses, which is some thousand times the work of a congested one.
+	roundWorkPerBus = 4e6
+	leastBuses      = 500
+	maxDualWork     = 2e10 // multiplications in a round of a central solve: some seconds
 )
 
 // Bounds on work and memory.

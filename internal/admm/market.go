@@ -16,7 +16,8 @@ type market struct {
 	// other is a shadow price.
 	rows      []row
 	firstLine []int // each region's first row, and one past the last
-	work      int64 // multiplications spent on clearing it
+	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
+	budget, work int64
 }
 
 type row struct {
@@ -33,7 +34,7 @@ type row struct {
 type rowKey struct{ region, branch, root int }
 
 func newMarket(n *network, in []Input) *market {
-	m := &market{network: n, in: in}
+	m := &market{network: n, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
 	for i := range in {
 		if s := in[i].StandIn; s != nil {
 			m.slackMW = min(max(m.slackMW, s.SlackMW+slackStepMW), maxSlackMW)
