@@ -127,14 +127,14 @@ func (d *dual) advance() (blocker int) {
 		r := &d.rows[j]
 		r.multiplier = min(max(r.multiplier+share*step[k], -d.ceiling), d.ceiling)
 		r.change += share * step[k]
-		moves[j] = share * step[k]
+		addScaled(moves, share*step[k], d.response[j]) // which is symmetric
 	}
 	for j := range d.rows {
 		// Most rows are active, and the step was chosen for where it takes them.
 		if r := &d.rows[j]; r.active {
 			r.flowMW -= share * (r.flowMW - r.targetMW())
 		} else {
-			r.flowMW -= dot(d.response[j], moves)
+			r.flowMW -= moves[j]
 		}
 	}
 	if blocker >= 0 {

@@ -49,12 +49,9 @@ func (iv *interval) leaveOutSpoilers() bool {
 		if iv.leftOut[region] != nil {
 			continue
 		}
-		boundaries := map[int]*Boundary{}
-		for i, in := range iv.in {
-			boundaries[in.Region] = newBoundary(in.equivalent(), &iv.updates[iv.final-1].Slices[i], nil, nil)
-		}
-		data := iv.data[slices.IndexFunc(iv.data, func(d *grid.Region) bool { return d.ID == region })]
-		if result, _, ok := iv.regions[region].Result(iv.final); !ok || CheckResult(data, result, boundaries) != nil {
+		i := slices.IndexFunc(iv.in, func(in Input) bool { return in.Region == region })
+		claim := iv.regions[region].state(iv.final).claim
+		if claim == nil || claim.Follows(iv.inputs[iv.final-1][i].Report, &iv.updates[iv.final-1].Slices[i]) != nil {
 			return iv.leaveOut(region, errors.New("it has no right result")) == nil
 		}
 	}

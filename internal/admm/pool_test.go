@@ -3,6 +3,7 @@ package admm
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,6 +60,7 @@ type interval struct {
 	mail     map[int][]letter // by tick of arrival
 	nextFree map[int]int      // links keep their order
 	updates  []*Update
+	inputs   [][]Input     // of each update
 	leftOut  map[int]error // hostile regions, and why
 
 	round, final uint64
@@ -229,7 +231,7 @@ func (iv *interval) issue() error {
 		arrival := max(iv.ticks+1+late, iv.nextFree[i])
 		iv.mail[arrival], iv.nextFree[i] = append(iv.mail[arrival], letter{i, iv.round, report, fault}), arrival
 	}
-	iv.updates = append(iv.updates, u)
+	iv.updates, iv.inputs = append(iv.updates, u), append(iv.inputs, slices.Clone(iv.in))
 	return nil
 }
 
