@@ -67,9 +67,9 @@ const (
 	maxCentralWork   = 2 * maxDualWork
 
 	// Absurd reports can overload every line at once, and make a market very slow to
-	// clear. An ordinary round gives up after about a second on a grid of 500 boundary
-	// buses, which is some thousand times the work of a congested one.
-	roundWorkPerBus = 4e6
+	// clear. An ordinary round gives up after a second or two on a grid of 500 boundary
+	// buses, which is hundreds of times the work of a congested one.
+	roundWorkPerBus = 1e6
 	leastBuses      = 500
 	maxDualWork     = 2e10 // multiplications in a round of a central solve: some seconds
 )
