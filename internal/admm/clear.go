@@ -123,7 +123,8 @@ func (c *clearing) admit(rows []int) {
 		r, multiplier := &c.rows[j], c.point.multipliers[j]
 		c.member[j] = true
 		d.rows = append(d.rows, dualRow{lowMW: r.lowMW, highMW: r.highMW, multiplier: multiplier})
-		if multiplier != 0 || r.lowMW == r.highMW {
+		if (multiplier != 0 || r.lowMW == r.highMW) && d.work < d.budget {
+			d.work += int64(len(d.active) * len(d.active) / 2) // a warm start may bring thousands
 			d.activate(old+k, math.Copysign(1, multiplier))
 		}
 	}
