@@ -18,6 +18,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [pacing](pacing.md) | Tuned slopes cut a warm interval from 10.7 rounds to 7.9. The leader may run 8 rounds ahead of a straggler. |
 | [factorisation](factorisation.md) | Eliminating a graph's nodes gives both the factor and a region's equivalent, which then cannot create power. |
 | [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
+| [hostile-regions](hostile-regions.md) | Reports cannot show who keeps the rounds from settling. So after 50 steps the regions disclose their data and the leader solves alone. |
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
 | [breakers](breakers.md) | A closed breaker's flow lies past the last digit of its ends' angles, so regions that have one get 16 digits more. No tolerance grows. |
