@@ -18,6 +18,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [pacing](pacing.md) | Tuned slopes cut a warm interval from 10.7 rounds to 7.9. The leader may run 8 rounds ahead of a straggler. |
 | [factorisation](factorisation.md) | Eliminating a graph's nodes gives both the factor and a region's equivalent, which then cannot create power. |
 | [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
+| [hostile-regions](hostile-regions.md) | Reports cannot show who keeps the rounds from settling. So after 50 steps the regions disclose their data and the leader solves alone. |
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
 | [breakers](breakers.md) | A closed breaker's flow lies past the last digit of its ends' angles, so regions that have one get 16 digits more. No tolerance grows. |
@@ -48,6 +49,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [links](links.md) | Mutual TLS with a greeting, a lobby that evicts, and no goroutine for an idle writer. |
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
+| [outbox](outbox.md) | A link drops copies, replaces old news and lets heartbeats pass. It redials when TCP backs off: 0.15 s at worst after a blackout, where it was 1.5 s. |
 | [setting-up](setting-up.md) | A pool is founded and amended by passing signed files, with no server or clerk to trust. |
 
 ## Reading it

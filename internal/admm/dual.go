@@ -25,8 +25,8 @@ type dual struct {
 	active   []int // the rows held at a bound, in the order of factor
 	factor   cholesky
 
-	work        int64     // multiplications so far
-	step, moves []float64 // scratch
+	work, budget int64     // multiplications so far, and at most
+	step, moves  []float64 // scratch
 }
 
 type dualRow struct {
@@ -95,7 +95,7 @@ func (d *dual) solve() {
 	for j := range d.rows {
 		d.rows[j].refused = false
 	}
-	for changes := 0; changes < 4*len(d.rows)+200 && d.work < maxDualWork; changes++ {
+	for changes := 0; changes < 4*len(d.rows)+200 && d.work < d.budget; changes++ {
 		d.work += int64(len(d.active) * len(d.rows))
 		if k := d.advance(); k >= 0 {
 			d.deactivate(k)
@@ -127,14 +127,14 @@ func (d *dual) advance() (blocker int) {
 		r := &d.rows[j]
 		r.multiplier = min(max(r.multiplier+share*step[k], -d.ceiling), d.ceiling)
 		r.change += share * step[k]
-		moves[j] = share * step[k]
+		addScaled(moves, share*step[k], d.response[j]) // which is symmetric
 	}
 	for j := range d.rows {
 		// Most rows are active, and the step was chosen for where it takes them.
 		if r := &d.rows[j]; r.active {
 			r.flowMW -= share * (r.flowMW - r.targetMW())
 		} else {
-			r.flowMW -= dot(d.response[j], moves)
+			r.flowMW -= moves[j]
 		}
 	}
 	if blocker >= 0 {

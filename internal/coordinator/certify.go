@@ -65,10 +65,16 @@ func (s *state) noteCertificate(rd *rounds.Round, c *protocol.Certificate) {
 	s.turns.Reach(h.Turn, &s.out.Output)
 	if rd != nil {
 		it.book.Certify(rd, c, s.now())
+		if rd.Discloses() && !it.disclosed {
+			it.disclosed = true
+			s.event(protocol.Event{Kind: protocol.Disclosed, Round: h.Round, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
+		}
 	}
 	if h.Round > it.certified() {
 		it.certificate = c
-		it.watch.Progress()
+		if it.watch.Progress(); it.optimisingSince == 0 && h.Round >= it.roster.Settings.MinRounds {
+			it.optimisingSince = s.now()
+		}
 		s.event(protocol.Event{Kind: protocol.Certified, Round: h.Round, Party: s.roster().Replicas[h.Leader-1].Party, Digest: h.Digest()})
 	}
 }

@@ -44,10 +44,13 @@ func (w *witness) check(leader *peer, rd *rounds.Round) error {
 		return w.checkDispatch(leader, rd, p)
 	}
 	w.judge(rd, p, func(solver *admm.Solver) error {
-		if solver.Check(p.Inputs, rd.Body.Update) != admm.Follows {
-			return errors.New("its update does not follow from the signed reports")
+		switch verdict := solver.Check(p.Inputs, rd.Body.Update); {
+		case verdict == admm.Follows:
+			return nil
+		case verdict == admm.Doubtful && rd.Discloses():
+			return errors.New("it asks the regions for their data, and this replica sees no need")
 		}
-		return nil
+		return errors.New("its update does not follow from the signed reports")
 	}, func() { it.noteProgress(h.Round, p) })
 	return w.checkShutOut(leader, rd.Body)
 }
@@ -61,7 +64,7 @@ func (w *witness) gather(leader *peer, inputs protocol.Inputs) (p rounds.Problem
 			}
 		}
 	}
-	p, missing := w.it.reports.LookUp(inputs, w.shelf.StandIn)
+	p, missing := w.it.reports.LookUp(inputs, w.savedStandIn)
 	w.request(leader, missing...)
 	return p, len(missing) == 0, nil
 }

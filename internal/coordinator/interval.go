@@ -37,6 +37,9 @@ type lasting struct {
 	lock        *protocol.Lock        // the latest that it knows of, whether it has confirmed it or not
 	lockedAt    time.Duration
 	trace       []Progress
+	// optimisingSince is when the first round that could have been the last was certified.
+	optimisingSince time.Duration
+	disclosed       bool // the regions have been asked for their data
 }
 
 func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Duration) *interval {

@@ -75,7 +75,7 @@ func (l *leader) draft(closing *rounds.Round) {
 		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
 		body.Inputs[position].Digest = rep.Digest()
 	}
-	p, _ := it.reports.LookUp(body.Inputs, l.shelf.StandIn)
+	p, _ := it.reports.LookUp(body.Inputs, l.savedStandIn)
 	whole, last := l.pool, l.chain.Head()
 	l.finalAfter = closing.Header.Round // whatever comes of this try
 	l.whileLeading(func(*admm.Solver) func() {

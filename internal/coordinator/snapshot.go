@@ -30,7 +30,7 @@ type Snapshot struct {
 	Reported     int          `json:"reported"` // agents that have opened the interval
 	Late         []int        `json:"late"`
 	Absent       []int        `json:"absent"`
-	LeftOut      []LeftOut    `json:"left_out"` // why each of those is absent
+	LeftOut      []LeftOut    `json:"left_out"` // why; between intervals, for the one just settled
 	Disconnected []int        `json:"disconnected"`
 	Barred       []pool.Party `json:"barred"`
 }
@@ -82,6 +82,16 @@ func (it *interval) noteProgress(round uint64, p rounds.Problem) {
 	}
 }
 
+func (it *interval) leftOut() []LeftOut {
+	list := []LeftOut{}
+	for position, agent := range it.roster.Agents {
+		if out, reason := it.register.Out(position); out {
+			list = append(list, LeftOut{agent.Party.ID, reason})
+		}
+	}
+	return list
+}
+
 // HeldBack is that field of the snapshot, which costs nothing to ask for.
 func (r *Replica) HeldBack() bool { return !r.s.active() }
 
@@ -92,8 +102,11 @@ func (r *Replica) Snapshot() Snapshot {
 		Replica: s.self.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Turn: s.turns.Turn(),
 		Settled: s.chain.Latest().Last(), Interval: it.number, Phase: r.phase(), Opened: it.opening.at, Round: it.certified(),
 		Progress: append([]Progress{}, it.trace...), LastProgress: append([]Progress{}, r.lastTrace...),
-		Peers: []Peer{}, Late: []int{}, Absent: []int{}, LeftOut: []LeftOut{}, Disconnected: []int{},
+		Peers: []Peer{}, Late: []int{}, Absent: []int{}, LeftOut: it.leftOut(), Disconnected: []int{},
 		Barred: append([]pool.Party{}, s.docket.Barred()...),
+	}
+	if !it.opening.open {
+		snap.LeftOut = append(snap.LeftOut[:0], r.lastLeftOut...)
 	}
 	snap.InForce, _ = s.chain.Latest().InForce()
 	if p := s.peers.find(s.leader()); s.leads() || s.active() && snap.Turn > 0 && p != nil && s.hears(p) && !p.status.HeldBack {
@@ -107,8 +120,8 @@ func (r *Replica) Snapshot() Snapshot {
 		if it.reports.Newest(position) != nil {
 			snap.Reported++
 		}
-		if out, reason := it.register.Out(position); out {
-			snap.Absent, snap.LeftOut = append(snap.Absent, region), append(snap.LeftOut, LeftOut{region, reason})
+		if out, _ := it.register.Out(position); out {
+			snap.Absent = append(snap.Absent, region)
 		} else if it.register.Late(position) {
 			snap.Late = append(snap.Late, region)
 		}

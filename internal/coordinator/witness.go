@@ -236,7 +236,7 @@ func (w *witness) try() bool {
 	if inputs == nil {
 		return false
 	}
-	p, _ := it.reports.LookUp(inputs, w.shelf.StandIn)
+	p, _ := it.reports.LookUp(inputs, w.savedStandIn)
 	w.trial = trial{running: true, after: it.certified() + 1}
 	w.out.Jobs = append(w.out.Jobs, func() func() {
 		_, err := admm.NewSolver().Solve(p.Inputs)

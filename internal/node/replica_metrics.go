@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,6 +62,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	}
 	s := r.collect(out, v.Settled, inForce.head)
 	s.port("link", r.lobby.Figures())
+	s.port("uplink", r.uplink.Figures())
 	s.port("api", r.port.Figures())
 	if inForce.head != nil {
 		for why, lag := range map[string]market.Lag{"stale": inForce.outdated.Stale, "held": inForce.outdated.Held} {
@@ -77,6 +79,10 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	s.gauge("agent_links", "Links to agents that are up.", float64(r.agentCount.Load()))
 	s.gauge("late_regions", "Regions that are not keeping up with the open interval.", float64(len(v.Late)))
 	s.gauge("absent_regions", "Regions that the open interval goes on without.", float64(len(v.Absent)))
+	for _, out := range v.LeftOut {
+		s.gauge("left_out", "1 for each region that is left out of the open interval, or was of the last, with the reason.", 1,
+			"region", strconv.Itoa(out.Region), "reason", out.Reason)
+	}
 	s.gauge("barred_parties", "Parties that are proven to have lied, and not yet readmitted.", float64(len(v.Barred)))
 	s.gauge("ledger_damaged_intervals", "Intervals whose records await repair.", float64(len(r.ledger.Damaged())))
 }

@@ -44,5 +44,6 @@ const (
 	Certified EventKind = "certified"
 	Absent    EventKind = "absent" // Detail says why Party is left out
 	Returned  EventKind = "returned"
+	Disclosed EventKind = "disclosed" // a certified round has asked the regions for their data
 	Receipted EventKind = "receipted"
 )

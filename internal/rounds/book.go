@@ -66,6 +66,11 @@ func (rd *Round) Draft() *protocol.Draft {
 // LeavesOut reports whether the round is known to go on without a region.
 func (rd *Round) LeavesOut(position int) bool { return rd.Body != nil && rd.Body.Absent(position) }
 
+// Discloses reports whether the round asks the regions for their data.
+func (rd *Round) Discloses() bool {
+	return rd.Body != nil && rd.Body.Update != nil && rd.Body.Update.Slices[0].Disclose
+}
+
 // For is the round as one agent gets it, or nil if there is nothing to send.
 func (rd *Round) For(roster *pool.Roster, position int) protocol.Message {
 	if rd.Content() == nil || rd.LeavesOut(position) {

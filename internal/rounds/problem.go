@@ -16,16 +16,17 @@ type Problem struct {
 }
 
 // LookUp finds what a round's inputs name, or else lists the digests that are
-// missing. standIn finds a stand-in by its digest, or returns nil.
-func (rs *Reports) LookUp(inputs protocol.Inputs, standIn func(protocol.Hash) *admm.StandIn) (p Problem, missing []protocol.Hash) {
+// missing. saved is the stand-in that a region left in the dispatch in force, or nil.
+// An input that is absent must name that one.
+func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.StandIn) (p Problem, missing []protocol.Hash) {
 	for i, in := range inputs {
 		region, rep := rs.roster.Region(i), rs.byDigest[in.Digest]
 		switch {
-		case in.Absent && standIn(in.Digest) != nil:
-			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: standIn(in.Digest)})
-			p.Materials.StandIns = append(p.Materials.StandIns, standIn(in.Digest))
+		case in.Absent && saved(region) != nil:
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: saved(region)})
+			p.Materials.StandIns = append(p.Materials.StandIns, saved(region))
 		case !in.Absent && rep != nil && rep.Region == region:
-			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values})
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Saved: saved(region)})
 			rep.AddTo(&p.Materials)
 		default:
 			missing = append(missing, in.Digest)
