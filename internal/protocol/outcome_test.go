@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -159,4 +160,27 @@ func TestAddingAReceiptLeavesCopiesAlone(t *testing.T) {
 	}
 	expect(t, "the original", o.Verify(p.Pool), "")
 	expect(t, "the summary", summary.VerifySummary(p.Pool), "")
+}
+
+func TestOnlyTheNextIntervalsOutcomeFollowsTheLedger(t *testing.T) {
+	p := pooltest.New(4, 2)
+	first, founding := p.NextDispatch(), p.Pool.Current().Hash
+	if !first.Follows(p.Pool, nil) || changed(first, func(o *protocol.Outcome) { o.Head.Roster[0]++ }).Follows(p.Pool, nil) {
+		t.Error("the first outcome must be of a roster that the pool knows")
+	}
+	p.Rotate(pool.Agent(1))
+	latest, refusal := p.Save(), p.NextRefusal(2, "down")
+	if !refusal.Follows(p.Pool, latest) || !p.NextDispatch().Follows(p.Pool, latest) {
+		t.Error("the next outcome does not follow")
+	}
+	for name, change := range map[string]func(*protocol.Outcome){
+		"a gap":                     func(o *protocol.Outcome) { o.Refusal.First++ },
+		"another history":           func(o *protocol.Outcome) { o.Refusal.Previous[0]++ },
+		"another interval in force": func(o *protocol.Outcome) { o.Refusal.InForce-- },
+		"a retired roster":          func(o *protocol.Outcome) { o.Refusal.Roster = founding },
+	} {
+		if changed(refusal, change).Follows(p.Pool, latest) {
+			t.Errorf("it follows with %s", name)
+		}
+	}
 }
