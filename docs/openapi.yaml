@@ -719,7 +719,7 @@ components:
             absent: {$ref: "#/components/schemas/Regions"}
             left_out:
               type: array
-              description: Why this replica would leave those regions out of the open interval.
+              description: Why this replica would leave those regions out of the open interval. Between intervals, it is of the one just settled.
               items:
                 type: object
                 required: [region, reason]
