@@ -94,7 +94,7 @@ func New(f workload.Fault, loot Loot) (*Attack, error) {
 	case workload.FalseReport:
 		a.tactic, a.byAgent = &falseReport{a, once{}}, true
 	case workload.BadShare:
-		a.tactic, a.byAgent = &badShare{a, once{}}, true
+		a.tactic, a.byAgent = &badShare{Attack: a, shares: once{}, unconfirmed: once{}}, true
 	case workload.DoubleSign:
 		a.tactic, a.byAgent = &doubleSign{a, map[pool.Party]*signer{}}, true
 	case workload.Spoil, workload.Churn, workload.Inflate:
@@ -145,6 +145,13 @@ func (a *Attack) Struck() (Strike, bool) {
 		return Strike{}, false
 	}
 	return *a.strike, true
+}
+
+// Aim puts off an attack that has not struck until the round with this number.
+func (a *Attack) Aim(number workload.Round) {
+	if a.strike == nil {
+		a.fault.Round = max(a.fault.Round, number)
+	}
 }
 
 // Stop ends a fault that lasts for some seconds, which an attacker cannot

@@ -39,14 +39,15 @@ func WithDone(h protocol.Handover, done protocol.Done) protocol.Handover {
 	return protocol.Handover{Done: list}
 }
 
-// A usurper contests every turn, and signs nothing for another leader. As the
-// leader it runs rounds just often enough not to stall, and never a final one.
+// A usurper contests every turn and every Raft term, and signs nothing for
+// another leader. As the leader it runs rounds just often enough not to stall,
+// and never a final one.
 type usurper struct {
 	*Attack
 	Contender
 	open  uint64
 	held  []Packet
-	beats int // that it has sent since it last let its rounds out, to all peers
+	dueMs int64 // when it next lets a round out
 }
 
 func (u *usurper) Intercept(p Packet) []Packet {
@@ -61,11 +62,11 @@ func (u *usurper) Intercept(p Packet) []Packet {
 	if u.strike == nil || p.From != u.strike.Party || !u.lasts(u.open) {
 		return []Packet{p}
 	}
-	switch p.Message.(type) {
-	case *protocol.Status: // an attacker has no clock, but it can count heartbeats
-		packets := []Packet{u.Contest(p, u.loot)}
-		if u.beats++; u.beats >= int(protocol.TimingOf(roster).Stall/2/protocol.Heartbeat)*(len(roster.Replicas)-1) {
-			packets, u.held, u.beats = append(packets, u.held...), nil, 0
+	switch m := p.Message.(type) {
+	case *protocol.Status: // an attacker has no clock, but it can read its core's
+		packets := append(squat(p, len(roster.Replicas)), u.Contest(p, u.loot))
+		if m.MyMs >= u.dueMs {
+			packets, u.dueMs = append(packets, u.release()...), m.MyMs+protocol.TimingOf(roster).Stall.Milliseconds()/2
 		}
 		return packets
 	case *protocol.Raft, *protocol.View, *protocol.Handover:
@@ -75,6 +76,22 @@ func (u *usurper) Intercept(p Packet) []Packet {
 		u.held = append(u.held, p)
 	}
 	return nil
+}
+
+// release lets out the oldest round that is held back, and only that one.
+func (u *usurper) release() (packets []Packet) {
+	var later []Packet
+	for _, p := range u.held {
+		switch h := issued(p); {
+		case h.Interval < u.open:
+		case packets == nil || h.Slot() == issued(packets[0]).Slot():
+			packets = append(packets, p)
+		default:
+			later = append(later, p)
+		}
+	}
+	u.held = later
+	return packets
 }
 
 func (u *usurper) target(leader, replicas int) pool.Party {

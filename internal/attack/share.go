@@ -44,13 +44,22 @@ func (f *falseReport) Intercept(p Packet) []Packet {
 
 // A badShare is an agent that sends well-formed shares of some other message,
 // which only checking the signature can tell from good ones. At the final
-// signing it spoils its share of the seal too.
+// signing it spoils its share of the seal too, and then its confirmation.
 type badShare struct {
 	*Attack
-	shares once
+	shares      once
+	unconfirmed once // the links on which it has just spoilt a final round
 }
 
 func (b *badShare) Intercept(p Packet) []Packet {
+	link := [2]pool.Party{p.From, p.To}
+	if c, ok := p.Message.(*protocol.Confirmation); ok && b.unconfirmed[link] {
+		delete(b.unconfirmed, link)
+		if secret, _ := b.loot.secret(p.From, b.loot.Pool().Current().Hash); secret != nil {
+			other := pool.Digest("attack/invented", c)
+			return p.carrying(&protocol.Confirmation{Digest: c.Digest, Share: secret.Round.Sign(other[:])})
+		}
+	}
 	genuine, ok := p.Message.(*protocol.Share)
 	if !ok || !genuine.Signed || !b.due(genuine.Header.Interval, genuine.Header.Round, genuine.Header.Final) {
 		return []Packet{p}
@@ -61,7 +70,7 @@ func (b *badShare) Intercept(p Packet) []Packet {
 	}
 	s, other := *genuine, pool.Digest("attack/invented", &genuine.Header)
 	b.begin(p.From, s.Header.Interval, s.Header.Round)
-	s.Share = secret.Round.Sign(other[:])
+	s.Share, b.unconfirmed[link] = secret.Round.Sign(other[:]), s.Header.Final
 	s.Seal[0] ^= 1 // the lowest bit, so that it is still a scalar
 	return p.carrying(&s)
 }
