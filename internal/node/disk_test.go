@@ -111,13 +111,13 @@ func TestUnwrittenAcknowledgementMakesNoMajority(t *testing.T) {
 	p := runningPool(t)
 	leader := p.replicas[1].Snapshot().Leader
 	full, stopped := pool.Replica(leader%testReplicas+1), pool.Replica((leader+1)%testReplicas+1)
-	seals := func() (count uint64) {
+	confirmations := func() (count uint64) {
 		for _, as := range p.agents[1:] {
-			count += as.nodes[0].log.totals()[protocol.Sealed]
+			count += as.nodes[0].log.totals()[protocol.Confirmed]
 		}
 		return count
 	}
-	before := seals()
+	before := confirmations()
 	p.stop(stopped)
 	p.full[full].Store(true)
 	p.give(2)
@@ -126,8 +126,9 @@ func TestUnwrittenAcknowledgementMakesNoMajority(t *testing.T) {
 			return peer.Replica == full.ID && peer.HeldBack
 		})
 	})
-	if seals() > before {
-		t.Fatal("an agent sealed a dispatch that was on one disk only")
+	// A seal binds nobody. The confirmation is the step that cannot be undone.
+	if confirmations() > before {
+		t.Fatal("an agent locked on a dispatch that was on one disk only")
 	}
 	p.full[full].Store(false)
 	p.start(stopped)

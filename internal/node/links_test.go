@@ -79,7 +79,7 @@ func TestCostlyForgeriesNeverReachTheLoop(t *testing.T) {
 	roster, forger := ls.pool.Load().Current(), dial(1)
 	for _, m := range []protocol.Message{
 		&protocol.Report{Roster: roster.Hash, Region: 1},
-		&protocol.Outcome{Head: &protocol.Head{Roster: roster.Hash, Interval: 9, Absent: []int{2}}},
+		&protocol.Outcome{Head: &protocol.Head{Roster: roster.Hash, Interval: 9, Absent: []int{2}}, Voters: roster.Hash},
 		&protocol.Amendments{List: []*pool.Amendment{{Version: 2, Parent: roster.Hash}}},
 		&protocol.Standing{},
 	} {
