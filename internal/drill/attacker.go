@@ -1,10 +1,13 @@
 package drill
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 
 	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/workload"
 )
@@ -29,58 +32,27 @@ func checkPlayable(s workload.Scenario) error {
 	return nil
 }
 
-// An attacker is an attack that starts in the right round. An attack goes by the
-// number in a header, and a scenario by a round's place in its interval, so the
-// attack has to be aimed anew whenever the numbers jump.
-type attacker struct {
-	*attack.Attack
-	fault workload.Fault // with the number that its round is expected to have
-	loot  attack.Loot
-	// heard is what has lately passed to and from the fault's agents. Some
-	// attacks need that to make their lie of.
-	heard []attack.Packet
-}
-
-// heardPerAgent is enough packets for several rounds with every replica.
-const heardPerAgent = 64
-
-// newAttacker is for a fault that checkPlayable has passed.
-func newAttacker(f workload.Fault, loot attack.Loot) *attacker {
-	a := &attacker{fault: f, loot: loot}
-	a.Attack, _ = attack.New(f, loot)
-	return a
-}
-
-// Intercept implements attack.Attacker.
-func (a *attacker) Intercept(p attack.Packet) []attack.Packet {
-	agent := p.From
-	if agent.IsReplica() {
-		agent = p.To
-	}
-	if _, struck := a.Struck(); !struck && !agent.IsReplica() && slices.Contains(a.fault.Agents, agent.ID) {
-		a.heard = append(a.heard[max(0, len(a.heard)-heardPerAgent*len(a.fault.Agents)):], p)
-	}
-	return a.Attack.Intercept(p)
-}
-
-// aim puts off an attack that has not struck until the round with this number.
-func (a *attacker) aim(number workload.Round) {
-	if _, struck := a.Struck(); struck || number <= a.fault.Round {
-		return
-	}
-	a.fault.Round = number
-	a.Attack, _ = attack.New(a.fault, a.loot)
-	for _, p := range a.heard {
-		a.Attack.Intercept(p) // these are of earlier rounds, so it only listens
+// loot is all that an attacker could steal from the party that it takes over.
+func (c *cluster) loot() attack.Loot {
+	return attack.Loot{
+		Pool: c.pool, Random: rand.Reader,
+		Keys: func(p pool.Party) pool.Keyring { return c.membership.Load().keys[p] },
+		Data: func(interval uint64, region int) *grid.Region {
+			// A demo starts its inputs over when they run out.
+			regions := c.workload.Regions((int(interval)-1)%c.scenario.Intervals + 1)
+			return regions[slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == region })]
+		},
 	}
 }
 
-// aimAttackers is told of each header before any attacker sees it.
+// aimAttackers is told of each header before any attacker sees it. An attack
+// goes by the number in a header, and a scenario by a round's place in its
+// interval, so the attack has to be aimed anew whenever the numbers jump.
 func (s *stage) aimAttackers(h *protocol.Header) {
 	for _, f := range s.attackers {
 		toGo := int(f.Round) - s.sight(h.Interval).rounds.place(h.Slot())
 		if f.state == waiting && f.Interval == int(h.Interval) && toGo >= 0 {
-			f.attacker.aim(workload.Round(int(h.Round) + toGo))
+			f.attacker.Aim(workload.Round(int(h.Round) + toGo))
 		}
 	}
 }

@@ -28,6 +28,7 @@ const (
 // A cluster is a whole pool on this machine, behind the drill's network.
 type cluster struct {
 	options  Options
+	workload *workload.Workload
 	scenario workload.Scenario
 	record   *recorder
 	fail     context.CancelCauseFunc // gives up the run

@@ -45,16 +45,15 @@ type Story struct {
 
 type demoRun struct {
 	*cluster
-	demo     *Demo
-	workload *workload.Workload
-	results  *workload.ResultFolder
+	demo    *Demo
+	results *workload.ResultFolder
 }
 
 // Run runs the demo. The end of ctx is no error.
 func (d *Demo) Run(ctx context.Context, w *workload.Workload) error {
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &demoRun{cluster: &cluster{options: d.Options, scenario: w.Scenario, fail: fail}, demo: d, workload: w}
+	r := &demoRun{cluster: &cluster{options: d.Options, workload: w, scenario: w.Scenario, fail: fail}, demo: d}
 	defer r.stop()
 	if err := r.run(running); ctx.Err() == nil {
 		return err

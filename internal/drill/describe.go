@@ -3,6 +3,7 @@ package drill
 import (
 	"encoding/hex"
 
+	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -11,8 +12,13 @@ import (
 // describeFrame is a frame's line in the record: what names it and what signs
 // it, without the numbers of the optimisation.
 func describeFrame(s sighting) fields {
-	line := describeMessage(decode(s.Frame))
+	m := decode(s.Frame)
+	inner := attack.Carried(m)
+	line := describeMessage(inner)
 	line["kind"], line["from"], line["to"], line["bytes"] = protocol.PeekName(s.Data), s.From, s.To, len(s.Data)
+	if inner != m {
+		line["kind"], line["by_raft"] = protocol.Name(inner), true
+	}
 	line["start_us"], line["time_us"], line["fate"] = s.Sent.UnixMicro(), s.at.UnixMicro(), s.fate
 	if s.Forged {
 		line["forged"] = true
@@ -26,22 +32,33 @@ func describeFrame(s sighting) fields {
 func describeMessage(m protocol.Message) fields {
 	switch m := m.(type) {
 	case *protocol.Report:
-		return fields{
+		line := fields{
 			"roster": m.Roster, "interval": m.Interval, "region": m.Region, "round": m.Round,
 			"answers": m.Answers, "digest": m.Digest(), "signature": m.Signature,
 		}
+		if m.Result != nil {
+			line["nonce"] = hex.EncodeToString(m.Result.Nonce[:])
+		}
+		return line
 	case *protocol.Update:
 		return fields{"header": describeHeader(&m.Header), "based_on": m.BasedOn}
 	case *protocol.Final:
-		return fields{"header": describeHeader(&m.Header), "absent": append([]int{}, m.Head.Absent...)}
+		return fields{"header": describeHeader(&m.Header), "absent": append([]int{}, m.Head.Absent...), "closes": m.Head.Rounds}
 	case *protocol.Proposal:
-		return fields{"header": describeHeader(&m.Header)}
+		line := fields{"header": describeHeader(&m.Header)}
+		if m.Earlier != nil {
+			line["earlier"] = describeMessage(m.Earlier)
+		}
+		return line
 	case *protocol.Round:
 		return fields{"header": describeHeader(&m.Header)}
 	case *protocol.Share:
-		line := fields{"header": describeHeader(&m.Header), "sealed": m.Sealed, "declined": m.Declined}
+		line := fields{"header": describeHeader(&m.Header), "declined": m.Declined}
 		if m.Signed {
 			line["share"] = hex.EncodeToString(m.Share[:])
+		}
+		if m.Sealed {
+			line["seal"] = hex.EncodeToString(m.Seal[:])
 		}
 		return line
 	case *protocol.Countersignature:
@@ -49,7 +66,9 @@ func describeMessage(m protocol.Message) fields {
 	case *protocol.Certificate:
 		return describeCertificate(m)
 	case *protocol.Lock:
-		return describeCertificate(&m.Certificate)
+		line := describeCertificate(&m.Certificate)
+		line["outcome"] = describeSettlement(m.Outcome())
+		return line
 	case *protocol.Confirmation:
 		return fields{"digest": m.Digest, "share": hex.EncodeToString(m.Share[:])}
 	case *protocol.Outcome:
@@ -62,13 +81,30 @@ func describeMessage(m protocol.Message) fields {
 	case *protocol.Fetch:
 		return fields{"interval": m.From}
 	case *protocol.Standing:
-		return fields{"version": m.Version, "settled": m.Settled, "interval": m.Interval, "acted": m.Acted}
+		return describePosition(m.Position, fields{"interval": m.Interval, "acted": m.Acted})
 	case *protocol.View:
-		return fields{"version": m.Version, "settled": m.Settled, "turn": m.Turn}
+		return describePosition(m.Position, fields{})
 	case *protocol.Status:
-		return fields{"version": m.Version, "settled": m.Settled, "turn": m.Turn, "held_back": m.HeldBack, "barred": append([]pool.Party{}, m.Barred...)}
+		return describePosition(m.Position, fields{"done": describeHandover(&m.Handover), "held_back": m.HeldBack, "barred": append([]pool.Party{}, m.Barred...)})
+	case *protocol.Handover:
+		return fields{"done": describeHandover(m)}
 	}
 	return fields{}
+}
+
+func describePosition(p protocol.Position, line fields) fields {
+	line["version"], line["turn"], line["settled"], line["locked"] = p.Version, p.Turn, p.Settled, describeBallot(p.Locked)
+	return line
+}
+
+func describeBallot(b protocol.Ballot) fields { return fields{"turn": b.Turn, "round": b.Round} }
+
+func describeHandover(h *protocol.Handover) map[pool.Party]uint64 {
+	done := map[pool.Party]uint64{}
+	for _, d := range h.Done {
+		done[pool.Replica(d.Replica)] = d.Turn
+	}
+	return done
 }
 
 type digestedHeader struct {
@@ -104,8 +140,12 @@ func describeSettlement(o *protocol.Outcome) fields {
 		receipts = append(receipts, document.Receipt(rc))
 	}
 	line := fields{"saved": o.Saved(), "first": first, "last": last, "digest": o.Digest(), "previous": o.Previous(), "receipts": receipts}
+	line["voters"], line["ballot"] = o.Voters, describeBallot(o.Ballot)
 	if o.Saved() {
 		line["seal"] = o.Seal
+	}
+	if a := o.Confirmed; a != nil {
+		line["confirmed"] = fields{"signers": hex.EncodeToString(a.Signers), "signature": hex.EncodeToString(a.Signature[:])}
 	}
 	return line
 }

@@ -36,11 +36,10 @@ type Options struct {
 // A run is one playing of a workload.
 type run struct {
 	*cluster
-	workload *workload.Workload
-	results  *workload.ResultFolder
-	counted  proxy.Traffic
-	filed    map[charge]bool
-	crashed  []string
+	results *workload.ResultFolder
+	counted proxy.Traffic
+	filed   map[charge]bool
+	crashed []string
 }
 
 // Run plays every interval of a workload, and writes the result folder. What
@@ -52,7 +51,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &run{cluster: &cluster{options: options, scenario: w.Scenario, fail: fail}, workload: w, filed: map[charge]bool{}}
+	r := &run{cluster: &cluster{options: options, workload: w, scenario: w.Scenario, fail: fail}, filed: map[charge]bool{}}
 	if r.results, err = workload.NewResultFolder(options.Out); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/workload"
@@ -12,8 +13,8 @@ import (
 // A fault is one of the scenario's, as it is played.
 type fault struct {
 	workload.Fault
-	number   int       // in the scenario, from 1
-	attacker *attacker // if it is dishonest and needs keys
+	number   int            // in the scenario, from 1
+	attacker *attack.Attack // if it is dishonest and needs keys
 
 	state   state
 	targets []pool.Party // set once it has begun; for an attack, the first party to lie

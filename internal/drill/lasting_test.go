@@ -118,3 +118,44 @@ func TestAFaultThatCannotBePlayedStopsTheDrillBeforeItStarts(t *testing.T) {
 		t.Errorf("the drill ended with %v", err)
 	}
 }
+
+func TestNoReplicaStopsThePoolByUsurpingOrDeserting(t *testing.T) {
+	t.Parallel()
+	w := small(t, 5,
+		scripted{Kind: workload.Usurp, Interval: 2, Round: 2, Replica: workload.Leader},
+		scripted{Kind: workload.Desert, Interval: 3, Round: 1},
+		scripted{Kind: workload.Usurp, Interval: 4, Round: 1, Replica: workload.Follower},
+	)
+	r := play(t, w, Options{})
+	r.expectClean(1, 2, 3, 4, 5)
+	lines := r.checkPromises()
+	r.checkStruck(lines, len(w.Scenario.Faults))
+	for _, n := range []int{2, 3} {
+		liar := filter(lines, func(l line) bool { return l.What == "started" && l.Number == n-1 })[0].Targets[0]
+		if !slices.ContainsFunc(lines, func(l line) bool { return l.Event == "deposed" && l.Party == liar && l.Self != liar && l.Interval == n }) {
+			t.Errorf("%s did not lose the lead in interval %d", liar, n)
+		}
+	}
+	if !slices.ContainsFunc(lines, func(l line) bool { return l.Kind == "Raft" && l.Forged && l.Fate == "delivered" }) {
+		t.Error("the usurper never tried to take Raft's lead")
+	}
+}
+
+func TestAnAgentThatAnswersAmissCostsOnlyItsOwnRegion(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []workload.Kind{workload.Spoil, workload.Churn, workload.Inflate} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			r := play(t, small(t, 3, scripted{Kind: kind, Interval: 2, Round: 1, Agents: regions{7}}), Options{})
+			r.expectClean(1, 3)
+			if kind == workload.Inflate {
+				r.expect(2, regions{7}, "agent-7")
+			} else {
+				r.expect(2, regions{7})
+			}
+			if !slices.ContainsFunc(r.checkPromises(), func(l line) bool { return l.Forged && l.Kind == "Report" && l.Round > 1 }) {
+				t.Error("the attacker did not go on answering")
+			}
+		})
+	}
+}

@@ -73,7 +73,7 @@ func fitting(processes []*process, agents int) int {
 func (c *cluster) attacked(p *process) (faults int) {
 	for _, f := range c.scenario.Faults {
 		named := slices.ContainsFunc(f.Agents, func(region int) bool { return c.hosts[pool.Agent(region)] == p })
-		if f.Kind == workload.Skew || f.Kind == workload.Desert || named && (needsAttacker(f.Kind) || f.Kind == workload.Tamper) {
+		if f.Kind == workload.Skew || f.Kind == workload.Desert || f.Kind == workload.Usurp || named && (needsAttacker(f.Kind) || f.Kind == workload.Tamper) {
 			faults++
 		}
 	}

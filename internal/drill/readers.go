@@ -68,7 +68,7 @@ func (c *cluster) describe() fields {
 			regions = append(regions, m.Party.ID)
 		}
 	}
-	return fields{"format": 1, "scenario": c.scenario, "regions": regions, "processes": processes, "roster": c.roster().Hash, "relays": len(c.relays)}
+	return fields{"format": 2, "scenario": c.scenario, "regions": regions, "processes": processes, "roster": c.roster().Hash, "relays": len(c.relays)}
 }
 
 // someInterval is the open interval half of the time, and else any so far.

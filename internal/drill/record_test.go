@@ -50,20 +50,20 @@ func filter(lines []line, keep func(line) bool) []line {
 func (r result) checkPromises() []line {
 	r.t.Helper()
 	lines := r.record()
-	certified, forged, saved := map[string]bool{}, map[string]bool{}, map[int]string{}
+	certified, genuine, saved := map[string]bool{}, map[string]bool{}, map[int]string{}
 	for _, l := range lines {
 		switch {
 		case l.Kind == "Certificate":
 			certified[l.Header.Digest] = true
-		case l.Forged && (l.Kind == "Update" || l.Kind == "Final") && !certified[l.Header.Digest]:
-			forged[l.Header.Digest] = true // and not a replay
+		case !l.Forged && (l.Kind == "Update" || l.Kind == "Round"):
+			genuine[l.Header.Digest] = true // an honest core made it, though an attacker may delay or replay it
 		case l.Type == "outcome":
 			saved[l.Interval] = l.Digest
 		}
 	}
 	acted := filter(lines, func(l line) bool { return l.Event == "acted" })
 	for _, l := range acted {
-		if !certified[l.Digest] || forged[l.Digest] {
+		if !certified[l.Digest] || !genuine[l.Digest] {
 			r.t.Errorf("%s acted on a forged or uncertified update in round %d of interval %d", l.Self, l.Round, l.Interval)
 		}
 	}

@@ -17,7 +17,6 @@ import (
 type stage struct {
 	*cluster
 	attacked atomic.Bool // there are attackers on the links
-	pending  atomic.Bool // a fault of the open interval has yet to start
 	ending   sync.WaitGroup
 
 	mu         sync.Mutex
@@ -27,16 +26,16 @@ type stage struct {
 	interval   int                 // the newest opened
 	lastSaved  int
 	sights     map[uint64]*sight // by interval
+	turn       uint64            // the newest that a replica has said to have begun
 	claims     map[pool.Party]claim
 }
 
 func newStage(c *cluster) *stage {
 	s := &stage{cluster: c, tamperOnce: map[pool.Party]bool{}, sights: map[uint64]*sight{}, claims: map[pool.Party]claim{}}
-	loot := attack.Loot{Pool: c.pool, Keys: func(p pool.Party) pool.Keyring { return c.membership.Load().keys[p] }}
 	for i, f := range c.scenario.Faults {
 		staged := &fault{Fault: f, number: i + 1}
 		if needsAttacker(f.Kind) {
-			staged.attacker = newAttacker(f, loot)
+			staged.attacker, _ = attack.New(f, c.loot()) // checkPlayable has passed it
 		}
 		s.faults = append(s.faults, staged)
 	}
@@ -67,7 +66,6 @@ func (s *stage) open(interval int) {
 		}
 	}
 	s.attacked.Store(len(s.attackers) > 0)
-	s.reach(interval, 0, 0, false, leader)
 }
 
 // sightsKept is how many intervals are remembered, so that a proof that comes
@@ -78,19 +76,15 @@ const sightsKept = 64
 // header, and starts the faults that were waiting for it or for an earlier one.
 // Attackers start by themselves.
 func (s *stage) reach(interval int, n int, number uint64, final bool, leader int) {
-	pending := false
 	for _, f := range s.faults {
 		if f.state != waiting || f.attacker != nil || f.Interval > s.interval {
 			continue
 		}
 		due := interval > f.Interval || interval == f.Interval && (final || f.Round != workload.Final && n >= max(1, int(f.Round)))
-		if due && n > 0 && (leader != 0 || !f.needsLeader()) {
+		if due && (leader != 0 || !f.needsLeader()) {
 			s.begin(f, s.targets(f, leader), number)
-		} else {
-			pending = true
 		}
 	}
-	s.pending.Store(pending)
 }
 
 // reachEnd starts the faults whose round an interval will never get to.

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/attack"
@@ -42,12 +43,6 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 		if status, ok := decode(f).(*protocol.Status); ok {
 			s.sawStatus(f.From, status)
 		}
-	case "Proposal":
-		if s.pending.Load() {
-			if proposal, ok := decode(f).(*protocol.Proposal); ok && proposal.Refusal != nil {
-				s.sawRefusal(proposal)
-			}
-		}
 	case "Proof":
 		if proof, ok := decode(f).(*protocol.Proof); ok && proof.Accused() != f.From {
 			s.sawProof(proof)
@@ -59,7 +54,7 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 			return
 		}
 	}
-	if h, ok := protocol.PeekHeader(f.Data); ok {
+	if h, ok := carriedHeader(f); ok {
 		s.mu.Lock()
 		s.sawHeader(&h, &f)
 		s.mu.Unlock()
@@ -73,6 +68,20 @@ func decode(f proxy.Frame) protocol.Message {
 	return m
 }
 
+// carriedHeader is the header of the round that a frame carries, if any. Witnesses
+// are sent a final round inside a Raft message.
+func carriedHeader(f proxy.Frame) (protocol.Header, bool) {
+	if protocol.PeekName(f.Data) == "Raft" {
+		switch m := attack.Carried(decode(f)).(type) {
+		case *protocol.Round:
+			return m.Header, true
+		case *protocol.Proposal:
+			return m.Header, true
+		}
+	}
+	return protocol.PeekHeader(f.Data)
+}
+
 func (s *stage) sight(interval uint64) *sight {
 	seen := s.sights[interval]
 	if seen == nil {
@@ -84,8 +93,9 @@ func (s *stage) sight(interval uint64) *sight {
 
 // sawHeader notes a round, starts the faults that wait for it before any of it
 // is forwarded, and marks the frame if it is to be tampered with. So a
-// fault at the final signing strikes as the final round goes out. A forged twin
-// is the same round, and a leader that has been replaced starts no fault.
+// fault at the final signing strikes as the final round goes out, be it for a
+// dispatch or a refusal. A forged twin is the same round, and a leader that has
+// been replaced starts no fault.
 func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
 	seen := s.sight(h.Interval)
 	if !f.To.IsReplica() {
@@ -109,20 +119,17 @@ func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
 	delete(s.tamperOnce, f.To)
 }
 
+// sawStatus notes whether a replica leads, by its own account: the turn is its
+// own, and it has neither just restarted nor signed that it is done with it.
 func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.turn = max(s.turn, status.Turn)
 	delete(s.claims, from)
-	if !status.HeldBack && int(status.Turn)%s.scenario.Replicas == from.ID%s.scenario.Replicas {
+	resigned := slices.ContainsFunc(status.Handover.Done, func(d protocol.Done) bool { return d.Replica == from.ID && d.Turn >= status.Turn })
+	if status.Turn > 0 && protocol.LeaderOf(s.roster(), status.Turn) == from.ID && !status.HeldBack && !resigned {
 		s.claims[from] = claim{status.Turn, time.Now()}
 	}
-}
-
-// sawRefusal treats the signing of a refusal as the interval's final signing.
-func (s *stage) sawRefusal(p *protocol.Proposal) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.reachEnd(int(p.Refusal.Last), p.Header.Leader)
 }
 
 func (s *stage) sawProof(proof *protocol.Proof) {
@@ -134,7 +141,8 @@ func (s *stage) sawProof(proof *protocol.Proof) {
 	}
 }
 
-// leader is the replica that has lately claimed the newest turn, or 0.
+// leader is the replica that has lately claimed the newest turn, or 0 if it has
+// not. Then a turn is ending or beginning.
 func (s *stage) leader() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -142,17 +150,16 @@ func (s *stage) leader() int {
 }
 
 // claimant is leader, for a caller that holds the lock.
-func (s *stage) claimant() (leader int) {
+func (s *stage) claimant() int {
 	if s.scenario.Replicas == 1 {
 		return 1
 	}
-	var turn uint64
 	for party, c := range s.claims {
-		if c.turn > turn && time.Since(c.at) < claimLasts && s.reachable(party) {
-			leader, turn = party.ID, c.turn
+		if c.turn == s.turn && time.Since(c.at) < claimLasts && s.reachable(party) {
+			return party.ID
 		}
 	}
-	return leader
+	return 0
 }
 
 // concerns reports whether any attacker has a use for a frame's link.
@@ -172,7 +179,7 @@ func (s *stage) concerns(f proxy.Frame) bool {
 func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.Frame)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h, ok := protocol.PeekHeader(f.Data); ok && f.From == pool.Replica(h.Leader) {
+	if h, ok := carriedHeader(f); ok && f.From == pool.Replica(h.Leader) {
 		s.aimAttackers(&h)
 	}
 	// Attackers that have already lied come first, so that the rest see only
@@ -193,7 +200,7 @@ func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.
 		} else {
 			out = proxy.Frame{From: p.From, To: p.To, Data: protocol.Encode(p.Message), Sent: f.Sent, Forged: true}
 		}
-		if h, ok := protocol.PeekHeader(out.Data); ok {
+		if h, ok := carriedHeader(out); ok {
 			s.sawHeader(&h, &out)
 		}
 		forward(out)
