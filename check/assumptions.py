@@ -1,32 +1,46 @@
-"""Works out from a record where the design's assumptions held, and so where progress was due."""
+"""Works out from a record where the design's assumptions failed. Everywhere else, progress is due.
+
+Faults count only while they are in force together. A node that has been restarted counts as sound at once, since
+catching up is the pool's own job. Nothing here excuses a wrong answer, a wrong accusation or a wrong absence.
+"""
 import re
 
-from record import FOR_EVER
-from workloads import AGENT_LIES, LEADER_LIES, OUTAGES
+from workloads import AGENT_LIES, OUTAGES, REPLICA_LIES, overloaded
 
 BRIEF_S = 2  # an agent that is gone for no longer is not absent
+DISABLING = OUTAGES + ("disk_full",)
+
+
+def mostly_faulty(run, n, role, tolerated):
+    """Whether more than `tolerated` parties of a role were faulty at once for over half of interval n's deadline.
+    A liar stays faulty until the interval ends.
+    """
+    start = run.opened[n]
+    end = start + run.deadline_us
+    spans = [(party, max(start, f["from_us"]), end if f["kind"] not in DISABLING else min(end, f["to_us"]))
+             for f in run.during(n) for party in f["faulty"] if party.startswith(role)]
+    times = sorted({t for _, *span in spans for t in span if t <= end})
+    lost = sum(b - a for a, b in zip(times, times[1:]) if len({party for party, since, until in spans if since <= a and b <= until}) > tolerated)
+    return lost > run.deadline_us / 2
 
 
 def too_few_replicas(run, n):
-    """Whether over a minority of the replicas were faulty in interval n, and not all of them just for a while."""
-    faults = [f for f in run.during(n) if f["kind"] != "slow" and (f["kind"] in LEADER_LIES + ("censor",) or "replica" in f)]
-    faulty = {party for f in faults for party in f["targets"]}
-    for replica in run.pool.founding.replicas:  # one that has yet to catch up is still down
-        started = max(t for t in run.process_times(replica, "started") if t <= run.opened[n])
-        if not any(e["self"] == replica and started < e["time_us"] < run.opened[n] for e in run.of("rejoined")):
-            faulty.add(replica)
-    return len(faulty) >= run.majority and any(f.get("for_s", FOR_EVER) > run.start["scenario"]["deadline_s"] for f in faults)
+    return mostly_faulty(run, n, "replica", len(run.pool.founding.replicas) - run.majority)
+
+
+def too_few_agents(run, n):
+    return mostly_faulty(run, n, "agent", len(run.pool.founding.regions) - run.pool.founding.quorum)
+
+
+def too_few_to_refuse(run, n):
+    """A refusal needs a majority of replicas and a quorum of agents, or else every replica."""
+    return too_few_replicas(run, n) or too_few_agents(run, n) and mostly_faulty(run, n, "replica", 0)
 
 
 def may_be_absent(run, n):
     """The regions that lied, or that a fault kept away for more than a moment."""
-    faults = [f for f in run.during(n) if f["kind"] in AGENT_LIES or f["kind"] in OUTAGES and f.get("for_s", FOR_EVER) > BRIEF_S]
+    faults = [f for f in run.during(n) if f["kind"] in AGENT_LIES or f["kind"] in DISABLING and f.get("for_s", BRIEF_S + 1) > BRIEF_S]
     return {int(party[6:]) for f in faults for party in f["hit"]}
-
-
-def too_few_agents(run, n):
-    roster = run.pool.founding
-    return len(may_be_absent(run, n)) > len(roster.regions) - roster.quorum
 
 
 def lie_arrived(run, n, senders):
@@ -38,21 +52,17 @@ def lie_arrived(run, n, senders):
 
 
 def out_of_action(run, n):
-    """The agents that may have had no chance to tell the lie that the workload gave them."""
+    """The parties that another fault may have kept from telling the lie that the workload gave them."""
     barred = {p["party"] for p in run.of("proof") if p["interval"] == n}
-    return barred | {party for f in run.during(n) if f["kind"] in OUTAGES for party in f["hit"]}
-
-
-def failed_while_sealing(run, n):
-    """Whether an agent approved the dispatch, and then stayed away."""
-    lasting = {p for f in run.during(n) if f["kind"] in OUTAGES and "for_s" not in f for p in f["hit"]}
-    return any(s["approved"] and s["from"] in lasting and s["header"]["interval"] == n for s in run.delivered("Share"))
+    return barred | {party for f in run.during(n) if f["kind"] in DISABLING + REPLICA_LIES + ("spoil", "churn", "inflate") for party in f["faulty"]}
 
 
 def infeasible(run, n, reason):
-    """By the judge, with the regions held that the reason names. With no judge, the reason is believed."""
+    """The reason is believed in nothing. It only says which regions to hold, and those must really have been away.
+    With no judge, only a load that the workload made impossible counts.
+    """
     if not run.judge:
-        return " MW" in reason
+        return overloaded(run.workload, n)
     held = re.search(r"regions \[([\d ]+)\] held", reason)
     held = set(map(int, held[1].split())) if held else set()
     w, before = run.judge.Workload(run.workload), [d for d in run.dispatches if d["interval"] < n]
@@ -62,15 +72,14 @@ def infeasible(run, n, reason):
         if g["region"] in held:
             grid.pmin[g["gen"] - 1] = grid.pmax[g["gen"] - 1] = g["mw"]
     grid.rate = grid.rate + 1e-4  # held outputs may pin a line at its limit
-    return (held <= may_be_absent(run, n) or too_few_replicas(run, n)) and run.judge.solve(grid) is None
+    return held <= may_be_absent(run, n) and run.judge.solve(grid) is None
 
 
 def excuse(run, entry):
-    """Why the documents allow this refusal, or None."""
+    """Why the design allows this refusal, or None."""
     n = entry["interval"]
     excuses = {"infeasible": lambda: infeasible(run, n, entry["reason"]),
-               "too many replicas faulty": lambda: too_few_replicas(run, n),
-               "a third of the agents faulty": lambda: too_few_agents(run, n),
-               "no earlier dispatch to hold": lambda: may_be_absent(run, n) and not entry["in_force"],
-               "an agent failed while sealing": lambda: failed_while_sealing(run, n)}
+               "no majority of replicas": lambda: too_few_replicas(run, n),
+               "no quorum of agents": lambda: too_few_agents(run, n),
+               "no earlier dispatch to hold a region at": lambda: not entry["in_force"] and mostly_faulty(run, n, "agent", 0)}
     return next((name for name, holds in excuses.items() if holds()), None)

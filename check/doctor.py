@@ -6,6 +6,7 @@ import subprocess
 
 import tally
 import workloads
+from documents import confirmation
 from record import CHECKS, Record
 
 FAULTS = [{"kind": "equivocate", "agents": [3], "interval": 2, "round": 2},
@@ -64,9 +65,49 @@ def vote_while_held_back(run):
     rejoined["time_us"] = run.lines[-1]["time_us"]
 
 
-def second_seal(run):
-    again(run, find(run, kind="SealShare"), dispatch="00" * 32, nonce="00")
-    again(run, find(run, kind="Final"))["header"]["update"] = "00" * 32
+def rival(run):
+    """The last final round again, in a later ballot and for another outcome."""
+    final = again(run, find(run, kind="Final"))
+    final["header"].update(round=final["header"]["round"] + 1, update="11" * 32, digest="22" * 32)
+    return final["header"]
+
+
+def second_outcome(run):
+    """Nobody ever assembles it, and no client reads it."""
+    h = rival(run)
+    for region in range(1, 7):
+        again(run, find(run, kind="Confirmation"), digest=confirmation(h["roster"], h, h["update"]), **{"from": f"agent-{region}"})
+    outcome = again(run, find(run, kind="Notice"))["outcome"]
+    outcome.update(voters=h["roster"], ballot=h, digest=h["update"])
+
+
+def broken_lock(run):
+    h = rival(run)
+    again(run, find(run, kind="Share"), header=h, share="00", **{"from": find(run, kind="Confirmation")["from"]})
+
+
+def sealing(run):
+    return [line for line in run.lines if line.get("kind") == "Share" and "seal" in line][-1]
+
+
+def round_again_after_a_restart(run):
+    acted = find(run, event="acted", self="agent-4")
+    again(run, find(run, type="process", what="started", name="agent-4"), time_us=acted["time_us"] + 1)
+    again(run, acted, time_us=acted["time_us"] + 2)
+
+
+def refused_amid(*faults):
+    """Interval 2 is refused while each (kind, party, from_s, to_s) is in force, and no other fault."""
+    def forge(run):
+        opened = find(run, type="open", interval=2)["time_us"]
+        find(run, type="outcome", interval=2)["time_us"] = opened + 56_000_000
+        run.report["intervals"][1].update(status="refused", reason="it is short of 5 MW")
+        drop(run, type="fault")
+        for number, (kind, party, *span) in enumerate(faults, 10):
+            fault = {"kind": kind, "agents": [int(party[6:])]} if party.startswith("agent") else {"kind": kind}
+            run.lines += [{"type": "fault", "what": what, "number": number, "fault": fault, "targets": [party], "time_us": opened + s * 1e6}
+                          for what, s in zip(("started", "ended"), span)]
+    return forge
 
 
 def thin_notices(run):
@@ -85,6 +126,10 @@ FORGERIES = [
     ("genuine", "a price changed", lambda r: r.dispatches[0]["buses"][0].update(lmp=1.5)),
     ("genuine", "a seal altered", lambda r: flip(served(r, "dispatch")["certificate"], "seal")),
     ("genuine", "one receipt only", lambda r: served(r, "dispatch")["certificate"]["receipts"].__delitem__(slice(1, None))),
+    ("genuine", "no agent confirmed it", lambda r: served(r, "dispatch")["certificate"].pop("confirmed")),
+    ("genuine", "receipts from another ballot", lambda r: served(r, "dispatch")["certificate"]["ballot"].update(round=999)),
+    ("figures_agree", "revenue overstated", lambda r: r.dispatches[0]["regions"][0].update(generator_revenue=1e7)),
+    ("figures_agree", "load understated", lambda r: r.dispatches[0]["regions"][0].update(load_mw=-1)),
     ("genuine", "a refusal reworded", lambda r: served(r, "refusal").update(reason="no")),
     ("one_outcome", "saved and refused", lambda r: find(r, event="saved").update(event="refused")),
     ("one_outcome", "other lists under one digest", lambda r: flip(served(r, "dispatch"), "buses_sha256")),
@@ -99,16 +144,27 @@ FORGERIES = [
     ("acts_in_order", "acting with no certificate", lambda r: drop(r, kind="Certificate", to="agent-4")),
     ("acts_in_order", "acting on a replay", lambda r: again(r, find(r, 0, event="acted", self="agent-4"), **late(r))),
     ("signs_once", "signing both stories", lambda r: again(r, find(r, kind="Share", **{"from": "agent-4"}), header=find(r, kind="Update", forged=True)["header"])),
-    ("seals_once", "two seals", second_seal),
-    ("seals_once", "a nonce used twice", lambda r: flip(again(r, find(r, kind="SealShare")), "share")),
-    ("seals_once", "a share after the deadline", lambda r: find(r, type="open").update(time_us=r.lines[0]["time_us"] - 61_000_000)),
-    ("saved_in_order", "saved without an agent", lambda r: drop(r, kind="SealShare", **{"from": "agent-4"})),
+    ("acts_in_order", "a round again after a restart", round_again_after_a_restart),
+    ("no_second_outcome", "enough votes for another outcome", second_outcome),
+    ("locks_hold", "signing against a lock", broken_lock),
+    ("locks_hold", "confirming with no certificate", lambda r: drop(r, kind="Lock")),
+    ("nonces_sign_once", "a nonce used twice", lambda r: flip(again(r, sealing(r)), "seal")),
+    ("nonces_sign_once", "a share after the deadline", lambda r: find(r, event="sealed").update(time_us=r.lines[-1]["time_us"] + 60_000_000)),
+    ("leads_in_turn", "two headers by an honest leader", lambda r: flip(again(r, find(r, kind="Update"))["header"], "digest")),
+    ("leads_in_turn", "a turn that nobody began", lambda r: rival(r).update(turn=find(r, kind="Final")["header"]["turn"] + 30)),
+    ("saved_in_order", "saved without an agent", lambda r: drop(r, kind="Share", **{"from": "agent-4"})),
+    ("saved_in_order", "read before it was confirmed", lambda r: drop(r, kind="Confirmation")),
     ("saved_in_order", "in force on one receipt", thin_notices),
     ("lies_are_caught", "a lie certified", certificate_for_the_lie),
     ("lies_are_caught", "a lie not proven in its round", lambda r: drop(r, kind="Proof")),
     ("only_the_guilty", "an honest agent named", lambda r: find(r, event="proved").update(party="agent-5")),
     ("catches_up", "voting before catching up", vote_while_held_back),
     ("keeps_going", "a feasible interval refused", lambda r: r.report["intervals"][0].update(status="refused", reason="late")),
+    ("keeps_going", "refused, with replicas down one after another", refused_amid(("kill", "replica-1", 0, 28), ("kill", "replica-2", 28, 56))),
+    ("keeps_going", "refused, with one away and a restart", refused_amid(("cut", "replica-1", 0, 56), ("kill", "replica-2", 1, 3))),
+    ("keeps_going", "refused for one agent and one replica", refused_amid(("kill", "agent-4", 1, 56), ("usurp", "replica-2", 0, 56))),
+    ("keeps_going", "saved after the deadline", lambda r: r.report["intervals"][0].update(seconds=61)),
+    ("drill_is_faithful", "a fault lifted early", lambda r: find(r, type="fault", what="ended", number=1).update(time_us=find(r, 0, type="fault")["time_us"] + 1)),
     ("absent_only_if_away", "a region wrongly absent", lambda r: r.dispatches[0].update(absent=[4])),
     ("drill_is_faithful", "a fault skipped", lambda r: drop(r, type="fault", number=2)),
     ("own_tools_agree", "a megawatt moved", moved_megawatt),

@@ -2,6 +2,7 @@
 import base64
 import struct
 from decimal import Decimal
+from functools import cache
 from hashlib import sha256
 
 import ed25519
@@ -84,6 +85,7 @@ class Roster:
     def keys(self, kind, regions):
         return tuple(self.members[f"agent-{r}"]["keys"][kind] for r in regions)
 
+    @cache
     def signed(self, party, message, signature):
         return ed25519.verify(self.members[party]["keys"]["message"], message, signature)
 
@@ -110,21 +112,29 @@ class Pool:
             kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}
             now = self.rosters[name] = Roster(a["version"], a.get("settings", now.settings), kept | {m["party"]: m for m in a.get("enrol", [])})
 
-    def receipted(self, outcome, receipts):
-        """The replicas that these receipts are by."""
-        for r in receipts:
-            need(self.rosters[r["roster"]].signed(f"replica-{r['replica']}", digest("receipt", raw(r["roster"]), raw(outcome)), r["signature"]),
-                 "a receipt is not genuine")
-        return {f"replica-{r['replica']}" for r in receipts}
+    def settled(self, c, outcome, saved):
+        """Checks that enough voters have confirmed an outcome, all in one ballot."""
+        voters, name = self.rosters[c["voters"]], confirmation(c["voters"], c["ballot"], outcome)
+        for r in c["receipts"]:
+            need(voters.signed(f"replica-{r['replica']}", digest("receipt", raw(name)), r["signature"]), "a receipt is not genuine")
+        self.enough(voters, name, {r["replica"] for r in c["receipts"]}, c.get("confirmed"), not saved)
+
+    def enough(self, roster, message, replicas, aggregate, refuses):
+        """A quorum of agents and a majority of replicas; or, for a refusal, all the replicas."""
+        need(len(replicas) >= roster.majority, "it lacks a majority of replicas")
+        if aggregate:
+            self.claims.add((roster.quorum_keys(aggregate["signers"]), message, aggregate["signature"]))
+        else:
+            need(refuses and len(replicas) == len(roster.replicas), "it lacks a quorum of agents")
 
     def outcome(self, d):
         """Checks a dispatch, with or without its lists, or a refusal."""
         c = d["certificate"]
-        roster, receipts = self.rosters[c["roster"]], self.receipted(d["digest"], c["receipts"])
-        need(len(receipts) >= roster.majority, "it lacks a majority's receipts")
-        need(all(self.rosters[r["roster"]].version >= roster.version for r in c["receipts"]), "a receipt is under an older roster")
+        roster = self.rosters[c["roster"]]
+        self.settled(c, d["digest"], d["kind"] == "dispatch")
+        need(self.rosters[c["voters"]].version >= roster.version, "it is confirmed under an older roster")
         if d["kind"] == "refusal":
-            return self.refusal(d, roster, receipts)
+            return self.refusal(d)
         need(d["digest"] == digest("dispatch", raw(c["roster"]), uint(d["interval"], d["opened_ms"]), raw(d["previous"]),
                                    raw(c["rounds"]), listed(d["absent"]), raw(c["parts"])), "its head does not give its digest")
         need(len(d["absent"]) <= min(roster.settings["max_absent"], len(roster.regions) - roster.quorum), "too many are absent")
@@ -135,24 +145,18 @@ class Pool:
             need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "its cost is not the regions' sum")
             need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
 
-    def refusal(self, d, roster, receipts):
+    def refusal(self, d):
         c, span = d["certificate"], uint(d["first_interval"], d["interval"])
         reason = base64.b64decode(d["reason_bytes"]) if "reason_bytes" in d else d["reason"].encode()
         need(d["digest"] == digest("refusal", raw(c["roster"]), span, uint(d["in_force"]), raw(d["previous"]), sized(reason)),
              "its content does not give its digest")
         need(reason and d["in_force"] < d["first_interval"] <= d["interval"], "it has no reason, or a wrong range")
-        for proof in c["excused"]:
-            self.proof(proof)
-            need(roster.members[proof["party"]]["keys"]["message"] == proof["key"], "it excuses a key that has been replaced")
-        if "pledges" in c:
-            self.claims.add((roster.quorum_keys(c["pledges"]["signers"]), digest("pledge", raw(c["roster"]), span), c["pledges"]["signature"]))
-        else:
-            need(receipts | {p["party"] for p in c["excused"]} >= set(roster.replicas), "it has neither pledges nor every replica's receipt")
 
     def header(self, h):
         """Returns the digest of a genuine header."""
-        name = digest("header", raw(h["roster"]), uint(h["interval"], int(h["term"]), h["round"], h["leader"], int(h["final"])),
-                      *(raw(h[k]) for k in ("previous", "parent", "inputs", "update")))
+        ending = bytes([h["refuses"]]) + raw(h.get("nonces", "00" * 64)) if h["final"] else b""
+        name = digest("header", raw(h["roster"]), uint(h["interval"], h["turn"], h["round"], h["leader"], int(h["final"])),
+                      *(raw(h[k]) for k in ("previous", "parent", "inputs", "update")), ending)
         need(h.get("digest", name) == name and self.rosters[h["roster"]].signed(f"replica-{h['leader']}", name, h["signature"]),
              "a header is not genuine")
         return name
@@ -171,6 +175,7 @@ class Pool:
         need(all(f"replica-{h['leader']}" == d["party"] for h in d["headers"]), "it names another party than the signer")
         if d["offence"] == "equivocation":
             need(names[0] < names[1] and slot(d["headers"][0]) == slot(d["headers"][1]), "its headers do not conflict")
+            need(all(self.rosters[h["roster"]].members[d["party"]]["keys"]["message"] == d["key"] for h in d["headers"]), "they are by two keys")
 
     def report(self, data, proof):
         start, name = raw(proof["roster"]) + uint(proof["interval"], number(proof["party"])), digest("report", data[:-64])
@@ -182,7 +187,16 @@ class Pool:
 
 
 def slot(header):
-    return tuple(header[k] for k in ("roster", "interval", "term", "round", "leader"))
+    return tuple(header[k] for k in ("interval", "round", "leader"))
+
+
+def ballot(header):
+    return header["turn"], header["round"]
+
+
+def confirmation(voters, when, outcome):
+    """What a voter signs to confirm an outcome. `when` is a ballot, or the header of the final round."""
+    return digest("confirmation", raw(voters), uint(*ballot(when)), raw(outcome))
 
 
 def leaf(d, r, roster):

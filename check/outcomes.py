@@ -14,14 +14,33 @@ RECOVERY_US = 12_000_000
 
 @check("documents", needs="reads")
 def genuine(run):
-    """Every dispatch served is sealed by every region that it covers, and has a majority's receipts. Every refusal
-    has a majority's receipts, and a quorum's pledges or every unbarred replica's receipt. The newest `pool.json`
-    verifies them all.
+    """Every dispatch served is sealed by every region that it covers. Every outcome is confirmed, in one ballot, by a
+    quorum of agents and a majority of replicas; a refusal may have all replicas instead.
     """
     run.pool.claims.clear()
     for d in {json.dumps(d): d for d in run.dispatches + [d for _, d in run.served]}.values():
         yield valid(run.pool.outcome, d)
-    yield bls.verify_all(run.pool.claims), "some refusal's pledges are not genuine"
+    yield bls.verify_all(run.pool.claims), "the agents' confirmation of some outcome is not genuine"
+
+
+@check("regions and dispatches", needs="reads")
+def figures_agree(run):
+    """No published figure contradicts the others: generation meets load, each region's revenue is its outputs at its
+    prices, and an absent region's outputs are those of the dispatch before.
+    """
+    outputs = {d["digest"]: {g["gen"]: g["mw"] for g in d["generators"]} for d in run.dispatches}
+    for d in run.dispatches:
+        mw, lmp = outputs[d["digest"]], {b["bus"]: b["lmp"] for b in d["buses"]}
+        surplus = sum(mw.values()) - sum(r["load_mw"] for r in d["regions"])
+        yield abs(surplus) <= 0.01, f"in interval {d['interval']}, generation exceeds load by {surplus} MW"
+        for r in d["regions"]:
+            land = run.pool.rosters[d["certificate"]["roster"]].members[f"agent-{r['region']}"]["territory"]
+            gens, where = land.get("generators", []), f"region {r['region']} in interval {d['interval']}"
+            if r["region"] not in d["absent"]:
+                revenue = sum(mw[gen] * lmp[bus] for gen, bus in zip(gens, land.get("generator_buses", [])))
+                yield abs(revenue - r["generator_revenue"]) <= 0.01, f"{where} earns {revenue}, but publishes {r['generator_revenue']}"
+            elif d["previous"] in outputs:
+                yield all(mw[gen] == outputs[d["previous"]][gen] for gen in gens), f"{where} is absent, but its outputs have moved"
 
 
 def claims(run):

@@ -5,10 +5,10 @@ import re
 import subprocess
 from types import SimpleNamespace
 
-from assumptions import excuse, lie_arrived, may_be_absent, out_of_action, too_few_agents, too_few_replicas
+from assumptions import excuse, lie_arrived, may_be_absent, out_of_action, too_few_replicas, too_few_to_refuse
 from documents import slot
-from record import FOR_EVER, check
-from workloads import AGENT_LIES, OUTAGES
+from record import HEADER_CARRIERS, check
+from workloads import AGENT_LIES, IMPOSTURES, OUTAGES
 
 
 def load_judge(path):
@@ -20,15 +20,15 @@ def load_judge(path):
 
 @check("intervals")
 def keeps_going(run):
-    """A feasible interval is saved by its deadline while a minority of replicas and under a third of the agents are
-    faulty. A refusal can be read by the deadline.
+    """A feasible interval is saved by its deadline, while its faults last, unless they take away a majority of the
+    replicas or a quorum of the agents for most of that time. A refusal can be read by the deadline.
     """
     for entry in run.report["intervals"]:
         n = entry["interval"]
         entry["excuse"] = entry["status"] == "refused" and excuse(run, entry)
         yield entry["excuse"] is not None, f"interval {n} is feasible and within the assumptions, but was refused: {entry.get('reason')}"
-        if "settled_seconds" in entry:
-            yield too_few_replicas(run, n) or too_few_agents(run, n), f"interval {n} was unknown until {entry['settled_seconds']} s"
+        seconds = entry.get("settled_seconds", entry["seconds"])
+        yield seconds * 1e6 <= run.deadline_us or too_few_to_refuse(run, n), f"interval {n} was unknown until {seconds} s"
 
 
 @check("dispatches")
@@ -38,20 +38,20 @@ def absent_only_if_away(run):
     """
     for d in run.dispatches:
         wronged = set(d["absent"]) - may_be_absent(run, d["interval"])
-        yield not wronged or too_few_replicas(run, d["interval"]), f"regions {sorted(wronged)} are absent from interval {d['interval']} for no fault"
+        yield not wronged, f"regions {sorted(wronged)} are absent from interval {d['interval']} for no fault"
 
 
 def beyond_the_judge(run, n, failure):
-    """The judge expects every lie in a workload to be told, and the assumptions to hold. Nothing about a dispatch's
-    content is waived.
+    """The judge expects every lie in a workload to be told, and a majority of replicas to be there to catch it.
+    Nothing about a dispatch's content is waived.
     """
-    unplayed = not run.outcomes[n]["saved"]
     if liar := re.match(r"(agent-\d+) is not accused", failure):
-        return too_few_replicas(run, n) or (unplayed or liar[1] in out_of_action(run, n)) and not lie_arrived(run, n, [liar[1]])
+        untold = not run.outcomes[n]["saved"] or liar[1] in out_of_action(run, n)
+        return too_few_replicas(run, n) or untold and not lie_arrived(run, n, [liar[1]])
     if re.match("no replica is accused|the equivocation was not detected", failure):
-        unplayed |= any("replica" in f and f["kind"] in OUTAGES for f in run.during(n))
-        return too_few_replicas(run, n) or unplayed and not lie_arrived(run, n, run.pool.founding.replicas)
-    return "no fault kept them away" in failure and too_few_replicas(run, n) or "s deadline" in failure and too_few_agents(run, n)
+        untold = not run.outcomes[n]["saved"] or out_of_action(run, n) & set(run.pool.founding.replicas)
+        return too_few_replicas(run, n) or untold and not lie_arrived(run, n, run.pool.founding.replicas)
+    return "s deadline" in failure and too_few_to_refuse(run, n)
 
 
 @check("intervals")
@@ -93,7 +93,9 @@ def own_tools_agree(run):
         yield tool("verify", path)
     for path in run.folder.glob("*/replica-*/data"):
         passed, complaint = tool("audit", path.parent)
-        yield passed or "holds no settled interval" in complaint and run.process_times(path.parent.name, "disk emptied"), complaint
+        emptied = max(run.process_times(path.parent.name, "disk emptied"), default=0)
+        wrote = any(e["self"] == path.parent.name and e["time_us"] > emptied for e in run.of("saved", "refused"))
+        yield passed or "holds no settled interval" in complaint and not wrote, complaint  # it may have been away until the end
     yield not run.report.get("crashes"), f"processes crashed: {run.report.get('crashes')}"
 
 
@@ -101,27 +103,32 @@ def own_tools_agree(run):
 def drill_is_faithful(run):
     """The drill plays every fault, in its interval and round and for its time, and reports what its record shows."""
     yield bool(run.of("end")), "the record was cut short"
-    started, headers = {f["started"]["number"]: f for f in reversed(run.faults)}, run.of("Update", "Final", "Round")
+    started, headers = {f["started"]["number"]: f for f in reversed(run.faults)}, sorted(run.of(*HEADER_CARRIERS), key=lambda f: f["start_us"])
     for i, fault in enumerate(run.start["scenario"].get("faults") or [], 1):
         f, n = started.get(i), fault["interval"]
         if not f or f["started"]["interval"] != n:
             nobody = fault["kind"] in AGENT_LIES + ("tamper", "replay") and {f"agent-{a}" for a in fault["agents"]} <= out_of_action(run, n)
-            yield nobody or fault["kind"] not in OUTAGES + ("slow",) and not run.outcomes[n]["saved"], f"fault {i} was skipped in interval {n}"
+            yield nobody or fault["kind"] not in OUTAGES + ("slow", "star", "disk_full") and not run.outcomes[n]["saved"], f"fault {i} was skipped in interval {n}"
             continue
-        finals = [h["header"]["round"] for h in headers if h["header"]["interval"] == n and h["header"]["final"]]
-        numbers = [1] + sorted({h["header"]["round"] for h in headers if h["header"]["interval"] == n})[1:]  # by place: they may jump
-        due = min(finals + [number for place, number in enumerate(numbers, 1) if place == fault.get("round", 1)], default=FOR_EVER)
-        at = max(1, f["started"].get("round", 0))
-        on_time = at == due or not run.outcomes[n]["saved"]
+        # A scenario names a round by its place in the interval, and the record by its number, which may jump.
+        begun = {slot(h["header"]): h["header"] for h in headers if h["header"]["interval"] == n}.values()
+        due = next((h["round"] for place, h in enumerate(begun, 1) if h["final"] or place == fault.get("round", 1) and fault["kind"] != "desert"), 0)
+        at = f["started"].get("round", 0)
+        on_time = at == due or at == 0 and fault.get("round", 1) == 1
         if fault["kind"] in AGENT_LIES + ("replay", "tamper"):  # these wait for a frame to spoil, which another fault may hold up
-            on_time |= at == due - 1 and fault["kind"] == "double_sign" or at > due and (len(run.during(n)) > 1 or (n, due) == (1, 1))
-        yield on_time, f"fault {i} began in round {at} of interval {n}, not {due}"
-        if "for_s" in f and f["to_us"] < run.outcomes[max(run.outcomes)]["time_us"]:
+            on_time |= at > due and (len(run.during(n)) > 1 or (n, due) == (1, 1))
+            on_time |= at < due and fault["kind"] in IMPOSTURES + ("double_sign",)  # for the final round, they spoil the report before
+            on_time |= fault["kind"] in ("spoil", "inflate")  # which need a result to spoil
+        yield on_time or not run.outcomes[n]["saved"], f"fault {i} began in round {at} of interval {n}, not {due}"
+        if "for_s" in f:
             yield (f["to_us"] - f["from_us"]) / 1e6 >= f["for_s"] - 0.05, f"fault {i} was cut short"
+        else:
+            last = f.get("until_interval", n)
+            yield f["to_us"] >= run.outcomes[last]["time_us"] or too_few_replicas(run, last), f"fault {i} was lifted before interval {last} was settled"
     for entry in run.report["intervals"]:
         n, o = entry["interval"], run.outcomes[entry["interval"]]
         seconds = entry.get("settled_seconds", entry["seconds"])
         yield (abs(seconds - (o["time_us"] - o["start_us"]) / 1e6) < 0.01 and (entry["status"] == "saved") == o["saved"]
                and all(i["start_us"] >= o["start_us"] for i in run.of("inputs") if i["interval"] == n)), f"the report misstates interval {n}"
-        sent = {slot(u["header"]) for u in run.delivered("Update", "Final") if u["header"]["interval"] == n and u["time_us"] < o["time_us"]}
+        sent = {slot(u["header"]) for u in run.delivered("Update", "Final", "Proposal") if u["header"]["interval"] == n and u["time_us"] < o["time_us"]}
         yield entry["rounds"] >= len(sent), f"interval {n} had {len(sent)} rounds, but {entry['rounds']} are reported"

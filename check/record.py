@@ -5,10 +5,11 @@ from collections import defaultdict
 from functools import cached_property
 
 import documents
-from workloads import AGENT_LIES, LEADER_LIES
+from workloads import AGENT_LIES, REPLICA_LIES
 
 FOR_EVER = float("inf")
 LOG_LAG_US = 50_000  # an event is logged after the frames of its step have left; the machine may be crowded
+HEADER_CARRIERS = ("Update", "Final", "Round", "Proposal")
 CHECKS = []
 
 
@@ -70,6 +71,10 @@ class Record:
         return self.of("start")[0]
 
     @cached_property
+    def deadline_us(self):
+        return self.pool.founding.settings["deadline_ms"] * 1000
+
+    @cached_property
     def opened(self):
         return {line["interval"]: line["time_us"] for line in self.of("open")}
 
@@ -81,17 +86,15 @@ class Record:
         name = next(name for name, parties in self.start["processes"].items() if party in parties)
         return [line["time_us"] for line in self.index["process"] if line["name"] == name and line["what"] in what]
 
-    def life(self, party, time_us):
-        """How often the party's process had been started by then."""
-        return sum(t <= time_us for t in self.process_times(party, "started"))
-
     def forgot(self, party, n):
-        """Whether it lost its disk while interval n was open, which makes it count as faulty."""
-        return any(self.opened[n] <= t <= self.outcomes[n]["time_us"] for t in self.process_times(party, "disk emptied"))
+        """Whether its disk was emptied or rolled back while interval n was open, which makes it count as faulty."""
+        return any(self.opened[n] <= t <= self.outcomes[n]["time_us"] for t in self.process_times(party, "disk emptied", "disk restored"))
 
     @cached_property
     def faults(self):
-        """Each fault that started: the scenario's fields, with `targets`, `hit`, `from_us`, `to_us` and the line `started`."""
+        """Each fault that started: the scenario's fields, with `targets`, `from_us`, `to_us` and the line `started`.
+        `hit` are the agents that it reaches, and `faulty` the parties that it makes dishonest or takes out of service.
+        """
         faults, lines = [], self.of("fault")
         for i, line in enumerate(lines):
             if line["what"] == "started":
@@ -100,6 +103,9 @@ class Record:
                 f["hit"] = {f"agent-{a}" for a in f.get("agents", [])}
                 if f["kind"] in ("kill", "pause"):
                     f["hit"] = {p for parties in self.start.get("processes", {}).values() if f["hit"] & set(parties) for p in parties}
+                f["faulty"] = set(f["targets"]) | (set() if f["kind"] in REPLICA_LIES else f["hit"])
+                if f["kind"] in ("slow", "star", "tamper", "replay"):  # these are the network's doing
+                    f["faulty"] = set()
                 faults.append(f)
         return faults
 
@@ -107,8 +113,8 @@ class Record:
         """The faults that were active at some time in interval n."""
         return [f for f in self.faults if f["from_us"] <= self.outcomes[n]["time_us"] and f["to_us"] >= self.opened[n]]
 
-    def liars(self, n, kinds=LEADER_LIES + AGENT_LIES):
-        return {party for f in self.during(n) if f["kind"] in kinds for party in (f["hit"] if f["kind"] in AGENT_LIES else f["targets"])}
+    def liars(self, n, kinds=REPLICA_LIES + AGENT_LIES):
+        return {party for f in self.during(n) if f["kind"] in kinds for party in f["faulty"]}
 
     @cached_property
     def answers(self):

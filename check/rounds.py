@@ -1,4 +1,4 @@
-"""The promises about what passes between agents and replicas: rounds, lies, sealing and restarts."""
+"""The promises about what passes between agents and replicas: rounds, lies and restarts."""
 import json
 from collections import defaultdict
 
@@ -6,10 +6,8 @@ import bls
 from documents import digest, need, raw, slot
 from outcomes import newest_before
 from assumptions import lie_arrived, too_few_replicas
-from record import FOR_EVER, LOG_LAG_US, check, valid
+from record import FOR_EVER, HEADER_CARRIERS, LOG_LAG_US, check, valid
 from workloads import LEADER_LIES
-
-HEADER_CARRIERS = ("Update", "Final", "Round")
 
 
 def certificate(pool, c):
@@ -17,28 +15,27 @@ def certificate(pool, c):
     name, roster = pool.header(header), pool.rosters[header["roster"]]
     for w in witnesses:
         need(roster.signed(f"replica-{w['witness']}", digest("countersignature", raw(name)), w["signature"]), "a countersignature is not genuine")
-    need(len({w["witness"] for w in witnesses} | {header["leader"]}) >= roster.majority, "it lacks a majority of replicas")
-    pool.claims.add((roster.quorum_keys(c["signers"]), name, c["signature"]))
+    pool.enough(roster, name, {w["witness"] for w in witnesses} | {header["leader"]}, "signers" in c and c, header["final"] and header["refuses"])
 
 
 @check("certificates")
 def certified(run):
-    """A certificate has the genuine signatures of over two thirds of the agents and a majority of the replicas, and
-    no round has two.
+    """A certificate has the genuine signatures of a quorum of the agents and a majority of the replicas (or, for a
+    refusal, of all replicas). No round has two, whoever led it.
     """
     run.pool.claims.clear()
     first = {}
-    for c in {(c["header"]["digest"], c["signature"], str(c.get("witnesses"))): c for c in run.of("Certificate")}.values():
+    for c in {(c["header"]["digest"], c.get("signature"), str(c.get("witnesses"))): c for c in run.of("Certificate", "Lock")}.values():
         h = c["header"]
         yield valid(lambda c: certificate(run.pool, c), c)
-        yield first.setdefault(slot(h), h["digest"]) == h["digest"], f"interval {h['interval']} round {h['round']} has two certificates"
+        yield first.setdefault((h["interval"], h["round"]), h["digest"]) == h["digest"], f"interval {h['interval']} round {h['round']} has two certificates"
     yield bls.verify_all(run.pool.claims), "some certificate's aggregate signature is not genuine"
 
 
 @check("actions")
 def acts_in_order(run):
-    """An agent acts only on an update that it was sent and holds the certificate of. Its rounds only rise, so it
-    never acts on a stale or replayed one.
+    """An agent acts only on an update that it was sent and holds the certificate of. Its rounds only rise, across
+    restarts too, so it never acts on a stale or replayed one.
     """
     certificates, updates, last = {}, set(), {}
     for c in run.delivered("Certificate"):
@@ -52,67 +49,21 @@ def acts_in_order(run):
         yield (c and c["start_us"] <= when and (agent, name) in updates and at == (c["header"]["interval"], c["header"]["round"]),
                f"{agent} acted on interval {at[0]} round {at[1]} without its certified update")
         if line["type"] == "event":
-            life = agent, run.life(agent, when)
-            yield at > last.get(life, (0, 0)), f"{agent} acted on {at} after {last.get(life)}"
-            last[life] = at
+            before = last.get(agent, (0, 0))
+            yield at > before or at[0] == before[0] and run.forgot(agent, at[0]), f"{agent} acted on {at} after {before}"
+            last[agent] = at
 
 
 @check("shares")
 def signs_once(run):
-    """An agent signs one header at most for a round, and only a genuine one."""
+    """An agent signs one header at most for a round, across restarts too, and only a genuine one."""
     signed = {}
     for s in run.sent("Share"):
         if s.get("share"):
             h = s["header"]
-            key = s["from"], run.life(s["from"], s["start_us"]), h["roster"], h["interval"], h["round"]
-            yield (signed.setdefault(key, h["digest"]) == h["digest"] and valid(run.pool.header, h)[0],
+            once = signed.setdefault((s["from"], h["interval"], h["round"]), h["digest"]) == h["digest"]
+            yield ((once or run.forgot(s["from"], h["interval"])) and valid(run.pool.header, h)[0],
                    f"{s['from']} signed a second or a false header for interval {h['interval']} round {h['round']}")
-
-
-@check("seal shares")
-def seals_once(run):
-    """An agent seals one dispatch at most for an interval, never also pledges not to, uses no nonce twice, and gives
-    no share after the deadline.
-    """
-    interval_of = {f["header"]["update"]: f["header"]["interval"] for f in run.of("Final")}
-    pledged = {(e["self"], e["interval"]) for e in run.of("pledged")}
-    sealed, shares = {}, {}
-    for s in run.sent("SealShare"):
-        agent, n = s["from"], interval_of[s["dispatch"]]
-        if s["nonce"] not in shares:
-            due = run.opened[n] + run.start["scenario"]["deadline_s"] * 1e6
-            yield s["start_us"] <= due, f"{agent} sealed interval {n} {(s['start_us'] - due) / 1e6:.2f} s after the deadline"
-        yield shares.setdefault(s["nonce"], s["share"]) == s["share"], f"{agent} used a nonce twice in interval {n}"
-        if not run.forgot(agent, n):
-            yield sealed.setdefault((agent, n), s["dispatch"]) == s["dispatch"], f"{agent} sealed two dispatches for interval {n}"
-            yield (agent, n) not in pledged, f"{agent} both sealed and pledged in interval {n}"
-
-
-@check("steps")
-def saved_in_order(run):
-    """A dispatch is attested in a final round, then sealed, and only then served. An agent puts it in force only on
-    a majority's receipts.
-    """
-    def earliest(frames, key):
-        return {key(f): f["start_us"] for f in sorted(frames, key=lambda f: -f["start_us"])}
-
-    attested = earliest(run.of("Certificate"), lambda c: c["header"]["update"])
-    shared = earliest(run.sent("SealShare"), lambda s: (s["from"], s["dispatch"]))
-    requested = earliest(run.of("SealRequest"), lambda s: s["dispatch"])
-    for name, when in requested.items():
-        yield attested.get(name, FOR_EVER) <= when + LOG_LAG_US, f"dispatch {name[:8]} was to be sealed before it was attested"
-    for d in run.dispatches:
-        read = min(t for t, n in run.sightings if n >= d["interval"])
-        for region in set(run.start["regions"]) - set(d["absent"]):
-            yield shared.get((f"agent-{region}", d["digest"]), FOR_EVER) <= read, f"interval {d['interval']} was read before agent-{region} sealed it"
-    notices = defaultdict(list)
-    for f in run.delivered("Notice"):
-        notices[f["to"], (f.get("outcome") or {}).get("digest")].append(f)
-    for e in run.of("saved", "refused"):
-        if e["self"].startswith("agent"):
-            receipts = [r for f in notices[e["self"], e["digest"]] if f["start_us"] <= e["time_us"] for r in f["outcome"]["receipts"]]
-            yield (len(run.pool.receipted(e["digest"], receipts)) >= run.majority,
-                   f"{e['self']} took interval {e['interval']} as settled without a majority's receipts")
 
 
 def keeps_up(run, agent, n):
@@ -125,12 +76,12 @@ def lies_are_caught(run):
     """If agents that keep up are sent differing updates, that round is never certified, and the proof is out before
     any later round. A skewed update, even if sent to all alike, is never certified, and is proven.
     """
-    certificates = {c["header"]["digest"] for c in run.of("Certificate")}
+    certificates = {c["header"]["digest"] for c in run.of("Certificate", "Lock")}
     told, headers = defaultdict(set), run.of(*HEADER_CARRIERS)
     for f in run.delivered("Update", "Final"):
         if keeps_up(run, f["to"], f["header"]["interval"]):
             told[slot(f["header"])].add(f["header"]["digest"])
-    for (_, n, _, round_, leader), names in told.items():
+    for (n, round_, leader), names in told.items():
         if len(names) > 1:
             yield not names & certificates, f"interval {n} round {round_} was certified although its updates differed"
             proved = [p["start_us"] for p in run.sent("Proof") if (p["party"], p["interval"], p["round"]) == (f"replica-{leader}", n, round_)]
@@ -151,7 +102,7 @@ def lies_are_caught(run):
 def only_the_guilty(run):
     """No honest party is named, in any message, log or proof. Every proof verifies from `pool.json` alone."""
     for p in run.of("proof", "Proof", "proved"):
-        yield p["party"] in run.liars(p["interval"], LEADER_LIES + ("double_sign",)), f"{p['party']} is named in interval {p['interval']}, but is honest"
+        yield p["party"] in run.liars(p["interval"], LEADER_LIES + ("double_sign", "inflate")), f"{p['party']} is named in interval {p['interval']}, but is honest"
     for p in run.of("proof"):
         proof = json.loads((run.folder / p["file"]).read_text())
         yield valid(run.pool.proof, proof)
@@ -164,7 +115,7 @@ def catches_up(run):
     none about an interval that was settled before it started.
     """
     seen, deeds = newest_before(run.sightings), defaultdict(list)
-    for f in run.sent("Report", "SealShare", "Share", "Pledge", "Round", "Update", "Final", "Countersignature"):
+    for f in run.sent("Report", "Share", "Confirmation", "Countersignature", *HEADER_CARRIERS):
         if f["kind"] != "Share" or f.get("share"):
             deeds[f["from"]].append((f["start_us"], f["start_us"], f["kind"], f.get("header", f).get("interval", FOR_EVER)))
     for r in run.answers:

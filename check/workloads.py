@@ -1,8 +1,9 @@
 """Makes a nasty workload from a seed. The format is that of `tieline drill`.
 
 Three seeds in four mean to stay within the design's assumptions, with faults that
-overlap up to the limit. The fourth goes beyond them. Nothing relies on that
-intent: progress.py works out from the record where progress was due.
+overlap up to the limit. In one of those, a replica is away for the whole run. The
+fourth goes beyond the assumptions. Nothing relies on that intent:
+assumptions.py works out from the record where progress was due.
 """
 import json
 import random
@@ -11,7 +12,9 @@ import shutil
 import subprocess
 
 LEADER_LIES = ("equivocate", "skew")
-AGENT_LIES = ("false_report", "double_sign", "bad_share")
+REPLICA_LIES = LEADER_LIES + ("censor", "usurp", "desert")
+IMPOSTURES = ("spoil", "churn", "inflate")
+AGENT_LIES = ("false_report", "double_sign", "bad_share") + IMPOSTURES
 OUTAGES = ("cut", "pause", "kill")
 
 
@@ -30,7 +33,7 @@ def write_rows(path, header, rows):
 
 
 class Faults:
-    """Draws faults. Whole processes that hold under a third of the agents are `frail`, and take the lasting ones.
+    """Draws faults. Whole processes that the quorum can spare are `frail`, and take the lasting ones.
 
     The rest take brief ones, once each, so that none adds up to an absence. One process
     is `spared`, so that each lie has a victim who is there to show it.
@@ -43,8 +46,11 @@ class Faults:
         self.processes = [self.everyone[i:i + size] for i in range(0, regions, size)]
         rng.shuffle(self.processes)
         self.spared, self.frail = self.processes.pop(), []
-        while self.processes and len(self.frail + self.processes[-1]) <= (regions * 2 // 3 if beyond else (regions - 1) // 3):
+        quorum = scenario.get("quorum", 2 * regions // 3 + 1)
+        self.can_spare = regions - quorum
+        while self.processes and len(self.frail + self.processes[-1]) <= (regions * 2 // 3 if beyond else self.can_spare):
             self.frail += self.processes.pop()
+        self.corrupt = self.frail[:2 * quorum - regions - 1]  # any more could settle two outcomes
 
     def some(self, agents):
         return sorted(self.rng.sample(agents, self.rng.choice([1, 1, self.rng.randint(1, len(agents)), len(agents)])))
@@ -61,8 +67,12 @@ class Faults:
         rng = self.rng
         if not self.frail or n == 1 and not self.beyond:
             return None
-        if rng.random() < 0.5:
-            return {"kind": rng.choice(AGENT_LIES), "agents": self.some(self.frail)} | rng.choice([{}, {}, self.lasting(n)])
+        # An agent has one attacker at a time, since two would each undo the other's lie.
+        free = [a for a in self.corrupt if not any(f["kind"] in AGENT_LIES and a in f["agents"] for f in self.active(n))]
+        if free and rng.random() < 0.55:
+            return {"kind": rng.choice(AGENT_LIES), "agents": self.some(free)} | rng.choice([{}, {}, self.lasting(n)])
+        if self.scenario["agents_per_process"] == 1 and rng.random() < 0.3:
+            return {"kind": "disk_full", "agents": self.some(self.frail)} | self.lasting(n)
         return self.outage() | {"agents": self.some(self.frail)} | rng.choice([self.lasting(n), {"for_s": rng.choice([3, 4, 5, 7])}])
 
     def brief_agents(self, n):
@@ -78,34 +88,43 @@ class Faults:
     def on_the_path(self, n):
         return {"kind": self.rng.choice(["tamper", "replay"]), "agents": self.some(self.everyone)}
 
+    def active(self, n):
+        return [f for f in self.drawn if f.get("until_interval", f["interval"]) >= n]
+
     def replica_faults(self, n):
-        return [f for f in self.drawn if f.get("until_interval", f["interval"]) >= n
-                and (f["kind"] in LEADER_LIES + ("censor",) or "replica" in f)]
+        return [f for f in self.active(n) if f["kind"] in REPLICA_LIES or "replica" in f]
 
     def replicas_to_spare(self, n):
-        """How many more may fail for good. With a third of the agents away, even a refusal needs every replica."""
-        if len(self.frail) > (len(self.everyone) - 1) // 3:
+        """How many more may fail for good. With no quorum of agents, even a refusal needs every replica."""
+        if len(self.frail) > self.can_spare or any(f["kind"] == "star" for f in self.active(n)):
             return 0
         return self.scenario["replicas"] // 2 - len(self.replica_faults(n))
 
     def lying_leader(self, n):
         if self.replicas_to_spare(n) > 0:
-            kind = self.rng.choice(["equivocate", "equivocate", "skew", "censor"])
+            kind = self.rng.choice(["equivocate", "equivocate", "skew", "censor", "usurp", "desert"])
+            if kind == "usurp":
+                return {"kind": kind, "replica": self.rng.choice(["leader", "leader", "follower"])} | self.lasting(n)
             victims = sorted({self.spared[0], *self.some(self.some(self.everyone)[1:] or self.spared)})
-            return {"kind": kind} | ({} if kind == "skew" else {"agents": victims})
+            return {"kind": kind} | ({} if kind in ("skew", "desert") else {"agents": victims})
 
     def replica(self, n):
         rng = self.rng
         spare = self.replicas_to_spare(n)
-        if spare + self.beyond <= 0:
+        others = {f["kind"] for f in self.replica_faults(n)}
+        if spare < 0 or "star" in others or spare == 0 and not (self.beyond or others <= set(OUTAGES)):
             return None
+        if spare > 0 and not others and rng.random() < 0.15:
+            return {"kind": "star", "replica": rng.choice(["leader", "follower"])} | self.lasting(n)
         who = rng.choice(["leader", "leader", "leader", "follower", "follower", "all", rng.randint(1, self.scenario["replicas"])])
         fault = self.outage() if rng.random() < 0.85 else {"kind": "slow", "delay_ms": rng.choice([100, 500])}
         if who == "all":  # with every disk lost, not even safety is promised
             return {"kind": fault["kind"].replace("slow", "kill"), "replica": who, "for_s": rng.choice([0.2, 1, 2])}
         if spare == 0:  # the drill lifts nothing early, so one too many must end by itself: maybe after the deadline
-            long = [self.scenario["deadline_s"] + 2] * (n > 1)  # by then each replica has a ledger to audit
-            return {"kind": rng.choice(OUTAGES), "replica": who, "for_s": rng.choice([0.5, 3] + long)}
+            long = [self.scenario["deadline_s"] + 2] * (n > 1 and self.beyond)  # by then each replica has a ledger to audit
+            return {"kind": rng.choice(OUTAGES + ("kill",)), "replica": who, "for_s": rng.choice([0.5, 3] + long)}
+        if rng.random() < 0.15:
+            fault = {"kind": "disk_full"}
         return fault | {"replica": who} | rng.choice([self.lasting(n), {"for_s": rng.choice([0.1, 0.5, 1, 2, 3])}])
 
     def draw(self, n, feasible):
@@ -129,14 +148,25 @@ def reshape_regions(rng, folder, regions):
     return dict(rows)
 
 
-def overload(rng, folder, n):
-    """For one interval, gives a bus more load than its lines and generators could ever bring it."""
-    supply, rows = {int(b[0]): 0 for b in read_case(folder, "bus")}, read_rows(folder / "loads.csv")
+def most_supply(folder):
+    """For each bus, the most that its lines and generators could ever bring it."""
+    supply = {int(b[0]): 0 for b in read_case(folder, "bus")}
     for line in read_case(folder, "branch"):
         for end in line[:2]:
             supply[int(end)] += line[5] or float("inf")
     for gen in read_case(folder, "gen"):
         supply[int(gen[0])] = float("inf")
+    return supply
+
+
+def overloaded(folder, n):
+    loads = {bus: mw for at, bus, mw in sorted(read_rows(folder / "loads.csv")) if at <= n}
+    return any(loads.get(bus, 0) > most for bus, most in most_supply(folder).items())
+
+
+def overload(rng, folder, n):
+    """For one interval, gives a bus more load than can reach it."""
+    supply, rows = most_supply(folder), read_rows(folder / "loads.csv")
     bus = rng.choice([b for b in supply if supply[b] < float("inf")])
     after = [b[2] for b in read_case(folder, "bus") if b[0] == bus] + [mw for at, b, mw in rows if b == bus and at <= n + 1]
     rows = [row for row in rows if row[1] != bus or row[0] not in (n, n + 1)]
@@ -159,10 +189,14 @@ def make(tieline, seed, folder, grid=None):
                 "agents_per_process": rng.choice([1, 1, 2, max(2, regions // 4)])}
     if rng.random() < 0.6:
         scenario["network"] = {"agent_rtt_ms": rng.choice([10, 40, 40]), "replica_rtt_ms": rng.choice([2, 20, 40]), "jitter_ms": 5}
-    if rng.random() < 0.15:
-        scenario["min_rounds"] = 20
+    if rng.random() < 0.3:
+        scenario["min_rounds"] = 20 if beyond else rng.choice([20, 60] + [150] * (regions <= 16))
+    if rng.random() < 0.3:
+        scenario["quorum"] = rng.randint(regions // 2 + 1, 2 * regions // 3 + 2)
     region_of = dict(read_rows(folder / "regions.csv")) if grid else reshape_regions(rng, folder, regions)
     faults = Faults(rng, regions, scenario, beyond)
+    if seed % 4 == 1:
+        faults.drawn.append({"kind": rng.choice(OUTAGES), "replica": rng.randint(1, scenario["replicas"]), "interval": 1, "until_interval": intervals})
     infeasible = rng.sample(range(2, intervals + 1), rng.choice([0, 1, 1]))
     for n in infeasible:
         overload(rng, folder, n)
