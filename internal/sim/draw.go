@@ -121,6 +121,10 @@ func Siege(seed uint64) Scenario {
 		others = append(others, Leader)
 	default:
 		d.Faults = []Fault{{Whom: Replicas(replica), What: d.hostileReplica()}}
+		if d.Replicas == 5 && d.IntN(3) == 0 {
+			// Two are a minority too, but the referee must then allow for their turns.
+			d.Faults, d.Owed = append(d.Faults, Fault{Whom: Replicas(replica%5 + 1), What: d.hostileReplica()}), false
+		}
 	}
 	for interval := uint64(1); interval <= d.Intervals; interval++ {
 		for _, i := range d.Perm(len(others))[:pick(d.Rand, 0, 1, 1, 2)] {
@@ -154,7 +158,7 @@ func (d *drawer) hostileAgent() Harm {
 
 func (d *drawer) hostileReplica() Harm {
 	return pick(d.Rand, Squatter, Slowpoke, Deserter("Final"), Deserter("Lock"), Hoarder, Refuser, Decoy, NonceThief, WrongNonces, Leaper,
-		Spendthrift, Splitter(d.IntN(d.Regions), d.IntN(2) == 0), Deaf(d.IntN(d.Regions)), OtherRounds, OtherTurns, OtherParents, OneRoot,
+		Spendthrift, Backdater, Outrunner, Splitter(d.IntN(d.Regions), d.IntN(2) == 0), Deaf(d.IntN(d.Regions)), OtherRounds, OtherTurns, OtherParents, OneRoot,
 		AlteredReport, DroppedReports, SplitLog, FalseOutcome, FalseLog, Denier, TwoFaced, Boaster, Framing, BurntRounds,
 		Passing(pick(d.Rand, Counterfeits...)), Fuzzer(pick(d.Rand, 0.01, 0.1, 0.5)))
 }

@@ -177,6 +177,8 @@ func rewriting(name string, final bool, change func(*protocol.Round)) Harm {
 var (
 	// WrongNonces names a false sum of the nonces, so that every share of the seal seems bad.
 	WrongNonces = rewriting("a false sum of nonces", true, func(r *protocol.Round) { copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
+	// Backdater misstates when the interval opened, which agents that go by the clock must decline.
+	Backdater = rewriting("a false opening time", true, func(r *protocol.Round) { r.Draft.Head.OpenedMs-- })
 	// Leaper numbers each round nearly as far ahead as agents allow.
 	Leaper = rewriting("leaping rounds", false, func(r *protocol.Round) { r.Header.Round += protocol.MaxRoundJump - 2 })
 	// Spendthrift uses the very last round numbers that its turn may begin with.

@@ -269,3 +269,10 @@ func TestLeaderThatLeadsTwiceInAnIntervalDoesNotEquivocate(t *testing.T) {
 		play(t, s, allSaved, namesNobody)
 	})
 }
+
+func TestLeaderCannotMakeAgentsDeclineByMisstatingTheOpening(t *testing.T) {
+	t.Parallel()
+	s := punctual(byLeader(1, Backdater))
+	s.Settings.PeriodMs, s.Owed = s.Settings.DeadlineMs, true
+	play(t, s, allSaved)
+}

@@ -226,7 +226,7 @@ func (w *world) read(n *node) {
 	if n.up() && len(n.reads) <= 8 {
 		w.reads++
 		number := w.reads
-		w.observe(referee.Asked{Read: number})
+		w.observe(referee.Asked{Read: number, Replica: n.party})
 		w.input(n, n.process, func() { n.reads = append(n.reads, read{number, n.replica.Read()}) })
 	}
 }

@@ -13,7 +13,14 @@ import (
 // interval is no reason.
 type absence struct{}
 
-func (absence) check(f *facts, _ any) error {
+func (absence) check(f *facts, observation any) error {
+	// A lying leader needs few witnesses to agree, so none that is sound may be misled.
+	if logged, ok := loggedHonestly(f, observation, protocol.Absent); ok {
+		e := logged.Event
+		if f.honest(e.Party) && f.keptUp(e.Interval, e.Party, logged.Party) && f.canSave(f.hinderedSince(f.opened[e.Interval]-aftermath)) {
+			return fmt.Errorf("%s would leave %s out of interval %d, although both are sound: %s", logged.Party, e.Party, e.Interval, e.Detail)
+		}
+	}
 	o := f.news.outcome
 	if o == nil || !o.Saved() {
 		return nil

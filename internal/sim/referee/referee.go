@@ -67,7 +67,10 @@ type (
 		Notice *protocol.Notice
 	}
 	// Asked begins a client's read, and Answered ends it.
-	Asked    struct{ Read int }
+	Asked struct {
+		Read    int
+		Replica pool.Party
+	}
 	Answered struct {
 		Read    int
 		Replica pool.Party
@@ -124,6 +127,7 @@ func New(cfg Config) *Referee {
 		{"promise 6 (a lie to all is caught)", newTruth()},
 		{"promise 7 (catch up before voting)", newRejoining()},
 		{"promise 8 (nobody stops the pool)", new(progress)},
+		{"promise 8 (every sound party is served)", new(service)},
 		{"promise 9 (no honest region is left out)", absence{}},
 		{"promise 9 (right and consistent figures)", newRightAnswer()},
 		{"one outcome", oneOutcome{}},
