@@ -135,6 +135,9 @@ func (r *Region) Keep(round uint64) {
 	}
 }
 
+// Holds reports whether the region can still be answered on its report of a round.
+func (r *Region) Holds(round uint64) bool { return r.state(round) != nil }
+
 func (r *Region) state(round uint64) *state {
 	for _, s := range r.states {
 		if s.round == round {

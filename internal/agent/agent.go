@@ -128,7 +128,7 @@ func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
 	case *protocol.Proposal:
 		err = a.take(replica, &delivery{header: m.Header, proposal: m})
 	case *protocol.Certificate:
-		err = a.onCertificate(m)
+		err = a.onCertificate(replica, m)
 	case *protocol.Lock:
 		err = a.onLock(replica, m)
 	case *protocol.Notice:

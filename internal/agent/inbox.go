@@ -21,7 +21,11 @@ type inbox struct {
 	// cannot displace the round that a witness has passed on.
 	deliveries [pool.MaxReplicas + 1][]*delivery
 
-	certificate *protocol.Certificate // the newest
+	// So are the certificates of updates that it has not acted on. The newest of all
+	// may be for a round that the agent cannot answer.
+	updates [pool.MaxReplicas + 1]*protocol.Certificate
+
+	certificate *protocol.Certificate // the newest of all
 	lock        *protocol.Lock        // the latest, whether confirmed or not
 	asked       protocol.Ballot       // the latest that its leader has asked to have confirmed
 	confirmed   protocol.Ballot
@@ -153,19 +157,26 @@ func (a *Agent) show(s *protocol.Share) {
 	}
 }
 
-func (a *Agent) onCertificate(c *protocol.Certificate) error {
-	roster, _, err := a.inspect(&c.Header)
-	if roster == nil || c.Header.Round <= a.inbox.certified() {
+func (a *Agent) onCertificate(from int, c *protocol.Certificate) error {
+	in, h := a.inbox, &c.Header
+	roster, _, err := a.inspect(h)
+	newest, useful := h.Round > in.certified(), !h.Final && a.numbers.mayAct(h)
+	if roster == nil || !newest && !useful {
 		return err
 	}
 	if err := c.Verify(roster); err != nil {
 		return err
 	}
-	a.inbox.certificate = c
-	if d := a.inbox.find(c.Header.Digest()); d != nil && d.update != nil {
+	if useful {
+		in.updates[from] = c
+	}
+	if newest {
+		in.certificate = c
+		a.turns.Reach(h.Turn, &a.out)
+	}
+	if d := in.find(h.Digest()); d != nil && d.update != nil {
 		d.certified = true
 	}
-	a.turns.Reach(c.Header.Turn, &a.out)
 	return nil
 }
 
@@ -190,5 +201,5 @@ func (a *Agent) onLock(from int, l *protocol.Lock) error {
 	if in.lock.Ballot() == l.Ballot() && from == protocol.LeaderOf(roster, l.Ballot().Turn) {
 		in.asked = l.Ballot()
 	}
-	return a.onCertificate(&l.Certificate)
+	return a.onCertificate(from, &l.Certificate)
 }

@@ -109,23 +109,40 @@ func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Rep
 	a.answer(it.report)
 }
 
+// answerable finds the newest certified update that the agent can answer, and the
+// round of the report that it is based on. The certificate is nil if there is none.
+func (a *Agent) answerable() (c *protocol.Certificate, d *delivery, base uint64) {
+	it := a.interval
+	for _, next := range a.inbox.updates {
+		if it == nil || next == nil || c != nil && next.Header.Round <= c.Header.Round {
+			continue
+		}
+		if h := &next.Header; h.Interval != it.number || !a.numbers.mayAct(h) || !a.follows(h) {
+			continue
+		}
+		held := a.inbox.find(next.Header.Digest())
+		if held == nil {
+			continue
+		}
+		// An update may be based on an earlier life, which may have answered it
+		// already, or on a report so old that the optimiser has forgotten it.
+		if i := slices.IndexFunc(it.sent, func(s sentReport) bool { return s.digest == held.update.BasedOn }); i >= 0 && a.optimiser.Holds(it.sent[i].round) {
+			c, d, base = next, held, it.sent[i].round
+		}
+	}
+	return c, d, base
+}
+
 // act is the only place where an update reaches the optimiser: once it is
 // certified, and only if its round is later than any acted on before.
 func (a *Agent) act() {
-	it, c := a.interval, a.inbox.certificate
-	if it == nil || c == nil || c.Header.Interval != it.number || !a.numbers.mayAct(&c.Header) || !a.follows(&c.Header) {
+	c, d, base := a.answerable()
+	if c == nil {
 		return
 	}
-	h, d := &c.Header, a.inbox.find(c.Header.Digest())
-	if d == nil || d.update == nil {
-		return
-	}
-	base := slices.IndexFunc(it.sent, func(s sentReport) bool { return s.digest == d.update.BasedOn })
-	if base < 0 {
-		return // it is for an earlier life, which may have answered it already
-	}
+	it, h := a.interval, &c.Header
 	a.numbers.act(h.Round, &a.out)
-	values, err := a.optimiser.Step(h.Round, it.sent[base].round, &d.update.Slice)
+	values, err := a.optimiser.Step(h.Round, base, &d.update.Slice)
 	if err != nil {
 		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
 		if it.lives < protocol.MaxLives {

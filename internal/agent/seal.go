@@ -15,7 +15,8 @@ import (
 //
 // A nonce that signed twice would give away the agent's key. So an offer is taken
 // up once, by the first dispatch that names its round. A leader that wants to try
-// again must first run another ordinary round.
+// again must first run another ordinary round. Offers are kept until the interval
+// ends, because a witness would accept a dispatch made of any of them.
 type offer struct {
 	round  protocol.Header // the one that the result answers
 	digest protocol.Hash   // of that header
@@ -34,7 +35,7 @@ func (a *Agent) offer(round *protocol.Header) *protocol.Result {
 		panic("agent: the source of randomness failed: " + err.Error())
 	}
 	it := a.interval
-	it.offers = append(it.offers[max(0, len(it.offers)+1-protocol.RoundWindow):], &offer{round: *round, digest: round.Digest(), nonce: nonce})
+	it.offers = append(it.offers, &offer{round: *round, digest: round.Digest(), nonce: nonce})
 	return &protocol.Result{Result: *result, StandIn: *standIn, Inputs: it.dated, Nonce: nonce.Public()}
 }
 

@@ -165,6 +165,12 @@ func (r *Register) Owe(position int, round uint64, now time.Duration) {
 	}
 }
 
+// Forgive cancels an agent's debts for rounds, though not that for its opening.
+func (r *Register) Forgive(position int) {
+	a := &r.agents[position]
+	a.debts = slices.DeleteFunc(a.debts, func(d debt) bool { return d.round > 0 })
+}
+
 // OweSeal says whether an agent owes a share of the seal of the final round with
 // this number. The debt dates from the first call that says so.
 func (r *Register) OweSeal(position int, round uint64, owes bool, now time.Duration) {

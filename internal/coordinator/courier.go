@@ -166,7 +166,7 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	if rep := it.reports.Newest(position); rep != nil {
 		state[0] = rep.Digest()
 	}
-	if rd := it.book.Update(); rd != nil && it.reports.Expects(position, rd) && c.clock.Since(rd.CertifiedAt) >= minAge &&
+	if rd := it.reports.Deliverable(position, it.book); rd != nil && c.clock.Since(rd.CertifiedAt) >= minAge &&
 		!(l.standing.Interval == it.number && l.standing.Acted >= rd.Header.Round && minAge > 0) {
 		send = append(send, rd.Certificate, rd.For(it.roster, position))
 		it.announce = it.announce || c.leads()

@@ -252,9 +252,12 @@ func (in *intake) chargeReports() {
 			newest, in.marked = rd, rd.Header.Round
 		}
 	}
-	for position := 0; newest != nil && position < len(in.it.roster.Agents); position++ {
-		if in.it.reports.Expects(position, newest) {
-			in.it.register.Owe(position, in.marked, in.now())
+	it, update := in.it, in.it.book.Update()
+	for position := range it.roster.Agents {
+		if newest != nil && it.reports.Expects(position, newest) {
+			it.register.Owe(position, in.marked, in.now())
+		} else if update != nil && it.register.Owes(position) && !update.LeavesOut(position) && it.reports.Deliverable(position, it.book) == nil {
+			it.register.Forgive(position) // the leader has left it nothing that it could answer
 		}
 	}
 }

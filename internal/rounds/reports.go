@@ -164,12 +164,24 @@ func (rs *Reports) Answer(position int, rd *Round) *Report {
 
 // Expects reports whether an agent could answer a round, and has answered neither
 // that one nor a later. It cannot if it has restarted since the report that the
-// round is based on, or if it may have acted on that number in an earlier life.
+// round is based on, if that report is very old, or if it may have acted on that
+// number in an earlier life.
 func (rs *Reports) Expects(position int, rd *Round) bool {
 	newest := rs.Newest(position)
 	if newest == nil || rd.Body == nil || rd.LeavesOut(position) || max(newest.Round, newest.After) >= rd.Header.Round {
 		return false
 	}
 	basedOn := rs.byDigest[rd.Body.Inputs[position].Digest]
-	return basedOn != nil && basedOn.Life == newest.Life
+	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round >= rs.Of(position)[0].Round)
+}
+
+// Deliverable is the newest certified round of a book that the agent is expected to
+// answer, or nil. This replica could send the agent all that it needs for that.
+func (rs *Reports) Deliverable(position int, book *Book) (newest *Round) {
+	for _, rd := range slices.Backward(book.All()) {
+		if rd.Certificate != nil && !rd.Header.Final && (newest == nil || rd.Header.Round > newest.Header.Round) && rs.Expects(position, rd) {
+			newest = rd
+		}
+	}
+	return newest
 }
