@@ -36,7 +36,7 @@ type rowKey struct{ region, branch, root int }
 func newMarket(n *network, in []Input) *market {
 	m := &market{network: n, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
 	for i := range in {
-		if s := in[i].StandIn; s != nil {
+		if s := in[i].StandIn; s != nil && len(s.InjectionsMW) > 0 {
 			m.slackMW = min(max(m.slackMW, s.SlackMW+slackStepMW), maxSlackMW)
 		}
 	}

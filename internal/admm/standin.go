@@ -19,6 +19,11 @@ type StandIn struct {
 	SlackMW float64 // that of the dispatch that it was left by
 }
 
+// EmptyStandIn takes the place of an absent region that has left no stand-in. It
+// has no bus and lists no tie. A tie needs both its ends, so all the region's ties
+// count as open.
+func EmptyStandIn(region int) *StandIn { return &StandIn{Equivalent: Equivalent{Region: region}} }
+
 // Code implements wire.Value.
 func (s *StandIn) Code(c *wire.Coder) {
 	s.Equivalent.Code(c)

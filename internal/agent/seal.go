@@ -51,8 +51,12 @@ func (a *Agent) offerFor(head *protocol.Head) *offer {
 // openFinal sees that a new dispatch comes with all that its digest commits to.
 func (a *Agent) openFinal(roster *pool.Roster, f *protocol.Final) error {
 	opened, err := f.Open(roster, a.self.ID)
+	if err != nil {
+		return err
+	}
+	holding, err := protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
 	for k := 0; err == nil && k < len(f.Held); k++ {
-		err = f.Held[k].Opens(a.pool, a.inForce(), opened[f.Head.Absent[k]])
+		err = f.Held[k].Opens(holding, opened[f.Head.Absent[k]])
 	}
 	return err
 }
@@ -103,8 +107,12 @@ func (a *Agent) checkFinal(roster *pool.Roster, f *protocol.Final) error {
 	near := func(region int) map[int]*admm.Boundary {
 		return protocol.Neighbours(roster, region, func(j int) *admm.Boundary { return &opened[roster.Region(j)].Boundary })
 	}
+	holding, err := protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
+	if err != nil {
+		return err
+	}
 	for k, region := range f.Head.Absent {
-		if err := f.Held[k].Check(a.pool, a.inForce(), opened[region], near(region)); err != nil {
+		if err := f.Held[k].Check(holding, opened[region], near(region)); err != nil {
 			return err
 		}
 	}

@@ -57,11 +57,10 @@ func (w *witness) check(leader *peer, rd *rounds.Round) error {
 
 // gather looks up what some inputs name, and asks the leader for what is missing.
 func (w *witness) gather(leader *peer, inputs protocol.Inputs) (p rounds.Problem, ok bool, err error) {
+	holding := w.holding(w.absentFrom(inputs))
 	for position, in := range inputs {
-		if region := w.it.roster.Region(position); in.Absent {
-			if part := w.chain.Part(region); part == nil || part.StandIn != in.Digest {
-				return p, false, fmt.Errorf("its stand-in for region %d is not the one that the region left", region)
-			}
+		if region := w.it.roster.Region(position); in.Absent && w.heldPart(holding, region).StandIn != in.Digest {
+			return p, false, fmt.Errorf("its stand-in for region %d is not the one that the region left", region)
 		}
 	}
 	p, missing := w.it.reports.LookUp(inputs, w.savedStandIn)

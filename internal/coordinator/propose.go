@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -65,10 +64,11 @@ func (l *leader) draft(closing *rounds.Round) {
 		Parts: make([]protocol.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}
 	body := &protocol.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
+	holding := l.holding(l.absent)
 	var err error
 	for position := range n {
 		if closing.LeavesOut(position) {
-			err = errors.Join(err, l.hold(d, position, &closing.Body.Update.Slices[position]))
+			err = errors.Join(err, l.hold(d, holding, position, &closing.Body.Update.Slices[position]))
 			continue
 		}
 		rep := it.reports.Answer(position, closing)
@@ -125,21 +125,6 @@ func (s *state) shelve(body *protocol.Round, p rounds.Problem) {
 func (s *state) shelved(lock *protocol.Lock) bool {
 	content := s.shelf.Dispatch(lock.Digest())
 	return lock.Head == nil || content != nil && len(s.shelf.Gather(content.Parts, s.it.reports.StandIn)) == 0
-}
-
-// hold fills in an absent region's part from the dispatch in force.
-func (l *leader) hold(d *protocol.Draft, position int, slice *admm.Slice) error {
-	region := l.it.roster.Region(position)
-	part := *l.chain.Part(region)
-	standIn := l.shelf.StandIn(part.StandIn)
-	boundary, err := standIn.Boundary(slice)
-	if err != nil {
-		return err
-	}
-	d.Held = append(d.Held, protocol.Held{StandIn: *standIn, Before: part.Leaf(), Path: l.chain.Path(region)})
-	part.Boundary = protocol.BoundaryDigest(boundary)
-	d.Parts[position], d.Boundaries[position] = part, *boundary
-	return nil
 }
 
 // sealFailed reports whether a dispatch lacks a share that is not going to come.
@@ -202,22 +187,6 @@ func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
 	} else {
 		l.propose(&protocol.Proposal{Refusal: l.refusal(l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
 	}
-}
-
-// infeasibleReason words the refusal of an infeasible interval. Witnesses insist on
-// these words, so the leader cannot blame another region.
-func (s *state) infeasibleReason(inputs protocol.Inputs, cause *admm.Infeasible) string {
-	const mostNamed = 8
-	var held []int
-	for position, in := range inputs {
-		if in.Absent && len(held) < mostNamed {
-			held = append(held, s.it.roster.Region(position))
-		}
-	}
-	if len(held) > 0 {
-		return fmt.Sprintf("with regions %v held at their last outputs, %s", held, cause.Error())
-	}
-	return cause.Error()
 }
 
 // awaitsReturn reports whether some inputs leave out a region that may be taken back.

@@ -70,7 +70,9 @@ func (s *Shelf) StandIn(digest protocol.Hash) *admm.StandIn { return s.standIns[
 func (s *Shelf) Gather(parts []protocol.Part, find func(*protocol.Part) *admm.StandIn) (missing []protocol.Hash) {
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] == nil {
-			if standIn := find(&parts[i]); standIn != nil {
+			if region := parts[i].Region; digest == protocol.Undispatched(region).StandIn {
+				s.standIns[digest] = admm.EmptyStandIn(region)
+			} else if standIn := find(&parts[i]); standIn != nil {
 				s.standIns[digest] = standIn
 			} else {
 				missing = append(missing, digest)

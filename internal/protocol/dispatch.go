@@ -59,6 +59,9 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 		if p.Region != r.Region(i) || p.Covered > h.Interval || p.Inputs > p.Covered || covered != h.Covers(p.Region) {
 			return fmt.Errorf("region %d's part is out of place", p.Region)
 		}
+		if p.Covered == 0 && !p.Outputs.Equal(&admm.Outputs{}) {
+			return fmt.Errorf("region %d is undispatched, and yet has outputs, prices or load", p.Region)
+		}
 		if covered {
 			if err := p.checkTerritory(r); err != nil {
 				return err
@@ -89,10 +92,10 @@ func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
 
 // A Part is one region's share of a dispatch. An absent region's part repeats
 // the outputs, the date of the inputs and the stand-in of the last dispatch that
-// covered it.
+// covered it, or else is Undispatched.
 type Part struct {
 	Region  int
-	Covered uint64 // the interval in which the region computed these outputs
+	Covered uint64 // the interval in which the region computed these outputs; 0 if it is undispatched
 	// Inputs is the newest interval for which its operator had then given loads,
 	// offers and outages, or said that they were unchanged. It is 0 if the region
 	// has only its base case.

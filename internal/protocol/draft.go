@@ -21,13 +21,6 @@ type Draft struct {
 	Held         []Held           // one for each of Head.Absent
 }
 
-// Held shows that an absent region is kept as the last dispatch left it.
-type Held struct {
-	StandIn admm.StandIn
-	Before  Leaf // its leaf in the last saved dispatch
-	Path    Path
-}
-
 // A Final is one agent's share of the final round.
 type Final struct {
 	Header      Header
@@ -139,34 +132,6 @@ func (f *Final) Open(r *pool.Roster, region int) (map[int]*Opening, error) {
 	return opened, own.Endorsed(r, f.Endorsement)
 }
 
-// Opens sees that an absent region's leaf repeats what it last signed, as the
-// last saved dispatch has it, and that the stand-in is that leaf's.
-func (h *Held) Opens(p *pool.Pool, last *Head, now *Opening) error {
-	if last == nil {
-		return errors.New("there is no earlier dispatch to hold")
-	}
-	then, err := p.Roster(last.Roster)
-	if err != nil {
-		return err
-	}
-	kept := h.Before
-	kept.Boundary = now.Leaf.Boundary
-	if !h.Before.In(then, last, h.Path) || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
-		return fmt.Errorf("absent region %d is not held as it last signed", now.Leaf.Region)
-	}
-	return nil
-}
-
-// Check is an agent's check of an absent region. It is Opens, and sees that the
-// stand-in is in balance and within its limits. neighbours are the boundary
-// values around it.
-func (h *Held) Check(p *pool.Pool, last *Head, now *Opening, neighbours map[int]*admm.Boundary) error {
-	if err := errors.Join(h.Opens(p, last, now), h.StandIn.Validate()); err != nil {
-		return err
-	}
-	return admm.CheckStandIn(&h.StandIn, &now.Boundary, neighbours)
-}
-
 // Neighbours picks out the boundary values of a region's neighbours.
 func Neighbours(r *pool.Roster, region int, boundary func(position int) *admm.Boundary) map[int]*admm.Boundary {
 	near := map[int]*admm.Boundary{}
@@ -184,12 +149,6 @@ func (d *Draft) Code(c *wire.Coder) {
 	wire.List(c, &d.Boundaries, pool.MaxAgents)
 	wire.List(c, &d.Endorsements, pool.MaxAgents)
 	wire.List(c, &d.Held, pool.MaxAgents)
-}
-
-func (h *Held) Code(c *wire.Coder) {
-	h.StandIn.Code(c)
-	h.Before.Code(c)
-	h.Path.Code(c)
 }
 
 func (f *Final) Code(c *wire.Coder) {

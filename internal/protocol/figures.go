@@ -102,6 +102,10 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, m Materials) err
 	if s := r.Settings; !s.OnDemand() && head.OpenedMs != s.Opening(head.Interval).UnixMilli() {
 		return errors.New("the dispatch misstates when its interval opened")
 	}
+	holding, err := NewHolding(p, r, last, head.Absent)
+	if err != nil {
+		return err
+	}
 	// The absent before a position say where its report or its stand-in is.
 	each := func(do func(i, absentBefore int, absent bool) error) error {
 		return parallel.Each(len(d.Parts), runtime.GOMAXPROCS(0), func(i int) error {
@@ -119,7 +123,7 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, m Materials) err
 		case b.SlackMW != d.Boundaries[0].SlackMW || b.SlackMW != 0 && len(head.Absent) == 0:
 			return errors.New("limits may give way only for the sake of an absent region, and all alike")
 		case absent:
-			return errors.Join(b.Validate(), d.Held[k].StandIn.Validate(), d.Held[k].Opens(p, last, &Opening{Leaf: d.Parts[i].Leaf()}))
+			return errors.Join(b.Validate(), d.Held[k].StandIn.Validate(), d.Held[k].Opens(holding, &Opening{Leaf: d.Parts[i].Leaf()}))
 		}
 		return d.checkPart(r, i, m.Reports[i-k], m.Equivalents[i-k])
 	}); err != nil {

@@ -138,11 +138,12 @@ func TestALeaderCannotMakeOldInputsLookNew(t *testing.T) {
 	tree := protocol.PartsTree(last.Parts)
 	last.Head.Parts, held.Before, held.Path = tree.Root(), last.Parts[1].Leaf(), tree.Path(1)
 	now := &protocol.Opening{Leaf: held.Before}
-	if err := held.Opens(p.Pool, last.Head, now); err != nil {
+	holding, _ := protocol.NewHolding(p.Pool, r, last.Head, []int{2})
+	if err := held.Opens(holding, now); err != nil {
 		t.Fatal(err)
 	}
 	now.Leaf.Inputs = 1
-	wantError(t, held.Opens(p.Pool, last.Head, now), "not held as it last signed")
+	wantError(t, held.Opens(holding, now), "not held as it last signed")
 }
 
 func BenchmarkDraftCheck(b *testing.B) {

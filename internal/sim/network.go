@@ -70,7 +70,8 @@ func linked(a, b *node) bool {
 
 // accepts reports whether a's roster lists the key that b presents.
 func accepts(a, b *node) bool {
-	return a.pool().Current().Member(b.party).Keys.Link == b.pool().Current().Member(b.party).Keys.Link
+	listed := a.pool().Current().Member(b.party)
+	return listed != nil && listed.Keys.Link == b.pool().Current().Member(b.party).Keys.Link
 }
 
 func (w *world) cut(from, to pool.Party) bool {

@@ -160,16 +160,13 @@ func (w *world) readmitBarred() {
 func (w *world) readmit(parties ...pool.Party) {
 	w.tracef("operators give new keys to %v", parties)
 	roster := w.pool.Current()
-	a := &pool.Amendment{Version: roster.Version + 1, Parent: roster.Hash, Reason: "new keys"}
+	a := &pool.Amendment{Reason: "new keys"}
 	for _, party := range parties {
 		n := w.byParty[party]
 		n.keys = append(n.keys, w.newSecret())
 		a.Enrol = append(a.Enrol, pool.Enrol(poolName, *roster.Member(party), n.keys[len(n.keys)-1]))
 	}
-	for _, n := range w.agents {
-		a.Consent(n.party.ID, n.keys.For(roster, n.party))
-	}
-	w.pool = must(w.pool.Amend(a))
+	w.consent(a)
 	for _, party := range parties {
 		w.reinstall(w.byParty[party])
 	}
@@ -241,7 +238,7 @@ func (w *world) answerReads(n *node, passed uint64) {
 // finish ends the run once every party has caught up with the fresh dispatch.
 func (w *world) finish() {
 	var behind []string
-	for _, n := range w.nodes {
+	for _, n := range w.members() {
 		if !n.up() || n.agent != nil && n.agent.Status().Settled < w.fresh || n.ledger != nil && n.ledger.Last() < w.fresh {
 			behind = append(behind, n.party.String())
 		}

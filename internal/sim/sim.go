@@ -31,6 +31,8 @@ type Scenario struct {
 	Twists            map[uint64]Twist // by interval
 	// Data, if set, takes the place of the small random grid and its twists.
 	Data func(interval uint64) []*grid.Region
+	// Joiners are the regions that the pool is founded without: see Join.
+	Joiners []int
 
 	// Each message takes Latency, and up to Jitter more.
 	Latency, Jitter time.Duration

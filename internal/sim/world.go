@@ -76,6 +76,10 @@ func (w *world) found() {
 	enrol := func(m pool.Member) {
 		n := newNode(m.Party, w.newSecret())
 		w.nodes, w.byParty[m.Party] = append(w.nodes, n), n
+		if !m.Party.IsReplica() && slices.Contains(w.Joiners, m.Party.ID) {
+			n.downs++
+			return
+		}
 		founding.Members = append(founding.Members, pool.Enrol(poolName, m, n.keys[0]))
 	}
 	for id := 1; id <= w.Replicas; id++ {

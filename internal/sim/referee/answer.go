@@ -43,7 +43,7 @@ func (c *rightAnswer) check(f *facts, observation any) error {
 			continue // it is judged when a witness signs it
 		}
 		c.judged[h.Update] = true
-		if err := c.judge(f, h.Interval, parts); err != nil {
+		if err := c.judge(f, f.roster(h.Roster), h.Interval, parts); err != nil {
 			return fmt.Errorf("interval %d: %w", h.Interval, err)
 		}
 	}
@@ -54,20 +54,30 @@ func (c *rightAnswer) check(f *facts, observation any) error {
 // prices. What a dishonest one publishes of its offers, inner prices and lines
 // is its own word, but its outputs must still balance the grid, and the prices
 // of its boundary and ties must be right.
-func (c *rightAnswer) judge(f *facts, interval uint64, parts []protocol.Part) error {
-	d, regions := gridtest.NewDispatch(), slices.Clone(f.Data(interval))
+func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, parts []protocol.Part) error {
+	d, regions := gridtest.NewDispatch(), f.regions(roster, interval)
 	unpriced, unseen, whole := map[int]bool{}, map[int]bool{}, true
-	_, previous := f.history[interval-1].InForce()
+	var absent []int
+	for i := range parts {
+		if parts[i].Covered != interval {
+			absent = append(absent, parts[i].Region)
+		}
+	}
+	held := f.heldAt(roster, interval, absent)
 	for i := range parts {
 		p := &parts[i]
 		for _, g := range p.Outputs.Gens {
 			d.MW[g.Gen] = g.MW
 		}
 		if p.Covered != interval {
-			if before := f.partsOf(previous); before == nil || before[i].Covered != p.Covered || protocol.OutputsDigest(&before[i].Outputs) != protocol.OutputsDigest(&p.Outputs) {
-				return fmt.Errorf("absent region %d is not held at its last saved outputs", p.Region)
+			if err := checkHeld(p, held[p.Region]); err != nil {
+				return err
 			}
-			regions[i], whole = hold(f, p, i), false
+			if p.Covered == 0 {
+				regions[i] = nil // the rest must be right as if it were not in the pool
+				continue
+			}
+			regions[i], whole = hold(f, p), false
 			for _, branch := range pricedBy(regions[i]) {
 				unpriced[branch] = true
 			}
@@ -78,7 +88,7 @@ func (c *rightAnswer) judge(f *facts, interval uint64, parts []protocol.Part) er
 		}
 		trusted := f.honest(pool.Agent(p.Region)) || c.own[protocol.OutputsDigest(&p.Outputs)]
 		if !trusted {
-			regions[i], whole = hold(f, p, i), false
+			regions[i], whole = hold(f, p), false
 			for k, line := range regions[i].Lines {
 				regions[i].Lines[k].LimitMW, unseen[line.ID] = 0, true
 			}
@@ -97,19 +107,10 @@ func (c *rightAnswer) judge(f *facts, interval uint64, parts []protocol.Part) er
 	if err := checkBalance(parts); err != nil {
 		return err
 	}
-	if whole {
+	if regions = connected(regions); whole {
 		return gridtest.CheckOptimal(regions, d)
 	}
 	return gridtest.CheckOptimalInPart(regions, d, unpriced, unseen)
-}
-
-// hold is the region at a position, fixed as a part of some dispatch has it.
-func hold(f *facts, p *protocol.Part, position int) *grid.Region {
-	mw := map[int]float64{}
-	for _, g := range p.Outputs.Gens {
-		mw[g.Gen] = g.MW
-	}
-	return gridtest.Hold(f.Data(p.Covered)[position], mw)
 }
 
 // pricedBy lists the branches whose shadow prices a region publishes.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -23,11 +22,16 @@ import (
 // leave enough voters and enough time. The referee works out both for itself,
 // and never reads the reason that a refusal gives.
 type progress struct {
-	judged    uint64        // the newest interval whose fate has been judged
-	settledAt time.Duration // of the newest outcome
+	judged    uint64              // the newest interval whose fate has been judged
+	settledAt time.Duration       // of the newest outcome
+	convicted map[pool.Party]bool // by an honest replica, in time to go on without them
 }
 
 func (c *progress) check(f *facts, observation any) error {
+	if l, ok := observation.(Logged); ok && l.Event.Kind == protocol.Proved && l.Party.IsReplica() && f.honest(l.Party) &&
+		f.now < f.opened[f.settled+1]+protocol.TimingOf(f.Pool().Current()).Hurry {
+		c.convicted[l.Event.Party] = true
+	}
 	if o := f.news.outcome; o != nil {
 		defer func() { c.settledAt = f.now }()
 		for c.judged < o.Last() {
@@ -74,12 +78,12 @@ func (c *progress) checkMissed(f *facts, interval uint64, fate string) error {
 		return nil
 	}
 	var doubtful []int
-	for i, m := range f.Pool().Current().Agents {
+	for _, m := range f.Pool().Current().Agents {
 		if faulty[m.Party] || !f.honest(m.Party) {
-			doubtful = append(doubtful, i)
+			doubtful = append(doubtful, m.Party.ID)
 		}
 	}
-	if !feasible(f, interval, f.Data(interval), doubtful, f.Pool().Current().Settings.MaxAbsent) {
+	if !c.feasible(f, interval, nil, doubtful) {
 		if !f.Owed || f.settled >= interval {
 			return nil
 		}
@@ -88,27 +92,31 @@ func (c *progress) checkMissed(f *facts, interval uint64, fate string) error {
 	return fmt.Errorf("interval %d is feasible and its faults are tolerable, but it is %s", interval, fate)
 }
 
-// feasible reports whether there is a dispatch whichever of the doubtful regions
-// are held at their last outputs, and whether the pool may hold them all.
-func feasible(f *facts, interval uint64, regions []*grid.Region, doubtful []int, maxAbsent int) bool {
-	if len(doubtful) == 0 {
-		return gridtest.Feasible(regions)
+// feasible reports whether there is a dispatch without the absent regions, whichever
+// of the doubtful ones are absent too, and whether the pool may leave them all out.
+// Before its first dispatch it may leave out only a region that has been convicted.
+func (c *progress) feasible(f *facts, interval uint64, absent, doubtful []int) bool {
+	roster := f.Pool().Current()
+	if len(doubtful) > 0 {
+		inForce, _ := f.history[interval-1].InForce()
+		return len(absent) < roster.Settings.MaxAbsent && (inForce > 0 || c.convicted[pool.Agent(doubtful[0])]) &&
+			c.feasible(f, interval, append(slices.Clone(absent), doubtful[0]), doubtful[1:]) && c.feasible(f, interval, absent, doubtful[1:])
 	}
-	_, inForce := f.history[interval-1].InForce()
-	last, i := f.partsOf(inForce), doubtful[0]
-	if last == nil || maxAbsent == 0 {
-		return false
+	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
+	for _, region := range absent {
+		position, _ := roster.Position(region)
+		if regions[position] = nil; held[region] != nil {
+			regions[position] = hold(f, held[region])
+		}
 	}
-	held := slices.Clone(regions)
-	held[i] = hold(f, &last[i], i)
-	return feasible(f, interval, held, doubtful[1:], maxAbsent-1) && feasible(f, interval, regions, doubtful[1:], maxAbsent)
+	return gridtest.Feasible(connected(regions))
 }
 
 // timeNeeded is the most that an interval can take, given its faults.
 func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]bool) time.Duration {
 	roster, opened := f.Pool().Current(), f.opened[interval]
 	timing := protocol.TimingOf(roster)
-	rounds := max(new(solve.Pool).Interval(context.Background(), f.Data(interval), solve.Options{}).Rounds, int(roster.Settings.MinRounds))
+	rounds := max(new(solve.Pool).Interval(context.Background(), f.regions(roster, interval), solve.Options{}).Rounds, int(roster.Settings.MinRounds))
 	solving := time.Duration(rounds+3) * f.RoundTime
 
 	// Brief faults that begin together cost their time once. Each may also start

@@ -19,7 +19,7 @@ import (
 type Config struct {
 	Pool      func() *pool.Pool // with every amendment made so far
 	Dishonest map[pool.Party]bool
-	Data      func(interval uint64) []*grid.Region // by position
+	Data      func(interval uint64) []*grid.Region // of every region, in the pool or not
 	// Durable reports whether a party's disk would still hold these bytes if
 	// its power were cut now.
 	Durable func(p pool.Party, data []byte) bool
@@ -126,9 +126,9 @@ func New(cfg Config) *Referee {
 		{"promise 5 (no honest party is named)", newBlame()},
 		{"promise 6 (a lie to all is caught)", newTruth()},
 		{"promise 7 (catch up before voting)", newRejoining()},
-		{"promise 8 (nobody stops the pool)", new(progress)},
+		{"promise 8 (nobody stops the pool)", &progress{convicted: map[pool.Party]bool{}}},
 		{"promise 8 (every sound party is served)", new(service)},
-		{"promise 9 (no honest region is left out)", absence{}},
+		{"promise 9 (no honest region is left out)", &absence{map[pool.Party]map[uint64]bool{}}},
 		{"promise 9 (right and consistent figures)", newRightAnswer()},
 		{"one outcome", oneOutcome{}},
 		{"the voters' rules", newVoting()},

@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// mayLeaveOut reports whether the pool can go on without the region at a position.
+// Once it has a dispatch, it can. Until then it waits for a region that is merely
+// silent, because the founders agreed to begin together, but not for one that lies.
+func (s *state) mayLeaveOut(position int) bool {
+	return s.chain.InForce() != nil || s.barred(position) || s.it.register.AtFault(position)
+}
+
+// holding says which of some absent regions keep their part of the dispatch in force.
+func (s *state) holding(absent []int) *protocol.Holding {
+	g, _ := protocol.NewHolding(s.pool, s.it.roster, s.chain.Head(), absent) // the chain takes no outcome of an unknown roster
+	return g
+}
+
+// heldPart is an absent region's part of the next dispatch, but for its boundary.
+func (s *state) heldPart(g *protocol.Holding, region int) protocol.Part {
+	part := protocol.Undispatched(region)
+	if g.Keeps(region) {
+		part = *s.chain.Part(region)
+	}
+	s.shelf.Gather([]protocol.Part{part}, s.it.reports.StandIn)
+	return part
+}
+
+// absentFrom lists the regions that some inputs leave out.
+func (s *state) absentFrom(inputs protocol.Inputs) (regions []int) {
+	for position, in := range inputs {
+		if in.Absent {
+			regions = append(regions, s.it.roster.Region(position))
+		}
+	}
+	return regions
+}
+
+// checkAbsent says why this replica cannot run a round without some regions.
+func (s *state) checkAbsent(regions []int) error {
+	if allowed := s.it.roster.MaxAbsent(); len(regions) > allowed {
+		return fmt.Errorf("%d regions are absent, such as region %d, and the pool allows %d", len(regions), regions[0], allowed)
+	}
+	g := s.holding(regions)
+	for _, region := range regions {
+		if position, _ := s.it.roster.Position(region); !s.mayLeaveOut(position) {
+			return fmt.Errorf("region %d is absent, and there is no earlier dispatch to hold it at", region)
+		}
+		if s.shelf.StandIn(s.heldPart(g, region).StandIn) == nil {
+			return fmt.Errorf("region %d is absent, and its stand-in has not been found", region)
+		}
+	}
+	return nil
+}
+
+// hold fills in an absent region's part of a draft.
+func (l *leader) hold(d *protocol.Draft, g *protocol.Holding, position int, slice *admm.Slice) error {
+	region := l.it.roster.Region(position)
+	part := l.heldPart(g, region)
+	held := protocol.Held{StandIn: *l.shelf.StandIn(part.StandIn)}
+	boundary, err := held.StandIn.Boundary(slice)
+	if err != nil {
+		return err
+	}
+	if g.Keeps(region) {
+		held.Before, held.Path = part.Leaf(), l.chain.Path(region)
+	}
+	part.Boundary = protocol.BoundaryDigest(boundary)
+	d.Held, d.Parts[position], d.Boundaries[position] = append(d.Held, held), part, *boundary
+	return nil
+}
+
+// infeasibleReason words the refusal of an infeasible interval. Witnesses insist on
+// these words, so the leader cannot blame another region.
+func (s *state) infeasibleReason(inputs protocol.Inputs, cause *admm.Infeasible) string {
+	const mostNamed = 8
+	absent, reason := s.absentFrom(inputs), cause.Error()
+	g := s.holding(absent)
+	held := slices.DeleteFunc(slices.Clone(absent), func(region int) bool { return s.heldPart(g, region).Covered == 0 })
+	if len(held) > 0 {
+		reason = fmt.Sprintf("with regions %v held at their last outputs, %s", held[:min(len(held), mostNamed)], reason)
+	}
+	if rest := slices.DeleteFunc(absent, func(region int) bool { return slices.Contains(held, region) }); len(rest) > 0 {
+		reason = fmt.Sprintf("with the ties to undispatched regions %v open, %s", rest[:min(len(rest), mostNamed)], reason)
+	}
+	return reason
+}

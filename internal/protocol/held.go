@@ -1,0 +1,127 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An absent region is held as the last saved dispatch left it. If that dispatch
+// has nothing to hold it at, the region is undispatched: it has no outputs, prices
+// or load, and its ties count as open, just as if it were not in the pool. It takes
+// part from the first interval in which it answers.
+//
+// Which of the two applies is not the leader's choice. Every agent works it out
+// from the last dispatch's head and the rosters.
+
+// Undispatched is the part of an absent region that cannot be held, but for the
+// digest of its boundary values.
+func Undispatched(region int) Part {
+	return Part{Region: region, StandIn: StandInDigest(admm.EmptyStandIn(region))}
+}
+
+// A Holding says which of an interval's absent regions keep their part of the last
+// saved dispatch.
+type Holding struct {
+	last   *Head
+	then   *pool.Roster // of last
+	lapsed map[int]bool
+}
+
+// NewHolding works that out for some absent regions, which are sorted, under the
+// roster r. last is nil before the first dispatch.
+//
+// A stand-in lapses when an amendment takes away something that it rests on: see
+// restsOnLess. Otherwise its fixed injections might have nowhere to go, and no
+// interval could be saved until its region came back. The stand-ins of its absent
+// neighbours rest on it in turn, so they lapse with it.
+func NewHolding(p *pool.Pool, r *pool.Roster, last *Head, absent []int) (*Holding, error) {
+	g := &Holding{last: last, then: r, lapsed: map[int]bool{}}
+	if last == nil || last.Roster == r.Hash {
+		return g, nil
+	}
+	var err error
+	if g.then, err = p.Roster(last.Roster); err != nil {
+		return nil, err
+	}
+	var lapse func(region int)
+	lapse = func(region int) {
+		if _, out := slices.BinarySearch(absent, region); out && g.Keeps(region) {
+			g.lapsed[region] = true
+			for _, tie := range g.then.Member(pool.Agent(region)).Territory.Ties {
+				lapse(tie.Neighbour)
+			}
+		}
+	}
+	for _, region := range absent {
+		if g.Keeps(region) && restsOnLess(g.then, r, pool.Agent(region)) {
+			lapse(region)
+		}
+	}
+	return g, nil
+}
+
+// restsOnLess reports whether a member of two rosters has lost, from one to the
+// other, a bus, a generator, a tie as it was, or the region across a tie. What it
+// has gained does not matter: that stays out of service until the region answers.
+func restsOnLess(then, now *pool.Roster, agent pool.Party) bool {
+	had, has := &then.Member(agent).Territory, &now.Member(agent).Territory
+	return !subset(had.Buses, has.Buses) || !subset(had.Gens, has.Gens) || slices.ContainsFunc(had.Ties, func(tie pool.Tie) bool {
+		far := pool.Agent(tie.Neighbour)
+		return !slices.Contains(has.Ties, tie) || then.Member(far) != nil && now.Member(far) == nil
+	})
+}
+
+func subset(some, sorted []int) bool {
+	return !slices.ContainsFunc(some, func(id int) bool {
+		_, found := slices.BinarySearch(sorted, id)
+		return !found
+	})
+}
+
+// Keeps reports whether an absent region repeats its part of the last dispatch,
+// which may itself be Undispatched.
+func (g *Holding) Keeps(region int) bool {
+	return g.last != nil && g.then.Member(pool.Agent(region)) != nil && !g.lapsed[region]
+}
+
+// Held shows that an absent region is kept as the last dispatch left it.
+type Held struct {
+	StandIn admm.StandIn
+	Before  Leaf // its leaf in the last saved dispatch; zero if it does not keep that
+	Path    Path
+}
+
+// Opens sees that an absent region's leaf repeats what it last signed, as the
+// last saved dispatch has it, and that the stand-in is that leaf's.
+func (h *Held) Opens(g *Holding, now *Opening) error {
+	region, kept := now.Leaf.Region, h.Before
+	shown := g.Keeps(region) && h.Before.In(g.then, g.last, h.Path)
+	if !g.Keeps(region) {
+		kept, shown = new(Undispatched(region)).Leaf(), h.Before == Leaf{} && len(h.Path) == 0
+	}
+	if kept.Boundary = now.Leaf.Boundary; !shown || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
+		return fmt.Errorf("absent region %d is not held as it last signed", region)
+	}
+	return nil
+}
+
+// Check is an agent's check of an absent region. It is Opens, and sees that the
+// stand-in is in balance and within its limits. neighbours are the boundary
+// values around it.
+func (h *Held) Check(g *Holding, now *Opening, neighbours map[int]*admm.Boundary) error {
+	if err := errors.Join(h.Opens(g, now), h.StandIn.Validate()); err != nil {
+		return err
+	}
+	return admm.CheckStandIn(&h.StandIn, &now.Boundary, neighbours)
+}
+
+func (h *Held) Code(c *wire.Coder) {
+	h.StandIn.Code(c)
+	h.Before.Code(c)
+	h.Path.Code(c)
+}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// These tests are about regions that the dispatch in force cannot hold. The referee
+// sees that the rest is then dispatched exactly as if their ties were open.
+
+// ring is a pool of ten regions in a ring, for four intervals. Region n is at
+// position n-1.
+func ring(replicas int, faults ...Fault) Scenario {
+	s := audited(replicas, 4, faults...)
+	s.Regions, s.Data = 10, meshed(10)
+	return s
+}
+
+func in(interval uint64, region int, harm Harm) Fault {
+	return Fault{At: Moment{Interval: interval}, Whom: Agents(region - 1), What: harm}
+}
+
+// covered demands a dispatch for each interval from the second on, in which a
+// region's part dates from these intervals. It is 0 if the region is undispatched.
+func covered(region int, want ...uint64) func(Scenario, *Result) error {
+	return func(_ Scenario, r *Result) error {
+		for i, from := range want {
+			o := r.Intervals[uint64(i)+2].Outcome
+			if !o.Saved() {
+				return fmt.Errorf("interval %d is refused: %s", i+2, o.Refusal.Reason)
+			}
+			at := slices.IndexFunc(o.Parts, func(p protocol.Part) bool { return p.Region == region })
+			if at < 0 || o.Parts[at].Covered != from {
+				return fmt.Errorf("in interval %d region %d's part (at position %d) does not date from interval %d", i+2, region, at, from)
+			}
+		}
+		return nil
+	}
+}
+
+var falseStandIn = altering("a false stand-in", func(res *protocol.Result) { res.StandIn.InjectionsMW[0] += 20 })
+
+func TestJoinerStopsNothing(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		join := func(s Scenario, demands ...func(Scenario, *Result) error) {
+			t.Helper()
+			s.Joiners = []int{4}
+			play(t, s, append(demands, savedWithin(s.Settings.Deadline()), balanced)...)
+		}
+		// It stays away, while a neighbour is held and every replica restarts.
+		restart := Fault{At: Moment{Interval: 4}, Whom: AllReplicas, For: respawn, What: Crash(PowerLost, KeptDisk)}
+		join(ring(replicas, in(2, 4, Join), in(3, 5, Cut(Both)), restart), covered(4, 0, 0, 0), covered(5, 2, 2, 2), namesNobody)
+
+		// It comes late, and is held like any other when it goes again.
+		late := in(2, 4, Join)
+		late.For = respawn
+		s := ring(replicas, late, in(2, 4, cutUntil(4)), in(5, 4, Cut(Both)))
+		s.Intervals = 5
+		join(s, covered(4, 0, 0, 4, 4), namesNobody)
+
+		// It lies in the first result that it shows.
+		join(ring(replicas, late, in(2, 4, falseStandIn)), covered(4, 0, 0, 0), namesTheLiars)
+	})
+}
+
+// cutUntil cuts a node off until an interval is the oldest unsettled one.
+func cutUntil(interval uint64) Harm {
+	return Harm{"cut for some intervals", func(w *world, n *node) func() {
+		mend := Cut(Both).begin(w, n)
+		var poll func()
+		poll = func() {
+			if w.referee.Settled()+1 >= interval {
+				mend()
+			} else {
+				w.after(glance, poll)
+			}
+		}
+		poll()
+		return func() {}
+	}}
+}
+
+// waitsFor demands that the first interval be refused for want of a region.
+func waitsFor(region int) func(Scenario, *Result) error {
+	return func(_ Scenario, r *Result) error {
+		if o := r.Intervals[1].Outcome; o.Saved() {
+			return fmt.Errorf("the pool began without regions %v", o.Head.Absent)
+		} else if !strings.Contains(o.Refusal.Reason, fmt.Sprint("region ", region)) {
+			return fmt.Errorf("the refusal does not name region %d: %s", region, o.Refusal.Reason)
+		}
+		return nil
+	}
+}
+
+func TestPoolDoesNotBeginWithoutASilentFounder(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := ring(replicas, in(0, 4, Cut(Both)))
+		s.Intervals = 1
+		play(t, s, waitsFor(4))
+
+		// Here the first leader alone finds the region at fault, and goes on without it.
+		// To the witnesses that is a leader which drops a silent founder.
+		s.Faults = []Fault{in(0, 4, treachery("starts over, for one replica", pool.AgentRole, func(t traitor) plot {
+			return func(p packet) (lives []packet) {
+				genuine, ok := p.Message.(*protocol.Report)
+				if !ok {
+					return []packet{p}
+				}
+				for life := uint64(0); life < protocol.MaxLives && p.To == pool.Replica(1); life++ {
+					rep := clone(genuine)
+					rep.Life += life
+					rep.Sign(t.secret(rep.Roster))
+					lives = append(lives, carrying(p, rep)...)
+				}
+				return lives
+			}
+		}))}
+		if o := play(t, s).Intervals[1].Outcome; o.Saved() {
+			t.Errorf("the pool began without regions %v", o.Head.Absent)
+		}
+	})
+}
+
+func TestPoolBeginsWithoutAFounderAtFault(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for _, lie := range []Harm{falseStandIn, Shy} { // one that can be proved, and one that cannot
+			play(t, ring(replicas, in(0, 4, lie)), carriesOn, covered(4, 0, 0, 0), balanced)
+		}
+	})
+}
+
+// Region 4 trades with the pool only through 3, and 5 only through 4. Held, they
+// would be an island out of balance once 3 has left.
+func TestRemovingARegionStrandsNoStandIn(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := ring(replicas, in(2, 4, Cut(Both)), in(2, 5, Cut(Both)), in(3, 3, Leave))
+		s.Joiners = []int{6}
+		play(t, s, covered(4, 1, 0, 0), covered(5, 1, 0, 0), balanced)
+
+		// A region that is not tied to the one that leaves is held as before.
+		play(t, ring(replicas, in(2, 8, Cut(Both)), in(3, 3, Leave)), covered(8, 1, 1, 1), covered(4, 2, 3, 4), balanced)
+	})
+}
+
+func TestTerritoryChangesWhileItsRegionIsAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*grid.Region)
+		from   uint64
+	}{
+		"a new generator": {func(r *grid.Region) {
+			r.Gens = append(r.Gens, grid.Gen{ID: 11, Bus: 4, InService: true, MaxMW: 50, C1: 10, C2: 0.05})
+		}, 1},
+		"another generator": {func(r *grid.Region) { r.Gens[0].ID = 11 }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withThreeAndFive(t, func(t *testing.T, replicas int) {
+				s := ring(replicas, in(2, 4, Cut(Both)), in(3, 4, Rebuild(3)))
+				s.Data = func(interval uint64) []*grid.Region {
+					regions := meshed(10)(interval)
+					if interval >= 3 {
+						c.change(regions[3])
+					}
+					return regions
+				}
+				play(t, s, covered(4, 1, c.from, c.from), balanced)
+			})
+		})
+	}
+}

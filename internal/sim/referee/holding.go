@@ -1,0 +1,112 @@
+package referee
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/grid/gridtest"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// region is one region's true data in an interval.
+func (f *facts) region(interval uint64, id int) *grid.Region {
+	all := f.Data(interval)
+	return all[slices.IndexFunc(all, func(r *grid.Region) bool { return r.ID == id })]
+}
+
+// regions is the true data of a roster's regions, by position.
+func (f *facts) regions(roster *pool.Roster, interval uint64) (list []*grid.Region) {
+	for _, m := range roster.Agents {
+		list = append(list, f.region(interval, m.Party.ID))
+	}
+	return list
+}
+
+// heldAt returns the parts that some absent regions must repeat in an interval. A
+// region is missing from the result if it must be left out with its ties open:
+// either the dispatch in force has no outputs for it, or an amendment has since
+// taken something from it, or from absent regions that it is tied to.
+func (f *facts) heldAt(roster *pool.Roster, interval uint64, absent []int) map[int]*protocol.Part {
+	held := map[int]*protocol.Part{}
+	number, digest := f.history[interval-1].InForce()
+	parts := f.partsOf(digest)
+	if parts == nil {
+		return held
+	}
+	then := f.roster(f.history[number].Head.Roster)
+	var lapsed []int
+	for i := range parts {
+		if p := &parts[i]; slices.Contains(absent, p.Region) {
+			if held[p.Region] = p; diminished(then, roster, pool.Agent(p.Region)) {
+				lapsed = append(lapsed, p.Region)
+			}
+		}
+	}
+	for i := 0; i < len(lapsed); i++ {
+		if region := lapsed[i]; held[region] != nil {
+			delete(held, region)
+			for _, tie := range then.Member(pool.Agent(region)).Territory.Ties {
+				lapsed = append(lapsed, tie.Neighbour)
+			}
+		}
+	}
+	for region, p := range held {
+		if p.Covered == 0 {
+			delete(held, region)
+		}
+	}
+	return held
+}
+
+func diminished(then, now *pool.Roster, agent pool.Party) bool {
+	had, has := then.Member(agent).Territory, now.Member(agent).Territory
+	return lost(had.Buses, has.Buses) || lost(had.Gens, has.Gens) || lost(had.Ties, has.Ties) ||
+		slices.ContainsFunc(had.Ties, func(tie pool.Tie) bool {
+			return then.Member(pool.Agent(tie.Neighbour)) != nil && now.Member(pool.Agent(tie.Neighbour)) == nil
+		})
+}
+
+func lost[T comparable](had, has []T) bool {
+	return slices.ContainsFunc(had, func(x T) bool { return !slices.Contains(has, x) })
+}
+
+// checkHeld sees that an absent region's part repeats the one that it is held at,
+// or is empty if that is nil.
+func checkHeld(p, before *protocol.Part) error {
+	switch {
+	case before == nil && (p.Covered != 0 || !p.Outputs.Equal(&admm.Outputs{})):
+		return fmt.Errorf("absent region %d has nothing to be held at, and yet its part is not empty", p.Region)
+	case before != nil && (before.Covered != p.Covered || !before.Outputs.Equal(&p.Outputs)):
+		return fmt.Errorf("absent region %d is not held at its last saved outputs", p.Region)
+	}
+	return nil
+}
+
+// hold is a region, fixed as its part of some dispatch has it.
+func hold(f *facts, p *protocol.Part) *grid.Region {
+	mw := map[int]float64{}
+	for _, g := range p.Outputs.Gens {
+		mw[g.Gen] = g.MW
+	}
+	return gridtest.Hold(f.region(p.Covered, p.Region), mw)
+}
+
+// connected drops the regions that are nil, and every tie whose far end is missing.
+func connected(regions []*grid.Region) (list []*grid.Region) {
+	ends := map[int]int{}
+	for _, r := range regions {
+		if r != nil {
+			list = append(list, r.Clone())
+			for _, tie := range r.Ties {
+				ends[tie.ID]++
+			}
+		}
+	}
+	for _, r := range list {
+		r.Ties = slices.DeleteFunc(r.Ties, func(tie grid.Tie) bool { return ends[tie.ID] < 2 })
+	}
+	return list
+}
