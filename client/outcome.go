@@ -34,9 +34,13 @@ type Outcome struct {
 	Generators  []Generator
 	Buses       []Bus
 	Constraints []Constraint
-	Absent      []int // regions, whose outputs and prices are held from before
-	// Held is the absent regions, and Stale those that took part on older inputs.
+	Absent      []int // regions, each of them either Held or Undispatched
+	// Held is the absent regions whose outputs and prices are those of an earlier
+	// dispatch, and Stale the regions that took part on older inputs.
 	Held, Stale Lag
+	// Undispatched is the absent regions that no earlier dispatch could hold. They have
+	// no outputs, prices or load, and their ties count as open.
+	Undispatched []int
 
 	// Raw is the document as the API returned it; 'tieline verify' accepts it.
 	Raw []byte
@@ -118,7 +122,7 @@ func readOutcome(p *pool.Pool, raw []byte) (*Outcome, error) {
 	}
 	o.Version, o.Opened, o.CostPerH, o.Absent = d.Certificate.Version, time.UnixMilli(d.OpenedMs), d.CostPerH, d.Absent
 	outdated := market.OutdatedIn(v.Outcome)
-	o.Held, o.Stale = Lag(outdated.Held), Lag(outdated.Stale)
+	o.Held, o.Stale, o.Undispatched = Lag(outdated.Held), Lag(outdated.Stale), outdated.Undispatched
 	o.Generators = convert(d.Generators, func(g document.Generator) Generator { return Generator(g) })
 	o.Buses = convert(d.Buses, func(b document.Bus) Bus { return Bus(b) })
 	o.Constraints = convert(d.Constraints, func(c document.Constraint) Constraint { return Constraint(c) })

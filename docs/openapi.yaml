@@ -149,7 +149,8 @@ paths:
         Each table starts with `Interval Start` and `Interval End` (UTC; a pool
         that runs on demand has no end), and ends with `Region`, `Interval`,
         `State`, `Source Interval` and `Inputs Interval`. A refused interval repeats
-        the dispatch that stayed in force. `Source Interval` is when the row's region
+        the dispatch that stayed in force. An undispatched region has a row only in `regions`,
+        with the `State` `undispatched` and an empty price. `Source Interval` is when the row's region
         computed its values, which for an absent region is earlier too. `Inputs Interval`
         is what its loads and offers dated from: earlier again if they were stale.
         Between them:
@@ -348,10 +349,14 @@ components:
       type: object
       description: The regions of a dispatch that took part on older inputs, and those that are absent.
       additionalProperties: false
-      required: [stale, held]
+      required: [stale, held, undispatched]
       properties:
         stale: {$ref: "#/components/schemas/Lag"}
         held: {$ref: "#/components/schemas/Lag"}
+        undispatched:
+          type: array
+          items: {type: integer}
+          description: Absent regions that no earlier dispatch could hold. They have no outputs, prices or load, and their ties count as open.
 
     Lag:
       type: object
@@ -423,7 +428,7 @@ components:
             required: [region, covered, inputs, cost, load_mw, load_payment, generator_revenue, boundary, stand_in]
             properties:
               region: {type: integer}
-              covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is absent."}
+              covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is held, and 0 if it is undispatched."}
               inputs: {type: integer, description: "The interval that its loads, offers and outages dated from; 0 if it had only its base case."}
               cost: {type: number}
               load_mw: {type: number}

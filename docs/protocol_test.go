@@ -60,7 +60,7 @@ func writeVectors() {
 	for name, proof := range map[string]*protocol.Proof{
 		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
 		"equivocation-across": acrossRosters,
-		"contradiction": p.Contradiction(),
+		"contradiction":       p.Contradiction(),
 	} {
 		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
 	}
@@ -188,6 +188,15 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6")} {
 		if out, err := run(poolFile, fingerprint, dispatch, ""); err != nil {
 			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	young := pooltest.New(4, 2)
+	undispatched := young.Save(3)
+	withCost := young.SaveAltered(func(parts []protocol.Part) { parts[2].Outputs.CostPerH = 1 }, 3)
+	for o, genuine := range map[*protocol.Outcome]bool{undispatched: true, withCost: false} {
+		out, err := run(young.Pool.Marshal(), young.Pool.Fingerprint(), must(document.WriteOutcome(young.Pool, o)), "")
+		if (err == nil) != genuine || !genuine && !strings.Contains(out, "undispatched") {
+			t.Errorf("of interval %d, with an undispatched region, it says: %s", o.Last(), out)
 		}
 	}
 	for _, marker := range []string{`"cost": `, `"mw": `, `"lmp": `, `"previous": "`, `"seal_key": "`, `"seal": "`, `"signature": "`, `"voters": "`, `"turn": `, `"round": `, `"signers": "0`} {

@@ -79,6 +79,8 @@ type inForceStatus struct {
 	Absent   []int      `json:"absent"`
 	Held     client.Lag `json:"held"`
 	Stale    client.Lag `json:"stale"`
+
+	Undispatched []int `json:"undispatched"`
 }
 
 type replicaStatus struct {
@@ -104,7 +106,7 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 			s.Latest, s.Reason = now.Latest.Interval, now.Latest.Reason
 		}
 		if d := now.Dispatch; d != nil {
-			s.InForce = &inForceStatus{d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale}
+			s.InForce = &inForceStatus{d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale, d.Undispatched}
 		}
 	}
 	for _, status := range <-statuses {
@@ -146,6 +148,9 @@ func (s *poolStatus) print(out io.Writer) {
 		fmt.Fprintf(out, "%s  interval %d, %s, opened %s ago, $%.2f/h\n", heading, d.Interval,
 			strings.ReplaceAll(string(s.State), "_", " "), (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
 		printLag(out, "held", d.Held)
+		if len(d.Undispatched) > 0 {
+			fmt.Fprintf(out, "ties open   %s\n", describeUndispatched(d.Undispatched))
+		}
 		printLag(out, "stale", d.Stale)
 	}
 	if s.Reason != "" {
@@ -221,6 +226,11 @@ func printLag(out io.Writer, label string, l client.Lag) {
 func describeLag(l client.Lag) string {
 	return fmt.Sprintf("%s: %s; %.1f MW of load, for up to %s",
 		plural(len(l.Regions), "region", "regions"), listSome(l.Regions), l.LoadMW, plural(int(l.Intervals), "interval", "intervals"))
+}
+
+func describeUndispatched(regions []int) string {
+	return fmt.Sprintf("%s: %s; never dispatched as now enrolled, so with no outputs, prices or load",
+		plural(len(regions), "region", "regions"), listSome(regions))
 }
 
 func roleOf(now *coordinator.Snapshot) string {

@@ -139,8 +139,13 @@ func (v *verdict) dispatch(d *document.Dispatch, t market.Totals, outdated marke
 	if len(d.Absent) == 0 {
 		v.say("  seal      by all %d agents", len(d.Regions))
 	} else {
-		v.say("  seal      by %d of %d agents; absent, and held at their last outputs: %s", len(d.Regions)-len(d.Absent), len(d.Regions), listSome(d.Absent))
+		v.say("  seal      by %d of %d agents; absent: %s", len(d.Regions)-len(d.Absent), len(d.Regions), listSome(d.Absent))
+	}
+	if len(outdated.Held.Regions) > 0 {
 		v.say("  held      %s", describeLag(client.Lag(outdated.Held)))
+	}
+	if len(outdated.Undispatched) > 0 {
+		v.say("  ties open %s", describeUndispatched(outdated.Undispatched))
 	}
 	if len(outdated.Stale.Regions) > 0 {
 		v.say("  stale     %s", describeLag(client.Lag(outdated.Stale)))

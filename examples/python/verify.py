@@ -199,6 +199,10 @@ def verify(known, d):
     need([r["region"] for r in d["regions"]] == list(agents), "its regions are not the roster's")
     need(d["absent"] == [r["region"] for r in d["regions"] if r["covered"] != d["interval"]], "it misstates who is absent")
     need(all(r["inputs"] <= r["covered"] <= d["interval"] for r in d["regions"]), "a region's part dates from the future")
+    undispatched = {r["region"] for r in d["regions"] if r["covered"] == 0}
+    need(not any(e["region"] in undispatched for kind in ("generators", "buses", "constraints") for e in d[kind])
+         and not any(r[k] for r in d["regions"] if r["covered"] == 0 for k in ("cost", "load_mw", "load_payment", "generator_revenue")),
+         "an undispatched region has outputs, prices or load")
     need(len(d["absent"]) <= min(roster["settings"]["max_absent"], len(agents) - quorum(roster)), "too many regions are absent")
     need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "the cost is not the sum of the regions'")
 

@@ -34,15 +34,33 @@ func history(n uint64) (*protocol.Outcome, error) {
 func TestOldInputsAreNeverCalledFresh(t *testing.T) {
 	o, _ := history(2)
 	o.Parts[1].Inputs = 0
-	want := Outdated{Stale: Lag{[]int{2}, 2, 300}, Held: Lag{Regions: []int{}}}
+	want := Outdated{Stale: Lag{[]int{2}, 2, 300}, Held: Lag{Regions: []int{}}, Undispatched: []int{}}
 	if got := OutdatedIn(o); StateAfter(o) != Stale || !reflect.DeepEqual(got, want) {
 		t.Errorf("it is %s, with %+v", StateAfter(o), got)
 	}
 	o, _ = history(3)
 	o.Parts[0].Inputs = 1
-	want = Outdated{Stale: Lag{[]int{1}, 2, 100}, Held: Lag{[]int{2}, 1, 300}}
+	want = Outdated{Stale: Lag{[]int{1}, 2, 100}, Held: Lag{[]int{2}, 1, 300}, Undispatched: []int{}}
 	if got := OutdatedIn(o); StateAfter(o) != Partial || !reflect.DeepEqual(got, want) {
 		t.Errorf("it is %s, with %+v", StateAfter(o), got)
+	}
+}
+
+func TestUndispatchedRegionIsNotCalledHeldAndHasNoPrice(t *testing.T) {
+	o, _ := history(3)
+	o.Parts[1] = protocol.Undispatched(2)
+	if got := OutdatedIn(o); StateAfter(o) != Partial || len(got.Held.Regions) > 0 || !reflect.DeepEqual(got.Undispatched, []int{2}) {
+		t.Errorf("it is %s, with %+v", StateAfter(o), got)
+	}
+	table, _ := Lookup("regions")
+	last := map[string]string{}
+	if err := table.interval(pool.Settings{}, 3, o, o, func(row []any) error {
+		for i, column := range table.Columns() {
+			last[column] = text(row[i])
+		}
+		return nil
+	}); err != nil || last["State"] != "undispatched" || last["Mean LMP"] != "" || last["Source Interval"] != "0" {
+		t.Errorf("its row is %v (%v)", last, err)
 	}
 }
 

@@ -6,6 +6,9 @@ import "tieline.dev/tieline/internal/protocol"
 type Outdated struct {
 	Stale Lag `json:"stale"` // took part, but on inputs given for an earlier interval
 	Held  Lag `json:"held"`  // were absent, and are held at their last outputs
+	// Undispatched were absent too, but no earlier dispatch could hold them. They have
+	// no outputs, prices or load, and their ties count as open.
+	Undispatched []int `json:"undispatched"`
 }
 
 // A Lag is a group of regions that are behind a dispatch.
@@ -20,12 +23,14 @@ type Lag struct {
 
 // OutdatedIn looks through a dispatch. A refusal, or nil, has no regions.
 func OutdatedIn(o *protocol.Outcome) Outdated {
-	all := Outdated{Lag{Regions: []int{}}, Lag{Regions: []int{}}}
+	all := Outdated{Lag{Regions: []int{}}, Lag{Regions: []int{}}, []int{}}
 	if o == nil || !o.Saved() {
 		return all
 	}
 	for i := range o.Parts {
 		switch part, now := &o.Parts[i], o.Head.Interval; {
+		case part.Covered == 0:
+			all.Undispatched = append(all.Undispatched, part.Region)
 		case part.Covered < now:
 			all.Held.add(part, now-part.Covered)
 		case part.Inputs < now:

@@ -44,7 +44,11 @@ var Tables = []Table{
 	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Cost", "Load Payment", "Generator Revenue", "Net Payment"},
 		func(part *protocol.Part, _ float64, emit func(...any)) {
 			t := Sum(*part)
-			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, t.MeanLMP, t.CostPerH,
+			var meanLMP any = t.MeanLMP
+			if part.Covered == 0 {
+				meanLMP = nil // it has no price, which is not a price of zero
+			}
+			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.CostPerH,
 				t.LoadPaymentPerH, t.GenRevenuePerH, round(t.LoadPaymentPerH-t.GenRevenuePerH, 1e4))
 		}},
 }
@@ -64,7 +68,8 @@ func Lookup(name string) (*Table, error) {
 // Columns are the table's headings. Source Interval is the interval in which
 // the row's region computed its values: an earlier one if the region is absent
 // or the interval was refused. Inputs Interval is the one from which the loads and
-// offers behind those values date.
+// offers behind those values date. An undispatched region has a row only among the
+// regions, with the State "undispatched".
 func (t *Table) Columns() []string {
 	return slices.Concat([]string{"Interval Start", "Interval End"}, t.columns, []string{"Region", "Interval", "State", "Source Interval", "Inputs Interval"})
 }
@@ -103,7 +108,10 @@ func (t *Table) interval(s pool.Settings, n uint64, o, dispatch *protocol.Outcom
 	energy, state := Sum(dispatch.Parts...).MeanLMP, string(StateAfter(o))
 	var row []any
 	for i := range dispatch.Parts {
-		part := &dispatch.Parts[i]
+		part, state := &dispatch.Parts[i], state
+		if part.Covered == 0 {
+			state = "undispatched"
+		}
 		t.rows(part, energy, func(values ...any) {
 			if err == nil {
 				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered, part.Inputs)

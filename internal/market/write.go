@@ -34,6 +34,9 @@ func CSV(w io.Writer, t *Table) Writer {
 }
 
 func text(v any) string {
+	if v == nil {
+		return ""
+	}
 	if x, ok := v.(float64); ok {
 		return strconv.FormatFloat(x, 'f', -1, 64) // spreadsheets misread exponents
 	}

@@ -57,7 +57,7 @@ type InForce struct {
 	CarriedOver bool `json:"carried_over"`
 	// Absent says that the dispatch does not cover this region, which is held at
 	// the set points and prices of the interval Covered. That is 0 for a region
-	// that joined the pool later, and so has none.
+	// that has never been dispatched as it is now enrolled, and so has none.
 	Absent  bool   `json:"absent"`
 	Covered uint64 `json:"covered"`
 	// Inputs is the interval that the region's loads, offers and outages dated from.

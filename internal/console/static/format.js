@@ -28,10 +28,11 @@ export function duration(ms) {
 export const span = (summary) =>
   summary.first_interval < summary.interval ? `${summary.first_interval}–${summary.interval}` : `${summary.interval}`;
 
-// lags has a phrase for a dispatch's held regions, and one for its stale ones, if any.
+// lags has a phrase each for a dispatch's held, stale and undispatched regions, if any.
 export const lags = ({ outdated }) => [['absent', outdated?.held], ['on stale inputs', outdated?.stale]]
   .filter(([, lag]) => lag?.regions.length > 0)
-  .map(([how, lag]) => `${count(lag.regions.length, 'region')} ${how} (${number(lag.load_mw)} MW, up to ${count(lag.intervals, 'interval')})`);
+  .map(([how, lag]) => `${count(lag.regions.length, 'region')} ${how} (${number(lag.load_mw)} MW, up to ${count(lag.intervals, 'interval')})`)
+  .concat(outdated?.undispatched.length > 0 ? [`${count(outdated.undispatched.length, 'region')} never dispatched (ties open)`] : []);
 
 // staleInputs says how old a region's inputs are, unless they are the dispatch's own.
 export const staleInputs = (r) => r.inputs < r.covered && (r.inputs > 0 ? `Inputs of interval ${r.inputs}` : 'No inputs yet');

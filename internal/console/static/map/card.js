@@ -9,7 +9,7 @@ export function card(roster, id, figures, trouble) {
   return [
     h('h3', h('span', roster.title(id)), trouble && tag(trouble === 'Barred' ? 'bad' : 'warn', trouble)),
     h('p.quiet', `${number(buses)} ${buses === 1 ? 'bus' : 'buses'} · ${count(ties.length, 'tie')} to ${count(neighbours, 'region')}`),
-    figures ? facts(
+    figures?.covered > 0 ? facts(
       ['Mean price', `${dollars(figures.mean_lmp)}/MWh`],
       ['Bus prices', `${dollars(figures.min_lmp)} to ${dollars(figures.max_lmp)}`],
       ['Load', `${number(figures.load_mw, 1)} MW`],
@@ -18,6 +18,6 @@ export function card(roster, id, figures, trouble) {
       ['Net payment', `${dollars(figures.load_payment - figures.generator_revenue, 0)}/h`],
       figures.absent && ['Held since', `interval ${figures.covered}`],
       staleInputs(figures) && ['Stale', staleInputs(figures)],
-    ) : h('p.quiet', 'No dispatch covers this region.'),
+    ) : h('p.quiet', figures ? 'Never dispatched as now enrolled. Its ties count as open.' : 'No dispatch covers this region.'),
   ];
 }

@@ -83,10 +83,10 @@ export class MapPanel {
 
   #colour() {
     const { roster, market, figures } = this.#shown;
-    const scale = market && priceScale(market.regions.map((r) => r.mean_lmp));
+    const scale = market && priceScale(market.regions.filter((r) => r.covered > 0).map((r) => r.mean_lmp));
     [...this.#layers.cells.children].forEach((path, i) => {
       const region = figures.get(roster.regions[i].id);
-      path.setAttribute('class', region ? scale.classOf(region.mean_lmp) : '');
+      path.setAttribute('class', region?.covered > 0 ? scale.classOf(region.mean_lmp) : '');
     });
     patch(this.#title, market && `Interval ${market.summary.interval} · load-weighted, $/MWh · `, 'placed by ties, not by geography');
     patch(this.#legend, scale?.legend(), h('div.keys', keys()));
@@ -122,7 +122,7 @@ export class MapPanel {
     this.#layers.labels.setAttribute('font-size', 11 * px);
     this.#layers.labels.setAttribute('stroke-width', 3 * px);
     patch(this.#layers.labels, roster.regions.map(({ id }, i) =>
-      marks.label(cells[i], id, figures.get(id)?.mean_lmp, this.#layers.cells.children[i].getAttribute('class'))));
+      marks.label(cells[i], id, figures.get(id)?.covered > 0 ? figures.get(id).mean_lmp : undefined, this.#layers.cells.children[i].getAttribute('class'))));
     this.#focus(this.#hovered, this.#selected);
   }
 

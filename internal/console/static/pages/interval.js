@@ -11,9 +11,9 @@ import { known } from '../watch.js';
 
 const rowsAtOnce = 100;
 
-const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => show(value(r)) });
+const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => (r.covered > 0 ? show(value(r)) : '–') });
 const price = (x) => number(x, 2);
-const warnings = (r) => [r.absent && `Held since ${r.covered}`, staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
+const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
 const columns = [
   { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [known.roster?.title(r.region) ?? r.region, warnings(r)] },
   numeric('Mean $/MWh', (r) => r.mean_lmp, price),

@@ -7,7 +7,7 @@ import { known } from '../watch.js';
 const maxNamed = 12;
 const kinds = [
   ['Barred', 'bad', 'Proven to have lied'],
-  ['Absent', 'bad', 'Left out, and held at the last set points'],
+  ['Absent', 'bad', 'Left out, and held at the last set points if there are any'],
   ['No link', 'warn', 'Not connected to this replica'],
   ['Late', 'warn', 'Slower than the rounds'],
 ];

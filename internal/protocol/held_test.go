@@ -1,0 +1,92 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestLeaderCannotDisconnectARegionThatHasAStandIn(t *testing.T) {
+	p := pooltest.New(7, 2)
+	last := p.Save(3).Head
+	parts := p.Latest().Parts
+	opens := func(last *protocol.Head, region int, shown bool) error {
+		holding, _ := protocol.NewHolding(p.Pool, p.Pool.Current(), last, []int{region})
+		held := protocol.Held{StandIn: *admm.EmptyStandIn(region)}
+		if shown {
+			held.Before, held.Path = parts[region-1].Leaf(), protocol.PartsTree(parts).Path(region-1)
+		}
+		return held.Opens(holding, &protocol.Opening{Leaf: new(protocol.Undispatched(region)).Leaf()})
+	}
+	for range 2 {
+		wantError(t, opens(last, 2, false), "not held as it last signed")
+		wantError(t, opens(last, 2, true), "not held as it last signed")
+		if err := opens(last, 3, true); err != nil {
+			t.Error("a region cannot stay undispatched:", err)
+		}
+		p.Rotate(pool.Agent(2)) // new keys are no reason either
+	}
+	if err := opens(nil, 2, false); err != nil {
+		t.Error("the first dispatch cannot leave a region out:", err)
+	}
+}
+
+func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
+	edit := func(region int, change func(*pool.Territory)) func(*pooltest.Pool, *pool.Amendment) {
+		return func(p *pooltest.Pool, a *pool.Amendment) {
+			m := *p.Pool.Current().Member(pool.Agent(region))
+			m.Territory = pool.TerritoryOf(p.Regions[region-1])
+			change(&m.Territory)
+			a.Enrol = append(a.Enrol, pool.Enrol("Example", m, p.Secret(m.Party)))
+		}
+	}
+	remove := func(region int) func(*pooltest.Pool, *pool.Amendment) {
+		return func(_ *pooltest.Pool, a *pool.Amendment) { a.Remove = []int{region} }
+	}
+	// In a ring of ten, region 1 is not in the pool. Regions 2, 4, 5 and 7 are absent.
+	absent := []int{2, 4, 5, 7}
+	for name, c := range map[string]struct {
+		amend  func(*pooltest.Pool, *pool.Amendment)
+		lapsed []int
+	}{
+		"a new bus":              {edit(4, func(t *pool.Territory) { t.Buses = append(t.Buses, 99) }), nil},
+		"a retired generator":    {edit(7, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), []int{7}},
+		"a lost bus":             {edit(5, func(t *pool.Territory) { t.Buses = slices.Delete(t.Buses, 1, 2) }), []int{4, 5}},
+		"a neighbour leaves":     {remove(3), []int{2, 4, 5}},
+		"another region leaves":  {remove(9), nil},
+		"a tie to a non-member":  {edit(2, func(t *pool.Territory) { t.Ties[0].MWPerRad *= 2 }), []int{2}},
+		"a present region's own": {edit(3, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), nil},
+	} {
+		p := pooltest.New(10, 3)
+		amend := func(fill func(*pooltest.Pool, *pool.Amendment)) {
+			r := p.Pool.Current()
+			a := &pool.Amendment{Version: r.Version + 1, Parent: r.Hash}
+			fill(p, a)
+			for _, m := range r.Agents {
+				a.Consent(m.Party.ID, p.Secret(m.Party))
+			}
+			var err error
+			if p.Pool, err = p.Pool.Amend(a); err != nil {
+				t.Fatal(name, err)
+			}
+		}
+		amend(remove(1))
+		last := p.Save().Head
+		amend(c.amend)
+		holding, _ := protocol.NewHolding(p.Pool, p.Pool.Current(), last, absent)
+		if lapsed := slices.DeleteFunc(slices.Clone(absent), holding.Keeps); !slices.Equal(lapsed, c.lapsed) {
+			t.Errorf("%s: the stand-ins of %v lapse, and those of %v should", name, lapsed, c.lapsed)
+		}
+	}
+}
+
+func TestUndispatchedRegionHasNoFigures(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	o := p.SaveAltered(func(parts []protocol.Part) { parts[2].Covered, parts[2].Inputs = 0, 0 }, 3)
+	wantError(t, o.Verify(p.Pool), "undispatched")
+}
