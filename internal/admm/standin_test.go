@@ -1,8 +1,13 @@
 package admm
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
+
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/grid/gridtest"
 )
 
 func TestAStandInGuardsItsOwnLines(t *testing.T) {
@@ -67,4 +72,42 @@ func TestARegionMayBecomeAbsentInMidInterval(t *testing.T) {
 		}
 	}
 	p.solve(t, w.Regions(2))
+}
+
+// An empty stand-in must give what the pool would get without the region: the same
+// cost, or a proof of infeasibility. That holds for a central solve too.
+func TestAnEmptyStandInLeavesItsTiesOpen(t *testing.T) {
+	saved, refused := 0, 0
+	for seed := range 200 {
+		data, p, without := awkward(seed), newTestPool(), newTestPool()
+		if len(data) == 1 {
+			continue
+		}
+		if seed%2 == 1 {
+			p, without = overduePool(), overduePool()
+		}
+		gone := seed / 2 % len(data)
+		id := data[gone].ID
+		for _, r := range data { // for the independent check, which would join them
+			for i := range r.Ties {
+				r.Ties[i].InService = r.Ties[i].InService && r.Ties[i].Neighbour != id
+			}
+		}
+		want, wantErr := without.play(slices.Delete(slices.Clone(data), gone, gone+1))
+
+		p.absent, p.standIns[id], p.covered[id], p.published[id] = map[int]bool{id: true}, EmptyStandIn(id), &grid.Region{ID: id}, &Outputs{}
+		p.judge = func(judged []*grid.Region) { copy(judged[:gone], data); copy(judged[gone+1:], data[gone+1:]) }
+		if _, infeasible := errors.AsType[*Infeasible](wantErr); infeasible {
+			p.refuse(t, awkward(seed))
+			refused++
+			continue
+		}
+		got := p.solve(t, awkward(seed))
+		if saved++; wantErr != nil || !within(0.01, gridtest.Cost(data, got.dispatch.MW)-gridtest.Cost(data, want.dispatch.MW)) {
+			t.Errorf("seed %d: the cost differs from that of a pool without region %d (%v)", seed, id, wantErr)
+		}
+	}
+	if t.Logf("%d saved, %d refused", saved, refused); saved == 0 || refused == 0 {
+		t.Error("the grids do not try both cases")
+	}
 }
