@@ -17,16 +17,20 @@ type Problem struct {
 
 // LookUp finds what a round's inputs name, or else lists the digests that are
 // missing. saved is the stand-in that a region left in the dispatch in force, or nil.
-// An input that is absent must name that one.
+// An input that is absent must name that one, or the empty one.
 func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.StandIn) (p Problem, missing []protocol.Hash) {
 	for i, in := range inputs {
 		region, rep := rs.roster.Region(i), rs.byDigest[in.Digest]
+		standIn := saved(region)
+		if in.Absent && in.Digest == protocol.Undispatched(region).StandIn {
+			standIn = admm.EmptyStandIn(region)
+		}
 		switch {
-		case in.Absent && saved(region) != nil:
-			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: saved(region)})
-			p.Materials.StandIns = append(p.Materials.StandIns, saved(region))
+		case in.Absent && standIn != nil:
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: standIn})
+			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
 		case !in.Absent && rep != nil && rep.Region == region:
-			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Saved: saved(region)})
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Saved: standIn})
 			rep.AddTo(&p.Materials)
 		default:
 			missing = append(missing, in.Digest)
