@@ -36,6 +36,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |
 | [no-framing](no-framing.md) | *Superseded for leaders.* A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |
 | [stand-in-storage](stand-in-storage.md) | The ledger keeps only digests of boundaries and stand-ins, and every agent checks every absent region. |
+| [undispatched](undispatched.md) | A region that no dispatch can hold gets an empty stand-in, which opens its ties. Only the first dispatch waits for a silent founder. |
 | [checking-figures](checking-figures.md) | A report states most things twice. Replicas compare them, and a region first checks itself more strictly, so it is never blamed. |
 | [waiting](waiting.md) | A witness sends the certificate, witnesses relay late answers, and rounds start before an absence is certain. |
 | [stakes](stakes.md) | Kept up, the demo's lie would move $30 an hour, and no check of the total cost would see it. |

@@ -1,0 +1,43 @@
+# A region with nothing to be held at
+
+An absent region is held at its last saved outputs. One that had never been in a saved dispatch had none,
+so every interval was refused until it answered. One party could thus stop the pool for good, by joining and
+staying away, or by lying in its first result. Outage tests on real processes found the first. An audit's test
+of a false stand-in found the second: its liar lies in interval 1, and once the lie was caught, nothing was saved.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| The amendment takes effect when the region first answers. | Not built. The roster would depend on a message's arrival, and it does nothing about a liar. |
+| The enrolment includes a stand-in. | Not built. It would be the liar's own word, and would balance with no dispatch. |
+| Drop the region from the round's lists. | Not built. Slices, Merkle paths and proofs all go by position in the roster. |
+| **An empty stand-in:** no bus, no tie. | A tie that only one end lists was open already. So rounds, proofs and border checks stay as they are, and no format changes. |
+
+In the optimiser, one condition changed: limits do not give way for an empty stand-in. On 169 awkward grids, half
+solved centrally, it gave the same cost as a pool without the region (46), or a proof that a witness accepts
+where that pool was infeasible too (123). Those grids are small and tight, but it shows the rule's limit: neighbours
+that cannot do without the region still have no dispatch.
+
+## Before the first dispatch
+
+A pool that began without a slow founder would surprise everyone, so it waits for one that is merely silent,
+and goes on only without one that is barred or at fault. Agents cannot see why a region is left out, so this
+is the witnesses' check. Testing it showed that the refusal named nobody if the leader's turn began too
+late for it to try a round. It now names the region.
+
+## Amendments while a region is away
+
+A stand-in has fixed injections. In the simulator, removing the only neighbour of an absent region left it an
+island out of balance, and the interval was refused. So a stand-in lapses when an amendment takes away something
+that it rests on, and so do those of the absent regions that are tied to it; without that second step the same test, with two
+absent regions in a row, is refused too.
+
+We did not let every new enrolment end a stand-in, since a region that adds a generator, or a tie for a newcomer,
+would be disconnected for a blink. We also did not hold first and drop only if that is infeasible. That would
+keep more regions connected, but agents cannot check a proof of infeasibility, so it would be the replicas' word.
+The rule that we chose needs only the rosters, and errs towards dropping: a stand-in lapses even if the neighbour
+that left had never been dispatched.
+
+One wrong guess: we first ignored changes to a tie whose far end was not in the pool. But that region may join
+under a later amendment, and would then describe the tie differently from the stand-in.
