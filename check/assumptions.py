@@ -11,30 +11,39 @@ BRIEF_S = 2  # an agent that is gone for no longer is not absent
 DISABLING = OUTAGES + ("disk_full",)
 
 
-def mostly_faulty(run, n, role, tolerated):
-    """Whether more than `tolerated` parties of a role were faulty at once for over half of interval n's deadline.
-    A liar stays faulty until the interval ends.
+def time_lost(run, n, role, tolerated, share=1):
+    """For how long more than `tolerated` parties of a role were faulty at once, in this last share of interval n's
+    deadline. A liar stays faulty until the interval ends.
     """
-    start = run.opened[n]
-    end = start + run.deadline_us
+    end = run.opened[n] + run.deadline_us
+    start = end - share * run.deadline_us
     spans = [(party, max(start, f["from_us"]), end if f["kind"] not in DISABLING else min(end, f["to_us"]))
              for f in run.during(n) for party in f["faulty"] if party.startswith(role)]
     times = sorted({t for _, *span in spans for t in span if t <= end})
-    lost = sum(b - a for a, b in zip(times, times[1:]) if len({party for party, since, until in spans if since <= a and b <= until}) > tolerated)
-    return lost > run.deadline_us / 2
+    return sum(b - a for a, b in zip(times, times[1:]) if len({party for party, since, until in spans if since <= a and b <= until}) > tolerated)
+
+
+def spare(run, role):
+    roster = run.pool.founding
+    return len(roster.replicas) - roster.majority if role == "replica" else len(roster.regions) - roster.quorum
 
 
 def too_few_replicas(run, n):
-    return mostly_faulty(run, n, "replica", len(run.pool.founding.replicas) - run.majority)
+    return time_lost(run, n, "replica", spare(run, "replica")) > run.deadline_us / 2
 
 
 def too_few_agents(run, n):
-    return mostly_faulty(run, n, "agent", len(run.pool.founding.regions) - run.pool.founding.quorum)
+    return time_lost(run, n, "agent", spare(run, "agent")) > run.deadline_us / 2
 
 
 def too_few_to_refuse(run, n):
-    """A refusal needs a majority of replicas and a quorum of agents, or else every replica."""
-    return too_few_replicas(run, n) or too_few_agents(run, n) and mostly_faulty(run, n, "replica", 0)
+    """A refusal falls due in the last fifth of the deadline. It needs a majority of replicas and a quorum of agents,
+    or else every replica.
+    """
+    def lacks(role, tolerated):
+        return time_lost(run, n, role, tolerated, share=1 / 5) > 0
+
+    return lacks("replica", spare(run, "replica")) or lacks("agent", spare(run, "agent")) and lacks("replica", 0)
 
 
 def may_be_absent(run, n):
@@ -81,5 +90,5 @@ def excuse(run, entry):
     excuses = {"infeasible": lambda: infeasible(run, n, entry["reason"]),
                "no majority of replicas": lambda: too_few_replicas(run, n),
                "no quorum of agents": lambda: too_few_agents(run, n),
-               "no earlier dispatch to hold a region at": lambda: not entry["in_force"] and mostly_faulty(run, n, "agent", 0)}
+               "no earlier dispatch to hold a region at": lambda: not entry["in_force"] and time_lost(run, n, "agent", 0) > run.deadline_us / 2}
     return next((name for name, holds in excuses.items() if holds()), None)

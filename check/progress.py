@@ -111,10 +111,14 @@ def drill_is_faithful(run):
             yield nobody or fault["kind"] not in OUTAGES + ("slow", "star", "disk_full") and not run.outcomes[n]["saved"], f"fault {i} was skipped in interval {n}"
             continue
         # A scenario names a round by its place in the interval, and the record by its number, which may jump.
-        begun = {slot(h["header"]): h["header"] for h in headers if h["header"]["interval"] == n}.values()
-        due = next((h["round"] for place, h in enumerate(begun, 1) if h["final"] or place == fault.get("round", 1) and fault["kind"] != "desert"), 0)
+        # A round that an attacker withheld has begun for that attacker, but not for the network.
+        def first_due(frames):
+            begun = {slot(h["header"]): h["header"] for h in frames if h["header"]["interval"] == n}.values()
+            return next((h["round"] for place, h in enumerate(begun, 1) if h["final"] or place == fault.get("round", 1) and fault["kind"] != "desert"), 0)
+
+        due = first_due(headers)
         at = f["started"].get("round", 0)
-        on_time = at == due or at == 0 and fault.get("round", 1) == 1
+        on_time = at in (due, first_due(h for h in headers if h["fate"] != "withheld")) or at == 0 and fault.get("round", 1) == 1
         if fault["kind"] in AGENT_LIES + ("replay", "tamper"):  # these wait for a frame to spoil, which another fault may hold up
             on_time |= at > due and (len(run.during(n)) > 1 or (n, due) == (1, 1))
             on_time |= at < due and fault["kind"] in IMPOSTURES + ("double_sign",)  # for the final round, they spoil the report before

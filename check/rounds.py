@@ -117,7 +117,7 @@ def catches_up(run):
     seen, deeds = newest_before(run.sightings), defaultdict(list)
     for f in run.sent("Report", "Share", "Confirmation", "Countersignature", *HEADER_CARRIERS):
         if f["kind"] != "Share" or f.get("share"):
-            deeds[f["from"]].append((f["start_us"], f["start_us"], f["kind"], f.get("header", f).get("interval", FOR_EVER)))
+            deeds[f["from"]].append((f["link_us"], f["start_us"], f["kind"], f.get("header", f).get("interval", FOR_EVER)))
     for r in run.answers:
         deeds[r["party"]].append((r["start_us"], r["time_us"], "an answer", FOR_EVER))
     for party, done in deeds.items():

@@ -80,10 +80,14 @@ class Faults:
             return self.outage() | {"agents": self.some(self.processes.pop()), "for_s": self.rng.choice([0.1, 0.5, 1, 2])}
 
     def stragglers(self, n):
-        rng, others = self.rng, [a for a in self.everyone if a not in self.spared]
-        if not any(f["kind"] == "slow" and f.get("until_interval", f["interval"]) >= n for f in self.drawn):
-            who = {"agents": self.some(self.some(others))} if others and rng.random() < 0.7 else {"share": rng.choice([0.01, 0.05])}
-            return {"kind": "slow", "delay_ms": rng.choice([100, 500, 1000] if "agents" in who else [100, 500])} | who | self.lasting(n)
+        # No round can be quicker than its quorum. So if there are many rounds or little time, a quorum stays quick.
+        rng, pressed = self.rng, "min_rounds" in self.scenario or self.beyond
+        others = self.frail[:self.can_spare] if pressed else [a for a in self.everyone if a not in self.spared]
+        if not any(f["kind"] == "slow" for f in self.active(n)):
+            if others and rng.random() < 0.7:
+                return {"kind": "slow", "delay_ms": rng.choice([100, 200, 500, 1000]), "agents": self.some(self.some(others))} | self.lasting(n)
+            delays = [100] if "min_rounds" in self.scenario else [100, 500]
+            return {"kind": "slow", "delay_ms": rng.choice(delays), "share": rng.choice([0.01, 0.05])} | self.lasting(n)
 
     def on_the_path(self, n):
         return {"kind": self.rng.choice(["tamper", "replay"]), "agents": self.some(self.everyone)}

@@ -20,6 +20,7 @@ func describeFrame(s sighting) fields {
 		line["kind"], line["by_raft"] = protocol.Name(inner), true
 	}
 	line["start_us"], line["time_us"], line["fate"] = s.Sent.UnixMicro(), s.at.UnixMicro(), s.fate
+	line["link_us"] = s.Linked.UnixMicro()
 	if s.Forged {
 		line["forged"] = true
 	}

@@ -198,7 +198,7 @@ func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.
 		if p == genuine {
 			withheld = false
 		} else {
-			out = proxy.Frame{From: p.From, To: p.To, Data: protocol.Encode(p.Message), Sent: f.Sent, Forged: true}
+			out = proxy.Frame{From: p.From, To: p.To, Data: protocol.Encode(p.Message), Sent: f.Sent, Linked: f.Linked, Forged: true}
 		}
 		if h, ok := carriedHeader(out); ok {
 			s.sawHeader(&h, &out)

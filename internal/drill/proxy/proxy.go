@@ -43,9 +43,10 @@ type Config struct {
 type Frame struct {
 	From, To pool.Party
 	Data     []byte
-	Sent     time.Time
-	Forged   bool // an attacker made it, or sent it out of turn
-	Tampered bool // a bit of it is to be flipped, beneath TLS
+	Sent     time.Time // when it was read, which on a link that was cut may be after its sender's death
+	Linked   time.Time // when its link was made, which tells the life of the sender that it is from
+	Forged   bool      // an attacker made it, or sent it out of turn
+	Tampered bool      // a bit of it is to be flipped, beneath TLS
 
 	crossed time.Time // when its last byte is through the capped links of both its ends
 }
@@ -219,13 +220,13 @@ func (p *Proxy) pump(in *transport.Link, beneath *socket, l *lane) {
 			other.push(f)
 		}
 	}
-	for {
+	for linked := time.Now(); ; {
 		data, err := in.Receive()
 		if err != nil {
 			l.hangUp()
 			return
 		}
-		if f := (Frame{From: l.from, To: l.to, Data: data, Sent: time.Now(), crossed: beneath.crossed()}); p.config.Tap != nil {
+		if f := (Frame{From: l.from, To: l.to, Data: data, Sent: time.Now(), Linked: linked, crossed: beneath.crossed()}); p.config.Tap != nil {
 			p.config.Tap(f, forward)
 		} else {
 			l.push(f)
