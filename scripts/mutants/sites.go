@@ -56,7 +56,8 @@ func findSites(path string, functions []string) ([]*site, error) {
 			continue
 		}
 		if fn.Recv != nil {
-			name = strings.TrimPrefix(f.text(fn.Recv.List[0].Type), "*") + "." + name
+			receiver, _, _ := strings.Cut(strings.TrimPrefix(f.text(fn.Recv.List[0].Type), "*"), "[")
+			name = receiver + "." + name
 		}
 		f.prefix = filepath.Base(filepath.Dir(path)) + "." + name + ": "
 		f.function(fn.Type, fn.Body)
@@ -79,6 +80,9 @@ func (f *finder) add(e ast.Expr, value string) {
 	if text == "err != nil" {
 		text = f.errOf
 	}
+	if joinsErrors(text) {
+		return // each of its arguments is a site
+	}
 	name := f.prefix + text
 	for n := 2; slices.ContainsFunc(f.sites, func(s *site) bool { return s.name == name }); n++ {
 		name = fmt.Sprintf("%s(%d) %s", f.prefix, n, text)
@@ -95,10 +99,29 @@ func (f *finder) function(signature *ast.FuncType, body *ast.BlockStmt) {
 			results = append(results, slices.Repeat([]ast.Expr{field.Type}, max(len(field.Names), 1))...)
 		}
 	}
-	guards := map[ast.Node]bool{}
+	returnsError := len(results) > 0 && f.text(results[len(results)-1]) == "error"
+	// passedOn is the call whose error a statement returns, unless that makes a new one.
+	passedOn := func(s ast.Stmt) *ast.CallExpr {
+		if r, ok := s.(*ast.ReturnStmt); ok && returnsError && len(r.Results) == len(results) {
+			if call, ok := r.Results[len(results)-1].(*ast.CallExpr); ok && f.text(call.Fun) != "errors.New" && f.text(call.Fun) != "fmt.Errorf" {
+				return call
+			}
+		}
+		return nil
+	}
+	// A condition that only picks which check to make is not one itself.
+	guards, picks := map[ast.Node]bool{}, map[ast.Node]bool{}
+	classify := func(condition ast.Expr, block []ast.Stmt) {
+		if givesUp(block) {
+			picks[condition] = passedOn(block[len(block)-1]) != nil
+			guards[condition] = !picks[condition]
+		}
+	}
 	ast.Inspect(body, func(n ast.Node) bool {
 		if guards[n] {
 			f.weaken(n.(ast.Expr), false)
+		}
+		if guards[n] || picks[n] {
 			return false
 		}
 		switch n := n.(type) {
@@ -110,21 +133,19 @@ func (f *finder) function(signature *ast.FuncType, body *ast.BlockStmt) {
 				f.errOf = f.text(n.Rhs[len(n.Rhs)-1])
 			}
 		case *ast.IfStmt:
-			guards[n.Cond] = givesUp(n.Body.List)
+			classify(n.Cond, n.Body.List)
 		case *ast.SwitchStmt:
 			for _, clause := range n.Body.List {
 				if clause := clause.(*ast.CaseClause); n.Tag == nil && len(clause.List) == 1 {
-					guards[clause.List[0]] = givesUp(clause.Body)
+					classify(clause.List[0], clause.Body)
 				}
 			}
 		case *ast.ReturnStmt:
-			if last := len(results) - 1; last >= 0 && len(n.Results) == len(results) && f.text(results[last]) == "error" {
-				if call, ok := n.Results[last].(*ast.CallExpr); ok && !slices.Contains([]string{"errors.New", "fmt.Errorf", "errors.Join", "cmp.Or"}, f.text(call.Fun)) && !wraps(call) {
-					f.add(call, "nil")
-				}
+			if call := passedOn(n); call != nil && !wraps(call) {
+				f.add(call, "nil")
 			}
 		case *ast.CallExpr:
-			if name := f.text(n.Fun); name == "errors.Join" || name == "cmp.Or" && len(results) > 0 && f.text(results[len(results)-1]) == "error" {
+			if returnsError && joinsErrors(f.text(n)) {
 				for _, arg := range n.Args {
 					if f.text(arg) != "err" {
 						f.add(arg, "nil")
@@ -139,6 +160,10 @@ func (f *finder) function(signature *ast.FuncType, body *ast.BlockStmt) {
 		}
 		return true
 	})
+}
+
+func joinsErrors(call string) bool {
+	return strings.HasPrefix(call, "errors.Join(") || strings.HasPrefix(call, "cmp.Or(") && !strings.Contains(call, "Compare(")
 }
 
 // wraps reports whether a call only runs a function that is written out in it.

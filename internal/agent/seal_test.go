@@ -1,0 +1,123 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// seals sends a final round, and reports whether the agent gives any signature for it.
+func (b *bench) seals(f *protocol.Final) bool {
+	signed := b.signs(f)
+	share := sent[protocol.Share](b)
+	return signed || share != nil && share.Sealed
+}
+
+func TestAnHonestDispatchIsSealed(t *testing.T) {
+	for _, b := range []*bench{ready(t).close(), readyWithout(t, 3).close()} {
+		if !b.signs(b.final()) || !sent[protocol.Share](b).Sealed {
+			t.Errorf("interval %d is not signed and sealed: %v", b.Status().Open, b.events)
+		}
+	}
+}
+
+func TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined(t *testing.T) {
+	for reason, change := range map[string]func(*protocol.Round){
+		"out of balance":       func(rd *protocol.Round) { shift(rd.Draft.Boundaries[1].Angles, 0.01) },
+		"does not follow from": func(rd *protocol.Round) { shift(rd.Draft.Boundaries[1].Prices, 5) },
+		"misstates when":       func(rd *protocol.Round) { rd.Draft.Head.OpenedMs++ },
+	} {
+		if b := ready(t).close(); b.seals(b.final(change)) || !b.says(reason) {
+			t.Errorf("the agent did not decline with %q: %v", reason, b.events)
+		}
+	}
+}
+
+func shift(values []float64, by float64) {
+	for i := range values {
+		values[i] += by
+	}
+}
+
+func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
+	b := ready(t).close()
+	for i := range b.run.Reports {
+		b.run.Alter(i, func(rep *protocol.Report) { rep.Result.Boundary.SlackMW = 0.001 })
+	}
+	if b.seals(b.final()) || !b.says("only for the sake of an absent region") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+// Region 3 is no neighbour of region 1, whose own border is therefore in order.
+func TestEveryAgentChecksEveryAbsentRegion(t *testing.T) {
+	for reason, change := range map[string]func(*protocol.Draft){
+		"out of balance":             func(d *protocol.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
+		"stand-in does not guard":    func(d *protocol.Draft) { d.Boundaries[2].Binding = []admm.Constraint{{Branch: 7, Shadow: 3}} },
+		"not held as it last signed": func(d *protocol.Draft) { d.Parts[2].Outputs.Gens[0].MW = 199 },
+	} {
+		b := readyWithout(t, 3).close()
+		if b.seals(b.final(func(rd *protocol.Round) { change(rd.Draft) })) || !b.says(reason) {
+			t.Errorf("the agent did not object with %q: %v", reason, b.events)
+		}
+	}
+}
+
+func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
+	for name, spoil := range map[string]func(*protocol.Final){
+		"neighbour's angle":  func(f *protocol.Final) { f.Openings[1].Boundary.Angles[0] += 0.01 },
+		"path to a leaf":     func(f *protocol.Final) { f.Openings[1].Path[0][0]++ },
+		"output of its own":  func(f *protocol.Final) { f.Outputs.Gens[0].MW = 1 },
+		"absent's injection": func(f *protocol.Final) { f.Held[0].StandIn.InjectionsMW[0]++ },
+	} {
+		b := readyWithout(t, 3).close()
+		bad := b.final()
+		if spoil(bad); b.seals(bad) || !b.seals(b.final()) {
+			t.Errorf("with another %s: the agent sealed the bad copy, or not the good one", name)
+		}
+	}
+}
+
+func TestANonceSignsOnce(t *testing.T) {
+	b := ready(t).close()
+	first := b.final()
+	if !b.seals(first) || b.seals(b.final(numbered(first.Header.Round+1))) {
+		t.Error("the agent did not seal exactly one of two dispatches that name one round")
+	}
+}
+
+func TestADispatchMustCloseOnAnEarlierRoundOfItsOwnTurn(t *testing.T) {
+	b := ready(t).close()
+	if b.seals(b.final(func(rd *protocol.Round) { rd.Draft.Head.Rounds[0]++ })) {
+		t.Error("the agent sealed a dispatch of a round that it has not answered")
+	}
+	if b.send(2, b.p.Handover(2)); b.seals(b.final(inTurn(2, 2))) {
+		t.Error("the agent gave one leader's nonce to the next")
+	}
+	b = ready(t)
+	rd := b.run.Round()
+	rd.Header.Round = 10
+	b.run.Answer(b.run.Sign(rd))
+	b.send(1, rd.Updates()(0), b.run.Certificate)
+	b.run.Reports[0] = sent[protocol.Report](b)
+	if b.close().seals(b.final(numbered(5))) {
+		t.Error("the agent sealed a dispatch that is numbered before its closing round")
+	}
+}
+
+func TestNoDispatchIsSealedAfterTheDeadline(t *testing.T) {
+	b := ready(t).close()
+	if b.now = b.now.Add(time.Minute); b.seals(b.final()) || !b.says("deadline") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
+	b := ready(t).close()
+	f := b.final(numbered(31))
+	if b.send(1, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 30))); b.signs(f) {
+		t.Error("the agent signed a dispatch while locked on a refusal")
+	}
+}

@@ -1,0 +1,206 @@
+package attendance
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+var (
+	roster = pooltest.New(4, 2).Pool.Current()
+	timing = protocol.TimingOf(roster)
+)
+
+// The agent at this position is the one in trouble. The other three are a quorum.
+const slow = 3
+
+// A bench is a register with a clock, which starts as the interval opens.
+type bench struct {
+	*Register
+	now time.Duration
+}
+
+// opened returns a register in which the first so many agents have opened the interval.
+func opened(agents int) *bench {
+	b := &bench{Register: New(roster, nil, 0)}
+	for i := range agents {
+		b.Reported(i, 0, true, 0)
+	}
+	return b
+}
+
+func (b *bench) wait(d time.Duration) *bench {
+	for end := b.now + d; b.now < end; {
+		b.now += 25 * time.Millisecond
+		b.Tick(b.now, b.now)
+	}
+	return b
+}
+
+func (b *bench) out(words string) bool {
+	out, reason := b.Out(slow)
+	return out && strings.Contains(reason, words)
+}
+
+// answer has the agent answer a round so long after the quorum.
+func (b *bench) answer(round uint64, after time.Duration) {
+	b.Owe(slow, round, b.now)
+	b.wait(after).Reported(slow, round, false, b.now)
+}
+
+func TestNobodyIsLateUntilAQuorumHasAnswered(t *testing.T) {
+	if b := opened(2).wait(30 * time.Second); b.out("") || b.Agrees(slow, false) {
+		t.Error("a slow network made a region absent")
+	}
+}
+
+func TestAWitnessAgreesBeforeTheLeaderAsksAndDoesNotTakeItBack(t *testing.T) {
+	b := opened(3)
+	if b.wait(2 * time.Second); b.Agrees(slow, false) || b.Missing(slow) {
+		t.Fatal("a machine that restarts has lost its place")
+	}
+	if b.wait(500 * time.Millisecond); !b.Agrees(slow, false) || b.Missing(slow) {
+		t.Error("a witness must let the rounds begin before the leader would")
+	}
+	if b.wait(time.Second); !b.Missing(slow) || b.Agrees(slow, true) {
+		t.Error("the rounds may begin, but not end, without the region")
+	}
+	if b.wait(time.Second); !b.Agrees(slow, true) || b.out("") {
+		t.Error("a witness must agree to the dispatch before the leader would issue it")
+	}
+	if b.wait(500 * time.Millisecond); !b.out("has not opened") {
+		t.Error("the region is not left out after the patience")
+	}
+	if b.Reported(slow, 0, true, b.now); b.out("") || !b.Agrees(slow, true) {
+		t.Error("the region must be taken back, and a dispatch already issued must still pass")
+	}
+}
+
+func TestAnswersWithinTheSlackCostNothing(t *testing.T) {
+	b := opened(4)
+	for round := uint64(1); b.now < timing.Hurry-timing.Slack; round++ {
+		b.answer(round, timing.Slack)
+	}
+	if b.Agrees(slow, true) {
+		t.Error("a region on a slow link may be left out")
+	}
+}
+
+func TestAnAgentThatIsAlwaysNearlyTooLateIsLeftOut(t *testing.T) {
+	for _, delay := range []time.Duration{timing.Patience * 3 / 4, timing.Slack} {
+		b := opened(4)
+		for round := uint64(1); !b.out("keep coming") && b.now < timing.Deadline; round++ {
+			b.answer(round, delay)
+		}
+		if b.now > timing.Hurry+timing.Patience {
+			t.Errorf("one that is always %v late held the interval up for %v", delay, b.now)
+		}
+	}
+}
+
+func TestAnOldAnswerDoesNotPayForALaterRound(t *testing.T) {
+	b := opened(4)
+	b.Owe(slow, 1, 0)
+	b.Owe(slow, 2, 0)
+	if b.Reported(slow, 1, false, 0); !b.wait(timing.Patience).out("round 2") {
+		t.Error("the agent is still in")
+	}
+}
+
+func TestHelpComesBeforeAStarvedAgentIsCharged(t *testing.T) {
+	b := opened(4)
+	if b.Owe(slow, 1, 0); b.NeedsHelp(slow) || !b.wait(timing.Slack/2).NeedsHelp(slow) {
+		t.Error("a witness must send the round well within the slack, but not at once")
+	}
+}
+
+func TestARestartOrANewDispatchDoesNotRenewThePatience(t *testing.T) {
+	b := opened(4)
+	b.Owe(slow, 1, 0)
+	b.wait(timing.Patience*3/4).Reported(slow, 0, true, b.now)
+	if b.Owe(slow, 2, b.now); !b.wait(timing.Patience / 2).out("round 2") {
+		t.Error("an agent can start its clock afresh by restarting")
+	}
+	b = opened(4)
+	for round := range uint64(2) {
+		b.OweSeal(slow, round+1, true, b.now)
+		b.wait(timing.Patience * 3 / 4)
+	}
+	if !b.out("seal") {
+		t.Error("an agent can withhold one seal after another")
+	}
+}
+
+func TestAnAgentCannotStartOverForEver(t *testing.T) {
+	b := opened(4)
+	for range protocol.MaxLives - 1 {
+		b.Reported(slow, 0, true, b.now)
+	}
+	if !b.out("over") || !b.AtFault(slow) {
+		t.Error("the agent is still in")
+	}
+}
+
+func TestARegionCannotComeAndGoUntilTheDeadline(t *testing.T) {
+	b := opened(3)
+	b.wait(timing.Patience).Heard(slow, b.now)
+	if b.out("") || !b.wait(timing.Patience).out("") {
+		t.Fatal("a region must be taken back when it is heard, and left out again if it does not open")
+	}
+	if b.Heard(slow, b.now+1); !b.out("") || len(b.Changes()) != 3 {
+		t.Error("it was taken back twice")
+	}
+	if b.Recall(b.now); b.out("") {
+		t.Error("a leader that cannot do without the region cannot have it back")
+	}
+}
+
+func TestARegionAtFaultStaysOut(t *testing.T) {
+	b := opened(4)
+	b.Fault(slow, "it lied", 0)
+	b.wait(timing.Patience).Heard(slow, b.now)
+	if b.Recall(b.now); !b.out("it lied") || !b.Agrees(slow, true) {
+		t.Error("it is back")
+	}
+}
+
+func TestARegionThatStaysAwayCostsThePatienceOnlyOnce(t *testing.T) {
+	b := opened(3).wait(timing.Patience)
+	b.Register = New(roster, b.Register, b.now)
+	for i := range 3 {
+		b.Reported(i, 0, true, b.now)
+	}
+	if b.wait(goneWait/2).out("") || !b.Missing(slow) || !b.wait(goneWait/2).out("") {
+		t.Error("the next interval must begin without it, and wait only a moment")
+	}
+}
+
+func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
+	b := opened(4)
+	// waited is how long a roll stays open after the quorum.
+	waited := func(l *Roll) time.Duration {
+		for i := range 3 {
+			if b.Close(l, func(int) bool { return true }, b.now+time.Hour) {
+				t.Fatal("a roll closed without a quorum")
+			}
+			b.Answer(l, i, b.now)
+			b.Answer(l, i, b.now)
+		}
+		start := b.now
+		for !b.Close(l, func(int) bool { return true }, b.now) {
+			b.now += time.Millisecond
+		}
+		return b.now - start
+	}
+	// Each time the agent falls behind, is not waited for, and then catches up.
+	for _, want := range []time.Duration{protocol.LongGrace, protocol.LongGrace, protocol.ShortGrace} {
+		var second Roll
+		if first, next := waited(new(Roll)), waited(&second); first != want || next != 0 {
+			t.Errorf("two rolls waited %v and %v, want %v and 0", first, next, want)
+		}
+		b.Answer(&second, slow, b.now)
+	}
+}

@@ -1,0 +1,265 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// rejects sees that the replica turns a message down for a reason, and bars nobody.
+func (b *bench) rejects(from pool.Party, m protocol.Message, reason string) {
+	b.Helper()
+	b.forget()
+	if b.send(from, m); !b.says(protocol.Rejected, reason) || len(b.status.Barred) > 0 {
+		b.Errorf("want a %s rejected with %q, got %v", protocol.Name(m), reason, b.events)
+	}
+}
+
+// with is a copy of a message after a change. It is not signed again.
+func with[T any, P interface {
+	*T
+	protocol.Message
+}](m P, change func(P)) P {
+	c := pooltest.Copy[T, P](m)
+	change(c)
+	return c
+}
+
+func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
+	b := ready(t)
+	rd, agent := b.run.Round(), pool.Agent(1)
+	refusal := b.p.NextRefusal(1, "late")
+	b.show(rd.Header)
+	b.rejects(agent, with(&protocol.Share{Header: rd.Header}, func(s *protocol.Share) { s.Header.Update[0]++ }), "signature is not")
+	b.rejects(leader1, with(rd, func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0]++ }), "not what its header commits to")
+	b.rejects(peer2, rd, "another replica's round")
+	b.rejects(peer2, protocol.Countersign(rd.Header.Digest(), 2, b.p.Secret(leader1)), "countersignature is not")
+	b.rejects(agent, b.p.Certify(rd.Header, 2, 2), "2 agents signed")
+	b.rejects(agent, with(b.p.Lock(b.p.NextDispatch(), ballot(1, 9)), func(l *protocol.Lock) { l.Seal[40]++ }), "seal is not")
+	b.rejects(agent, b.p.Lock(with(refusal, func(o *protocol.Outcome) { o.Refusal.Previous[0]++ }), ballot(1, 9)), "does not follow the ledger")
+	b.rejects(peer2, with(b.p.Confirm(refusal, ballot(1, 9), 3, 1, 2), func(o *protocol.Outcome) { o.Ballot.Round++ }), "not genuine")
+	b.rejects(peer2, with(b.p.Equivocation(), func(p *protocol.Proof) { p.Headers[0].Signature[0]++ }), "signature is not")
+	b.rejects(agent, b.p.Miscomputation(), "can only prove equivocation")
+	b.rejects(agent, b.run.Reports[1], "another region's report")
+	b.rejects(agent, with(b.run.Reports[0], func(rep *protocol.Report) { rep.Life++ }), "signature is not")
+	b.rejects(agent, with(b.run.Equivalents[0], func(e *protocol.Equivalent) { e.Network.Region = 0 }), "needs a number")
+	b.rejects(peer2, &protocol.Materials{Reports: b.run.Reports}, "without its equivalent")
+	forged := with(b.run.Reports[0], func(rep *protocol.Report) { rep.Life++ })
+	b.rejects(peer2, &protocol.Materials{Reports: []*protocol.Report{forged}, Equivalents: b.run.Equivalents[:1]}, "signature is not")
+	if !b.countersigns(rd) || b.ledger.Last() != 0 {
+		t.Errorf("the forgeries have had an effect: %v", b.events)
+	}
+	b.rejects(leader1, with(b.p.Propose(refusal, ballot(1, 20), nil), func(m *protocol.Proposal) { m.Refusal.Reason = "" }), "not the one that its header")
+}
+
+func TestStrangersAndBarredPartiesAreNotHeard(t *testing.T) {
+	b := ready(t)
+	b.send(peer2, b.p.Equivocation())
+	for _, from := range []pool.Party{leader1, self3, pool.Replica(4), pool.Agent(9)} {
+		if b.Receive(b.now, from, b.p.Handover(5)); b.s.turns.Turn() == 5 {
+			t.Fatalf("the replica listened to %s", from)
+		}
+	}
+}
+
+func TestAProofBarsAKeyAcrossRestartsButNotItsSuccessor(t *testing.T) {
+	b := ready(t)
+	proof := b.p.Equivocation()
+	b.send(pool.Agent(1), proof)
+	b.forget()
+	if b.send(peer2, proof); sent[protocol.Proof](b) != nil {
+		t.Error("a proof goes round the replicas for ever")
+	}
+	if b.restart(); !b.bars(leader1) {
+		t.Error("a restart has pardoned the liar")
+	}
+	b.amend(leader1)
+	if b.send(peer2, proof); b.bars(leader1) {
+		t.Error("the old proof counts against the readmitted replica")
+	}
+}
+
+func TestAReplicaWhoseOwnKeyIsConvictedOrRetiredSignsNothing(t *testing.T) {
+	b := ready(t)
+	twin := func(price float64) protocol.Header {
+		return b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Leader, rd.Update.Slices[0].Prices[0] = 3, price }).Header
+	}
+	if b.send(peer2, protocol.ProveEquivocation(twin(1), twin(2))); b.countersigns(b.run.Round()) {
+		t.Error("it signed with a convicted key")
+	}
+	b = ready(t)
+	b.amend(self3)
+	if b.open(); b.countersigns(b.run.Round()) {
+		t.Error("it signed with a retired key")
+	}
+}
+
+func TestOtherIntervalsAndRostersDoNotTouchThisOne(t *testing.T) {
+	b := ready(t)
+	old, oldRound := b.p.Fork(), b.run.Round()
+	b.amend(peer2)
+	b.send(leader1, oldRound)
+	b.report()
+	b.open()
+	if !b.countersigns(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = 2 })) || b.says(protocol.Rejected, "") {
+		t.Errorf("a round of the old roster is in the way: %v", b.events)
+	}
+	stale, staleReport := b.p.Lock(b.p.NextRefusal(1, "x"), ballot(7, 50)), b.run.Alter(0, func(rep *protocol.Report) { rep.Life = 9 })
+	b.settle(b.p.Refuse(1, "late"))
+	b.open()
+	old.Records = b.p.Records
+	b.send(pool.Agent(1), stale, &stale.Certificate, staleReport, &old.Lock(old.NextRefusal(1, "x"), ballot(7, 60)).Certificate)
+	if b.says(protocol.Rejected, "") || !b.countersigns(b.run.Round()) || b.status.Turn != 1 {
+		t.Errorf("the last interval's messages, or retired keys, have had an effect: %v", b.events)
+	}
+}
+
+func TestARoundThatComesEarlyIsKept(t *testing.T) {
+	b := ready(t)
+	refusal := b.p.Refuse(1, "late")
+	b.run = b.p.Open()
+	rd := b.run.Round()
+	b.send(leader1, rd)
+	b.report()
+	b.settle(refusal)
+	if b.show(rd.Header); !b.signed(rd) {
+		t.Errorf("the witness has dropped the next interval's round or reports: %v", b.events)
+	}
+}
+
+func TestAnEarlierLockDoesNotReplaceALaterOne(t *testing.T) {
+	b := ready(t)
+	if b.send(peer2, b.p.Lock(b.p.NextDispatch(), ballot(1, 9)), b.p.Lock(b.p.NextDispatch(), ballot(1, 8))); b.status.Locked != ballot(1, 9) {
+		t.Errorf("it holds the lock of %v", b.status.Locked)
+	}
+}
+
+func TestTheLeaderCannotBeItsOwnWitness(t *testing.T) {
+	b := ready(t)
+	rd := b.run.Round()
+	b.send(leader1, rd, protocol.Countersign(rd.Header.Digest(), 1, b.p.Secret(leader1)), protocol.Countersign(protocol.Hash{1}, 2, b.p.Secret(peer2)))
+	if witnesses := b.s.it.book.Find(rd.Header.Digest()).Witnesses; len(witnesses) > 0 {
+		t.Errorf("it counts %v", witnesses)
+	}
+}
+
+func TestOnlyContentThatWasAskedForAndFitsItsHeadIsKept(t *testing.T) {
+	b := ready(t)
+	run := b.p.Open().Finish()
+	o, standIn := run.Save(), &run.Reports[0].Result.StandIn
+	content := &protocol.Content{Head: *o.Head, Parts: o.Parts}
+	b.send(leader1, content, &protocol.Materials{StandIns: append((&protocol.Materials{}).StandIns, standIn)})
+	if b.send(peer2, o.Summary()); b.ledger.Last() != 0 || b.s.shelf.StandIn(o.Parts[0].StandIn) != nil {
+		t.Fatal("a peer can fill the replica's memory unasked")
+	}
+	b.wait(time.Second)
+	if b.send(leader1, with(content, func(c *protocol.Content) { c.Parts[0].Outputs.CostPerH = 1 })); b.ledger.Last() != 0 {
+		t.Fatal("a false cost is in the ledger")
+	}
+	if b.send(leader1, content); b.ledger.Last() != 1 {
+		t.Error("the true content did not settle the interval")
+	}
+}
+
+func TestAnAgentThatBreaksTheRulesIsLeftOutAtOnce(t *testing.T) {
+	b := ready(t)
+	rd := b.run.Round()
+	b.countersigns(rd)
+	b.run.Answer(rd)
+	b.send(leader1, b.run.Certificate)
+	b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Values.Steps += 3 }))
+	if !b.says(protocol.Absent, "miscounted") || sent[protocol.Materials](b) == nil || b.bars(pool.Agent(2)) {
+		t.Errorf("the region must be out, the peers shown why, and its key not barred: %v", b.events)
+	}
+	if b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Life, rep.Round, rep.Values = 5, 0, b.p.Open().Reports[1].Values })); b.newest(1).Life == 5 {
+		t.Error("it came back by restarting")
+	}
+	b.send(pool.Agent(3), b.run.Reports[2])
+	if b.send(pool.Agent(3), b.run.Alter(2, func(rep *protocol.Report) { rep.Values.BaseMW[0]++ })); !b.bars(pool.Agent(3)) {
+		t.Error("two reports for one round are no proof")
+	}
+}
+
+func (b *bench) newest(position int) *protocol.Report { return b.s.it.reports.Newest(position).Report }
+
+func TestAnAgentCannotAnswerARoundThatThePoolHasNotReached(t *testing.T) {
+	b := ready(t)
+	agent := pool.Agent(2)
+	if b.send(agent, b.p.Open().Alter(1, func(rep *protocol.Report) { rep.Life, rep.After = 2, 5000 })); b.newest(1).Life != 1 {
+		t.Error("an agent can make the leader skip any number of rounds")
+	}
+	b.run.Answer(b.run.Round())
+	if b.report(); b.newest(1).Round != 0 {
+		t.Error("an answer to an uncertified round counts")
+	}
+	if b.send(leader1, b.run.Certificate); b.newest(1).Round != 1 {
+		t.Error("the answer was lost, though its certificate has come")
+	}
+}
+
+func TestAnAgentIsLateOnlyForARoundThatThisReplicaCouldSendIt(t *testing.T) {
+	for _, shown := range []bool{true, false} {
+		b := ready(t)
+		rd := b.run.Round()
+		if shown {
+			b.send(leader1, rd)
+		}
+		b.run.Answer(rd)
+		b.run.Reports[3] = nil
+		b.send(leader1, b.run.Certificate)
+		if b.report(); b.wait(6*time.Second).says(protocol.Absent, "has not answered round 1") != shown {
+			t.Errorf("the witness holds the update: %t; %v", shown, b.events)
+		}
+	}
+}
+
+func TestAnAgentIsNotLateUntilAQuorumHasAnswered(t *testing.T) {
+	b := ready(t)
+	rd := b.run.Round()
+	if b.send(leader1, rd, b.run.Certify(rd.Header)); b.wait(6*time.Second).says(protocol.Absent, "") {
+		t.Errorf("got %v", b.events)
+	}
+}
+
+func TestOnlyASealThatAnHonestAgentWouldGiveIsOwed(t *testing.T) {
+	for name, c := range map[string]struct {
+		play func(*bench, *protocol.Round)
+		owed bool
+	}{
+		"right": {func(b *bench, final *protocol.Round) { b.countersigns(final) }, true},
+		"wrong": {func(b *bench, final *protocol.Round) {
+			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Draft.Head.OpenedMs++ }))
+		}, false},
+		"kept from the agents": {func(b *bench, final *protocol.Round) { b.send(leader1, final) }, false},
+		"the second of two": {func(b *bench, final *protocol.Round) {
+			b.show(final.Header)
+			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Header.Round++ }))
+		}, false},
+		"sealed already": {func(b *bench, final *protocol.Round) {
+			b.countersigns(final)
+			b.send(leader1, b.run.Lock(final))
+		}, false},
+	} {
+		b := ready(t).close()
+		if c.play(b, b.run.Final()); b.wait(6*time.Second).says(protocol.Absent, "share of the seal") != c.owed {
+			t.Errorf("for a dispatch that is %s: %v", name, b.events)
+		}
+	}
+}
+
+func TestAnAgentThatHasSealedRestartedOrIsLeftOutOwesNoSeal(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	final := b.run.Final()
+	b.countersigns(final)
+	for _, i := range []int{0, 1} {
+		b.send(pool.Agent(i+1), &protocol.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
+	}
+	b.send(pool.Agent(4), b.p.Open().Alter(3, func(rep *protocol.Report) { rep.Life = 2 }))
+	b.send(pool.Agent(3), b.p.Open().Equivalents[2], b.p.Open().Reports[2])
+	if b.wait(6*time.Second).says(protocol.Absent, "share of the seal") {
+		t.Errorf("got %v", b.events)
+	}
+}

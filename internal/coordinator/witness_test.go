@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestAWrongUpdateIsProvedAndNeverSigned(t *testing.T) {
+	b := ready(t)
+	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Update.Slices[1].Prices[0] += 5 }), "")
+	if proof := sent[protocol.Proof](b); proof == nil || proof.Verify(b.p.Pool) != nil || !b.bars(leader1) {
+		t.Fatal("the leader is not convicted")
+	}
+	if b.countersigns(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = 2 })) {
+		t.Error("the witness signed for a barred leader")
+	}
+}
+
+func TestARoundMustContinueTheChain(t *testing.T) {
+	for _, c := range []struct {
+		reason string
+		change func(*protocol.Round)
+	}{
+		{"does not build on the dispatch in force", func(rd *protocol.Round) { rd.Header.Previous[0]++ }},
+		{"has another turn's number", func(rd *protocol.Round) { rd.Header.Round = protocol.LastRound(1) + 1 }},
+		{"does not follow a certified round", func(rd *protocol.Round) { rd.Parent = nil }},
+		{"does not follow a certified round", func(rd *protocol.Round) { rd.Header.Parent[0]++ }},
+	} {
+		b := ready(t).play()
+		b.objects(b.changed(b.run.Round(), c.change), c.reason)
+	}
+}
+
+func TestARoundNumberFarAheadIsAnObjection(t *testing.T) {
+	b := ready(t)
+	rd := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = 1000 })
+	b.run.Alter(0, func(rep *protocol.Report) { rep.Life++ })
+	rd.Inputs, _ = b.run.Inputs() // so that the witness is still waiting for a report
+	b.objects(b.run.Sign(rd), "far ahead")
+}
+
+func TestARoundNumberThatIsCertifiedIsNotSignedAgain(t *testing.T) {
+	b := ready(t)
+	rd := b.run.Round()
+	b.send(peer2, b.statusOfPeer(4), b.run.Certify(b.changed(rd, func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 }).Header))
+	if b.countersigns(b.changed(rd, func(rd *protocol.Round) { rd.Header.Turn = 4 })) {
+		t.Error("the witness signed a second round 1")
+	}
+}
+
+func TestARoundOfATurnThatHasNotBegunIsNotSigned(t *testing.T) {
+	b := ready(t)
+	if b.countersigns(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Turn = 4 })) {
+		t.Error("the witness signed in turn 4, while in turn 1")
+	}
+}
+
+func TestAWitnessWaitsForTheAgentsHeadersAndSoCatchesASplit(t *testing.T) {
+	b := ready(t)
+	rd := b.run.Round()
+	b.send(leader1, rd)
+	for region := 1; region <= 3; region++ {
+		b.send(pool.Agent(region), &protocol.Share{Header: rd.Header})
+	}
+	b.send(pool.Agent(4), &protocol.Share{Header: b.changed(rd, func(rd *protocol.Round) { rd.Update.Slices[3].Prices[0]++ }).Header})
+	if b.wait(time.Second).signed(rd) || !b.bars(leader1) {
+		t.Errorf("signed: %t; barred: %t", b.signed(rd), b.bars(leader1))
+	}
+}
+
+func TestAHeaderThatTheWitnessesAreNotShownIsAnObjection(t *testing.T) {
+	b := ready(t)
+	if b.show(b.run.Round().Header); !b.wait(3*time.Second).says(protocol.Deposed, "does not show the witnesses") {
+		t.Errorf("got %v", b.events)
+	}
+}
+
+func TestARoundIsNotSignedUntilItsReportsAreAtHand(t *testing.T) {
+	b := ready(t)
+	b.run.Alter(1, func(rep *protocol.Report) { rep.Life = 0 }) // older than the one that the witness holds
+	rd := b.run.Round()
+	if b.countersigns(rd) || sent[protocol.Need](b) == nil || b.wait(time.Second).says(protocol.Deposed, "") {
+		t.Fatalf("the witness must ask for the report, and blame nobody: %v", b.events)
+	}
+	_, lent := b.run.Inputs()
+	if b.send(leader1, &lent); !b.signed(rd) {
+		t.Error("the witness did not sign once it had the report")
+	}
+}
+
+func TestOneRegionsReportCannotStandForAnothers(t *testing.T) {
+	b := ready(t)
+	if rd := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[0] = rd.Inputs[1] }); b.countersigns(rd) || sent[protocol.Need](b) == nil {
+		t.Errorf("the witness took region 2's report for region 1's: %v", b.events)
+	}
+}
+
+func TestARegionThatAnswersCannotBeCalledAbsent(t *testing.T) {
+	b := readyWithout(t)
+	b.run = b.p.Open(3)
+	b.objects(b.run.Round(), "calls region 3 absent")
+	if m := sent[protocol.Materials](b); m == nil || m.Reports[0].Region != 3 {
+		t.Error("the leader was not sent the region's report")
+	}
+}
+
+func TestASilentRegionIsLeftOutOfTheDispatchOnlyAfterThePatience(t *testing.T) {
+	b := readyWithout(t, 3)
+	rd := b.run.Round()
+	if b.countersigns(rd) || b.wait(2*time.Second).says(protocol.Deposed, "") || !b.wait(time.Second).signed(rd) {
+		t.Fatalf("the rounds must begin without the region after a while, and not before: %v", b.events)
+	}
+	if final := b.answer(rd).close().run.Final(); b.countersigns(final) || !b.wait(1500*time.Millisecond).signed(final) {
+		t.Errorf("the dispatch must be signed when the patience is nearly up, and not before: %v", b.events)
+	}
+}
+
+func TestNoMoreRegionsAreLeftOutThanThePoolAllows(t *testing.T) {
+	b := readyWithout(t)
+	b.run = b.p.Open(2, 3)
+	b.objects(b.run.Round(), "more regions than the pool allows")
+}
+
+func TestAnAbsentRegionIsHeldByTheStandInThatItLeft(t *testing.T) {
+	b := readyWithout(t, 3)
+	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[2].Digest[0]++ }), "not the one that the region left")
+	b = ready(t)
+	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[2].Absent = true }), "not the one that the region left")
+}
+
+func TestALeaderCannotGoOnIgnoringARegionsReports(t *testing.T) {
+	b := ready(t)
+	rd := b.run.Round()
+	b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Life++ }))
+	for round := uint64(1); round <= 8; round++ {
+		if round == 6 && b.says(protocol.Deposed, "") || round == 2 && sent[protocol.Materials](b) != nil {
+			t.Fatalf("the leader had no time to use the report: %v", b.events)
+		}
+		b.countersigns(b.changed(rd, func(rd *protocol.Round) { rd.Header.Round = round }))
+		b.wait(600 * time.Millisecond)
+	}
+	if !b.says(protocol.Deposed, "ignores the reports of region 2") {
+		t.Errorf("got %v", b.events)
+	}
+}

@@ -1,0 +1,193 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/disk/disktest"
+	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// written returns a ledger of the pool's history.
+func written(t *testing.T, p *pooltest.Pool) *ledger.Ledger {
+	l, err := ledger.Open(disktest.New())
+	var c Chain
+	for i := 0; err == nil && i < len(p.Records); i++ {
+		err = l.Append(c.Append(p.Pool, p.Records[i]))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func TestARefusalLeavesTheLastDispatchInForceAcrossARestart(t *testing.T) {
+	p := pooltest.New(4, 2)
+	saved := p.Save()
+	p.Refuse(3, "down")
+	var c Chain
+	c.Load(written(t, p), p.Pool)
+	n := c.Notice(2)
+	if n.Latest.Last() != 4 || n.InForce.Digest() != saved.Digest() || !n.Part.Leaf().In(p.Pool.Current(), c.Head(), n.Path) || c.Part(9) != nil {
+		t.Errorf("region 2 is told %+v", n)
+	}
+}
+
+func TestOnlyTheNextOutcomeIsAccepted(t *testing.T) {
+	p := pooltest.New(4, 2)
+	fork := p.Fork()
+	first := p.Save()
+	var c Chain
+	c.Load(written(t, p), p.Pool)
+	fork.Save()
+	next := p.Refuse(1, "late")
+	if c.Accepts(p.Pool, first) || c.Accepts(p.Pool, fork.Save()) || c.Accepts(p.Pool, p.Refuse(1, "late")) || !c.Accepts(p.Pool, next) {
+		t.Error("a repeat, a fork or a gap is accepted, or the next outcome is not")
+	}
+}
+
+func TestAChainThatCannotReadItsEndDoesNotStartOver(t *testing.T) {
+	p := pooltest.New(4, 2)
+	founded, first := p.Pool, p.Fork().Save()
+	p.Rotate(pool.Replica(1))
+	p.Save()
+	var c Chain
+	if c.Load(written(t, p), founded); c.Unread() != 1 || c.Accepts(founded, first) {
+		t.Fatal("a replica that has lost an amendment takes its ledger to be empty")
+	}
+	if c.Load(written(t, p), p.Pool); c.Unread() != 0 || c.Latest().Last() != 1 {
+		t.Error("it does not recover")
+	}
+}
+
+func TestAShownOutcomeIsKeptWithoutItsUncheckedParts(t *testing.T) {
+	p := pooltest.New(4, 2)
+	var c Chain
+	first, second := p.Save(), p.Save()
+	c.Show(second)
+	if c.Show(first); c.Ahead().Last() != 2 || c.Ahead().Parts != nil {
+		t.Errorf("it holds %+v", c.Ahead())
+	}
+	for _, record := range p.Records {
+		c.Append(p.Pool, record)
+	}
+	if c.Ahead() != nil {
+		t.Error("it is still behind")
+	}
+}
+
+var bothAhead = []Source{{Replica: 1, Settled: 99}, {Replica: 2, Settled: 99}}
+
+// asks returns the peer that a fetcher asks at some time, or 0.
+func asks(f *Fetcher, now time.Duration) int {
+	var out protocol.Output
+	if f.Ask(now, 0, bothAhead, &out); len(out.Send) == 0 {
+		return 0
+	}
+	return out.Send[0].To.ID
+}
+
+func TestAPeerThatClaimsHistoryAndSendsLittleOnlyCostsTime(t *testing.T) {
+	var f Fetcher
+	first := asks(&f, 0)
+	if asks(&f, fetchTimeout-1) != 0 || asks(&f, fetchTimeout) != 3-first {
+		t.Fatal("the other peer is not asked after the timeout")
+	}
+	if f.Extended(true); asks(&f, fetchTimeout) != 3-first {
+		t.Error("a generous peer is not asked again at once")
+	}
+	if f.Extended(false); asks(&f, fetchTimeout) != first {
+		t.Error("one that doles out records keeps the job")
+	}
+}
+
+func TestOneBatchIsCheckedForEachRequestUpToItsFirstForgery(t *testing.T) {
+	p := pooltest.New(4, 2)
+	for range 2*checkJobs + 8 {
+		p.Refuse(1, "late")
+	}
+	for _, forged := range [][]int{{0}, {checkJobs + 1, 2 * checkJobs}, {checkJobs, 3}} {
+		batch := pooltest.Copy(&protocol.Records{Records: p.Records}).Records
+		for _, i := range forged {
+			batch[i].Outcome.Refusal.Reason = "forged"
+		}
+		var f Fetcher
+		var used []int
+		use := func(good []*protocol.Record, _ error) { used = append(used, len(good)) }
+		if f.Check(1, batch, p.Pool, use) != nil {
+			t.Fatal("a batch that was not asked for keeps the jobs busy")
+		}
+		asks(&f, 0)
+		asks(&f, fetchTimeout)
+		jobs := f.Check(1, batch, p.Pool, use)
+		if f.Check(2, batch, p.Pool, use) != nil {
+			t.Fatal("two batches are checked at once")
+		}
+		for _, job := range slices.Backward(jobs) {
+			job()()
+		}
+		if !slices.Equal(used, []int{slices.Min(forged)}) || f.Check(1, batch, p.Pool, use) != nil {
+			t.Errorf("with records %v forged, it used batches of %v", forged, used)
+		}
+	}
+}
+
+func TestARecordThatNobodyHasDoesNotBlockOtherRepairs(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	p.Refuse(3, "down")
+	p.Save()
+	l, f := written(t, p), new(Fetcher)
+	f.Damaged(77)
+	f.Damaged(3)
+	var repairs []ledger.Record
+	for now := time.Duration(0); now < 8*protocol.Retry; now += protocol.Retry {
+		var out protocol.Output
+		f.Ask(now, 99, bothAhead, &out)
+		records, _ := Read(l, out.Send[0].Message.(*protocol.Fetch))
+		repairs = append(repairs, f.Repairs(append(records.Records, p.Records[0]))...)
+	}
+	if len(repairs) != 1 || repairs[0].First != 2 || repairs[0].Last != 4 {
+		t.Errorf("it made %d repairs, and only the refusal is damaged", len(repairs))
+	}
+}
+
+func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
+	p, out := pooltest.New(4, 2), new(protocol.Output)
+	reload := func() *Shelf {
+		maps.DeleteFunc(out.Store, func(_ string, value []byte) bool { return value == nil })
+		s, err := LoadShelf(out.Store)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	store := func(s *Shelf, mw float64) *protocol.Outcome {
+		standIn := &admm.StandIn{InjectionsMW: []float64{mw}}
+		o := p.SaveAltered(func(parts []protocol.Part) { parts[0].StandIn = protocol.StandInDigest(standIn) })
+		s.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+		s.PutStandIn(o.Parts[0].StandIn, standIn)
+		s.Store(o.Digest(), out)
+		return o
+	}
+	old, inForce, open := store(reload(), 1), store(reload(), 2), store(reload(), 3)
+	s := reload()
+	s.Tidy(2, inForce)
+	store(s, 4)
+	s = reload()
+	if s.Dispatch(open.Digest()) == nil || s.StandIn(open.Parts[0].StandIn) == nil || s.StandIn(inForce.Parts[0].StandIn) == nil {
+		t.Error("a dispatch that voters may be locked on, or a stand-in that cannot be made again, is lost")
+	}
+	if s.Dispatch(inForce.Digest()) != nil || s.StandIn(old.Parts[0].StandIn) != nil {
+		t.Error("the disk fills up")
+	}
+	if missing := s.Gather(open.Parts, func(*protocol.Part) *admm.StandIn { return nil }); len(missing) != 3 {
+		t.Errorf("it lacks three stand-ins, and lists %d", len(missing))
+	}
+}
