@@ -177,7 +177,7 @@ func TestAReadWaitsForAnOutcomeThatMayBeSettledElsewhere(t *testing.T) {
 	if b.step(); b.wait(time.Second).served >= ticket {
 		t.Fatal("the read was served while the replica held a lock")
 	}
-	if b.settle(b.run.Save()); b.served < ticket {
+	if b.settle(b.run.Save()); b.wait(time.Second).served < ticket {
 		t.Error("the read is not served, though the interval is settled")
 	}
 }
