@@ -84,11 +84,16 @@ def infeasible(run, n, reason):
     return held <= may_be_absent(run, n) and run.judge.solve(grid) is None
 
 
+def silent_founder(run, n):
+    away = any(f["kind"] in DISABLING and f["hit"] for f in run.during(n))
+    return away and time_lost(run, n, "agent", 0) > run.deadline_us / 2
+
+
 def excuse(run, entry):
     """Why the design allows this refusal, or None."""
     n = entry["interval"]
     excuses = {"infeasible": lambda: infeasible(run, n, entry["reason"]),
                "no majority of replicas": lambda: too_few_replicas(run, n),
                "no quorum of agents": lambda: too_few_agents(run, n),
-               "no earlier dispatch to hold a region at": lambda: not entry["in_force"] and time_lost(run, n, "agent", 0) > run.deadline_us / 2}
+               "the first dispatch waits for a silent founder": lambda: not entry["in_force"] and silent_founder(run, n)}
     return next((name for name, holds in excuses.items() if holds()), None)

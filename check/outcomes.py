@@ -39,6 +39,9 @@ def figures_agree(run):
             if r["region"] not in d["absent"]:
                 revenue = sum(mw[gen] * lmp[bus] for gen, bus in zip(gens, land.get("generator_buses", [])))
                 yield abs(revenue - r["generator_revenue"]) <= 0.01, f"{where} earns {revenue}, but publishes {r['generator_revenue']}"
+            elif r["covered"] == 0:
+                held = any(gen in outputs.get(d["previous"], {}) for gen in gens)
+                yield not held and not any(gen in mw for gen in gens), f"{where} is undispatched, but has outputs or had some to be held at"
             elif d["previous"] in outputs:
                 yield all(mw[gen] == outputs[d["previous"]][gen] for gen in gens), f"{where} is absent, but its outputs have moved"
 

@@ -69,7 +69,7 @@ class Faults:
             return None
         # An agent has one attacker at a time, since two would each undo the other's lie.
         free = [a for a in self.corrupt if not any(f["kind"] in AGENT_LIES and a in f["agents"] for f in self.active(n))]
-        if free and rng.random() < 0.55:
+        if free and n > 1 and rng.random() < 0.55:  # the judge cannot judge a dispatch that goes without a founder
             return {"kind": rng.choice(AGENT_LIES), "agents": self.some(free)} | rng.choice([{}, {}, self.lasting(n)])
         if self.scenario["agents_per_process"] == 1 and rng.random() < 0.3:
             return {"kind": "disk_full", "agents": self.some(self.frail)} | self.lasting(n)
