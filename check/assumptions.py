@@ -1,7 +1,7 @@
 """Works out from a record where the design's assumptions failed. Everywhere else, progress is due.
 
 Faults count only while they are in force together. A node that has been restarted counts as sound at once, since
-catching up is the pool's own job. Nothing here excuses a wrong answer, a wrong accusation or a wrong absence.
+catching up is the pool's own job. Nothing here excuses a wrong answer or a wrong accusation.
 """
 import re
 
@@ -50,6 +50,15 @@ def may_be_absent(run, n):
     """The regions that lied, or that a fault kept away for more than a moment."""
     faults = [f for f in run.during(n) if f["kind"] in AGENT_LIES or f["kind"] in DISABLING and f.get("for_s", BRIEF_S + 1) > BRIEF_S]
     return {int(party[6:]) for f in faults for party in f["hit"]}
+
+
+def gone_before_the_opening(run, n):
+    """The design does not wait for a region that was gone before the opening. One that came back only as the last
+    interval ended, and over a link that is half a second late or more, still looks so to every replica.
+    """
+    late = {int(party[6:]) for f in run.during(n) if f["kind"] == "slow" and f["delay_ms"] >= 500 and f["from_us"] <= run.opened[n] + 10_000
+            for party in f["hit"]}
+    return late & may_be_absent(run, n - 1) & set(run.outcomes[n - 1]["absent"]) if n > 1 else set()
 
 
 def lie_arrived(run, n, senders):

@@ -106,11 +106,12 @@ def in_force(run):
         yield after.get(n - 1) == (d.get("in_force", after.get(n - 1, [0])[0]), d["previous"]), f"interval {n} does not follow the last saved"
     for n, o in run.outcomes.items():
         yield (o["in_force"], o["previous"]) == (after[n][0], after[n - 1][1]), f"the client's interval {n} does not follow the last saved"
+    stale = {d["digest"] for d in run.dispatches if any(part["inputs"] < d["interval"] for part in d["regions"])}
     for r in run.answers:
         b = r["body"]
         if r["path"] == "/v1/dispatch":
             d = b.get("dispatch", {"interval": 0, "digest": NONE})
-            own = "stale" if any(part["inputs"] < d["interval"] for part in d.get("regions", [])) else "fresh"
+            own = "stale" if d["digest"] in stale else "fresh"
             state = "none" if not d["interval"] else "carried_over" if d["interval"] < b["latest"] else "partial" if d["absent"] else own
             yield (after.get(b["latest"]) == (d["interval"], d["digest"]) and (b["in_force"], b["state"]) == (d["interval"], state),
                    f"{r['party']} has {b['in_force']} in force ({b['state']}) after interval {b['latest']}")

@@ -5,7 +5,7 @@ import re
 import subprocess
 from types import SimpleNamespace
 
-from assumptions import excuse, lie_arrived, may_be_absent, out_of_action, too_few_replicas, too_few_to_refuse
+from assumptions import excuse, gone_before_the_opening, lie_arrived, may_be_absent, out_of_action, too_few_replicas, too_few_to_refuse
 from documents import slot
 from record import HEADER_CARRIERS, check
 from workloads import AGENT_LIES, IMPOSTURES, OUTAGES
@@ -37,7 +37,7 @@ def absent_only_if_away(run):
     victim are not.
     """
     for d in run.dispatches:
-        wronged = set(d["absent"]) - may_be_absent(run, d["interval"])
+        wronged = set(d["absent"]) - may_be_absent(run, d["interval"]) - gone_before_the_opening(run, d["interval"])
         yield not wronged, f"regions {sorted(wronged)} are absent from interval {d['interval']} for no fault"
 
 

@@ -135,6 +135,36 @@ disks were not repeated. After the partition, two of the five replicas replaced 
 leader's, and logged that as an error; one did so 35 ms after it began to follow. That is the repair for a log
 that has stopped following. It cost no interval, but it may start sooner than it needs to.
 
+## After settling moved to two rounds of votes
+
+An audit had shown that the checker excused too much, so it was reworked by someone who had not written
+the new protocol.
+
+- **Faults count only while they overlap.** A refusal used to pass if a majority of replicas had any fault
+  in the interval, even one after another. Now the majority must be lacking for over half of the deadline.
+  The excuses for an agent that fails in sealing, for a replica that is held back, and for a reason that merely
+  mentions megawatts are gone, and so is every excuse for an honest region that a replica's fault leaves out.
+- **Votes are checked by ballot, and not by time.** The proxy reads a cut link late, so the order of two
+  frames on different links means little. But a voter confirms no ballot before one that it has signed,
+  so the rule of the lock can be checked from the ballots alone.
+
+The first 72 seeds (576 intervals, 869 faults, at a load of 80 to 140 on 32 cores) broke no promise of
+safety. Seven failed:
+
+| seeds | what happened | whose fault |
+| --- | --- | --- |
+| 1 | With a 20 s deadline, a churning agent was found out at 13.4 s, a second agent then spoilt its seal, and the interval was refused. | the pool's |
+| 2 | A quorum of agents was so slow that the workload's `min_rounds` could not fit in the deadline. | the generator's; a quorum now stays quick in such workloads |
+| 1 | Frames that a cut had held back were taken for those of their sender's next life. | the record's; it now says when each link was made |
+| 3 | An audit of a replica that had been away for the whole run; a fault's round, after a usurper had withheld it; a refusal that was late because a replica and a quorum were both away when it fell due. | the checker's |
+
+The times that it points out led to another fault. One agent whose messages are 150 to 250 ms late was waited
+for twice in every round, since it always came just inside the grace. An interval of 150 rounds, which took 27 s without
+it, was refused. The generator had drawn only 100 ms and 500 ms, and now draws 200 ms too.
+
+A later seed had a region absent that had been paused until the opening and was also 1 s slow. No replica
+can tell that from a region that is still gone, for which the design does not wait. The checker allows just that case.
+
 ## What it does not show
 
 - The liars are the drill's, who follow WORKLOADS.md. Cleverer ones are in the simulator only.
