@@ -38,7 +38,7 @@ func samples() (*pool.Pool, map[string][]byte) {
 	}
 	for name, proof := range map[string]*protocol.Proof{
 		"equivocation": p.Equivocation(), "double report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "forgery": p.Forgery(),
-		"equivocation across rosters": acrossRosters,
+		"equivocation across rosters": acrossRosters, "contradiction": p.Contradiction(),
 	} {
 		docs[name] = must(WriteProof(p.Pool, proof))
 	}

@@ -1,0 +1,211 @@
+package protocol_test
+
+import (
+	"math"
+	"testing"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// running returns a pool that has saved one interval with real regions, and the
+// next interval, in which some of them are absent.
+func running(absent ...int) (*pooltest.Pool, *pooltest.Run) {
+	p := pooltest.New(4, 3)
+	p.Open().Save()
+	return p, p.Open(absent...)
+}
+
+// A spoiler is one change to a message, and the reason for which it must then fail.
+type spoiler[T any] struct {
+	want   string
+	change func(T)
+}
+
+// eachSpoiled checks that good passes, and that each changed copy of it does not.
+func eachSpoiled[T any, P interface {
+	*T
+	protocol.Message
+}](t *testing.T, good P, check func(P) error, spoilers ...spoiler[P]) {
+	t.Helper()
+	expect(t, "unchanged", check(changed(good, func(P) {})), "")
+	for i, s := range spoilers {
+		expect(t, "change "+string(rune('a'+i)), check(changed(good, s.change)), s.want)
+	}
+}
+
+func TestAHeadIsForOneRosterAndItsRegions(t *testing.T) {
+	p := pooltest.New(7, 2)
+	type head = *protocol.Head
+	eachSpoiled(t, p.NextDispatch().Head, func(h head) error { return h.Check(p.Pool.Current()) }, []spoiler[head]{
+		{"not for this roster", func(h head) { h.Roster[0]++ }},
+		{"not for this roster", func(h head) { h.Interval = 0 }},
+		{"unknown, repeated", func(h head) { h.Absent = []int{9} }},
+		{"unknown, repeated", func(h head) { h.Absent = []int{2, 2} }},
+		{"unknown, repeated", func(h head) { h.Absent = []int{3, 2} }},
+	}...)
+}
+
+func TestAPartSpeaksForItsOwnTerritoryAndInterval(t *testing.T) {
+	p := newPool()
+	type outcome = *protocol.Outcome
+	eachSpoiled(t, p.NextDispatch(3), func(o outcome) error {
+		o.Head.Parts = protocol.PartsTree(o.Parts).Root()
+		return o.Head.CheckParts(p.Pool.Current(), o.Parts)
+	}, []spoiler[outcome]{
+		{"out of place", func(o outcome) { o.Parts[2].Covered = 3 }},
+		{"out of place", func(o outcome) { o.Parts[2].Covered = 2 }},
+		{"out of place", func(o outcome) { o.Parts[0].Covered, o.Parts[0].Inputs = 1, 1 }},
+		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Gens = o.Parts[1].Outputs.Gens }},
+		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Prices = o.Parts[1].Outputs.Prices }},
+		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Constraints = o.Parts[2].Outputs.Constraints }},
+	}...)
+	o := p.NextDispatch()
+	o.Parts[0].Outputs.CostPerH = math.Pi // which no encoding carries
+	if o.Head.Parts = protocol.PartsTree(o.Parts).Root(); o.Head.CheckParts(p.Pool.Current(), o.Parts) == nil {
+		t.Error("a cost with digits that are not signed has passed")
+	}
+}
+
+func TestALeafCountsOnlyInItsOwnRegionsPlace(t *testing.T) {
+	p := newPool()
+	o, r := p.NextDispatch(), p.Pool.Current()
+	o.Parts[0].Region = 0
+	tree := protocol.PartsTree(o.Parts)
+	o.Head.Parts = tree.Root()
+	if stranger := o.Parts[0].Leaf(); stranger.In(r, o.Head, tree.Path(0)) || stranger.Endorsed(r, pool.Signature{}) == nil {
+		t.Error("a stranger's leaf counts")
+	}
+	p.Rotate(pool.Agent(1))
+	if leaf := o.Parts[1].Leaf(); !leaf.In(r, o.Head, tree.Path(1)) || leaf.In(p.Pool.Current(), o.Head, tree.Path(1)) {
+		t.Error("a leaf must count under its head's roster, and no other")
+	}
+}
+
+func TestAnOutcomeFollowsOnlyTheOneBeforeIt(t *testing.T) {
+	p := newPool()
+	old := p.Pool.Current().Hash
+	p.Rotate(pool.Agent(1))
+	latest, next := p.Save(), p.NextRefusal(1, "late")
+	for name, change := range map[string]func(*protocol.Refusal){
+		"nothing":  func(*protocol.Refusal) {},
+		"interval": func(f *protocol.Refusal) { f.First++ },
+		"previous": func(f *protocol.Refusal) { f.Previous[0]++ },
+		"in force": func(f *protocol.Refusal) { f.InForce-- },
+		"roster":   func(f *protocol.Refusal) { f.Roster = old },
+	} {
+		if o := (&protocol.Outcome{Refusal: changed(next.Refusal, change)}); o.Follows(p.Pool, latest) != (name == "nothing") {
+			t.Errorf("with %s changed", name)
+		}
+	}
+}
+
+func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
+	p, run := running(3)
+	r, rd := p.Pool.Current(), run.Finish().Final()
+	type final = *protocol.Final
+	// recommitted is the agent's share of a dispatch that the leader has changed and signed.
+	recommitted := func(change func(*protocol.Draft)) func(final) {
+		return func(f final) { *f = *run.Sign(changed(rd, func(rd *protocol.Round) { change(rd.Draft) })).Finals(r)(0) }
+	}
+	eachSpoiled(t, rd.Finals(r)(0), func(f final) error { _, err := f.Open(r, 1); return err }, []spoiler[final]{
+		{"not the one that the header", func(f final) { f.Head.OpenedMs++ }},
+		{"at most 1 may be", recommitted(func(d *protocol.Draft) { d.Head.Absent = []int{2, 3} })},
+		{"is not shown", func(f final) { f.Openings = f.Openings[:3] }},
+		{"is not shown", func(f final) { f.Held = nil }},
+		{"not those of the dispatch", func(f final) { f.Openings[1] = f.Openings[0] }},
+		{"not those of the dispatch", func(f final) { f.Openings[1].Boundary.Prices[0]++ }},
+		{"not those of the dispatch", func(f final) {
+			o := &f.Openings[1]
+			o.Boundary.Prices[0]++
+			o.Leaf.Boundary = protocol.BoundaryDigest(&o.Boundary)
+		}},
+		{"region's outputs are not", recommitted(func(d *protocol.Draft) { d.Head.Absent = []int{1} })},
+		{"region's outputs are not", recommitted(func(d *protocol.Draft) { d.Parts[0].Covered-- })},
+		{"region's outputs are not", func(f final) { f.Outputs.CostPerH = 1 }},
+		{"not those that it signed", recommitted(func(d *protocol.Draft) { d.Parts[0].Outputs.CostPerH = 1 })},
+	}...)
+}
+
+func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
+	p, run := running(3)
+	r, last := p.Pool.Current(), p.Latest().Head
+	type final = *protocol.Final
+	check := func(f final, last *protocol.Head) error {
+		near := protocol.Neighbours(r, 3, func(i int) *admm.Boundary { return &f.Openings[i].Boundary })
+		holding, err := protocol.NewHolding(p.Pool, r, last, f.Head.Absent)
+		if err != nil {
+			return err
+		}
+		return f.Held[0].Check(holding, &f.Openings[2], near)
+	}
+	good := run.Finish().Final().Finals(r)(0)
+	eachSpoiled(t, good, func(f final) error { return check(f, last) }, []spoiler[final]{
+		{"not held", func(f final) { f.Openings[2].Leaf.Outputs[0]++ }},
+		{"not held", func(f final) { f.Openings[2].Leaf.Outputs[0]++; f.Held[0].Before.Outputs[0]++ }},
+		{"not held", func(f final) { f.Held[0].StandIn.InjectionsMW[0]++ }},
+		{"needs one sane injection", func(f final) { f.Held[0].StandIn.InjectionsMW = nil }},
+		{"out of balance", func(f final) { f.Openings[2].Boundary.Angles[0] += 0.01 }},
+	}...)
+	expect(t, "in the first interval", check(good, nil), "not held")
+	expect(t, "under an unknown roster", check(good, new(protocol.Head)), pool.ErrUnknownRoster.Error())
+}
+
+func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
+	p, run := running(3)
+	r := p.Pool.Current()
+	type round = *protocol.Round
+	good := run.Finish().Final()
+	_, m := run.Inputs()
+	check := func(rd round, m protocol.Materials) error { return rd.Draft.Check(p.Pool, r, p.Latest().Head, m) }
+	eachSpoiled(t, good, func(rd round) error { return check(rd, m) }, []spoiler[round]{
+		{"a result or a stand-in", func(rd round) { rd.Draft.Held = nil }},
+		{"all alike", func(rd round) { rd.Draft.Boundaries[2].SlackMW += 0.001 }},
+		{"at region 3", func(rd round) { rd.Draft.Boundaries[2].Angles = nil }},
+		{"needs one sane injection", func(rd round) { rd.Draft.Held[0].StandIn.InjectionsMW = nil }},
+		{"not held", func(rd round) { rd.Draft.Parts[2].Outputs.CostPerH = 1 }},
+		{"does not guard", func(rd round) { rd.Draft.Boundaries[2].Binding = []admm.Constraint{{Branch: 7, Shadow: 1}} }},
+		{"not the result that it signed", func(rd round) { rd.Draft.Endorsements[0][0]++ }},
+		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Region++ }},
+		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Covered++ }},
+		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Boundary[0]++ }},
+		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].StandIn[0]++ }},
+	}...)
+	type materials = *protocol.Materials
+	eachSpoiled(t, &m, func(m materials) error { return check(good, *m) }, []spoiler[materials]{
+		{"a result or a stand-in", func(m materials) { m.Reports, m.Equivalents = m.Reports[1:], m.Equivalents[1:] }},
+		{"a result or a stand-in", func(m materials) { m.Equivalents = nil }},
+		{"not the result that it signed", func(m materials) { m.Reports[0].Result = nil }},
+	}...)
+}
+
+// Only a pool whose every voter lied could have saved the first dispatch.
+func TestAWitnessPassesNoDraftThatAReaderWouldReject(t *testing.T) {
+	p, run := running(3)
+	last := p.Latest()
+	last.Parts[2].Outputs.LoadMW += 50
+	last.Head.Parts = protocol.PartsTree(last.Parts).Root()
+	d := run.Finish().Final().Draft
+	_, m := run.Inputs()
+	expect(t, "held outputs that do not add up", d.Check(p.Pool, p.Pool.Current(), last.Head, m), "generation less its load")
+}
+
+func TestADispatchIsMadeOfOneRoundsAnswers(t *testing.T) {
+	_, run := running(3)
+	type round = *protocol.Round
+	const mixed = "not from the same round"
+	final := run.Finish().Final()
+	_, m := run.Inputs()
+	eachSpoiled(t, run.Last, func(closing round) error { return final.CheckResults(m, closing) }, []spoiler[round]{
+		{mixed, func(closing round) { closing.Inputs[0].Absent = true }},
+		{mixed, func(closing round) { *closing = *final }},
+		{mixed, func(closing round) { closing.Update.Slices[0].Prices[0]++ }},
+		{mixed, func(closing round) { closing.Update.Slices[2].Prices[0]++ }},
+		{mixed, func(closing round) { closing.Update.Slices[2].Prices = nil }},
+	}...)
+	expect(t, "without the closing round", final.CheckResults(m, nil), "")
+	expect(t, "inputs that differ on who is absent", changed(final, func(rd round) { rd.Inputs[0].Absent = true }).CheckResults(m, nil), mixed)
+	expect(t, "an answer to another round", final.CheckResults(*changed(&m, func(m *protocol.Materials) { m.Reports[1].Answers[0]++ }), nil), mixed)
+}

@@ -1,0 +1,58 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestAnHonestAgentsTwoReportsAreNoProof(t *testing.T) {
+	p := newPool()
+	type report = *protocol.Report
+	const innocent = "not two different reports"
+	lie := p.DoubleReport()
+	verify := func(a, b report) error {
+		for _, rep := range []report{a, b} {
+			rep.Sign(p.Secret(pool.Agent(rep.Region)))
+		}
+		return protocol.ProveDoubleReport(a, b).Verify(p.Pool)
+	}
+	first := lie.Reports[0]
+	eachSpoiled(t, lie.Reports[1], func(b report) error { return verify(first, b) }, []spoiler[report]{
+		{innocent, func(b report) { b.Region++ }},
+		{innocent, func(b report) { b.Interval++ }},
+		{innocent, func(b report) { b.Round++ }},
+		{innocent, func(b report) { b.Life++; b.Answers[0]++ }},
+		{"", func(b report) { b.Life++ }},
+		{"", func(b report) { b.Answers[0]++ }},
+	}...)
+	opening := func(rep report) { rep.Round = 0 }
+	expect(t, "two openings", verify(changed(first, opening), changed(lie.Reports[1], opening)), innocent)
+	if first.Contradicts(first) {
+		t.Error("a report that is sent twice contradicts itself")
+	}
+
+	type proof = *protocol.Proof
+	eachSpoiled(t, lie, func(lie proof) error { return lie.Verify(p.Pool) }, []spoiler[proof]{
+		{innocent, func(lie proof) { lie.Reports[0], lie.Reports[1] = lie.Reports[1], lie.Reports[0] }},
+		{"signature is not", func(lie proof) { lie.Reports[0].Signature[0]++ }},
+		{"signature is not", func(lie proof) { lie.Reports[1].Signature[0]++ }},
+	}...)
+}
+
+func TestAnHonestLeadersRoundIsNoProofWhateverTheAccuserAdds(t *testing.T) {
+	p, run := running()
+	type proof = *protocol.Proof
+	verify := func(lie proof) error { return lie.Verify(p.Pool) }
+	_, m := run.Inputs()
+	expect(t, "an honest update", verify(protocol.ProveMiscomputation(*run.Round(), m)), "follows from its reports")
+	expect(t, "an honest dispatch", verify(protocol.ProveMiscomputation(*run.Finish().Final(), m)), "every region signed")
+
+	eachSpoiled(t, p.Miscomputation(), verify, []spoiler[proof]{
+		{"more than it needs", func(lie proof) { lie.Round.Parent = run.Certificate }},
+		{"not what its header", func(lie proof) { lie.Round.Update.Slices[0].Prices[0]++ }},
+		{"not the one that the header names", func(lie proof) { lie.Materials.Reports[0].Values.BaseMW[0]++ }},
+	}...)
+	eachSpoiled(t, p.Forgery(), verify, spoiler[proof]{"more than it needs", func(lie proof) { lie.Materials = m }})
+}

@@ -1,0 +1,142 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/musig"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestARoundHoldsExactlyWhatItsHeaderCommitsTo(t *testing.T) {
+	p, run := running()
+	type round = *protocol.Round
+	verify := func(rd round) error { return rd.Verify(p.Pool.Current()) }
+	eachSpoiled(t, run.Round(), verify, []spoiler[round]{
+		{"signature is not", func(rd round) { rd.Header.Signature[0]++ }},
+		{"not for 4 regions", func(rd round) { rd.Inputs = rd.Inputs[1:] }},
+		{"not for 4 regions", func(rd round) { rd.Update.Slices = append(rd.Update.Slices, rd.Update.Slices[0]) }},
+		{"not what its header", func(rd round) { rd.Update.Slices[0].Prices[0]++ }},
+	}...)
+	eachSpoiled(t, run.Finish().Final(), verify, []spoiler[round]{
+		{"not what its header", func(rd round) { rd.Draft.Endorsements[0][0]++ }},
+		{"not for this roster", func(rd round) { rd.Draft.Head.Roster[0]++ }},
+		{"not those that the digest covers", func(rd round) { rd.Draft.Parts[0].Outputs.CostPerH = 1 }},
+		{"differ in length", func(rd round) { rd.Draft.Boundaries = nil }},
+		{"differ in length", func(rd round) { rd.Draft.Endorsements = nil }},
+		{"not those of its part", func(rd round) { rd.Draft.Boundaries[0].Prices[0]++ }},
+	}...)
+}
+
+func TestASliceOpensOnlyInItsOwnPlaceOfAnUpdate(t *testing.T) {
+	p, run := running()
+	r, u := p.Pool.Current(), run.Round().Updates()(1)
+	if !u.Opens(r, 1) || u.Opens(r, 0) || changed(u, func(u *protocol.Update) { u.Header.Final = true }).Opens(r, 1) {
+		t.Error("a slice must open for its own region, and never under a final header")
+	}
+}
+
+func TestMaterialsAreExactlyThoseThatTheInputsName(t *testing.T) {
+	p, run := running(3)
+	type materials = *protocol.Materials
+	const unnamed = "not the one that the header names"
+	inputs, good := run.Inputs()
+	problem := func(m materials, interval uint64, inputs protocol.Inputs) error {
+		_, err := m.Problem(p.Pool.Current(), interval, inputs)
+		return err
+	}
+	eachSpoiled(t, &good, func(m materials) error { return problem(m, 2, inputs) }, []spoiler[materials]{
+		{"for each region", func(m materials) { m.Equivalents = nil }},
+		{"for each region", func(m materials) { m.StandIns = append(m.StandIns, m.StandIns[0]) }},
+		{unnamed, func(m materials) { m.StandIns[0].InjectionsMW[0]++ }},
+		{unnamed, func(m materials) { m.Reports[0].Life++ }},
+		{"signature is not", func(m materials) { m.Reports[0].Signature[0]++ }},
+		{"not those of the roster", func(m materials) { m.Equivalents[0] = m.Equivalents[1] }},
+	}...)
+	type list = *protocol.Inputs
+	eachSpoiled(t, &inputs, func(in list) error { return problem(&good, 2, *in) }, []spoiler[list]{
+		{unnamed, func(in list) { (*in)[0].Absent = true }},
+		{unnamed, func(in list) { (*in)[2].Absent = false }},
+		{unnamed, func(in list) { (*in)[3] = (*in)[2] }},
+		{"not its own", func(in list) { (*in)[0], (*in)[1], (*in)[2] = (*in)[2], (*in)[0], (*in)[1] }},
+	}...)
+	expect(t, "another interval's reports", problem(&good, 3, inputs), "not its own")
+	empty := &protocol.Materials{StandIns: []*admm.StandIn{{}}}
+	expect(t, "a malformed stand-in", problem(empty, 2, protocol.Inputs{{Absent: true, Digest: protocol.StandInDigest(empty.StandIns[0])}}), "needs a number")
+	expect(t, "a stand-in for a report", problem(empty, 2, inputs[:1]), unnamed)
+}
+
+func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
+	p, run := running()
+	r, e := p.Pool.Current(), run.Finish().Equivalents[0]
+	type report = *protocol.Report
+	sign := func(rep report) { rep.Sign(p.Secret(pool.Agent(1))) }
+	eachSpoiled(t, run.Reports[0], func(rep report) error { sign(rep); return rep.Verify(r) }, []spoiler[report]{
+		{"signature is not", func(rep report) { rep.Roster[0]++ }},
+		{"signature is not", func(rep report) { rep.Region = 9 }},
+		{"exactly its own", func(rep report) { rep.Result.Outputs.Gens = nil }},
+		{"boundary", func(rep report) { rep.Result.Boundary.Angles = nil }},
+		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
+		{"nonce", func(rep report) { rep.Result.Nonce = musig.PublicNonce{2} }},
+	}...)
+	unendorsed := changed(run.Reports[0], func(rep report) { rep.Result.Endorsement[0]++ })
+	unendorsed.Signature = p.Secret(pool.Agent(1)).Sign(unendorsed.Digest())
+	expect(t, "a false endorsement", unendorsed.Verify(r), "not those that it signed")
+
+	lines := r.Agents[0].Territory.Lines
+	eachSpoiled(t, run.Reports[0], func(rep report) error { return rep.Fits(r, e) }, []spoiler[report]{
+		{"no residuals", func(rep report) { rep.Values.Residuals = nil }},
+		{"no residuals", func(rep report) { rep.Round = 0 }},
+		{"not the region's", func(rep report) {
+			rep.Values.Watched = []admm.Limit{{Branch: lines[0]}, {Branch: lines[0]}, {Branch: lines[0]}}
+		}},
+		{"not for the region's territory", func(rep report) { rep.Values.Disclosure = &admm.Disclosure{Region: *p.Regions[1]} }},
+		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
+		{"another network", func(rep report) { rep.Result.StandIn.Guards = []admm.Limit{{Branch: 99}} }},
+		{"another network", func(rep report) { rep.Result.Boundary.Binding = make([]admm.Constraint, len(lines)+1) }},
+		{"one sane base value", func(rep report) { rep.Values.BaseMW = nil }},
+	}...)
+
+	type equivalent = *protocol.Equivalent
+	opening := p.Open().Reports[0]
+	eachSpoiled(t, e, func(e equivalent) error {
+		return changed(opening, func(rep report) { rep.Equivalent = e.Digest() }).Fits(r, e)
+	}, []spoiler[equivalent]{
+		{"links must join", func(e equivalent) { e.Network.Links[0].Weight = 0 }},
+		{"not those of the roster", func(e equivalent) { e.Network.Region = 3 }},
+		{"not those of the roster", func(e equivalent) { e.Network.Ties = []grid.Tie{e.Network.Ties[0]} }},
+		{"not those of the roster", func(e equivalent) { e.Network.Buses = append(e.Network.Buses, 99) }},
+	}...)
+}
+
+func TestAReportIsHeldToItsOwnNetwork(t *testing.T) {
+	p, run := running()
+	r, e := p.Pool.Current(), run.Equivalents[0]
+	other := changed(e, func(e *protocol.Equivalent) { e.Network.Links[0].Weight *= -1 })
+	expect(t, "a negative reactance", run.Reports[0].Consistent(r, other), "negative reactance")
+
+	basedOn, rd := run.Reports[0], run.Round()
+	run.Answer(rd)
+	slice := &rd.Update.Slices[0]
+	expect(t, "an honest answer", run.Reports[0].Follows(r, basedOn, e, slice), "")
+	expect(t, "checked with another equivalent", run.Reports[0].Follows(r, basedOn, other, slice), "another network")
+	expect(t, "naming another", run.Alter(0, func(rep *protocol.Report) { rep.Equivalent[0]++ }).Follows(r, basedOn, e, slice), "another network")
+
+	run = p.Open().Finish()
+	expect(t, "a result for another", run.Alter(0, func(rep *protocol.Report) { rep.Result.Boundary.Region = 3 }).Consistent(r, e), "another network")
+}
+
+func TestNoResultIsOwedBeforeThePoolsLeastNumberOfRounds(t *testing.T) {
+	p, run := running()
+	var basedOn *protocol.Report
+	for !run.Closed() {
+		basedOn = run.Reports[0]
+		run.Answer(run.Round())
+	}
+	early := &pool.Roster{Settings: pool.Settings{MinRounds: 99}}
+	silent := run.Alter(0, func(rep *protocol.Report) { rep.Result = nil })
+	expect(t, "too soon", silent.Follows(early, basedOn, run.Equivalents[0], &run.Last.Update.Slices[0]), "")
+	expect(t, "in time", silent.Follows(p.Pool.Current(), basedOn, run.Equivalents[0], &run.Last.Update.Slices[0]), "shows no result")
+}
