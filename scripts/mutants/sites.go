@@ -145,7 +145,7 @@ func (f *finder) function(signature *ast.FuncType, body *ast.BlockStmt) {
 				f.add(call, "nil")
 			}
 		case *ast.CallExpr:
-			if returnsError && joinsErrors(f.text(n)) {
+			if returnsError && joinsErrors(f.text(n)) && !n.Ellipsis.IsValid() {
 				for _, arg := range n.Args {
 					if f.text(arg) != "err" {
 						f.add(arg, "nil")
