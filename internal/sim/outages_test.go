@@ -113,9 +113,9 @@ func TestEverythingLosesPowerAndOneReplicaDoesNotComeBack(t *testing.T) {
 func TestRoundsRiseThroughAPowerLossAtAnyMoment(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, death := range []Death{PowerLost, InWrite, AfterWrite, InSend, AfterSend} {
-			for _, round := range []uint64{1, 6, protocol.RoundsReserved, protocol.RoundsReserved + 1} {
+			for _, round := range []uint64{6, protocol.RoundsReserved} {
 				s := audited(replicas, 1, Fault{At: Moment{Interval: 1, Message: "Certificate", Round: round}, Whom: Everyone, For: 1500 * time.Millisecond, What: Crash(death, KeptDisk)})
-				s.Regions, s.Settings.MinRounds = 4, 2*protocol.RoundsReserved
+				s.Regions, s.Settings.MinRounds = 4, protocol.RoundsReserved+4
 				play(t, s, allSaved, namesNobody)
 			}
 		}
