@@ -120,7 +120,7 @@ func Siege(seed uint64) Scenario {
 		d.Faults = []Fault{{At: Moment{Interval: 2}, Whom: Agents(agents[0]), What: d.hostileAgent()}}
 		others = append(others, Leader)
 	default:
-		d.Faults = []Fault{{Whom: Replicas(replica), What: d.hostileReplica()}}
+		d.Faults = []Fault{{At: pick(d.Rand, Moment{}, Moment{Interval: 1, Message: "Notice"}), Whom: Replicas(replica), What: d.hostileReplica()}}
 		if d.Replicas == 5 && d.IntN(3) == 0 {
 			// Two are a minority too, but the referee must then allow for their turns.
 			d.Faults, d.Owed = append(d.Faults, Fault{Whom: Replicas(replica%5 + 1), What: d.hostileReplica()}), false

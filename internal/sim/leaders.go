@@ -85,16 +85,26 @@ var Hoarder = treachery("reveals locks late", pool.ReplicaRole, func(t traitor) 
 	}
 })
 
-// Refuser puts forward a refusal in the place of each dispatch.
+// Refuser puts forward a refusal in the place of each dispatch, and asks the voters
+// to confirm it if enough of them sign.
 var Refuser = treachery("refuses for no reason", pool.ReplicaRole, func(t traitor) plot {
+	var lie *protocol.Proposal
+	var signed *twin
 	return func(p packet) []packet {
 		if round := t.whole(p.Message); round != nil && round.Draft != nil {
-			return carrying(p, t.proposal(round.Header.Round))
+			if lie == nil || lie.Header.Slot() != round.Header.Slot() {
+				lie = t.proposal(round.Header.Round)
+				signed = newTwin(t.roster(lie.Header.Roster), &protocol.Round{Header: lie.Header})
+			}
+			return carrying(p, lie)
 		}
-		if share, ok := p.Message.(*protocol.Share); ok && share.Header.Refuses && share.Header.Leader == t.party.ID {
+		if signed == nil || p.To != t.party || !signed.add(p) {
+			return []packet{p}
+		}
+		if len(signed.shares) < signed.roster.Quorum() || 1+len(signed.witnesses) < signed.roster.Majority() {
 			return nil // the core would give itself up
 		}
-		return []packet{p}
+		return t.to(t.w.nodes, &protocol.Lock{Certificate: *signed.certificate(), Refusal: lie.Refusal})
 	}
 })
 

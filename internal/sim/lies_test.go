@@ -255,18 +255,37 @@ func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 	play(t, s, allSaved, namesNobody)
 }
 
-// Every replica restarts in each turn, so that the lead comes round to one that
-// has signed headers in this interval before, and has forgotten which.
+// Each leader restarts as it signs its first header, which reaches nobody. So the
+// lead comes round to one that has signed in this interval, and has forgotten what.
 func TestLeaderThatLeadsTwiceInAnIntervalDoesNotEquivocate(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := faulty()
-		for range replicas + 1 {
-			s.Faults = append(s.Faults, Fault{
-				At: Moment{Interval: 1, Message: "Round", Skip: 2 * len(s.Faults)}, Whom: Leader, For: time.Millisecond, What: Crash(InSend, KeptDisk),
+		jinx := Harm{"leaders restart", func(w *world, _ *node) func() {
+			struck := map[uint64]bool{}
+			return w.hatch(func(p packet) []packet {
+				h := headerOf(p.Message)
+				if h == nil || h.Turn > uint64(replicas) {
+					return []packet{p}
+				}
+				if !struck[h.Turn] {
+					struck[h.Turn] = true
+					w.after(0, func() {
+						w.strike(Fault{Whom: Sender, For: time.Millisecond, What: Crash(Killed, KeptDisk)}, w.byParty[p.From])
+					})
+				}
+				return nil
 			})
+		}}
+		s := faulty(Fault{Whom: Leader, What: jinx})
+		s.Replicas, s.Intervals = replicas, 1
+		if turns := play(t, s, allSaved, namesNobody).Intervals[1].Turns; turns < replicas {
+			t.Errorf("the leader changed only %d times", turns)
 		}
-		s.Replicas, s.Intervals, s.Settings.MinRounds = replicas, 1, 30
-		play(t, s, allSaved, namesNobody)
+	})
+}
+
+func TestLeaderCannotCallARegionAbsentFromTheOpening(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		play(t, audited(replicas, 2, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: Deaf(1)}), allSaved)
 	})
 }
 
