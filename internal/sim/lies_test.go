@@ -91,6 +91,17 @@ func TestCollusionWithJustUnderAThirdCertifiesNoLie(t *testing.T) {
 	}
 }
 
+// With this much jitter the victim's header often comes after a quorum's shares.
+func TestLieToOneAgentIsCaughtInItsRoundWhoeverAnswersFirst(t *testing.T) {
+	t.Parallel()
+	campaign(t, 8, func(seed uint64) Scenario {
+		s := Calm(seed)
+		s.Regions, s.Intervals, s.Jitter = 10, 1, 30*time.Millisecond
+		s.Faults = []Fault{{Whom: Leader, What: Drill(workload.Equivocate, 1, 1, int(seed%10))}}
+		return s
+	}, namesTheLiars)
+}
+
 func TestLieToAnAgentLeftOutOfTheCertificateIsProvenOnceItIsHeard(t *testing.T) {
 	t.Parallel()
 	s := punctual(
