@@ -9,6 +9,7 @@
 //	sign.go      it signs one header at most for a round, and confirms outcomes
 //	numbers.go   and remembers the round numbers across a restart
 //	seal.go      it seals only a dispatch whose own part it has checked
+//	audit.go     and a few absent regions' parts, drawn at random
 //	outcome.go   it puts a dispatch in force only once that is settled
 //	standing.go  it catches up after a start, and repeats what was lost
 package agent
@@ -125,6 +126,8 @@ func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
 		err = a.take(replica, &delivery{header: m.Header, update: m})
 	case *protocol.Final:
 		err = a.take(replica, &delivery{header: m.Header, final: m})
+	case *protocol.Exhibit:
+		err = a.onExhibit(replica, m)
 	case *protocol.Proposal:
 		err = a.take(replica, &delivery{header: m.Header, proposal: m})
 	case *protocol.Certificate:

@@ -129,7 +129,8 @@ func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
 	case d.proposal != nil:
 		return d.proposal.Verify(a.pool)
 	case d.final != nil:
-		return a.openFinal(roster, d.final)
+		_, err := d.final.Open(roster, a.self.ID)
+		return err
 	case !d.update.Opens(roster, position):
 		return errors.New("the slice is not the one that the header holds for this region")
 	}
@@ -142,7 +143,7 @@ func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
 // the agent's reports would queue behind them until its region was absent.
 func (a *Agent) show(s *protocol.Share) {
 	in, leader := a.inbox, s.Header.Leader
-	if s.Signed || s.Sealed || s.Declined {
+	if s.Signed || s.Auditing || s.Sealed || s.Declined {
 		in.lastShown = s.Header.Digest()
 		a.answer(s)
 		return

@@ -49,29 +49,30 @@ func (a *Agent) offerFor(head *protocol.Head) *offer {
 	return nil
 }
 
-// openFinal sees that a new dispatch comes with all that its digest commits to.
-func (a *Agent) openFinal(roster *pool.Roster, f *protocol.Final) error {
-	opened, err := f.Open(roster, a.self.ID)
-	if err != nil {
-		return err
-	}
-	holding, err := protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
-	for k := 0; err == nil && k < len(f.Held); k++ {
-		err = f.Held[k].Opens(holding, opened[f.Head.Absent[k]])
-	}
-	return err
-}
-
 // seal takes up an offer, and adds to the share either the agent's share of the
 // seal or its refusal to give one. A seal says that every region found its own
-// part right, and in time. It binds nobody, so there is nothing to write down.
+// part right, and those of the absent that it drew, in time. It binds nobody, so there
+// is nothing to write down. While the audit lasts, seal is called at every step.
 func (a *Agent) seal(f *protocol.Final, share *protocol.Share) {
 	h, o := &f.Header, a.offerFor(&f.Head)
-	if o == nil || o.answer != nil || o.round.Turn != h.Turn || o.round.Round >= h.Round {
+	if o == nil || o.nonce == nil || o.answer != nil && o.answer.Header != *h || o.round.Turn != h.Turn || o.round.Round >= h.Round {
 		return
 	}
 	roster := a.pool.Current()
-	err := a.checkFinal(roster, f)
+	var err error
+	if share.Auditing = len(f.Head.Absent) > 0; share.Auditing {
+		if o.answer == nil {
+			o.answer = new(*share)
+			a.beginAudit(roster, f)
+		}
+		var over bool
+		if over, err = a.audited(roster, f); !over {
+			return
+		}
+	}
+	if share.Auditing = false; err == nil {
+		err = a.checkFinal(roster, f)
+	}
 	if err == nil {
 		share.Seal, err = a.sealShare(roster, f, o.nonce)
 	}
@@ -105,23 +106,11 @@ func (a *Agent) checkFinal(roster *pool.Roster, f *protocol.Final) error {
 	if s := roster.Settings; !s.OnDemand() && f.Head.OpenedMs != s.Opening(f.Head.Interval).UnixMilli() {
 		return errors.New("the dispatch misstates when its interval opened")
 	}
-	near := func(region int) map[int]*admm.Boundary {
-		return protocol.Neighbours(roster, region, func(j int) *admm.Boundary { return &opened[roster.Region(j)].Boundary })
-	}
-	holding, err := protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
-	if err != nil {
-		return err
-	}
-	for k, region := range f.Head.Absent {
-		if err := f.Held[k].Check(holding, opened[region], near(region)); err != nil {
-			return err
-		}
-	}
 	own := &admm.Result{Outputs: f.Outputs, Boundary: opened[a.self.ID].Boundary}
 	if len(f.Head.Absent) == 0 && own.Boundary.SlackMW != 0 {
 		return errors.New("limits may give way only for the sake of an absent region")
 	}
-	return admm.CheckResult(a.interval.data, own, near(a.self.ID))
+	return admm.CheckResult(a.interval.data, own, opened.Around(roster, a.self.ID))
 }
 
 // repeatAnswer is for a replica that sends a round again, and so lacks the answer.

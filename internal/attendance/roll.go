@@ -26,6 +26,9 @@ func (l *Roll) Count() int { return l.count }
 // Quorate reports whether a quorum has.
 func (l *Roll) Quorate() bool { return l.quorate }
 
+// QuorateFor reports whether a quorum answered at least some time ago.
+func (l *Roll) QuorateFor(d, now time.Duration) bool { return l.quorate && now-l.quorumAt >= d }
+
 // ClosedFor reports whether the wait has been over for at least some time.
 func (l *Roll) ClosedFor(d, now time.Duration) bool { return l.closed && now-l.closedAt >= d }
 

@@ -58,20 +58,40 @@ func (s *state) checkAbsent(regions []int) error {
 	return nil
 }
 
+// held shows that an absent region is kept as the dispatch in force left it. It
+// reports false if the replica lacks the stand-in.
+func (s *state) held(g *protocol.Holding, region int) (held protocol.Held, ok bool) {
+	part := s.heldPart(g, region)
+	standIn := s.shelf.StandIn(part.StandIn)
+	if standIn == nil {
+		return held, false
+	}
+	if held.StandIn = *standIn; g.Keeps(region) {
+		held.Before, held.Path = part.Leaf(), s.chain.Path(region)
+	}
+	return held, true
+}
+
+// allHeld is held for each of some absent regions, as far as the replica has them.
+func (s *state) allHeld(absent []int) (all []protocol.Held) {
+	g := s.holding(absent)
+	for _, region := range absent {
+		if held, ok := s.held(g, region); ok {
+			all = append(all, held)
+		}
+	}
+	return all
+}
+
 // hold fills in an absent region's part of a draft.
 func (l *leader) hold(d *protocol.Draft, g *protocol.Holding, position int, slice *admm.Slice) error {
-	region := l.it.roster.Region(position)
-	part := l.heldPart(g, region)
-	held := protocol.Held{StandIn: *l.shelf.StandIn(part.StandIn)}
-	boundary, err := held.StandIn.Boundary(slice)
+	part := l.heldPart(g, l.it.roster.Region(position))
+	boundary, err := l.shelf.StandIn(part.StandIn).Boundary(slice)
 	if err != nil {
 		return err
 	}
-	if g.Keeps(region) {
-		held.Before, held.Path = part.Leaf(), l.chain.Path(region)
-	}
 	part.Boundary = protocol.BoundaryDigest(boundary)
-	d.Held, d.Parts[position], d.Boundaries[position] = append(d.Held, held), part, *boundary
+	d.Parts[position], d.Boundaries[position] = part, *boundary
 	return nil
 }
 

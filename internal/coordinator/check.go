@@ -135,7 +135,7 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 	if w.dispatches++; w.dispatches > protocol.MaxDispatchesPerTurn {
 		return errors.New("it issues one dispatch after another")
 	}
-	whole, last := w.pool, w.chain.Head()
+	whole, last, held := w.pool, w.chain.Head(), w.allHeld(body.Draft.Head.Absent)
 	w.judge(rd, p, func(*admm.Solver) error {
 		if sum, err := musig.SumNonces(nonces(p)); err != nil || sum != h.Nonces {
 			return errors.New("its header does not hold the sum of the agents' nonces")
@@ -143,13 +143,13 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 		if err := body.Draft.CheckEndorsements(it.roster); err != nil {
 			return err
 		}
-		if err := body.Draft.Check(whole, it.roster, last, p.Materials); err != nil {
+		if err := body.Draft.Check(whole, it.roster, last, held, p.Materials); err != nil {
 			return err
 		}
 		return body.CheckResults(p.Materials, closing.Body)
 	}, func() {
 		w.shelve(body, p)
-		rd.Closing = closing.Header.Round
+		rd.Closing, rd.AuditTime = closing.Header.Round, protocol.AuditTime(it.roster, p.Materials.StandIns)
 		w.object(rd.Seal.Open(it.roster, body, nonces(p)))
 	})
 	return nil

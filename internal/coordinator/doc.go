@@ -25,6 +25,7 @@
 //	settler.go    confirms an outcome, counts receipts, and appends to the ledger
 //	courier.go    sends an agent whatever it lacks
 //	gossip.go     does the same for the other replicas
+//	exhibits.go   shows an agent the absent regions that it audits
 //	rotation.go   signs that the replica is done with a leader
 //	barrier.go    holds the replica, and reads, back until it has caught up
 package coordinator

@@ -140,6 +140,10 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 	if rd == nil {
 		return err
 	}
+	if m.Auditing && rd.Header.Final {
+		rd.Auditing[position] = true // waits and debts count from a quorum's answers, and this is none yet
+		return nil
+	}
 	if in.it.register.Answer(&rd.Shown, position, in.now()); m.Signed && rd.Certificate == nil {
 		rd.Shares.Add(position, m.Share)
 	}
@@ -268,7 +272,7 @@ func (in *intake) chargeReports() {
 func (in *intake) chargeSeal() {
 	it := in.it
 	rd := it.book.Latest(in.turns.Turn())
-	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.Quorate() && it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
+	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.QuorateFor(rd.AuditTime, in.now()) && it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
 	for position := range it.roster.Agents {
 		if due && !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.restarted(position, rd) {
 			it.register.OweSeal(position, rd.Header.Round, true, in.now())

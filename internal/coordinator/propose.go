@@ -76,13 +76,13 @@ func (l *leader) draft(closing *rounds.Round) {
 		body.Inputs[position].Digest = rep.Digest()
 	}
 	p, _ := it.reports.LookUp(body.Inputs, l.savedStandIn)
-	whole, last := l.pool, l.chain.Head()
+	whole, last, held := l.pool, l.chain.Head(), l.allHeld(l.absent)
 	l.finalAfter = closing.Header.Round // whatever comes of this try
 	l.whileLeading(func(*admm.Solver) func() {
 		if err == nil {
 			d.Head.Parts = protocol.PartsTree(d.Parts).Root()
 			body.Header.Nonces, err = musig.SumNonces(nonces(p))
-			err = errors.Join(err, d.Check(whole, it.roster, last, p.Materials))
+			err = errors.Join(err, d.Check(whole, it.roster, last, held, p.Materials))
 		}
 		return func() { l.issueDraft(body, closing, p, err) }
 	})
@@ -100,7 +100,7 @@ func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p round
 	}
 	l.shelve(body, p)
 	if rd := l.issue(&body.Header, body, nil); rd != nil {
-		rd.Closing = closing.Header.Round
+		rd.Closing, rd.AuditTime = closing.Header.Round, protocol.AuditTime(l.it.roster, p.Materials.StandIns)
 		_ = rd.Seal.Open(l.it.roster, body, nonces(p)) // if the keys made no group, no agent could seal either
 	}
 }

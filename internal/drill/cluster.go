@@ -114,7 +114,7 @@ func (c *cluster) found(name string, regions []*grid.Region, settings pool.Setti
 	}
 	config.WiresFile = filepath.Join(c.dir, "wires")
 	p, err := folder.Init(c.dir, folder.InitOptions{
-		Name: name, Regions: regions, Replicas: replicas, Settings: settings,
+		Name: name, Regions: regions, Replicas: replicas, Settings: settings, ReplicaMbitS: c.scenario.Network.ReplicaMbitS,
 		Addresses: func(n int) (listen, public, api string) { return config.Backends[n-1], config.Fronts[n-1], apis[n-1] },
 		AgentAPI:  func(region int) string { return agentAPI[region] },
 	})

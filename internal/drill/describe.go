@@ -62,6 +62,10 @@ func describeMessage(m protocol.Message) fields {
 			line["seal"] = hex.EncodeToString(m.Seal[:])
 		}
 		return line
+	case *protocol.Inquiry:
+		return fields{"final": m.Final, "region": m.Region}
+	case *protocol.Exhibit:
+		return fields{"final": m.Final, "region": m.Region, "interval": m.Interval}
 	case *protocol.Countersignature:
 		return describeCountersignature(m)
 	case *protocol.Certificate:

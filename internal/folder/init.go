@@ -38,6 +38,8 @@ type InitOptions struct {
 	// AgentAPI gives the host:port of a region's operator API. A process that
 	// serves several regions listens where its first one says.
 	AgentAPI func(region int) string
+	// ReplicaMbitS is the rate of each replica's line, or 0 if that is not known.
+	ReplicaMbitS float64
 }
 
 // Loopback sets o's addresses: from port on, ten for the replicas' APIs, ten
@@ -96,7 +98,7 @@ func (o InitOptions) parties(dir string) ([]*Party, []*pool.Member, error) {
 	var members []*pool.Member
 	for n := 1; n <= o.Replicas; n++ {
 		listen, public, api := o.Addresses(n)
-		parties = append(parties, &Party{Config: Config{Party: pool.Replica(n), Listen: listen, API: api}})
+		parties = append(parties, &Party{Config: Config{Party: pool.Replica(n), Listen: listen, API: api, UplinkMbitS: o.ReplicaMbitS}})
 		members = append(members, &pool.Member{Party: pool.Replica(n), Address: public, API: "http://" + api})
 	}
 	for _, r := range o.Regions {

@@ -19,7 +19,9 @@ type Share struct {
 	Share  bls.Share // on the header's digest, if Signed
 
 	// An agent that a new dispatch covers checks its own part, and then either
-	// gives its share of the seal or declines.
+	// gives its share of the seal or declines. If regions are absent, it first
+	// says that it is auditing some.
+	Auditing bool
 	Sealed   bool
 	Seal     musig.Share
 	Declined bool
@@ -88,6 +90,7 @@ func (s *Share) Code(c *wire.Coder) {
 		c.Fixed(s.Seal[:])
 	}
 	c.Bool(&s.Declined)
+	c.Bool(&s.Auditing)
 }
 
 func (s *Standing) Code(c *wire.Coder) {

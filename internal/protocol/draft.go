@@ -3,7 +3,6 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
@@ -12,13 +11,13 @@ import (
 )
 
 // A Draft is a dispatch that is not yet sealed, with all that its agents need
-// to check it. The lists are by position, but for Held.
+// to check it. The lists are by position. The absent regions' stand-ins are not
+// in it, since every replica has them from the last dispatch.
 type Draft struct {
 	Head         Head
 	Parts        []Part
 	Boundaries   []admm.Boundary
 	Endorsements []pool.Signature // zero for an absent region
-	Held         []Held           // one for each of Head.Absent
 }
 
 // A Final is one agent's share of the final round.
@@ -27,11 +26,7 @@ type Final struct {
 	Head        Head
 	Outputs     admm.Outputs // the agent's own
 	Endorsement pool.Signature
-	// Openings are for the agent's region, the absent regions, and the
-	// neighbours of both. Every agent checks every absent region, or a
-	// coordinator could draw power from one that has no honest neighbour.
-	Openings []Opening
-	Held     []Held
+	Openings    []Opening // of the agent's region and its neighbours
 }
 
 // An Opening shows one region's boundary values under a dispatch's digest.
@@ -71,41 +66,75 @@ func (d *Draft) CheckEndorsements(r *pool.Roster) error {
 	return nil
 }
 
-// Finals cuts a final round into what each agent is sent.
-func (r *Round) Finals(roster *pool.Roster) func(position int) *Final {
-	d, tree := r.Draft, PartsTree(r.Draft.Parts)
-	openings := make([]Opening, len(d.Parts))
+// Openings returns a function that opens a region of the draft, and its neighbours.
+func (d *Draft) Openings(roster *pool.Roster) func(region int) []Opening {
+	tree, all := PartsTree(d.Parts), make([]Opening, len(d.Parts))
 	for i := range d.Parts {
-		openings[i] = Opening{d.Parts[i].Leaf(), d.Boundaries[i], tree.Path(i)}
+		all[i] = Opening{d.Parts[i].Leaf(), d.Boundaries[i], tree.Path(i)}
 	}
-	return func(i int) *Final {
-		f := &Final{Header: r.Header, Head: d.Head, Outputs: d.Parts[i].Outputs, Endorsement: d.Endorsements[i], Held: d.Held}
-		for _, j := range surroundings(roster, append([]int{roster.Region(i)}, d.Head.Absent...)) {
-			f.Openings = append(f.Openings, openings[j])
+	return func(region int) (openings []Opening) {
+		for _, i := range surroundings(roster, region) {
+			openings = append(openings, all[i])
 		}
-		return f
+		return openings
 	}
 }
 
-// surroundings lists the positions of some regions and of their neighbours.
-func surroundings(r *pool.Roster, regions []int) []int {
-	near := map[int]bool{}
-	for _, region := range regions {
-		i, _ := r.Position(region)
-		near[i] = true
-		for _, tie := range r.Agents[i].Territory.Ties {
-			if j, ok := r.Position(tie.Neighbour); ok {
-				near[j] = true
-			}
+// Final is the share of a final round that the agent at a position is sent, with the
+// openings of its region.
+func (r *Round) Final(position int, openings []Opening) *Final {
+	d := r.Draft
+	return &Final{r.Header, d.Head, d.Parts[position].Outputs, d.Endorsements[position], openings}
+}
+
+// Finals cuts a final round into what each agent is sent.
+func (r *Round) Finals(roster *pool.Roster) func(position int) *Final {
+	openings := r.Draft.Openings(roster)
+	return func(i int) *Final { return r.Final(i, openings(roster.Region(i))) }
+}
+
+// surroundings lists the positions of a region and of its neighbours.
+func surroundings(r *pool.Roster, region int) []int {
+	i, _ := r.Position(region)
+	near := []int{i}
+	for _, tie := range r.Agents[i].Territory.Ties {
+		if j, ok := r.Position(tie.Neighbour); ok {
+			near = append(near, j)
 		}
 	}
-	return slices.Sorted(maps.Keys(near))
+	slices.Sort(near)
+	return slices.Compact(near)
+}
+
+// A Vicinity holds the checked openings of a region and its neighbours, by region.
+type Vicinity map[int]*Opening
+
+// Around picks out the boundary values of a region's neighbours.
+func (o Vicinity) Around(r *pool.Roster, region int) map[int]*admm.Boundary {
+	return Neighbours(r, region, func(j int) *admm.Boundary { return &o[r.Region(j)].Boundary })
+}
+
+// open checks that some openings are those of a region and all its neighbours.
+func open(r *pool.Roster, head *Head, region int, openings []Opening) (Vicinity, error) {
+	want := surroundings(r, region)
+	if len(want) != len(openings) {
+		return nil, fmt.Errorf("a neighbour of region %d is not shown", region)
+	}
+	opened := Vicinity{}
+	for k, i := range want {
+		o := &openings[k]
+		if o.Leaf.Region != r.Region(i) || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || !o.Leaf.In(r, head, o.Path) {
+			return nil, fmt.Errorf("region %d's boundary values are not those of the dispatch", r.Region(i))
+		}
+		opened[o.Leaf.Region] = o
+	}
+	return opened, nil
 }
 
 // Open checks that the final round's header commits to this head, and the head
 // to these outputs and boundary values, and returns the openings by region.
 // None that the region needs is missing.
-func (f *Final) Open(r *pool.Roster, region int) (map[int]*Opening, error) {
+func (f *Final) Open(r *pool.Roster, region int) (Vicinity, error) {
 	h, head := &f.Header, &f.Head
 	if !h.Proposes(&Outcome{Head: head}) {
 		return nil, errors.New("the dispatch is not the one that the header commits to")
@@ -113,17 +142,9 @@ func (f *Final) Open(r *pool.Roster, region int) (map[int]*Opening, error) {
 	if err := head.Check(r); err != nil {
 		return nil, err
 	}
-	want := surroundings(r, append([]int{region}, head.Absent...))
-	if len(want) != len(f.Openings) || len(f.Held) != len(head.Absent) {
-		return nil, errors.New("a neighbour or an absent region is not shown")
-	}
-	opened := map[int]*Opening{}
-	for k, i := range want {
-		o := &f.Openings[k]
-		if o.Leaf.Region != r.Region(i) || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || !o.Leaf.In(r, head, o.Path) {
-			return nil, fmt.Errorf("region %d's boundary values are not those of the dispatch", r.Region(i))
-		}
-		opened[o.Leaf.Region] = o
+	opened, err := open(r, head, region, f.Openings)
+	if err != nil {
+		return nil, err
 	}
 	own := opened[region].Leaf
 	if !head.Covers(region) || own.Covered != head.Interval || own.Outputs != OutputsDigest(&f.Outputs) {
@@ -148,7 +169,6 @@ func (d *Draft) Code(c *wire.Coder) {
 	wire.List(c, &d.Parts, pool.MaxAgents)
 	wire.List(c, &d.Boundaries, pool.MaxAgents)
 	wire.List(c, &d.Endorsements, pool.MaxAgents)
-	wire.List(c, &d.Held, pool.MaxAgents)
 }
 
 func (f *Final) Code(c *wire.Coder) {
@@ -157,7 +177,6 @@ func (f *Final) Code(c *wire.Coder) {
 	f.Outputs.Code(c)
 	f.Endorsement.Code(c)
 	wire.List(c, &f.Openings, pool.MaxAgents)
-	wire.List(c, &f.Held, pool.MaxAgents)
 }
 
 func (o *Opening) Code(c *wire.Coder) {

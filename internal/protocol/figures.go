@@ -90,13 +90,13 @@ func (rep *Report) Follows(r *pool.Roster, basedOn *Report, e *Equivalent, slice
 // a final round and a witness before it countersigns. The draft must be well
 // formed, as Round.Verify sees to. m holds the reports with the covered regions'
 // results and their equivalents, in order, which must have passed Verify and
-// Fits. last is the dispatch in force.
+// Fits. last is the dispatch in force, and held shows what it left of each absent region.
 //
 // It covers all that an agent checks and does not itself control, with tighter
 // tolerances. An agent checks the rest before it shows its result.
-func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, m Materials) error {
+func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m Materials) error {
 	head := &d.Head
-	if len(d.Held) != len(head.Absent) || len(m.Reports) != len(d.Parts)-len(head.Absent) || len(m.Equivalents) != len(m.Reports) {
+	if len(held) != len(head.Absent) || len(m.Reports) != len(d.Parts)-len(head.Absent) || len(m.Equivalents) != len(m.Reports) {
 		return errors.New("there must be a result or a stand-in for each region")
 	}
 	if s := r.Settings; !s.OnDemand() && head.OpenedMs != s.Opening(head.Interval).UnixMilli() {
@@ -123,7 +123,7 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, m Materials) err
 		case b.SlackMW != d.Boundaries[0].SlackMW || b.SlackMW != 0 && len(head.Absent) == 0:
 			return errors.New("limits may give way only for the sake of an absent region, and all alike")
 		case absent:
-			return errors.Join(b.Validate(), d.Held[k].StandIn.Validate(), d.Held[k].Opens(holding, &Opening{Leaf: d.Parts[i].Leaf()}))
+			return errors.Join(b.Validate(), held[k].StandIn.Validate(), held[k].Opens(holding, &Opening{Leaf: d.Parts[i].Leaf()}))
 		}
 		return d.checkPart(r, i, m.Reports[i-k], m.Equivalents[i-k])
 	}); err != nil {
@@ -132,7 +132,7 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, m Materials) err
 	if err := each(func(i, k int, absent bool) error {
 		near := Neighbours(r, r.Region(i), func(j int) *admm.Boundary { return &d.Boundaries[j] })
 		if absent {
-			return d.Held[k].StandIn.CheckBorder(&d.Boundaries[i], near)
+			return held[k].StandIn.CheckBorder(&d.Boundaries[i], near)
 		}
 		return m.Reports[i-k].claim().CheckBorder(near)
 	}); err != nil {

@@ -81,7 +81,7 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 		}
 		d := c.Draft(r)
 		inDraft(d)
-		return d.Check(p.Pool, r, nil, c.Answers)
+		return d.Check(p.Pool, r, nil, nil, c.Answers)
 	}
 	result, draft := func(*protocol.Result) {}, func(*protocol.Draft) {}
 	inRegion2 := func(alter func(*protocol.Result)) func(*protocol.Result) {
@@ -156,7 +156,7 @@ func BenchmarkDraftCheck(b *testing.B) {
 	}
 	d := c.Draft(r)
 	for b.Loop() {
-		if err := d.Check(p.Pool, r, nil, c.Answers); err != nil {
+		if err := d.Check(p.Pool, r, nil, nil, c.Answers); err != nil {
 			b.Fatal(err)
 		}
 	}

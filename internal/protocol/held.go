@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -108,16 +107,6 @@ func (h *Held) Opens(g *Holding, now *Opening) error {
 		return fmt.Errorf("absent region %d is not held as it last signed", region)
 	}
 	return nil
-}
-
-// Check is an agent's check of an absent region. It is Opens, and sees that the
-// stand-in is in balance and within its limits. neighbours are the boundary
-// values around it.
-func (h *Held) Check(g *Holding, now *Opening, neighbours map[int]*admm.Boundary) error {
-	if err := errors.Join(h.Opens(g, now), h.StandIn.Validate()); err != nil {
-		return err
-	}
-	return admm.CheckStandIn(&h.StandIn, &now.Boundary, neighbours)
 }
 
 func (h *Held) Code(c *wire.Coder) {

@@ -38,6 +38,9 @@ const (
 	// MaxDispatchesPerTurn is how many dispatches a witness signs, and so
 	// stores, for one interval in one turn.
 	MaxDispatchesPerTurn = 16
+	// AuditMiss bounds the chance that no honest agent audits a given absent
+	// region of a dispatch: see AuditSize.
+	AuditMiss = 1e-6
 	// MaxShownPerSecond is how many headers of one replica an agent shows the
 	// others without signing them.
 	MaxShownPerSecond = 32
@@ -75,6 +78,10 @@ const (
 	Retry = 250 * time.Millisecond
 	// AskAgain is how often a leader asks witnesses for answers that it lacks.
 	AskAgain = 50 * time.Millisecond
+	// ExhibitWait is how long an agent waits for a small exhibit before it asks
+	// another replica. Each byte adds AuditByteTime, which is that of 1 Mbit/s.
+	ExhibitWait   = 300 * time.Millisecond
+	AuditByteTime = 8 * time.Microsecond
 	// AnswerEvery is how often a replica meets one peer's requests.
 	AnswerEvery = 20 * time.Millisecond
 	// Heartbeat is how often replicas send their Status.

@@ -59,6 +59,8 @@ var kinds = []struct {
 	{reflect.TypeFor[Relay](), across},
 	{reflect.TypeFor[Fetch](), across},
 	{reflect.TypeFor[Records](), across},
+	{reflect.TypeFor[Inquiry](), up},
+	{reflect.TypeFor[Exhibit](), down},
 }
 
 // Name is the name of a message's type, for logs and records.

@@ -72,8 +72,7 @@ func ProveContradiction(rep *Report, e *Equivalent) *Proof {
 func ProveMiscomputation(r Round, m Materials) *Proof {
 	r.Parent = nil
 	if r.Draft != nil {
-		draft := *r.Draft
-		draft.Held, r.Draft, m = nil, &draft, Materials{}
+		m = Materials{}
 	}
 	return &Proof{Offence: Miscomputation, Round: &r, Materials: m}
 }
@@ -196,7 +195,7 @@ func (p *Proof) verifyContradiction(r *pool.Roster) error {
 func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
 	round := p.Round
 	m := &p.Materials
-	if round.Parent != nil || round.Draft != nil && len(round.Draft.Held)+len(m.Reports)+len(m.Equivalents)+len(m.StandIns) > 0 {
+	if round.Parent != nil || round.Draft != nil && len(m.Reports)+len(m.Equivalents)+len(m.StandIns) > 0 {
 		return errors.New("the proof holds more than it needs")
 	}
 	if err := round.Verify(r); err != nil {

@@ -29,8 +29,11 @@ type Round struct {
 	// Checked says that this replica made the content, or found it right.
 	Checked bool
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
+	// AuditTime is what its auditors are allowed for their work: see protocol.AuditTime.
+	AuditTime time.Duration
 
-	Shown     attendance.Roll // the agents that have shown the header
+	Auditing  map[int]bool    // by position: the agents that hold the dispatch, and will answer later
+	Shown     attendance.Roll // the others that have shown the header
 	Shares    *vote.Tally
 	Seal      Seal
 	Declined  bool // by some agent
@@ -41,7 +44,8 @@ type Round struct {
 	Announced   bool            // by this replica
 	Answered    attendance.Roll // the agents that have reported on it
 
-	cut func(position int) protocol.Message
+	cut      func(position int) protocol.Message
+	openings func(region int) []protocol.Opening
 }
 
 // Content is the round as a witness gets it, or nil.
@@ -82,14 +86,21 @@ func (rd *Round) For(roster *pool.Roster, position int) protocol.Message {
 	return rd.cut(position)
 }
 
+// Openings opens a region of the round's new dispatch, and its neighbours.
+func (rd *Round) Openings(roster *pool.Roster, region int) []protocol.Opening {
+	if rd.openings == nil {
+		rd.openings = rd.Draft().Openings(roster)
+	}
+	return rd.openings(region)
+}
+
 func (rd *Round) cutter(roster *pool.Roster) func(position int) protocol.Message {
 	if p := rd.Proposal; p != nil {
 		short := &protocol.Proposal{Header: p.Header, Earlier: p.Earlier, Refusal: p.Refusal}
 		return func(int) protocol.Message { return short }
 	}
 	if rd.Header.Final {
-		finals := rd.Body.Finals(roster)
-		return func(i int) protocol.Message { return finals(i) }
+		return func(i int) protocol.Message { return rd.Body.Final(i, rd.Openings(roster, roster.Region(i))) }
 	}
 	updates := rd.Body.Updates()
 	return func(i int) protocol.Message { return updates(i) }
@@ -167,7 +178,7 @@ func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
 	if count >= protocol.RoundWindow {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
 	}
-	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Witnesses: map[int]*protocol.Countersignature{}}
+	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]bool{}, Witnesses: map[int]*protocol.Countersignature{}}
 	if b.rounds = append(b.rounds, rd); h.Final && h.InTurn(b.roster) {
 		b.finals[h.Ballot()] = true
 	}

@@ -146,14 +146,14 @@ func onlyAbsent(interval uint64, positions ...int) func(Scenario, *Result) error
 	}
 }
 
-// No header covers the stand-ins that travel with a dispatch.
+// No header covers the stand-ins that auditors are sent.
 func TestSpoiledStandInDoesNotMakeAnAgentDecline(t *testing.T) {
 	spoil := treachery("spoiled stand-in", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if genuine, ok := p.Message.(*protocol.Final); ok && p.To == t.w.agents[5].party && len(genuine.Held) > 0 {
-				f := clone(genuine)
-				f.Held[0].Path[0][0] ^= 1
-				return carrying(p, f)
+			if genuine, ok := p.Message.(*protocol.Exhibit); ok && p.From == t.party {
+				e := clone(genuine)
+				e.Held.Path[0][0] ^= 1
+				return carrying(p, e)
 			}
 			return []packet{p}
 		}

@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// An exhibitor shows agents the absent regions that they have drawn to audit. Every
+// replica has one, so a leader cannot make an auditor late by withholding them.
+type exhibitor struct {
+	*state
+	auditors map[int]*auditor // by region
+	waiting  []int            // regions whose inquiry has not been answered
+}
+
+// An auditor is what an exhibitor holds of one agent.
+type auditor struct {
+	inquiry *protocol.Inquiry // its newest, until that is answered
+	final   protocol.Slot     // the latest final round that it has been sent exhibits of
+	sent    int               // how many
+	excess  timer.Backoff
+}
+
+func newExhibitor(s *state) *exhibitor { return &exhibitor{state: s, auditors: map[int]*auditor{}} }
+
+func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
+	if x.auditors[region] == nil {
+		x.auditors[region] = new(auditor)
+	}
+	if x.auditors[region].inquiry == nil {
+		x.waiting = append(x.waiting, region)
+	}
+	x.auditors[region].inquiry = m
+}
+
+// step answers the inquiries that it can. The others wait, since an agent often gets
+// its small part of a dispatch before a witness gets the whole.
+func (x *exhibitor) step() {
+	still := x.waiting[:0]
+	for _, region := range x.waiting {
+		if a := x.auditors[region]; x.answer(region, a) {
+			a.inquiry = nil
+		} else {
+			still = append(still, region)
+		}
+	}
+	x.waiting = still
+}
+
+// answer reports whether an inquiry has been dealt with. An agent that asks for more
+// than an audit takes is answered ever more seldom, or it could fill the replica's link.
+func (x *exhibitor) answer(region int, a *auditor) bool {
+	q, roster := a.inquiry, x.it.roster
+	rd := x.it.book.Find(q.Final)
+	if rd == nil || rd.Content() == nil {
+		return false
+	}
+	d := rd.Draft()
+	if d == nil || d.Head.Covers(q.Region) || d.Head.Check(roster) != nil {
+		return true
+	}
+	if slot := rd.Header.Slot(); slot.Interval > a.final.Interval || slot.Round > a.final.Round {
+		a.final, a.sent, a.excess = slot, 0, timer.Backoff{}
+	}
+	if a.sent >= protocol.AuditSize(roster, len(d.Head.Absent), protocol.MaxRounds) && !a.excess.Due(x.now(), protocol.Retry) {
+		return false
+	}
+	held, ok := x.held(x.holding(d.Head.Absent), q.Region)
+	if ok {
+		a.sent++
+		x.out.Post(pool.Agent(region), &protocol.Exhibit{Inquiry: *q, Interval: x.it.number, Held: held, Openings: rd.Openings(roster, q.Region)})
+	}
+	return true
+}
