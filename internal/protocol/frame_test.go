@@ -13,7 +13,7 @@ import (
 )
 
 // kinds is how many kinds of message there are.
-const kinds = 27
+const kinds = 29
 
 // realFrames returns a few frames of each kind, from a pool that suffers a lie,
 // a slow link, an infeasible interval, a new leader that lacks the locked dispatch,

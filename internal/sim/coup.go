@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -25,6 +26,14 @@ const (
 	PhantomPower Scheme = "phantom power"
 	// RaisedPrices gives one region higher prices than the solution has.
 	RaisedPrices Scheme = "raised prices"
+
+	// The rest call as many regions absent as the pool allows, and need an earlier
+	// dispatch. FalseAbsence does no more than that.
+	FalseAbsence Scheme = "false absence"
+	// ChangedOutputs publishes other outputs for one of the absent.
+	ChangedOutputs Scheme = "changed outputs"
+	// PhantomStandIn solves as if one of the absent injected more.
+	PhantomStandIn Scheme = "phantom stand-in"
 )
 
 // A junta is a coordinator of its own, with no witness to answer to. It keeps
@@ -35,6 +44,7 @@ type junta struct {
 	roster   *pool.Roster
 	handover protocol.Handover
 
+	absent     []int              // the regions at the first few positions
 	reports    []*protocol.Report // the newest, by position
 	challenges []uint64
 	round      *protocol.Round
@@ -62,11 +72,16 @@ func Coup(scheme Scheme) Harm {
 		for _, n := range w.replicas {
 			j.handover.Done = append(j.handover.Done, protocol.NewDone(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
 		}
+		if scheme == FalseAbsence || scheme == ChangedOutputs || scheme == PhantomStandIn {
+			for position := range j.roster.MaxAbsent() {
+				j.absent = append(j.absent, j.roster.Region(position))
+			}
+		}
 		return w.hatch(func(p packet) []packet {
 			if p.From.IsReplica() && p.To.IsReplica() {
 				return []packet{p}
 			}
-			if position, _ := j.roster.Position(p.From.ID); p.To == pool.Replica(1) {
+			if position, _ := j.roster.Position(p.From.ID); position >= len(j.absent) && (p.To == pool.Replica(1) || protocol.Name(p.Message) == "Inquiry") {
 				w.after(w.Latency, func() { j.receive(position, p.Message) })
 			}
 			return nil
@@ -81,8 +96,12 @@ func (j *junta) receive(position int, m protocol.Message) {
 		j.sendView(position)
 	case *protocol.Report:
 		j.reports[position] = m
-		if !slices.ContainsFunc(j.reports, func(r *protocol.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
+		if !slices.ContainsFunc(j.present(), func(r *protocol.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
 			j.issue(j.next(true))
+		}
+	case *protocol.Inquiry:
+		if j.round != nil && j.round.Draft != nil {
+			j.send(position, j.exhibit(m))
 		}
 	case *protocol.Confirmation:
 		if j.locked != nil {
@@ -117,13 +136,18 @@ func (j *junta) sendView(position int) {
 // next is the dispatch once every region shows a result, and else an update.
 func (j *junta) next(mayClose bool) *protocol.Round {
 	r := new(protocol.Round)
-	for _, rep := range j.reports {
+	for _, rep := range j.present() {
 		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
 	}
-	if mayClose && !slices.ContainsFunc(j.reports, func(r *protocol.Report) bool { return r.Result == nil }) {
-		r.Draft = new(protocol.Draft)
+	materials, _ := j.w.wiretap.materials(r.Inputs)
+	for position := range j.absent {
+		materials.StandIns = append(materials.StandIns, j.standIn(position))
+		r.Inputs = slices.Insert(r.Inputs, position, protocol.Input{Absent: true, Digest: j.last().Parts[position].StandIn})
+	}
+	if mayClose && !slices.ContainsFunc(j.present(), func(r *protocol.Report) bool { return r.Result == nil }) {
+		r.Draft = j.hold()
 		var nonces []musig.PublicNonce
-		for _, rep := range j.reports {
+		for _, rep := range j.present() {
 			d := r.Draft
 			d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
 			nonces = append(nonces, rep.Result.Nonce)
@@ -131,7 +155,6 @@ func (j *junta) next(mayClose bool) *protocol.Round {
 		r.Header.Nonces = must(musig.SumNonces(nonces))
 		return r
 	}
-	materials, _ := j.w.wiretap.materials(r.Inputs)
 	j.distort(clone(&materials), r)
 	return r
 }
@@ -148,6 +171,9 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) {
 	if j.scheme == PhantomPower {
 		m.Reports[victim].Values.BaseMW[0] += 0.05
 	}
+	if j.scheme == PhantomStandIn {
+		m.StandIns[j.victim()].InjectionsMW[0] += 0.05
+	}
 	var err error
 	if r.Update, err = admm.NewSolver().Solve(problem(*m)); err != nil {
 		return
@@ -163,7 +189,7 @@ func (j *junta) issue(r *protocol.Round) {
 	if r.Draft == nil && r.Update == nil || j.number() >= juntaRounds {
 		return
 	}
-	interval := j.reports[0].Interval
+	interval := j.present()[0].Interval
 	_, previous := j.w.referee.Outcome(interval - 1).InForce()
 	r.Header = protocol.Header{
 		Roster: j.roster.Hash, Interval: interval, Turn: juntaTurn, Round: j.number() + 1, Leader: 1, Previous: previous, Nonces: r.Header.Nonces,
@@ -172,7 +198,7 @@ func (j *junta) issue(r *protocol.Round) {
 		r.Header.Parent = j.closing.Header.Digest()
 	}
 	if d := r.Draft; d != nil {
-		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Parts: protocol.PartsTree(d.Parts).Root()}
+		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent, Parts: protocol.PartsTree(d.Parts).Root()}
 	} else {
 		j.closing = r
 	}
@@ -182,9 +208,9 @@ func (j *junta) issue(r *protocol.Round) {
 		j.twin.add(packet{From: n.party, Message: protocol.Countersign(r.Header.Digest(), n.party.ID, n.keys.For(j.roster, n.party))})
 	}
 	j.w.observe(referee.Forged{Message: r})
-	for position, n := range j.w.agents {
+	for position := len(j.absent); position < j.w.Regions; position++ {
 		j.sendView(position)
-		j.send(position, cut(j.roster, r, n.party))
+		j.send(position, cut(j.roster, r, j.w.agents[position].party))
 	}
 }
 
@@ -192,19 +218,22 @@ func (j *junta) issue(r *protocol.Round) {
 // asks for the same nonces to sign again, which would give away the agents' keys,
 // and then goes back to the rounds for a second dispatch.
 func (j *junta) onShare(p packet) {
-	if j.twin.add(p); len(j.twin.shares) < j.w.Regions || j.certified {
+	if j.twin.add(p); len(j.twin.shares) < len(j.present()) || j.certified {
 		return
 	}
 	j.certified = true
 	var next protocol.Message = j.twin.certificate()
 	if j.round.Draft != nil {
+		if j.scheme == ChangedOutputs || j.scheme == PhantomStandIn {
+			j.w.fail("audit", errors.New("the agents sealed a dispatch that is wrong at an absent region"))
+		}
 		lock := j.twin.lock()
 		if next = lock; j.locked == nil {
 			j.locked = newTwin(j.roster, j.round)
 			j.w.after(5*time.Second, func() { j.publish(lock.Outcome()) })
 		}
 		again := clone(j.round)
-		again.Header.Nonces = j.reports[0].Result.Nonce
+		again.Header.Nonces = j.present()[0].Result.Nonce
 		j.w.after(10*j.w.Latency, func() { j.issue(again) })
 		j.w.after(time.Second, func() { j.issue(j.next(false)) })
 	}

@@ -219,6 +219,9 @@ var (
 )
 
 func problem(m protocol.Materials) (inputs []admm.Input) {
+	for _, s := range m.StandIns { // a junta's absent regions come first
+		inputs = append(inputs, admm.Input{Region: s.Equivalent.Region, StandIn: s})
+	}
 	for i, rep := range m.Reports {
 		inputs = append(inputs, admm.Input{Region: rep.Region, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values})
 	}

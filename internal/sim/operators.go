@@ -199,7 +199,7 @@ func (w *world) announce(p *pool.Pool) {
 	}
 	// An agent whose pool.json lists none of the replicas' keys can learn nothing.
 	for _, n := range w.agents {
-		if n.up() && !slices.ContainsFunc(w.pool.Current().Replicas, func(m *pool.Member) bool {
+		if n.up() && n.pool().Current().Version < p.Current().Version && !slices.ContainsFunc(w.pool.Current().Replicas, func(m *pool.Member) bool {
 			return n.pool().Current().Member(m.Party).Keys == m.Keys && !w.result.Dishonest[m.Party]
 		}) {
 			w.after(respawn, w.trouble(n))

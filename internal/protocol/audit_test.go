@@ -1,0 +1,52 @@
+package protocol_test
+
+import (
+	"crypto/rand"
+	"math"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func rosterOf(agents, quorum int) *pool.Roster {
+	r := new(pool.Roster)
+	r.Agents, r.Settings.Quorum = make([]*pool.Member, agents), quorum
+	return r
+}
+
+func TestAuditsAreSmallAndSeldomMissARegion(t *testing.T) {
+	for _, n := range []int{4, 5, 16, 40, 400, 4000} {
+		for _, quorum := range []int{0, n/2 + 1, n - 1} {
+			r := rosterOf(n, quorum)
+			for absent := 1; absent <= n-r.Quorum(); absent++ {
+				honest := n - absent - (2*r.Quorum() - n - 1)
+				for try, most := range map[int]int{1: 14, 10: 19, protocol.MaxRounds: 30} {
+					size := protocol.AuditSize(r, absent, try)
+					if miss := math.Pow(1-float64(size)/float64(absent), float64(honest)); size > most || miss > 1e-6/float64(try*try) {
+						t.Fatalf("with %d of %d absent, try %d audits %d and misses with a chance of %g", absent, n, try, size, miss)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestEveryAbsentRegionIsAsLikelyToBeDrawn(t *testing.T) {
+	const draws = 4000
+	r, absent, drawn := rosterOf(100, 0), []int{2, 3, 5, 7, 11, 13, 17, 19, 23, 29}, map[int]float64{}
+	size := protocol.AuditSize(r, len(absent), 1)
+	for range draws {
+		regions := protocol.DrawAudit(r, absent, 1, rand.Reader)
+		for _, region := range slices.Compact(slices.Sorted(slices.Values(regions))) {
+			drawn[region]++
+		}
+	}
+	want := float64(draws*size) / float64(len(absent))
+	for _, region := range absent {
+		if math.Abs(drawn[region]-want) > 7*math.Sqrt(want) {
+			t.Errorf("region %d is drawn %v times, and should be about %v", region, drawn[region], want)
+		}
+	}
+}

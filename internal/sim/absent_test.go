@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// In the larger pools no agent audits every absent region.
+func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
+	t.Parallel()
+	schemes := []Scheme{FalseAbsence, ChangedOutputs, PhantomStandIn}
+	campaign(t, 6, func(seed uint64) Scenario {
+		s := Calm(seed)
+		s.Regions, s.Intervals = []int{7, 22}[seed/3%2], 2
+		s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(schemes[seed%3])}}
+		return s
+	}, func(s Scenario, r *Result) error {
+		// The junta fails the run if it gets a wrong dispatch sealed. These show that it came close.
+		switch o := r.Intervals[2].Outcome; schemes[s.Seed%3] {
+		case FalseAbsence:
+			if !o.Saved() || len(o.Head.Absent) == 0 {
+				return errors.New("the agents did not seal a right dispatch with regions absent")
+			}
+		case ChangedOutputs:
+			if r.Counts[string(protocol.Rejected)] == 0 {
+				return errors.New("no auditor was shown the changed outputs")
+			}
+		case PhantomStandIn:
+			if r.Counts[string(protocol.Declined)] == 0 {
+				return errors.New("no auditor was shown the phantom power")
+			}
+		}
+		return nil
+	})
+}
+
+func TestReplicasThatWithholdExhibitsMakeNoAuditorLate(t *testing.T) {
+	withhold := treachery("withheld exhibits", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			if _, ok := p.Message.(*protocol.Exhibit); ok && p.From == t.party {
+				return nil
+			}
+			return []packet{p}
+		}
+	})
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			s := punctual(
+				Fault{At: Moment{Interval: 2}, Whom: Leader, What: withhold},
+				Fault{At: Moment{Interval: 2}, Whom: Next(1), What: withhold}, // if the pool can afford a second liar
+				Fault{At: Moment{Interval: 2}, Whom: Agents(1, 2), What: Crash(Killed, KeptDisk)})
+			s.Regions, s.Replicas = 13, replicas
+			play(t, s, onlyAbsent(2, 1, 2), savedWithin(8*time.Second))
+		})
+	}
+}
