@@ -23,6 +23,7 @@ type bench struct {
 	*Agent
 	p      *pooltest.Pool
 	run    *pooltest.Run
+	last   *protocol.Round // the last final round that the test made
 	keys   pool.Keyring
 	data   *grid.Region
 	now    time.Time
@@ -182,7 +183,8 @@ func (b *bench) final(changes ...func(*protocol.Round)) *protocol.Final {
 	for _, change := range changes {
 		change(rd)
 	}
-	return pooltest.Copy(b.run.Sign(rd).Finals(b.p.Pool.Current())(0))
+	b.last = b.run.Sign(rd)
+	return pooltest.Copy(b.last.Finals(b.p.Pool.Current())(0))
 }
 
 func notice(o *protocol.Outcome, position int) *protocol.Notice {

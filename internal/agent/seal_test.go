@@ -8,16 +8,20 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// seals sends a final round, and reports whether the agent gives any signature for it.
-func (b *bench) seals(f *protocol.Final) bool {
-	signed := b.signs(f)
+// seals sends messages, and any exhibit that the agent then asks for. It reports
+// whether the agent gives any signature for a final round.
+func (b *bench) seals(messages ...protocol.Message) bool {
+	signed := b.signs(messages...)
+	if q := sent[protocol.Inquiry](b); q != nil && !signed {
+		signed = b.signs(b.run.Exhibit(b.last, q.Region))
+	}
 	share := sent[protocol.Share](b)
 	return signed || share != nil && share.Sealed
 }
 
 func TestAnHonestDispatchIsSealed(t *testing.T) {
 	for _, b := range []*bench{ready(t).close(), readyWithout(t, 3).close()} {
-		if !b.signs(b.final()) || !sent[protocol.Share](b).Sealed {
+		if !b.seals(b.final()) || !sent[protocol.Share](b).Sealed || !sent[protocol.Share](b).Signed {
 			t.Errorf("interval %d is not signed and sealed: %v", b.Status().Open, b.events)
 		}
 	}
@@ -52,7 +56,7 @@ func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
 }
 
 // Region 3 is no neighbour of region 1, whose own border is therefore in order.
-func TestEveryAgentChecksEveryAbsentRegion(t *testing.T) {
+func TestEveryAgentChecksALoneAbsentRegion(t *testing.T) {
 	for reason, change := range map[string]func(*protocol.Draft){
 		"out of balance":             func(d *protocol.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
 		"stand-in does not guard":    func(d *protocol.Draft) { d.Boundaries[2].Binding = []admm.Constraint{{Branch: 7, Shadow: 3}} },
@@ -67,16 +71,48 @@ func TestEveryAgentChecksEveryAbsentRegion(t *testing.T) {
 
 func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
 	for name, spoil := range map[string]func(*protocol.Final){
-		"neighbour's angle":  func(f *protocol.Final) { f.Openings[1].Boundary.Angles[0] += 0.01 },
-		"path to a leaf":     func(f *protocol.Final) { f.Openings[1].Path[0][0]++ },
-		"output of its own":  func(f *protocol.Final) { f.Outputs.Gens[0].MW = 1 },
-		"absent's injection": func(f *protocol.Final) { f.Held[0].StandIn.InjectionsMW[0]++ },
+		"neighbour's angle": func(f *protocol.Final) { f.Openings[1].Boundary.Angles[0] += 0.01 },
+		"path to a leaf":    func(f *protocol.Final) { f.Openings[1].Path[0][0]++ },
+		"output of its own": func(f *protocol.Final) { f.Outputs.Gens[0].MW = 1 },
 	} {
 		b := readyWithout(t, 3).close()
 		bad := b.final()
 		if spoil(bad); b.seals(bad) || !b.seals(b.final()) {
 			t.Errorf("with another %s: the agent sealed the bad copy, or not the good one", name)
 		}
+	}
+}
+
+func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
+	for name, spoil := range map[string]func(*protocol.Exhibit){
+		"injection":         func(e *protocol.Exhibit) { e.Held.StandIn.InjectionsMW[0]++ },
+		"neighbour's angle": func(e *protocol.Exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 },
+		"list of openings":  func(e *protocol.Exhibit) { e.Openings = e.Openings[1:] },
+		"dispatch":          func(e *protocol.Exhibit) { e.Final[0]++ },
+		"region":            func(e *protocol.Exhibit) { e.Region = 99 },
+	} {
+		b := readyWithout(t, 3).close()
+		if b.signs(b.final()) || !sent[protocol.Share](b).Auditing {
+			t.Fatal("the agent did not begin with an audit")
+		}
+		bad := b.run.Exhibit(b.last, 3)
+		if spoil(bad); b.seals(bad) || !b.seals(b.run.Exhibit(b.last, 3)) {
+			t.Errorf("with another %s: the agent sealed on the bad copy, or not on the good one", name)
+		}
+	}
+}
+
+// If it did, a leader could try digests until the draw suited it.
+func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	b.send(1, b.final())
+	first := b.last
+	b.send(1, b.final(func(rd *protocol.Round) { rd.Header.Round++; rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
+	if sent[protocol.Inquiry](b) != nil || sent[protocol.Share](b).Auditing {
+		t.Error("the agent drew twice for one round's result")
+	}
+	if !b.seals(b.run.Exhibit(first, 3)) || sent[protocol.Share](b).Header != first.Header {
+		t.Error("the agent did not seal the dispatch that it audited")
 	}
 }
 

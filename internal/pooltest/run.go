@@ -186,10 +186,20 @@ func (r *Run) Final() *protocol.Round {
 		parts := r.inForce().Parts
 		standIn := r.p.standIns[parts[i].StandIn]
 		d.Parts[i], d.Boundaries[i] = parts[i], *must(standIn.Boundary(&r.Last.Update.Slices[i]))
-		d.Held = append(d.Held, protocol.Held{StandIn: *standIn, Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)})
 	}
 	rd.Draft, h.Nonces = Copy(d), must(musig.SumNonces(nonces))
 	return r.Sign(rd)
+}
+
+// Exhibit is what an auditor of a final round is shown of an absent region.
+func (r *Run) Exhibit(final *protocol.Round, region int) *protocol.Exhibit {
+	roster, parts := r.p.Pool.Current(), r.inForce().Parts
+	i, _ := roster.Position(region)
+	return Copy(&protocol.Exhibit{
+		Inquiry: protocol.Inquiry{Final: final.Header.Digest(), Region: region}, Interval: final.Header.Interval,
+		Held:     protocol.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)},
+		Openings: final.Draft.Openings(roster)(region),
+	})
 }
 
 // SealShare is an agent's share of a final round's seal. It uses up the nonce.

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -74,11 +73,9 @@ type Exhibit struct {
 }
 
 // Open checks that the exhibit is what the head commits to, and that its region is
-// held as it last signed. It returns the openings by region.
+// held as it last signed. It returns the openings by region. The region must be one
+// of the head's absent.
 func (e *Exhibit) Open(r *pool.Roster, head *Head, g *Holding) (Vicinity, error) {
-	if head.Covers(e.Region) {
-		return nil, errors.New("the exhibit is not of an absent region")
-	}
 	opened, err := open(r, head, e.Region, e.Openings)
 	if err != nil {
 		return nil, err

@@ -113,8 +113,7 @@ func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
 	eachSpoiled(t, rd.Finals(r)(0), func(f final) error { _, err := f.Open(r, 1); return err }, []spoiler[final]{
 		{"not the one that the header", func(f final) { f.Head.OpenedMs++ }},
 		{"at most 1 may be", recommitted(func(d *protocol.Draft) { d.Head.Absent = []int{2, 3} })},
-		{"is not shown", func(f final) { f.Openings = f.Openings[:3] }},
-		{"is not shown", func(f final) { f.Held = nil }},
+		{"is not shown", func(f final) { f.Openings = f.Openings[:2] }},
 		{"not those of the dispatch", func(f final) { f.Openings[1] = f.Openings[0] }},
 		{"not those of the dispatch", func(f final) { f.Openings[1].Boundary.Prices[0]++ }},
 		{"not those of the dispatch", func(f final) {
@@ -132,23 +131,39 @@ func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
 func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 	p, run := running(3)
 	r, last := p.Pool.Current(), p.Latest().Head
-	type final = *protocol.Final
-	check := func(f final, last *protocol.Head) error {
-		near := protocol.Neighbours(r, 3, func(i int) *admm.Boundary { return &f.Openings[i].Boundary })
-		holding, err := protocol.NewHolding(p.Pool, r, last, f.Head.Absent)
+	type exhibit = *protocol.Exhibit
+	final := run.Finish().Final()
+	check := func(e exhibit, last *protocol.Head) error {
+		holding, err := protocol.NewHolding(p.Pool, r, last, final.Draft.Head.Absent)
 		if err != nil {
 			return err
 		}
-		return f.Held[0].Check(holding, &f.Openings[2], near)
+		opened, err := e.Open(r, &final.Draft.Head, holding)
+		if err != nil {
+			return err
+		}
+		return e.Check(r, opened)
 	}
-	good := run.Finish().Final().Finals(r)(0)
-	eachSpoiled(t, good, func(f final) error { return check(f, last) }, []spoiler[final]{
-		{"not held", func(f final) { f.Openings[2].Leaf.Outputs[0]++ }},
-		{"not held", func(f final) { f.Openings[2].Leaf.Outputs[0]++; f.Held[0].Before.Outputs[0]++ }},
-		{"not held", func(f final) { f.Held[0].StandIn.InjectionsMW[0]++ }},
-		{"needs one sane injection", func(f final) { f.Held[0].StandIn.InjectionsMW = nil }},
-		{"out of balance", func(f final) { f.Openings[2].Boundary.Angles[0] += 0.01 }},
+	// recommitted is the exhibit of a dispatch that the leader has changed and signed.
+	honest, good := final, run.Exhibit(final, 3)
+	recommitted := func(change func(*protocol.Draft, exhibit)) func(exhibit) {
+		return func(e exhibit) {
+			final = run.Sign(changed(honest, func(rd *protocol.Round) { change(rd.Draft, e) }))
+			e.Openings = run.Exhibit(final, 3).Openings
+		}
+	}
+	eachSpoiled(t, good, func(e exhibit) error { defer func() { final = honest }(); return check(e, last) }, []spoiler[exhibit]{
+		{"not held", recommitted(func(d *protocol.Draft, _ exhibit) { d.Parts[2].Outputs.CostPerH++ })},
+		{"not held", recommitted(func(d *protocol.Draft, e exhibit) {
+			d.Parts[2].Outputs.CostPerH++
+			e.Held.Before.Outputs = d.Parts[2].Leaf().Outputs
+		})},
+		{"not held", func(e exhibit) { e.Held.StandIn.InjectionsMW[0]++ }},
+		{"not those of the dispatch", func(e exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 }},
+		{"out of balance", recommitted(func(d *protocol.Draft, _ exhibit) { d.Boundaries[2].Angles[0] += 0.01 })},
 	}...)
+	malformed := changed(good, func(e exhibit) { e.Held.StandIn.InjectionsMW = nil })
+	expect(t, "a malformed stand-in", malformed.Check(r, nil), "needs one sane injection")
 	expect(t, "in the first interval", check(good, nil), "not held")
 	expect(t, "under an unknown roster", check(good, new(protocol.Head)), pool.ErrUnknownRoster.Error())
 }
@@ -159,12 +174,16 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	type round = *protocol.Round
 	good := run.Finish().Final()
 	_, m := run.Inputs()
-	check := func(rd round, m protocol.Materials) error { return rd.Draft.Check(p.Pool, r, p.Latest().Head, m) }
+	held := run.Exhibit(good, 3).Held
+	check := func(rd round, m protocol.Materials) error {
+		return rd.Draft.Check(p.Pool, r, p.Latest().Head, []protocol.Held{held}, m)
+	}
+	expect(t, "without the stand-in", good.Draft.Check(p.Pool, r, p.Latest().Head, nil, m), "a result or a stand-in")
+	malformed := changed(&held, func(h *protocol.Held) { h.StandIn.InjectionsMW = nil })
+	expect(t, "with a malformed one", good.Draft.Check(p.Pool, r, p.Latest().Head, []protocol.Held{*malformed}, m), "needs one sane injection")
 	eachSpoiled(t, good, func(rd round) error { return check(rd, m) }, []spoiler[round]{
-		{"a result or a stand-in", func(rd round) { rd.Draft.Held = nil }},
 		{"all alike", func(rd round) { rd.Draft.Boundaries[2].SlackMW += 0.001 }},
 		{"at region 3", func(rd round) { rd.Draft.Boundaries[2].Angles = nil }},
-		{"needs one sane injection", func(rd round) { rd.Draft.Held[0].StandIn.InjectionsMW = nil }},
 		{"not held", func(rd round) { rd.Draft.Parts[2].Outputs.CostPerH = 1 }},
 		{"does not guard", func(rd round) { rd.Draft.Boundaries[2].Binding = []admm.Constraint{{Branch: 7, Shadow: 1}} }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Endorsements[0][0]++ }},
@@ -187,9 +206,10 @@ func TestAWitnessPassesNoDraftThatAReaderWouldReject(t *testing.T) {
 	last := p.Latest()
 	last.Parts[2].Outputs.LoadMW += 50
 	last.Head.Parts = protocol.PartsTree(last.Parts).Root()
-	d := run.Finish().Final().Draft
+	final := run.Finish().Final()
+	d, held := final.Draft, []protocol.Held{run.Exhibit(final, 3).Held}
 	_, m := run.Inputs()
-	expect(t, "held outputs that do not add up", d.Check(p.Pool, p.Pool.Current(), last.Head, m), "generation less its load")
+	expect(t, "held outputs that do not add up", d.Check(p.Pool, p.Pool.Current(), last.Head, held, m), "generation less its load")
 }
 
 func TestADispatchIsMadeOfOneRoundsAnswers(t *testing.T) {
