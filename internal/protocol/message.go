@@ -66,6 +66,14 @@ var kinds = []struct {
 // Name is the name of a message's type, for logs and records.
 func Name(m Message) string { return reflect.TypeOf(m).Elem().Name() }
 
+// Names lists the kinds of message, in the order of their first bytes.
+func Names() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.of.Name())
+	}
+	return names
+}
+
 // Encode returns the frame that carries m.
 func Encode(m Message) []byte {
 	t := reflect.TypeOf(m).Elem()

@@ -80,3 +80,18 @@ func (m *market) region(interval uint64, id int) *grid.Region {
 	regions := m.data(interval)
 	return regions[slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == id })].Clone()
 }
+
+// meshed is a ring of regions that can each serve their own load, so that any of
+// them can be held at their last outputs.
+func meshed(regions int) func(uint64) []*grid.Region {
+	return func(interval uint64) []*grid.Region {
+		c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
+		for i := 1; i <= regions; i++ {
+			regionOf[i] = i
+			c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: i, LoadMW: 50 + float64((i+int(interval))%5)}, Area: i})
+			c.Gens = append(c.Gens, grid.Gen{ID: i, Bus: i, InService: true, MaxMW: 150, C1: 20 + float64(i%7), C2: 0.05})
+			c.Branches = append(c.Branches, grid.CaseBranch{ID: i, From: i, To: i%regions + 1, InService: true, ReactancePU: 0.1, LimitMW: 200})
+		}
+		return c.Split(regionOf)
+	}
+}

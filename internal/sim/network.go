@@ -23,6 +23,7 @@ const (
 type link struct {
 	id      uint64
 	arrival time.Duration // of the last frame sent, which the next stays behind
+	*pipe                 // nil if the pool's lines have no limit
 }
 
 // Weather is what the network does to some frames for a while.
@@ -80,7 +81,7 @@ func (w *world) cut(from, to pool.Party) bool {
 
 func (w *world) attach(n, peer *node) {
 	w.detach(n, peer)
-	n.links[peer.party] = &link{id: w.links}
+	n.links[peer.party] = &link{id: w.links, pipe: w.newPipe(n, peer)}
 	w.input(n, n.process, func() {
 		if n.replica != nil {
 			n.replica.Connected(w.clock(n), peer.party)
@@ -176,9 +177,18 @@ func (w *world) transmitFrame(fromParty, toParty pool.Party, frame []byte) {
 		interval.Messages++
 		interval.Bytes += len(frame)
 	}
-	l, delay, shuffle, copies := from.links[toParty], w.Latency+w.upTo(w.Jitter), time.Duration(0), 1
+	if l := from.links[toParty]; l.pipe != nil {
+		w.post(l, frame)
+	} else {
+		w.carry(fromParty, to, l, frame)
+	}
+}
+
+// carry takes a frame across the network, and through its weather.
+func (w *world) carry(fromParty pool.Party, to *node, l *link, frame []byte) {
+	delay, shuffle, copies := w.Latency+w.upTo(w.Jitter), time.Duration(0), 1
 	for _, c := range w.weather {
-		if !c.hits(fromParty, toParty) {
+		if !c.hits(fromParty, to.party) {
 			continue
 		}
 		if w.chance(c.loss) {

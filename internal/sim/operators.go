@@ -72,7 +72,9 @@ func (w *world) operate() {
 	if waiting := w.calm && w.released > w.Intervals && w.now < w.mended; w.Settings.OnDemand() && w.released == w.seen && w.fresh == 0 && w.now >= firstOpening && !waiting {
 		w.release()
 	}
-	w.readSomewhere()
+	if w.script == nil {
+		w.readSomewhere()
+	}
 	w.after(glance, w.operate)
 }
 
@@ -231,6 +233,7 @@ func (w *world) read(n *node) {
 func (w *world) answerReads(n *node, passed uint64) {
 	for ; len(n.reads) > 0 && n.reads[0].ticket <= passed; n.reads = n.reads[1:] {
 		w.result.Counts["read"]++
+		w.script.answered(n.party, n.ledger.Last())
 		w.observe(referee.Answered{Read: n.reads[0].number, Replica: n.party, Latest: n.ledger.Last()})
 	}
 }

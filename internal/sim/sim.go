@@ -36,8 +36,11 @@ type Scenario struct {
 
 	// Each message takes Latency, and up to Jitter more.
 	Latency, Jitter time.Duration
-	SlowJobs        time.Duration // the longest that a replica's job is put off
-	Faults          []Fault
+	// Bandwidth, unless it is zero, limits each party's line and puts a real
+	// outbox in front of each link.
+	Bandwidth Bandwidth
+	SlowJobs  time.Duration // the longest that a replica's job is put off
+	Faults    []Fault
 	// Owed says that the pool must outlast these faults, whatever the referee's
 	// own estimate of their cost: each feasible interval must be saved on time.
 	Owed bool
@@ -84,7 +87,10 @@ func (i *Interval) Took() time.Duration { return i.Settled - i.Opened }
 // Run plays a scenario to its end, or to the first broken promise.
 func Run(s Scenario) *Result { return newWorld(s).run() }
 
-func (w *world) run() (result *Result) {
+func (w *world) run() *Result { return w.runWith(func() {}) }
+
+// runWith lets a script direct the start of the run.
+func (w *world) runWith(direct func()) (result *Result) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.fail("no panic", fmt.Errorf("%v\n%s", cause, debug.Stack()))
@@ -98,6 +104,7 @@ func (w *world) run() (result *Result) {
 		w.start(n)
 	}
 	w.operate()
+	direct()
 	for !w.over && w.result.Failure == nil {
 		w.next()
 	}

@@ -42,6 +42,8 @@ type world struct {
 	wiretap   wiretap
 	calm      bool // all faults are over
 
+	script *transcript // set if a script directs the run
+
 	operators
 	referee *referee.Referee
 	result  *Result
@@ -113,6 +115,9 @@ func check(err error) {
 
 // upTo draws a duration from 0 to limit.
 func (w *world) upTo(limit time.Duration) time.Duration {
+	if w.script != nil {
+		return 0 // so that parties move in step, and a transcript is the same for every seed
+	}
 	return time.Duration(w.rng.Int64N(int64(limit) + 1))
 }
 
