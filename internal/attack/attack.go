@@ -147,10 +147,10 @@ func (a *Attack) Struck() (Strike, bool) {
 	return *a.strike, true
 }
 
-// Aim puts off an attack that has not struck until the round with this number.
+// Aim moves an attack that has not struck to the round with this number.
 func (a *Attack) Aim(number workload.Round) {
 	if a.strike == nil {
-		a.fault.Round = max(a.fault.Round, number)
+		a.fault.Round = number
 	}
 }
 

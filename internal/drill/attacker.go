@@ -49,8 +49,13 @@ func (c *cluster) loot() attack.Loot {
 // goes by the number in a header, and a scenario by a round's place in its
 // interval, so the attack has to be aimed anew whenever the numbers jump.
 func (s *stage) aimAttackers(h *protocol.Header) {
+	seen := s.sight(h.Interval)
+	place := seen.rounds.place(h.Slot())
+	if place <= seen.rounds.begun() || h.Turn < seen.turn {
+		return // a repeat, or a replaced leader's round, says nothing of the numbers to come
+	}
 	for _, f := range s.attackers {
-		toGo := int(f.Round) - s.sight(h.Interval).rounds.place(h.Slot())
+		toGo := int(f.Round) - place
 		if f.state == waiting && f.Interval == int(h.Interval) && toGo >= 0 {
 			f.attacker.Aim(workload.Round(int(h.Round) + toGo))
 		}
