@@ -67,6 +67,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | entry | conclusion |
 | --- | --- |
 | [simulator](simulator.md) | Seeded faults at steps of the protocol found bugs that need several at once. Random mutants did not replace reading. |
+| [referee](referee.md) | Progress is due while a fault lasts, and a linear program of its own judges refusals and prices. Five planted bugs showed attackers that stopped halfway. |
 | [drill](drill.md) | Faults come from a proxy that holds the keys, so the product has no switch that makes it lie. |
 | [model](model.md) | *Superseded by settling.* In the first design, safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |

@@ -11,6 +11,8 @@ fake network, clock and disk. A seed fixes every byte.
     go test ./internal/sim -run Mixed -seeds 0-9999 -v   # a range, on all cores; -v counts the faults
     go test ./internal/sim -run Mixed -seeds 417 -log 1  # one seed's story; -log 2 adds each frame
 
+The referee has since lost its waivers, and the protocol its pledges and terms: see [referee](referee.md).
+
 ## Choices
 
 **Faults strike at steps of the protocol, not at times.** Sealing is two round trips in an interval

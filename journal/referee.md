@@ -1,0 +1,63 @@
+# A referee without waivers
+
+## The problem
+
+An outside audit showed that one party could halt the pool, or move money, in runs that the simulator
+passed. Its referee asked for progress only once all faults were over, believed the reason that a
+refusal gave, skipped any dispatch that a dishonest agent had touched, and judged no prices while a
+region was absent. Its attackers were tame too: a lying agent fell silent, and a lying replica never
+fought for the lead.
+
+## What the referee asks now
+
+| it used to excuse | now |
+| --- | --- |
+| any halt while a fault lasted | If enough voters have been sound for one deadline, the interval is settled. Every sound party learns the outcome, catches up after a start, and answers reads. |
+| a refusal that spoke of held regions | A missed interval fails the run, unless a linear program of the referee's own finds no dispatch with some of the faulty regions held, or the faults add up to more time than there is. |
+| a dispatch with a dishonest agent's outputs | The region is fixed at what it published. The grid must balance, and every price outside it or on its boundary must be right. |
+| prices, with a region absent | The same linear program must find shadow prices for that region's full lines that explain all the others. With that the optimality conditions are whole, so the cost is right too. |
+| two certificates for a round, under two leaders | Only if too many agents have lied or lost their disks in that interval. |
+| late detection, unless the whole run was punctual | Only if the victims, or most replicas, were hindered in that interval. |
+| a stale read, once a replica had lied | Never, not even for an outcome that only the liar could have shown. |
+| round numbers that start over after a restart | Only for an agent whose disk was lost or put back. |
+
+The referee allows a fault some time: twice the patience for an agent, and one turn for a replica. That
+sum could hide a slow bug, so the campaigns with one hostile party (`Siege` and `Attack`) allow nothing.
+
+We did not use the product's solver to decide feasibility, since one mistake would then pass both. The
+simplex method in `gridtest` is about a hundred lines, and shares nothing with it.
+
+Two checks look at one party and not at an outcome, because an outcome goes wrong only when several
+faults meet. Each voter must keep the two rules of package `vote`. And a sound replica must never find a
+sound agent late, since a liar needs only one such witness of three.
+
+## Can it fail?
+
+We planted 15 bugs in the agent and the coordinator, one at a time. Nine were caught at once. Five
+more passed, each because an attacker or a scenario stopped halfway, and are caught now.
+
+| planted bug | what was missing |
+| --- | --- |
+| a restarted leader uses its round numbers again | a scenario in which its first header reaches nobody |
+| a witness agrees to any absence | a censor from before the opening; a later one is deposed for another reason |
+| a witness signs any refusal | a liar that gathers the signatures and makes the lock |
+| a witness ignores a rival dispatch | a liar that steals the nonce *before* the true dispatch |
+| a witness does not wait for the agents' headers | a victim that answers after the quorum |
+
+The last, a witness that does not check the sum of the nonces, passes the leaders' scenarios and the usual
+few seeds of `Mixed` and `Attack`. We have no attack that makes it break a promise.
+
+## Bugs that it found in the product
+
+| what went wrong | found by |
+| --- | --- |
+| With a deadline of 12 s a turn was shorter than the patience, and a debt ended with its turn. So an agent that withheld its share of the seal vetoed every interval. | a named scenario |
+| An agent whose disk took no writes cleared its debts with each restart, and cost 17 s. | a named scenario |
+| A leader made its dispatch of results so old that no agent still held the nonce. Every honest agent then looked late. | reading, then `Antiquarian` |
+| A leader showed one agent a later certificate, after which it would not act on the update that witnesses pushed. It too looked late. | reading, then `Overtaker` |
+| An agent could sign a round in the step that reserved its number, before the disk had it. | reading |
+
+Random seeds found none of these: 2,800 of them passed while the third and fourth were there. The attacks
+that matter against attendance are well timed, not random, and still have to be thought of.
+
+A seed costs about half a second of one core, much of it in signatures.
