@@ -103,8 +103,10 @@ type Signals struct {
 	Peak    float64 // the largest multiplier; once it runs away, regions report their Reach
 	Closing bool    // this round may be the last, so settled regions may show their results
 	SlackMW float64 // by how much every limit gives way; 0 unless a region is absent
-	// Idle says that every report was settled on a Closing round, so that the
-	// rounds go on for some other reason than the optimisation.
+	// Idle says that the round is no step towards disclosure. Either every report
+	// was settled on a Closing round, so that the rounds go on for some other reason
+	// than the optimisation, or the reports answer different rounds. A leader can
+	// hold the optimisation back by using old reports, and must gain nothing by it.
 	Idle bool
 	// Disclose asks regions for their data. If the update is also Closing, all
 	// have given it, and the update is the optimum: see disclose.go.
@@ -118,6 +120,7 @@ type Input struct {
 	Region     int
 	Equivalent *Equivalent
 	Report     *Report
+	Round      uint64 // the one that Report answers
 	StandIn    *StandIn
 	// Saved is the stand-in that a region which is present left in the last saved
 	// dispatch, if any. It only decides whom an *Infeasible or an *Unfit names

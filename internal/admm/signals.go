@@ -32,11 +32,17 @@ func (m *market) anyReport(is func(*Report) bool) bool {
 	return slices.ContainsFunc(m.in, func(in Input) bool { return in.Report != nil && is(in.Report) })
 }
 
+// uneven reports whether the reports answer different rounds.
+func (m *market) uneven() bool {
+	first := slices.IndexFunc(m.in, func(in Input) bool { return in.Report != nil })
+	return slices.ContainsFunc(m.in, func(in Input) bool { return in.Report != nil && in.Round != m.in[first].Round })
+}
+
 // signals derives what all slices share. Apart from ErrorMW, they come from
 // sums, quotients and comparisons alone, which every processor rounds alike, so
 // a witness can insist on the exact values.
 func (m *market) signals(p *point, mismatchMW []float64) Signals {
-	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), SlackMW: m.slackMW, Idle: m.idle()}
+	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), SlackMW: m.slackMW, Idle: m.idle() || m.uneven()}
 	s.Eps = max(m.echo(func(r *Report) float64 { return r.Eps }), leastEps)
 	energy, movable, answered := 0.0, 0, false
 	for _, in := range m.in {

@@ -40,7 +40,7 @@ type request struct {
 // dispatch after another has only its latest audited, so it cannot fill the link.
 func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) {
 	it := a.interval
-	if it.audit != nil && it.audit.final.Header.Round > f.Header.Round {
+	if it.audit != nil && f.Header.Ballot().Before(it.audit.final.Header.Ballot()) {
 		return
 	}
 	it.draws++

@@ -29,16 +29,17 @@ func (a *Agent) attest() {
 }
 
 // follows reports whether a header builds on the history and the roster that the
-// agent holds, and is not by a replica that it has caught lying.
+// agent holds.
 func (a *Agent) follows(h *protocol.Header) bool {
 	_, inForce := a.latest().InForce()
-	return h.Previous == inForce && h.Roster == a.pool.Current().Hash && a.replicas[h.Leader].proof == nil
+	return h.Previous == inForce && h.Roster == a.pool.Current().Hash
 }
 
-// heeds reports whether a header is by the leader of the present turn, and the
-// agent is fit to answer it.
+// heeds reports whether a header is by the leader of the present turn, whom the
+// agent has not caught lying, and the agent is fit to answer it.
 func (a *Agent) heeds(h *protocol.Header) bool {
-	return a.rejoined() && h.Turn == a.turns.Turn() && h.InTurn(a.pool.Current()) && a.follows(h) && a.secret() != nil
+	return a.rejoined() && h.Turn == a.turns.Turn() && h.InTurn(a.pool.Current()) && a.follows(h) &&
+		a.replicas[h.Leader].proof == nil && a.secret() != nil
 }
 
 // sign holds the rules that give a certificate its meaning. Above all, an agent

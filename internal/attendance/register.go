@@ -37,6 +37,7 @@ type agent struct {
 	heardAt   time.Duration
 	lives     int // how often it has opened the interval
 	keepingUp bool
+	awaited   time.Duration // by rolls, beyond their short grace
 
 	debts   []debt        // the reports that it owes, oldest first
 	seal    *debt         // a share of the seal that it owes
@@ -90,11 +91,11 @@ func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 }
 
 // Heard notes any message from an agent. One that was left out while it was
-// silent is taken back, but only once, so that it cannot come and go until the
-// deadline.
+// silent is taken back, but only once, and not once the deadline is near, so that
+// it cannot come and go until then.
 func (r *Register) Heard(position int, now time.Duration) {
 	a := &r.agents[position]
-	if a.out && !a.atFault && !a.returned && now-a.heardAt >= r.timing.Patience/2 {
+	if a.out && !a.atFault && !a.returned && !r.hurried && now-a.heardAt >= r.timing.Patience/2 {
 		a.returned = true
 		r.takeBack(position, now)
 	}

@@ -52,6 +52,8 @@ func (r *Register) Answer(l *Roll, position int, now time.Duration) {
 	}
 	if !l.quorate || now-l.quorumAt <= l.shortGrace() {
 		r.agents[position].keepingUp = true
+	} else if !l.closed && r.agents[position].keepingUp {
+		r.agents[position].awaited += now - l.quorumAt - l.shortGrace()
 	}
 }
 
@@ -60,7 +62,8 @@ func (r *Register) Answer(l *Roll, position int, now time.Duration) {
 // straggler is not waited for at all.
 //
 // The grace is long for as long as that has cost the interval little, because a
-// lie is caught in its own round only if the witness waits for the victim's header.
+// lie is caught in its own round only if the witness waits for the victim's header. An
+// agent that is always a little late soon uses up a budget of its own.
 func (r *Register) Close(l *Roll, expected func(position int) bool, now time.Duration) bool {
 	if l.closed || !l.quorate {
 		return l.closed
@@ -69,13 +72,18 @@ func (r *Register) Close(l *Roll, expected func(position int) bool, now time.Dur
 	if r.graceLost < protocol.GraceBudget {
 		grace = max(protocol.LongGrace, min(2*(l.quorumAt-l.firstAt), r.timing.Objection))
 	}
-	lost := time.Duration(0)
+	// A wait that ends well costs time too, but is charged at a discount.
+	lost := max(now-l.quorumAt-l.shortGrace(), 0) / 5
 	for i := range r.agents {
 		if a := &r.agents[i]; a.keepingUp && !l.Has(i) && expected(i) {
-			if now-l.quorumAt < grace {
+			own := grace
+			if a.awaited >= protocol.GraceBudget {
+				own = l.shortGrace()
+			}
+			if now-l.quorumAt < own {
 				return false
 			}
-			a.keepingUp, lost = false, grace
+			a.keepingUp, lost = false, max(lost, own)
 		}
 	}
 	l.closed, l.closedAt, r.graceLost = true, now, r.graceLost+lost

@@ -32,9 +32,10 @@ func (s *state) certify(rd *rounds.Round) bool {
 		return false
 	}
 	s.noteCertificate(rd, c)
-	s.toPeers(c)
+	if s.makeLock(rd); s.it.lock.Ballot() != rd.Header.Ballot() { // a lock holds the certificate
+		s.toPeers(c)
+	}
 	s.announce(rd)
-	s.makeLock(rd)
 	return true
 }
 
@@ -65,13 +66,9 @@ func (s *state) noteCertificate(rd *rounds.Round, c *protocol.Certificate) {
 	s.turns.Reach(h.Turn, &s.out.Output)
 	if rd != nil {
 		it.book.Certify(rd, c, s.now())
-		if rd.Discloses() && !it.disclosed {
-			it.disclosed = true
-			s.event(protocol.Event{Kind: protocol.Disclosed, Round: h.Round, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
-		}
 	}
 	if h.Round > it.certified() {
-		it.certificate = c
+		it.certificate, s.jobs = c, 0
 		if it.watch.Progress(); it.optimisingSince == 0 && h.Round >= it.roster.Settings.MinRounds {
 			it.optimisingSince = s.now()
 		}

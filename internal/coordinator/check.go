@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
@@ -16,8 +17,8 @@ import (
 // something that an honest leader would not have sent.
 func (w *witness) check(leader *peer, rd *rounds.Round) error {
 	it, h := w.it, &rd.Header
-	if _, previous := w.chain.Latest().InForce(); h.Previous != previous || !h.InTurn(it.roster) {
-		return errors.New("its round does not build on the dispatch in force, or has another turn's number")
+	if _, previous := w.chain.Latest().InForce(); h.Previous != previous {
+		return errors.New("its round does not build on the dispatch in force")
 	}
 	if rd.Certificate == nil && h.Round <= it.certified() {
 		return nil // gossip will show it that the number is taken
@@ -42,6 +43,8 @@ func (w *witness) check(leader *peer, rd *rounds.Round) error {
 		return err
 	case h.Final:
 		return w.checkDispatch(leader, rd, p)
+	case !it.disclosed && slices.ContainsFunc(p.Materials.Reports, func(rep *protocol.Report) bool { return rep.Values.Disclosure != nil }):
+		return nil // nobody is known to have asked for that, and the leader will stall
 	}
 	w.judge(rd, p, func(solver *admm.Solver) error {
 		switch verdict := solver.Check(p.Inputs, rd.Body.Update); {

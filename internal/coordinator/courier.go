@@ -170,7 +170,8 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 		!(l.standing.Interval == it.number && l.standing.Acted >= rd.Header.Round && minAge > 0) {
 		send = append(send, rd.Certificate, rd.For(it.roster, position))
 		it.announce = it.announce || c.leads()
-	} else if it.certificate != nil && l.standing.Certified < it.certified() && minAge > 0 {
+	} else if minAge > 0 && l.standing.Certified < it.certified() &&
+		protocol.RoundCeiling(c.turns.Turn(), l.standing.Certified) <= it.certified()+protocol.MaxRoundJump/2 {
 		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
 	}
 	if rd := it.book.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, position) {

@@ -16,10 +16,11 @@ type exhibitor struct {
 
 // An auditor is what an exhibitor holds of one agent.
 type auditor struct {
-	inquiry *protocol.Inquiry // its newest, until that is answered
-	final   protocol.Slot     // the latest final round that it has been sent exhibits of
-	sent    int               // how many
-	excess  timer.Backoff
+	inquiry  *protocol.Inquiry // its newest, until that is answered
+	interval uint64
+	final    protocol.Ballot // the latest final round that it has been sent exhibits of
+	sent     int             // how many
+	excess   timer.Backoff
 }
 
 func newExhibitor(s *state) *exhibitor { return &exhibitor{state: s, auditors: map[int]*auditor{}} }
@@ -60,8 +61,8 @@ func (x *exhibitor) answer(region int, a *auditor) bool {
 	if d == nil || d.Head.Covers(q.Region) || d.Head.Check(roster) != nil {
 		return true
 	}
-	if slot := rd.Header.Slot(); slot.Interval > a.final.Interval || slot.Round > a.final.Round {
-		a.final, a.sent, a.excess = slot, 0, timer.Backoff{}
+	if h := &rd.Header; h.Interval > a.interval || a.final.Before(h.Ballot()) {
+		a.interval, a.final, a.sent, a.excess = h.Interval, h.Ballot(), 0, timer.Backoff{}
 	}
 	if a.sent >= protocol.AuditSize(roster, len(d.Head.Absent), protocol.MaxRounds) && !a.excess.Due(x.now(), protocol.Retry) {
 		return false

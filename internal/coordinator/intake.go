@@ -15,8 +15,6 @@ import (
 // This file has the headers and signatures, and reports.go the reports.
 type intake struct {
 	*state
-	headers protocol.Archive
-
 	// These are by region, and last from interval to interval.
 	equivalents map[int]*protocol.Equivalent
 	early       map[int]*protocol.Report // for an interval whose turn has not come
@@ -28,7 +26,7 @@ type intake struct {
 	tick    timer.Timer
 }
 
-// An aheadRound is a peer's round for an interval or a roster that may come next.
+// An aheadRound is a peer's round for an interval, a roster or a turn that may come next.
 type aheadRound struct {
 	header  *protocol.Header
 	content protocol.Message
@@ -50,6 +48,13 @@ func (in *intake) restart() {
 	}
 	for _, p := range in.peers {
 		clear(p.wanted)
+	}
+	in.takeUpRounds()
+}
+
+// takeUpRounds tries again the rounds that came ahead of their interval, roster or turn.
+func (in *intake) takeUpRounds() {
+	for _, p := range in.peers {
 		if rd, ok := in.ahead[p]; ok && rd.header.Interval <= in.it.number {
 			delete(in.ahead, p)
 			in.reject(p.party, in.onRound(p, rd.header, rd.content))
@@ -63,6 +68,7 @@ func (in *intake) restart() {
 func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
 	it := in.it
 	if rd := it.book.Holding(h); rd != nil {
+		it.book.NoteFinal(h, in.turns.Turn())
 		return rd, nil
 	}
 	roster, err := in.pool.Roster(h.Roster)
@@ -78,6 +84,7 @@ func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
 	if h.Interval != it.number || roster != it.roster {
 		return nil, nil
 	}
+	it.book.NoteFinal(h, in.turns.Turn())
 	return it.book.Add(h, in.now()), nil
 }
 
@@ -88,8 +95,8 @@ func (in *intake) onProof(from pool.Party, proof *protocol.Proof) error {
 	return in.convict(proof)
 }
 
-// onRound takes a round's content from the replica that signed it, or from one
-// that was asked for it. This shows only that the content is what was signed.
+// onRound takes a round's content from the present leader, or from a replica that
+// was asked for it. This shows only that the content is what was signed.
 func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message) error {
 	rd, err := in.observe(h)
 	if rd == nil && h.Interval >= in.it.number && (err == nil || errors.Is(err, pool.ErrUnknownRoster)) {
@@ -98,9 +105,17 @@ func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message)
 	if rd == nil || rd.Content() != nil {
 		return err
 	}
-	if h.Leader != p.party.ID && !p.wanted[rd.Digest] {
-		return errors.New("it sent another replica's round")
+	switch turn := in.turns.Turn(); {
+	case p.wanted[rd.Digest]:
+	case h.Leader != p.party.ID || !h.InTurn(in.it.roster):
+		return errors.New("it sent a round that is not its own to lead")
+	case h.Turn > turn:
+		in.ahead[p] = aheadRound{h, content}
+		return nil
+	case h.Turn < turn:
+		return nil
 	}
+	defer in.it.book.Trim()
 	switch m := content.(type) {
 	case *protocol.Proposal:
 		if err := m.Verify(in.pool); err != nil {
@@ -225,6 +240,7 @@ func (in *intake) step() {
 			it.register.Fault(position, "it is barred, by a proof of "+in.docket.Against(party).Offence.String(), in.now())
 		}
 	}
+	in.noteDisclosure()
 	in.fileWaiting()
 	for _, rd := range it.book.All() {
 		in.makeLock(rd)

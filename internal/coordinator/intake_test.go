@@ -35,7 +35,7 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.show(rd.Header)
 	b.rejects(agent, with(&protocol.Share{Header: rd.Header}, func(s *protocol.Share) { s.Header.Update[0]++ }), "signature is not")
 	b.rejects(leader1, with(rd, func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0]++ }), "not what its header commits to")
-	b.rejects(peer2, rd, "another replica's round")
+	b.rejects(peer2, rd, "not its own to lead")
 	b.rejects(peer2, protocol.Countersign(rd.Header.Digest(), 2, b.p.Secret(leader1)), "countersignature is not")
 	b.rejects(agent, b.p.Certify(rd.Header, 2, 2), "2 agents signed")
 	b.rejects(agent, with(b.p.Lock(b.p.NextDispatch(), ballot(1, 9)), func(l *protocol.Lock) { l.Seal[40]++ }), "seal is not")

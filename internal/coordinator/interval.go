@@ -16,14 +16,16 @@ type interval struct {
 	*lasting
 
 	// No dispatch mixes rosters, so an amendment starts these over.
-	roster   *pool.Roster
-	timing   protocol.Timing
-	book     *rounds.Book
-	reports  *rounds.Reports
-	register *attendance.Register
-	suspects map[int]bool // the positions that have sent bad shares
-	defended map[int]int  // by position: how many leaders it has objected to for ignoring that agent
-	announce bool         // an agent has gone without a witness's certificate
+	roster     *pool.Roster
+	timing     protocol.Timing
+	book       *rounds.Book
+	reports    *rounds.Reports
+	register   *attendance.Register
+	suspects   map[int]bool // the positions that have sent bad shares
+	defended   map[int]int  // by position: how many leaders it has objected to for ignoring that agent
+	disclosing map[int]bool // the positions that have disclosed their data
+	disclosed  bool         // they were asked to
+	announce   bool         // an agent has gone without a witness's certificate
 }
 
 // lasting is the part of an interval that outlasts an amendment.
@@ -39,7 +41,6 @@ type lasting struct {
 	trace       []Progress
 	// optimisingSince is when the first round that could have been the last was certified.
 	optimisingSince time.Duration
-	disclosed       bool // the regions have been asked for their data
 }
 
 func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Duration) *interval {
@@ -48,7 +49,7 @@ func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Dur
 		register = before.register
 	}
 	it := &interval{
-		lasting: l, roster: roster, timing: protocol.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{},
+		lasting: l, roster: roster, timing: protocol.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{}, disclosing: map[int]bool{},
 		book: rounds.NewBook(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
 	}
 	if l.watch == nil {

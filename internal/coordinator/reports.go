@@ -106,6 +106,9 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 	if in.barred(position) || it.register.AtFault(position) {
 		return
 	}
+	if rep.Values.Disclosure != nil {
+		it.disclosing[position] = true
+	}
 	if !in.timely(rep) {
 		if old, ok := in.waiting[position]; !ok || direct || rep.Later(old.Report) {
 			in.waiting[position] = waitingReport{rep, direct}
@@ -138,10 +141,22 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 
 // timely reports whether the round numbers in a report are ones that the pool has
 // reached. A made-up round would let an agent seem to answer, and escape judgement.
+// And one region's disclosure, unasked, must not draw the request for the others'.
 func (in *intake) timely(rep *rounds.Report) bool {
 	it := in.it
 	reachable := protocol.RoundCeiling(in.turns.Turn(), it.certified()) + 2*protocol.RoundsReserved + protocol.MaxRoundJump
-	return rep.After <= reachable && (rep.Round == 0 || it.book.Certifies(rep.Answers, rep.Round))
+	return rep.After <= reachable && (rep.Values.Disclosure == nil || it.disclosed) &&
+		(rep.Round == 0 || it.book.Certifies(rep.Answers, rep.Round))
+}
+
+// noteDisclosure sees whether a certified round has asked the regions for their data.
+// A replica that has missed that round can tell from how many have answered it.
+func (in *intake) noteDisclosure() {
+	it, rd := in.it, in.it.book.Update()
+	if !it.disclosed && (rd != nil && rd.Discloses() || 3*len(it.disclosing) >= len(it.roster.Agents)) {
+		it.disclosed = true
+		in.event(protocol.Event{Kind: protocol.Disclosed, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
+	}
 }
 
 func (in *intake) fileWaiting() {

@@ -19,11 +19,14 @@ type rotation struct {
 	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
 }
 
-// step times the leader. busy says that the witness is itself at work.
-func (r *rotation) step(busy bool) {
+// step times the leader. trial says that the witness is timing the leader's solve.
+func (r *rotation) step(trial bool) {
 	it := r.it
 	if it.opening.open {
-		it.watch.Run(min(r.clock.Since(r.steppedAt), protocol.Retry), it.opening.age(r.clock.Wall), busy || r.busy)
+		// No leader can get anywhere while too few agents are up. A leader that hears too
+		// few still times itself, since the fault may be in its own links.
+		hopeless := !r.leads() && !it.register.HearsQuorum(r.now())
+		it.watch.Run(min(r.clock.Since(r.steppedAt), protocol.Retry), it.opening.age(r.clock.Wall), trial || hopeless || r.longJob())
 	}
 	r.steppedAt = r.now()
 	// Its own signature helps to show others that the present turn has begun, also
@@ -38,6 +41,13 @@ func (r *rotation) step(busy bool) {
 	if !r.turns.IsDone(r.self.ID) {
 		r.done(r.objection())
 	}
+}
+
+// longJob reports whether the replica's own solve or check is taking long enough to
+// be held in the leader's favour. Only the first after each certified round is, or a
+// liar could stop the watch by giving the witnesses one round after another to check.
+func (r *rotation) longJob() bool {
+	return r.busy && r.jobs <= 1 && r.clock.Since(r.busySince) > r.it.timing.Silence/4
 }
 
 // objection says why the present leader should go, or returns nil.

@@ -59,6 +59,8 @@ func (w *witness) object(err error) {
 
 func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 	switch {
+	case !w.headers.Holds(w.it.roster, &rd.Header):
+		return errors.New("it buries its round under a flood of headers")
 	case rd.Content() == nil:
 		if w.ask.Due(w.now(), protocol.Retry) {
 			leader.ask(rd.Digest)

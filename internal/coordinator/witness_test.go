@@ -25,7 +25,6 @@ func TestARoundMustContinueTheChain(t *testing.T) {
 		change func(*protocol.Round)
 	}{
 		{"does not build on the dispatch in force", func(rd *protocol.Round) { rd.Header.Previous[0]++ }},
-		{"has another turn's number", func(rd *protocol.Round) { rd.Header.Round = protocol.LastRound(1) + 1 }},
 		{"does not follow a certified round", func(rd *protocol.Round) { rd.Parent = nil }},
 		{"does not follow a certified round", func(rd *protocol.Round) { rd.Header.Parent[0]++ }},
 	} {

@@ -1,40 +1,53 @@
 package protocol
 
-import "tieline.dev/tieline/internal/pool"
+import (
+	"cmp"
+	"slices"
 
-// An Archive remembers the newest headers of each replica, and notices when
-// two fill one slot. A replica that floods it displaces only its own headers.
-// The zero Archive is ready to use.
+	"tieline.dev/tieline/internal/pool"
+)
+
+// An Archive remembers the latest headers that each replica has signed, by interval
+// and round, and notices when two fill one slot. A replica that floods it displaces
+// only its own headers, and replaying old ones displaces nothing. The zero Archive is
+// ready to use.
 type Archive struct {
-	headers map[signedSlot]Header
-	order   map[int][]signedSlot
+	// Headers are kept by key, since a replica that has been given a new one does
+	// not answer for the old.
+	byKey map[pool.Key][]*Header // in order
 }
 
-// A replica that has been given a new key does not answer for the old one.
-type signedSlot struct {
-	Slot
-	key pool.Key
+func (a *Archive) find(r *pool.Roster, h *Header) (key pool.Key, i int, found bool) {
+	key = r.Member(pool.Replica(h.Leader)).Keys.Message
+	i, found = slices.BinarySearchFunc(a.byKey[key], h, func(x, y *Header) int {
+		return cmp.Or(cmp.Compare(x.Interval, y.Interval), cmp.Compare(x.Round, y.Round))
+	})
+	return key, i, found
 }
 
 // Add files a header whose signature has been checked under a roster. It reports
 // whether the slot was empty, and returns a proof if another header filled it.
 func (a *Archive) Add(r *pool.Roster, h *Header) (first bool, proof *Proof) {
-	slot := signedSlot{h.Slot(), r.Member(pool.Replica(h.Leader)).Keys.Message}
-	if old, ok := a.headers[slot]; ok {
-		old.Signature = h.Signature
-		if old == *h {
+	key, i, found := a.find(r, h)
+	if found {
+		old := *a.byKey[key][i]
+		if old.Signature = h.Signature; old == *h {
 			return false, nil
 		}
-		return false, ProveEquivocation(a.headers[slot], *h)
+		return false, ProveEquivocation(*a.byKey[key][i], *h)
 	}
-	if a.headers == nil {
-		a.headers, a.order = map[signedSlot]Header{}, map[int][]signedSlot{}
+	if a.byKey == nil {
+		a.byKey = map[pool.Key][]*Header{}
 	}
-	order := append(a.order[h.Leader], slot)
-	if len(order) > HeadersKept {
-		delete(a.headers, order[0])
-		order = order[1:]
-	}
-	a.headers[slot], a.order[h.Leader] = *h, order
+	kept := slices.Insert(a.byKey[key], i, new(*h))
+	a.byKey[key] = kept[max(len(kept)-HeadersKept, 0):]
 	return true, nil
+}
+
+// Holds reports whether a header that was added is still there. If it is not, its
+// signer has flooded the archive with later ones, and a second header for its slot
+// could have gone unnoticed.
+func (a *Archive) Holds(r *pool.Roster, h *Header) bool {
+	_, _, found := a.find(r, h)
+	return found
 }

@@ -136,7 +136,7 @@ func open(r *pool.Roster, head *Head, region int, openings []Opening) (Vicinity,
 // None that the region needs is missing.
 func (f *Final) Open(r *pool.Roster, region int) (Vicinity, error) {
 	h, head := &f.Header, &f.Head
-	if !h.Proposes(&Outcome{Head: head}) {
+	if !h.Proposes(&Outcome{Head: head}) || !h.AsksForSeal() {
 		return nil, errors.New("the dispatch is not the one that the header commits to")
 	}
 	if err := head.Check(r); err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
@@ -124,7 +125,7 @@ func TestALeaderCannotMakeOldInputsLookNew(t *testing.T) {
 		d := p.Close().Draft(r)
 		d.Parts[1].Inputs = uint64(inputs)
 		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
-		round := &protocol.Round{Header: protocol.Header{Interval: d.Head.Interval}, Draft: d}
+		round := &protocol.Round{Header: protocol.Header{Interval: d.Head.Interval, Nonces: musig.PublicNonce{1}}, Draft: d}
 		round.Sign(p.Secret(pool.Replica(1)))
 		if _, err := round.Finals(r)(1).Open(r, 2); (err == nil) != honest {
 			t.Errorf("with inputs of interval %d, the agent says: %v", inputs, err)

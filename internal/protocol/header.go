@@ -24,7 +24,7 @@ type Header struct {
 
 	Previous Hash // the last saved dispatch
 	Parent   Hash // the header of the interval's last certified round; zero in a Proposal
-	Inputs   Hash // the reports and stand-ins used; for a new dispatch, also the endorsements
+	Inputs   Hash // the reports and stand-ins used; for a new dispatch, also the endorsements; see Proposal.Sign
 	Update   Hash // the root of the slices; if Final, the outcome's digest
 	// Nonces is the sum of the agents' nonces for the seal of a new dispatch.
 	// Witnesses check it, so a share of the seal that fails is its sender's fault.
@@ -41,6 +41,10 @@ func (h *Header) Ballot() Ballot { return Ballot{h.Turn, h.Round} }
 func (h *Header) InTurn(r *pool.Roster) bool {
 	return h.Leader == LeaderOf(r, h.Turn) && h.Round <= LastRound(h.Turn)
 }
+
+// AsksForSeal tells the header of a new dispatch from that of a Proposal, so that
+// nobody can pass off the one as the other.
+func (h *Header) AsksForSeal() bool { return h.Nonces != musig.PublicNonce{} }
 
 // Proposes reports whether h is a final round for this outcome.
 func (h *Header) Proposes(o *Outcome) bool {

@@ -88,13 +88,19 @@ func (p *Proposal) Outcome() *Outcome {
 func (p *Proposal) Sign(secret *pool.Secret) {
 	o := p.Outcome()
 	p.Header.Final, p.Header.Refuses, p.Header.Update = true, !o.Saved(), o.Digest()
+	p.Header.Inputs = p.grounds()
 	p.Header.Sign(secret)
 }
+
+// grounds commits the header to the ballot of the earlier certificate, or to there
+// being none. Whoever passes the proposal on could otherwise swap in an older one,
+// which would not release a locked voter.
+func (p *Proposal) grounds() Hash { return pool.Digest("proposal", new(p.Earlier.Ballot())) }
 
 // Verify checks that the content is what the header commits to, and that an
 // earlier certificate is genuine. The header's own signature is checked apart.
 func (p *Proposal) Verify(of *pool.Pool) error {
-	if !p.Header.Proposes(p.Outcome()) {
+	if !p.Header.Proposes(p.Outcome()) || p.Header.Inputs != p.grounds() || p.Header.AsksForSeal() {
 		return errors.New("the proposal's outcome is not the one that its header commits to")
 	}
 	if p.Earlier == nil {

@@ -164,7 +164,7 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 			if err := rep.Fits(r, e); err != nil {
 				return nil, err
 			}
-			problem[i] = admm.Input{Region: region, Equivalent: &e.Network, Report: &rep.Values}
+			problem[i] = admm.Input{Region: region, Equivalent: &e.Network, Report: &rep.Values, Round: rep.Round}
 			reports++
 		default:
 			return nil, fmt.Errorf("region %d's input is not the one that the header names", region)

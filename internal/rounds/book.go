@@ -6,6 +6,7 @@
 package rounds
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -127,12 +128,14 @@ type Book struct {
 	certified map[protocol.Hash]uint64 // the number of every certified round, by its digest
 	newest    *Round                   // of those
 	update    *Round                   // the newest of those whose update is at hand
-	finals    map[protocol.Ballot]bool // every final header that a leader signed in its turn
+	// finals are the two highest numbers of final rounds in finalsTurn.
+	finals     [2]uint64
+	finalsTurn uint64
 }
 
 // NewBook returns an empty book.
 func NewBook(roster *pool.Roster) *Book {
-	return &Book{roster: roster, certified: map[protocol.Hash]uint64{}, finals: map[protocol.Ballot]bool{}}
+	return &Book{roster: roster, certified: map[protocol.Hash]uint64{}}
 }
 
 // All lists the rounds in the order in which they were first seen.
@@ -179,9 +182,7 @@ func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
 	}
 	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]bool{}, Witnesses: map[int]*protocol.Countersignature{}}
-	if b.rounds = append(b.rounds, rd); h.Final && h.InTurn(b.roster) {
-		b.finals[h.Ballot()] = true
-	}
+	b.rounds = append(b.rounds, rd)
 	return rd
 }
 
@@ -208,16 +209,36 @@ func (b *Book) Highest(turn uint64) (highest uint64) {
 	return highest
 }
 
+// Trim is called when a round has been given its content. It drops the oldest round
+// with content and no certificate, if there are many. Only certified content is known
+// to be of an honest size.
+func (b *Book) Trim() {
+	const uncertifiedKept = 4
+	loose := slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd.Content() == nil || rd.Certificate != nil })
+	if len(loose) > uncertifiedKept {
+		lowest := slices.MinFunc(loose, func(x, y *Round) int { return cmp.Compare(x.Seen, y.Seen) })
+		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
+	}
+}
+
+// NoteFinal remembers a header for Rivalled, if it is a final one of the present turn.
+func (b *Book) NoteFinal(h *protocol.Header, turn uint64) {
+	if !h.Final || h.Turn != turn || !h.InTurn(b.roster) {
+		return
+	}
+	if b.finalsTurn != turn {
+		b.finals, b.finalsTurn = [2]uint64{}, turn
+	}
+	if h.Round != b.finals[1] {
+		b.finals = [2]uint64{max(b.finals[0], min(b.finals[1], h.Round)), max(b.finals[1], h.Round)}
+	}
+}
+
 // Rivalled reports whether a final round's leader has signed another since the
 // round that the dispatch closes on. An agent's nonce signs once, so if that other
 // round reached it first, the agent cannot be blamed for giving no seal.
 func (b *Book) Rivalled(final *Round, closing uint64) bool {
-	for ballot := range b.finals {
-		if ballot.Turn == final.Header.Turn && ballot.Round > closing && ballot != final.Header.Ballot() {
-			return true
-		}
-	}
-	return false
+	return b.finalsTurn == final.Header.Turn && slices.ContainsFunc(b.finals[:], func(n uint64) bool { return n > closing && n != final.Header.Round })
 }
 
 // Certify records a round's verified certificate.

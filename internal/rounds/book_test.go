@@ -53,7 +53,8 @@ func TestOnlyItsOwnLeadersOtherDispatchExcusesAMissingSeal(t *testing.T) {
 	}{{header(1, 1, 6), true}, {header(1, 1, 8), true}, {header(1, 1, 4), false}, {header(2, 1, 6), false}, {header(2, 2, 6), false}} {
 		b, final := NewBook(roster), header(1, 1, 7)
 		final.Final, c.other.Final = true, true
-		if b.Add(c.other, 0); b.Rivalled(b.Add(final, 0), 5) != c.want {
+		b.NoteFinal(final, 1)
+		if b.NoteFinal(c.other, 1); b.Rivalled(b.Add(final, 0), 5) != c.want {
 			t.Errorf("round 7 closes on round 5. With replica %d's final in %v, want %t", c.other.Leader, c.other.Ballot(), c.want)
 		}
 	}

@@ -30,7 +30,7 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: standIn})
 			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
 		case !in.Absent && rep != nil && rep.Region == region:
-			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Saved: standIn})
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Round: rep.Round, Saved: standIn})
 			rep.AddTo(&p.Materials)
 		default:
 			missing = append(missing, in.Digest)

@@ -106,6 +106,9 @@ func (rs *Reports) File(rep *Report, direct bool) (filed, newLife bool) {
 	if old != nil && !rep.Later(old) && !(direct && newLife) || newLife && s.lives >= protocol.MaxLives {
 		return false, false
 	}
+	if !newLife && rep.After != old.After {
+		return false, false // or the agent could keep excusing itself from the rounds to come
+	}
 	if newLife {
 		// The old life's reports stay known by digest, since a round under way
 		// may name one, and no witness could check it otherwise.

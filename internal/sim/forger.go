@@ -223,7 +223,7 @@ func problem(m protocol.Materials) (inputs []admm.Input) {
 		inputs = append(inputs, admm.Input{Region: s.Equivalent.Region, StandIn: s})
 	}
 	for i, rep := range m.Reports {
-		inputs = append(inputs, admm.Input{Region: rep.Region, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values})
+		inputs = append(inputs, admm.Input{Region: rep.Region, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values, Round: rep.Round})
 	}
 	return inputs
 }

@@ -69,7 +69,10 @@ func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
 	}
 }
 
-var timing = protocol.Timing{GiveUp: 56 * time.Second, Objection: 2 * time.Second, Stall: 8 * time.Second, Turn: 15 * time.Second}
+var timing = protocol.Timing{
+	Deadline: time.Minute, GiveUp: 56 * time.Second, Hurry: 36 * time.Second,
+	Objection: 2 * time.Second, Stall: 8 * time.Second, Turn: 15 * time.Second,
+}
 
 // lasts is how many seconds a leader gets, if each second goes as given.
 func lasts(w *Watch, second func()) (seconds int) {
@@ -106,9 +109,24 @@ func TestTimeoutsGrowOnlyOnceEveryReplicaHasRunOut(t *testing.T) {
 	for range 10 {
 		w.Begin() // leaders that crash say nothing about the network
 	}
-	for i, want := range []int{9, 9, 9, 17, 17, 17, 33, 33, 33, 65, 65, 65, 65} {
-		if got := lasts(w, func() { w.Run(time.Second, 0, false) }); got != want {
+	for range 10 {
+		if got := lasts(w, func() { w.Run(time.Second, 0, false) }); got != 9 {
+			t.Errorf("before the refusal is due, a leader gets %d s, want 9", got)
+		}
+	}
+	for i, want := range []int{3, 3, 3, 5, 5, 5, 9, 9, 9, 17, 17, 17, 33, 33, 33, 33} {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, false) }); got != want {
 			t.Errorf("leader %d gets %d s, want %d", i+1, got, want)
 		}
+	}
+}
+
+func TestALateLeaderGetsOnlyAShareOfTheTimeLeft(t *testing.T) {
+	w := NewWatch(timing, 3)
+	if got := lasts(w, func() {
+		w.Run(time.Second, timing.GiveUp-12*time.Second, false)
+		w.Progress()
+	}); got != 4 {
+		t.Errorf("with 12 s left, a leader gets %d s, want 4", got)
 	}
 }

@@ -17,8 +17,10 @@ type Watch struct {
 
 	led     time.Duration // by the present leader, in this interval
 	stalled time.Duration // since it last got anywhere
+	hurried time.Duration // of its time, since the pool began to hurry
+	left    time.Duration // until the refusal was due, when that began
 	overdue time.Duration // of its time, since the interval should have been refused
-	expired int           // leaders whose time ran out
+	expired int           // leaders whose time for refusing ran out
 }
 
 // NewWatch starts to time an interval.
@@ -28,10 +30,10 @@ func NewWatch(timing protocol.Timing, replicas int) *Watch {
 
 // Begin starts the timing of a new turn.
 func (w *Watch) Begin() {
-	if w.Expired() != nil {
+	if w.overdue > w.refusalTime() {
 		w.expired++
 	}
-	w.led, w.stalled, w.overdue = 0, 0, 0
+	w.led, w.stalled, w.hurried, w.overdue = 0, 0, 0, 0
 }
 
 // Progress notes that a round has been certified.
@@ -42,34 +44,46 @@ func (w *Watch) Stalled() time.Duration { return w.stalled }
 
 // Run adds some time in which the interval was open, and had this age.
 //
-// The leader is not charged while this replica is itself busy with a job that
-// the leader must do too. So an honest leader's long solve is no stall, and yet
-// a liar gains nothing by claiming to be at work.
+// The leader is not charged while this replica is itself busy with a long job that
+// the leader must do too. So an honest leader's long solve is no stall, and yet a
+// liar gains nothing by claiming to be at work.
 func (w *Watch) Run(elapsed, age time.Duration, busy bool) {
-	if !busy {
-		w.led, w.stalled = w.led+elapsed, w.stalled+elapsed
-	}
-	if age > w.timing.GiveUp {
+	switch {
+	case age > w.timing.GiveUp:
 		w.overdue += elapsed
+	case !busy:
+		if w.led, w.stalled = w.led+elapsed, w.stalled+elapsed; age <= w.timing.Hurry {
+			return
+		}
+		if w.hurried == 0 {
+			w.left = w.timing.GiveUp - age
+		}
+		w.hurried += elapsed
 	}
 }
 
-// Expired says why the leader's time is up, or returns nil.
+// Expired says why the leader's time is up, or returns nil. Once the pool hurries, a
+// leader gets only its share of the time that is left, so that bad leaders who come
+// late cannot use it all.
 func (w *Watch) Expired() error {
 	switch {
-	case w.overdue > w.Scale(w.timing.Objection):
+	case w.overdue > w.refusalTime():
 		return errors.New("it neither saves nor refuses the interval")
-	case w.stalled > w.Scale(w.timing.Stall):
+	case w.stalled > w.timing.Stall:
 		return errors.New("the interval has stalled")
-	case w.led > w.Scale(w.timing.Turn):
+	case w.led > w.timing.Turn || w.hurried > max(w.left/time.Duration(w.replicas+1), w.timing.Silence):
 		return errors.New("it has used its share of the deadline")
 	}
 	return nil
 }
 
-// Scale doubles a timeout for each time that all the replicas have run out of
-// it, one after another. Then the network is slow, and not the leader at fault.
+func (w *Watch) refusalTime() time.Duration { return w.Scale(w.timing.Objection) }
+
+// Scale doubles a timeout for each time that all the replicas, one after another,
+// have failed even to refuse the interval. Then the network is slow, and not the
+// leader at fault. Before a refusal is due it changes nothing, since a liar could
+// then use the longer time to run out the deadline.
 func (w *Watch) Scale(timeout time.Duration) time.Duration {
-	const mostDoublings = 3
+	const mostDoublings = 4
 	return timeout << min(w.expired/w.replicas, mostDoublings)
 }
