@@ -197,12 +197,15 @@ func TestFalseLogDoesNotWedgeRaft(t *testing.T) {
 
 func TestDishonestAgentCostsOnlyItsOwnRegion(t *testing.T) {
 	t.Parallel()
-	for _, harm := range append([]Harm{Decliner, Parrot, Absurd, Flood, Shy, Churner, Restless, Dawdler, Partisan, FalseConfirmer, Boaster}, Spoilers...) {
+	const unprovable = 4 // the first few sign nothing that could convict them
+	for i, harm := range append([]Harm{Decliner, Parrot, Absurd, Flood, Shy, Churner, Restless, Dawdler, Partisan, FalseConfirmer, Boaster}, Spoilers...) {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
 			s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: harm})
 			s.Intervals, s.Owed = 3, true
-			play(t, s, carriesOn)
+			if r := play(t, s, carriesOn); i < unprovable && len(r.Named) > 0 {
+				t.Errorf("%v were named", r.Named)
+			}
 		})
 	}
 }
