@@ -172,13 +172,19 @@ func codeMostlyZero(c *wire.Coder, v *float64) {
 
 // Code implements wire.Value.
 func (l *Limit) Code(c *wire.Coder) {
+	l.codeBounds(c)
+	wire.Each(c, &l.Terms, maxBoundaryBuses, codeTerm)
+}
+
+func (l *Limit) codeBounds(c *wire.Coder) {
 	wire.Uint(c, &l.Branch)
 	c.Float(&l.LowMW)
 	c.Float(&l.HighMW)
-	wire.Each(c, &l.Terms, maxBoundaryBuses, func(c *wire.Coder, t *Term) {
-		wire.Uint(c, &t.Bus)
-		c.Float(&t.MWPerRad)
-	})
+}
+
+func codeTerm(c *wire.Coder, t *Term) {
+	wire.Uint(c, &t.Bus)
+	c.Float(&t.MWPerRad)
 }
 
 // Code implements wire.Value.

@@ -48,11 +48,15 @@ func (r *Result) Code(c *wire.Coder) {
 func (b *Boundary) Code(c *wire.Coder) {
 	wire.Uint(c, &b.Region)
 	wire.Each(c, &b.Buses, maxBoundaryBuses, wire.Uint[int])
+	b.codeValues(c, func() { wire.Each(c, &b.Ties, maxTies, codeTie) })
+}
+
+func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	c.Floats(&b.Angles)
 	c.Floats(&b.Prices)
 	c.Floats(&b.FineAngles)
 	c.Floats(&b.FinePrices)
-	wire.Each(c, &b.Ties, maxTies, codeTie)
+	ties()
 	wire.Each(c, &b.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &b.Binding, maxGuards, codeConstraint)
 	codeMostlyZero(c, &b.SlackMW)

@@ -66,7 +66,8 @@ type Agent struct {
 	inbox      *inbox    // for the oldest interval that is not settled
 	interval   *interval // the one that it is working on; nil between intervals
 	optimiser  *admm.Region
-	equivalent *protocol.Equivalent
+	network    *admm.Equivalent // the optimiser's, which is the same until a branch changes
+	topology   protocol.Topology
 	complained uint64 // the last interval whose inputs it could not use
 }
 
@@ -120,6 +121,8 @@ func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
 	switch m := m.(type) {
 	case *protocol.View:
 		a.onView(replica, m)
+	case *protocol.Need:
+		a.onNeed(replica, m)
 	case *protocol.Handover:
 		err = a.turns.Add(a.pool, a.latest().Version(a.pool), m.Done, &a.out)
 	case *protocol.Update:

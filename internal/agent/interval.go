@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/timer"
 )
 
 // An interval is the agent's work on the one that it has open. In a pool that
@@ -71,12 +72,7 @@ func (a *Agent) begin() bool {
 		a.interval = nil
 		return false
 	}
-	if e := (&protocol.Equivalent{Network: *equivalent}); a.equivalent == nil || e.Digest() != a.equivalent.Digest() {
-		a.equivalent = e
-		if e.Verify() == nil { // which also remembers the digest
-			a.broadcast(e)
-		}
-	}
+	a.describe(equivalent)
 	const randomBits = 16
 	it.life = max(it.life+1, uint64(a.clock.Wall.UnixMilli())<<randomBits|protocol.RandomNumber(a.cfg.Random)%(1<<randomBits))
 	it.lives, it.after, it.answered, it.sent, it.offers = it.lives+1, 0, nil, nil, nil
@@ -86,6 +82,21 @@ func (a *Agent) begin() bool {
 	}
 	a.sendReport(0, protocol.RandomHash(a.cfg.Random), values, nil)
 	return true
+}
+
+// describe sends the replicas the region's equivalent, if that has changed.
+func (a *Agent) describe(network *admm.Equivalent) {
+	if network == a.network {
+		return
+	}
+	old := a.topology.Equivalent
+	a.network, a.topology = network, protocol.NewTopology(network, a.optimiser)
+	if e := a.topology.Equivalent; e.Verify() == nil && (old == nil || old.Digest() != e.Digest()) {
+		a.broadcast(e)
+		for i := range a.replicas {
+			a.replicas[i].lend = [2]timer.Backoff{}
+		}
+	}
 }
 
 func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
@@ -104,7 +115,7 @@ func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Rep
 	it := a.interval
 	it.report = &protocol.Report{
 		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, After: it.after,
-		Round: round, Answers: answers, Equivalent: a.equivalent.Digest(), Values: *values, Result: result,
+		Round: round, Answers: answers, Equivalent: a.topology.Equivalent.Digest(), Values: *values, Result: result,
 	}
 	it.report.Sign(a.secret())
 	it.reportDigest = it.report.Digest()

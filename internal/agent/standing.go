@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/timer"
@@ -19,6 +21,7 @@ type replica struct {
 	help   timer.Timer
 	resend timer.Backoff
 	resent protocol.Hash
+	lend   [2]timer.Backoff // for its equivalent and its lines
 }
 
 func (a *Agent) position() protocol.Position {
@@ -77,8 +80,21 @@ func (a *Agent) onView(id int, v *protocol.View) {
 			r.resent, r.resend = it.reportDigest, timer.Backoff{}
 		}
 		if r.resend.Due(a.clock.Running, protocol.Retry) {
-			a.out.Post(to, a.equivalent)
 			a.out.Post(to, it.report)
+		}
+	}
+}
+
+// onNeed sends a replica the region's equivalent or its lines.
+func (a *Agent) onNeed(id int, m *protocol.Need) {
+	e := a.topology.Equivalent
+	if e == nil {
+		return
+	}
+	digests := [2]protocol.Hash{e.Digest(), e.Lines}
+	for i, part := range [2]protocol.Message{e, a.topology.Lines} {
+		if slices.Contains(m.Digests, digests[i]) && a.replicas[id].lend[i].Due(a.clock.Running, protocol.Retry) {
+			a.out.Post(pool.Replica(id), part)
 		}
 	}
 }
@@ -116,9 +132,6 @@ func (in *inbox) uncertified() (shares []*protocol.Share) {
 // greet tells a replica on a new link all that it may have missed.
 func (a *Agent) greet(id int) {
 	to := pool.Replica(id)
-	if a.equivalent != nil {
-		a.out.Post(to, a.equivalent)
-	}
 	a.sendStanding(id)
 	a.repeatVotes(to)
 	if a.interval != nil {

@@ -32,9 +32,9 @@ func (c *censor) Intercept(p Packet) []Packet {
 	if m, ok := p.Message.(*protocol.Materials); ok && p.To == c.strike.Party {
 		// Witnesses forward the reports that the leader has not used.
 		kept := protocol.Materials{StandIns: m.StandIns}
-		for i, report := range m.Reports {
+		for _, report := range m.Reports {
 			if !c.names(pool.Agent(report.Region)) {
-				kept.Reports, kept.Equivalents = append(kept.Reports, report), append(kept.Equivalents, m.Equivalents[i])
+				kept.Reports = append(kept.Reports, report)
 			}
 		}
 		return p.carrying(&kept)

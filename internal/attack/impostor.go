@@ -19,9 +19,9 @@ type Impostor struct {
 	alter     func(*protocol.Report, *protocol.Equivalent)
 	optimiser *admm.Region
 
-	last    protocol.Report // the newest, before it was altered
-	network protocol.Equivalent
-	newest  []protocol.Message // the equivalent and the report, as they were sent
+	last     protocol.Report // the newest, before it was altered
+	topology protocol.Topology
+	newest   []protocol.Message // the equivalent and the report, as they were sent
 
 	// These are of the open interval.
 	sent    map[pool.Hash]uint64             // the round of each report
@@ -55,6 +55,10 @@ func (im *Impostor) Intercept(p Packet) []Packet {
 		s := *m
 		s.Report, s.Acted = im.newest[1].(*protocol.Report).Digest(), im.last.Round
 		return p.carrying(&s)
+	case *protocol.Need:
+		if p.To == im.party {
+			return Packet{From: im.party, To: p.From}.carrying(im.newest[0], im.topology.Lines)
+		}
 	case *protocol.Update:
 		if m.Header.Interval == im.last.Interval {
 			im.updates[m.Header.Digest()] = m
@@ -81,7 +85,7 @@ func (im *Impostor) open(genuine *protocol.Report) []Packet {
 	if err != nil {
 		return nil
 	}
-	im.last, im.network = *clone(genuine), protocol.Equivalent{Network: *e}
+	im.last, im.topology = *clone(genuine), protocol.NewTopology(e, im.optimiser)
 	im.last.Life, im.last.After = genuine.Life+1, max(genuine.After, genuine.Round)
 	im.sent, im.nonces = map[pool.Hash]uint64{}, map[pool.Hash]*musig.SecretNonce{}
 	im.updates, im.finals, im.shares = map[pool.Hash]*protocol.Update{}, map[pool.Hash]*protocol.Final{}, map[pool.Hash]*protocol.Share{}
@@ -101,7 +105,10 @@ func (im *Impostor) report(round uint64, answers pool.Hash, values *admm.Report)
 			im.last.Result = &protocol.Result{Result: *result, Inputs: im.last.Interval, StandIn: *standIn, Nonce: nonce.Public()}
 		}
 	}
-	rep, e := clone(&im.last), clone(&im.network)
+	rep, e := clone(&im.last), clone(im.topology.Equivalent)
+	if res := im.last.Result; res != nil { // a report's encoding abridges these
+		rep.Result.Boundary, rep.Result.StandIn = *clone(&res.Boundary), *clone(&res.StandIn)
+	}
 	im.alter(rep, e)
 	rep.Equivalent = e.Digest()
 	rep.Sign(secret)

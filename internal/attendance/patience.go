@@ -41,6 +41,7 @@ func (r *Register) Tick(now, age time.Duration) {
 	}
 	for i := range r.agents {
 		a := &r.agents[i]
+		spared := a.spare(elapsed)
 		oldest, inherited := a.seal, a.unsealed
 		if len(a.debts) > 0 && (oldest == nil || a.debts[0].since < oldest.since) {
 			oldest, inherited = &a.debts[0], a.unanswered
@@ -49,7 +50,7 @@ func (r *Register) Tick(now, age time.Duration) {
 			continue
 		}
 		a.silence = now - oldest.since + inherited
-		a.late += min(elapsed, max(now-oldest.since-r.slack(), 0))
+		a.late += min(elapsed-spared, max(now-oldest.since-r.slack(), 0))
 
 		patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
 		if a.lives == 0 && now-a.heardAt >= r.goneAfter() {
@@ -67,6 +68,31 @@ func (r *Register) Tick(now, age time.Duration) {
 			r.leaveOut(i, "its answers keep coming seconds after the others'", now)
 		}
 	}
+}
+
+// Excuse says that an agent's answer is here, but cannot be read until so many bytes
+// of its topology have come, or with 0 that it is not so. The agent has to send those
+// to every replica, once for each change of its topology. Its clock stands for as
+// long as that takes on the slowest link that a pool allows for, once in an interval,
+// and never when the deadline is near.
+func (r *Register) Excuse(position, bytes int) {
+	need := time.Duration(bytes*len(r.roster.Replicas)) * (time.Second / protocol.SlowestLinkBytesPerS)
+	if r.agents[position].allowance = min(need, r.timing.Deadline/3); r.hurried {
+		r.agents[position].allowance = 0
+	}
+}
+
+// spare makes the agent's debts younger by as much of elapsed as is excused.
+func (a *agent) spare(elapsed time.Duration) time.Duration {
+	spared := min(elapsed, a.allowance-a.excused)
+	if spared <= 0 || len(a.debts) == 0 {
+		return 0
+	}
+	a.excused += spared
+	for i := range a.debts {
+		a.debts[i].since += spared
+	}
+	return spared
 }
 
 func (a *agent) owed(d *debt) string {

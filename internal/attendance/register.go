@@ -46,6 +46,9 @@ type agent struct {
 	unanswered, unsealed time.Duration
 	late                 time.Duration // all the time that it has owed something for more than the slack
 
+	// While its answer waits for its topology to arrive, its clock stands: see Excuse.
+	allowance, excused time.Duration
+
 	// The leader goes by the first two. A witness goes by the others, which come
 	// sooner and are never taken back, so that it has made up its mind when asked.
 	out, missing     bool

@@ -27,7 +27,7 @@ func (s *state) heldPart(g *protocol.Holding, region int) protocol.Part {
 	if g.Keeps(region) {
 		part = *s.chain.Part(region)
 	}
-	s.shelf.Gather([]protocol.Part{part}, s.it.reports.StandIn)
+	s.shelf.Gather([]protocol.Part{part}, s.it.reports.Result)
 	return part
 }
 

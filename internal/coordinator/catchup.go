@@ -33,7 +33,7 @@ func (s *settler) catchUp() {
 	if inForce := s.chain.InForce(); inForce != nil && inForce != s.secured && !slices.ContainsFunc(sources, func(p history.Source) bool {
 		return p.Settled > settled && s.chain.Ahead() != nil
 	}) {
-		missing := s.shelf.Gather(inForce.Parts, s.it.reports.StandIn)
+		missing := s.shelf.Gather(inForce.Parts, s.it.reports.Result)
 		s.shelf.StoreStandIns(inForce.Parts, &s.out.Output)
 		if s.seekOut(missing...); len(missing) == 0 {
 			s.secured = inForce

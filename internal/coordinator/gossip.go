@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
@@ -80,18 +81,21 @@ func (g *gossip) onNeed(p *peer, m *protocol.Need) {
 func (g *gossip) lend(p *peer) {
 	var m protocol.Materials
 	lent, large := map[protocol.Hash]bool{}, 0
+	topologies := sync.OnceValue(g.it.reports.Topologies)
 	for _, digest := range p.needs {
 		if lent[digest] {
 			continue
 		}
 		lent[digest] = true
 		if rep := g.it.reports.Find(digest); rep != nil {
-			rep.AddTo(&m)
+			m.Reports = append(m.Reports, rep.Report)
 		} else if standIn := g.shelf.StandIn(digest); standIn != nil {
 			m.StandIns = append(m.StandIns, standIn)
 		} else if whole := g.whole(p, digest); whole != nil && large < 2 {
 			g.out.Post(p.party, whole)
 			large++
+		} else if topology := topologies()[digest]; topology != nil {
+			g.out.Post(p.party, topology)
 		}
 	}
 	if p.needs = nil; len(m.Reports)+len(m.StandIns) > 0 {
@@ -127,7 +131,7 @@ func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
 			continue
 		}
 		if rep := it.reports.Newest(position); lack.Final.IsZero() && rep != nil && rep.Round >= lack.Round {
-			rep.AddTo(&reports)
+			reports.Reports = append(reports.Reports, rep.Report)
 		} else if final != nil && final.Seal.Has(position) {
 			share, _ := final.Seal.Share(position)
 			relay.Shares = append(relay.Shares, protocol.SealShare{Region: agent.Party.ID, Share: share})

@@ -12,14 +12,15 @@ import (
 
 // An intake files what agents and peers send about the open interval, and takes
 // attendance from it. It signs nothing, so it runs while the replica is held back.
-// This file has the headers and signatures, and reports.go the reports.
+// This file has the headers and signatures, reports.go the reports, and topology.go
+// what those name by digest.
 type intake struct {
 	*state
 	headers protocol.Archive
 
 	// These are by region, and last from interval to interval.
-	equivalents map[int]*protocol.Equivalent
-	early       map[int]*protocol.Report // for an interval whose turn has not come
+	topologies *rounds.Topologies
+	early      map[int]*protocol.Report // for an interval whose turn has not come
 
 	ahead   map[*peer]aheadRound
 	waiting map[int]waitingReport // by position: it answers a round not known to be certified
@@ -37,12 +38,13 @@ type aheadRound struct {
 const attendanceEvery = 25 * time.Millisecond
 
 func newIntake(s *state) *intake {
-	return &intake{state: s, equivalents: map[int]*protocol.Equivalent{}, early: map[int]*protocol.Report{}, ahead: map[*peer]aheadRound{}}
+	return &intake{state: s, topologies: rounds.NewTopologies(s.shelf.Topologies()), early: map[int]*protocol.Report{}, ahead: map[*peer]aheadRound{}}
 }
 
 // restart takes up whatever arrived early for the interval that has just begun.
 func (in *intake) restart() {
 	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
+	in.topologies.Restart(in.it.roster)
 	for _, agent := range in.it.roster.Agents {
 		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.docket.Bars(agent.Party) {
 			in.reject(agent.Party, in.onReport(agent.Party.ID, m))
@@ -226,6 +228,7 @@ func (in *intake) step() {
 		}
 	}
 	in.fileWaiting()
+	in.askForTopologies()
 	for _, rd := range it.book.All() {
 		in.makeLock(rd)
 	}
@@ -235,6 +238,7 @@ func (in *intake) step() {
 		}
 		in.chargeReports()
 		in.chargeSeal()
+		in.excuseTransfers()
 		it.register.Tick(in.now(), it.opening.age(in.clock.Wall))
 	}
 	for _, change := range it.register.Changes() {

@@ -117,14 +117,14 @@ func nonces(p rounds.Problem) (list []musig.PublicNonce) {
 func (s *state) shelve(body *protocol.Round, p rounds.Problem) {
 	s.shelf.Put(&protocol.Content{Head: body.Draft.Head, Parts: body.Draft.Parts})
 	for _, rep := range p.Materials.Reports {
-		s.shelf.PutStandIn(rep.Part().StandIn, &rep.Result.StandIn)
+		s.shelf.PutResult(rep)
 	}
 }
 
 // shelved reports whether the shelf holds an outcome's content and stand-ins.
 func (s *state) shelved(lock *protocol.Lock) bool {
 	content := s.shelf.Dispatch(lock.Digest())
-	return lock.Head == nil || content != nil && len(s.shelf.Gather(content.Parts, s.it.reports.StandIn)) == 0
+	return lock.Head == nil || content != nil && len(s.shelf.Gather(content.Parts, s.it.reports.Result)) == 0
 }
 
 // sealFailed reports whether a dispatch lacks a share that is not going to come.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/rounds"
 )
@@ -20,17 +21,6 @@ type waitingReport struct {
 	direct bool // it came from its own agent
 }
 
-func (in *intake) onEquivalent(region int, e *protocol.Equivalent) error {
-	if err := e.Verify(); err != nil {
-		return err
-	}
-	// Keeping the old pointer lets the solver see that nothing has changed.
-	if old := in.equivalents[region]; old == nil || old.Digest() != e.Digest() {
-		in.equivalents[region] = e
-	}
-	return nil
-}
-
 // onReport takes a report from its own agent.
 func (in *intake) onReport(region int, m *protocol.Report) error {
 	if m.Region != region {
@@ -41,37 +31,15 @@ func (in *intake) onReport(region int, m *protocol.Report) error {
 		return nil
 	}
 	delete(in.early, region) // if there was one, the agent's clock was ahead
-	e := in.equivalents[region]
-	if e == nil || e.Digest() != m.Equivalent {
-		return nil // its next standing will bring both
-	}
-	rep, err := in.admit(m, e)
-	if rep != nil {
-		in.consider(rep, true)
-	}
-	return err
+	return in.take(pool.Agent(region), m)
 }
 
 // onMaterials takes what a peer lends or forwards. A report that is not its agent's
 // newest is kept only if this replica asked for it, and so is a stand-in.
 func (in *intake) onMaterials(p *peer, m *protocol.Materials) error {
-	if len(m.Reports) != len(m.Equivalents) {
-		return errors.New("a report came without its equivalent")
-	}
-	for i, sent := range m.Reports {
-		e := in.equivalents[sent.Region]
-		if e == nil || e.Digest() != sent.Equivalent {
-			e = m.Equivalents[i]
-		}
-		rep, err := in.admit(sent, e)
-		if err != nil {
+	for _, sent := range m.Reports {
+		if err := in.take(p.party, sent); err != nil {
 			return err
-		}
-		if rep == nil {
-			continue
-		}
-		if in.consider(rep, false); p.wanted[rep.Digest()] {
-			in.it.reports.Borrow(rep)
 		}
 	}
 	for _, standIn := range m.StandIns {
@@ -82,13 +50,32 @@ func (in *intake) onMaterials(p *peer, m *protocol.Materials) error {
 	return nil
 }
 
-// admit checks a report by itself, and convicts an agent whose own signatures show
-// that it lied. A nil report with no error is one that is of no use now.
-func (in *intake) admit(m *protocol.Report, e *protocol.Equivalent) (*rounds.Report, error) {
+// take files a report, as soon as this replica holds the topology that it names.
+func (in *intake) take(from pool.Party, m *protocol.Report) error {
 	if m.Interval != in.it.number || m.Roster != in.it.roster.Hash {
-		return nil, nil
+		return nil
 	}
-	rep, proof, err := in.it.reports.Admit(m, e, in.now())
+	if err := m.Verify(in.it.roster); err != nil {
+		return err
+	}
+	t, enough := in.topologies.For(from, m)
+	if !enough {
+		return nil
+	}
+	rep, err := in.admit(m, t)
+	if rep == nil {
+		return err
+	}
+	if in.consider(rep, !from.IsReplica()); from.IsReplica() && in.peers.find(from).wanted[rep.Digest()] {
+		in.it.reports.Borrow(rep)
+	}
+	return nil
+}
+
+// admit checks a report by itself, and convicts an agent whose own signatures show
+// that it lied.
+func (in *intake) admit(m *protocol.Report, t protocol.Topology) (*rounds.Report, error) {
+	rep, proof, err := in.it.reports.Admit(m, t, in.now())
 	if proof != nil {
 		if position, _ := in.it.roster.Position(m.Region); err != nil {
 			in.it.register.Fault(position, err.Error(), in.now())
@@ -156,16 +143,16 @@ func (in *intake) fileWaiting() {
 	}
 }
 
-// pending reports whether an agent's report is waiting for a certificate.
+// pending reports whether an agent's report is waiting for a certificate, or for its
+// topology.
 func (in *intake) pending(position int) bool {
 	_, ok := in.waiting[position]
-	return ok
+	return ok || in.topologies.Waiting(in.it.roster.Region(position)) != nil
 }
 
 // expel leaves a region out for a report that does not follow from its round.
 func (s *state) expel(rep *rounds.Report, fault error) {
 	s.it.register.Fault(rep.Position, fault.Error(), s.now())
-	var shown protocol.Materials
-	rep.AddTo(&shown)
-	s.toPeers(&shown)
+	s.it.reports.Borrow(rep) // the peers may ask for its topology
+	s.toPeers(&protocol.Materials{Reports: []*protocol.Report{rep.Report}})
 }

@@ -183,7 +183,7 @@ func (s *settler) settle(record *protocol.Record) {
 	record.Incidents = s.docket.Record(o.Last(), &s.out.Output)
 	s.out.Append = append(s.out.Append, s.chain.Append(s.pool, record))
 	s.turns.Reach(o.Ballot.Turn, &s.out.Output)
-	s.shelf.Gather(o.Parts, s.it.reports.StandIn)
+	s.shelf.Gather(o.Parts, s.it.reports.Result)
 	s.shelf.Tidy(o.Last(), s.chain.InForce())
 	for id, v := range s.votes {
 		if v.Last() <= o.Last() {
@@ -209,7 +209,7 @@ func (s *settler) secure(digest protocol.Hash) bool {
 		}
 		s.shelf.Put(&protocol.Content{Head: all[i].Draft().Head, Parts: all[i].Draft().Parts})
 	}
-	missing := s.shelf.Gather(s.shelf.Dispatch(digest).Parts, s.it.reports.StandIn)
+	missing := s.shelf.Gather(s.shelf.Dispatch(digest).Parts, s.it.reports.Result)
 	s.seekOut(missing...)
 	return len(missing) == 0
 }

@@ -168,7 +168,7 @@ func (w *witness) forward(rep *rounds.Report, to *protocol.Materials) bool {
 		w.forwarded = map[int]forwarding{}
 	}
 	w.forwarded[rep.Position] = forwarding{rep, w.now()}
-	rep.AddTo(to)
+	to.Reports = append(to.Reports, rep.Report)
 	return true
 }
 

@@ -57,7 +57,9 @@ func NewContrast(p *pool.Pool, proof *protocol.Proof) (*Contrast, error) {
 	case proof.Offence == protocol.Contradiction:
 		deed = "a report whose figures contradict one another"
 		c.Left, c.Right = "the agent signed", "an honest report has"
-		c.add("figures", proof.Reports[0].Consistent(r, proof.Equivalent), "figures that agree")
+		if rep, err := proof.Reports[0].Whole(r, protocol.Topology{Equivalent: proof.Equivalent, Lines: proof.Lines}); err == nil {
+			c.add("figures", rep.Consistent(r, proof.Equivalent), "figures that agree")
+		}
 	case proof.Round.Header.Final:
 		deed = "a dispatch with a part that its region never signed"
 		c.draft(r, proof.Round.Draft)

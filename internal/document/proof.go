@@ -28,6 +28,7 @@ type Proof struct {
 	Evidence []byte   `json:"evidence,omitempty"` // the encoding of the whole proof
 
 	Equivalent []byte `json:"equivalent,omitempty"` // its encoding
+	Lines      []byte `json:"lines,omitempty"`      // likewise, if the report has a result
 }
 
 // A Header is what a leader signed for one round.
@@ -80,6 +81,9 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 		d.Reports = convert(proof.Reports[:], showReport)
 	case protocol.Contradiction:
 		d.Reports, d.Equivalent = convert(proof.Reports[:1], showReport), wire.Encode(proof.Equivalent)
+		if proof.Lines != nil {
+			d.Lines = wire.Encode(proof.Lines)
+		}
 	}
 	return d, nil
 }
@@ -104,6 +108,10 @@ func (d *Proof) proof() (*protocol.Proof, error) {
 	case d.Offence == protocol.Contradiction.String() && len(d.Reports) == 1:
 		proof = protocol.ProveContradiction(&protocol.Report{}, &protocol.Equivalent{})
 		err = errors.Join(wire.Decode(d.Reports[0].Encoding, proof.Reports[0]), wire.Decode(d.Equivalent, proof.Equivalent))
+		if d.Lines != nil {
+			proof.Lines = new(protocol.Lines)
+			err = errors.Join(err, wire.Decode(d.Lines, proof.Lines))
+		}
 	default:
 		return nil, errors.New("it is not a proof: its offence is unknown, or it lacks the statements")
 	}

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	dispatchPrefix = "dispatch/"
-	standInPrefix  = "stand-in/"
+	dispatchPrefix   = "dispatch/"
+	standInPrefix    = "stand-in/"
+	equivalentPrefix = "equivalent/"
+	linesPrefix      = "lines/"
 )
 
 // A Shelf holds the dispatches that may yet be settled, and the stand-ins of
@@ -24,14 +26,14 @@ const (
 // digests, and a region that has gone cannot make its own again.
 type Shelf struct {
 	dispatches map[protocol.Hash]*protocol.Content
-	standIns   map[protocol.Hash]*admm.StandIn
+	standIns   map[protocol.Hash]*standIn
 	stored     map[string]bool // the keys that are on disk
 	garbage    []string        // those that are no longer needed
 }
 
 // LoadShelf returns the shelf that earlier outputs stored.
 func LoadShelf(stored map[string][]byte) (*Shelf, error) {
-	s := &Shelf{dispatches: map[protocol.Hash]*protocol.Content{}, standIns: map[protocol.Hash]*admm.StandIn{}, stored: map[string]bool{}}
+	s := &Shelf{dispatches: map[protocol.Hash]*protocol.Content{}, standIns: map[protocol.Hash]*standIn{}, stored: map[string]bool{}}
 	for key := range stored {
 		var err error
 		switch {
@@ -40,9 +42,11 @@ func LoadShelf(stored map[string][]byte) (*Shelf, error) {
 			err = protocol.Load(stored, key, content)
 			s.Put(content)
 		case strings.HasPrefix(key, standInPrefix):
-			standIn := new(admm.StandIn)
-			err = protocol.Load(stored, key, standIn)
-			s.PutStandIn(protocol.StandInDigest(standIn), standIn)
+			kept := new(standIn)
+			if err = kept.load(stored, key); err == nil {
+				s.standIns[protocol.StandInDigest(kept.StandIn)] = kept
+			}
+		case strings.HasPrefix(key, equivalentPrefix), strings.HasPrefix(key, linesPrefix):
 		default:
 			continue
 		}
@@ -56,24 +60,40 @@ func LoadShelf(stored map[string][]byte) (*Shelf, error) {
 // Put keeps a dispatch in memory. Its parts must be those of its head.
 func (s *Shelf) Put(content *protocol.Content) { s.dispatches[content.Head.Digest()] = content }
 
-// PutStandIn keeps a stand-in in memory.
-func (s *Shelf) PutStandIn(digest protocol.Hash, standIn *admm.StandIn) { s.standIns[digest] = standIn }
+// PutStandIn keeps a stand-in in memory that came without its report.
+func (s *Shelf) PutStandIn(digest protocol.Hash, whole *admm.StandIn) {
+	if s.standIns[digest] == nil {
+		s.standIns[digest] = &standIn{StandIn: whole}
+	}
+}
+
+// PutResult keeps the stand-in of a whole report in memory.
+func (s *Shelf) PutResult(rep *protocol.Report) {
+	if digest := rep.Result.StandInDigest; s.standIns[digest] == nil {
+		s.standIns[digest] = &standIn{StandIn: &rep.Result.StandIn, topology: rep.Topology(), equivalent: rep.Equivalent}
+	}
+}
 
 // Dispatch returns the dispatch with this digest, or nil.
 func (s *Shelf) Dispatch(digest protocol.Hash) *protocol.Content { return s.dispatches[digest] }
 
 // StandIn returns the stand-in with this digest, or nil.
-func (s *Shelf) StandIn(digest protocol.Hash) *admm.StandIn { return s.standIns[digest] }
+func (s *Shelf) StandIn(digest protocol.Hash) *admm.StandIn {
+	if kept := s.standIns[digest]; kept != nil {
+		return kept.StandIn
+	}
+	return nil
+}
 
 // Gather looks for the stand-ins of some parts with find, which may return nil,
 // and lists those that the shelf still lacks.
-func (s *Shelf) Gather(parts []protocol.Part, find func(*protocol.Part) *admm.StandIn) (missing []protocol.Hash) {
+func (s *Shelf) Gather(parts []protocol.Part, find func(*protocol.Part) *protocol.Report) (missing []protocol.Hash) {
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] == nil {
 			if region := parts[i].Region; digest == protocol.Undispatched(region).StandIn {
-				s.standIns[digest] = admm.EmptyStandIn(region)
-			} else if standIn := find(&parts[i]); standIn != nil {
-				s.standIns[digest] = standIn
+				s.PutStandIn(digest, admm.EmptyStandIn(region))
+			} else if rep := find(&parts[i]); rep != nil {
+				s.PutResult(rep)
 			} else {
 				missing = append(missing, digest)
 			}
@@ -92,7 +112,9 @@ func (s *Shelf) Store(digest protocol.Hash, out *protocol.Output) {
 func (s *Shelf) StoreStandIns(parts []protocol.Part, out *protocol.Output) {
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] != nil {
-			s.store(standInPrefix+digest.String(), s.standIns[digest], out)
+			for key, v := range s.standIns[digest].entries(digest) {
+				s.store(key, v, out)
+			}
 		}
 	}
 }
@@ -113,11 +135,14 @@ func (s *Shelf) store(key string, v wire.Value, out *protocol.Output) {
 // Tidy forgets the dispatches up to a settled interval, and all stand-ins but
 // those of later dispatches and of the one in force, which may be nil.
 func (s *Shelf) Tidy(settled uint64, inForce *protocol.Outcome) {
-	keys, standIns := map[string]bool{}, map[protocol.Hash]*admm.StandIn{}
+	keys, standIns := map[string]bool{}, map[protocol.Hash]*standIn{}
 	keep := func(parts []protocol.Part) {
 		for i := range parts {
 			if digest := parts[i].StandIn; s.standIns[digest] != nil {
-				standIns[digest], keys[standInPrefix+digest.String()] = s.standIns[digest], true
+				standIns[digest] = s.standIns[digest]
+				for key := range standIns[digest].entries(digest) {
+					keys[key] = true
+				}
 			}
 		}
 	}

@@ -10,9 +10,10 @@ import (
 
 // A Closing is the last round of an honest solve of the pool's next interval.
 type Closing struct {
-	BasedOn []*protocol.Report
-	Update  *admm.Update
-	Answers protocol.Materials // each with its result
+	BasedOn    []*protocol.Report
+	Update     *admm.Update
+	Answers    protocol.Materials // each with its result
+	Topologies []protocol.Topology
 }
 
 // Close solves the next interval with real regions, and signs their reports.
@@ -30,7 +31,8 @@ func (p *Pool) Close() *Closing {
 	for i, data := range p.Regions {
 		regions[i] = admm.NewRegion()
 		network, values, err := regions[i].Open(data)
-		c.Answers.Equivalents = append(c.Answers.Equivalents, &protocol.Equivalent{Network: *must(network, err)})
+		c.Topologies = append(c.Topologies, protocol.NewTopology(must(network, err), regions[i]))
+		c.Answers.Equivalents = append(c.Answers.Equivalents, c.Topologies[i].Equivalent)
 		c.Answers.Reports = append(c.Answers.Reports, sign(i, 0, values, nil))
 		inputs[i] = admm.Input{Region: data.ID, Equivalent: network, Report: values}
 	}

@@ -81,12 +81,12 @@ func (p *Pool) Miscomputation() *protocol.Proof {
 
 // Contradiction proves that agent 2 published 25 MW more than it exported.
 func (p *Pool) Contradiction() *protocol.Proof {
-	h, m := p.header(), p.Close().Answers
-	rep := *m.Reports[1]
+	h, c := p.header(), p.Close()
+	rep := *c.Answers.Reports[1]
 	rep.Round, rep.Answers = h.Round, h.Digest()
 	rep.Result.Outputs.Gens[0].MW = math.Round(rep.Result.Outputs.Gens[0].MW + 25)
 	rep.Sign(p.Secret(pool.Agent(2)))
-	return protocol.ProveContradiction(&rep, m.Equivalents[1])
+	return protocol.ProveContradiction(must(rep.Whole(p.Pool.Current(), c.Topologies[1])), c.Topologies[1].Equivalent)
 }
 
 // Forgery proves that replica 1 put forward a dispatch that no region endorsed.

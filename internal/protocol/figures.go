@@ -14,7 +14,7 @@ import (
 // A region's figures are checked in four steps, each of which takes the ones
 // before it for granted. They differ in what a failure means.
 //
-//	Report.Verify and Fits   the report is garbage, and counts as silence
+//	Verify, Fits and Whole   the report is garbage, and counts as silence
 //	Report.Consistent        the report proves that its agent lied
 //	Report.Follows           the region is left out of the interval
 //	Draft.Check              the dispatch is not signed, and nobody is blamed
@@ -28,7 +28,7 @@ func (rep *Report) claim() admm.Claim {
 }
 
 // Consistent reports what the report's own signed figures contradict. It must
-// have passed Verify and Fits. If it fails, ProveContradiction convicts its agent.
+// be whole. If it fails, ProveContradiction convicts its agent.
 func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if rep.Round == 0 {
 		if err := admm.CheckOpening(&rep.Values); err != nil {
@@ -38,15 +38,13 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if err := rep.Values.Consistent(&e.Network, &r.Member(pool.Agent(rep.Region)).Territory.Outline); err != nil || rep.Result == nil {
 		return err
 	}
-	if rep.verified.IsZero() {
+	if rep.topology.Lines == nil {
 		return rep.checkClaim(r)
 	}
 	return rep.contradiction
 }
 
-// checkClaim is the costly part of Consistent. A stand-in holds a copy of the
-// equivalent, so Verify can do this before the equivalent itself is at hand. If
-// the shapes are wrong here, Fits fails too.
+// checkClaim is the costly part of Consistent, which Whole remembers.
 func (rep *Report) checkClaim(r *pool.Roster) error {
 	res := rep.Result
 	e := &res.StandIn.Equivalent
@@ -89,8 +87,8 @@ func (rep *Report) Follows(r *pool.Roster, basedOn *Report, e *Equivalent, slice
 // Check is the check of a whole dispatch, which the leader makes before it signs
 // a final round and a witness before it countersigns. The draft must be well
 // formed, as Round.Verify sees to. m holds the reports with the covered regions'
-// results and their equivalents, in order, which must have passed Verify and
-// Fits. last is the dispatch in force, and held shows what it left of each absent region.
+// results and their equivalents, in order, which must be whole. last is the dispatch
+// in force, and held shows what it left of each absent region.
 //
 // It covers all that an agent checks and does not itself control, with tighter
 // tolerances. An agent checks the rest before it shows its result.

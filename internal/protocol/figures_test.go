@@ -22,11 +22,23 @@ func TestOnlyAReportThatContradictsItselfIsAProof(t *testing.T) {
 	if err := p.Contradiction().Verify(p.Pool); err != nil {
 		t.Fatal(err)
 	}
-	m := p.Close().Answers
-	rep, e := m.Reports[1], m.Equivalents[1]
+	c := p.Close()
+	rep, err := c.Answers.Reports[1].Whole(p.Pool.Current(), c.Topologies[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := c.Topologies[1].Equivalent
 	wantError(t, protocol.ProveContradiction(rep, e).Verify(p.Pool), "figures agree")
 
-	// An accuser cannot supply the fault, in the equivalent or in the report.
+	// An accuser cannot leave out the lines, or show others than the agent named.
+	proof := protocol.ProveContradiction(rep, e)
+	proof.Lines = nil
+	wantError(t, proof.Verify(p.Pool), "must hold the region's lines")
+	proof.Lines = &protocol.Lines{Region: 2, List: append(admm.Lines{}, c.Topologies[1].Lines.List...)}
+	proof.Lines.List[0].Terms = []admm.Term{{Bus: 0, MWPerRad: 1e9}, {Bus: 1, MWPerRad: -1e9}}
+	wantError(t, proof.Verify(p.Pool), "not those that its equivalent names")
+
+	// Nor can it supply the fault, in the equivalent or in the report.
 	other := &protocol.Equivalent{Network: e.Network}
 	other.Network.Links = append(other.Network.Links[:0:0], other.Network.Links...)
 	other.Network.Links[0].Weight *= -1

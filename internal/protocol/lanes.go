@@ -54,7 +54,7 @@ func Route(m Message) outbox.Route {
 	case *Report:
 		return outbox.Route{Lane: outbox.Bulk, Topic: topicReport, Interval: m.Interval}
 	// A standing names the agent's newest report. If it overtook that, the replica
-	// would ask for the report, and be sent the equivalent again.
+	// would ask for the report, and be sent it again.
 	case *Standing:
 		return outbox.Route{Lane: outbox.Bulk, Topic: topicStanding}
 	case *Update:
@@ -74,6 +74,9 @@ func Route(m Message) outbox.Route {
 	case *Notice:
 		return outbox.Route{Lane: outbox.Bulk, Topic: topicNotice}
 
+	// No round waits for lines until the last, and they outlive their interval.
+	case *Lines:
+		return outbox.Route{Lane: outbox.Background}
 	case *Records:
 		if m.Repair {
 			return outbox.Route{Lane: outbox.Background}

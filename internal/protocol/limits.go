@@ -47,6 +47,9 @@ const (
 	// HeadersKept is how many headers of each replica a party remembers, to
 	// compare with those that turn up late.
 	HeadersKept = 4096
+	// SlowestLinkBytesPerS is the rate at which an agent is given time to send a new
+	// topology. It is 1 Mbit/s.
+	SlowestLinkBytesPerS = 125_000
 	// FetchBytes is roughly how much history one Records message carries.
 	FetchBytes = 4 << 20
 	// FetchRecords is the most records that it carries.

@@ -34,7 +34,7 @@ var kinds = []struct {
 }{
 	{reflect.TypeFor[Standing](), up},
 	{reflect.TypeFor[View](), down},
-	{reflect.TypeFor[Equivalent](), up},
+	{reflect.TypeFor[Equivalent](), up | across},
 	{reflect.TypeFor[Report](), up},
 	{reflect.TypeFor[Update](), down},
 	{reflect.TypeFor[Final](), down},
@@ -52,7 +52,7 @@ var kinds = []struct {
 	{reflect.TypeFor[Amendments](), up | down | across},
 	{reflect.TypeFor[Status](), across},
 	{reflect.TypeFor[Raft](), across},
-	{reflect.TypeFor[Need](), across},
+	{reflect.TypeFor[Need](), down | across},
 	{reflect.TypeFor[Materials](), across},
 	{reflect.TypeFor[Content](), across},
 	{reflect.TypeFor[Lack](), across},
@@ -61,6 +61,7 @@ var kinds = []struct {
 	{reflect.TypeFor[Records](), across},
 	{reflect.TypeFor[Inquiry](), up},
 	{reflect.TypeFor[Exhibit](), down},
+	{reflect.TypeFor[Lines](), up | across},
 }
 
 // Name is the name of a message's type, for logs and records.
@@ -121,6 +122,8 @@ func Precheck(p *pool.Pool, m Message) error {
 	}
 	switch m := m.(type) {
 	case *Equivalent:
+		return m.Verify()
+	case *Lines:
 		return m.Verify()
 	case *Report:
 		return under(m.Roster, m.Verify)

@@ -42,6 +42,7 @@ type Proof struct {
 
 	Reports    [2]*Report  // of a DoubleReport; a Contradiction has only the first
 	Equivalent *Equivalent // the one that a Contradiction's report names
+	Lines      *Lines      // those that it names, if the report has a result
 }
 
 func sorted(a, b Hash) bool { return bytes.Compare(a[:], b[:]) < 0 }
@@ -62,10 +63,10 @@ func ProveDoubleReport(a, b *Report) *Proof {
 	return &Proof{Offence: DoubleReport, Reports: [2]*Report{a, b}}
 }
 
-// ProveContradiction holds up a report that fits its equivalent, but is not
+// ProveContradiction holds up a report that Whole has returned, and that is not
 // Consistent.
 func ProveContradiction(rep *Report, e *Equivalent) *Proof {
-	return &Proof{Offence: Contradiction, Reports: [2]*Report{rep}, Equivalent: e}
+	return &Proof{Offence: Contradiction, Reports: [2]*Report{rep}, Equivalent: e, Lines: rep.topology.Lines}
 }
 
 // ProveMiscomputation sets a round beside the materials that contradict it.
@@ -175,13 +176,20 @@ func (p *Proof) verifyDoubleReport(r *pool.Roster) error {
 }
 
 // verifyContradiction relies only on what the agent signed: the report names the
-// equivalent by its digest, and the roster by its hash.
+// equivalent by its digest, that names the lines, and the roster goes by its hash.
 func (p *Proof) verifyContradiction(r *pool.Roster) error {
 	rep := p.Reports[0]
 	if err := rep.Verify(r); err != nil {
 		return err
 	}
 	if err := rep.Fits(r, p.Equivalent); err != nil {
+		return err
+	}
+	if (rep.Result == nil) != (p.Lines == nil) {
+		return errors.New("the proof must hold the region's lines if the report has a result, and only then")
+	}
+	rep, err := rep.Whole(r, Topology{p.Equivalent, p.Lines})
+	if err != nil {
 		return err
 	}
 	if rep.Consistent(r, p.Equivalent) == nil {
@@ -232,6 +240,7 @@ func (p *Proof) Code(c *wire.Coder) {
 	case Contradiction:
 		wire.Ref(c, &p.Reports[0])
 		wire.Ref(c, &p.Equivalent)
+		wire.Optional(c, &p.Lines)
 	default:
 		c.Fail("unknown offence")
 	}

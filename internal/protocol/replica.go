@@ -35,7 +35,7 @@ type Raft struct {
 
 // A Need asks for things by their digests. Reports and stand-ins come back as
 // Materials, a header's content as a Round or a Proposal, and a dispatch as
-// Content.
+// Content. An Equivalent and Lines come as they are, and an agent may be asked for those.
 type Need struct {
 	Digests []Hash
 }

@@ -34,18 +34,23 @@ type Report struct {
 
 	Signature pool.Signature
 
-	// Verify sets these, so that the work can be done before the report
-	// reaches a state machine.
-	verified      Hash
-	part          Part
+	// Verify remembers its success, so that the work can be done before the
+	// report reaches a state machine.
+	verified Hash
+	// Whole sets these.
+	topology      Topology
 	contradiction error // in the result
 }
 
-// A Result is what a region would put into the dispatch.
+// A Result is what a region would put into the dispatch. It travels without what
+// the region's Topology says, so one that has been decoded needs Report.Whole.
 type Result struct {
 	admm.Result
 	StandIn admm.StandIn
-	Inputs  uint64 // see Part
+	// Sign sets these, from the whole boundary values and the whole stand-in.
+	BoundaryDigest, StandInDigest Hash
+
+	Inputs uint64 // see Part
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
 	// the leaf can be checked without the report, even by a restarted agent.
 	Endorsement pool.Signature
@@ -55,11 +60,8 @@ type Result struct {
 
 // Part is the report's result as it would stand in the dispatch.
 func (rep *Report) Part() Part {
-	if !rep.verified.IsZero() {
-		return rep.part
-	}
 	res := rep.Result
-	return Part{rep.Region, rep.Interval, res.Inputs, res.Outputs, BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)}
+	return Part{rep.Region, rep.Interval, res.Inputs, res.Outputs, res.BoundaryDigest, res.StandInDigest}
 }
 
 // Digest is what the agent signs.
@@ -79,10 +81,11 @@ func (rep *Report) Contradicts(other *Report) bool {
 		(rep.Life == other.Life || rep.Answers == other.Answers) && rep.Digest() != other.Digest()
 }
 
-// Sign signs the report, and endorses its result.
+// Sign signs the report, and endorses its result, which must be whole.
 func (rep *Report) Sign(secret *pool.Secret) {
-	rep.verified = Hash{}
+	rep.verified, rep.topology = Hash{}, Topology{}
 	if res := rep.Result; res != nil {
+		res.BoundaryDigest, res.StandInDigest = BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)
 		part := rep.Part()
 		res.Endorsement = secret.Sign(part.Leaf().endorsement(rep.Roster))
 	}
@@ -109,19 +112,19 @@ func (rep *Report) Verify(r *pool.Roster) error {
 		return err
 	}
 	if res := rep.Result; res != nil {
-		rep.part = rep.Part()
-		if err := errors.Join(rep.part.checkTerritory(r), res.Validate(), res.StandIn.Validate(), musig.CheckNonce(res.Nonce), rep.part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
+		part := rep.Part()
+		if err := errors.Join(part.checkTerritory(r), res.Outputs.Validate(), musig.CheckNonce(res.Nonce), part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
 			return err
 		}
-		rep.contradiction = rep.checkClaim(r)
 	}
 	rep.verified = digest
 	return nil
 }
 
 // Fits checks the shape of the report's values against the equivalent that it
-// names, and that against the roster. What fails is garbage. What passes is safe to hand to the optimiser, and no
-// larger than an honest report of that territory could be.
+// names, and that against the roster. What fails is garbage. What passes is safe to
+// hand to the optimiser, and no larger than an honest report of that territory could
+// be. Whole does the same for its result.
 func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := e.Verify(); err != nil {
 		return err
@@ -141,10 +144,6 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 		if outline := pool.TerritoryOf(&d.Region); !territory.Equal(&outline) {
 			return errors.New("the disclosed data is not for the region's territory")
 		}
-	}
-	if res := rep.Result; res != nil && (!e.Network.Describes(&res.Boundary, &res.StandIn) ||
-		!ownLines(territory, res.StandIn.Guards) || len(res.Boundary.Binding) > len(territory.Lines)) {
-		return errors.New("the result is for another network than the report")
 	}
 	return rep.Values.Validate(&e.Network)
 }
@@ -175,43 +174,14 @@ func (rep *Report) Code(c *wire.Coder) {
 }
 
 func (res *Result) Code(c *wire.Coder) {
-	res.Result.Code(c)
-	res.StandIn.Code(c)
+	res.Result.CodeAbridged(c)
+	res.StandIn.CodeAbridged(c)
+	res.BoundaryDigest.Code(c)
+	res.StandInDigest.Code(c)
 	wire.Uint(c, &res.Inputs)
 	res.Endorsement.Code(c)
 	c.Fixed(res.Nonce[:])
 }
-
-// An Equivalent is a region's network as seen from its boundary, and its ties.
-// It seldom changes, so it travels apart from the reports, which sign its
-// digest.
-type Equivalent struct {
-	Network admm.Equivalent
-
-	verified Hash
-}
-
-// Digest names the equivalent in a report.
-func (e *Equivalent) Digest() Hash {
-	if !e.verified.IsZero() {
-		return e.verified
-	}
-	return pool.Digest("equivalent", e)
-}
-
-// Verify checks the equivalent's shape. It must not change afterwards.
-func (e *Equivalent) Verify() error {
-	if !e.verified.IsZero() {
-		return nil
-	}
-	if err := e.Network.Validate(); err != nil {
-		return err
-	}
-	e.verified = e.Digest()
-	return nil
-}
-
-func (e *Equivalent) Code(c *wire.Coder) { e.Network.Code(c) }
 
 // StandInDigest names a stand-in in a dispatch.
 func StandInDigest(s *admm.StandIn) Hash { return pool.Digest("stand-in", s) }

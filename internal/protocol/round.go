@@ -128,7 +128,8 @@ func (u *Update) Opens(r *pool.Roster, position int) bool {
 	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, position, len(r.Agents), u.Path)
 }
 
-// Materials are the things that Inputs and reports name by digest.
+// Materials are the things that Inputs and reports name by digest. A proof has
+// each report's equivalent. Replicas leave those out, and ask for any that they lack.
 type Materials struct {
 	Reports     []*Report
 	Equivalents []*Equivalent

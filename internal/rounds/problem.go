@@ -31,7 +31,7 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
 		case !in.Absent && rep != nil && rep.Region == region:
 			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Saved: standIn})
-			rep.AddTo(&p.Materials)
+			p.Materials.Reports, p.Materials.Equivalents = append(p.Materials.Reports, rep.Report), append(p.Materials.Equivalents, rep.Network)
 		default:
 			missing = append(missing, in.Digest)
 		}
@@ -39,17 +39,23 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 	return p, missing
 }
 
-// AddTo adds the report, with its equivalent, to some materials.
-func (a *Report) AddTo(m *protocol.Materials) {
-	m.Reports, m.Equivalents = append(m.Reports, a.Report), append(m.Equivalents, a.Network)
+// Topologies indexes the equivalents and the lines of the reports by their digests.
+func (rs *Reports) Topologies() map[protocol.Hash]protocol.Message {
+	index := map[protocol.Hash]protocol.Message{}
+	for _, rep := range rs.byDigest {
+		if index[rep.Equivalent] = rep.Network; rep.Result != nil {
+			index[rep.Network.Lines] = rep.Topology().Lines
+		}
+	}
+	return index
 }
 
-// StandIn finds a part's stand-in among its agent's reports, or returns nil.
-func (rs *Reports) StandIn(part *protocol.Part) *admm.StandIn {
+// Result finds the report that holds a part's stand-in, or returns nil.
+func (rs *Reports) Result(part *protocol.Part) *protocol.Report {
 	if position, ok := rs.roster.Position(part.Region); ok {
 		for _, rep := range rs.Of(position) {
 			if rep.Result != nil && rep.Part().StandIn == part.StandIn {
-				return &rep.Result.StandIn
+				return rep.Report
 			}
 		}
 	}

@@ -49,7 +49,7 @@ func NewReports(roster *pool.Roster) *Reports {
 
 // Admit checks a report of this interval and roster by itself, and against the
 // agent's others. A report that convicts its agent yields the proof.
-func (rs *Reports) Admit(m *protocol.Report, e *protocol.Equivalent, now time.Duration) (*Report, *protocol.Proof, error) {
+func (rs *Reports) Admit(m *protocol.Report, t protocol.Topology, now time.Duration) (*Report, *protocol.Proof, error) {
 	if err := m.Verify(rs.roster); err != nil {
 		return nil, nil, err
 	}
@@ -62,7 +62,12 @@ func (rs *Reports) Admit(m *protocol.Report, e *protocol.Equivalent, now time.Du
 	if other := s.byRound[m.Round]; other != nil && m.Contradicts(other.Report) {
 		proof = protocol.ProveDoubleReport(other.Report, m)
 	}
+	e := t.Equivalent
 	if err := m.Fits(rs.roster, e); err != nil {
+		return nil, proof, err
+	}
+	m, err := m.Whole(rs.roster, t)
+	if err != nil {
 		return nil, proof, err
 	}
 	if err := m.Consistent(rs.roster, e); err != nil {

@@ -1,0 +1,168 @@
+package rounds
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// Topologies holds the regions' equivalents and lines from interval to interval,
+// and the reports that cannot be read until one of those arrives.
+//
+// Whoever sends a report can be asked for what it names. Each sender has its own
+// slot for each region, so none can push out what another has sent.
+type Topologies struct {
+	regions map[int]*[pool.MaxReplicas + 1]*slot // the agent's own, then by replica
+	asking  map[*slot]bool
+	made    int
+}
+
+type slot struct {
+	protocol.Topology
+	from  pool.Party
+	order int // makes requests leave in the same order in every run
+
+	report *protocol.Report // its newest, if that cannot be read yet
+	wanted protocol.Hash
+	ask    timer.Backoff
+}
+
+// NewTopologies starts from those that a replica has stored.
+func NewTopologies(stored []protocol.Topology) *Topologies {
+	ts := &Topologies{regions: map[int]*[pool.MaxReplicas + 1]*slot{}, asking: map[*slot]bool{}}
+	for _, t := range stored {
+		ts.slot(pool.Agent(t.Lines.Region), t.Lines.Region).Topology = t
+	}
+	return ts
+}
+
+func place(from pool.Party) int {
+	if from.IsReplica() {
+		return from.ID
+	}
+	return 0
+}
+
+func (ts *Topologies) slot(from pool.Party, region int) *slot {
+	if ts.regions[region] == nil {
+		ts.regions[region] = new([pool.MaxReplicas + 1]*slot)
+	}
+	s := &ts.regions[region][place(from)]
+	if *s == nil {
+		ts.made++
+		*s = &slot{from: from, order: ts.made}
+	}
+	return *s
+}
+
+// awaiting returns the sender's slot if it has been asked for this digest.
+func (ts *Topologies) awaiting(from pool.Party, region int, digest protocol.Hash) *slot {
+	if slots := ts.regions[region]; slots != nil && (from.IsReplica() || from.ID == region) {
+		if s := slots[place(from)]; s != nil && s.wanted == digest {
+			return s
+		}
+	}
+	return nil
+}
+
+// find returns as much as is held of the topology with this equivalent.
+func (ts *Topologies) find(region int, equivalent protocol.Hash) (t protocol.Topology) {
+	for _, s := range ts.regions[region] {
+		if t.Equivalent == nil && s != nil && s.Equivalent != nil && s.Equivalent.Digest() == equivalent {
+			t.Equivalent = s.Equivalent
+		}
+	}
+	for _, s := range ts.regions[region] {
+		if t.Equivalent != nil && t.Lines == nil && s != nil && s.Lines != nil && s.Lines.Digest() == t.Equivalent.Lines {
+			t.Lines = s.Lines
+		}
+	}
+	return t
+}
+
+// For returns the topology of a report whose signature is good, and whether that is
+// enough to read it. If not, the report waits in place of the sender's last.
+func (ts *Topologies) For(from pool.Party, rep *protocol.Report) (t protocol.Topology, enough bool) {
+	s := ts.slot(from, rep.Region)
+	t = ts.find(rep.Region, rep.Equivalent)
+	enough = t.Equivalent != nil && (rep.Result == nil || t.Lines != nil)
+	if s.report = nil; !enough {
+		s.report = rep
+	}
+	var wanted protocol.Hash
+	if t.Equivalent == nil {
+		wanted = rep.Equivalent
+	} else if t.Lines == nil && (!enough || !from.IsReplica()) {
+		wanted = t.Equivalent.Lines // an agent is asked from its opening on
+	}
+	if wanted != s.wanted {
+		s.wanted, s.ask = wanted, timer.Backoff{}
+	}
+	if !wanted.IsZero() {
+		ts.asking[s] = true
+	}
+	return t, enough
+}
+
+// PutEquivalent keeps a verified equivalent, if it is the sender's own or was asked for.
+func (ts *Topologies) PutEquivalent(from pool.Party, e *protocol.Equivalent) {
+	region := e.Network.Region
+	if from != pool.Agent(region) && ts.awaiting(from, region, e.Digest()) == nil {
+		return
+	}
+	// Keeping the old pointer lets the solver see that nothing has changed.
+	if s := ts.slot(from, region); s.Equivalent == nil || s.Equivalent.Digest() != e.Digest() {
+		s.Equivalent = e
+	}
+}
+
+// PutLines keeps verified lines, if they were asked for.
+func (ts *Topologies) PutLines(from pool.Party, l *protocol.Lines) {
+	if s := ts.awaiting(from, l.Region, l.Digest()); s != nil {
+		s.Lines = l
+	}
+}
+
+// Retry calls take with each report of a region that is waiting, and its sender.
+func (ts *Topologies) Retry(region int, take func(from pool.Party, rep *protocol.Report)) {
+	if slots := ts.regions[region]; slots != nil {
+		for _, s := range slots {
+			if s != nil && s.report != nil {
+				take(s.from, s.report)
+			}
+		}
+	}
+}
+
+// Waiting is the agent's own report that cannot be read yet, or nil.
+func (ts *Topologies) Waiting(region int) *protocol.Report {
+	if slots := ts.regions[region]; slots != nil && slots[0] != nil {
+		return slots[0].report
+	}
+	return nil
+}
+
+// Ask calls ask for whatever is still lacking, ever more seldom.
+func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest protocol.Hash)) {
+	for _, s := range slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order }) {
+		if s.wanted.IsZero() || s.Lines != nil && s.Lines.Digest() == s.wanted {
+			delete(ts.asking, s)
+		} else if s.ask.Due(now, protocol.Retry) {
+			ask(s.from, s.wanted)
+		}
+	}
+}
+
+// Restart forgets the waiting reports, when an interval's rounds begin, and the
+// regions that have left the pool. Lines that are on their way are still taken.
+func (ts *Topologies) Restart(roster *pool.Roster) {
+	for s := range ts.asking {
+		s.report, s.ask = nil, timer.Backoff{}
+	}
+	clear(ts.asking)
+	maps.DeleteFunc(ts.regions, func(region int, _ *[pool.MaxReplicas + 1]*slot) bool { return roster.Member(pool.Agent(region)) == nil })
+}
