@@ -187,7 +187,35 @@ func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
 	if s.Dispatch(inForce.Digest()) != nil || s.StandIn(old.Parts[0].StandIn) != nil {
 		t.Error("the disk fills up")
 	}
-	if missing := s.Gather(open.Parts, func(*protocol.Part) *admm.StandIn { return nil }); len(missing) != 3 {
+	if missing := s.Gather(open.Parts, func(*protocol.Part) *protocol.Report { return nil }); len(missing) != 3 {
 		t.Errorf("it lacks three stand-ins, and lists %d", len(missing))
+	}
+}
+
+func TestATopologyIsWrittenOnceAndOutlastsTheStandInThatBroughtIt(t *testing.T) {
+	p, disk := pooltest.New(4, 12), map[string][]byte{}
+	s, _ := LoadShelf(disk)
+	for interval := uint64(1); interval <= 3; interval++ {
+		c, out := p.Close(), new(protocol.Output)
+		rep := c.Answers.Reports[0]
+		rep.Result.StandIn.InjectionsMW[0] += float64(interval)
+		rep.Sign(p.Secret(pool.Agent(1)))
+		rep, err := rep.Whole(p.Pool.Current(), c.Topologies[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		o := p.SaveAltered(func(parts []protocol.Part) { parts[0].StandIn = rep.Part().StandIn })
+		s.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+		s.PutResult(rep)
+		s.Store(o.Digest(), out)
+		s.Tidy(interval, o)
+		if _, written := out.Store[linesPrefix+c.Topologies[0].Lines.Digest().String()]; written != (interval == 1) {
+			t.Errorf("in interval %d, the lines are written or deleted: %t", interval, written)
+		}
+		maps.Copy(disk, out.Store)
+		maps.DeleteFunc(disk, func(_ string, value []byte) bool { return value == nil })
+		if again, err := LoadShelf(disk); err != nil || again.StandIn(rep.Part().StandIn) == nil || len(again.Topologies()) == 0 {
+			t.Fatalf("after interval %d, a restart loses the stand-in: %v", interval, err)
+		}
 	}
 }

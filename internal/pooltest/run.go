@@ -16,6 +16,7 @@ type Run struct {
 	Turn        uint64
 	Reports     []*protocol.Report // the newest, by position; nil for an absent region
 	Equivalents []*protocol.Equivalent
+	Topologies  []protocol.Topology
 	Last        *protocol.Round       // the newest round that has been answered
 	Certificate *protocol.Certificate // of that round
 
@@ -30,6 +31,10 @@ type Run struct {
 func Copy[T any, P wire.Pointer[T]](v P) P {
 	c := P(new(T))
 	must(0, wire.Decode(wire.Encode(v), c))
+	if rep, ok := any(v).(*protocol.Report); ok && rep.Result != nil { // its encoding abridges these
+		res := any(c).(*protocol.Report).Result
+		res.Boundary, res.StandIn = *Copy(&rep.Result.Boundary), *Copy(&rep.Result.StandIn)
+	}
 	return c
 }
 
@@ -38,7 +43,7 @@ func Copy[T any, P wire.Pointer[T]](v P) P {
 func (p *Pool) Open(absent ...int) *Run {
 	n, h := len(p.Regions), p.header()
 	r := &Run{
-		Turn: 1, Reports: make([]*protocol.Report, n), Equivalents: make([]*protocol.Equivalent, n),
+		Turn: 1, Reports: make([]*protocol.Report, n), Equivalents: make([]*protocol.Equivalent, n), Topologies: make([]protocol.Topology, n),
 		p: p, absent: absent, regions: make([]*admm.Region, n), nonces: make([]*musig.SecretNonce, n), solver: admm.NewSolver(),
 	}
 	for i, data := range p.Regions {
@@ -47,7 +52,8 @@ func (p *Pool) Open(absent ...int) *Run {
 		}
 		r.regions[i] = admm.NewRegion()
 		network, values, err := r.regions[i].Open(data)
-		r.Equivalents[i] = &protocol.Equivalent{Network: *must(network, err)}
+		r.Topologies[i] = protocol.NewTopology(must(network, err), r.regions[i])
+		r.Equivalents[i] = r.Topologies[i].Equivalent
 		r.Reports[i] = &protocol.Report{Roster: h.Roster, Interval: h.Interval, Region: data.ID, Life: 1, Equivalent: r.Equivalents[i].Digest(), Values: *values}
 		r.Alter(i, func(*protocol.Report) {})
 	}

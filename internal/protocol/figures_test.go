@@ -34,8 +34,7 @@ func TestOnlyAReportThatContradictsItselfIsAProof(t *testing.T) {
 	proof := protocol.ProveContradiction(rep, e)
 	proof.Lines = nil
 	wantError(t, proof.Verify(p.Pool), "must hold the region's lines")
-	proof.Lines = &protocol.Lines{Region: 2, List: append(admm.Lines{}, c.Topologies[1].Lines.List...)}
-	proof.Lines.List[0].Terms = []admm.Term{{Bus: 0, MWPerRad: 1e9}, {Bus: 1, MWPerRad: -1e9}}
+	proof.Lines = &protocol.Lines{Region: 2, List: admm.Lines{{Branch: p.Regions[1].Lines[0].ID}}}
 	wantError(t, proof.Verify(p.Pool), "not those that its equivalent names")
 
 	// Nor can it supply the fault, in the equivalent or in the report.

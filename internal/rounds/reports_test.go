@@ -23,7 +23,7 @@ func newBench(t *testing.T) *bench {
 }
 
 func (b *bench) admit(change func(*protocol.Report)) *Report {
-	rep, proof, err := b.Admit(b.run.Alter(0, change), b.run.Equivalents[0], 0)
+	rep, proof, err := b.Admit(b.run.Alter(0, change), b.run.Topologies[0], 0)
 	if proof != nil || err != nil {
 		b.Fatal(proof, err)
 	}
@@ -49,7 +49,7 @@ func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
 	b.admit(life(1))
 	b.admit(life(2)) // a restart is no lie
 	b.answer()
-	forged, e := pooltest.Copy(b.run.Reports[0]), b.run.Equivalents[0]
+	forged, e := pooltest.Copy(b.run.Reports[0]), b.run.Topologies[0]
 	forged.Values.BaseMW[0]++
 	if rep, proof, err := b.Admit(forged, e, 0); rep != nil || proof != nil || err == nil {
 		t.Error("a forged report is admitted, or is proof")
@@ -61,7 +61,7 @@ func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
 		t.Error("a second answer to one round is no proof")
 	}
 	lie := b.p.Contradiction()
-	if rep, proof, _ := b.Admit(lie.Reports[0], lie.Equivalent, 0); rep != nil || proof == nil || proof.Accused() != pool.Agent(2) {
+	if rep, proof, _ := b.Admit(lie.Reports[0], lie.Reports[0].Topology(), 0); rep != nil || proof == nil || proof.Accused() != pool.Agent(2) {
 		t.Error("figures that contradict one another are no proof")
 	}
 }
