@@ -145,6 +145,11 @@ func (b *bench) open(absent ...int) {
 		}
 	}
 	b.report()
+	for i, t := range b.run.Topologies {
+		if t.Lines != nil {
+			b.deliver(pool.Agent(i+1), t.Lines) // the opening report has made the replica ask
+		}
+	}
 	b.forget()
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
@@ -46,9 +47,9 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(agent, b.run.Reports[1], "another region's report")
 	b.rejects(agent, with(b.run.Reports[0], func(rep *protocol.Report) { rep.Life++ }), "signature is not")
 	b.rejects(agent, with(b.run.Equivalents[0], func(e *protocol.Equivalent) { e.Network.Region = 0 }), "needs a number")
-	b.rejects(peer2, &protocol.Materials{Reports: b.run.Reports}, "without its equivalent")
+	b.rejects(peer2, &protocol.Lines{Region: 1, List: admm.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
 	forged := with(b.run.Reports[0], func(rep *protocol.Report) { rep.Life++ })
-	b.rejects(peer2, &protocol.Materials{Reports: []*protocol.Report{forged}, Equivalents: b.run.Equivalents[:1]}, "signature is not")
+	b.rejects(peer2, &protocol.Materials{Reports: []*protocol.Report{forged}}, "signature is not")
 	if !b.countersigns(rd) || b.ledger.Last() != 0 {
 		t.Errorf("the forgeries have had an effect: %v", b.events)
 	}

@@ -140,7 +140,7 @@ func TestAReplicaIsHeldBackUntilEnoughVotersHaveEchoedItsProbe(t *testing.T) {
 	b.run = b.p.Open()
 	b.send(leader1, b.statusOfPeer(1))
 	for i, e := range b.run.Equivalents {
-		b.send(pool.Agent(i+1), e, b.run.Reports[i])
+		b.send(pool.Agent(i+1), e, b.run.Reports[i], b.run.Topologies[i].Lines)
 	}
 	ticket, rd := b.Read(), b.run.Round()
 	if b.countersigns(rd) || b.served >= ticket || !b.status.HeldBack {

@@ -38,6 +38,23 @@ func TestTopologyCrossesEachLinkOnceThoughLinksBreakAndReplicasRestart(t *testin
 	}
 }
 
+func TestReplicaBorrowsATopologyThatItsAgentSendsOnlyToOthers(t *testing.T) {
+	for _, deaf := range []int{1, 2} {
+		selective := Harm{"keeps its topology from one replica", func(w *world, n *node) func() {
+			return w.hatch(func(p packet) []packet {
+				name := protocol.Name(p.Message)
+				if p.From == n.party && p.To == pool.Replica(deaf) && (name == "Equivalent" || name == "Lines") {
+					return nil
+				}
+				return []packet{p}
+			})
+		}}
+		// With the third replica gone, neither the leader nor the witness can be spared.
+		s := audited(3, 2, Fault{Whom: Agents(0), What: selective}, Fault{At: Moment{Interval: 1, Message: "Update"}, Whom: Replicas(3), What: gone})
+		play(t, s, allSaved, onlyAbsent(1), onlyAbsent(2), savedWithin(5*time.Second))
+	}
+}
+
 // slowLines holds an agent's lines back, as a thin link does, and nothing else.
 func slowLines(by time.Duration) Harm {
 	return Harm{"slow lines", func(w *world, n *node) func() {
