@@ -34,10 +34,7 @@ func expect(t *testing.T, name string, err error, want string) {
 
 // changed returns a copy of v that shares no memory with it, after a change.
 func changed[T any, P wire.Pointer[T]](v P, change func(P)) P {
-	c := P(new(T))
-	if err := wire.Decode(wire.Encode(v), c); err != nil {
-		panic(err)
-	}
+	c := pooltest.Copy(v)
 	change(c)
 	return c
 }

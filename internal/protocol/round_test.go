@@ -77,8 +77,6 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"signature is not", func(rep report) { rep.Roster[0]++ }},
 		{"signature is not", func(rep report) { rep.Region = 9 }},
 		{"exactly its own", func(rep report) { rep.Result.Outputs.Gens = nil }},
-		{"boundary", func(rep report) { rep.Result.Boundary.Angles = nil }},
-		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
 		{"nonce", func(rep report) { rep.Result.Nonce = musig.PublicNonce{2} }},
 	}...)
 	unendorsed := changed(run.Reports[0], func(rep report) { rep.Result.Endorsement[0]++ })
@@ -93,10 +91,40 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 			rep.Values.Watched = []admm.Limit{{Branch: lines[0]}, {Branch: lines[0]}, {Branch: lines[0]}}
 		}},
 		{"not for the region's territory", func(rep report) { rep.Values.Disclosure = &admm.Disclosure{Region: *p.Regions[1]} }},
-		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
-		{"another network", func(rep report) { rep.Result.StandIn.Guards = []admm.Limit{{Branch: 99}} }},
-		{"another network", func(rep report) { rep.Result.Boundary.Binding = make([]admm.Constraint, len(lines)+1) }},
 		{"one sane base value", func(rep report) { rep.Values.BaseMW = nil }},
+	}...)
+
+	topology := run.Topologies[0]
+	eachSpoiled(t, run.Reports[0], func(rep report) error {
+		sign(rep)
+		_, err := rep.Whole(r, topology)
+		return err
+	}, []spoiler[report]{
+		{"boundary", func(rep report) { rep.Result.Boundary.Angles = nil }},
+		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
+		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
+		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].LimitMW++ }},
+		{"among its region's lines", func(rep report) { rep.Result.StandIn.Guards = []admm.Limit{{Branch: 99}} }},
+		{"another network", func(rep report) {
+			for branch := range len(lines) + 1 {
+				rep.Result.Boundary.Binding = append(rep.Result.Boundary.Binding[:branch], admm.Constraint{Branch: branch + 1, Shadow: 1})
+			}
+		}},
+	}...)
+	eachSpoiled(t, topology.Lines, func(l *protocol.Lines) error {
+		named := protocol.Topology{Equivalent: &protocol.Equivalent{Network: e.Network, Lines: l.Digest()}, Lines: l}
+		_, err := run.Reports[0].Whole(r, named)
+		return err
+	}, []spoiler[*protocol.Lines]{
+		{"not the region's", func(l *protocol.Lines) { l.Region = 2 }},
+		{"not the region's", func(l *protocol.Lines) { l.List = admm.Lines{{Branch: 99}} }},
+		{"not the region's", func(l *protocol.Lines) {
+			l.List = admm.Lines{{Branch: lines[0]}}
+			for bus := range len(e.Network.Buses) + 1 {
+				l.List[0].Terms = append(l.List[0].Terms, admm.Term{Bus: bus})
+			}
+		}},
+		{"ascending order", func(l *protocol.Lines) { l.List = admm.Lines{{Branch: lines[0], Terms: make([]admm.Term, 2)}} }},
 	}...)
 
 	type equivalent = *protocol.Equivalent
