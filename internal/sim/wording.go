@@ -134,6 +134,8 @@ func (w *wording) content(m protocol.Message) string {
 		return fmt.Sprintf("region %s's report on round %d", commas(m.Regions), m.Round)
 	case *protocol.Relay:
 		return count(len(m.Shares), "share") + " of the seal in " + w.names[m.Final]
+	case *protocol.Equivalent:
+		w.names[m.Digest()], w.names[m.Lines] = "an equivalent", "lines"
 	case *protocol.Fetch:
 		return fmt.Sprint("from interval ", m.From)
 	case *protocol.Records:
