@@ -101,6 +101,7 @@ func (a *Agent) onExhibit(from int, e *protocol.Exhibit) error {
 		}
 		if err := e.Check(roster, opened); err != nil {
 			au.failure = fmt.Errorf("at absent region %d: %w", e.Region, err)
+			return nil
 		}
 		au.open = slices.Delete(au.open, i, i+1)
 	}
