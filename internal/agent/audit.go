@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,18 +17,18 @@ import (
 // a single region, until another is asked for that.
 type audit struct {
 	final   *protocol.Final
-	digest  protocol.Hash // of its header
 	holding *protocol.Holding
+	opened  protocol.Vicinity
 	open    []*subject // those not yet seen, the largest first
-	failure error
+	seen    []*protocol.Exhibit
 	asked   [pool.MaxReplicas + 1]request
 }
 
 // A subject is one region of an audit.
 type subject struct {
-	region int
-	wait   time.Duration // how long its exhibit may take
-	next   time.Duration // when another replica may be asked for it
+	*protocol.Inquiry
+	wait time.Duration // how long its exhibit may take
+	next time.Duration // when another replica may be asked for it
 }
 
 // A request is what a replica has been asked for, and has until some time to send.
@@ -38,18 +39,24 @@ type request struct {
 
 // beginAudit draws the regions to audit for a dispatch. A leader that issues one
 // dispatch after another has only its latest audited, so it cannot fill the link.
-func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) {
+func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) error {
 	it := a.interval
 	if it.audit != nil && it.audit.final.Header.Round > f.Header.Round {
-		return
+		return nil
 	}
-	it.draws++
-	it.audit = &audit{final: f, digest: f.Header.Digest()}
-	it.audit.holding, it.audit.failure = protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
-	for _, region := range protocol.DrawAudit(roster, f.Head.Absent, it.draws, a.cfg.Random) {
-		it.audit.open = append(it.audit.open, &subject{region: region, wait: exhibitWait(roster, region)})
+	var errs [2]error
+	au := &audit{final: f}
+	au.opened, errs[0] = f.Open(roster, a.self.ID)
+	au.holding, errs[1] = protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
 	}
-	slices.SortStableFunc(it.audit.open, func(x, y *subject) int { return cmp.Compare(y.wait, x.wait) })
+	it.audit, it.draws = au, it.draws+1
+	for _, q := range au.opened.Inquiries(roster, f.Header.Digest(), protocol.DrawAudit(roster, f.Head.Absent, it.draws, a.cfg.Random)) {
+		au.open = append(au.open, &subject{Inquiry: q, wait: exhibitWait(roster, q.Region)})
+	}
+	slices.SortStableFunc(au.open, func(x, y *subject) int { return cmp.Compare(y.wait, x.wait) })
+	return nil
 }
 
 // exhibitWait guesses how long a region's exhibit takes on a thin link. A stand-in
@@ -68,42 +75,45 @@ func (a *Agent) audited(roster *pool.Roster, f *protocol.Final) (over bool, fail
 	if au == nil || au.final.Header != f.Header {
 		return false, nil
 	}
-	if au.failure != nil || len(au.open) == 0 {
-		return true, au.failure
+	if len(au.open) == 0 {
+		return true, au.check(roster)
 	}
 	position, _ := roster.Position(a.self.ID)
 	for i := range roster.Replicas {
 		to := roster.Replicas[(position+i)%len(roster.Replicas)].Party // agents begin with different replicas
 		s := slices.MinFunc(au.open, func(x, y *subject) int { return cmp.Compare(x.next, y.next) })
 		if now >= au.asked[to.ID].until && now >= s.next && a.replicas[to.ID].proof == nil {
-			s.next, au.asked[to.ID] = now+s.wait, request{s.region, now + time.Duration(len(roster.Replicas))*s.wait}
-			a.out.Post(to, &protocol.Inquiry{Final: au.digest, Region: s.region})
+			s.next, au.asked[to.ID] = now+s.wait, request{s.Region, now + time.Duration(len(roster.Replicas))*s.wait}
+			a.out.Post(to, s.Inquiry)
 		}
 	}
 	return false, nil
 }
 
-// onExhibit checks one region. An exhibit that does not open may have been spoiled
-// by its sender, so the agent waits for another. One that opens is the dispatch's own.
+// check checks the regions, once all their exhibits are in.
+func (au *audit) check(roster *pool.Roster) error {
+	for _, e := range au.seen {
+		if err := au.opened.CheckHeld(roster, e.Region, &e.Held.StandIn); err != nil {
+			return fmt.Errorf("at absent region %d: %w", e.Region, err)
+		}
+	}
+	return nil
+}
+
+// onExhibit takes one region of the audit. An exhibit that is not what the dispatch
+// commits to may have been spoiled by its sender, so the agent waits for another.
 func (a *Agent) onExhibit(from int, e *protocol.Exhibit) error {
-	roster := a.pool.Current()
-	if a.interval == nil {
+	if a.interval == nil || a.interval.audit == nil {
 		return nil
 	}
 	au := a.interval.audit
-	if au == nil || au.digest != e.Final || au.final.Header.Roster != roster.Hash {
-		return nil
-	}
-	if i := slices.IndexFunc(au.open, func(s *subject) bool { return s.region == e.Region }); i >= 0 && au.failure == nil {
-		opened, err := e.Open(roster, &au.final.Head, au.holding)
-		if err != nil {
+	if i := slices.IndexFunc(au.open, func(s *subject) bool { return s.Final == e.Final && s.Region == e.Region }); i >= 0 {
+		roster, _ := a.pool.Roster(au.final.Header.Roster) // the header has been checked under it
+		if err := au.opened.Take(roster, &au.final.Head, au.holding, au.open[i].Inquiry, e); err != nil {
 			return err
 		}
-		if err := e.Check(roster, opened); err != nil {
-			au.failure = fmt.Errorf("at absent region %d: %w", e.Region, err)
-			return nil
-		}
-		au.open = slices.Delete(au.open, i, i+1)
+		au.open, au.seen = slices.Delete(au.open, i, i+1), append(au.seen, e)
+		a.nudge.Set(a.clock.Running + protocol.NudgeAfter(len(roster.Agents))) // it is not being kept waiting
 	}
 	if au.asked[from].region == e.Region {
 		au.asked[from] = request{}

@@ -60,13 +60,13 @@ func (a *Agent) seal(f *protocol.Final, share *protocol.Share) {
 	}
 	roster := a.pool.Current()
 	var err error
-	if share.Auditing = len(f.Head.Absent) > 0; share.Auditing {
-		if o.answer == nil {
-			o.answer = new(*share)
-			a.beginAudit(roster, f)
-		}
+	if len(f.Head.Absent) > 0 && o.answer == nil {
+		o.answer, err = &protocol.Share{Header: *h, Auditing: true}, a.beginAudit(roster, f)
+	}
+	if len(f.Head.Absent) > 0 && err == nil {
 		var over bool
 		if over, err = a.audited(roster, f); !over {
+			share.Auditing = true
 			return
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func (b *bench) seals(messages ...protocol.Message) bool {
 	signed := b.signs(messages...)
 	if q := sent[protocol.Inquiry](b); q != nil && !signed {
-		signed = b.signs(b.run.Exhibit(b.last, q.Region))
+		signed = b.signs(b.run.Exhibit(b.last, q))
 	}
 	share := sent[protocol.Share](b)
 	return signed || share != nil && share.Sealed
@@ -85,18 +85,19 @@ func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
 
 func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
 	for name, spoil := range map[string]func(*protocol.Exhibit){
-		"injection":         func(e *protocol.Exhibit) { e.Held.StandIn.InjectionsMW[0]++ },
-		"neighbour's angle": func(e *protocol.Exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 },
-		"list of openings":  func(e *protocol.Exhibit) { e.Openings = e.Openings[1:] },
-		"dispatch":          func(e *protocol.Exhibit) { e.Final[0]++ },
-		"region":            func(e *protocol.Exhibit) { e.Region = 99 },
+		"injection":        func(e *protocol.Exhibit) { e.Held.StandIn.InjectionsMW[0]++ },
+		"angle":            func(e *protocol.Exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 },
+		"list of openings": func(e *protocol.Exhibit) { e.Openings = e.Openings[1:] },
+		"dispatch":         func(e *protocol.Exhibit) { e.Final[0]++ },
+		"region":           func(e *protocol.Exhibit) { e.Region = 99 },
 	} {
 		b := readyWithout(t, 3).close()
 		if b.signs(b.final()) || !sent[protocol.Share](b).Auditing {
 			t.Fatal("the agent did not begin with an audit")
 		}
-		bad := b.run.Exhibit(b.last, 3)
-		if spoil(bad); b.seals(bad) || !b.seals(b.run.Exhibit(b.last, 3)) {
+		q := sent[protocol.Inquiry](b)
+		bad := b.run.Exhibit(b.last, q)
+		if spoil(bad); b.seals(bad) || !b.seals(b.run.Exhibit(b.last, q)) {
 			t.Errorf("with another %s: the agent sealed on the bad copy, or not on the good one", name)
 		}
 	}
@@ -106,12 +107,12 @@ func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
 func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
 	b := readyWithout(t, 3).close()
 	b.send(1, b.final())
-	first := b.last
+	first, q := b.last, sent[protocol.Inquiry](b)
 	b.send(1, b.final(func(rd *protocol.Round) { rd.Header.Round++; rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
 	if sent[protocol.Inquiry](b) != nil || sent[protocol.Share](b).Auditing {
 		t.Error("the agent drew twice for one round's result")
 	}
-	if !b.seals(b.run.Exhibit(first, 3)) || sent[protocol.Share](b).Header != first.Header {
+	if !b.seals(b.run.Exhibit(first, q)) || sent[protocol.Share](b).Header != first.Header {
 		t.Error("the agent did not seal the dispatch that it audited")
 	}
 }

@@ -69,7 +69,7 @@ func (x *exhibitor) answer(region int, a *auditor) bool {
 	held, ok := x.held(x.holding(d.Head.Absent), q.Region)
 	if ok {
 		a.sent++
-		x.out.Post(pool.Agent(region), &protocol.Exhibit{Inquiry: *q, Interval: x.it.number, Held: held, Openings: rd.Openings(roster, q.Region)})
+		x.out.Post(pool.Agent(region), q.Answer(x.it.number, held, rd.Openings(roster, q.Region)))
 	}
 	return true
 }

@@ -197,15 +197,12 @@ func (r *Run) Final() *protocol.Round {
 	return r.Sign(rd)
 }
 
-// Exhibit is what an auditor of a final round is shown of an absent region.
-func (r *Run) Exhibit(final *protocol.Round, region int) *protocol.Exhibit {
+// Exhibit answers an auditor of a final round.
+func (r *Run) Exhibit(final *protocol.Round, q *protocol.Inquiry) *protocol.Exhibit {
 	roster, parts := r.p.Pool.Current(), r.inForce().Parts
-	i, _ := roster.Position(region)
-	return Copy(&protocol.Exhibit{
-		Inquiry: protocol.Inquiry{Final: final.Header.Digest(), Region: region}, Interval: final.Header.Interval,
-		Held:     protocol.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)},
-		Openings: final.Draft.Openings(roster)(region),
-	})
+	i, _ := roster.Position(q.Region)
+	held := protocol.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)}
+	return Copy(q.Answer(final.Header.Interval, held, final.Draft.Openings(roster)(q.Region)))
 }
 
 // SealShare is an agent's share of a final round's seal. It uses up the nonce.

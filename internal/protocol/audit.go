@@ -33,13 +33,13 @@ func AuditSize(r *pool.Roster, absent, try int) int {
 }
 
 // DrawAudit picks the regions that an agent audits. random must be secure.
+//
+// They are consecutive in the list of the absent, from a random start and round the
+// end. That makes each as likely to be drawn as any other way would. And regions with
+// close numbers tend to be neighbours, so they need many of the same openings.
 func DrawAudit(r *pool.Roster, absent []int, try int, random io.Reader) []int {
-	regions, size := slices.Clone(absent), AuditSize(r, len(absent), try)
-	for i := range size {
-		j := i + int(RandomNumber(random)%uint64(len(regions)-i))
-		regions[i], regions[j] = regions[j], regions[i]
-	}
-	return regions[:size]
+	start := RandomNumber(random) % uint64(len(absent))
+	return slices.Concat(absent[start:], absent[:start])[:AuditSize(r, len(absent), try)]
 }
 
 // AuditTime is how much longer than the others an agent may take over its share of
@@ -61,44 +61,69 @@ func AuditTime(r *pool.Roster, standIns []*admm.StandIn) time.Duration {
 type Inquiry struct {
 	Final  Hash // the digest of that dispatch's header
 	Region int
+	Show   []int // whose openings to send, of the region and its neighbours
+}
+
+// Inquiries asks for all that v lacks to check some absent regions, each opening once.
+func (v Vicinity) Inquiries(r *pool.Roster, final Hash, regions []int) (list []*Inquiry) {
+	asked := map[int]bool{}
+	for _, region := range regions {
+		q := &Inquiry{Final: final, Region: region}
+		for _, near := range surroundings(r, region) {
+			// A region's own opening comes with its stand-in, which is checked against it.
+			if v[near] == nil && (near == region || !asked[near] && !slices.Contains(regions, near)) {
+				q.Show, asked[near] = append(q.Show, near), true
+			}
+		}
+		list = append(list, q)
+	}
+	return list
 }
 
 // An Exhibit answers an Inquiry. The dispatch's digest and the one before it commit
 // to all of it, so it is as good from one replica as from another.
 type Exhibit struct {
-	Inquiry
+	Final    Hash
+	Region   int
 	Interval uint64
 	Held     Held
-	Openings []Opening // of the region and its neighbours
+	Openings []Opening
 }
 
-// Open checks that the exhibit is what the head commits to, and that its region is
-// held as it last signed. It returns the openings by region. The region must be one
-// of the head's absent.
-func (e *Exhibit) Open(r *pool.Roster, head *Head, g *Holding) (Vicinity, error) {
-	opened, err := open(r, head, e.Region, e.Openings)
-	if err != nil {
-		return nil, err
-	}
-	return opened, e.Held.Opens(g, opened[e.Region])
+// Answer is the exhibit that an inquiry asks for. openings are those of its region and
+// all that region's neighbours.
+func (q *Inquiry) Answer(interval uint64, held Held, openings []Opening) *Exhibit {
+	unwanted := func(o Opening) bool { return !slices.Contains(q.Show, o.Leaf.Region) }
+	return &Exhibit{q.Final, q.Region, interval, held, slices.DeleteFunc(slices.Clone(openings), unwanted)}
 }
 
-// Check sees that the stand-in of an exhibit that has passed Open is in balance and
-// within its limits, and that the prices around it agree.
-func (e *Exhibit) Check(r *pool.Roster, opened Vicinity) error {
-	if err := e.Held.StandIn.Validate(); err != nil {
+// Take checks that an exhibit answers one of v's own Inquiries with what the head
+// commits to, and that the region is held as it last signed. It keeps the openings.
+func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Exhibit) error {
+	if err := v.add(r, head, q.Show, e.Openings); err != nil {
 		return err
 	}
-	return admm.CheckStandIn(&e.Held.StandIn, &opened[e.Region].Boundary, opened.Around(r, e.Region))
+	return e.Held.Opens(g, v[q.Region])
+}
+
+// CheckHeld sees that an absent region's stand-in is in balance and within its limits,
+// and that the prices around it agree. v must have taken an answer to every inquiry.
+func (v Vicinity) CheckHeld(r *pool.Roster, region int, s *admm.StandIn) error {
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	return admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region))
 }
 
 func (q *Inquiry) Code(c *wire.Coder) {
 	q.Final.Code(c)
 	wire.Uint(c, &q.Region)
+	wire.Each(c, &q.Show, pool.MaxAgents, wire.Uint[int])
 }
 
 func (e *Exhibit) Code(c *wire.Coder) {
-	e.Inquiry.Code(c)
+	e.Final.Code(c)
+	wire.Uint(c, &e.Region)
 	wire.Uint(c, &e.Interval)
 	e.Held.Code(c)
 	wire.List(c, &e.Openings, pool.MaxAgents)

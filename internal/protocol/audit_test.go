@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 func rosterOf(agents, quorum int) *pool.Roster {
@@ -48,5 +50,34 @@ func TestEveryAbsentRegionIsAsLikelyToBeDrawn(t *testing.T) {
 		if math.Abs(drawn[region]-want) > 7*math.Sqrt(want) {
 			t.Errorf("region %d is drawn %v times, and should be about %v", region, drawn[region], want)
 		}
+	}
+}
+
+func TestTheAbsentTravelAsABitmap(t *testing.T) {
+	var third []int
+	for region := 1; region <= 4000; region += 3 {
+		third = append(third, region)
+	}
+	empty := len(wire.Encode(new(protocol.Head)))
+	for _, absent := range [][]int{{1}, {7, 8, 1000, math.MaxInt32}, third} {
+		head := &protocol.Head{Absent: absent}
+		if got := pooltest.Copy(head).Absent; !slices.Equal(got, absent) || len(wire.Encode(head))-empty > 2*(4000/8+1)+1 {
+			t.Errorf("%d regions take %d bytes, and come back as %d", len(absent), len(wire.Encode(head))-empty, len(got))
+		}
+	}
+	frame := wire.Encode(&protocol.Head{Absent: []int{1}})
+	if frame[len(frame)-len(protocol.Hash{})-1] = 0; wire.Decode(frame, new(protocol.Head)) == nil {
+		t.Error("nobody absent has a second encoding")
+	}
+}
+
+func TestAnAuditAsksForEachOpeningOnce(t *testing.T) {
+	r := pooltest.New(10, 2).Pool.Current() // a ring
+	var shown [][]int
+	for _, q := range (protocol.Vicinity{3: new(protocol.Opening)}).Inquiries(r, protocol.Hash{}, []int{4, 5, 7}) {
+		shown = append(shown, q.Show)
+	}
+	if want := [][]int{{4}, {5, 6}, {7, 8}}; !slices.EqualFunc(shown, want, slices.Equal) {
+		t.Errorf("it asks for %v, and should for %v", shown, want)
 	}
 }

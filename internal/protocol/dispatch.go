@@ -23,8 +23,13 @@ type Head struct {
 	Parts    Hash  // the Merkle root of the regions' leaves, by position
 }
 
-// Digest is the dispatch's digest.
-func (h *Head) Digest() Hash { return pool.Digest("dispatch", h) }
+// Digest is the dispatch's digest. It takes the absent as a list, as a published
+// dispatch has them.
+func (h *Head) Digest() Hash {
+	return pool.Digest("dispatch", pool.Fields(func(c *wire.Coder) {
+		h.code(c, func(c *wire.Coder, regions *[]int) { wire.Each(c, regions, pool.MaxAgents, wire.Uint[int]) })
+	}))
+}
 
 // Covers reports whether the region is not listed as absent.
 func (h *Head) Covers(region int) bool {
@@ -176,13 +181,15 @@ func PartsTree(parts []Part) *merkle.Tree {
 	return merkle.New(leaves)
 }
 
-func (h *Head) Code(c *wire.Coder) {
+func (h *Head) Code(c *wire.Coder) { h.code(c, codeBitmap) }
+
+func (h *Head) code(c *wire.Coder, codeAbsent func(*wire.Coder, *[]int)) {
 	h.Roster.Code(c)
 	wire.Uint(c, &h.Interval)
 	wire.Uint(c, &h.OpenedMs)
 	h.Previous.Code(c)
 	h.Rounds.Code(c)
-	wire.Each(c, &h.Absent, pool.MaxAgents, wire.Uint[int])
+	codeAbsent(c, &h.Absent)
 	h.Parts.Code(c)
 }
 

@@ -128,6 +128,9 @@ func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
 	}...)
 }
 
+// about3 is the inquiry of an auditor of region 3 that holds no opening yet.
+var about3 = &protocol.Inquiry{Region: 3, Show: []int{2, 3, 4}}
+
 func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 	p, run := running(3)
 	r, last := p.Pool.Current(), p.Latest().Head
@@ -138,18 +141,18 @@ func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		opened, err := e.Open(r, &final.Draft.Head, holding)
-		if err != nil {
+		opened := protocol.Vicinity{}
+		if err := opened.Take(r, &final.Draft.Head, holding, about3, e); err != nil {
 			return err
 		}
-		return e.Check(r, opened)
+		return opened.CheckHeld(r, 3, &e.Held.StandIn)
 	}
 	// recommitted is the exhibit of a dispatch that the leader has changed and signed.
-	honest, good := final, run.Exhibit(final, 3)
+	honest, good := final, run.Exhibit(final, about3)
 	recommitted := func(change func(*protocol.Draft, exhibit)) func(exhibit) {
 		return func(e exhibit) {
 			final = run.Sign(changed(honest, func(rd *protocol.Round) { change(rd.Draft, e) }))
-			e.Openings = run.Exhibit(final, 3).Openings
+			e.Openings = run.Exhibit(final, about3).Openings
 		}
 	}
 	eachSpoiled(t, good, func(e exhibit) error { defer func() { final = honest }(); return check(e, last) }, []spoiler[exhibit]{
@@ -163,7 +166,7 @@ func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 		{"out of balance", recommitted(func(d *protocol.Draft, _ exhibit) { d.Boundaries[2].Angles[0] += 0.01 })},
 	}...)
 	malformed := changed(good, func(e exhibit) { e.Held.StandIn.InjectionsMW = nil })
-	expect(t, "a malformed stand-in", malformed.Check(r, nil), "needs one sane injection")
+	expect(t, "a malformed stand-in", protocol.Vicinity{}.CheckHeld(r, 3, &malformed.Held.StandIn), "needs one sane injection")
 	expect(t, "in the first interval", check(good, nil), "not held")
 	expect(t, "under an unknown roster", check(good, new(protocol.Head)), pool.ErrUnknownRoster.Error())
 }
@@ -174,7 +177,7 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	type round = *protocol.Round
 	good := run.Finish().Final()
 	_, m := run.Inputs()
-	held := run.Exhibit(good, 3).Held
+	held := run.Exhibit(good, about3).Held
 	check := func(rd round, m protocol.Materials) error {
 		return rd.Draft.Check(p.Pool, r, p.Latest().Head, []protocol.Held{held}, m)
 	}
@@ -207,7 +210,7 @@ func TestAWitnessPassesNoDraftThatAReaderWouldReject(t *testing.T) {
 	last.Parts[2].Outputs.LoadMW += 50
 	last.Head.Parts = protocol.PartsTree(last.Parts).Root()
 	final := run.Finish().Final()
-	d, held := final.Draft, []protocol.Held{run.Exhibit(final, 3).Held}
+	d, held := final.Draft, []protocol.Held{run.Exhibit(final, about3).Held}
 	_, m := run.Inputs()
 	expect(t, "held outputs that do not add up", d.Check(p.Pool, p.Pool.Current(), last.Head, held, m), "generation less its load")
 }

@@ -73,7 +73,8 @@ func (d *Draft) Openings(roster *pool.Roster) func(region int) []Opening {
 		all[i] = Opening{d.Parts[i].Leaf(), d.Boundaries[i], tree.Path(i)}
 	}
 	return func(region int) (openings []Opening) {
-		for _, i := range surroundings(roster, region) {
+		for _, near := range surroundings(roster, region) {
+			i, _ := roster.Position(near)
 			openings = append(openings, all[i])
 		}
 		return openings
@@ -93,42 +94,40 @@ func (r *Round) Finals(roster *pool.Roster) func(position int) *Final {
 	return func(i int) *Final { return r.Final(i, openings(roster.Region(i))) }
 }
 
-// surroundings lists the positions of a region and of its neighbours.
+// surroundings lists a region and its neighbours, in order.
 func surroundings(r *pool.Roster, region int) []int {
 	i, _ := r.Position(region)
-	near := []int{i}
+	near := []int{region}
 	for _, tie := range r.Agents[i].Territory.Ties {
-		if j, ok := r.Position(tie.Neighbour); ok {
-			near = append(near, j)
+		if _, ok := r.Position(tie.Neighbour); ok {
+			near = append(near, tie.Neighbour)
 		}
 	}
 	slices.Sort(near)
 	return slices.Compact(near)
 }
 
-// A Vicinity holds the checked openings of a region and its neighbours, by region.
+// A Vicinity holds checked openings of one dispatch, by region.
 type Vicinity map[int]*Opening
 
 // Around picks out the boundary values of a region's neighbours.
-func (o Vicinity) Around(r *pool.Roster, region int) map[int]*admm.Boundary {
-	return Neighbours(r, region, func(j int) *admm.Boundary { return &o[r.Region(j)].Boundary })
+func (v Vicinity) Around(r *pool.Roster, region int) map[int]*admm.Boundary {
+	return Neighbours(r, region, func(j int) *admm.Boundary { return &v[r.Region(j)].Boundary })
 }
 
-// open checks that some openings are those of a region and all its neighbours.
-func open(r *pool.Roster, head *Head, region int, openings []Opening) (Vicinity, error) {
-	want := surroundings(r, region)
-	if len(want) != len(openings) {
-		return nil, fmt.Errorf("a neighbour of region %d is not shown", region)
+// add keeps some openings, which must be those of these regions under the head.
+func (v Vicinity) add(r *pool.Roster, head *Head, regions []int, openings []Opening) error {
+	if len(regions) != len(openings) {
+		return errors.New("a region or its neighbour is not shown")
 	}
-	opened := Vicinity{}
-	for k, i := range want {
+	for k, region := range regions {
 		o := &openings[k]
-		if o.Leaf.Region != r.Region(i) || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || !o.Leaf.In(r, head, o.Path) {
-			return nil, fmt.Errorf("region %d's boundary values are not those of the dispatch", r.Region(i))
+		if o.Leaf.Region != region || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || !o.Leaf.In(r, head, o.Path) {
+			return fmt.Errorf("region %d's boundary values are not those of the dispatch", region)
 		}
-		opened[o.Leaf.Region] = o
+		v[region] = o
 	}
-	return opened, nil
+	return nil
 }
 
 // Open checks that the final round's header commits to this head, and the head
@@ -142,8 +141,8 @@ func (f *Final) Open(r *pool.Roster, region int) (Vicinity, error) {
 	if err := head.Check(r); err != nil {
 		return nil, err
 	}
-	opened, err := open(r, head, region, f.Openings)
-	if err != nil {
+	opened := Vicinity{}
+	if err := opened.add(r, head, surroundings(r, region), f.Openings); err != nil {
 		return nil, err
 	}
 	own := opened[region].Leaf

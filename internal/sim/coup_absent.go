@@ -43,8 +43,6 @@ func (j *junta) hold() *protocol.Draft {
 // exhibit answers an auditor, with the only things that the two digests let it show.
 func (j *junta) exhibit(q *protocol.Inquiry) *protocol.Exhibit {
 	position, parts := slices.Index(j.absent, q.Region), j.last().Parts
-	return &protocol.Exhibit{
-		Inquiry: *q, Interval: j.round.Header.Interval, Openings: j.round.Draft.Openings(j.roster)(q.Region),
-		Held: protocol.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: protocol.PartsTree(parts).Path(position)},
-	}
+	held := protocol.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: protocol.PartsTree(parts).Path(position)}
+	return q.Answer(j.round.Header.Interval, held, j.round.Draft.Openings(j.roster)(q.Region))
 }
