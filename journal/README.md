@@ -4,7 +4,7 @@ Why Tieline is as it is. Each entry gives the problem, the options, what was mea
 guessed wrong. Where an option that lost was built, its code is in the folder of the entry's name.
 An entry is true of the day it was written; [docs/](../docs) describes the system as it is now.
 
-Three phrases recur. *The design* is the plan from which the work began; [its seven
+Three phrases recur. *The design* is the plan from which the work began; [its
 promises](../docs/promises.md) are cited by number. *The public workloads* are
 grids and scenarios made from PGLib's cases, and *the judge* is an outside program that solves each
 interval centrally and checks our answer. Neither of those two is in this repository.
@@ -32,6 +32,9 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [signatures](signatures.md) | BLS for rounds, which must not wait for a late agent; MuSig2 for the dispatch, which OpenSSL can check. |
 | [attestation](attestation.md) | BLS stays. MuSig2 ties until shares are late, and pairwise words are 15% faster but quadratic. Catching liars costs 0.7 s of 1.8. |
 | [settling](settling.md) | A seal binds nobody, and a quorum confirms it, so no one party can stall the pool. CometBFT decides in 57 to 68 ms, but not with one site of three lost. |
+| [turns](turns.md) | Leaders take turns, and a majority ends one. A witness times a long solve by making it too. Doubling the timeouts helped only the liar. |
+| [round-numbers](round-numbers.md) | Any two headers for one round are proof. A restarted leader stays safe by starting above every earlier turn's numbers. |
+| [attendance](attendance.md) | A replica charges an agent only for an answer that it has itself made possible. Six first tries at the details were wrong. |
 | [saving](saving.md) | *Superseded by settling.* Raft only orders the work. Signatures decide each outcome, since Raft survives neither a liar nor an old disk. |
 | [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |
 | [no-framing](no-framing.md) | *Superseded for leaders.* A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |

@@ -1,0 +1,52 @@
+# Who is left out
+
+## The problem
+
+A region that is left out is held at its last outputs, which moves prices and money. An audit had 11 honest regions of 40
+left out by one neighbour ($122,000 an hour), and 13 by a leader that kept rounds coming too fast for the witnesses to help.
+In the other direction, an agent could have every interval refused by withholding one thing, and nothing pointed at it.
+
+Both come from one confusion. The old code counted *time without an answer*, and never asked whether the agent could have given one.
+
+## The rule
+
+A replica charges an agent only for an answer that the replica itself has made possible.
+
+- For a report, it must hold the certified round, the round must be based on the agent's present life, and a quorum must have
+  answered. It then sends the round to the agent itself, early enough that an agent whom the leader starves is charged nothing.
+- For a share of the seal, it must have checked the dispatch more strictly than the agent will, and must know of no other
+  dispatch that could have spent the agent's nonce.
+
+So declining for a reason that a witness can see is never silence: the witness's own check fails first, and it is done with the
+leader. A report that does not follow from its round puts its own region out at once ([checking figures](checking-figures.md)).
+
+## The allowances
+
+| option | what went wrong |
+| --- | --- |
+| One patience of 5 s, as before. | An agent that is always 4.9 s late is never out. |
+| A patience that shrinks as the deadline nears. | On paper, a pool with a 20 s deadline would start at 2 s, and drop an agent that merely restarts. |
+| One budget, for lateness beyond 1.25 s, equal to the patience. | Not run. A large region's closing report took 2.7 s on a thin link, so three would have put it out. |
+| **The patience for one answer, twice that for all together, and less of both after 36 s.** | Chosen. |
+
+A region that has been silent since before the opening has had its patience, and costs half a second. It cannot be nothing:
+a region whose link comes back just as the interval opens must be in it.
+
+## What we got wrong
+
+| what we had | what it cost | the rule now |
+| --- | --- | --- |
+| A restart cancelled an agent's debts. | An agent with a full disk restarted every 0.9 s, and held an interval for 17 s. | The age of an unpaid debt passes to the next. |
+| A new dispatch cancelled a debt for the seal. | With a 12 s deadline a turn is shorter than the patience, so one agent had every interval refused. | The same. |
+| Agents kept their last 32 nonces. | A leader made a right dispatch of 34-round-old results, and every agent looked late. | They keep all. |
+| Agents acted only on the newest certificate. | A leader sent a victim a newer one that it could not answer. | They act on any later than the last, and a witness forgives what it cannot deliver. |
+| Agents ignored a leader that they had caught lying, even its certified rounds. | The witnesses still expected an answer. | A certified round is answered, whoever led it. |
+| The wait for agents that keep up was charged only when it ran out. | An agent that was always 200 ms late was waited for twice a round, and 150 rounds were refused. One that was 500 ms late cost nothing. | Each agent has 600 ms of such waits in an interval. |
+
+The first two failed named tests in the simulator, and the last a recorded run of real processes. The other three took someone
+reading the code and writing the attack.
+
+## What is left
+
+Each replica keeps its register in memory. A witness that restarts has forgotten why a region is out, so the turn may end, and the
+region be asked again. An agent on a line so thin that only its heartbeats get through costs the full patience in every interval.

@@ -1,0 +1,54 @@
+# Leading by turns, and how long a turn lasts
+
+## The problem
+
+An audit showed that any one replica could halt the pool for as long as it liked. It unseated the
+leader with a Raft reply of a newer term, won the vote, and had itself elected again every 1.5 s. Each
+new term restarted the witnesses' timers, so nobody ever gave up on it. Nothing was settled in 30
+simulated minutes. Raft trusts every member with the term, and we had been patching around that with
+rationed elections, shunning, and terms bounded by the clock.
+
+## The options
+
+| option | what became of it |
+| --- | --- |
+| Charge time without progress to a replica across terms, and withhold votes from it. | Not built. It is one more patch on elections, and each replica would keep a reputation that a restart wipes. |
+| A Byzantine engine among the replicas. | It needs four independent sites: see [settling](settling.md). |
+| **Fixed turns, which end when a majority have signed that they are done.** | Chosen. A prototype on our Raft driver never stuck in 300 runs for each lasting fault, and got stuck in all 300 once Raft heard every message. |
+
+With turns, Raft has little left to do. It has one candidate a term, an empty log in each, and no
+state on disk. It still seats the leader, and gets each final round to the witnesses without our
+writing a retransmission rule for it. We kept it for that, and could not say that it earns its 250 lines.
+
+## When is a replica done with a leader?
+
+The simplest rule is one timer: a quarter of the deadline. We kept it as the backstop, since it needs no
+judgement. But every fault would then cost 15 s, so four things end a turn sooner: silence for 1 s, a
+proof, a round that no honest leader would send, and 8 s with no round certified.
+
+An honest leader's long solve must not look like a stall. At 8,000 agents the first two solves take 6 to
+13 s, and the old timer deposed one leader after another. The leader could say that it is busy, but so
+could a liar. So a witness that has waited 2 s runs the same solve itself, and stops the leader's clock
+while that runs. The simulator saves an interval whose jobs take 20 s without a change of leader.
+
+## What we got wrong
+
+A reviewer attacked the first version with hostile programs of their own, and broke three of its rules.
+Random seeds had found none of this in 6,000 runs.
+
+- **We stopped the clock during any check.** A leader signed one right update under rising numbers, kept
+  the witnesses checking, and had the interval refused. Now only the first job after a certified round
+  counts, and only once it has run for a quarter of a second.
+- **We doubled the timeouts once every replica had run out of them,** as partially synchronous protocols do. One
+  slow agent made both honest leaders run out, and the liar's second turn then lasted 30 s. Now nothing
+  doubles until the interval is due to be refused.
+- **A turn that began at 45 s could last until 60.** After 36 s a leader now gets only its share of the time that is left.
+
+The formal model found a fourth. We had let any replica send the lock, to save a hop of 10 ms. A liar could then
+complete the certificate of each try that an honest leader had given up, and lock voters on it just as the
+next began. Only the turn's leader may now ask for a confirmation.
+
+## What it costs
+
+A change of leader takes one round trip to the agents more than it did, because the new leader first hears from
+enough voters. A liar that stays just within its share keeps the lead, and can make every interval take nearly 15 s.
