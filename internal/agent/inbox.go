@@ -80,6 +80,7 @@ func (a *Agent) inspect(h *protocol.Header) (roster *pool.Roster, first bool, er
 	if err := h.Verify(roster); err != nil {
 		return nil, false, err
 	}
+	a.inbox.headers.Reach(a.inbox.number, a.inbox.certified())
 	first, proof := a.inbox.headers.Add(roster, h)
 	if liar := &a.replicas[h.Leader]; proof != nil && liar.proof == nil && proof.Bars(a.pool, a.pool.Current()) {
 		liar.proof = proof

@@ -30,6 +30,15 @@ type link struct {
 	// Rounds are sent again ever more seldom while they get no answer.
 	resend timer.Backoff
 	resent [2]protocol.Hash // the agent's newest report then, and the final round if any
+	// So are requests for its votes, which it may never have been asked to give.
+	reask   timer.Backoff
+	reasked reached
+}
+
+// reached is as much of a standing as changes when its agent gets anywhere.
+type reached struct {
+	protocol.Position
+	shown, report protocol.Hash
 }
 
 func newCourier(s *state) *courier { return &courier{state: s, links: map[int]*link{}} }
@@ -125,7 +134,10 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 		newest := c.it.reports.Newest(position)
 		view.LacksReport = !pending && !c.it.register.AtFault(position) && (newest == nil || newest.Digest() != m.Report)
 	}
-	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote))
+	if at := (reached{m.Position, m.Shown, m.Report}); l.reasked != at {
+		l.reasked, l.reask = at, timer.Backoff{}
+	}
+	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote)) && l.reask.Due(c.now(), protocol.Retry)
 	if admitted || view.LacksReport || view.LacksVotes || !own.Covers(m.Position) || c.prober.Awaits(to) {
 		c.out.Post(to, &view)
 	}
@@ -209,7 +221,7 @@ func (c *courier) awaits(rd *rounds.Round, position int) bool {
 // on its way here.
 func (c *courier) lacksVotes(m *protocol.Standing, position int, hasVote bool) bool {
 	it := c.it
-	if m.Certified > it.certified() || it.lock != nil && m.Locked == it.lock.Ballot() && !hasVote {
+	if m.Certified > it.certified() || it.lock != nil && m.Locked == it.lock.Ballot() && m.Locked.Turn == c.turns.Turn() && !hasVote {
 		return true
 	}
 	shown := it.book.Find(m.Shown)

@@ -80,6 +80,7 @@ func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
 	if err := h.Verify(roster); err != nil {
 		return nil, err
 	}
+	in.headers.Reach(it.number, it.certified())
 	if _, proof := in.headers.Add(roster, h); proof != nil {
 		_ = in.convict(proof) // both signatures have just been checked
 	}

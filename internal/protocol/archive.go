@@ -7,21 +7,27 @@ import (
 	"tieline.dev/tieline/internal/pool"
 )
 
-// An Archive remembers the latest headers that each replica has signed, by interval
-// and round, and notices when two fill one slot. A replica that floods it displaces
-// only its own headers, and replaying old ones displaces nothing. The zero Archive is
-// ready to use.
+// An Archive remembers the headers that each replica has signed, and notices when two
+// fill one slot. When it is full it keeps those nearest to the present round, on either
+// side. So neither a flood of headers for the future nor a replay of old ones can make
+// it forget the round under way. The zero Archive is ready to use.
 type Archive struct {
 	// Headers are kept by key, since a replica that has been given a new one does
 	// not answer for the old.
-	byKey map[pool.Key][]*Header // in order
+	byKey   map[pool.Key][]*Header // in order
+	present Header                 // only its interval and round
+}
+
+// Reach tells the archive the open interval, and its newest certified round.
+func (a *Archive) Reach(interval, round uint64) { a.present = Header{Interval: interval, Round: round} }
+
+func bySlot(x, y *Header) int {
+	return cmp.Or(cmp.Compare(x.Interval, y.Interval), cmp.Compare(x.Round, y.Round))
 }
 
 func (a *Archive) find(r *pool.Roster, h *Header) (key pool.Key, i int, found bool) {
 	key = r.Member(pool.Replica(h.Leader)).Keys.Message
-	i, found = slices.BinarySearchFunc(a.byKey[key], h, func(x, y *Header) int {
-		return cmp.Or(cmp.Compare(x.Interval, y.Interval), cmp.Compare(x.Round, y.Round))
-	})
+	i, found = slices.BinarySearchFunc(a.byKey[key], h, bySlot)
 	return key, i, found
 }
 
@@ -40,12 +46,18 @@ func (a *Archive) Add(r *pool.Roster, h *Header) (first bool, proof *Proof) {
 		a.byKey = map[pool.Key][]*Header{}
 	}
 	kept := slices.Insert(a.byKey[key], i, new(*h))
-	a.byKey[key] = kept[max(len(kept)-HeadersKept, 0):]
+	if a.byKey[key] = kept; len(kept) > HeadersKept {
+		if past, _ := slices.BinarySearchFunc(kept, &a.present, bySlot); past > HeadersKept/2 {
+			a.byKey[key] = kept[1:]
+		} else {
+			a.byKey[key] = kept[:HeadersKept]
+		}
+	}
 	return true, nil
 }
 
 // Holds reports whether a header that was added is still there. If it is not, its
-// signer has flooded the archive with later ones, and a second header for its slot
+// signer has flooded the archive with nearer ones, and a second header for its slot
 // could have gone unnoticed.
 func (a *Archive) Holds(r *pool.Roster, h *Header) bool {
 	_, _, found := a.find(r, h)

@@ -95,6 +95,7 @@ func TestAnHonestLeaderCannotBeFramed(t *testing.T) {
 func TestAFloodOfHeadersDisplacesOnlyItsSendersOwn(t *testing.T) {
 	r := newPool().Pool.Current()
 	var archive protocol.Archive
+	archive.Reach(0, protocol.HeadersKept)
 	archive.Add(r, &protocol.Header{Leader: 2, Round: 1})
 	for round := range uint64(protocol.HeadersKept + 1) {
 		archive.Add(r, &protocol.Header{Leader: 1, Round: round + 1})
