@@ -104,7 +104,7 @@ func (u *puppet) solve(reports []*protocol.Report) *protocol.Round {
 	var problem []admm.Input
 	for _, rep := range reports {
 		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
-		problem = append(problem, admm.Input{Region: rep.Region, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values})
+		problem = append(problem, admm.Input{Region: rep.Region, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
 	}
 	r.Update = must(admm.NewSolver().Solve(problem))
 	u.round++
@@ -148,7 +148,7 @@ func TestLeaderCannotStopTheWatchByKeepingWitnessesBusy(t *testing.T) {
 			Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(15 * time.Millisecond)},
 			Fault{At: Moment{Interval: 2}, Whom: Leader, What: taskmaster})
 		s.Regions = 4
-		play(t, s, allSaved, keepsPrivacy)
+		play(t, s, allSaved, keepsPrivacy, namesNobody)
 	})
 }
 
@@ -181,7 +181,7 @@ var snoop = puppetry("draws the rounds out", func(u *puppet) {
 // Of three replicas a witness makes the certificates, which spares the puppet that.
 func TestLeaderCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 	t.Parallel()
-	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), allSaved, keepsPrivacy)
+	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), allSaved, keepsPrivacy, namesNobody)
 }
 
 // martyr is a leader that keeps the second round's certificate from one agent until
@@ -317,7 +317,7 @@ func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 		u.issue(r)
 		u.later(3*u.w.Latency, u.to(u.w.replicas, lent)...)
 	})
-	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), carriesOn, keepsPrivacy)
+	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), carriesOn, keepsPrivacy, namesNobody)
 }
 
 // A witness sends rounds of its own, which nobody will ever check, and which are far
