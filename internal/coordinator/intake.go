@@ -168,7 +168,10 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 	if !rd.Header.Final || rd.LeavesOut(position) {
 		return nil
 	}
-	if rd.Declined = rd.Declined || m.Declined; m.Sealed && !rd.Seal.Add(position, m.Seal, false) {
+	if m.Declined && !rd.Declined && rd.Checked {
+		rd.Declined, in.it.declined = true, in.it.declined+1
+	}
+	if m.Sealed && !rd.Seal.Add(position, m.Seal, false) {
 		return errBadSeal
 	}
 	return nil

@@ -25,6 +25,7 @@ type interval struct {
 	defended   map[int]int  // by position: how many leaders it has objected to for ignoring that agent
 	disclosing map[int]bool // the positions that have disclosed their data
 	disclosed  bool         // they were asked to
+	declined   int          // how many checked dispatches some agent has declined
 	announce   bool         // an agent has gone without a witness's certificate
 }
 

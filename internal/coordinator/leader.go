@@ -33,8 +33,7 @@ type leader struct {
 	withoutAbsent string
 
 	asked      protocol.Ballot // the last that it asked to have confirmed
-	finalTries int
-	finalAfter uint64 // only a later round may become the dispatch
+	finalAfter uint64          // only a later round may become the dispatch
 
 	lack   protocol.Lack
 	askFor timer.Timer

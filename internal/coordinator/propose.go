@@ -127,9 +127,11 @@ func (s *state) shelved(lock *protocol.Lock) bool {
 	return lock.Head == nil || content != nil && len(s.shelf.Gather(content.Parts, s.it.reports.Result)) == 0
 }
 
-// sealFailed reports whether a dispatch lacks a share that is not going to come.
+// sealFailed reports whether a dispatch lacks a share that is not going to come. No
+// honest agent should decline one that has been checked. In case rounding has made one,
+// the interval gets a few more tries, and only then does declining count as silence.
 func (l *leader) sealFailed(rd *rounds.Round) bool {
-	if rd.Declined && l.finalTries < protocol.MaxFinalTries {
+	if rd.Declined && l.it.declined <= protocol.MaxFinalTries {
 		return true
 	}
 	for position := range l.it.roster.Agents {

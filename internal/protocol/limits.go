@@ -32,7 +32,7 @@ const (
 	RoundsReserved = 16
 	// MaxLives is how often an agent may start over within an interval.
 	MaxLives = 8
-	// MaxFinalTries is how often a leader goes back to the rounds at once
+	// MaxFinalTries is how often in an interval leaders go back to the rounds at once
 	// because an agent declined a dispatch that passed every check.
 	MaxFinalTries = 3
 	// MaxDispatchesPerTurn is how many dispatches a witness signs, and so
