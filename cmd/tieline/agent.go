@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -48,14 +47,11 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	if err != nil {
 		return err
 	}
-	// An agent has work for one core, and a heap so small that Go would collect
-	// it several times an interval. Hundreds of these may share a machine.
+	// An agent has work for one core. Hundreds of these may share a machine.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), len(dirs)+1))
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
-	}
+	started := sizeHeap(len(dirs))
 	parties := make([]*folder.Party, len(dirs))
 	for i, dir := range dirs {
 		if parties[i], err = flags.open(dir); err != nil {
@@ -67,6 +63,7 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	if err != nil {
 		return err
 	}
+	started()
 	log.Info("started", "agents", len(parties), "api", fmt.Sprint(agents.APIAddr()))
 	return flags.await(agents, log)
 }

@@ -13,13 +13,14 @@ import (
 // ReadPool reads a pool.json. With a zero fingerprint it checks every key in
 // the file; otherwise the file must be the pool that has that fingerprint.
 func ReadPool(path string, fingerprint pool.Hash) (*pool.Pool, error) {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no %s: put a copy of the pool's %s there", path, PoolFile)
 	} else if err != nil {
 		return nil, err
 	}
-	p, err := pool.ParseConfirmed(data, fingerprint)
+	defer file.Close()
+	p, err := pool.ReadConfirmed(file, fingerprint)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; get a fresh copy of the pool's %s", path, err, PoolFile)
 	}

@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -66,8 +65,11 @@ func found(f Founding, confirmed Hash) (*Pool, error) {
 	if slices.Contains(f.Members, nil) {
 		return nil, errors.New("a member is empty")
 	}
-	if err := wire.Decode(wire.Encode(&f), new(Founding)); err != nil {
-		return nil, err
+	// A confirmed fingerprint covers the encoding, which has passed this test before.
+	if confirmed.IsZero() {
+		if err := wire.Decode(wire.Encode(&f), new(Founding)); err != nil {
+			return nil, err
+		}
 	}
 	first, err := newRoster(1, Digest("pool", &f), f.Settings, f.Members)
 	if err != nil {
@@ -103,28 +105,6 @@ func verifyMembers(poolName string, members []*Member) error {
 		return errs[i]
 	}
 	return nil
-}
-
-// Parse reads pool.json and checks every key and signature in it.
-func Parse(data []byte) (*Pool, error) { return ParseConfirmed(data, Hash{}) }
-
-// ParseConfirmed is Parse for a pool whose founding roster has been checked
-// before, and had this fingerprint. It does not repeat that slow check.
-func ParseConfirmed(data []byte, fingerprint Hash) (*Pool, error) {
-	var file Pool
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
-		return nil, fmt.Errorf("not a pool file: %w", err)
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return nil, errors.New("not a pool file: it has text after its end")
-	}
-	p, err := found(file.Founding, fingerprint)
-	if err != nil {
-		return nil, err
-	}
-	return p.Amend(file.Amendments...)
 }
 
 // Marshal returns pool.json, with each member on a line of its own.

@@ -1,0 +1,83 @@
+package pool
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Parse reads pool.json and checks every key and signature in it.
+func Parse(data []byte) (*Pool, error) { return ParseConfirmed(data, Hash{}) }
+
+// ParseConfirmed is Parse for a pool whose founding roster has been checked
+// before, and had this fingerprint. It does not repeat that slow check.
+func ParseConfirmed(data []byte, fingerprint Hash) (*Pool, error) {
+	return ReadConfirmed(bytes.NewReader(data), fingerprint)
+}
+
+// ReadConfirmed is ParseConfirmed for a stream, and reads one member at a time. The
+// text of a large pool is as big as all that an agent keeps, and a decoder would hold
+// it several times over.
+func ReadConfirmed(r io.Reader, fingerprint Hash) (*Pool, error) {
+	var f Founding
+	var amendments []*Amendment
+	d := json.NewDecoder(r)
+	d.DisallowUnknownFields()
+	members := func() error {
+		return readEach(d, '[', func() error {
+			f.Members = append(f.Members, nil)
+			return d.Decode(&f.Members[len(f.Members)-1])
+		})
+	}
+	founding := func() error {
+		return readObject(d, map[string]any{"name": &f.Name, "salt": &f.Salt, "settings": &f.Settings, "members": members})
+	}
+	if err := readObject(d, map[string]any{"founding": founding, "amendments": &amendments}); err != nil {
+		return nil, fmt.Errorf("not a pool file: %w", err)
+	}
+	if _, err := d.Token(); err != io.EOF {
+		return nil, errors.New("not a pool file: it has text after its end")
+	}
+	p, err := found(f, fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	return p.Amend(amendments...)
+}
+
+// readObject reads each field once at most: into a pointer, or with a function.
+func readObject(d *json.Decoder, fields map[string]any) error {
+	return readEach(d, '{', func() error {
+		token, err := d.Token()
+		if err != nil {
+			return err
+		}
+		name := fmt.Sprint(token)
+		into := fields[name]
+		delete(fields, name)
+		switch into := into.(type) {
+		case nil:
+			return fmt.Errorf("unknown field %q, or it is there twice", name)
+		case func() error:
+			return into()
+		}
+		return d.Decode(into)
+	})
+}
+
+// readEach calls read for each entry of an array or an object.
+func readEach(d *json.Decoder, opening json.Delim, read func() error) error {
+	token, err := d.Token()
+	if err == nil && token != opening {
+		err = fmt.Errorf("it has %v in place of %v", token, opening)
+	}
+	for err == nil && d.More() {
+		err = read()
+	}
+	if err == nil {
+		_, err = d.Token()
+	}
+	return err
+}
