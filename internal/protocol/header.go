@@ -150,7 +150,7 @@ func (a *Aggregate) Verify(r *pool.Roster, digest Hash) error {
 }
 
 func (a *Aggregate) Code(c *wire.Coder) {
-	c.Bytes((*[]byte)(&a.Signers))
+	codeSigners(c, &a.Signers)
 	c.Fixed(a.Signature[:])
 }
 

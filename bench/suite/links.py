@@ -1,0 +1,78 @@
+"""A utility's links: capped bandwidth, absent regions, and what a very large pool costs each party."""
+import json
+import statistics
+
+from .harness import SHARED
+from .table import MISS
+
+LINEAR = 1.25  # how many more bytes an agent's round may take in a pool ten times the size
+
+
+def thin(bench):
+    many = bench.play("thin-400", target(bench, "goc10000-400-thin"))
+    few = bench.play("thin-40", target(bench, "goc10000-40-thin"))
+    bench.judge()
+    add = bench.table.add
+    for run in many:
+        clean = (2, 4, 6, 7, 10)
+        add("thin 400, clean warm s", pick(run, "seconds", clean), 4)
+        add("  regions fall silent, s", pick(run, "seconds", (3, 5, 8)), 10)
+        add("  still gone, s", pick(run, "seconds", (9,)), 5)
+        usual = statistics.median(pick(run, "bytes", clean))
+        add("  a third absent, bytes over clean", [ratio(b, usual) for b in pick(run, "bytes", (8, 9))], 2)
+        add("  replica, peak MB", [peak_mb(run, "replica")], 500)
+    for run in few:
+        add("thin 40, any interval s", run.column("seconds"), 12)
+        add("  replica, peak MB", [peak_mb(run, "replica")], 500)
+        add("  one agent, peak MB", [peak_mb(run, "agent")], 60)
+
+
+def large(bench):
+    """Regions keep their size as the pool grows. In the last interval, one in fifty is cut off."""
+    fewer, more = (10, 100) if bench.quick else (400, 4000)
+    count, played = bench.samples(5, 3), {}
+    for agents in (fewer, more):
+        if bench.wants(name := f"large-{agents}"):
+            absent = sorted(bench.random.sample(range(1, agents), max(1, agents // 50)))
+            faults = [{"kind": "cut", "agents": absent, "interval": count}]
+            # The processes divide all agents but one, so that the last has a process to itself.
+            share = max(n for n in range(1, 50) if (agents - 1) % n == 0)
+            played[agents] = bench.play(name, [bench.synth(count, agents, 20 * agents, faults=faults, agents_per_process=share)])[0]
+    bench.judge()
+    add, warm, cost = bench.table.add, range(2, count), {}
+    for agents, run in played.items():
+        cost[agents] = ratio(sum(pick(run, "bytes", warm)), agents * sum(pick(run, "rounds", warm)))
+        add(f"{agents} agents, clean warm s", pick(run, "seconds", warm))
+        add(f"  {max(1, agents // 50)} absent, s", pick(run, "seconds", (count,)), 20)
+        add("  bytes an agent-round", [cost[agents]])
+        add("  replica, peak MB", [peak_mb(run, "replica")], 500 if agents == fewer else 2000)
+        alone = [e["peak_memory_bytes"].get(f"agent-{agents}", MISS) / 1e6 for e in run.entries]
+        add("  one agent, peak MB", [max(alone, default=MISS)], 60)
+    if len(cost) == 2:
+        add("growth of bytes an agent-round", [ratio(cost[more], cost[fewer])], LINEAR)
+
+
+def target(bench, name):
+    """A list of that workload, or an empty one. A quick run plays its caps and faults on a small grid."""
+    folder = SHARED / "targets" / name
+    if not folder.is_dir():
+        bench.table.note(f"skipped: {name}, as there is no ../shared/targets")
+        return []
+    if not bench.quick:
+        return [bench.vary(folder)]
+    scenario = json.loads((folder / "scenario.json").read_text())
+    faults = [f | {"agents": [1, 2]} if "agents" in f else f for f in scenario["faults"]]
+    return [bench.synth(scenario["intervals"], network=scenario["network"], faults=faults)]
+
+
+def pick(run, field, intervals):
+    values = run.column(field)
+    return [values[n - 1] for n in intervals]
+
+
+def ratio(a, b):
+    return MISS if MISS in (a, b) else a / b
+
+
+def peak_mb(run, kind):
+    return run.report.get("peak_memory_bytes", {}).get(kind, MISS) / 1e6
