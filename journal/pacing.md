@@ -54,4 +54,4 @@ The prototype stops on a sum of all regions' mismatches. We stop when each regio
 Regions attach their results to a report, so that closing takes no extra exchange, but only once the
 mean energy has fallen to 1e-3. That is 3.4 rounds of a warm interval. It cost no round in 55 clean
 warm intervals, and one in 55 with each kind of lateness. A region can hold back the hint only by being
-seen not to settle.
+seen not to settle. We later [lowered the threshold](sending-once.md#results-in-fewer-rounds) to 1e-6.

@@ -2,8 +2,9 @@ package admm
 
 import "slices"
 
-// closingEnergy is the mean energy below which a round may be the last.
-const closingEnergy = 1e-3
+// closingEnergy is the mean energy below which a round may be the last. Above it
+// the next round hardly ever settles every region, so results would be sent in vain.
+const closingEnergy = 1e-6
 
 // echo returns the median of a value that reports echo, or 0 if there are
 // none. That is the previous update's value, whatever a few late or hostile

@@ -146,7 +146,12 @@ func (a *Aggregate) Verify(r *pool.Roster, digest Hash) error {
 	if err != nil {
 		return err
 	}
-	return group.Verify(digest[:], a.Signers, a.Signature)
+	// Two witnesses often make the same aggregate, in certificates that differ.
+	subject := pool.Digest("check/aggregate", pool.Fields(func(c *wire.Coder) {
+		digest.Code(c)
+		a.Code(c)
+	}))
+	return r.Once(subject, func() error { return group.Verify(digest[:], a.Signers, a.Signature) })
 }
 
 func (a *Aggregate) Code(c *wire.Coder) {
