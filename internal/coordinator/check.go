@@ -46,6 +46,9 @@ func (w *witness) check(leader *peer, rd *rounds.Round) error {
 	case !it.disclosed && slices.ContainsFunc(p.Materials.Reports, func(rep *protocol.Report) bool { return rep.Values.Disclosure != nil }):
 		return nil // nobody is known to have asked for that, and the leader will stall
 	}
+	if err := w.checkAdvance(rd.Body.Inputs); err != nil {
+		return err
+	}
 	w.judge(rd, p, func(solver *admm.Solver) error {
 		switch verdict := solver.Check(p.Inputs, rd.Body.Update); {
 		case verdict == admm.Follows:
@@ -56,6 +59,24 @@ func (w *witness) check(leader *peer, rd *rounds.Round) error {
 		return errors.New("its update does not follow from the signed reports")
 	}, func() { it.noteProgress(h.Round, p) })
 	return w.checkShutOut(leader, rd.Body)
+}
+
+// checkAdvance sees that a leader never goes back to a region's earlier report. It could
+// otherwise undo the optimisation's progress, until the regions had to disclose their data.
+func (w *witness) checkAdvance(inputs protocol.Inputs) error {
+	used := make([]*rounds.Report, len(inputs))
+	copy(used, w.used)
+	for position, in := range inputs {
+		rep, before := w.it.reports.Find(in.Digest), used[position]
+		if in.Absent {
+			continue
+		}
+		if used[position] = rep; before != nil && before.Life == rep.Life && before.Round > rep.Round {
+			return fmt.Errorf("it goes back to an earlier report of region %d", rep.Region)
+		}
+	}
+	w.used = used
+	return nil
 }
 
 // gather looks up what some inputs name, and asks the leader for what is missing.

@@ -110,7 +110,7 @@ func (c *courier) step(pending, hasVote func(position int) bool) {
 func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered bool) {
 	m, to, own := &l.standing, c.agent(position), c.position()
 	starting := m.Challenge != 0
-	admitted := starting && m.Challenge == l.challenge && c.active() && c.prober.Passed() >= l.probe
+	admitted := starting && m.Challenge == l.challenge && c.active() && c.prober.Admits(l.probe)
 	if !l.answer.Due(c.now(), protocol.InFlight) && !(admitted && l.probe != 0) {
 		return false
 	}

@@ -24,6 +24,7 @@ type witness struct {
 	objection   error // something that an honest leader would not have done
 	dispatches  int   // how many it has signed
 
+	used      []*rounds.Report   // by position: the inputs of the last update that it checked
 	forwarded map[int]forwarding // by position
 	trial     trial
 }
@@ -220,7 +221,11 @@ func (w *witness) working() bool { return w.trial.running }
 // tryWhenSlow starts a trial if the leader is taking a good while over its next round.
 func (w *witness) tryWhenSlow() {
 	it, rd := w.it, w.round
-	if it.watch.Stalled() > it.timing.Stall/4 && it.lock == nil && (rd == nil || rd.Certificate != nil && !rd.Header.Final) {
+	wait := it.timing.Stall / 4
+	if it.opening.age(w.clock.Wall) > it.timing.Hurry {
+		wait = it.timing.Silence / 2 // turns are short by then
+	}
+	if it.watch.Stalled() > wait && it.lock == nil && (rd == nil || rd.Certificate != nil && !rd.Header.Final) {
 		w.try()
 	}
 }

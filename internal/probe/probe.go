@@ -25,6 +25,7 @@ import (
 type Prober struct {
 	first, newest uint64
 	passed        uint64
+	byAgents      uint64 // the newest that a quorum of agents has echoed
 	echoes        map[pool.Party]echo
 
 	// Counting the agents is slow, so it is done only when something has changed.
@@ -61,6 +62,13 @@ func (p *Prober) Newest() uint64 { return p.newest }
 // Passed is the newest probe that has passed, or 0.
 func (p *Prober) Passed() uint64 { return p.passed }
 
+// Admits reports whether a probe has got far enough to let in an agent that has just
+// started, if this replica has itself caught up since its own start. A quorum of agents
+// will then do without the other replicas. Any outcome was confirmed either by a quorum
+// too, or by every replica, and so by this one. That lets an agent rejoin while the
+// replicas can reach one another only through their leader.
+func (p *Prober) Admits(number uint64) bool { return max(p.passed, p.byAgents) >= number }
+
 // Heard takes a voter's position, and the newest number that it has echoed.
 func (p *Prober) Heard(from pool.Party, number uint64, position protocol.Position) {
 	if e := (echo{number, position}); p.first <= number && number <= p.newest && e != p.echoes[from] {
@@ -93,8 +101,9 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own p
 		return numbers[len(numbers)-count]
 	}
 	passed := echoedBy(r.Replicas, len(r.Replicas))
-	if majority := echoedBy(r.Replicas, r.Majority()); majority > passed && p.agentsAsked > p.passed {
-		passed = max(passed, min(majority, echoedBy(r.Agents, r.Quorum())))
+	if p.agentsAsked > max(passed, p.passed) {
+		quorum := echoedBy(r.Agents, r.Quorum())
+		passed, p.byAgents = max(passed, min(quorum, echoedBy(r.Replicas, r.Majority()))), max(p.byAgents, quorum)
 	}
 	if passed > p.passed {
 		p.passed, p.waitingSince = passed, now
