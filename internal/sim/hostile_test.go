@@ -1,18 +1,16 @@
 package sim
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// A second outside audit found the attacks in this file. Each once worked.
+// A second outside audit found the attacks in the files named hostile.
+// Each once worked.
 
 // procrastinator is an agent that answers only old rounds, one in a while. Each
 // answer claims that the agent may have used all numbers up to a round far ahead in
@@ -53,135 +51,6 @@ func TestAgentCannotExcuseItselfFromEveryRound(t *testing.T) {
 		s.Regions, s.Data = 4, meshed(4)
 		play(t, s, carriesOn)
 	})
-}
-
-// A puppet is a leader whose rounds are of the attacker's own making. Its core is
-// shown no reports, and so only keeps the seat.
-type puppet struct {
-	traitor
-	interval, round uint64
-	reports         [][]*protocol.Report // by position, oldest first
-}
-
-// puppetry calls next whenever every region has answered the puppet's last round.
-func puppetry(name string, next func(*puppet)) Harm {
-	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
-		u := &puppet{traitor: t}
-		return func(p packet) []packet {
-			if _, lent := p.Message.(*protocol.Materials); lent {
-				return nil
-			}
-			rep, ok := p.Message.(*protocol.Report)
-			if !ok {
-				return []packet{p}
-			}
-			if rep.Interval > u.interval {
-				u.interval, u.round, u.reports = rep.Interval, 0, make([][]*protocol.Report, t.w.Regions)
-			}
-			i, _ := t.roster(rep.Roster).Position(rep.Region)
-			if !t.leads() || slices.Contains(u.reports[i], rep) {
-				return nil
-			}
-			u.reports[i] = append(u.reports[i], rep)
-			if !slices.ContainsFunc(u.reports, func(list []*protocol.Report) bool { return list == nil || list[len(list)-1].Round != u.round }) {
-				next(u)
-			}
-			return nil
-		}
-	})
-}
-
-func (u *puppet) newest() (reports []*protocol.Report) {
-	for _, list := range u.reports {
-		reports = append(reports, list[len(list)-1])
-	}
-	return reports
-}
-
-// solve makes the right update for some reports, and signs it as the next round.
-func (u *puppet) solve(reports []*protocol.Report) *protocol.Round {
-	r := new(protocol.Round)
-	var problem []admm.Input
-	for _, rep := range reports {
-		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
-		problem = append(problem, admm.Input{Region: rep.Region, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
-	}
-	r.Update = must(admm.NewSolver().Solve(problem))
-	u.round++
-	_, previous := u.w.referee.Outcome(u.interval - 1).InForce()
-	r.Header = protocol.Header{Roster: reports[0].Roster, Interval: u.interval, Turn: u.w.turn, Round: u.round, Leader: u.party.ID, Previous: previous}
-	r.Sign(u.secret(r.Header.Roster))
-	u.forged(r)
-	return r
-}
-
-func (u *puppet) issue(r *protocol.Round) {
-	u.later(0, u.to(u.w.replicas, r)...)
-	for i, n := range u.w.agents {
-		u.later(0, u.to([]*node{n}, r.Updates()(i))...)
-	}
-}
-
-// taskmaster sends the witnesses one right round after another, and the agents none.
-// A witness is then always at work, and such time was not charged to the leader. The
-// empty requests in between have it look at its watch only while it works.
-var taskmaster = puppetry("keeps the witnesses busy", func(u *puppet) {
-	interval, ticks := u.interval, 0
-	var work func()
-	work = func() {
-		if u.w.referee.Settled() >= interval || !u.leads() {
-			return
-		}
-		var m protocol.Message = new(protocol.Need)
-		if ticks++; ticks%10 == 1 {
-			m = u.solve(u.newest())
-		}
-		u.later(0, u.to(u.w.replicas, m)...)
-		u.w.after(time.Millisecond, work)
-	}
-	work()
-})
-
-func TestLeaderCannotStopTheWatchByKeepingWitnessesBusy(t *testing.T) {
-	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 2,
-			Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(15 * time.Millisecond)},
-			Fault{At: Moment{Interval: 2}, Whom: Leader, What: taskmaster})
-		s.Regions = 4
-		play(t, s, allSaved, keepsPrivacy, namesNobody)
-	})
-}
-
-// keepsPrivacy demands that the regions never be asked for their data.
-func keepsPrivacy(_ Scenario, r *Result) error {
-	if n := r.Counts[string(protocol.Disclosed)]; n > 0 {
-		return fmt.Errorf("%d replicas saw the regions asked for their data", n)
-	}
-	return nil
-}
-
-// snoop wants the regions' data. Every update that it issues is right, but each is
-// based on one report that has not settled, and is a second or so old. So the regions
-// count step after step, until the rounds seem to lead nowhere.
-var snoop = puppetry("draws the rounds out", func(u *puppet) {
-	const renewEvery, swapAt = 26, 53
-	reports := u.newest()
-	if reports[0].Values.Disclosure != nil {
-		return // it has what it came for
-	}
-	switch {
-	case u.round < swapAt-1:
-		reports[2] = u.reports[2][u.round-u.round%renewEvery]
-	case u.round >= swapAt: // now that region catches up
-		reports[3] = u.reports[3][u.round-(u.round-swapAt)%renewEvery]
-	}
-	u.issue(u.solve(reports))
-})
-
-// Of three replicas a witness makes the certificates, which spares the puppet that.
-func TestLeaderCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
-	t.Parallel()
-	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), allSaved, keepsPrivacy, namesNobody)
 }
 
 // martyr is a leader that keeps the second round's certificate from one agent until
@@ -295,137 +164,39 @@ func TestAgentAndTwoLateLeadersCannotRunOutTheClock(t *testing.T) {
 	play(t, s, carriesOn)
 }
 
-// A leader's accomplice signs a report that discloses its own data unasked. It names
-// no real round, so nobody can judge it, but one such input once made a request due.
-func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
-	t.Parallel()
-	snoop := puppetry("has an accomplice disclose first", func(u *puppet) {
-		if u.round > 0 {
-			return
+// quibbler is an agent that is never late. It does not settle until it is asked for its
+// data, and then declines each dispatch. Every new leader tries several before it waits
+// for the agent, and once the pool hurries that takes up a leader's whole share.
+var quibbler = treachery("declines until each leader's time is up", pool.AgentRole, func(t traitor) plot {
+	timing := protocol.TimingOf(t.w.pool.Current())
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
+			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 		}
-		reports, accomplice := u.newest(), traitor{u.w, u.w.agents[1]}
-		u.w.corrupt(accomplice.party)
-		rep := clone(reports[1])
-		rep.Round, rep.Values = 1, admm.Report{
-			BaseMW: make([]float64, len(rep.Values.BaseMW)), Eps: rep.Values.Eps, Residuals: &admm.Residuals{MismatchMW: 1},
-			Disclosure: &admm.Disclosure{Region: *u.w.market.region(rep.Interval, rep.Region)},
-		}
-		rep.Sign(accomplice.secret(rep.Roster))
-		reports[1] = rep
-		r := u.solve(reports)
-		lent := &protocol.Materials{Reports: []*protocol.Report{rep}, Equivalents: []*protocol.Equivalent{u.w.wiretap.equivalents[rep.Equivalent]}}
-		u.issue(r)
-		u.later(3*u.w.Latency, u.to(u.w.replicas, lent)...)
 	})
-	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), carriesOn, keepsPrivacy, namesNobody)
-}
-
-// A witness sends rounds of its own, which nobody will ever check, and which are far
-// larger than an honest one.
-func TestWitnessCannotFillTheOthersMemory(t *testing.T) {
-	t.Parallel()
-	var before, after int
-	hoard := Harm{"large rounds", func(w *world, n *node) func() {
-		w.corrupt(n.party)
-		victim, roster := w.leader(), w.pool.Current()
-		before = weigh(victim.replica)
-		for round := range uint64(protocol.RoundWindow) {
-			r := &protocol.Round{Inputs: make(protocol.Inputs, w.Regions), Update: &admm.Update{Slices: make([]admm.Slice, w.Regions)}}
-			r.Header = protocol.Header{Roster: roster.Hash, Interval: 2, Turn: w.turn, Round: round + 1, Leader: n.party.ID}
-			r.Update.Slices[0].Prices = make([]float64, 1<<17)
-			r.Sign(traitor{w, n}.secret(roster.Hash))
-			w.receive(n.party, victim, protocol.Encode(r))
+	return func(p packet) (packets []packet) {
+		delay := timing.Slack * 4 / 5
+		if t.age() > timing.Hurry-timing.Slack {
+			delay = 190 * time.Millisecond
 		}
-		after = weigh(victim.replica)
-		return func() {}
-	}}
-	play(t, faulty(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Next(1), What: hoard}), allSaved)
-	if after > 2*before {
-		t.Errorf("the leader grows from %d to %d bytes", before, after)
-	}
-}
-
-// squanderer is a leader that gives its dispatch the last round number of its turn, so
-// that every agent begins to audit that one. It then buries the header under others,
-// and falls silent. The next leader's dispatch has a lower number, in a later turn.
-var squanderer = treachery("leaves the agents auditing", pool.ReplicaRole, func(t traitor) plot {
-	struck := false
-	return func(p packet) []packet {
-		round := t.whole(p.Message)
-		switch {
-		case struck:
-			return nil
-		case p.From != t.party || round == nil || round.Draft == nil:
-			return []packet{p}
-		}
-		struck = true
-		decoy, roster := clone(round), t.roster(round.Header.Roster)
-		decoy.Header.Round = protocol.LastRound(decoy.Header.Turn)
-		decoy.Sign(t.secret(roster.Hash))
-		t.forged(decoy)
-		for i := range uint64(2 * protocol.RoundWindow) {
-			junk := t.proposal(protocol.MaxRounds + i)
-			junk.Header.Turn += uint64(100 * t.w.Replicas)
-			junk.Sign(t.secret(roster.Hash))
-			t.later(5*t.w.Latency, t.to(t.w.nodes, junk)...)
-		}
-		var packets []packet
-		for _, n := range t.w.agents {
-			packets = append(packets, t.to([]*node{n}, cut(roster, decoy, n.party))...)
+		for _, q := range im.Intercept(p) {
+			_, report := q.Message.(*protocol.Report)
+			if share, ok := q.Message.(*protocol.Share); ok && share.Header.Final {
+				t.later(delay, carrying(q, &protocol.Share{Header: share.Header, Declined: true})...)
+			} else if report {
+				t.later(delay, q)
+			} else {
+				packets = append(packets, q)
+			}
 		}
 		return packets
 	}
 })
 
-func TestLeaderCannotLeaveTheAgentsAuditingItsDispatch(t *testing.T) {
+func TestAgentCannotUseUpEachHurriedLeadersShare(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 2, from2(1, Crash(Killed, KeptDisk)), Fault{At: Moment{Interval: 2}, Whom: Leader, What: squanderer})
-		s.Data = meshed(s.Regions)
-		play(t, s, onlyAbsent(2, 1))
+		s := audited(replicas, 2, from2(1, quibbler))
+		s.Regions, s.Data = 4, meshed(4)
+		play(t, s, carriesOn)
 	})
-}
-
-// shredder is a leader that shows the witnesses a round, and then so many other headers
-// that they forget its header. Only then does it send the agents that round, and one
-// agent another. That agent is made to forget too, before the certificate arrives.
-var shredder = treachery("has its header forgotten", pool.ReplicaRole, func(t traitor) plot {
-	const target = 2
-	victim := t.w.agents[1]
-	junk := func(like protocol.Header, interval uint64) (list []protocol.Header) {
-		for i := range uint64(protocol.HeadersKept) {
-			h := protocol.Header{Roster: like.Roster, Interval: interval, Round: protocol.MaxRounds + i, Leader: like.Leader}
-			h.Sign(t.secret(h.Roster))
-			list = append(list, h)
-		}
-		return list
-	}
-	return func(p packet) []packet {
-		round := t.whole(p.Message)
-		if p.From != t.party || round == nil || round.Header.Round != target || round.Draft != nil {
-			return []packet{p}
-		}
-		h, packets := round.Header, []packet{p}
-		switch {
-		case p.To.IsReplica():
-			for _, other := range junk(h, h.Interval-1) {
-				packets = append(packets, carrying(p, &protocol.Round{Header: other, Update: new(admm.Update)})...)
-			}
-			return packets
-		case p.To == victim.party:
-			lie := skewed(round, 1)
-			lie.Sign(t.secret(h.Roster))
-			t.forged(lie)
-			packets = carrying(p, lie.Updates()(1))
-			for _, other := range junk(h, h.Interval) {
-				packets = append(packets, carrying(p, &protocol.Update{Header: other})...)
-			}
-		}
-		t.later(t.w.Latency, packets...)
-		return nil
-	}
-})
-
-func TestLeaderCannotEquivocateBehindAFloodOfHeaders(t *testing.T) {
-	t.Parallel()
-	play(t, punctual(byLeader(1, shredder)), allSaved, namesTheLiars)
 }
