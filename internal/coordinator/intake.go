@@ -87,6 +87,10 @@ func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
 	if h.Interval != it.number || roster != it.roster {
 		return nil, nil
 	}
+	if rival := it.book.Rival(h); rival != nil {
+		// The archive has usually noticed already, unless the leader has flooded it.
+		_ = in.convict(protocol.ProveEquivocation(*rival, *h))
+	}
 	it.book.NoteFinal(h, in.turns.Turn())
 	return it.book.Add(h, in.now()), nil
 }

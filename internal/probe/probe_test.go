@@ -68,6 +68,20 @@ func TestAMajorityNeedsAQuorumOfAgentsAndTheReverse(t *testing.T) {
 	}
 }
 
+func TestAQuorumOfAgentsAdmitsAnAgentButAnswersNoRead(t *testing.T) {
+	p := New(0)
+	p.AskAgents(0, true)
+	if hear(p, p.Newest(), here, quorum[:2]...); passes(p, here) || p.Admits(p.Newest()) {
+		t.Fatal("less than a quorum was enough")
+	}
+	if hear(p, p.Newest(), ahead, quorum[2]); passes(p, here) || p.Admits(p.Newest()) {
+		t.Fatal("a replica that is behind admitted an agent")
+	}
+	if hear(p, p.Newest(), here, quorum[2]); passes(p, here) || !p.Admits(p.Newest()) {
+		t.Error("a quorum must admit an agent, and do no more")
+	}
+}
+
 func TestALiarThatClaimsToBeAheadOnlyCostsAMoment(t *testing.T) {
 	p := New(0)
 	hear(p, p.Newest(), here, peers[0])

@@ -162,6 +162,16 @@ func (b *Book) Holding(h *protocol.Header) *Round {
 	return nil
 }
 
+// Rival returns another header in the book that fills the same slot, or nil.
+func (b *Book) Rival(h *protocol.Header) *protocol.Header {
+	for _, rd := range b.rounds {
+		if rd.Header.Slot() == h.Slot() && rd.Digest != h.Digest() {
+			return &rd.Header
+		}
+	}
+	return nil
+}
+
 // Add files a header whose signature has been checked. A replica that floods the
 // book displaces only its own headers.
 func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {

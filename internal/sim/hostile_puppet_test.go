@@ -164,3 +164,35 @@ func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 	})
 	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), carriesOn, keepsPrivacy, namesNobody)
 }
+
+// penelope is a leader that undoes the regions' progress. Every few rounds
+// it goes back to an old report of one of them. That round counts as no step, but the
+// honest rounds that repair the damage do, until the rounds seem to lead nowhere.
+var penelope = puppetry("undoes the rounds' progress", func(u *puppet) {
+	const patientSteps = 50
+	reports := u.newest()
+	if reports[0].Values.Disclosure != nil {
+		return // it has what it came for
+	}
+	if u.round%4 == 3 || u.round%2 == 1 && u.round > 75 {
+		// It goes back to one region's opening, and then to a report of another that
+		// has taken all its steps, while the first catches up.
+		position, i := 3, slices.IndexFunc(u.reports[3], func(rep *protocol.Report) bool {
+			return rep.Values.Steps >= patientSteps && !rep.Values.Settled()
+		})
+		if i < 0 {
+			position, i = 2, 0
+		}
+		if u.round%20 == 19 && u.round > 20 && int(u.round)-18 > i {
+			i = int(u.round) - 18 // the witnesses then see the reports that they forwarded being used
+		}
+		reports[position] = u.reports[position][i]
+		u.later(3*u.w.Latency, u.to(u.w.replicas, &protocol.Materials{Reports: reports[position : position+1]})...)
+	}
+	u.issue(u.solve(reports))
+})
+
+func TestLeaderCannotMakeTheRegionsDiscloseByUndoingTheirProgress(t *testing.T) {
+	t.Parallel()
+	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: penelope}), allSaved, keepsPrivacy, namesNobody)
+}

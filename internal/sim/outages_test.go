@@ -233,6 +233,16 @@ func TestLeaderThatAMajorityCanReachKeepsItsTurn(t *testing.T) {
 	})
 }
 
+func TestAgentRejoinsWhileTheReplicasReachOnlyTheirLeader(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 2, Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(1), For: time.Second / 2, What: gone})
+		for turns := 1; turns < replicas; turns++ {
+			s.Faults = append(s.Faults, Fault{At: Moment{Interval: 2}, Whom: Next(turns), What: Cut(PastLeader)})
+		}
+		play(t, s, allSaved, keepsItsLeader, onlyAbsent(2))
+	})
+}
+
 func TestShortDeadlineSavesWhatALongOneSaves(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		round := Moment{Interval: 2, Message: "Certificate"}
