@@ -62,6 +62,9 @@ func TestAMalformedEquivalentIsRejected(t *testing.T) {
 		func(e E) { e.Ties[0].LimitMW = 2 * maxMWPerRad },
 		func(e E) { e.Ties[0].LimitMW = -1 },
 		func(e E) { e.Links = append(e.Links, e.Links[0]) },
+		func(e E) {
+			e.Buses, e.Links = []int{3, 4, 8, 9}, []sparse.Edge{{From: 1, To: 2, Weight: 1}, {From: 0, To: 3, Weight: 1}}
+		},
 		func(e E) { e.Links[0].From = 1 },
 		func(e E) { e.Links[0].To = 2 },
 		func(e E) { e.Links[0].Weight = 0 },

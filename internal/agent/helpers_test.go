@@ -34,8 +34,9 @@ type bench struct {
 }
 
 // started returns an agent that has not caught up, just after interval 1 has opened.
-func started(t *testing.T) *bench {
-	p := pooltest.New(4, 3)
+func started(t *testing.T) *bench { return startedIn(t, pooltest.New(4, 3)) }
+
+func startedIn(t *testing.T, p *pooltest.Pool) *bench {
 	b := &bench{T: t, p: p, keys: pool.Keyring{p.Secret(pool.Agent(1))}, data: p.Regions[0], stored: map[string][]byte{}}
 	b.now = p.Pool.Current().Settings.Opening(1).Add(time.Second)
 	b.restart()

@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
@@ -40,9 +41,11 @@ func TestARefusalMustShowTheDispatchThatItLeavesInForce(t *testing.T) {
 		return n
 	}
 	unsettled, invented, forged := with(held), notice(empty, 0), pooltest.Copy(with(held))
+	disguised := with(passedOver)
+	disguised.Part = &old.Parts[0]
 	unsettled.InForce.Receipts, invented.Part, forged.Latest.Receipts = nil, &old.Parts[0], nil
 	for name, n := range map[string]*protocol.Notice{
-		"an older dispatch": with(old), "none": notice(refusal, 0), "another refusal": with(passedOver),
+		"an older dispatch": with(old), "none": notice(refusal, 0), "another refusal": disguised,
 		"one without receipts": unsettled, "outputs from nowhere": invented, "no receipts of its own": forged,
 	} {
 		b := started(t)
@@ -58,18 +61,18 @@ func TestARefusalMustShowTheDispatchThatItLeavesInForce(t *testing.T) {
 
 // Each of these outcomes is fully signed, which takes far more liars than are allowed.
 func TestNoOutcomeUndoesADispatchThatTheAgentHasSeenSaved(t *testing.T) {
-	for name, fork := range map[string]func(before, after *pooltest.Pool) *protocol.Outcome{
-		"follows another dispatch": func(before, _ *pooltest.Pool) *protocol.Outcome { before.Save(); return before.Save() },
-		"leaves none in force":     func(before, _ *pooltest.Pool) *protocol.Outcome { before.Refuse(5, "x"); return before.Refuse(1, "x") },
-		"is signed by retired keys": func(before, after *pooltest.Pool) *protocol.Outcome {
-			before.Records = after.Records
-			return before.Save()
-		},
+	for name, fork := range map[string]func(thieves, empty *pooltest.Pool) *protocol.Outcome{
+		"follows another dispatch":  func(_, empty *pooltest.Pool) *protocol.Outcome { empty.Save(); return empty.Save() },
+		"leaves none in force":      func(_, empty *pooltest.Pool) *protocol.Outcome { empty.Refuse(5, "x"); return empty.Refuse(1, "x") },
+		"is signed by retired keys": func(thieves, _ *pooltest.Pool) *protocol.Outcome { return thieves.Save() },
 	} {
 		b := started(t)
-		before := b.p.Fork()
-		b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}}, notice(b.p.Save(), 0))
-		if b.send(1, notice(fork(before, b.p), 0)); b.Status().Settled != 1 || !b.says("does not follow") {
+		thieves := b.p.Fork()
+		b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+		empty := b.p.Fork()
+		b.send(1, notice(b.p.Save(), 0))
+		thieves.Records = b.p.Records
+		if b.send(1, notice(fork(thieves, empty), 0)); b.Status().Settled != 1 || !b.says("does not follow") {
 			t.Errorf("the agent took an outcome that %s: %v", name, b.events)
 		}
 	}
@@ -118,5 +121,35 @@ func TestARestartedAgentWaitsUntilItHasCaughtUpWithAMajority(t *testing.T) {
 	}
 	if b.send(3, notice(saved, 0)); !b.Status().Rejoined {
 		t.Error("the agent stays out, though it has caught up")
+	}
+}
+
+func TestARefusalEndsOnlyTheIntervalsThatItCovers(t *testing.T) {
+	b := ready(t).close()
+	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 0 {
+		t.Error("the agent goes on with a refused interval")
+	}
+	b.now = b.now.Add(10 * time.Minute)
+	b.send(1)
+	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[protocol.Report](b) != nil {
+		t.Error("interval 2's refusal made the agent start interval 3 over")
+	}
+}
+
+func TestAnAgentThatHasLeftThePoolSignsNothingAndStillLearnsOutcomes(t *testing.T) {
+	b := ready(t)
+	r := b.p.Pool.Current()
+	leave := &pool.Amendment{Version: 2, Parent: r.Hash, Reason: "region 1 leaves", Remove: []int{1}}
+	for _, m := range r.Agents {
+		leave.Consent(m.Party.ID, b.p.Secret(m.Party))
+	}
+	b.p.Pool, _ = b.p.Pool.Amend(leave)
+	b.p.Regions = b.p.Regions[1:]
+	b.run = b.p.Open().Finish()
+	if b.send(1, &protocol.Amendments{List: []*pool.Amendment{leave}}); b.seals(b.final()) || !b.says("without this region") {
+		t.Errorf("got %v", b.events)
+	}
+	if b.send(1, &protocol.Notice{Latest: b.run.Save().Summary()}); b.Status().Settled != 1 {
+		t.Errorf("got %v", b.events)
 	}
 }

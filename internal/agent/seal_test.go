@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -75,8 +76,12 @@ func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
 		"path to a leaf":    func(f *protocol.Final) { f.Openings[1].Path[0][0]++ },
 		"output of its own": func(f *protocol.Final) { f.Outputs.Gens[0].MW = 1 },
 	} {
-		b := readyWithout(t, 3).close()
-		bad := b.final()
+		b := startedIn(t, pooltest.New(7, 3))
+		b.admit()
+		b.open()
+		b.settle(b.run.Save())
+		b.open(3, 5)
+		bad := b.close().final()
 		if spoil(bad); b.seals(bad) || !b.seals(b.final()) {
 			t.Errorf("with another %s: the agent sealed the bad copy, or not the good one", name)
 		}
@@ -120,7 +125,7 @@ func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
 func TestANonceSignsOnce(t *testing.T) {
 	b := ready(t).close()
 	first := b.final()
-	if !b.seals(first) || b.seals(b.final(numbered(first.Header.Round+1))) {
+	if !b.seals(first) || b.seals(b.final(numbered(first.Header.Round+1))) || len(b.events) > 0 {
 		t.Error("the agent did not seal exactly one of two dispatches that name one round")
 	}
 }

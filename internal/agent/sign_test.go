@@ -121,8 +121,12 @@ func TestALeaderCaughtLyingIsReportedAndNotFollowed(t *testing.T) {
 	if proof := sent[protocol.Proof](b); proof == nil || proof.Verify(b.p.Pool) != nil {
 		t.Fatal("two headers for one round yield no proof")
 	}
-	if b.signs(b.update(numbered(2))) {
-		t.Error("the agent signed for a proven liar")
+	if b.send(1, b.update(func(rd *protocol.Round) { rd.Update.Slices[3].Prices[0]++ })); len(b.events) > 0 {
+		t.Error("the liar can have the agent send a proof for each further lie")
+	}
+	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	if b.open(); b.signs(b.update(numbered(2))) {
+		t.Error("the agent signed for a proven liar, once another replica had a new key")
 	}
 	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
 	if b.open(); !b.signs(b.update(numbered(3))) {
@@ -226,7 +230,7 @@ func TestOnlyAGenuineLockThatItsLeaderAsksForIsConfirmed(t *testing.T) {
 	if b.confirms(2, lock) || b.confirms(1, older) {
 		t.Error("the agent confirmed a lock that its leader has not asked for")
 	}
-	if !b.confirms(1, lock) || b.confirms(1, older) {
+	if !b.confirms(1, lock, older) || b.confirms(1, older) {
 		t.Error("the agent did not confirm the leader's lock exactly once")
 	}
 }

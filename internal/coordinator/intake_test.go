@@ -50,6 +50,12 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(peer2, &protocol.Lines{Region: 1, List: admm.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
 	forged := with(b.run.Reports[0], func(rep *protocol.Report) { rep.Life++ })
 	b.rejects(peer2, &protocol.Materials{Reports: []*protocol.Report{forged}}, "signature is not")
+	b.rejects(leader1, b.changed(rd, func(next *protocol.Round) {
+		next.Header.Turn, next.Header.Leader, next.Parent = 0, 1, b.p.Certify(rd.Header, 2, 2)
+		next.Header.Round = 9
+	}), "2 agents signed")
+	unknown := with(b.run.Certify(rd.Header), func(c *protocol.Certificate) { c.Header.Roster[0]++ })
+	b.send(agent, unknown, &protocol.Share{Header: unknown.Header}, &protocol.Confirmation{})
 	if !b.countersigns(rd) || b.ledger.Last() != 0 {
 		t.Errorf("the forgeries have had an effect: %v", b.events)
 	}
@@ -103,7 +109,9 @@ func TestOtherIntervalsAndRostersDoNotTouchThisOne(t *testing.T) {
 	old, oldRound := b.p.Fork(), b.run.Round()
 	b.amend(peer2)
 	b.send(leader1, oldRound)
-	b.report()
+	if b.report(); b.says(protocol.Rejected, "") {
+		t.Errorf("agents are blamed for reports that crossed with the amendment: %v", b.events)
+	}
 	b.open()
 	if !b.countersigns(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = 2 })) || b.says(protocol.Rejected, "") {
 		t.Errorf("a round of the old roster is in the way: %v", b.events)
@@ -113,7 +121,8 @@ func TestOtherIntervalsAndRostersDoNotTouchThisOne(t *testing.T) {
 	b.open()
 	old.Records = b.p.Records
 	b.send(pool.Agent(1), stale, &stale.Certificate, staleReport, &old.Lock(old.NextRefusal(1, "x"), ballot(7, 60)).Certificate)
-	if b.says(protocol.Rejected, "") || !b.countersigns(b.run.Round()) || b.status.Turn != 1 {
+	b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{staleReport}, Equivalents: b.run.Equivalents[:1]})
+	if b.says(protocol.Rejected, "") || b.newest(0).Interval != 2 || !b.countersigns(b.run.Round()) || b.status.Turn != 1 {
 		t.Errorf("the last interval's messages, or retired keys, have had an effect: %v", b.events)
 	}
 }
@@ -165,102 +174,12 @@ func TestOnlyContentThatWasAskedForAndFitsItsHeadIsKept(t *testing.T) {
 	}
 }
 
-func TestAnAgentThatBreaksTheRulesIsLeftOutAtOnce(t *testing.T) {
-	b := ready(t)
-	rd := b.run.Round()
-	b.countersigns(rd)
-	b.run.Answer(rd)
-	b.send(leader1, b.run.Certificate)
-	b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Values.Steps += 3 }))
-	if !b.says(protocol.Absent, "miscounted") || sent[protocol.Materials](b) == nil || b.bars(pool.Agent(2)) {
-		t.Errorf("the region must be out, the peers shown why, and its key not barred: %v", b.events)
-	}
-	if b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Life, rep.Round, rep.Values = 5, 0, b.p.Open().Reports[1].Values })); b.newest(1).Life == 5 {
-		t.Error("it came back by restarting")
-	}
-	b.send(pool.Agent(3), b.run.Reports[2])
-	if b.send(pool.Agent(3), b.run.Alter(2, func(rep *protocol.Report) { rep.Values.BaseMW[0]++ })); !b.bars(pool.Agent(3)) {
-		t.Error("two reports for one round are no proof")
-	}
-}
-
-func (b *bench) newest(position int) *protocol.Report { return b.s.it.reports.Newest(position).Report }
-
-func TestAnAgentCannotAnswerARoundThatThePoolHasNotReached(t *testing.T) {
-	b := ready(t)
-	agent := pool.Agent(2)
-	if b.send(agent, b.p.Open().Alter(1, func(rep *protocol.Report) { rep.Life, rep.After = 2, 5000 })); b.newest(1).Life != 1 {
-		t.Error("an agent can make the leader skip any number of rounds")
-	}
-	b.run.Answer(b.run.Round())
-	if b.report(); b.newest(1).Round != 0 {
-		t.Error("an answer to an uncertified round counts")
-	}
-	if b.send(leader1, b.run.Certificate); b.newest(1).Round != 1 {
-		t.Error("the answer was lost, though its certificate has come")
-	}
-}
-
-func TestAnAgentIsLateOnlyForARoundThatThisReplicaCouldSendIt(t *testing.T) {
-	for _, shown := range []bool{true, false} {
-		b := ready(t)
-		rd := b.run.Round()
-		if shown {
-			b.send(leader1, rd)
-		}
-		b.run.Answer(rd)
-		b.run.Reports[3] = nil
-		b.send(leader1, b.run.Certificate)
-		if b.report(); b.wait(6*time.Second).says(protocol.Absent, "has not answered round 1") != shown {
-			t.Errorf("the witness holds the update: %t; %v", shown, b.events)
-		}
-	}
-}
-
-func TestAnAgentIsNotLateUntilAQuorumHasAnswered(t *testing.T) {
-	b := ready(t)
-	rd := b.run.Round()
-	if b.send(leader1, rd, b.run.Certify(rd.Header)); b.wait(6*time.Second).says(protocol.Absent, "") {
-		t.Errorf("got %v", b.events)
-	}
-}
-
-func TestOnlyASealThatAnHonestAgentWouldGiveIsOwed(t *testing.T) {
-	for name, c := range map[string]struct {
-		play func(*bench, *protocol.Round)
-		owed bool
-	}{
-		"right": {func(b *bench, final *protocol.Round) { b.countersigns(final) }, true},
-		"wrong": {func(b *bench, final *protocol.Round) {
-			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Draft.Head.OpenedMs++ }))
-		}, false},
-		"kept from the agents": {func(b *bench, final *protocol.Round) { b.send(leader1, final) }, false},
-		"the second of two": {func(b *bench, final *protocol.Round) {
-			b.show(final.Header)
-			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Header.Round++ }))
-		}, false},
-		"sealed already": {func(b *bench, final *protocol.Round) {
-			b.countersigns(final)
-			b.send(leader1, b.run.Lock(final))
-		}, false},
-	} {
-		b := ready(t).close()
-		if c.play(b, b.run.Final()); b.wait(6*time.Second).says(protocol.Absent, "share of the seal") != c.owed {
-			t.Errorf("for a dispatch that is %s: %v", name, b.events)
-		}
-	}
-}
-
-func TestAnAgentThatHasSealedRestartedOrIsLeftOutOwesNoSeal(t *testing.T) {
+func TestCheckedContentCannotBeSwappedForAnother(t *testing.T) {
 	b := readyWithout(t, 3).wait(5 * time.Second).close()
 	final := b.run.Final()
 	b.countersigns(final)
-	for _, i := range []int{0, 1} {
-		b.send(pool.Agent(i+1), &protocol.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
-	}
-	b.send(pool.Agent(4), b.p.Open().Alter(3, func(rep *protocol.Report) { rep.Life = 2 }))
-	b.send(pool.Agent(3), b.p.Open().Equivalents[2], b.p.Open().Reports[2])
-	if b.wait(6*time.Second).says(protocol.Absent, "share of the seal") {
-		t.Errorf("got %v", b.events)
+	b.send(leader1, with(final, func(rd *protocol.Round) { rd.Draft.Held = nil })) // which the header does not cover
+	if len(b.s.it.book.Find(final.Header.Digest()).Draft().Held) != 1 {
+		t.Error("the witness would send agents a dispatch that they cannot open, and charge them for it")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -187,5 +188,15 @@ func TestNoReplicaLeadsTheTurnInWhichItStarted(t *testing.T) {
 	b.send(leader1, b.statusOfPeer(3))
 	if !b.wait(time.Second).says(protocol.Deposed, "restarted") || sent[protocol.Raft](b) != nil {
 		t.Errorf("it may have signed anything in that turn before: %v", b.events)
+	}
+}
+
+func TestAReplicaThatCannotReadItsLedgerStaysHeldBack(t *testing.T) {
+	b := started(t, Founded())
+	if err := b.ledger.Append(ledger.Record{First: 1, Last: 1, Data: []byte("garbage")}); err != nil {
+		t.Fatal(err)
+	}
+	if b.restart(); !b.wait(time.Second).status.HeldBack {
+		t.Error("it votes as if its ledger were empty")
 	}
 }

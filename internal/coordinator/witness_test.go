@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -100,7 +101,11 @@ func TestOneRegionsReportCannotStandForAnothers(t *testing.T) {
 func TestARegionThatAnswersCannotBeCalledAbsent(t *testing.T) {
 	b := readyWithout(t)
 	b.run = b.p.Open(3)
-	b.objects(b.run.Round(), "calls region 3 absent")
+	rd := b.run.Round()
+	if b.countersigns(rd); b.wait(protocol.Retry).says(protocol.Deposed, "") {
+		t.Error("the leader had no time to use the region's report")
+	}
+	b.objects(rd, "calls region 3 absent")
 	if m := sent[protocol.Materials](b); m == nil || m.Reports[0].Region != 3 {
 		t.Error("the leader was not sent the region's report")
 	}
@@ -130,18 +135,68 @@ func TestAnAbsentRegionIsHeldByTheStandInThatItLeft(t *testing.T) {
 	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[2].Absent = true }), "not the one that the region left")
 }
 
+// An agent could also play this trick on honest leaders, so a witness objects only
+// to as many as might be dishonest.
 func TestALeaderCannotGoOnIgnoringARegionsReports(t *testing.T) {
 	b := ready(t)
-	rd := b.run.Round()
+	rd, round := b.run.Round(), uint64(0)
 	b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Life++ }))
-	for round := uint64(1); round <= 8; round++ {
-		if round == 6 && b.says(protocol.Deposed, "") || round == 2 && sent[protocol.Materials](b) != nil {
-			t.Fatalf("the leader had no time to use the report: %v", b.events)
+	for _, turn := range []uint64{1, 4, 7} {
+		b.forget()
+		b.send(peer2, b.statusOfPeer(turn))
+		for i := range 8 {
+			if i == 3 && b.says(protocol.Deposed, "") || round == 1 && sent[protocol.Materials](b) != nil {
+				t.Fatalf("the leader had no time to use the report: %v", b.events)
+			}
+			round++
+			b.countersigns(b.changed(rd, func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Round = turn, round }))
+			b.wait(600 * time.Millisecond)
 		}
-		b.countersigns(b.changed(rd, func(rd *protocol.Round) { rd.Header.Round = round }))
-		b.wait(600 * time.Millisecond)
+		if b.says(protocol.Deposed, "ignores the reports of region 2") != (turn < 7) {
+			t.Errorf("in turn %d: %v", turn, b.events)
+		}
 	}
-	if !b.says(protocol.Deposed, "ignores the reports of region 2") {
-		t.Errorf("got %v", b.events)
+}
+
+func TestOnlyARefusalIsSignedWithoutTheAgentsAndNotAtOnce(t *testing.T) {
+	b := ready(t)
+	rd, refusal := b.run.Round(), b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 2), nil)
+	if b.send(leader1, rd); b.wait(time.Second).signed(rd) {
+		t.Error("the witness signed an update that no agent has shown it")
+	}
+	b.now = b.now.Add(56 * time.Second)
+	if b.send(leader1, b.p.DoubleReport(), refusal); b.signed(refusal) || !b.wait(time.Second).signed(refusal) {
+		t.Errorf("a refusal must wait briefly for the agents, and not at all for a barred one: %v", b.events)
+	}
+}
+
+func TestALeaderIsNotBlamedForWhatTheWitnessHasMissed(t *testing.T) {
+	b := ready(t)
+	if b.send(peer2, b.run.Certify(b.run.Round().Header)); b.wait(3*time.Second).says(protocol.Deposed, "") {
+		t.Errorf("another witness has signed that round: %v", b.events)
+	}
+	b = readyWithout(t, 2, 3)
+	b.run = b.p.Open(3)
+	if rd := b.run.Round(); b.countersigns(rd) || b.wait(3*time.Second).says(protocol.Deposed, "") {
+		t.Errorf("the witness hears no quorum, and so cannot tell who is absent: %v", b.events)
+	}
+}
+
+func TestALeaderCannotAskForTheRegionsDataAtWill(t *testing.T) {
+	b := ready(t)
+	inputs, m := b.run.Inputs()
+	problem, _ := m.Problem(b.p.Pool.Current(), 1, inputs)
+	request, _ := (&admm.Solver{Overdue: true}).Solve(problem)
+	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Update = request }), "sees no need")
+}
+
+func TestTwoChecksNeverShareTheSolver(t *testing.T) {
+	b, jobs := ready(t), 0
+	for round := range uint64(2) {
+		b.deliver(leader1, b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round += round }))
+		jobs += len(b.Step(b.now).Jobs)
+	}
+	if jobs != 1 {
+		t.Errorf("%d checks are running", jobs)
 	}
 }

@@ -171,6 +171,19 @@ func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 	expect(t, "under an unknown roster", check(good, new(protocol.Head)), pool.ErrUnknownRoster.Error())
 }
 
+func TestARegionThatTheLastDispatchDidNotKnowIsUndispatched(t *testing.T) {
+	p := newPool()
+	p.Rotate(pool.Agent(1))
+	holding, _ := protocol.NewHolding(p.Pool, p.Pool.Current(), p.Latest().Head, []int{9})
+	type held = *protocol.Held
+	eachSpoiled(t, &protocol.Held{StandIn: *admm.EmptyStandIn(9)}, func(h held) error {
+		return h.Opens(holding, &protocol.Opening{Leaf: new(protocol.Undispatched(9)).Leaf()})
+	}, []spoiler[held]{
+		{"not held", func(h held) { h.Before.Covered++ }},
+		{"not held", func(h held) { h.Path = make(protocol.Path, 1) }},
+	}...)
+}
+
 func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	p, run := running(3)
 	r := p.Pool.Current()
@@ -195,6 +208,7 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Boundary[0]++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].StandIn[0]++ }},
 	}...)
+	expect(t, "after a dispatch of an unknown roster", good.Draft.Check(p.Pool, r, new(protocol.Head), m), pool.ErrUnknownRoster.Error())
 	type materials = *protocol.Materials
 	eachSpoiled(t, &m, func(m materials) error { return check(good, *m) }, []spoiler[materials]{
 		{"a result or a stand-in", func(m materials) { m.Reports, m.Equivalents = m.Reports[1:], m.Equivalents[1:] }},
@@ -223,6 +237,7 @@ func TestADispatchIsMadeOfOneRoundsAnswers(t *testing.T) {
 	_, m := run.Inputs()
 	eachSpoiled(t, run.Last, func(closing round) error { return final.CheckResults(m, closing) }, []spoiler[round]{
 		{mixed, func(closing round) { closing.Inputs[0].Absent = true }},
+		{mixed, func(closing round) { closing.Inputs[2].Absent = false }},
 		{mixed, func(closing round) { *closing = *final }},
 		{mixed, func(closing round) { closing.Update.Slices[0].Prices[0]++ }},
 		{mixed, func(closing round) { closing.Update.Slices[2].Prices[0]++ }},

@@ -143,7 +143,7 @@ func TestAReportIsHeldToItsOwnNetwork(t *testing.T) {
 	p, run := running()
 	r, e := p.Pool.Current(), run.Equivalents[0]
 	other := changed(e, func(e *protocol.Equivalent) { e.Network.Links[0].Weight *= -1 })
-	expect(t, "a negative reactance", run.Reports[0].Consistent(r, other), "negative reactance")
+	expect(t, "an honest opening", changed(run.Reports[0], func(*protocol.Report) {}).Consistent(r, e), "")
 
 	basedOn, rd := run.Reports[0], run.Round()
 	run.Answer(rd)
@@ -153,6 +153,7 @@ func TestAReportIsHeldToItsOwnNetwork(t *testing.T) {
 	expect(t, "naming another", run.Alter(0, func(rep *protocol.Report) { rep.Equivalent[0]++ }).Follows(r, basedOn, e, slice), "another network")
 
 	run = p.Open().Finish()
+	expect(t, "a negative reactance", run.Reports[0].Consistent(r, other), "negative reactance")
 	expect(t, "a result for another", run.Alter(0, func(rep *protocol.Report) { rep.Result.Boundary.Region = 3 }).Consistent(r, e), "another network")
 }
 

@@ -114,7 +114,7 @@ func TestABadShareOfTheSealIsPinnedOnItsSenderWhoMayMendIt(t *testing.T) {
 	if s.Add(2, shares[1], false) || !s.Add(2, shares[2], false) {
 		t.Error("the spoiler's later shares must be checked as they come")
 	}
-	s.Add(2, shares[0], false)
+	s.Add(1, shares[0], false) // a good share cannot be taken back
 	group, _ := roster.SealGroup([]int{4})
 	if seal, _ := s.Combine(); seal == nil || !pool.Key(group.Key()).Verify(final.Header.Update, *seal) {
 		t.Error("there is no good seal")

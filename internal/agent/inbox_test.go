@@ -1,0 +1,43 @@
+package agent
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestASettledIntervalsMessagesHaveNoEffect(t *testing.T) {
+	b := ready(t)
+	old := b.p.Lock(b.p.NextDispatch(), ballot(7, 50))
+	b.settle(b.p.Save())
+	if b.send(1, old, &old.Certificate); b.inbox.certified() != 0 || b.turns.Turn() != 1 || len(b.events) > 0 {
+		t.Errorf("round %d of turn %d counts as certified: %v", b.inbox.certified(), b.turns.Turn(), b.events)
+	}
+}
+
+func TestRepeatsDisplaceNeitherAnUpdateNorItsCertificate(t *testing.T) {
+	b := ready(t)
+	b.play()
+	u, next := b.update(), b.update(numbered(3))
+	if b.send(1, u, next, next, next, next); !b.acts(b.run.Certify(u.Header), b.run.Certificate) {
+		t.Error("the agent cannot act on round 2")
+	}
+}
+
+func TestACertifiedUpdateThatMakesNoSenseStartsTheAgentOver(t *testing.T) {
+	b := ready(t)
+	u := b.update(func(rd *protocol.Round) { rd.Update.Slices[0].Prices = nil })
+	if b.acts(u, b.run.Certify(u.Header)) || !b.says("cannot use the update") || sent[protocol.Report](b).Round != 0 {
+		t.Errorf("got %v", b.events)
+	}
+}
+
+func TestAShareOfTheSealIsRepeatedEvenOnceItsRoundIsCertified(t *testing.T) {
+	b := ready(t).close()
+	f := b.final()
+	b.send(1, f, b.run.Certify(f.Header))
+	b.now = b.now.Add(protocol.Heartbeat)
+	if b.send(1, &protocol.View{LacksVotes: true}); sent[protocol.Share](b) == nil {
+		t.Error("one lost message leaves the dispatch without its seal")
+	}
+}
