@@ -163,3 +163,27 @@ func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
 		t.Error("the agent signed a dispatch while locked on a refusal")
 	}
 }
+
+func TestAnExhibitThatNobodyAskedForIsIgnored(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	f := b.final()
+	exhibit := b.run.Exhibit(b.last, 3)
+	if b.seals(exhibit) || b.signs(f) {
+		t.Error("an exhibit that came before the draw was counted")
+	}
+	if idle := started(t); idle.signs(exhibit) {
+		t.Error("an agent between intervals took it")
+	}
+}
+
+func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
+	b := startedIn(t, pooltest.New(7, 3))
+	b.admit()
+	b.open()
+	b.settle(b.run.Save())
+	b.open(3, 5)
+	b.send(1, b.close().final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
+	if b.signs(b.run.Exhibit(b.last, 3)) || !b.says("at absent region 3") {
+		t.Errorf("the agent did not decline at once: %v", b.events)
+	}
+}

@@ -175,11 +175,11 @@ func TestOnlyContentThatWasAskedForAndFitsItsHeadIsKept(t *testing.T) {
 }
 
 func TestCheckedContentCannotBeSwappedForAnother(t *testing.T) {
-	b := readyWithout(t, 3).wait(5 * time.Second).close()
-	final := b.run.Final()
-	b.countersigns(final)
-	b.send(leader1, with(final, func(rd *protocol.Round) { rd.Draft.Held = nil })) // which the header does not cover
-	if len(b.s.it.book.Find(final.Header.Digest()).Draft().Held) != 1 {
-		t.Error("the witness would send agents a dispatch that they cannot open, and charge them for it")
+	b := ready(t).play()
+	rd := b.run.Round()
+	b.countersigns(rd)
+	b.send(leader1, with(rd, func(rd *protocol.Round) { rd.Parent = nil })) // which the header does not cover
+	if b.s.it.book.Find(rd.Header.Digest()).Body.Parent == nil {
+		t.Error("the witness would lend its peers a round that it has not checked")
 	}
 }

@@ -208,7 +208,7 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Boundary[0]++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].StandIn[0]++ }},
 	}...)
-	expect(t, "after a dispatch of an unknown roster", good.Draft.Check(p.Pool, r, new(protocol.Head), m), pool.ErrUnknownRoster.Error())
+	expect(t, "after a dispatch of an unknown roster", good.Draft.Check(p.Pool, r, new(protocol.Head), []protocol.Held{held}, m), pool.ErrUnknownRoster.Error())
 	type materials = *protocol.Materials
 	eachSpoiled(t, &m, func(m materials) error { return check(good, *m) }, []spoiler[materials]{
 		{"a result or a stand-in", func(m materials) { m.Reports, m.Equivalents = m.Reports[1:], m.Equivalents[1:] }},

@@ -112,7 +112,9 @@ func (f *finder) function(signature *ast.FuncType, body *ast.BlockStmt) {
 	// A condition that only picks which check to make is not one itself.
 	guards, picks := map[ast.Node]bool{}, map[ast.Node]bool{}
 	classify := func(condition ast.Expr, block []ast.Stmt) {
-		if givesUp(block) {
+		if f.text(condition) == "err != nil" {
+			guards[condition] = true
+		} else if givesUp(block) {
 			picks[condition] = passedOn(block[len(block)-1]) != nil
 			guards[condition] = !picks[condition]
 		}
