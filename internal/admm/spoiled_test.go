@@ -118,6 +118,11 @@ func TestASpoiledAnswerToACentralSolveFails(t *testing.T) {
 		c.spoil(claim)
 		wantReason(t, i, claim.Follows(claim.basedOn, claim.slice), c.want)
 	}
+	// Where nothing binds all prices are alike, so only the flows show a false link.
+	_, fresh = newTestPool().centrally().close(t, ring(), 1)
+	claim := fresh()
+	claim.StandIn.Equivalent.Links[0].Weight *= 1.001
+	wantReason(t, 2, claim.Follows(claim.basedOn, claim.slice), "not those of the data")
 }
 
 // contradicts is an error if an update is proof of a lie. A malformed one must be,
@@ -184,11 +189,28 @@ func TestASpoiledScheduleIsProof(t *testing.T) {
 		func(u *Update) { u.Slices[1].Schedule = new(Schedule) },
 		func(u *Update) { u.Slices[0].Schedule.OutputMW = nil },
 	)
-	// One region has disclosed its data, so the leader must go on asking the other.
-	mixed := []Input{in[0], in[1], iv.inputs[0][2]}
-	if ordinary, err := NewSolver().Solve(iv.inputs[0]); err != nil || NewSolver().Check(mixed, ordinary) != Contradicts {
-		t.Errorf("an ordinary update may follow a blank model: %v", err)
+}
+
+func TestASpoiledMarketMayNotTakeADisclosureForAModel(t *testing.T) {
+	iv := newTestPool().centrally().solve(t, ring())
+	in := slices.Clone(iv.inputs[0])
+	disclosed := iv.inputs[iv.final-1][1].Report
+	in[1].Report = resend(t, disclosed)
+	in[1].Report.Disclosure = nil
+	blank, err := NewSolver().Solve(in)
+	if in[1].Report = disclosed; err != nil || NewSolver().Check(in, blank) != Contradicts {
+		t.Errorf("a leader can solve as if region 2 had no load: %v", err)
 	}
+}
+
+func TestASpoiledShadowPriceAtEitherEndOfATieIsProof(t *testing.T) {
+	data := ring()
+	data[0].Ties[0].LimitMW, data[1].Ties[0].LimitMW = 60, 60
+	iv := newTestPool().solve(t, data)
+	eachFails(t, iv.updates[iv.final-1], contradicts(iv.inputs[iv.final-1]),
+		func(u *Update) { u.Slices[0].TieShadows[0] *= 2 },
+		func(u *Update) { u.Slices[1].TieShadows[0] *= 2 },
+	)
 }
 
 func TestASpoiledMissIsCaughtEvenIfTheCauseRepeatsIt(t *testing.T) {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -39,5 +40,43 @@ func TestAShareOfTheSealIsRepeatedEvenOnceItsRoundIsCertified(t *testing.T) {
 	b.now = b.now.Add(protocol.Heartbeat)
 	if b.send(1, &protocol.View{LacksVotes: true}); sent[protocol.Share](b) == nil {
 		t.Error("one lost message leaves the dispatch without its seal")
+	}
+}
+
+func TestACertificateMayComeBeforeItsUpdateOrBetweenIntervals(t *testing.T) {
+	b := ready(t)
+	u := b.update()
+	if b.acts(b.run.Certify(u.Header)) || !b.acts(u) {
+		t.Error("the agent must act when it has both")
+	}
+	late := started(t)
+	late.now = late.now.Add(time.Minute)
+	if late.admit(); late.acts(u, b.run.Certify(u.Header)) {
+		t.Error("an agent that has not opened the interval acted")
+	}
+}
+
+func TestAnAgentThatLagsAnswersOnlyTheNewestUpdate(t *testing.T) {
+	b := ready(t)
+	for from, round := range []uint64{2, 1} {
+		u := b.update(numbered(round))
+		b.Receive(b.now, from+1, u)
+		b.Receive(b.now, from+1, b.run.Certify(u.Header))
+	}
+	if b.send(1); b.Status().Round != 2 {
+		t.Errorf("it answered round %d", b.Status().Round)
+	}
+}
+
+// The eighth life leaves a region out, so a leader must not be able to cause any.
+func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
+	b := ready(t)
+	old := b.run.Round()
+	for b.optimiser.Holds(0) {
+		b.play()
+	}
+	old.Header.Round = b.Status().Round + 1
+	if b.send(1, b.run.Sign(old).Updates()(0), b.run.Certify(old.Header)); len(b.events) > 0 {
+		t.Errorf("got %v", b.events)
 	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,12 +77,8 @@ func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
 		"path to a leaf":    func(f *protocol.Final) { f.Openings[1].Path[0][0]++ },
 		"output of its own": func(f *protocol.Final) { f.Outputs.Gens[0].MW = 1 },
 	} {
-		b := startedIn(t, pooltest.New(7, 3))
-		b.admit()
-		b.open()
-		b.settle(b.run.Save())
-		b.open(3, 5)
-		bad := b.close().final()
+		b := readyWithout(t, 3).close()
+		bad := b.final()
 		if spoil(bad); b.seals(bad) || !b.seals(b.final()) {
 			t.Errorf("with another %s: the agent sealed the bad copy, or not the good one", name)
 		}
@@ -162,6 +159,9 @@ func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
 	if b.send(1, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 30))); b.signs(f) {
 		t.Error("the agent signed a dispatch while locked on a refusal")
 	}
+	if b.send(1); len(b.events) > 0 {
+		t.Errorf("it tried its spent nonce again: %v", b.events)
+	}
 }
 
 func TestAnExhibitThatNobodyAskedForIsIgnored(t *testing.T) {
@@ -185,5 +185,37 @@ func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
 	b.send(1, b.close().final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
 	if b.signs(b.run.Exhibit(b.last, 3)) || !b.says("at absent region 3") {
 		t.Errorf("the agent did not decline at once: %v", b.events)
+	}
+}
+
+func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	wrong := b.final(numbered(30), func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
+	b.play()
+	b.send(1, wrong, b.final(numbered(31)))
+	exhibit := b.run.Exhibit(b.last, 3)
+	if b.send(1, exhibit, exhibit); len(b.events) != 1 || b.events[0].Round != 31 {
+		t.Errorf("the agent must seal round 31 and no other: %v", b.events)
+	}
+}
+
+func TestAnAuditAsksOneReplicaAtATimeAndNoProvenLiar(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	lie := func(price float64) *protocol.Update {
+		return b.update(inTurn(1, 2), func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0] = price })
+	}
+	b.send(2, lie(1), lie(2))
+	b.Receive(b.now, 1, b.final())
+	var asked []int
+	for range 2 {
+		for _, e := range b.Step(b.now).Send {
+			if _, ok := e.Message.(*protocol.Inquiry); ok {
+				asked = append(asked, e.To.ID)
+			}
+		}
+		asked, b.now = append(asked, 0), b.now.Add(2*protocol.ExhibitWait)
+	}
+	if !slices.Equal(asked, []int{1, 0, 3, 0}) {
+		t.Errorf("in two steps, each ending in 0, it asked replicas %v", asked)
 	}
 }

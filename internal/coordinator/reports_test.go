@@ -117,6 +117,7 @@ func TestOnlyASealThatAnHonestAgentWouldGiveIsOwed(t *testing.T) {
 		"wrong": {func(b *bench, final *protocol.Round) {
 			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Draft.Head.OpenedMs++ }))
 		}, false},
+		"not issued yet":       {func(*bench, *protocol.Round) {}, false},
 		"kept from the agents": {func(b *bench, final *protocol.Round) { b.send(leader1, final) }, false},
 		"the second of two": {func(b *bench, final *protocol.Round) {
 			b.show(final.Header)
