@@ -71,8 +71,9 @@ func TestAnAgentThatLagsAnswersOnlyTheNewestUpdate(t *testing.T) {
 // The eighth life leaves a region out, so a leader must not be able to cause any.
 func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
 	b := ready(t)
+	b.play()
 	old := b.run.Round()
-	for b.optimiser.Holds(0) {
+	for i := 0; i < protocol.MaxRounds && b.optimiser.Holds(1); i++ {
 		b.play()
 	}
 	old.Header.Round = b.Status().Round + 1

@@ -167,7 +167,7 @@ func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
 func TestAnExhibitThatNobodyAskedForIsIgnored(t *testing.T) {
 	b := readyWithout(t, 3).close()
 	f := b.final()
-	exhibit := b.run.Exhibit(b.last, 3)
+	exhibit := b.run.Exhibit(b.last, &protocol.Inquiry{Final: f.Header.Digest(), Region: 3, Show: []int{3}})
 	if b.seals(exhibit) || b.signs(f) {
 		t.Error("an exhibit that came before the draw was counted")
 	}
@@ -183,8 +183,12 @@ func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
 	b.settle(b.run.Save())
 	b.open(3, 5)
 	b.send(1, b.close().final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
-	if b.signs(b.run.Exhibit(b.last, 3)) || !b.says("at absent region 3") {
-		t.Errorf("the agent did not decline at once: %v", b.events)
+	var exhibits []protocol.Message
+	for _, s := range b.interval.audit.open {
+		exhibits = append(exhibits, b.run.Exhibit(b.last, s.Inquiry))
+	}
+	if b.signs(exhibits...) || !b.says("at absent region 3") {
+		t.Errorf("the agent did not decline: %v", b.events)
 	}
 }
 
@@ -193,7 +197,7 @@ func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
 	wrong := b.final(numbered(30), func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
 	b.play()
 	b.send(1, wrong, b.final(numbered(31)))
-	exhibit := b.run.Exhibit(b.last, 3)
+	exhibit := b.run.Exhibit(b.last, b.interval.audit.open[0].Inquiry)
 	if b.send(1, exhibit, exhibit); len(b.events) != 1 || b.events[0].Round != 31 {
 		t.Errorf("the agent must seal round 31 and no other: %v", b.events)
 	}

@@ -50,15 +50,12 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(peer2, &protocol.Lines{Region: 1, List: admm.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
 	forged := with(b.run.Reports[0], func(rep *protocol.Report) { rep.Life++ })
 	b.rejects(peer2, &protocol.Materials{Reports: []*protocol.Report{forged}}, "signature is not")
-	b.rejects(leader1, b.changed(rd, func(next *protocol.Round) {
-		next.Header.Turn, next.Header.Leader, next.Parent = 0, 1, b.p.Certify(rd.Header, 2, 2)
-		next.Header.Round = 9
-	}), "2 agents signed")
 	unknown := with(b.run.Certify(rd.Header), func(c *protocol.Certificate) { c.Header.Roster[0]++ })
 	b.send(agent, unknown, &protocol.Share{Header: unknown.Header}, &protocol.Confirmation{})
 	if !b.countersigns(rd) || b.ledger.Last() != 0 {
 		t.Errorf("the forgeries have had an effect: %v", b.events)
 	}
+	b.rejects(leader1, b.changed(rd, func(next *protocol.Round) { next.Header.Round, next.Parent = 9, b.p.Certify(rd.Header, 2, 2) }), "2 agents signed")
 	b.rejects(leader1, with(b.p.Propose(refusal, ballot(1, 20), nil), func(m *protocol.Proposal) { m.Refusal.Reason = "" }), "not the one that its header")
 }
 
