@@ -6,7 +6,7 @@
 // checks.txt names the functions that make checks, and the conditions in them are
 // found by parsing, so a new one is covered as soon as it is written. bugs.txt has
 // bugs that once passed every test. harmless.txt says why some removals cannot be
-// noticed. It is an error if a name in any of them no longer applies.
+// noticed. It is an error if a name in either of the first two no longer applies.
 //
 // The tree is never touched. The tests are compiled once, with an overlay in which
 // every check can be switched off. A first run notes which tests make each check

@@ -64,10 +64,12 @@ func readPlan() (*plan, error) {
 			return nil
 		}
 		m, err := p.find(line)
-		if err == nil {
-			m.excuse = reason
+		if err != nil {
+			fmt.Println("out of date in harmless.txt:", err) // it excuses nothing, so it hides nothing
+			return nil
 		}
-		return err
+		m.excuse = reason
+		return nil
 	}), eachLine("bugs.txt", func(line string) error {
 		if !strings.HasPrefix(line, "\t") {
 			p.mutants = append(p.mutants, &mutant{name: line, planted: true})
