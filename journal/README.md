@@ -73,6 +73,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [referee](referee.md) | Progress is due while a fault lasts, and a linear program of its own judges refusals and prices. Five planted bugs showed attackers that stopped halfway. |
 | [scripts](scripts.md) | Scripts direct the real simulator with its random delays at zero, and name digests, so a transcript is short and the same for any keys. |
 | [simulated-lines](simulated-lines.md) | A third of the seeds have thin lines and real outboxes. On thinner lines still, asking again for votes starved an election. |
+| [mutants](mutants.md) | Every check is removed in turn, in one build. Playing whole pools had hidden the loss of most, because a second party checks again. |
 | [drill](drill.md) | Faults come from a proxy that holds the keys, so the product has no switch that makes it lie. |
 | [model](model.md) | *Superseded by settling.* In the first design, safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |

@@ -100,7 +100,7 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 		t.Error("a series capacitor can put a price out of that range, and its region must not be convicted")
 	}
 	e, b := &fresh().StandIn.Equivalent, &c.Result.Boundary
-	others := []func(*Equivalent){func(e *Equivalent) { e.Buses[1]++ }, func(e *Equivalent) { e.Ties[0].LimitMW++ }}
+	others := []func(*Equivalent){func(e *Equivalent) { e.Buses[1]++ }, func(e *Equivalent) { e.Ties[0].LimitMW++ }, func(e *Equivalent) { e.Links[0].Weight++ }}
 	eachFails(t, e, func(e *Equivalent) error { return holds(e.Describes(b, c.StandIn)) }, others...)
 	eachFails(t, e, func(other *Equivalent) error { return holds(e.Describes(b, &StandIn{Equivalent: *other})) }, others...)
 }

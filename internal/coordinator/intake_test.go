@@ -50,6 +50,9 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(peer2, &protocol.Lines{Region: 1, List: admm.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
 	forged := with(b.run.Reports[0], func(rep *protocol.Report) { rep.Life++ })
 	b.rejects(peer2, &protocol.Materials{Reports: []*protocol.Report{forged}}, "signature is not")
+	b.rejects(peer2, b.changed(rd, func(rd *protocol.Round) { rd.Header.Leader = 2 }), "not its own to lead")
+	b.rejects(agent, with(b.run.Reports[0], func(rep *protocol.Report) { rep.Equivalent[0]++ }), "signature is not")
+	b.rejects(agent, b.p.Open().Alter(0, func(rep *protocol.Report) { rep.Values.BaseMW = nil }), "one sane base value")
 	unknown := with(b.run.Certify(rd.Header), func(c *protocol.Certificate) { c.Header.Roster[0]++ })
 	b.send(agent, unknown, &protocol.Share{Header: unknown.Header}, &protocol.Confirmation{})
 	if !b.countersigns(rd) || b.ledger.Last() != 0 {
@@ -178,5 +181,21 @@ func TestCheckedContentCannotBeSwappedForAnother(t *testing.T) {
 	b.send(leader1, with(rd, func(rd *protocol.Round) { rd.Parent = nil })) // which the header does not cover
 	if b.s.it.book.Find(rd.Header.Digest()).Body.Parent == nil {
 		t.Error("the witness would lend its peers a round that it has not checked")
+	}
+}
+
+func TestAWitnessCannotFillTheReplicasMemoryWithRoundsOrReports(t *testing.T) {
+	b := ready(t)
+	b.send(peer2, b.statusOfPeer(4))
+	for _, turn := range []uint64{2, 5} {
+		rd := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Leader, rd.Header.Turn, rd.Header.Round = 2, turn, turn })
+		b.send(peer2, rd)
+		if kept := b.s.it.book.Find(rd.Header.Digest()); kept != nil && kept.Content() != nil {
+			t.Errorf("in turn 4 it keeps the content of a round of turn %d", turn)
+		}
+	}
+	old := b.run.Alter(0, func(rep *protocol.Report) { rep.Life = 0 })
+	if b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{old}}); b.s.it.reports.Find(old.Digest()) != nil {
+		t.Error("it keeps an old report that it did not ask for")
 	}
 }

@@ -148,3 +148,13 @@ func TestAnAgentThatHasSealedRestartedOrIsLeftOutOwesNoSeal(t *testing.T) {
 		t.Errorf("got %v", b.events)
 	}
 }
+
+func TestOneRegionCannotStartACentralSolve(t *testing.T) {
+	b := ready(t)
+	rd := b.request()
+	b.run.Answer(rd)
+	b.send(leader1, b.run.Certificate)
+	if b.send(pool.Agent(1), b.run.Reports[0]); b.newest(0).Round != 0 {
+		t.Error("a disclosure counts, though the witness has not seen the pool ask for it")
+	}
+}

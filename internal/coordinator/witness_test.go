@@ -182,12 +182,17 @@ func TestALeaderIsNotBlamedForWhatTheWitnessHasMissed(t *testing.T) {
 	}
 }
 
-func TestALeaderCannotAskForTheRegionsDataAtWill(t *testing.T) {
-	b := ready(t)
+// request is a first round that asks the regions for their data.
+func (b *bench) request() *protocol.Round {
 	inputs, m := b.run.Inputs()
 	problem, _ := m.Problem(b.p.Pool.Current(), 1, inputs)
 	request, _ := (&admm.Solver{Overdue: true}).Solve(problem)
-	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Update = request }), "sees no need")
+	return b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Update = request })
+}
+
+func TestALeaderCannotAskForTheRegionsDataAtWill(t *testing.T) {
+	b := ready(t)
+	b.objects(b.request(), "sees no need")
 }
 
 func TestTwoChecksNeverShareTheSolver(t *testing.T) {

@@ -44,6 +44,7 @@ func TestAMalformedDocumentIsNamedAsSuch(t *testing.T) {
 		{"evidence is malformed", edited("double report", func(d map[string]any) { inside(d, "reports", 1)["encoding"] = "" })},
 		{"evidence is malformed", edited("contradiction", func(d map[string]any) { inside(d, "reports", 0)["encoding"] = "" })},
 		{"evidence is malformed", edited("contradiction", func(d map[string]any) { d["equivalent"] = "" })},
+		{"evidence is malformed", edited("contradiction", func(d map[string]any) { d["lines"] = "AQ==" })},
 	} {
 		if _, err := verify(p, c.data); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%.60s: got %v, want %q", c.data, err, c.want)

@@ -56,3 +56,21 @@ func TestAnHonestLeadersRoundIsNoProofWhateverTheAccuserAdds(t *testing.T) {
 	}...)
 	eachSpoiled(t, p.Forgery(), verify, spoiler[proof]{"more than it needs", func(lie proof) { lie.Materials = m }})
 }
+
+// An agent keeps the first good copy of a round, so a witness that passes one on must
+// not be able to turn it into another kind, or to strip it of its certificate.
+func TestAHeaderFixesWhatKindOfFinalRoundItIs(t *testing.T) {
+	p, run := running()
+	final := run.Finish().Final()
+	again := p.Propose(run.Outcome(final), late, run.Lock(final))
+	f := final.Finals(p.Pool.Current())(0)
+	f.Header = again.Header
+	if _, err := f.Open(p.Pool.Current(), 1); err == nil {
+		t.Error("a proposal passes for a new dispatch")
+	}
+	refusal := p.NextRefusal(1, "late")
+	type proposal = *protocol.Proposal
+	verify := func(m proposal) error { return m.Verify(p.Pool) }
+	eachSpoiled(t, again, verify, spoiler[proposal]{"header", func(m proposal) { m.Header.Parent, m.Header.Nonces = final.Header.Parent, final.Header.Nonces }})
+	eachSpoiled(t, p.Propose(refusal, late, p.Lock(refusal, early)), verify, spoiler[proposal]{"header", func(m proposal) { m.Earlier, m.Refusal = nil, refusal.Refusal }})
+}

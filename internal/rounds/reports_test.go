@@ -141,3 +141,20 @@ func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 		t.Errorf("it found %+v", p.Inputs)
 	}
 }
+
+func TestAnAgentCannotSkipRoundsInMidLife(t *testing.T) {
+	b := newBench(t)
+	b.File(b.admit(life(1)), true)
+	b.run.Answer(b.run.Round())
+	if b.files(b.admit(func(rep *protocol.Report) { rep.After = 50 }), true) {
+		t.Error("it can excuse itself from answering")
+	}
+}
+
+func TestAResultThatCannotBeRestoredIsGarbage(t *testing.T) {
+	b := newBench(t)
+	spoiled := b.run.Finish().Alter(0, func(rep *protocol.Report) { rep.Result.Boundary.Angles = nil })
+	if rep, proof, err := b.Admit(pooltest.Copy(spoiled), b.run.Topologies[0], 0); rep != nil || proof != nil || err == nil {
+		t.Error("it is admitted, or is proof")
+	}
+}

@@ -157,9 +157,12 @@ func (m *mutant) hunt(tests []*test) {
 }
 
 func report(mutants []*mutant) error {
-	var caught, bugs, harmless, missed int
+	var caught, bugs, harmless, untested, missed int
 	for _, m := range mutants {
 		switch {
+		case m.caughtBy == "" && strings.HasPrefix(m.excuse, "Untested"):
+			untested++
+			continue
 		case m.caughtBy == "" && m.excuse != "":
 			harmless++
 			continue
@@ -178,7 +181,8 @@ func report(mutants []*mutant) error {
 			fmt.Printf("caught by %s: %.150s\n", m.caughtBy, m.name)
 		}
 	}
-	fmt.Printf("%d planted bugs and %d removed checks were caught, %d removals are harmless, and %d were missed\n", bugs, caught, harmless, missed)
+	fmt.Printf("%d planted bugs and %d removed checks were caught, %d removals are harmless, %d are known to be untested, and %d were missed\n",
+		bugs, caught, harmless, untested, missed)
 	if missed > 0 {
 		return errors.New("add a test for each that was missed, or say in harmless.txt why none can notice it")
 	}

@@ -1,0 +1,29 @@
+# Making the checks able to fail
+
+**Problem.** An audit planted nine bugs, each the removal of one check, and every test passed with each of them. The tests
+played whole pools, in which a second party's check hides the loss of the first's.
+
+**Options.**
+
+| option | cost | why not |
+| --- | --- | --- |
+| A patch for each bug, as in `simulator/` | a build and a test run each | The audit's nine named files and functions that a rewrite removed. It also covers only what someone thought of. |
+| Find the checks by parsing; compile once with a switch in each | 996 checks in 58 s on 8 cores | Chosen. |
+
+Each term of a condition is a mutant of its own, because most checks are several joined by `||`. A first run records which
+tests make each term decide something, so only those are run again, and a term that no test reaches costs nothing. The simulator
+is left out on purpose: it is slow, and a seed does not say what a check is for.
+
+**What it found.** With the tests as they stood, 176 of the 316 conditions in `protocol` and `document` could be removed without
+those packages' tests noticing, among them the whole check of a double report. Tests that hand one agent or one witness a single spoiled message now
+catch nearly all. `scripts/mutants/harmless.txt` gives a reason for each of the rest, and lists apart the few that still lack a test.
+
+Writing those tests also found a bug. A witness could pass a leader's proposal on to the agents dressed as a new dispatch. They kept
+that copy, could not sign it, and dropped the true one as a repeat. A header now fixes which kind it is.
+
+**Wrong guesses.**
+
+- That a test which fails a bad message tests the check that it is named for. The first test of a forked outcome signed the fork
+  under an old roster too, and passed without the check of the fork. The tests now name the reason that they expect.
+- That a condition is a check or is not. About one in fifteen only saves work, or repeats what another check has seen. Telling them
+  apart took reading, so the list holds a sentence for each.
