@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -120,7 +122,7 @@ func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
 func TestANonceSignsOnce(t *testing.T) {
 	b := ready(t).close()
 	first := b.final()
-	if !b.seals(first) || b.seals(b.final(numbered(first.Header.Round+1))) {
+	if !b.seals(first) || b.seals(b.final(numbered(first.Header.Round+1))) || len(b.events) > 0 {
 		t.Error("the agent did not seal exactly one of two dispatches that name one round")
 	}
 }
@@ -156,5 +158,68 @@ func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
 	f := b.final(numbered(31))
 	if b.send(1, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 30))); b.signs(f) {
 		t.Error("the agent signed a dispatch while locked on a refusal")
+	}
+	if b.send(1); len(b.events) > 0 {
+		t.Errorf("it tried its spent nonce again: %v", b.events)
+	}
+}
+
+func TestAnExhibitThatNobodyAskedForIsIgnored(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	f := b.final()
+	exhibit := b.run.Exhibit(b.last, &protocol.Inquiry{Final: f.Header.Digest(), Region: 3, Show: []int{3}})
+	if b.seals(exhibit) || b.signs(f) {
+		t.Error("an exhibit that came before the draw was counted")
+	}
+	if idle := started(t); idle.signs(exhibit) {
+		t.Error("an agent between intervals took it")
+	}
+}
+
+func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
+	b := startedIn(t, pooltest.New(7, 3))
+	b.admit()
+	b.open()
+	b.settle(b.run.Save())
+	b.open(3, 5)
+	b.send(1, b.close().final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
+	var exhibits []protocol.Message
+	for _, s := range b.interval.audit.open {
+		exhibits = append(exhibits, b.run.Exhibit(b.last, s.Inquiry))
+	}
+	if b.signs(exhibits...) || !b.says("at absent region 3") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	wrong := b.final(numbered(30), func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
+	b.play()
+	b.send(1, wrong, b.final(numbered(31)))
+	exhibit := b.run.Exhibit(b.last, b.interval.audit.open[0].Inquiry)
+	if b.send(1, exhibit, exhibit); len(b.events) != 1 || b.events[0].Round != 31 {
+		t.Errorf("the agent must seal round 31 and no other: %v", b.events)
+	}
+}
+
+func TestAnAuditAsksOneReplicaAtATimeAndNoProvenLiar(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	lie := func(price float64) *protocol.Update {
+		return b.update(inTurn(1, 2), func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0] = price })
+	}
+	b.send(2, lie(1), lie(2))
+	b.Receive(b.now, 1, b.final())
+	var asked []int
+	for range 2 {
+		for _, e := range b.Step(b.now).Send {
+			if _, ok := e.Message.(*protocol.Inquiry); ok {
+				asked = append(asked, e.To.ID)
+			}
+		}
+		asked, b.now = append(asked, 0), b.now.Add(2*protocol.ExhibitWait)
+	}
+	if !slices.Equal(asked, []int{1, 0, 3, 0}) {
+		t.Errorf("in two steps, each ending in 0, it asked replicas %v", asked)
 	}
 }
