@@ -64,6 +64,7 @@ func (d *doubleSign) forge(s *signer) bool {
 	s.twin, s.twins = s.last, map[pool.Party]*protocol.Report{}
 	for _, m := range d.loot.Pool().Current().Replicas {
 		twin := clone(s.last)
+		twin.Result = nil // it would not fit the new values, and the twin would be dropped as malformed
 		twin.Values.BaseMW[0] += float64(m.Party.ID) * max(1, math.Abs(twin.Values.BaseMW[0])/1000)
 		twin.Sign(secret)
 		s.twins[m.Party] = twin

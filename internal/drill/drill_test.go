@@ -105,6 +105,15 @@ func TestADoubleSignerIsNamedAndComesBack(t *testing.T) {
 	r.checkPromises()
 }
 
+// The fourth report of this warm interval is its last, and has a result.
+func TestADoubleSignerIsNamedForAReportWithAResult(t *testing.T) {
+	t.Parallel()
+	r := play(t, small(t, 2, scripted{Kind: workload.DoubleSign, Interval: 2, Round: 4, Agents: regions{7}}), Options{})
+	if named := r.Intervals[1].Accused; len(named) != 1 || named[0].Party != "agent-7" {
+		t.Errorf("%v are named", named)
+	}
+}
+
 func TestACensoredRegionIsNotAbsent(t *testing.T) {
 	t.Parallel()
 	r := play(t, small(t, 2, scripted{Kind: workload.Censor, Interval: 2, Round: 1, Agents: regions{2, 5}}), Options{})
