@@ -69,6 +69,16 @@ def lie_arrived(run, n, senders):
                for f in run.delivered(*kinds) for said in [f.get("header", f)])
 
 
+def lie_overtaken(run, n):
+    """Whether interval n's lying leader had been replaced before any of its lie reached anyone, as when it is cut off
+    in the act. The lie must still be proven, but its round is then over.
+    """
+    true = {f["header"]["digest"] for f in run.sent("Update", "Final", "Round")}
+    frames = [f for f in run.delivered("Update", "Final", "Round") if f["header"]["interval"] == n]
+    first = next((f for f in frames if f["header"]["digest"] not in true), None)
+    return first and any(f["time_us"] < first["time_us"] and f["header"]["turn"] > first["header"]["turn"] for f in frames)
+
+
 def out_of_action(run, n):
     """The parties that another fault may have kept from telling the lie that the workload gave them."""
     barred = {p["party"] for p in run.of("proof") if p["interval"] == n}

@@ -160,9 +160,18 @@ safety. Seven failed:
 
 The times that it points out led to another fault. One agent whose messages are 150 to 250 ms late was waited
 for twice in every round, since it always came just inside the grace. An interval of 150 rounds, which took 27 s without
-it, was refused. The generator had drawn only 100 ms and 500 ms, and now draws 200 ms too.
+it, was refused. The generator had drawn only 100 ms and 500 ms, and now draws 200 ms too. After the fix,
+the interval with a 200 ms straggler was saved in 17 s.
 
-A later seed had a region absent that had been paused until the opening and was also 1 s slow. No replica
+Another 119 seeds, on later commits, broke no promise of safety either. They found these:
+
+- With five replicas in a star, only the hub can pass a probe, and a restarted agent waits for a majority to do so.
+- The drill's double signer changed a report and kept its result. Once replicas rebuilt results from reports, they
+  dropped that twin as malformed and kept nothing to prove the lie with. The twin is now well formed.
+- The drill aimed a lie one round late after a deposed leader's round had turned up.
+- The checker asked for proof of a lie that had not yet reached anyone.
+
+One of them also had a region absent that had been paused until the opening and was also 1 s slow. No replica
 can tell that from a region that is still gone, for which the design does not wait. The checker allows just that case.
 
 ## What it does not show
