@@ -1,0 +1,83 @@
+# Who checks an absent region
+
+## The problem
+
+An absent region cannot check its own part of a dispatch, so every agent was sent, and checked, every
+absent region. With 133 of 400 absent that was 546 kB an agent. [On thin links](thin-links.md) the final
+round outlasted the leader's turn, and the next leader sent it all again. Yet the check cannot be left
+to the witnesses, since the pool promises to save no skewed dispatch even if all of them lie.
+
+## The options
+
+The attacker holds every replica and just under a third of the agents, and may call another third absent.
+The first four options were ruled out by arithmetic, and not built.
+
+| who checks a region | why not |
+| --- | --- |
+| its neighbours | It may have none that is honest and present. |
+| a panel fixed by the roster | The leader calls the panel's honest members absent. If others then step in, it goes on down the list. |
+| a panel drawn from a digest | With 16 auditors, and half of those present dishonest, one digest in 65,000 suits the leader. |
+| enough agents to be sure of an honest one | That is over a third of the pool for each region, so each agent checks half of the absent. |
+| **agents that draw in secret, once the digest is fixed** | It costs a round trip, and the guarantee becomes a probability. |
+
+We chose the last. [SECURITY.md](../SECURITY.md#absent-regions) has the odds. It rules out sending stand-ins
+while the rounds run, because the leader would learn the draw while it could still choose its victim.
+An agent draws at least one region, so a lone absent region is still checked by all.
+
+**The agent pulls, from every replica.** Had witnesses pushed to whoever seemed late, as they do with rounds,
+a thin link would have carried three copies just when it was full. One region at a time from each replica
+divides the bytes among their links. With 13 of 40 absent they sent 2.7, 2.7 and 2.5 MB, and no exhibit twice.
+
+**We guessed that the stand-ins were the bulk, and at 400 regions were wrong.** The mean exhibit was 6.7 kB,
+of which the stand-in was 1.0 and the openings of the region and its neighbours 5.3. So an audit asks for each
+opening once, and draws a run of consecutive regions, which gives each region the same chance as before.
+
+| openings for each region audited, 133 of 400 absent | kB |
+| --- | --- |
+| each exhibit complete | 5.3 |
+| each opening once, regions drawn one by one | 4.0 |
+| **each opening once, a run of regions** | **2.1** |
+
+That needs regions with close numbers to be neighbours. If they are not, it is the second row.
+
+## What it does
+
+Single runs of the drill, on 32 cores that other work kept at a load average of 80 to 140. Trust the bytes
+more than the seconds. The last column also has topologies sent once, which alone shrinks a clean interval,
+and it passed the judge. From the middle column on, the drill gives each replica its `uplink_mbit_s`.
+
+| `goc10000-400-thin` | every agent checks all | audits | and each opening once |
+| --- | --- | --- | --- |
+| 2: clean | 2.7 s, 12 rounds | 3.5 s, 27 MB | 4.0 s, 22 MB |
+| 3: one region falls silent | 5.8 s, 11 rounds | 6.3 s, 28 MB | 6.6 s, 25 MB |
+| 5: 26 do | 35.6 s, 38 rounds | 10.6 s, 21 rounds | 8.9 s, 45 MB |
+| 8: a replica and 133 do | 19.0 s, 12 rounds | 7.0 s, 10 rounds | 6.1 s, 24 MB |
+| 9: they are still gone | 10.8 s, 18 rounds | 5.8 s, 53 MB | 4.2 s, 33 MB |
+| a replica's peak memory | | 310 MB | 237 MB |
+
+Clean intervals of 16 to 20 rounds took 32 to 40 MB in that last run.
+
+On `goc10000-40-thin`, the interval with 13 regions cut off took 12.8 s and 23 MB with audits alone, and 9.4 s and
+13.7 MB in the end. Its warm clean intervals carry 5.8 to 11.6 MB. The audit is 2 s and 7.9 MB of that, since
+each agent draws 9 stand-ins of 29 kB: a small pool has few agents to share the work.
+
+With 80 of 1,000 agents absent and no caps, an interval took 6.2 s and 49 MB, beside 3.8 s and 44 MB for the clean
+one before it. We tried 4,000 agents on 8 cores that were shared with other work. The first interval, with nobody
+absent, never settled, so that run says nothing about audits.
+
+## What else we looked at
+
+- **The interval in which 133 regions return counts about twice the messages.** Some 28,600 of them, 7.5 MB, are
+  standings, shares and reports of the two intervals before. They had been written to links that were cut, and
+  the drill delivers them when the cut ends. The interval is no slower for them, so we left that alone.
+- **The leader sends a fifth of the agents a final round twice** when it takes over 150 ms to send them all,
+  because their standings cross with it. That is 0.6 MB.
+- **The rounds wait 2.75 s** before they begin without a region that has fallen silent. A shorter wait would save
+  that much, but would waste rounds at every short outage. We did not try it.
+
+## What still grows
+
+Certificates have a bit for each agent, and paths a hash for each doubling. A head's absent regions are a
+bitmap of their numbers without its zero bytes: at most a byte for four regions if they are numbered
+consecutively, and a few bytes for each absent one if they are far apart. A `Handover` has a signature for each replica.
+An amendment has one from over two thirds of the agents, so it does grow with the pool, as the roster that it changes does.
