@@ -28,6 +28,10 @@ An agent draws at least one region, so a lone absent region is still checked by 
 a thin link would have carried three copies just when it was full. One region at a time from each replica
 divides the bytes among their links. With 13 of 40 absent they sent 2.7, 2.7 and 2.5 MB, and no exhibit twice.
 
+At first a later dispatch ended the audit of an earlier one, to bound an agent's load. But a leader could then
+stop an agent's audits with one high round number, or make it late for the dispatch that the witnesses held.
+Each audit now runs for as long as the agent keeps its dispatch.
+
 **We guessed that the stand-ins were the bulk, and at 400 regions were wrong.** The mean exhibit was 6.7 kB,
 of which the stand-in was 1.0 and the openings of the region and its neighbours 5.3. So an audit asks for each
 opening once, and draws a run of consecutive regions, which gives each region the same chance as before.
@@ -73,7 +77,7 @@ absent, never settled, so that run says nothing about audits.
 - **The leader sends a fifth of the agents a final round twice** when it takes over 150 ms to send them all,
   because their standings cross with it. That is 0.6 MB.
 - **The rounds wait 2.75 s** before they begin without a region that has fallen silent. A shorter wait would save
-  that much, but would waste rounds at every short outage. We did not try it.
+  part of that, but would waste rounds at every short outage. We did not try it.
 
 ## What still grows
 

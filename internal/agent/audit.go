@@ -37,26 +37,24 @@ type request struct {
 	until  time.Duration
 }
 
-// beginAudit draws the regions to audit for a dispatch. A leader that issues one
-// dispatch after another has only its latest audited, so it cannot fill the link.
-func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) error {
+// beginAudit draws the regions to audit for a dispatch. A later dispatch does not
+// end the audit of an earlier one. Otherwise a leader could send one to a single
+// agent, which would then owe the witnesses a seal that it never gave.
+func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) (*audit, error) {
 	it := a.interval
-	if it.audit != nil && f.Header.Ballot().Before(it.audit.final.Header.Ballot()) {
-		return nil
-	}
 	var errs [2]error
 	au := &audit{final: f}
 	au.opened, errs[0] = f.Open(roster, a.self.ID)
 	au.holding, errs[1] = protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
 	if err := errors.Join(errs[:]...); err != nil {
-		return err
+		return nil, err
 	}
-	it.audit, it.draws = au, it.draws+1
+	it.draws++
 	for _, q := range au.opened.Inquiries(roster, f.Header.Digest(), protocol.DrawAudit(roster, f.Head.Absent, it.draws, a.cfg.Random)) {
 		au.open = append(au.open, &subject{Inquiry: q, wait: exhibitWait(roster, q.Region)})
 	}
 	slices.SortStableFunc(au.open, func(x, y *subject) int { return cmp.Compare(y.wait, x.wait) })
-	return nil
+	return au, nil
 }
 
 // exhibitWait guesses how long a region's exhibit takes on a thin link. A stand-in
@@ -68,13 +66,10 @@ func exhibitWait(roster *pool.Roster, region int) time.Duration {
 	return min(protocol.ExhibitWait+transfer, protocol.TimingOf(roster).Slack)
 }
 
-// audited reports whether the audit of a dispatch is over, and what it found. Until
+// audited reports whether an audit is over, and what it found. Until
 // then it asks each replica that is free for another region.
-func (a *Agent) audited(roster *pool.Roster, f *protocol.Final) (over bool, failure error) {
-	au, now := a.interval.audit, a.clock.Running
-	if au == nil || au.final.Header != f.Header {
-		return false, nil
-	}
+func (a *Agent) audited(roster *pool.Roster, au *audit) (over bool, failure error) {
+	now := a.clock.Running
 	if len(au.open) == 0 {
 		return true, au.check(roster)
 	}
@@ -103,10 +98,15 @@ func (au *audit) check(roster *pool.Roster) error {
 // onExhibit takes one region of the audit. An exhibit that is not what the dispatch
 // commits to may have been spoiled by its sender, so the agent waits for another.
 func (a *Agent) onExhibit(from int, e *protocol.Exhibit) error {
-	if a.interval == nil || a.interval.audit == nil {
+	d := a.inbox.find(e.Final)
+	if d == nil || d.final == nil {
 		return nil
 	}
-	au := a.interval.audit
+	o := a.offerFor(&d.final.Head)
+	if o == nil || o.audit == nil {
+		return nil
+	}
+	au := o.audit
 	if i := slices.IndexFunc(au.open, func(s *subject) bool { return s.Final == e.Final && s.Region == e.Region }); i >= 0 {
 		roster, _ := a.pool.Roster(au.final.Header.Roster) // the header has been checked under it
 		if err := au.opened.Take(roster, &au.final.Head, au.holding, au.open[i].Inquiry, e); err != nil {

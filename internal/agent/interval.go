@@ -28,9 +28,7 @@ type interval struct {
 	answered     *protocol.Certificate // of the round that it answers
 	sent         []sentReport          // those that an update may be based on
 	offers       []*offer
-
-	audit *audit // of the latest dispatch that leaves regions out
-	draws int    // how many audits it has begun
+	draws        int // how many audits it has begun
 }
 
 type sentReport struct {

@@ -22,6 +22,7 @@ type offer struct {
 	digest protocol.Hash   // of that header
 	nonce  *musig.SecretNonce
 	answer *protocol.Share // to the dispatch that took it up
+	audit  *audit          // of that dispatch, until the agent has sealed or declined it
 }
 
 // offer returns the region's result for a round, if it has one, and remembers it.
@@ -61,11 +62,12 @@ func (a *Agent) seal(f *protocol.Final, share *protocol.Share) {
 	roster := a.pool.Current()
 	var err error
 	if len(f.Head.Absent) > 0 && o.answer == nil {
-		o.answer, err = &protocol.Share{Header: *h, Auditing: true}, a.beginAudit(roster, f)
+		o.answer = &protocol.Share{Header: *h, Auditing: true}
+		o.audit, err = a.beginAudit(roster, f)
 	}
-	if len(f.Head.Absent) > 0 && err == nil {
+	if o.audit != nil {
 		var over bool
-		if over, err = a.audited(roster, f); !over {
+		if over, err = a.audited(roster, o.audit); !over {
 			share.Auditing = true
 			return
 		}
@@ -80,7 +82,7 @@ func (a *Agent) seal(f *protocol.Final, share *protocol.Share) {
 	if share.Sealed, share.Declined = err == nil, err != nil; err != nil {
 		e.Kind, e.Detail = protocol.Declined, err.Error()
 	}
-	o.nonce, o.answer = nil, new(*share)
+	o.nonce, o.audit, o.answer = nil, nil, new(*share)
 	a.event(e)
 }
 

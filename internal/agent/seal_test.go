@@ -119,6 +119,18 @@ func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
 	}
 }
 
+func TestALaterDispatchDoesNotEndAnAudit(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	f := b.final(numbered(50))
+	first := b.last
+	b.play()
+	b.send(1, f)
+	q := sent[protocol.Inquiry](b)
+	if b.send(1, b.final(numbered(51))); !b.seals(b.run.Exhibit(first, q)) || sent[protocol.Share](b).Header != first.Header {
+		t.Error("the agent did not seal the first dispatch, for which a witness may be waiting")
+	}
+}
+
 func TestANonceSignsOnce(t *testing.T) {
 	b := ready(t).close()
 	first := b.final()

@@ -16,11 +16,8 @@ type exhibitor struct {
 
 // An auditor is what an exhibitor holds of one agent.
 type auditor struct {
-	inquiry  *protocol.Inquiry // its newest, until that is answered
-	interval uint64
-	final    protocol.Ballot // the latest final round that it has been sent exhibits of
-	sent     int             // how many
-	excess   timer.Backoff
+	inquiry *protocol.Inquiry // its newest that could not be answered at once
+	excess  timer.Backoff
 }
 
 func newExhibitor(s *state) *exhibitor { return &exhibitor{state: s, auditors: map[int]*auditor{}} }
@@ -29,10 +26,14 @@ func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
 	if x.auditors[region] == nil {
 		x.auditors[region] = new(auditor)
 	}
-	if x.auditors[region].inquiry == nil {
+	a := x.auditors[region]
+	if x.answer(region, a, m) {
+		return
+	}
+	if a.inquiry == nil {
 		x.waiting = append(x.waiting, region)
 	}
-	x.auditors[region].inquiry = m
+	a.inquiry = m
 }
 
 // step answers the inquiries that it can. The others wait, since an agent often gets
@@ -40,7 +41,7 @@ func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
 func (x *exhibitor) step() {
 	still := x.waiting[:0]
 	for _, region := range x.waiting {
-		if a := x.auditors[region]; x.answer(region, a) {
+		if a := x.auditors[region]; x.answer(region, a, a.inquiry) {
 			a.inquiry = nil
 		} else {
 			still = append(still, region)
@@ -51,8 +52,8 @@ func (x *exhibitor) step() {
 
 // answer reports whether an inquiry has been dealt with. An agent that asks for more
 // than an audit takes is answered ever more seldom, or it could fill the replica's link.
-func (x *exhibitor) answer(region int, a *auditor) bool {
-	q, roster := a.inquiry, x.it.roster
+func (x *exhibitor) answer(region int, a *auditor, q *protocol.Inquiry) bool {
+	roster := x.it.roster
 	rd := x.it.book.Find(q.Final)
 	if rd == nil || rd.Content() == nil {
 		return false
@@ -61,15 +62,14 @@ func (x *exhibitor) answer(region int, a *auditor) bool {
 	if d == nil || d.Head.Covers(q.Region) || d.Head.Check(roster) != nil {
 		return true
 	}
-	if h := &rd.Header; h.Interval > a.interval || a.final.Before(h.Ballot()) {
-		a.interval, a.final, a.sent, a.excess = h.Interval, h.Ballot(), 0, timer.Backoff{}
-	}
-	if a.sent >= protocol.AuditSize(roster, len(d.Head.Absent), protocol.MaxRounds) && !a.excess.Due(x.now(), protocol.Retry) {
+	if rd.Exhibited[region] < protocol.AuditSize(roster, len(d.Head.Absent), protocol.MaxRounds) {
+		a.excess = timer.Backoff{}
+	} else if !a.excess.Due(x.now(), protocol.Retry) {
 		return false
 	}
 	held, ok := x.held(x.holding(d.Head.Absent), q.Region)
 	if ok {
-		a.sent++
+		rd.Exhibited[region]++
 		x.out.Post(pool.Agent(region), q.Answer(x.it.number, held, rd.Openings(roster, q.Region)))
 	}
 	return true

@@ -12,7 +12,6 @@ const (
 	topicNotice
 	topicHistory
 	topicHandover
-	topicAudit
 )
 
 // Route says how a link may treat a message: in which lane it waits, what it
@@ -36,10 +35,8 @@ func Route(m Message) outbox.Route {
 		return outbox.Route{Lane: outbox.Urgent, Interval: m.Certificate.Header.Interval}
 	case *Handover:
 		return outbox.Route{Lane: outbox.Urgent, Topic: topicHandover}
-	case *Inquiry:
-		return outbox.Route{Lane: outbox.Urgent, Topic: topicAudit}
 	// A share outlives its interval, since the header that it shows may be evidence.
-	case *Share, *Countersignature, *Confirmation, *Outcome, *Relay, *Need, *Lack, *Fetch:
+	case *Share, *Countersignature, *Confirmation, *Outcome, *Inquiry, *Relay, *Need, *Lack, *Fetch:
 		return outbox.Route{Lane: outbox.Urgent}
 	case *Proof:
 		if m.Offence == Equivocation { // two headers; the other kinds may be megabytes
@@ -62,7 +59,7 @@ func Route(m Message) outbox.Route {
 	case *Final:
 		return outbox.Route{Lane: outbox.Bulk, Interval: m.Header.Interval}
 	case *Exhibit:
-		return outbox.Route{Lane: outbox.Bulk, Topic: topicAudit, Interval: m.Interval}
+		return outbox.Route{Lane: outbox.Bulk, Interval: m.Interval}
 	case *Round:
 		return outbox.Route{Lane: outbox.Bulk, Interval: m.Header.Interval}
 	case *Proposal:

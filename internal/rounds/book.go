@@ -32,6 +32,7 @@ type Round struct {
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
 	// AuditTime is what its auditors are allowed for their work: see protocol.AuditTime.
 	AuditTime time.Duration
+	Exhibited map[int]int // how many exhibits this replica has sent each region
 
 	Auditing  map[int]bool    // by position: the agents that hold the dispatch, and will answer later
 	Shown     attendance.Roll // the others that have shown the header
@@ -191,7 +192,7 @@ func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
 	if count >= protocol.RoundWindow {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
 	}
-	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]bool{}, Witnesses: map[int]*protocol.Countersignature{}}
+	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]bool{}, Exhibited: map[int]int{}, Witnesses: map[int]*protocol.Countersignature{}}
 	b.rounds = append(b.rounds, rd)
 	return rd
 }
