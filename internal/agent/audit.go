@@ -95,19 +95,24 @@ func (au *audit) check(roster *pool.Roster) error {
 	return nil
 }
 
+// auditOf returns the unfinished audit of the dispatch with this header, or nil.
+func (a *Agent) auditOf(final protocol.Hash) *audit {
+	for i := 0; a.interval != nil && i < len(a.interval.offers); i++ {
+		if au := a.interval.offers[i].audit; au != nil && au.final.Header.Digest() == final {
+			return au
+		}
+	}
+	return nil
+}
+
 // onExhibit takes one region of the audit. An exhibit that is not what the dispatch
 // commits to may have been spoiled by its sender, so the agent waits for another.
 func (a *Agent) onExhibit(from int, e *protocol.Exhibit) error {
-	d := a.inbox.find(e.Final)
-	if d == nil || d.final == nil {
+	au := a.auditOf(e.Final)
+	if au == nil {
 		return nil
 	}
-	o := a.offerFor(&d.final.Head)
-	if o == nil || o.audit == nil {
-		return nil
-	}
-	au := o.audit
-	if i := slices.IndexFunc(au.open, func(s *subject) bool { return s.Final == e.Final && s.Region == e.Region }); i >= 0 {
+	if i := slices.IndexFunc(au.open, func(s *subject) bool { return s.Region == e.Region }); i >= 0 {
 		roster, _ := a.pool.Roster(au.final.Header.Roster) // the header has been checked under it
 		if err := au.opened.Take(roster, &au.final.Head, au.holding, au.open[i].Inquiry, e); err != nil {
 			return err

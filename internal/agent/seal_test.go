@@ -37,6 +37,8 @@ func TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined(t *testing.T) {
 	} {
 		if b := ready(t).close(); b.seals(b.final(change)) || !b.says(reason) {
 			t.Errorf("the agent did not decline with %q: %v", reason, b.events)
+		} else if b.send(1); b.says(reason) {
+			t.Errorf("the agent took up a spent offer again, after %q", reason)
 		}
 	}
 }

@@ -163,6 +163,7 @@ func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 		})},
 		{"not held", func(e exhibit) { e.Held.StandIn.InjectionsMW[0]++ }},
 		{"not those of the dispatch", func(e exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 }},
+		{"must be sane", recommitted(func(d *protocol.Draft, _ exhibit) { d.Boundaries[1].Angles = nil })},
 		{"out of balance", recommitted(func(d *protocol.Draft, _ exhibit) { d.Boundaries[2].Angles[0] += 0.01 })},
 	}...)
 	malformed := changed(good, func(e exhibit) { e.Held.StandIn.InjectionsMW = nil })
