@@ -1,0 +1,80 @@
+package attendance
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestARegionThatTalksButDoesNotAnswerIsNotTakenBack(t *testing.T) {
+	b := opened(4)
+	b.Owe(slow, 1, 0)
+	for range 8 {
+		b.wait(time.Second).Heard(slow, b.now)
+	}
+	if !b.out("round 1") || len(b.Changes()) != 1 || b.NeedsHelp(slow) {
+		t.Error("it gets a second patience, or is still sent rounds")
+	}
+}
+
+func TestOnlyARegionThatHasBeenHeardSinceIsRecalled(t *testing.T) {
+	b := opened(3).wait(timing.Patience)
+	b.Heard(0, b.now)
+	if b.Recall(b.now); !b.out("") || len(b.Changes()) != 1 {
+		t.Error("the leader would wait again for a region that is still silent")
+	}
+}
+
+func TestARegionThatIsTakenBackOwesNothingForItsAbsence(t *testing.T) {
+	b := opened(4)
+	b.Owe(slow, 1, 0)
+	if b.wait(timing.Patience).Heard(slow, b.now); b.wait(2 * timing.Patience).out("") {
+		t.Error("it is left out again, though it was asked nothing")
+	}
+}
+
+func TestARegionThatWasNotGoneGetsItsFullPatienceInTheNextInterval(t *testing.T) {
+	for name, before := range map[string]*bench{"was in": opened(4).wait(timing.Patience * 3 / 4), "has been heard": opened(3).wait(timing.Patience)} {
+		if name == "has been heard" {
+			before.Fault(slow, "it lied", before.now)
+			before.Heard(slow, before.now)
+		}
+		b := &bench{New(roster, before.Register, before.now), before.now}
+		for i := range 3 {
+			b.Reported(i, 0, true, b.now)
+		}
+		if b.wait(2 * goneWait).out("") {
+			t.Errorf("one that %s is left out at once", name)
+		}
+	}
+}
+
+func TestRestartsAreLimitedFurtherOnlyNearTheDeadline(t *testing.T) {
+	for _, c := range []struct {
+		age      time.Duration
+		restarts int
+		out      bool
+	}{{0, 3, false}, {timing.Hurry + time.Second, 1, false}, {timing.Hurry + time.Second, 2, true}} {
+		b := opened(4).wait(c.age)
+		for range c.restarts {
+			b.Reported(slow, 0, true, b.now)
+		}
+		if b.out("") != c.out {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestASealThatIsPaidIsNoLongerOwedAndOneThatIsNotKeepsItsAge(t *testing.T) {
+	for _, paid := range []bool{true, false} {
+		b := opened(4)
+		b.OweSeal(slow, 1, true, 0)
+		for b.now < timing.Patience {
+			b.wait(protocol.Heartbeat).OweSeal(slow, 1, !paid, b.now)
+		}
+		if b.out("seal") == paid {
+			t.Errorf("paid: %t", paid)
+		}
+	}
+}
