@@ -165,7 +165,8 @@ the interval with a 200 ms straggler was saved in 17 s.
 
 Another 119 seeds, on later commits, broke no promise of safety either. They found these:
 
-- With five replicas in a star, only the hub can pass a probe, and a restarted agent waits for a majority to do so.
+- With five replicas in a star, only the hub can pass a probe, and a restarted agent waited for a majority to do so. So it was
+  absent, or the interval refused. After the fix, the smallest such case is saved whole in 0.9 s.
 - The drill's double signer changed a report and kept its result. Once replicas rebuilt results from reports, they
   dropped that twin as malformed and kept nothing to prove the lie with. The twin is now well formed.
 - The drill aimed a lie one round late after a deposed leader's round had turned up.
