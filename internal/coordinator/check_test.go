@@ -148,3 +148,11 @@ func TestALeaderCannotFillTheDiskWithDispatches(t *testing.T) {
 	}
 	b.objects(numbered(protocol.MaxDispatchesPerTurn), "one dispatch after another")
 }
+
+func TestALeaderCannotGoBackToARegionsEarlierReport(t *testing.T) {
+	b := ready(t)
+	first := b.run.Round()
+	b.countersigns(first)
+	b.answer(first).play()
+	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs, rd.Update = first.Inputs, first.Update }), "region 1")
+}
