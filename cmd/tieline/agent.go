@@ -51,7 +51,7 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), len(dirs)+1))
 	}
-	started := sizeHeap(len(dirs))
+	started := sizeAgentHeap(len(dirs))
 	parties := make([]*folder.Party, len(dirs))
 	for i, dir := range dirs {
 		if parties[i], err = flags.open(dir); err != nil {

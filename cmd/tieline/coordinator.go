@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -49,13 +48,11 @@ func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) er
 	if listen != "" {
 		party.Config.Listen = listen
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(300)
-	}
 	replica, err := node.StartReplica(cmd.Context(), party, log)
 	if err != nil {
 		return err
 	}
+	sizeReplicaHeap(len(replica.Pool().Current().Agents))
 	log = log.With("self", party.Config.Party.String())
 	if party.Config.API != "" {
 		if err := servePublicAPI(replica, party, log); err != nil {

@@ -70,11 +70,11 @@ func (r *Register) Tick(now, age time.Duration) {
 	}
 }
 
-// Excuse says that an agent's answer is here, but cannot be read until so many bytes
-// of its topology have come, or with 0 that it is not so. The agent has to send those
-// to every replica, once for each change of its topology. Its clock stands for as
-// long as that takes on the slowest link that a pool allows for, once in an interval,
-// and never when the deadline is near.
+// Excuse says, for the next Tick, that an agent's answer is here but cannot be read
+// until so many bytes of its topology have come. The agent has to send those to every
+// replica, once for each change of its topology. Its clock stands for as long as that
+// takes on the slowest link that a pool allows for, once in an interval, and never
+// when the deadline is near.
 func (r *Register) Excuse(position, bytes int) {
 	need := time.Duration(bytes*len(r.roster.Replicas)) * (time.Second / protocol.SlowestLinkBytesPerS)
 	if r.agents[position].allowance = min(need, r.timing.Deadline/3); r.hurried {
@@ -85,7 +85,7 @@ func (r *Register) Excuse(position, bytes int) {
 // spare makes the agent's debts younger by as much of elapsed as is excused.
 func (a *agent) spare(elapsed time.Duration) time.Duration {
 	spared := min(elapsed, a.allowance-a.excused)
-	if spared <= 0 || len(a.debts) == 0 {
+	if a.allowance = 0; spared <= 0 || len(a.debts) == 0 {
 		return 0
 	}
 	a.excused += spared

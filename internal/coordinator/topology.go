@@ -40,12 +40,9 @@ func (in *intake) askForTopologies() {
 // much goes by the roster, so a small region cannot claim a large one's.
 func (in *intake) excuseTransfers() {
 	const bytesPerTerm = 10
-	for position := range in.it.roster.Agents {
-		agent, bytes := in.it.roster.Agents[position], 0
-		if rep := in.topologies.Waiting(agent.Party.ID); rep != nil && rep.Result != nil {
-			t := &agent.Territory // each line has at most one term for each end of a tie
-			bytes = len(t.Lines) * min(len(t.Ties), len(t.Buses)) * bytesPerTerm
-		}
-		in.it.register.Excuse(position, bytes)
+	for _, region := range in.topologies.Overtaken() {
+		position, _ := in.it.roster.Position(region)
+		t := &in.it.roster.Agents[position].Territory // each line has at most one term for each end of a tie
+		in.it.register.Excuse(position, len(t.Lines)*min(len(t.Ties), len(t.Buses))*bytesPerTerm)
 	}
 }

@@ -19,6 +19,8 @@ type Topologies struct {
 	regions map[int]*[pool.MaxReplicas + 1]*slot // the agent's own, then by replica
 	asking  map[*slot]bool
 	made    int
+	fresh   []*slot     // those that have yet to ask for the first time
+	again   timer.Timer // for the rest
 }
 
 type slot struct {
@@ -100,7 +102,7 @@ func (ts *Topologies) For(from pool.Party, rep *protocol.Report) (t protocol.Top
 		wanted = t.Equivalent.Lines // an agent is asked from its opening on
 	}
 	if wanted != s.wanted {
-		s.wanted, s.ask = wanted, timer.Backoff{}
+		s.wanted, s.ask, ts.fresh = wanted, timer.Backoff{}, append(ts.fresh, s)
 	}
 	if !wanted.IsZero() {
 		ts.asking[s] = true
@@ -146,9 +148,23 @@ func (ts *Topologies) Waiting(region int) *protocol.Report {
 	return nil
 }
 
+// Overtaken lists, in no order, the regions whose own result waits for its topology.
+func (ts *Topologies) Overtaken() (regions []int) {
+	for s := range ts.asking {
+		if s.report != nil && s.report.Result != nil && !s.from.IsReplica() {
+			regions = append(regions, s.from.ID)
+		}
+	}
+	return regions
+}
+
 // Ask calls ask for whatever is still lacking, ever more seldom.
 func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest protocol.Hash)) {
-	for _, s := range slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order }) {
+	due := ts.fresh
+	if ts.fresh = nil; ts.again.Due(now, protocol.AskAgain) {
+		due = slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order })
+	}
+	for _, s := range due {
 		if s.wanted.IsZero() || s.Lines != nil && s.Lines.Digest() == s.wanted {
 			delete(ts.asking, s)
 		} else if s.ask.Due(now, protocol.Retry) {
@@ -164,5 +180,6 @@ func (ts *Topologies) Restart(roster *pool.Roster) {
 		s.report, s.ask = nil, timer.Backoff{}
 	}
 	clear(ts.asking)
+	ts.fresh = nil
 	maps.DeleteFunc(ts.regions, func(region int, _ *[pool.MaxReplicas + 1]*slot) bool { return roster.Member(pool.Agent(region)) == nil })
 }
