@@ -54,6 +54,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
 | [audits](audits.md) | Each agent checks at most 14 absent regions, which it draws in secret once the digest is fixed. With 26 of 400 absent on thin links, an interval fell from 36 s to 9. |
+| [sending-once](sending-once.md) | What depends only on the topology is sent and stored once, and results go in half as many rounds. A large region's result fell from 61 kB to 6. An agent in a pool of 4,000 takes 48 MB, where it took 106. |
 | [outbox](outbox.md) | A link drops copies, replaces old news and lets heartbeats pass. It redials when TCP backs off: 0.15 s at worst after a blackout, where it was 1.5 s. |
 | [setting-up](setting-up.md) | A pool is founded and amended by passing signed files, with no server or clerk to trust. |
 
