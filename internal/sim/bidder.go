@@ -2,10 +2,12 @@ package sim
 
 import (
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // A bidder is a dishonest agent that alters its reports, and goes on answering.
@@ -18,7 +20,17 @@ func bidding(name string, alter func(*bidder, *protocol.Report, *protocol.Equiva
 	return treachery(name, pool.AgentRole, func(t traitor) plot {
 		b := &bidder{traitor: t}
 		b.Impostor = attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, e *protocol.Equivalent) { alter(b, rep, e) })
-		return b.Intercept
+		return func(p packet) []packet {
+			// A report that does not even decode goes straight out: no other attacker could read it.
+			return slices.DeleteFunc(b.Intercept(p), func(out packet) bool {
+				rep, ok := out.Message.(*protocol.Report)
+				unreadable := ok && wire.Decode(wire.Encode(rep), new(protocol.Report)) != nil
+				if unreadable {
+					t.w.transmit(out)
+				}
+				return unreadable
+			})
+		}
 	})
 }
 

@@ -214,6 +214,9 @@ var (
 			}
 		}
 		victims = slices.DeleteFunc(victims, func(n *node) bool { return slices.Contains(f.accomplices, n) })
+		if len(victims) == 0 {
+			return nil // all have been its accomplices since an earlier interval
+		}
 		return toAll(victims, f.sign(skewed(genuine, slices.Index(f.w.agents, victims[0]))))
 	})
 )

@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/disk/disktest"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sim/referee"
 )
 
 // A Death is how a process ends.
@@ -132,13 +133,19 @@ func ClockJump(by time.Duration) Harm {
 	return Harm{"clock jump", func(w *world, n *node) func() {
 		w.tracef("    by %v", by)
 		undo := w.trouble(n)
-		n.skew += by
+		w.moveClock(n, by)
 		return func() {
-			n.skew -= by
+			w.moveClock(n, -by)
 			w.mended = max(w.mended, w.now+by.Abs()+convalescence)
 			w.after(by.Abs(), undo)
 		}
 	}}
+}
+
+func (w *world) moveClock(n *node, by time.Duration) {
+	if n.skew += by; by > 0 {
+		w.observe(referee.Leapt{Party: n.party, By: by})
+	}
 }
 
 // Reset closes each of a node's links once.

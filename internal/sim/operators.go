@@ -199,16 +199,31 @@ func (w *world) announce(p *pool.Pool) {
 			}
 		}
 	}
-	// An agent whose pool.json lists none of the replicas' keys can learn nothing.
 	for _, n := range w.agents {
-		if n.up() && n.pool().Current().Version < p.Current().Version && !slices.ContainsFunc(w.pool.Current().Replicas, func(m *pool.Member) bool {
-			return n.pool().Current().Member(m.Party).Keys == m.Keys && !w.result.Dishonest[m.Party]
-		}) {
+		if n.up() && n.pool().Current().Version < p.Current().Version && w.stranded(n) {
 			w.after(respawn, w.trouble(n))
 			w.reinstall(n)
 		}
 	}
 	w.after(time.Second, func() { w.announce(p) })
+}
+
+// stranded reports whether an agent has to be given the new pool.json, because it can
+// link to no replica that would pass it the amendments. As long as it knows the keys of
+// most replicas, the assumptions leave it a sound one, and it gets no such help.
+func (w *world) stranded(agent *node) bool {
+	var known, honest, sound int
+	for _, n := range w.replicas {
+		if agent.pool().Current().Member(n.party).Keys != w.pool.Current().Member(n.party).Keys {
+			continue
+		}
+		if known++; !w.result.Dishonest[n.party] {
+			if honest++; n.troubles == 0 {
+				sound++
+			}
+		}
+	}
+	return honest == 0 || sound == 0 && 2*known < w.Replicas
 }
 
 // readSomewhere is a client. It reads most eagerly just after an outcome, when
@@ -238,11 +253,17 @@ func (w *world) answerReads(n *node, passed uint64) {
 	}
 }
 
-// finish ends the run once every party has caught up with the fresh dispatch.
+// finish ends the run once every party has caught up with the newest dispatch.
 func (w *world) finish() {
+	newest := w.fresh // a pool that runs by the clock may have saved another meanwhile
+	for n := w.fresh; n <= w.referee.Settled(); n++ {
+		if w.referee.Outcome(n).Saved() {
+			newest = n
+		}
+	}
 	var behind []string
 	for _, n := range w.members() {
-		if !n.up() || n.agent != nil && n.agent.Status().Settled < w.fresh || n.ledger != nil && n.ledger.Last() < w.fresh {
+		if !n.up() || n.agent != nil && n.agent.Status().Settled < newest || n.ledger != nil && n.ledger.Last() < newest {
 			behind = append(behind, n.party.String())
 		}
 	}

@@ -78,10 +78,10 @@ func (n *node) holdsDurably(data []byte) bool {
 	})
 }
 
-func (w *world) serve(n *node, stored ledger.Record) *protocol.Record {
+func (w *world) serve(n *node, stored ledger.Record, reread bool) *protocol.Record {
 	record := new(protocol.Record)
 	check(wire.Decode(stored.Data, record))
-	w.observe(referee.Served{Replica: n.party, Record: record})
+	w.observe(referee.Served{Replica: n.party, Record: record, Reread: reread})
 	return record
 }
 
@@ -96,7 +96,7 @@ func (w *world) serveLedger(n *node) (records []*protocol.Record, whole bool) {
 			whole = false
 			continue
 		}
-		records, interval = append(records, w.serve(n, stored)), stored.Last
+		records, interval = append(records, w.serve(n, stored, true)), stored.Last
 	}
 	return records, whole
 }

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/grid/gridtest"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // rightAnswer checks each dispatch against the whole grid, whether or not it is
@@ -17,9 +18,12 @@ import (
 type rightAnswer struct {
 	judged map[hash]bool
 	own    map[hash]bool // outputs that agents' state machines computed from their true data
+	unseen []hash        // the headers of sealed dispatches whose content has not left the leader
 }
 
-func newRightAnswer() *rightAnswer { return &rightAnswer{map[hash]bool{}, map[hash]bool{}} }
+func newRightAnswer() *rightAnswer {
+	return &rightAnswer{judged: map[hash]bool{}, own: map[hash]bool{}}
+}
 
 func (c *rightAnswer) check(f *facts, observation any) error {
 	if said, ok := observation.(Said); ok {
@@ -31,16 +35,28 @@ func (c *rightAnswer) check(f *facts, observation any) error {
 	if _, share, ok := saidHonestly[*protocol.Share](f, observation); ok && f.news.sealed {
 		headers = append(headers, share.Header.Digest())
 	}
+	c.unseen = slices.DeleteFunc(c.unseen, func(header hash) bool {
+		seen := f.partsOf(f.headers[header].Update) != nil
+		if seen {
+			headers = append(headers, header)
+		}
+		return seen
+	})
 	for _, header := range headers {
 		h := f.headers[header]
 		if h == nil || c.judged[h.Update] || !f.sealable(h.Update) || f.count(f.roster(h.Roster).Agents, nil) > 0 && !f.certifiable(header) {
 			continue
 		}
 		parts := f.partsOf(h.Update)
-		if parts == nil && f.certifiable(header) {
-			return fmt.Errorf("interval %d is certified and sealed, but no witness was shown the dispatch", h.Interval)
-		} else if parts == nil {
-			continue // it is judged when a witness signs it
+		if parts == nil {
+			// An honest leader and dishonest witnesses can be a majority. The one honest
+			// copy is then the leader's, and it is judged as soon as it comes to light.
+			leader := pool.Replica(h.Leader)
+			if f.certifiable(header) && !(f.honest(leader) && f.Durable(leader, wire.Encode(f.heads[h.Update]))) {
+				return fmt.Errorf("interval %d is certified and sealed, but no honest replica holds the dispatch", h.Interval)
+			}
+			c.unseen = append(c.unseen, header)
+			continue
 		}
 		c.judged[h.Update] = true
 		if err := c.judge(f, f.roster(h.Roster), h.Interval, parts); err != nil {

@@ -59,7 +59,7 @@ func (c *equivocation) check(f *facts, observation any) error {
 
 func (c *equivocation) hear(f *facts, heard Heard) {
 	h := headerOf(heard.Message)
-	if h == nil || f.honest(pool.Replica(h.Leader)) || h.Interval != f.settled+1 {
+	if h == nil || h.Interval != f.settled+1 { // an honest leader's count too, as it may turn in mid-round
 		return
 	}
 	digest := h.Digest()

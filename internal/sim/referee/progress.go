@@ -74,7 +74,9 @@ func (c *progress) checkMissed(f *facts, interval uint64, fate string) error {
 	for _, m := range f.Pool().Current().Replicas {
 		faulty[m.Party] = faulty[m.Party] || f.forgotSince(m.Party, opened-aftermath)
 	}
-	if !f.Owed && (!f.canSave(faulty) || c.timeNeeded(f, interval, faulty) > protocol.TimingOf(f.Pool().Current()).GiveUp) {
+	// A wrong clock excuses nothing, unless it makes the faulty parties more than is assumed.
+	unable := f.those(func(p pool.Party) bool { return faulty[p] || f.outOfTime(p, interval) })
+	if !f.Owed && (!f.canSave(unable) || c.timeNeeded(f, interval, faulty) > protocol.TimingOf(f.Pool().Current()).GiveUp) {
 		return nil
 	}
 	var doubtful []int

@@ -60,6 +60,7 @@ type (
 	Served struct {
 		Replica pool.Party
 		Record  *protocol.Record
+		Reread  bool // it was on the disk already, and is not being written now
 	}
 	// Obeyed is what an agent tells its operator to follow.
 	Obeyed struct {
@@ -80,6 +81,11 @@ type (
 	Troubled struct {
 		Party pool.Party
 		Is    bool
+	}
+	// Leapt says that a party's clock has been put forward.
+	Leapt struct {
+		Party pool.Party
+		By    time.Duration
 	}
 	// Opened says that an interval's time has begun, by the true clock.
 	Opened struct{ Interval uint64 }

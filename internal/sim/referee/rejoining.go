@@ -2,6 +2,7 @@ package referee
 
 import (
 	"fmt"
+	"slices"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -28,6 +29,9 @@ func (c *rejoining) check(f *facts, observation any) error {
 		c.holds[o.Agent] = o.Notice.Latest.Last()
 	case Served:
 		c.holds[o.Replica] = max(c.holds[o.Replica], o.Record.Outcome.Last())
+		if o.Reread {
+			return nil // its receipts are old, even one that a crash kept from being sent
+		}
 	case Answered:
 		return c.checkCaughtUp(f, o.Replica, "answered a read")
 	case Said:
@@ -40,11 +44,21 @@ func (c *rejoining) check(f *facts, observation any) error {
 		if h != nil && h.Final && h.Interval <= c.settled[v.voter] && h.Update != f.history[h.Interval].Digest() && !f.overrun() {
 			return fmt.Errorf("%s voted against the outcome of interval %d, which was settled before it started", v.voter, h.Interval)
 		}
-		if err := c.checkCaughtUp(f, v.voter, "voted"); err != nil {
+		if err := c.checkCaughtUp(f, v.voter, "voted"); err != nil && !c.restores(f, v.voter, h) {
 			return err
 		}
 	}
 	return nil
+}
+
+// restores reports whether a vote is for the one outcome that the voter lacks, after a
+// replica has lost its disk. No majority need hold that outcome any more, and the pool
+// must not wait for the last holder. Settling it again from its lock is how they catch up.
+func (c *rejoining) restores(f *facts, voter pool.Party, h *protocol.Header) bool {
+	if h == nil || !h.Final || h.Interval != c.holds[voter]+1 || f.last(h) != c.owes[voter] || h.Update != f.history[h.Interval].Digest() {
+		return false
+	}
+	return slices.ContainsFunc(f.Pool().Current().Replicas, func(m *pool.Member) bool { return f.forgotSince(m.Party, f.opened[h.Interval]) })
 }
 
 func (c *rejoining) checkCaughtUp(f *facts, p pool.Party, deed string) error {

@@ -13,8 +13,11 @@ import (
 type troubles struct {
 	spells map[pool.Party][]spell
 	forgot map[pool.Party][]spell // from a start on a harmed disk until it has caught up
+	leaps  map[pool.Party][]leap
 	opened map[uint64]time.Duration
 }
+
+type leap struct{ at, by time.Duration }
 
 type spell struct{ from, to time.Duration }
 
@@ -27,7 +30,7 @@ const (
 )
 
 func newTroubles() troubles {
-	return troubles{map[pool.Party][]spell{}, map[pool.Party][]spell{}, map[uint64]time.Duration{}}
+	return troubles{map[pool.Party][]spell{}, map[pool.Party][]spell{}, map[pool.Party][]leap{}, map[uint64]time.Duration{}}
 }
 
 func (f *facts) takeTrouble(observation any) {
@@ -50,6 +53,8 @@ func (f *facts) takeTrouble(observation any) {
 		if o.Event.Kind == protocol.Rejoined {
 			mark(f.forgot, o.Party, false)
 		}
+	case Leapt:
+		f.leaps[o.Party] = append(f.leaps[o.Party], leap{f.now, o.By})
 	case Opened:
 		f.opened[o.Interval] = f.now
 	}
@@ -106,6 +111,18 @@ func (f *facts) brief() time.Duration {
 func (f *facts) faulty(interval uint64) map[pool.Party]bool {
 	since := f.opened[interval] - aftermath
 	return f.those(func(p pool.Party) bool { return f.trouble(p, since) > f.brief() })
+}
+
+// outOfTime reports whether a party's clock has leapt so far ahead during an interval
+// that it shows the time as up. However brief the fault, that party must then refuse.
+func (f *facts) outOfTime(p pool.Party, interval uint64) bool {
+	var ahead time.Duration
+	for _, l := range f.leaps[p] {
+		if l.at >= f.opened[interval]-aftermath {
+			ahead += l.by
+		}
+	}
+	return ahead > 0 && f.now-f.opened[interval]+ahead >= protocol.TimingOf(f.Pool().Current()).GiveUp
 }
 
 // keptUp reports whether some parties have had no trouble in an interval.

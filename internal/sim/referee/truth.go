@@ -3,6 +3,7 @@ package referee
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -13,16 +14,19 @@ import (
 // leader's own state machine says what they lead to. If the witnesses are shown
 // the lie in full, and are keeping up, the liar is named in that round.
 type truth struct {
-	computed map[hash]*protocol.Round // by the digest of the inputs
-	skewed   map[hash]bool            // by header
-	shown    map[hash]pool.Party      // a liar's headers, and a witness that was sent their content
+	// computed is by the digest of the inputs. They can lead to two right updates,
+	// since a leader that is short of time asks for the regions' data instead of prices.
+	computed map[hash][]*protocol.Round
+	versions map[pool.Party]int  // of the roster that each party has last adopted
+	skewed   map[hash]bool       // by header
+	shown    map[hash]pool.Party // a liar's headers, and a witness that was sent their content
 }
 
 // skewPerMWh is the least change of a price that counts as a lie.
 const skewPerMWh = 0.01
 
 func newTruth() *truth {
-	return &truth{map[hash]*protocol.Round{}, map[hash]bool{}, map[hash]pool.Party{}}
+	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]pool.Party{}}
 }
 
 func (c *truth) check(f *facts, observation any) error {
@@ -33,14 +37,20 @@ func (c *truth) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Said:
 		if r, ok := o.Message.(*protocol.Round); ok && r.Update != nil && r.Header.Leader == o.From.ID {
-			c.computed[r.Header.Inputs] = r
+			c.computed[r.Header.Inputs] = append(c.computed[r.Header.Inputs], r)
+		}
+	case Logged:
+		if o.Event.Kind == protocol.Amended {
+			c.versions[o.Party] = f.roster(o.Event.Digest).Version
 		}
 	case Heard:
 		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
 			c.skewed[u.Header.Digest()], suspects = true, append(suspects, u.Header.Digest())
 		}
 		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
-			if at := (place{r.Header.Interval, r.Header.Round}); !f.movedOn(at) && r.Header.Turn >= f.turn {
+			// Only the present turn's leader has rounds. Witnesses throw others' away unchecked.
+			leads := r.Header.Turn >= f.turn && r.Header.Leader == protocol.LeaderOf(f.roster(r.Header.Roster), r.Header.Turn)
+			if leads && !f.movedOn(place{r.Header.Interval, r.Header.Round}) {
 				c.shown[r.Header.Digest()] = o.To
 			}
 		}
@@ -53,7 +63,8 @@ func (c *truth) check(f *facts, observation any) error {
 	for header, witness := range c.shown {
 		h := f.headers[header]
 		if at, liar := (place{h.Interval, h.Round}), pool.Replica(h.Leader); f.movedOn(at) {
-			if delete(c.shown, header); c.skewed[header] && !f.named[liar] && f.keptUp(at.interval, witness) {
+			void := f.roster(h.Roster).Version < c.versions[witness] // an amendment starts the rounds over
+			if delete(c.shown, header); c.skewed[header] && !void && !f.named[liar] && f.keptUp(at.interval, witness) {
 				return fmt.Errorf("%s showed %s a skewed update in %v, and was not named in that round", liar, witness, at)
 			}
 		}
@@ -63,7 +74,12 @@ func (c *truth) check(f *facts, observation any) error {
 
 func (c *truth) isSkewed(f *facts, agent pool.Party, u *protocol.Update) bool {
 	right := c.computed[u.Header.Inputs]
-	if right == nil || f.headers[u.Header.Digest()] == nil || right.Header.Update == u.Header.Update {
+	return len(right) > 0 && !slices.ContainsFunc(right, func(r *protocol.Round) bool { return !departs(f, agent, u, r) })
+}
+
+// departs reports whether an agent's update has other prices than a round has for it.
+func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Round) bool {
+	if f.headers[u.Header.Digest()] == nil || right.Header.Update == u.Header.Update {
 		return false
 	}
 	roster := f.roster(u.Header.Roster)
