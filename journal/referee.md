@@ -60,4 +60,27 @@ few seeds of `Mixed` and `Attack`. We have no attack that makes it break a promi
 Random seeds found none of these: 2,800 of them passed while the third and fourth were there. The attacks
 that matter against attendance are well timed, not random, and still have to be thought of.
 
+## A campaign of 101,000 seeds
+
+Twenty-nine seeds failed. We took each for the product's fault until its trace showed otherwise. Two were.
+An agent that declined every dispatch got three fresh tries in each turn. And a node threw away a proposal
+whose content failed its check, together with the signed header on it, so one agent could be sent two
+headers and not tell. That was one seed of the fuzzer's, and is now a named test.
+
+Two more were attackers that crashed. In the rest the simulator asked for something that is not promised:
+
+| seeds | what happened | what is asked now | planted bug that still fails |
+| --- | --- | --- | --- |
+| 7 | Most replicas' clocks, or over a third of the agents', leapt past the deadline. The refusal came so soon that the fault counted as brief. | Such clocks count when we ask whether enough voters were left, and for nothing else. | one agent's clock sets the opening |
+| 5 | Two replicas of three restarted with new keys while the third was away, so no agent could link. | Operators hand an agent `pool.json` if it knows only a minority's keys, and none of those is sound. | agents are sent no amendments |
+| 5 | An honest leader and a lying witness were a majority before Raft had sent the dispatch. | It must be on that leader's disk, and is judged when it comes to light. | the leader does not store it |
+| 2 | A skewed round went unnamed. One was not the turn's leader's, and one was under a roster that the witness had left. | Neither may ever be certified, but no witness has to check it. | a witness names nobody |
+| 1 | The same reports led first to prices and later to a request for data, so the prices looked skewed. | An update is skewed if it departs from all that the state machines made of its inputs. | a witness accepts any update |
+| 1 | A leader turned liar after a quorum had signed its only header, which the referee had not noted. | Headers are noted while the leader is honest too. | a witness does not wait for the agents' headers |
+| 2 | A receipt was written just before a crash, and first seen at the next start. | What is read back from a ledger is not a new vote. | a replica rejoins without a probe |
+| 1 | Of an outcome's two holders, one lost its disk and one was slow to start. The others settled it again from its lock. | After a replica has lost its disk, a voter that is one outcome behind may vote for that very outcome. | the same |
+| 1 | The run ended while a replica was fetching one more dispatch. | The run waits for the newest dispatch. | none needed: it asks more |
+
+The first two rows are real ways to lose an interval. They need more faults than we assume, and SECURITY.md lists them.
+
 A seed costs about half a second of one core, much of it in signatures.
