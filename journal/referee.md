@@ -77,9 +77,12 @@ Two more were attackers that crashed. In the rest the simulator asked for someth
 | 2 | A skewed round went unnamed. One was not the turn's leader's, and one was under a roster that the witness had left. | Neither may ever be certified, but no witness has to check it. | a witness names nobody |
 | 1 | The same reports led first to prices and later to a request for data, so the prices looked skewed. | An update is skewed if it departs from all that the state machines made of its inputs. | a witness accepts any update |
 | 1 | A leader turned liar after a quorum had signed its only header, which the referee had not noted. | Headers are noted while the leader is honest too. | a witness does not wait for the agents' headers |
-| 2 | A receipt was written just before a crash, and first seen at the next start. | What is read back from a ledger is not a new vote. | a replica rejoins without a probe |
-| 1 | Of an outcome's two holders, one lost its disk and one was slow to start. The others settled it again from its lock. | After a replica has lost its disk, a voter that is one outcome behind may vote for that very outcome. | the same |
+| 2 | A receipt was written just before a crash, and first seen at the next start. | What is read back from a ledger is not a new vote. | see below |
+| 1 | Of an outcome's two holders, one lost its disk and one was slow to start. The others settled it again from its lock. | After a replica has lost its disk, a voter that is one outcome behind may vote for that very outcome. | see below |
 | 1 | The run ended while a replica was fetching one more dispatch. | The run waits for the newest dispatch. | none needed: it asks more |
+
+A replica that rejoins without a probe cast no vote from behind in the runs that we tried, since the others never ask
+it for one. So a test tells the referee of such votes directly.
 
 The first two rows are real ways to lose an interval. They need more faults than we assume, and SECURITY.md lists them.
 

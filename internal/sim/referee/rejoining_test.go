@@ -1,0 +1,45 @@
+package referee
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// The pool has several defences against a vote from behind, so no single planted bug
+// shows that the referee would notice one. Here it is told of such votes directly.
+func TestVoterThatIsBehindMayOnlyRestoreALostOutcome(t *testing.T) {
+	p, voter := pooltest.New(4, 3).Pool, pool.Replica(1)
+	for _, c := range []struct {
+		name                          string
+		settled                       uint64
+		diskLost, final, same, passes bool
+	}{
+		{"the outcome that was lost", 1, true, true, true, true},
+		{"no disk was lost", 1, false, true, true, false},
+		{"another outcome", 1, true, true, false, false},
+		{"an ordinary round", 1, true, false, true, false},
+		{"two outcomes behind", 2, true, true, true, false},
+	} {
+		f, checker := newFacts(Config{Pool: func() *pool.Pool { return p }}), newRejoining()
+		for n := uint64(1); n <= c.settled; n++ {
+			f.history[n] = &protocol.Outcome{Head: &protocol.Head{Interval: n}}
+		}
+		f.settled, f.held = c.settled, ledgers{voter: c.settled, pool.Replica(2): c.settled}
+		started := Started{Party: voter, Forgetful: c.diskLost}
+		f.take(0, started)
+		if err := checker.check(f, started); err != nil {
+			t.Fatal(err)
+		}
+		h := &protocol.Header{Interval: 1, Final: c.final, Update: f.history[1].Digest()}
+		if !c.same {
+			h.Update[0]++
+		}
+		f.headers[h.Digest()], f.news.signed = h, []vote{{voter, h.Digest()}}
+		if err := checker.check(f, Waited{}); (err == nil) != c.passes {
+			t.Errorf("%s: %v", c.name, err)
+		}
+	}
+}
