@@ -86,4 +86,6 @@ it for one. So a test tells the referee of such votes directly.
 
 The first two rows are real ways to lose an interval. They need more faults than we assume, and SECURITY.md lists them.
 
+Of 6,000 fresh seeds after these changes one failed, on the spoilt proposal again.
+
 A seed costs about half a second of one core, much of it in signatures.
