@@ -134,7 +134,10 @@ func Precheck(p *pool.Pool, m Message) error {
 	case *Lock:
 		return unlessEarly(m.Verify(p))
 	case *Proposal:
-		return unlessEarly(m.Verify(p))
+		// The receiver must see a signed header even if the content is bad, since it
+		// may be the leader's second for that round. It then rejects the content itself.
+		_ = m.Verify(p)
+		return under(m.Header.Roster, m.Header.Verify)
 	case *Round:
 		if m.Parent != nil {
 			return Precheck(p, m.Parent)

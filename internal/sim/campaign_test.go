@@ -3,9 +3,36 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 // The situations in this file were first drawn by long campaigns of random seeds.
+
+// A node checks a proposal before its agent sees it. It must not throw a signed
+// header away with content that fails, or that agent could not tell on the leader.
+func TestSecondHeaderOnASpoiltProposalIsProof(t *testing.T) {
+	twoHeaders := treachery("a second header on a spoilt proposal", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			genuine, ok := p.Message.(*protocol.Proposal)
+			if !ok || p.To != t.w.agents[0].party {
+				return []packet{p}
+			}
+			spoilt := clone(genuine)
+			spoilt.Header.Update[0]++
+			spoilt.Header.Sign(t.secret(spoilt.Header.Roster))
+			return carrying(p, spoilt, genuine)
+		}
+	})
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for seed := range uint64(2) { // with and without the node's check
+			s := audited(replicas, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: twoHeaders})
+			s.Seed, s.Twists = seed, map[uint64]Twist{2: Shortage}
+			play(t, s, namesTheLiars)
+		}
+	})
+}
 
 // Wrong clocks excuse a refusal only if there are too many of them. The referee is
 // left to work that out here, so the scenario does not say that a dispatch is owed.
