@@ -5,22 +5,35 @@ catching up is the pool's own job. Nothing here excuses a wrong answer or a wron
 """
 import re
 
+from documents import slot
+from record import FOR_EVER
 from workloads import AGENT_LIES, OUTAGES, REPLICA_LIES, overloaded
 
 BRIEF_S = 2  # an agent that is gone for no longer is not absent
+RECOVERY_US = 10_000_000  # to refuse an overdue interval, once there are voters for it
+PROOF_US = 1_000_000  # to prove a lie that arrives when its round is over
+DRAFTING_US = 100_000  # from a leader's choice of who is absent until its final round leaves
 DISABLING = OUTAGES + ("disk_full",)
 
 
-def time_lost(run, n, role, tolerated, share=1):
-    """For how long more than `tolerated` parties of a role were faulty at once, in this last share of interval n's
-    deadline. A liar stays faulty until the interval ends.
+def faulty_over_time(run, n, start, end):
+    """Cuts a stretch of interval n into (from, to, the parties that were faulty throughout). A liar stays faulty until
+    the interval ends.
     """
-    end = run.opened[n] + run.deadline_us
-    start = end - share * run.deadline_us
     spans = [(party, max(start, f["from_us"]), end if f["kind"] not in DISABLING else min(end, f["to_us"]))
-             for f in run.during(n) for party in f["faulty"] if party.startswith(role)]
-    times = sorted({t for _, *span in spans for t in span if t <= end})
-    return sum(b - a for a, b in zip(times, times[1:]) if len({party for party, since, until in spans if since <= a and b <= until}) > tolerated)
+             for f in run.during(n) for party in f["faulty"]]
+    times = sorted({t for _, *span in spans for t in span if start <= t <= end})
+    return [(a, b, {party for party, since, until in spans if since <= a and b <= until}) for a, b in zip(times, times[1:])]
+
+
+def count(parties, role):
+    return sum(party.startswith(role) for party in parties)
+
+
+def time_lost(run, n, role, tolerated):
+    """For how long before interval n's deadline more than `tolerated` parties of a role were faulty at once."""
+    stretches = faulty_over_time(run, n, run.opened[n], run.opened[n] + run.deadline_us)
+    return sum(b - a for a, b, faulty in stretches if count(faulty, role) > tolerated)
 
 
 def spare(run, role):
@@ -38,12 +51,15 @@ def too_few_agents(run, n):
 
 def too_few_to_refuse(run, n):
     """A refusal falls due in the last fifth of the deadline. It needs a majority of replicas and a quorum of agents,
-    or else every replica.
+    or else every replica. If they are lacking then, it may be late, but must follow soon after they are back.
     """
-    def lacks(role, tolerated):
-        return time_lost(run, n, role, tolerated, share=1 / 5) > 0
+    def lacking(faulty):
+        replicas = count(faulty, "replica")
+        return replicas > spare(run, "replica") or replicas > 0 and count(faulty, "agent") > spare(run, "agent")
 
-    return lacks("replica", spare(run, "replica")) or lacks("agent", spare(run, "agent")) and lacks("replica", 0)
+    deadline, settled = run.opened[n] + run.deadline_us, run.outcomes[n]["time_us"]
+    gaps = [(a, b) for a, b, faulty in faulty_over_time(run, n, deadline - run.deadline_us / 5, settled) if lacking(faulty)]
+    return bool(gaps) and gaps[0][0] <= deadline and settled <= gaps[-1][1] + RECOVERY_US
 
 
 def may_be_absent(run, n):
@@ -54,11 +70,17 @@ def may_be_absent(run, n):
 
 def gone_before_the_opening(run, n):
     """The design does not wait for a region that was gone before the opening. One that came back only as the last
-    interval ended, and over a link that is half a second late or more, still looks so to every replica.
+    interval ended, and over a link that is half a second late or more, still looks so to every replica. But it must be
+    taken back if anything that it sends reaches a replica before the final round.
     """
+    if n == 1:
+        return set()
     late = {int(party[6:]) for f in run.during(n) if f["kind"] == "slow" and f["delay_ms"] >= 500 and f["from_us"] <= run.opened[n] + 10_000
             for party in f["hit"]}
-    return late & may_be_absent(run, n - 1) & set(run.outcomes[n - 1]["absent"]) if n > 1 else set()
+    gone = late & may_be_absent(run, n - 1) & set(run.outcomes[n - 1]["absent"])
+    final = min((f["start_us"] for f in run.of("Final") if f["header"]["interval"] == n), default=FOR_EVER)
+    heard = {f["from"] for f in run.delivered("frame") if run.opened[n] <= f["time_us"] < final - DRAFTING_US}
+    return {region for region in gone if f"agent-{region}" not in heard}
 
 
 def lie_arrived(run, n, senders):
@@ -69,14 +91,17 @@ def lie_arrived(run, n, senders):
                for f in run.delivered(*kinds) for said in [f.get("header", f)])
 
 
-def lie_overtaken(run, n):
-    """Whether interval n's lying leader had been replaced before any of its lie reached anyone, as when it is cut off
-    in the act. The lie must still be proven, but its round is then over.
+def proven_on_arrival(run, n, round_, leader):
+    """Whether a lying leader had been replaced before any of this lie reached anyone, as when it is cut off in the act,
+    and the lie was then proven at once. Its round is over by then, so no pool could have done better.
     """
     true = {f["header"]["digest"] for f in run.sent("Update", "Final", "Round")}
     frames = [f for f in run.delivered("Update", "Final", "Round") if f["header"]["interval"] == n]
-    first = next((f for f in frames if f["header"]["digest"] not in true), None)
-    return first and any(f["time_us"] < first["time_us"] and f["header"]["turn"] > first["header"]["turn"] for f in frames)
+    first = next((f for f in frames if f["header"]["digest"] not in true and slot(f["header"]) == (n, round_, leader)), None)
+    if not first or not any(f["time_us"] < first["time_us"] and f["header"]["turn"] > first["header"]["turn"] for f in frames):
+        return False
+    return any((p["party"], p["interval"], p["round"]) == (f"replica-{leader}", n, round_) and p["start_us"] <= first["time_us"] + PROOF_US
+               for p in run.sent("Proof"))
 
 
 def out_of_action(run, n):

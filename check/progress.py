@@ -5,7 +5,7 @@ import re
 import subprocess
 from types import SimpleNamespace
 
-from assumptions import excuse, gone_before_the_opening, lie_arrived, lie_overtaken, may_be_absent, out_of_action, too_few_replicas, too_few_to_refuse
+from assumptions import excuse, gone_before_the_opening, lie_arrived, may_be_absent, out_of_action, proven_on_arrival, too_few_replicas, too_few_to_refuse
 from documents import slot
 from record import HEADER_CARRIERS, check
 from workloads import AGENT_LIES, IMPOSTURES, OUTAGES
@@ -48,8 +48,10 @@ def beyond_the_judge(run, n, failure):
     if liar := re.match(r"(agent-\d+) is not accused", failure):
         untold = not run.outcomes[n]["saved"] or liar[1] in out_of_action(run, n)
         return too_few_replicas(run, n) or untold and not lie_arrived(run, n, [liar[1]])
-    if failure.startswith("the equivocation was not detected") and lie_overtaken(run, n):
-        return True
+    if failure.startswith("the equivocation was not detected"):
+        named = [a for a in run.report["intervals"][n - 1].get("accused") or [] if a["party"].startswith("replica")]
+        if named and all(proven_on_arrival(run, n, a["round"], int(a["party"][8:])) for a in named):
+            return True
     if re.match("no replica is accused|the equivocation was not detected", failure):
         untold = not run.outcomes[n]["saved"] or out_of_action(run, n) & set(run.pool.founding.replicas)
         return too_few_replicas(run, n) or untold and not lie_arrived(run, n, run.pool.founding.replicas)

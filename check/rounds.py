@@ -5,7 +5,7 @@ from collections import defaultdict
 import bls
 from documents import digest, need, raw, slot
 from outcomes import newest_before
-from assumptions import lie_arrived, lie_overtaken, too_few_replicas
+from assumptions import lie_arrived, proven_on_arrival, too_few_replicas
 from record import FOR_EVER, HEADER_CARRIERS, LOG_LAG_US, check, valid
 from workloads import LEADER_LIES
 
@@ -86,7 +86,7 @@ def lies_are_caught(run):
             yield not names & certificates, f"interval {n} round {round_} was certified although its updates differed"
             proved = [p["start_us"] for p in run.sent("Proof") if (p["party"], p["interval"], p["round"]) == (f"replica-{leader}", n, round_)]
             later = [f["start_us"] for f in headers if f["header"]["interval"] == n and f["header"]["round"] > round_]
-            yield (too_few_replicas(run, n) or proved and (min(proved) <= min(later, default=FOR_EVER) or lie_overtaken(run, n)),
+            yield (too_few_replicas(run, n) or proved and (min(proved) <= min(later, default=FOR_EVER) or proven_on_arrival(run, n, round_, leader)),
                    f"the equivocation of interval {n} round {round_} was not proven in its round")
     honest = {f["header"]["digest"] for f in run.sent(*HEADER_CARRIERS)}
     for name, h in {f["header"]["digest"]: f["header"] for f in headers if f.get("forged")}.items():

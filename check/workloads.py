@@ -80,14 +80,22 @@ class Faults:
             return self.outage() | {"agents": self.some(self.processes.pop()), "for_s": self.rng.choice([0.1, 0.5, 1, 2])}
 
     def stragglers(self, n):
-        # No round can be quicker than its quorum. So if there are many rounds or little time, a quorum stays quick.
-        rng, pressed = self.rng, "min_rounds" in self.scenario or self.beyond
-        others = self.frail[:self.can_spare] if pressed else [a for a in self.everyone if a not in self.spared]
-        if not any(f["kind"] == "slow" for f in self.active(n)):
-            if others and rng.random() < 0.7:
-                return {"kind": "slow", "delay_ms": rng.choice([100, 200, 500, 1000]), "agents": self.some(self.some(others))} | self.lasting(n)
-            delays = [100] if "min_rounds" in self.scenario else [100, 500]
-            return {"kind": "slow", "delay_ms": rng.choice(delays), "share": rng.choice([0.01, 0.05])} | self.lasting(n)
+        rng, others = self.rng, [a for a in self.everyone if a not in self.spared]
+        if any(f["kind"] == "slow" for f in self.active(n)):
+            return None
+        if others and rng.random() < 0.7:
+            delay_ms = rng.choice([100, 200, 500, 1000])
+            others = others if self.quorum_may_be_late(delay_ms) else self.frail[:self.can_spare]
+            if others:
+                return {"kind": "slow", "delay_ms": delay_ms, "agents": self.some(self.some(others))} | self.lasting(n)
+        return {"kind": "slow", "delay_ms": rng.choice([100, 500]), "share": rng.choice([0.01, 0.05])} | self.lasting(n)
+
+    def quorum_may_be_late(self, delay_ms):
+        """Each round waits twice for a quorum. Where the workload asks for many rounds or gives little time, they
+        must still fit in a third of the deadline, which leaves the rest for the interval's other faults.
+        """
+        pressed = "min_rounds" in self.scenario or self.beyond
+        return not pressed or self.scenario.get("min_rounds", 20) * (2 * delay_ms + 100) <= self.scenario["deadline_s"] * 1000 / 3
 
     def on_the_path(self, n):
         return {"kind": self.rng.choice(["tamper", "replay"]), "agents": self.some(self.everyone)}

@@ -175,6 +175,19 @@ Another 119 seeds, on later commits, broke no promise of safety either. They fou
 One of them also had a region absent that had been paused until the opening and was also 1 s slow. No replica
 can tell that from a region that is still gone, for which the design does not wait. The checker allows just that case.
 
+### A second reader's changes
+
+Someone who wrote neither the pool nor the checker read each of those corrections. All had a real cause, but four
+excused more than that cause, and were narrowed. The records that had first failed still pass, where they were kept.
+
+- A region that was gone before the opening may be absent only if nothing of it reached a replica before the final round.
+- A lie that arrives after its leader was replaced must be proven within a second, and excuses no other lie.
+- A refusal that was late for want of voters must follow within 10 s of their return. Any gap had excused any delay.
+- A quorum may be slow again wherever the rounds fit in a third of the deadline, and 5% of the messages may again be
+  500 ms late in a long interval. With 150 rounds and 10 regions that took 28 s, against 15 s with no fault.
+
+The refusal with a churning agent and a 20 s deadline (seed 39) was played again at `f3ded3b`, and still happened.
+
 ## What it does not show
 
 - The liars are the drill's, who follow WORKLOADS.md. Cleverer ones are in the simulator only.

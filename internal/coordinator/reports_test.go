@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,24 @@ func TestAReportThatOvertakesItsEquivalentIsNoOffence(t *testing.T) {
 	b.send(pool.Agent(1), with(b.run.Equivalents[0], func(e *protocol.Equivalent) { e.Network.Links[0].Weight++ }))
 	if b.report(); b.says(protocol.Rejected, "") {
 		t.Errorf("got %v", b.events)
+	}
+}
+
+func TestAPeersReportCountsOnlyOnceItsEquivalentHasCome(t *testing.T) {
+	b := started(t, Founded())
+	b.heartbeat()
+	b.run = b.p.Open()
+	e, lent := b.run.Equivalents[0], &protocol.Materials{Reports: b.run.Reports[:1]}
+	b.send(peer2, lent)
+	b.wait(protocol.Retry)
+	if need := sent[protocol.Need](b); need == nil || !slices.Contains(need.Digests, e.Digest()) {
+		t.Errorf("the replica did not ask for the equivalent: %v", need)
+	}
+	if b.send(peer2, with(e, func(e *protocol.Equivalent) { e.Network.Links[0].Weight++ })); b.s.it.reports.Newest(0) != nil {
+		t.Fatal("a report was filed without the equivalent that it names")
+	}
+	if b.send(peer2, e); b.s.it.reports.Newest(0) == nil {
+		t.Error("the report was not filed when its equivalent came")
 	}
 }
 
