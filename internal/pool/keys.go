@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	fasted25519 "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/wire"
@@ -53,8 +55,15 @@ func (s *Secret) Key() Key { return Key(s.message[ed25519.SeedSize:]) }
 // Sign signs a labelled digest with the key for single messages.
 func (s *Secret) Sign(digest Hash) Signature { return Signature(ed25519.Sign(s.message, digest[:])) }
 
-// Verify checks a signature on a labelled digest, by the stock Ed25519 rule.
-func (k Key) Verify(digest Hash, sig Signature) bool { return ed25519.Verify(k[:], digest[:], sig[:]) }
+// stockRule makes the faster library accept exactly the signatures that Go's own does.
+// Parties that differed on one could disagree about a proof.
+var stockRule = &fasted25519.Options{Verify: fasted25519.VerifyOptionsStdLib}
+
+// Verify checks a signature on a labelled digest, by the stock Ed25519 rule. Every
+// replica checks every report, and the next round waits for that.
+func (k Key) Verify(digest Hash, sig Signature) bool {
+	return fasted25519.VerifyWithOptions(k[:], digest[:], sig[:], stockRule)
+}
 
 // A Keyring holds every generation of one party's keys. During a rotation it
 // has both the old and the new, and the roster in force chooses between them.
