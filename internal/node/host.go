@@ -40,7 +40,7 @@ func newHost(party *folder.Party, p *pool.Pool, data disk.FS, log *slog.Logger, 
 	h := &host{party: party, filed: p, store: store, links: links{
 		self: self, overrides: party.Config.Replicas, spawn: spawn, inbox: newInbox(), uplink: gate.NewUplink(party.Config.UplinkMbitS),
 		keys: &keys{dir: party.Dir, self: self, ring: party.Keys}, log: newEventLog(log, self),
-		open: map[pool.Party]*link{}, dialling: map[int]dialler{}, frames: map[protocol.Message][]byte{},
+		open: map[pool.Party]*link{}, dialling: map[int]dialler{},
 	}}
 	h.pool.Store(p)
 	if store.Damaged() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/transport"
@@ -52,7 +53,6 @@ type links struct {
 	settled  uint64
 	open     map[pool.Party]*link
 	dialling map[int]dialler
-	frames   map[protocol.Message][]byte // scratch space for send
 }
 
 // limits are those of a link to a party. On the uplink each other
@@ -127,26 +127,31 @@ func (ls *links) noteRound(m protocol.Message) {
 }
 
 // send never blocks. What finds no link is lost, which the protocol allows for.
+//
+// The whole pool waits while a round goes out, so several goroutines share a long list.
+// Each serves parties of its own, which keeps the order of every link's messages.
 func (ls *links) send(envelopes []protocol.Envelope) {
-	for _, e := range envelopes {
-		l := ls.open[e.To]
-		if l == nil {
-			continue
+	workers := parallel.Workers(len(envelopes))
+	parallel.Run(workers, func(worker int) {
+		frames := map[protocol.Message][]byte{}
+		for _, e := range envelopes {
+			if e.To.ID%workers != worker || ls.open[e.To] == nil {
+				continue
+			}
+			frame := frames[e.Message]
+			if frame == nil {
+				frame = protocol.Encode(e.Message)
+				frames[e.Message] = frame
+				ls.noteRound(e.Message)
+			}
+			// The peer would close the link on a frame that is too large, each time.
+			if len(frame) > limitsFrom(ls.self.Role, e.To.Role).MaxFrameBytes {
+				ls.log.complain("not sent", e.To, fmt.Errorf("a %s of %d bytes is too large", protocol.Name(e.Message), len(frame)))
+				continue
+			}
+			ls.open[e.To].Post(frame, protocol.Route(e.Message))
 		}
-		frame := ls.frames[e.Message]
-		if frame == nil {
-			frame = protocol.Encode(e.Message)
-			ls.frames[e.Message] = frame
-			ls.noteRound(e.Message)
-		}
-		// The peer would close the link on a frame that is too large, each time.
-		if len(frame) > limitsFrom(ls.self.Role, e.To.Role).MaxFrameBytes {
-			ls.log.complain("not sent", e.To, fmt.Errorf("a %s of %d bytes is too large", protocol.Name(e.Message), len(frame)))
-			continue
-		}
-		l.Post(frame, protocol.Route(e.Message))
-	}
-	clear(ls.frames)
+	})
 }
 
 // follow makes the links match the roster in force, and returns the parties

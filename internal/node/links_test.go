@@ -116,7 +116,7 @@ func TestFrameThatThePeerWouldRefuseIsNotSent(t *testing.T) {
 	// An agent's links, with that one standing for its link to a replica.
 	counted := &ls.traffic
 	ls = &links{
-		self: pool.Agent(2), log: ls.log, frames: map[protocol.Message][]byte{},
+		self: pool.Agent(2), log: ls.log,
 		open: map[pool.Party]*link{pool.Replica(1): ls.open[pool.Agent(1)]},
 	}
 	large := &protocol.Raft{Data: make([]byte, protocol.MaxAgentFrameBytes)}

@@ -3,6 +3,7 @@ package parallel
 
 import (
 	"cmp"
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -23,4 +24,33 @@ func Each(n, workers int, do func(i int) error) error {
 	}
 	wg.Wait()
 	return cmp.Or(errs...)
+}
+
+// Workers is how many goroutines n small tasks are worth, each of a few microseconds.
+// Waking another core costs as much as a dozen of them.
+func Workers(n int) int {
+	const tasksEach, most = 32, 8
+	return max(1, min(n/tasksEach, most, runtime.GOMAXPROCS(0)))
+}
+
+// Run calls work once for each worker, and waits for them all. The caller's own
+// goroutine is worker 0, so a lone worker costs nothing.
+func Run(workers int, work func(worker int)) {
+	var wg sync.WaitGroup
+	for worker := 1; worker < workers; worker++ {
+		wg.Go(func() { work(worker) })
+	}
+	work(0)
+	wg.Wait()
+}
+
+// Map returns f(0) to f(n-1), which are small tasks.
+func Map[T any](n int, f func(i int) T) []T {
+	results, workers := make([]T, n), Workers(n)
+	Run(workers, func(worker int) {
+		for i := worker * n / workers; i < (worker+1)*n/workers; i++ {
+			results[i] = f(i)
+		}
+	})
+	return results
 }

@@ -24,3 +24,14 @@ func TestAnErrorSkipsNoTurnAndTheLowestWins(t *testing.T) {
 		t.Errorf("got %v after these calls: %v", err, calls)
 	}
 }
+
+func TestMapKeepsTheOrder(t *testing.T) {
+	for _, n := range []int{0, 1, 63, 64, 1001} {
+		squares := Map(n, func(i int) int { return i * i })
+		for i := range n {
+			if squares[i] != i*i {
+				t.Fatalf("entry %d of %d is %d", i, n, squares[i])
+			}
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/merkle"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -174,11 +175,7 @@ func (l Leaf) Endorsed(r *pool.Roster, sig pool.Signature) error {
 
 // PartsTree is the Merkle tree whose root a Head holds.
 func PartsTree(parts []Part) *merkle.Tree {
-	leaves := make([]merkle.Hash, len(parts))
-	for i := range parts {
-		leaves[i] = parts[i].Leaf().hash()
-	}
-	return merkle.New(leaves)
+	return merkle.New(parallel.Map(len(parts), func(i int) merkle.Hash { return parts[i].Leaf().hash() }))
 }
 
 func (h *Head) Code(c *wire.Coder) { h.code(c, codeBitmap) }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -68,10 +69,8 @@ func (d *Draft) CheckEndorsements(r *pool.Roster) error {
 
 // Openings returns a function that opens a region of the draft, and its neighbours.
 func (d *Draft) Openings(roster *pool.Roster) func(region int) []Opening {
-	tree, all := PartsTree(d.Parts), make([]Opening, len(d.Parts))
-	for i := range d.Parts {
-		all[i] = Opening{d.Parts[i].Leaf(), d.Boundaries[i], tree.Path(i)}
-	}
+	tree := PartsTree(d.Parts)
+	all := parallel.Map(len(d.Parts), func(i int) Opening { return Opening{d.Parts[i].Leaf(), d.Boundaries[i], tree.Path(i)} })
 	return func(region int) (openings []Opening) {
 		for _, near := range surroundings(roster, region) {
 			i, _ := roster.Position(near)

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/merkle"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -56,11 +57,7 @@ func sliceLeaf(in Input, s *admm.Slice) merkle.Hash {
 var _ = struct{ Slices []admm.Slice }(admm.Update{})
 
 func (r *Round) tree() *merkle.Tree {
-	leaves := make([]merkle.Hash, len(r.Inputs))
-	for i, in := range r.Inputs {
-		leaves[i] = sliceLeaf(in, &r.Update.Slices[i])
-	}
-	return merkle.New(leaves)
+	return merkle.New(parallel.Map(len(r.Inputs), func(i int) merkle.Hash { return sliceLeaf(r.Inputs[i], &r.Update.Slices[i]) }))
 }
 
 // roots are what the header's Inputs and Update must be. Unless the round is
