@@ -78,7 +78,7 @@ Two more were attackers that crashed. In the rest the simulator asked for someth
 | 1 | The same reports led first to prices and later to a request for data, so the prices looked skewed. | An update is skewed if it departs from all that the state machines made of its inputs. | a witness accepts any update |
 | 1 | A leader turned liar after a quorum had signed its only header, which the referee had not noted. | Headers are noted while the leader is honest too. | a witness does not wait for the agents' headers |
 | 2 | A receipt was written just before a crash, and first seen at the next start. | What is read back from a ledger is not a new vote. | see below |
-| 1 | Of an outcome's two holders, one lost its disk and one was slow to start. The others settled it again from its lock. | After a replica has lost its disk, a voter that is one outcome behind may vote for that very outcome. | see below |
+| 1 | Of an outcome's two holders, one lost its disk and one was slow to start. The others settled it again from its lock. | If a lost disk has left an outcome with a minority, a voter that lacks only that one may vote for it. | see below |
 | 1 | The run ended while a replica was fetching one more dispatch. | The run waits for the newest dispatch. | none needed: it asks more |
 
 A replica that rejoins without a probe cast no vote from behind in the runs that we tried, since the others never ask

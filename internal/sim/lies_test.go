@@ -244,29 +244,74 @@ func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
 	}
 }
 
-// The leader signs a header that only the agents get, and loses its disk. One
-// replica is cut off, and another denies all that it knows.
+// The leader signs a header that only the agents get, and loses its disk. One replica is
+// cut off, one denies all that it knows, and one is kept from hearing of the restart. So
+// too few depose the leader, and it catches up in its own turn, which it has forgotten.
+// The two replicas that missed its first election would let it win that again.
 func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 	t.Parallel()
+	headers := map[protocol.Hash]bool{} // that replica 1 signs in turn 1
 	amnesia := treachery("amnesia", pool.ReplicaRole, func(tr traitor) plot {
 		return func(p packet) []packet {
-			if status, ok := p.Message.(*protocol.Status); ok && p.From == tr.party {
-				return carrying(p, &protocol.Status{Position: protocol.Position{Version: 1}, Founded: true, Echo: status.Echo})
+			if p.From != tr.party {
+				return []packet{p}
+			}
+			switch m := p.Message.(type) {
+			case *protocol.Status:
+				return carrying(p, &protocol.Status{Position: protocol.Position{Version: 1}, Founded: true, Echo: m.Echo})
+			case *protocol.Handover:
+				return nil
 			}
 			return []packet{p}
 		}
 	})
+	unaware := Harm{"hears of no restart", func(w *world, n *node) func() {
+		return w.hatch(func(p packet) []packet {
+			if status, ok := p.Message.(*protocol.Status); ok && p.To == n.party && status.HeldBack {
+				return nil
+			}
+			return []packet{p}
+		})
+	}}
+	unasked := Harm{"misses the first election", func(w *world, n *node) func() {
+		return w.hatch(func(p packet) []packet {
+			if _, raft := p.Message.(*protocol.Raft); raft && p.To == n.party && len(headers) == 0 {
+				return nil
+			}
+			return []packet{p}
+		})
+	}}
 	signed := Moment{Interval: 1, Message: "Round"}
 	s := faulty(
+		Fault{At: Moment{Message: "Status"}, Whom: Replicas(4, 5), What: unasked},
 		Fault{At: signed, Whom: Leader, For: time.Millisecond, What: Cut(PastLeader)},
 		Fault{At: signed, Whom: Next(1), What: Cut(Both)},
-		Fault{At: signed, Whom: Next(2), What: amnesia})
+		Fault{At: signed, Whom: Next(2), What: amnesia},
+		Fault{At: signed, Whom: Next(3), What: unaware})
 	signed.Delay = time.Microsecond
 	s.Faults = append(s.Faults,
 		Fault{At: signed, Whom: Leader, For: time.Millisecond, What: Crash(Killed, EmptyDisk)},
 		Fault{At: signed, Whom: Agents(0), For: time.Millisecond, What: Crash(Killed, KeptDisk)})
 	s.Replicas, s.Intervals = 5, 1
+
+	var restarted, tempted bool
+	s.Tap = func(from, to pool.Party, frame []byte) {
+		if h, ok := protocol.PeekHeader(frame); ok && h.Leader == 1 && h.Turn == 1 {
+			headers[h.Digest()] = true
+		}
+		m, _ := protocol.Decode(frame, from.Role, to.Role)
+		if status, ok := m.(*protocol.Status); ok && from == pool.Replica(1) && len(headers) > 0 {
+			restarted = restarted || status.HeldBack
+			tempted = tempted || restarted && !status.HeldBack && status.Turn == 1
+		}
+	}
 	play(t, s, allSaved, namesNobody)
+	if !tempted {
+		t.Error("the attack missed: replica 1 should have caught up while the turn was still its own")
+	}
+	if len(headers) != 1 {
+		t.Errorf("replica 1 signed %d headers in turn 1, where it should sign none after its restart", len(headers))
+	}
 }
 
 // Each leader restarts as it signs its first header, which reaches nobody. So the

@@ -2,7 +2,6 @@ package referee
 
 import (
 	"fmt"
-	"slices"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -15,20 +14,29 @@ import (
 type rejoining struct {
 	owes, holds map[pool.Party]uint64
 	settled     map[pool.Party]uint64 // when the party started
+	onDisk      ledgers               // unlike facts.held, this falls when a disk is lost
+	lost        map[uint64]bool       // the intervals that a lost disk has left with a minority
 }
 
 func newRejoining() *rejoining {
-	return &rejoining{map[pool.Party]uint64{}, map[pool.Party]uint64{}, map[pool.Party]uint64{}}
+	return &rejoining{map[pool.Party]uint64{}, map[pool.Party]uint64{}, map[pool.Party]uint64{}, ledgers{}, map[uint64]bool{}}
 }
 
 func (c *rejoining) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Started:
 		c.owes[o.Party], c.holds[o.Party], c.settled[o.Party] = f.common(f.held), 0, f.settled
+		if o.Forgetful && o.Party.IsReplica() {
+			c.onDisk[o.Party] = 0
+			for n := f.common(c.onDisk) + 1; n <= f.settled; n++ {
+				c.lost[n] = true
+			}
+		}
 	case Obeyed:
 		c.holds[o.Agent] = o.Notice.Latest.Last()
 	case Served:
 		c.holds[o.Replica] = max(c.holds[o.Replica], o.Record.Outcome.Last())
+		c.onDisk[o.Replica] = max(c.onDisk[o.Replica], o.Record.Outcome.Last())
 		if o.Reread {
 			return nil // its receipts are old, even one that a crash kept from being sent
 		}
@@ -52,13 +60,11 @@ func (c *rejoining) check(f *facts, observation any) error {
 }
 
 // restores reports whether a vote is for the one outcome that the voter lacks, after a
-// replica has lost its disk. No majority need hold that outcome any more, and the pool
-// must not wait for the last holder. Settling it again from its lock is how they catch up.
+// lost disk has left that outcome with a minority. The pool must not wait for its last
+// holder, so settling it again from its lock is how the others catch up.
 func (c *rejoining) restores(f *facts, voter pool.Party, h *protocol.Header) bool {
-	if h == nil || !h.Final || h.Interval != c.holds[voter]+1 || f.last(h) != c.owes[voter] || h.Update != f.history[h.Interval].Digest() {
-		return false
-	}
-	return slices.ContainsFunc(f.Pool().Current().Replicas, func(m *pool.Member) bool { return f.forgotSince(m.Party, f.opened[h.Interval]) })
+	return h != nil && h.Final && c.lost[h.Interval] && h.Interval == c.holds[voter]+1 && f.last(h) == c.owes[voter] &&
+		h.Update == f.history[h.Interval].Digest()
 }
 
 func (c *rejoining) checkCaughtUp(f *facts, p pool.Party, deed string) error {

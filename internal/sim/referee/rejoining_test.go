@@ -15,19 +15,24 @@ func TestVoterThatIsBehindMayOnlyRestoreALostOutcome(t *testing.T) {
 	for _, c := range []struct {
 		name                          string
 		settled                       uint64
+		holders                       int
 		diskLost, final, same, passes bool
 	}{
-		{"the outcome that was lost", 1, true, true, true, true},
-		{"no disk was lost", 1, false, true, true, false},
-		{"another outcome", 1, true, true, false, false},
-		{"an ordinary round", 1, true, false, true, false},
-		{"two outcomes behind", 2, true, true, true, false},
+		{"the outcome that was lost", 1, 2, true, true, true, true},
+		{"no disk was lost", 1, 2, false, true, true, false},
+		{"a majority still holds it", 1, 3, true, true, true, false},
+		{"another outcome", 1, 2, true, true, false, false},
+		{"an ordinary round", 1, 2, true, false, true, false},
+		{"two outcomes behind", 2, 2, true, true, true, false},
 	} {
 		f, checker := newFacts(Config{Pool: func() *pool.Pool { return p }}), newRejoining()
 		for n := uint64(1); n <= c.settled; n++ {
 			f.history[n] = &protocol.Outcome{Head: &protocol.Head{Interval: n}}
 		}
-		f.settled, f.held = c.settled, ledgers{voter: c.settled, pool.Replica(2): c.settled}
+		f.settled = c.settled
+		for id := 1; id <= c.holders; id++ {
+			f.held[pool.Replica(id)], checker.onDisk[pool.Replica(id)] = c.settled, c.settled
+		}
 		started := Started{Party: voter, Forgetful: c.diskLost}
 		f.take(0, started)
 		if err := checker.check(f, started); err != nil {
