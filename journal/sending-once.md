@@ -73,9 +73,10 @@ several times over, and the collector let the heap grow to five times that. An a
 allows itself about 12 MB of garbage, which brings it to 48 MB. An amendment still rewrites the whole file; we have not measured that.
 
 **A replica's** live heap is about 300 MB at 4,000 agents, and it peaked at 1.8 GB. It now collects sooner in large pools,
-but we have no figure for that yet. The 48 MB, the 1.8 GB and 4,800 bytes for each agent and round (5,200 at 400 agents, a little
+as the figure below shows. The 48 MB, the 1.8 GB and 4,800 bytes for each agent and round (5,200 at 400 agents, a little
 earlier and in fewer rounds) are from drills that were not judged. At a load average over 300, two cold pools of 4,000 had their
-intervals refused, with replicas silent for seconds. `bench/run large` has yet to finish on a quiet machine.
+intervals refused, with replicas silent for seconds. On a quiet machine none of three was, and a replica peaked at 1.1 GB
+([performance.md](../docs/performance.md#thin-links-and-large-pools)).
 
 ## What it comes to
 
