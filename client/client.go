@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -84,7 +85,8 @@ func New(config Config) (*Client, error) {
 	c.pool.Store(p)
 	if c.http == nil {
 		c.http = &http.Client{Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute,
+			DialContext: (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext,
+			Proxy:       http.ProxyFromEnvironment, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute,
 			DisableCompression: true, // it would cost more time than it saves
 		}}
 	}
@@ -201,3 +203,7 @@ func consistent(a, b *Outcome) error {
 	}
 	return nil
 }
+
+// keepAlive finds out within seconds that a replica has lost power. A request that it was
+// holding would otherwise wait on the dead connection long after the dispatch was saved.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 5}
