@@ -37,7 +37,7 @@ func (r *Register) Tick(now, age time.Duration) {
 	}
 	elapsed, budget := now-r.tickedAt, 2*r.timing.Patience
 	if r.tickedAt = now; r.hurried {
-		budget = min(r.timing.Patience/2, (r.timing.GiveUp-r.timing.Hurry)/4)
+		budget = min(r.timing.Patience/2, (r.timing.GiveUp-r.timing.Hurry)/8)
 	}
 	for i := range r.agents {
 		a := &r.agents[i]
@@ -50,7 +50,7 @@ func (r *Register) Tick(now, age time.Duration) {
 			continue
 		}
 		a.silence = now - oldest.since + inherited
-		a.late += min(elapsed-spared, max(now-oldest.since-r.slack(), 0))
+		a.late += min(elapsed-spared, max(a.silence-r.slack(), 0))
 
 		patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
 		if a.lives == 0 && now-a.heardAt >= r.goneAfter() {

@@ -64,14 +64,15 @@ func (w *Watch) Run(elapsed, age time.Duration, busy bool) {
 
 // Expired says why the leader's time is up, or returns nil. Once the pool hurries, a
 // leader gets only its share of the time that is left, so that bad leaders who come
-// late cannot use it all.
+// late cannot use it all. The share is never so short that an agent which withholds its
+// seal could outlast every leader, and so never be left out.
 func (w *Watch) Expired() error {
 	switch {
 	case w.overdue > w.refusalTime():
 		return errors.New("it neither saves nor refuses the interval")
 	case w.stalled > w.timing.Stall:
 		return errors.New("the interval has stalled")
-	case w.led > w.timing.Turn || w.hurried > max(w.left/time.Duration(w.replicas+1), w.timing.Silence):
+	case w.led > w.timing.Turn || w.hurried > max(w.left/time.Duration(w.replicas+1), w.timing.Objection):
 		return errors.New("it has used its share of the deadline")
 	}
 	return nil
