@@ -29,7 +29,7 @@ const (
 	// serverName is the one name in the certificate that all replicas share, so
 	// that a pool can be founded before its machines are known.
 	serverName = "replica"
-	patience   = time.Minute
+	patience   = 2 * time.Minute
 )
 
 func main() {

@@ -1,0 +1,65 @@
+"""Runs one party of `links` on its line, and deals it the blows that the timetable has for it."""
+import json
+import shutil
+import socket
+import ssl
+import time
+import urllib.request
+
+from machine import Process
+
+
+def sleep_until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+class Party:
+    def __init__(self, name, run, line, options):
+        self.name, self.run, self.line, self.out = name, run, line, options.out
+        self.folder, self.process = options.folder / name, None
+        verb = "coordinator" if name.startswith("replica") else "agent"
+        self.command = [*line.prefix, options.tieline, verb, str(self.folder), "--log-format=json", "--log-level=debug"]
+
+    def play(self):
+        """May begin in the middle of a run, as it does after the machine has really lost power."""
+        for n, interval in enumerate(self.run["intervals"], 1):
+            for blow in interval["blows"]:
+                if self.name in blow["parties"] and time.time() < interval["opens_s"] + blow["until_s"]:
+                    self.suffer(n, blow, interval["opens_s"] + blow["from_s"], interval["opens_s"] + blow["until_s"])
+        self.start()
+        sleep_until(self.run["ends_s"])
+        self.note("ended", **self.process.end())
+
+    def suffer(self, n, blow, since, until):
+        if time.time() < since:
+            self.start()
+        sleep_until(since - 0.3)
+        if blow.get("only_leader") and not self.leads():
+            return
+        sleep_until(since)
+        self.line.cut([socket.gethostbyname(host) for host in blow["peers"]] if "peers" in blow else ["0.0.0.0/0"])
+        self.note("struck", interval=n)
+        if blow.get("kill") and self.process:
+            self.note("killed", **self.process.end())
+            self.process = None
+        sleep_until(until)
+        if blow.get("empty"):
+            shutil.rmtree(self.folder / "data")
+        self.start()
+        self.note("mended", interval=n)
+
+    def start(self):
+        self.line.mend()
+        if not self.process:
+            self.process = Process(self.out / f"{self.name}.log", self.command)
+            self.note("started")
+
+    def leads(self):
+        url = f"https://{self.line.address}:{self.run['ports'][self.name][0]}/v1/status"
+        with urllib.request.urlopen(url, timeout=2, context=ssl._create_unverified_context()) as answer:
+            status = json.load(answer)["snapshot"]
+        return self.name == f"replica-{status['leader']}"
+
+    def note(self, what, **more):
+        with open(self.out / "parties.jsonl", "a") as f:
+            f.write(json.dumps({"party": self.name, "what": what, "time_s": time.time(), **more}) + "\n")
