@@ -51,7 +51,8 @@ class Line:
 
     def cut(self, addresses):
         """Silently drops all that passes between the party and these addresses or networks."""
-        tool("ip", "-n", self.router, "-batch", "-", script="".join(f"rule add pref 10 {way} {a} blackhole\n" for a in addresses for way in ("from", "to")))
+        rules = (f"rule add pref 10 iif {port} {way} {a} blackhole\n" for a in addresses for port, way in (("outer", "from"), ("inner", "to")))
+        tool("ip", "-n", self.router, "-batch", "-", script="".join(rules))
 
     def mend(self):
         while not subprocess.run(["ip", "-n", self.router, "rule", "del", "pref", "10"], capture_output=True).returncode:

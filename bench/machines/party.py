@@ -37,6 +37,7 @@ class Party:
         if blow.get("only_leader") and not self.leads():
             return
         sleep_until(since)
+        self.line.mend()
         self.line.cut([socket.gethostbyname(host) for host in blow["peers"]] if "peers" in blow else ["0.0.0.0/0"])
         self.note("struck", interval=n)
         if blow.get("kill") and self.process:
