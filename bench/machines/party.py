@@ -1,5 +1,6 @@
 """Runs one party of `links` on its line, and deals it the blows that the timetable has for it."""
 import json
+import os
 import shutil
 import socket
 import ssl
@@ -43,9 +44,10 @@ class Party:
         if blow.get("kill") and self.process:
             self.note("killed", **self.process.end())
             self.process = None
-        sleep_until(until)
         if blow.get("empty"):
-            shutil.rmtree(self.folder / "data")
+            shutil.rmtree(self.folder / "data", ignore_errors=True)
+            os.sync()  # or a real loss of power would bring the files back
+        sleep_until(until)
         self.start()
         self.note("mended", interval=n)
 
