@@ -115,6 +115,7 @@ func (f *facts) faulty(interval uint64) map[pool.Party]bool {
 
 // outOfTime reports whether a party's clock has leapt so far ahead during an interval
 // that it shows the time as up. However brief the fault, that party must then refuse.
+// A witness agrees to a refusal slightly early, since the leader's clock may be ahead of its own.
 func (f *facts) outOfTime(p pool.Party, interval uint64) bool {
 	var ahead time.Duration
 	for _, l := range f.leaps[p] {
@@ -122,7 +123,8 @@ func (f *facts) outOfTime(p pool.Party, interval uint64) bool {
 			ahead += l.by
 		}
 	}
-	return ahead > 0 && f.now-f.opened[interval]+ahead >= protocol.TimingOf(f.Pool().Current()).GiveUp
+	timing := protocol.TimingOf(f.Pool().Current())
+	return ahead > 0 && f.now-f.opened[interval]+ahead >= timing.GiveUp-min(time.Second, timing.Deadline/10)
 }
 
 // keptUp reports whether some parties have had no trouble in an interval.
