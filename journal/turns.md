@@ -48,6 +48,13 @@ The formal model found a fourth. We had let any replica send the lock, to save a
 complete the certificate of each try that an honest leader had given up, and lock voters on it just as the
 next began. Only the turn's leader may now ask for a confirmation.
 
+A recorded run with a 20 s deadline found a fifth. One agent drew out the rounds, another withheld its seal, and 5% of
+the messages were 500 ms late. Each hurried leader had 1 s, which was too short for the second agent's lateness to add up,
+so seven dispatches in a row failed at the seal. We first guessed that the pool hurried too late, and then that it ran needless rounds
+after the disclosure. The second guess was simply wrong. Hurrying sooner (at 8 s, not 12), giving a hurried leader at least 2 s, and
+carrying a debt's age into the next dispatch each failed to save it, without the rest. Together, with the hurried
+allowance kept at 1 s, they saved it in three runs of three, after 12.8 to 14.0 s.
+
 ## What it costs
 
 A change of leader takes one round trip to the agents more than it did, because the new leader first hears from
