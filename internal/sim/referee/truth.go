@@ -88,16 +88,8 @@ func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Rou
 	if !u.Opens(roster, position) || len(prices) != len(u.Slice.Prices) {
 		return false
 	}
-	// All prices come from one solve, whose rounding grows with the largest of them. That
-	// exceeds skewPerMWh only when an absurd report has driven some price beyond 1e10.
-	least := skewPerMWh
-	for _, slice := range right.Update.Slices {
-		for _, price := range slice.Prices {
-			least = max(least, 1e-12*math.Abs(price))
-		}
-	}
 	for i, price := range prices {
-		if math.Abs(price-u.Slice.Prices[i]) > least+1e-6*math.Abs(price) {
+		if math.Abs(price-u.Slice.Prices[i]) > skewPerMWh+1e-6*math.Abs(price) {
 			return true
 		}
 	}
