@@ -35,3 +35,11 @@ Three alternating runs of each commit, all judged, as sums in seconds:
 
 The two are level, and we claim no gain. The host was busy during the old build's first and third runs. In the
 quietest pair the new build is still 5% slower with no delay, and it uses about 5% more processor time.
+
+A second series, on a quieter host and a commit later, agrees:
+
+| workload | `bfefb97` | `70cdd73` |
+| --- | --- | --- |
+| `goc10000-400-wan` | 11.77, 11.88, 11.60 | 11.55, 11.55, 11.49 |
+| `goc10000-400` | 4.93, 4.27, 4.34 | 4.30, 4.40, 4.31 |
+| `goc2000-40` | 0.66, 0.67, 0.66 | 0.67, 0.68, 0.65 |
