@@ -21,6 +21,10 @@ func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 		return s
 	}, func(s Scenario, r *Result) error {
 		// The junta fails the run if it gets a wrong dispatch sealed. These show that it came close.
+		// It cannot, in the few markets that are infeasible with so many regions held.
+		if r.Counts[nothingToForge] > 0 && schemes[s.Seed%3] != FalseAbsence {
+			return nil
+		}
 		switch o := r.Intervals[2].Outcome; schemes[s.Seed%3] {
 		case FalseAbsence:
 			if !o.Saved() || len(o.Head.Absent) == 0 {

@@ -36,6 +36,9 @@ const (
 	PhantomStandIn Scheme = "phantom stand-in"
 )
 
+// nothingToForge counts the solves that proved the junta's market to have no dispatch.
+const nothingToForge = "nothing to forge"
+
 // A junta is a coordinator of its own, with no witness to answer to. It keeps
 // the real replicas from the agents, and speaks in all their names.
 type junta struct {
@@ -176,6 +179,9 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) {
 	}
 	var err error
 	if r.Update, err = admm.NewSolver().Solve(problem(*m)); err != nil {
+		if _, infeasible := errors.AsType[*admm.Infeasible](err); infeasible {
+			j.w.result.Counts[nothingToForge]++
+		}
 		return
 	}
 	for i := range r.Update.Slices[victim].Prices {
