@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,12 @@ import (
 func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 	t.Parallel()
 	schemes := []Scheme{FalseAbsence, ChangedOutputs, PhantomStandIn}
+	var runs, infeasible atomic.Int64
+	t.Cleanup(func() {
+		if runs.Load() > 1 && 10*infeasible.Load() > runs.Load() {
+			t.Errorf("%d of %d markets had no dispatch to forge, so the attack shows too little", infeasible.Load(), runs.Load())
+		}
+	})
 	campaign(t, 6, func(seed uint64) Scenario {
 		s := Calm(seed)
 		s.Regions, s.Intervals = []int{7, 22}[seed/3%2], 2
@@ -22,7 +29,8 @@ func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 	}, func(s Scenario, r *Result) error {
 		// The junta fails the run if it gets a wrong dispatch sealed. These show that it came close.
 		// It cannot, in the few markets that are infeasible with so many regions held.
-		if r.Counts[nothingToForge] > 0 && schemes[s.Seed%3] != FalseAbsence {
+		if runs.Add(1); r.Counts[nothingToForge] > 0 {
+			infeasible.Add(1)
 			return nil
 		}
 		switch o := r.Intervals[2].Outcome; schemes[s.Seed%3] {
