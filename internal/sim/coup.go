@@ -47,6 +47,7 @@ type junta struct {
 	roster   *pool.Roster
 	handover protocol.Handover
 
+	tries      int                // phantoms that it has given up
 	absent     []int              // the regions at the first few positions
 	reports    []*protocol.Report // the newest, by position
 	challenges []uint64
@@ -158,11 +159,18 @@ func (j *junta) next(mayClose bool) *protocol.Round {
 		r.Header.Nonces = must(musig.SumNonces(nonces))
 		return r
 	}
-	j.distort(clone(&materials), r)
+	err := j.distort(clone(&materials), r)
+	for j.scheme == PhantomStandIn && err != nil && j.tries < 2*len(j.absent) {
+		j.tries++ // the others cannot take up that phantom, so it tries another
+		err = j.distort(clone(&materials), r)
+	}
+	if _, infeasible := errors.AsType[*admm.Infeasible](err); infeasible {
+		j.w.result.Counts[nothingToForge]++
+	}
 	return r
 }
 
-func (j *junta) distort(m *protocol.Materials, r *protocol.Round) {
+func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 	for _, e := range m.Equivalents {
 		for i := range e.Network.Ties {
 			if tie := &e.Network.Ties[i]; j.scheme == DeratedTies {
@@ -175,20 +183,18 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) {
 		m.Reports[victim].Values.BaseMW[0] += 0.05
 	}
 	if j.scheme == PhantomStandIn {
-		m.StandIns[j.victim()].InjectionsMW[0] += 0.05
+		m.StandIns[(j.victim()+j.tries/2)%len(j.absent)].InjectionsMW[0] += []float64{0.05, -0.05}[j.tries%2]
 	}
 	var err error
 	if r.Update, err = admm.NewSolver().Solve(problem(*m)); err != nil {
-		if _, infeasible := errors.AsType[*admm.Infeasible](err); infeasible {
-			j.w.result.Counts[nothingToForge]++
-		}
-		return
+		return err
 	}
 	for i := range r.Update.Slices[victim].Prices {
 		if j.scheme == RaisedPrices {
 			r.Update.Slices[victim].Prices[i] += 0.0625
 		}
 	}
+	return nil
 }
 
 func (j *junta) issue(r *protocol.Round) {
