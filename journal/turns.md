@@ -55,6 +55,9 @@ after the disclosure. The second guess was simply wrong. Hurrying sooner (at 8 s
 carrying a debt's age into the next dispatch each failed to save it, without the rest. Together, with the hurried
 allowance kept at 1 s, they saved it in three runs of three, after 12.8 to 14.0 s.
 
+But hurrying sooner then left out an honest region on a slow link, in another recorded run, and made honest pools disclose their
+data. Those are worse than a refusal, so we took that part back and kept the other two. The first run is refused again, and is open.
+
 ## What it costs
 
 A change of leader takes one round trip to the agents more than it did, because the new leader first hears from

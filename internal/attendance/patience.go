@@ -37,7 +37,7 @@ func (r *Register) Tick(now, age time.Duration) {
 	}
 	elapsed, budget := now-r.tickedAt, 2*r.timing.Patience
 	if r.tickedAt = now; r.hurried {
-		budget = min(r.timing.Patience/2, (r.timing.GiveUp-r.timing.Hurry)/8)
+		budget = min(r.timing.Patience/2, (r.timing.GiveUp-r.timing.Hurry)/4)
 	}
 	for i := range r.agents {
 		a := &r.agents[i]

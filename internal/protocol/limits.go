@@ -104,9 +104,7 @@ type Timing struct {
 	// GiveUp (56 s) is how long after its opening an unsaved interval is
 	// refused: early enough for the refusal to be read by the deadline.
 	GiveUp time.Duration
-	// Hurry (36 s) is when the pool stops making allowances for slow agents. With a short
-	// deadline it comes relatively sooner, since ending the rounds and then leaving out one
-	// region after another takes some seconds whatever the deadline is.
+	// Hurry (36 s) is when the pool stops making allowances for slow agents.
 	Hurry time.Duration
 
 	// Patience (5 s) is how long a region may owe an answer that a quorum has
@@ -133,11 +131,10 @@ type Timing struct {
 func TimingOf(r *pool.Roster) Timing {
 	deadline, patience := r.Settings.Deadline(), r.Settings.Patience()
 	t := Timing{
-		Deadline: deadline, GiveUp: deadline - min(deadline/5, 4*time.Second),
+		Deadline: deadline, GiveUp: deadline - min(deadline/5, 4*time.Second), Hurry: deadline * 3 / 5,
 		Patience: patience, Slack: max(patience/4, min(patience/2, 1250*time.Millisecond)),
 		Silence: min(max(deadline/20, 5*Heartbeat), time.Second),
 	}
-	t.Hurry = min(deadline*3/5, max(t.GiveUp-2*patience, deadline*2/5))
 	t.Objection = max(min(deadline/10, 2*time.Second), t.Silence)
 	t.Stall = patience + max(deadline/20, t.Silence)
 	t.Turn = max(deadline/time.Duration(len(r.Replicas)+1), t.Objection)
