@@ -67,8 +67,10 @@ func TestALockIsNotConfirmedAfterALaterBallotOrInAnotherTurn(t *testing.T) {
 	if v.confirm(lock('a', 2, 5), 2) || v.confirm(lock('b', 2, 6), 3) || v.confirm(lock('b', 3, 7), 2) {
 		t.Error("the voter confirmed")
 	}
-	if !v.confirm(lock('b', 2, 6), 2) || !v.confirm(lock('b', 2, 6), 2) {
-		t.Error("the voter must confirm the ballot that it signed, as often as it is asked")
+	for range 2 {
+		if !v.confirm(lock('b', 2, 6), 2) {
+			t.Error("the voter must confirm the ballot that it signed, as often as it is asked")
+		}
 	}
 }
 
