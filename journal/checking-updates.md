@@ -29,10 +29,25 @@ arithmetic and checked them in one with it (`GOAMD64=v3`):
 
 A check takes about 1 ms on 400 regions, and 4 ms on a new solver, since it needs no factor.
 
+## Runaway prices
+
+At first every bus's tolerance was 1e-12 of the largest price in the pool. We wrote that a lie of $0.05 would be lost
+in it "only in an infeasible interval", and were wrong: one agent's absurd report drives prices to 1e11 at will, and a
+leader can then lie to regions whose prices are ordinary. The simulator [found that](referee.md). The check of borders had
+the same gap, by which a shadow price of 4.5e8 on one tie hid $0.001/MWh in a dispatch.
+
+Now 1e-12 applies only up to 1e5 $/MWh. Beyond that, a bus is allowed 2e-15 of the largest price in its own equation,
+which is about ten times what a float64 can hold.
+
+| | before | now |
+| --- | --- | --- |
+| lies of $0.0625 to a region with ordinary prices that were not proven, in 1,000 grids with an absurd report | 669 of 1,221 | 0 of 1,232 |
+| of those grids, how many an honest leader could not clear | 0 | 0 |
+| an honest leader's largest excess, in 91 rounds above 1e6 $/MWh on 1,500 overloaded grids | 0.00015 | 0.035 |
+
 ## What it cannot see
 
-The tolerance grows with the largest price, so $0.05 is lost in it above some billions of $/MWh, which
-only an infeasible interval reaches. A hostile region with huge slopes widens it too. And a leader can
+A hostile region with huge slopes widens the tolerance on the balance. And a leader can
 solve sloppily within it, which delays an interval but cannot change the dispatch, because of the next
 check.
 

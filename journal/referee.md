@@ -90,7 +90,7 @@ Of 6,000 fresh seeds after these changes one failed, on the spoilt proposal agai
 
 A seed costs about half a second of one core, much of it in signatures.
 
-## An open failure
+## Two failures in 100,000 seeds
 
 At `70cdd73` we ran 100,960 fresh seeds, and two failed. Both are replayed by
 `go test ./internal/sim -run MixedFaults -seeds N -log 1`.
@@ -98,8 +98,8 @@ At `70cdd73` we ran 100,960 fresh seeds, and two failed. Both are replayed by
 In seed 330317, five agents' clocks of seven leapt to within a second of the time for refusing. A witness allows the
 leader's clock that second, and the referee had not. That was the referee's error, and is mended.
 
-Seed 321167 still fails. An agent's absurd report drives some prices to 4e11 $/MWh, and the leader raises another region's by
-0.0625. The witness scales every bus's tolerance by the largest price in the pool (`market.faultOf`), and so accepts the round.
+In seed 321167, an agent's absurd report drove some prices to 4e11 $/MWh, and the leader raised another region's by
+0.0625. The witness scaled every bus's tolerance by the largest price in the pool, and so accepted the round.
 We first took that for unavoidable rounding, and changed the referee to allow it. A second reader measured that honest solves
-differ by only 1e-11 in that region, so the change was a waiver, and we took it back. The tolerance should follow the
-prices near the bus. The same goes for the check of borders, whose tolerance grows with a tie's shadow price.
+differ by only 1e-11 in that region, so the change was a waiver, and we took it back. The fault was the product's, and
+[checking-updates.md](checking-updates.md#runaway-prices) has the fix.

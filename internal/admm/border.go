@@ -14,22 +14,24 @@ type tally struct {
 	surplusMW []float64
 	pull      sparse.Vector
 	stiffness []float64 // the size of the weights behind each pull
-	dear      float64   // how far above the ordinary the prices are, at least 1
+	peak      float64   // the largest price or shadow price at the border, at least ordinaryPrice
 }
 
+// strainAllowed is a multiple of what a witness allows an update whose largest price is
+// at this border. So a huge shadow price on one tie opens no gap for a lie at the others.
 func (t *tally) strainAllowed(bus int) float64 {
-	return signedStrain * t.dear * (t.stiffness[bus] + 100)
+	return signedStrain * priceError(t.peak, t.peak) * (t.stiffness[bus] + 100)
 }
 
 // inside tallies all but the ties: the region's injections, which it uses up, its
 // links and its priced lines.
 func (b *Boundary) inside(e *Equivalent, injectionsMW []float64, priced []Limit) *tally {
 	t := &tally{injectionsMW, sparse.NewVector(make([]float64, len(b.Buses)), e.stiff()),
-		stiffnessOf(e.Links, len(b.Buses)), max(dearness(b.Prices), dearness(b.TieShadows))}
+		stiffnessOf(e.Links, len(b.Buses)), max(ordinaryPrice, largest(b.Prices, b.TieShadows))}
 	for _, l := range priced {
 		shadow := b.shadow(l.Branch)
 		pullOn(t.pull, l.Terms, shadow)
-		t.dear = max(t.dear, math.Abs(shadow)/ordinaryPrice)
+		t.peak = max(t.peak, math.Abs(shadow))
 		if t.pull.Fine == nil { // the terms bring their own rounding, however large a region makes them
 			for _, term := range l.Terms {
 				t.stiffness[term.Bus] += math.Abs(term.MWPerRad) / 100

@@ -26,6 +26,18 @@ type sizes struct {
 	price, angle float64 // the largest of each
 }
 
+// One region's report can drive prices into the billions in its corner of the grid. The
+// generous relativeError of those would hide a lie of many cents everywhere else. So it
+// applies only up to probePrice. A greater price is allowed just its lastDigits, which
+// no float64 can do without.
+const lastDigits = 2e-15
+
+// priceError is how far rounding may move a price, in $/MWh, if the largest price in
+// the pool is peak, and the largest that it is computed from is near.
+func priceError(peak, near float64) float64 {
+	return relativeError*min(peak, probePrice) + lastDigits*near
+}
+
 func (m *market) sizesMW(p *point) *sizes {
 	s := &sizes{buses: make([]float64, len(m.island)), rows: make([]float64, len(m.rows)),
 		price: max(1, largest(p.prices, p.multipliers)), angle: largest(p.angles)}
@@ -39,13 +51,15 @@ func (m *market) sizesMW(p *point) *sizes {
 		for k := range size {
 			size[k] = math.Abs(size[k])
 		}
+		// A region's supply is rounded at its own prices, and can be no finer than theirs.
+		price := max(largest(m.buses(p.prices, i), m.lines(p.multipliers, i)), priceError(s.price, s.price)/relativeError)
 		for _, v := range in.slopes() {
 			length, tail := 0.0, size[len(size)-len(v):]
 			for _, x := range v {
 				length += math.Abs(x)
 			}
 			for k, x := range v {
-				tail[k] += math.Abs(x) * length * s.price
+				tail[k] += math.Abs(x) * length * price
 			}
 		}
 		copy(m.lines(s.rows, i), size[copy(m.buses(s.buses, i), size):])
@@ -76,7 +90,11 @@ func (m *market) weight(r *row) (mwPerRad float64) {
 func (m *market) fault(p *point) fault { return m.faultOf(p, m.mismatchMW(p), m.sizesMW(p)) }
 
 func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fault) {
-	stiffness := own(m.stiffness)
+	stiffness, near := own(m.stiffness), make([]float64, len(m.island)) // near: the largest price in each bus's equation
+	for _, e := range m.edges {
+		price := max(math.Abs(p.prices[e.From]), math.Abs(p.prices[e.To]))
+		near[e.From], near[e.To] = max(near[e.From], price), max(near[e.To], price)
+	}
 	for j := range m.rows {
 		r := &m.rows[j]
 		if j < len(m.roots) {
@@ -87,6 +105,7 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 			weight := m.weight(r)
 			for _, t := range r.terms {
 				stiffness[r.start+t.Bus] += weight
+				near[r.start+t.Bus] = max(near[r.start+t.Bus], math.Abs(p.multipliers[j]))
 			}
 		}
 		tolerance := 2*admitMW + relativeError*(size.total+size.rows[j])
@@ -99,7 +118,7 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 				continue
 			}
 			worst.note(mismatchMW[bus], exactMW+relativeError*(size.buses[bus]+m.stiffness[bus]*size.angle), "a bus is out of balance", i)
-			worst.note(strain[bus], relativeError*stiffness[bus]*size.price, "a price does not follow from the shadow prices", i)
+			worst.note(strain[bus], stiffness[bus]*priceError(size.price, near[bus]), "a price does not follow from the shadow prices", i)
 		}
 	}
 	return worst

@@ -19,9 +19,9 @@ const (
 	signedMismatchMW = 1.5 * settledMismatchMW
 	signedOverloadMW = 3 * settledOverloadMW
 	signedPrice      = 1.5 * maxPriceLeeway * settledPrice
-	// signedStrain is by how many $/MWh a boundary price may differ from the
-	// one that its neighbours' prices imply.
-	signedStrain = 1e-9
+	// signedStrain is by how many times priceError a boundary price may differ from
+	// the one that its neighbours' prices imply. That is $1e-9/MWh at ordinary prices.
+	signedStrain = 10
 	step         = 1 / stepsPerUnit
 )
 
