@@ -52,6 +52,32 @@ agents, as before, would come to 400 s. A budget of processor time for each link
 would also slow honest members on an overloaded machine, where fair queueing slows nobody while the
 loop has time to spare.
 
+## A crowd that was answered, and stayed
+
+`TestACrowdAtAnyPortStopsNothing` once ran into its two minutes on a busy machine. It was right: a client
+with no token, at the crowd's address, could be starved. We ran its case for the replicas' API under the race
+detector, on four cores that it shared with four busy loops, and counted the honest client's scrapes of `/metrics`.
+Nearly all were accepted and then reset, and each try had first spent 1 to 3 s in the kernel's queue.
+
+The guests' room has 21 places there, and its older half is left alone for a second. That half was full of
+long polls, and of connections that already had their answers. Requests that still waited for an answer had the
+other half, which turned over faster than one scrape could be made. So the port spent its time on answers for
+connections that it had already evicted. There were two changes:
+
+- **Idle connections go first.** One that is between requests, or only waits for news, is evicted before any that
+  is owed an answer. It does not count as idle while the kernel has unsent bytes of its last answer.
+- **Scrapes that wait together share one reading,** which began after all of them came. A crowd then costs two
+  readings, where before it cost one each.
+
+| | runs that failed | a run took |
+| --- | --- | --- |
+| before | 3 of 3 | over 120 s |
+| idle connections go first | 0 of 2 | 28 and 60 s |
+| **and scrapes share a reading** | **0 of 11** | **11 to 24 s** |
+
+We weighed, and did not build, a pause in accepting while the room is full of work. It would evict nobody, but holders
+of a token wait in the same queue of the kernel, so guests could then delay them without limit.
+
 ## Wrong guesses
 
 Our first floods made the old lobby look good: 50 to 96 members of 100 got in. The flood had stalled

@@ -63,6 +63,7 @@ type Server struct {
 	log     *slog.Logger
 	mux     *http.ServeMux
 	recent  cache
+	scrapes http.Handler
 
 	zippers semaphore
 }
@@ -107,7 +108,7 @@ func (s *Server) routes() []route {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, replica: config.Replica, log: config.Log, mux: http.NewServeMux(),
-		zippers: make(semaphore, gate.Workers()),
+		scrapes: gate.Metrics(config.Replica.Metrics), zippers: make(semaphore, gate.Workers()),
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -215,6 +216,7 @@ func (s *Server) reach(ctx context.Context, interval uint64) (latest uint64, con
 // await waits, up to a limit, until the local ledger holds an interval.
 func (s *Server) await(ctx context.Context, interval uint64, limit time.Duration) bool {
 	timeout := time.After(limit)
+	defer gate.Idle(ctx)()
 	for {
 		latest, changed := s.replica.Settled()
 		if latest >= interval {

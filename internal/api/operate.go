@@ -114,7 +114,7 @@ func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
 }
 
 func (s *Server) metrics(w http.ResponseWriter, req *http.Request) error {
-	gate.ServeMetrics(w, req, s.replica.Metrics())
+	s.scrapes.ServeHTTP(w, req)
 	return nil
 }
 

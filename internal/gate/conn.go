@@ -37,16 +37,24 @@ func (p *Port) newConn(open context.Context, raw net.Conn) *conn {
 	c.disarm = context.AfterFunc(open, c.evict)
 	c.class, c.name, c.begin = &p.guests, c.source, sync.OnceFunc(func() { close(c.begun) })
 	LimitUnsent(raw, unsentBytes)
-	c.moveTo(p.arrivals)
+	c.moveTo(p.arrivals.Enter)
 	return c
 }
 
-// moveTo takes the newest place in a room, so idle connections are evicted first.
-func (c *conn) moveTo(room *Room) {
+// moveTo gives up the connection's place for a new one, in the same room or another.
+func (c *conn) moveTo(enter func(name string, evict func()) (leave func())) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leave(); c.life.Err() == nil {
-		c.leave = room.Enter(c.name, c.evict)
+		c.leave = enter(c.name, c.evict)
+	}
+}
+
+// idle offers the connection's place to whoever needs one. It keeps the place if
+// the kernel has yet to send part of an answer, which an eviction would discard.
+func (c *conn) idle() {
+	if !hasUnsent(c.Conn) {
+		c.moveTo(c.class.connections.enterIdle)
 	}
 }
 
@@ -111,7 +119,7 @@ func (c *conn) CloseWrite() error {
 func (c *conn) awaitHandshake() error {
 	err := c.port.handshakes.Spend(c.life, c.source, 1)
 	if err == nil {
-		c.moveTo(c.port.guests.connections)
+		c.moveTo(c.port.guests.connections.Enter)
 	}
 	return err
 }
@@ -123,8 +131,19 @@ func (c *conn) admit(holder string) error {
 		c.class, c.name = &c.port.members, holder
 	}
 	c.mu.Unlock()
-	c.moveTo(c.class.connections)
+	c.moveTo(c.class.connections.Enter)
 	return c.class.requests.Spend(c.life, c.name, 1)
+}
+
+// Idle says that a request only waits for news, as a long poll does, until it
+// calls resume. In a full room, it gives way to requests that can be answered now.
+func Idle(ctx context.Context) (resume func()) {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return func() {}
+	}
+	c.idle()
+	return func() { c.moveTo(c.class.connections.Enter) }
 }
 
 // Reserve waits until the request of this context may hold something large in

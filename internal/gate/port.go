@@ -67,10 +67,12 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, certificate *tls.Certi
 		ErrorLog:    errorLog,
 		BaseContext: func(net.Listener) context.Context { return ctx }, // which ends streams
 		ConnContext: func(base context.Context, c net.Conn) context.Context {
-			if secure, ok := c.(*tls.Conn); ok {
-				c = secure.NetConn()
+			return context.WithValue(base, connKey{}, underTLS(c))
+		},
+		ConnState: func(c net.Conn, state http.ConnState) {
+			if state == http.StateIdle { // between one request and the next
+				underTLS(c).idle()
 			}
-			return context.WithValue(base, connKey{}, c.(*conn))
 		},
 	}
 	open, closeAll := context.WithCancel(context.Background())
@@ -96,6 +98,13 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, certificate *tls.Certi
 		<-failed
 	}
 	return err
+}
+
+func underTLS(c net.Conn) *conn {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return c.(*conn)
 }
 
 // A Figure is the use of one of a port's bounds.

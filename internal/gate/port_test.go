@@ -70,6 +70,61 @@ func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
 	must(http.ReadResponse(bufio.NewReader(member), nil))
 }
 
+// Each of the crowd has its answer, or waits for news, before the next one comes.
+func TestAnIdleCrowdCannotDisplaceARequestFromItsOwnAddress(t *testing.T) {
+	for _, path := range []string{"/answered", "/poll"} {
+		t.Run(path[1:], func(t *testing.T) {
+			p, begun, ready := NewPort(4, nil), make(chan struct{}), make(chan struct{})
+			p.guests.connections.grace = 0 // so the oldest would go first, and that is the honest one
+			ask := serveTLS(t, p, func(w http.ResponseWriter, req *http.Request) {
+				switch req.URL.Path {
+				case "/honest":
+					close(begun)
+					select {
+					case <-ready:
+					case <-req.Context().Done():
+					}
+				case "/poll":
+					defer Idle(req.Context())()
+					<-req.Context().Done()
+				}
+			})
+			honest := must(ask("/honest"))
+			<-begun
+			for range 20 {
+				must(ask(path))
+				awaitBusy(t, p.guests.connections, 1)
+			}
+			close(ready)
+			if _, err := http.ReadResponse(bufio.NewReader(honest), nil); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// awaitBusy waits until exactly so many places of a room are not idle.
+func awaitBusy(t *testing.T, r *Room, want int) {
+	t.Helper()
+	count := func() (busy int) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, h := range r.heaviest {
+			for _, p := range h.places {
+				if !p.idle {
+					busy++
+				}
+			}
+		}
+		return busy
+	}
+	for end := time.Now().Add(writeTimeout); count() != want; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("%d places are busy, not %d", count(), want)
+		}
+	}
+}
+
 func TestClientsThatDoNotReadHoldFewLargeAnswers(t *testing.T) {
 	p, large := NewPort(64, nil), make([]byte, 16<<20)
 	p.guests.answers = NewRoom(2, 20*time.Millisecond)

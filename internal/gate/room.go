@@ -36,6 +36,7 @@ type holder struct {
 type place struct {
 	holder *holder // nil once the place has been given up
 	since  time.Time
+	idle   bool // nothing is being done for its holder, so evicting it wastes nothing
 	evict  func()
 }
 
@@ -46,21 +47,22 @@ func NewRoom(capacity int, grace time.Duration) *Room {
 
 // Enter takes a place at once. evict is called if the place is taken away again.
 // leave gives it up, and may be called more than once.
-//
-// Evicting the oldest is best against callers who sit still. But one who opens
-// connections fast enough would then push out everyone of its name before they
-// could finish. So the older half of a caller's places is left alone for the
-// grace period, and only the newer half turns over. Some newcomers always pass
-// from the one into the other, and so an honest caller who tries again gets in.
 func (r *Room) Enter(name string, evict func()) (leave func()) {
+	return r.enter(name, &place{evict: evict})
+}
+
+// enterIdle is Enter for a caller who is owed nothing at present. Such a place
+// is taken away before any other of the same name.
+func (r *Room) enterIdle(name string, evict func()) (leave func()) {
+	return r.enter(name, &place{evict: evict, idle: true})
+}
+
+func (r *Room) enter(name string, p *place) (leave func()) {
 	r.mu.Lock()
-	p := r.add(name, evict)
+	r.add(name, p)
 	var victim *place
 	if r.count > r.capacity {
-		places := r.heaviest[0].places
-		if victim = places[0]; p.since.Sub(victim.since) < r.grace {
-			victim = places[(len(places)-1)/2]
-		}
+		victim = r.heaviest[0].victim(r.grace)
 		r.remove(victim)
 		r.evicted++
 	}
@@ -73,6 +75,24 @@ func (r *Room) Enter(name string, evict func()) (leave func()) {
 		defer r.mu.Unlock()
 		r.remove(p)
 	}
+}
+
+// victim chooses which of its places a caller loses. Idle ones go first, or a
+// crowd of them would leave no place in which a request could be finished.
+//
+// Of the others, evicting the oldest is best against callers who sit still. But one who
+// opens connections fast enough would then push out everyone of its name before they
+// could finish. So the older half of a caller's places is left alone for the
+// grace period, and only the newer half turns over. Some newcomers always pass
+// from the one into the other, and so an honest caller who tries again gets in.
+func (h *holder) victim(grace time.Duration) *place {
+	if at := slices.IndexFunc(h.places, func(p *place) bool { return p.idle }); at >= 0 {
+		return h.places[at]
+	}
+	if time.Since(h.places[0].since) >= grace {
+		return h.places[0]
+	}
+	return h.places[(len(h.places)-1)/2]
 }
 
 // Wait is Enter for those who can afford to queue. It evicts only a holder
@@ -109,8 +129,8 @@ func (r *Room) Use() (held int, evicted uint64) {
 	return r.count, r.evicted
 }
 
-func (r *Room) add(name string, evict func()) *place {
-	p := &place{holder: r.byName[name], since: time.Now(), evict: evict}
+func (r *Room) add(name string, p *place) {
+	p.holder, p.since = r.byName[name], time.Now()
 	if p.holder == nil {
 		p.holder = &holder{name: name, places: []*place{p}}
 		r.byName[name] = p.holder
@@ -120,7 +140,6 @@ func (r *Room) add(name string, evict func()) *place {
 		heap.Fix(&r.heaviest, p.holder.index)
 	}
 	r.count++
-	return p
 }
 
 func (r *Room) remove(p *place) {

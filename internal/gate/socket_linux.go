@@ -4,9 +4,9 @@ import (
 	"math"
 	"net"
 	"syscall"
-)
 
-const tcpNotSentLowWater = 25 // TCP_NOTSENT_LOWAT, which package syscall lacks
+	"golang.org/x/sys/unix"
+)
 
 func descriptorLimit() int {
 	var limit syscall.Rlimit
@@ -24,13 +24,25 @@ func DeferAccept(l net.Listener) {
 }
 
 // LimitUnsent makes a write wait while this many bytes are still to be sent.
-func LimitUnsent(conn net.Conn, bytes int) { setOption(conn, tcpNotSentLowWater, bytes) }
+func LimitUnsent(conn net.Conn, bytes int) { setOption(conn, unix.TCP_NOTSENT_LOWAT, bytes) }
+
+// hasUnsent says whether the kernel holds bytes that it has not yet sent.
+func hasUnsent(conn net.Conn) bool {
+	var bytes uint32
+	control(conn, func(fd int) { bytes, _ = unix.IoctlGetUint32(fd, unix.SIOCOUTQNSD) }) // 0 if it is closed
+	return bytes > 0
+}
 
 // setOption ignores failure: these options help, but no bound rests on them.
 func setOption(socket any, option, value int) {
+	control(socket, func(fd int) { _ = syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, option, value) })
+}
+
+// control calls use with a socket's descriptor, unless the socket is closed.
+func control(socket any, use func(fd int)) {
 	if s, ok := socket.(syscall.Conn); ok {
 		if raw, err := s.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, option, value) })
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 		}
 	}
 }

@@ -12,3 +12,5 @@ func DeferAccept(net.Listener) {}
 
 // LimitUnsent does nothing but on Linux.
 func LimitUnsent(net.Conn, int) {}
+
+func hasUnsent(net.Conn) bool { return false }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -150,8 +149,7 @@ func (as *Agents) serveAPI(first *folder.Party, log *slog.Logger) error {
 		regions[n.self.ID] = operator.Region{Token: n.party.Token, Inputs: n.inputs, State: n.state}
 	}
 	// Most processes are never scraped, and need not pay for the registry.
-	registry := sync.OnceValue(func() *prometheus.Registry { return newRegistry(collector(as.collect)) })
-	metrics := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { gate.ServeMetrics(w, r, registry()) })
+	metrics := gate.Metrics(sync.OnceValue(func() prometheus.Gatherer { return newRegistry(collector(as.collect)) }))
 	needed := len(as.nodes) * (descriptorsPerAgent + descriptorsPerPeer*len(as.nodes[0].filed.Current().Replicas))
 	as.api, as.port = l.Addr(), gate.NewPort(places(needed, log), nil)
 	as.serveHTTP(as.port, l, certificate, operator.Handler(regions, metrics), log)
