@@ -6,6 +6,7 @@ catching up is the pool's own job. Nothing here excuses a wrong answer or a wron
 import re
 
 from documents import slot
+from judging import without
 from record import FOR_EVER
 from workloads import AGENT_LIES, OUTAGES, REPLICA_LIES, overloaded
 
@@ -111,26 +112,22 @@ def out_of_action(run, n):
 
 
 def infeasible(run, n, reason):
-    """The reason is believed in nothing. It only says which regions to hold, and those must really have been away.
+    """The reason is believed in nothing. It only says which regions to do without, and those must really have been away.
     With no judge, only a load that the workload made impossible counts.
     """
     if not run.judge:
         return overloaded(run.workload, n)
-    held = re.search(r"regions \[([\d ]+)\] held", reason)
-    held = set(map(int, held[1].split())) if held else set()
-    w, before = run.judge.Workload(run.workload), [d for d in run.dispatches if d["interval"] < n]
+    absent = {int(region) for listed in re.findall(r"regions \[([\d ]+)\] (?:held|open)", reason) for region in listed.split()}
+    before = [d for d in run.dispatches if d["interval"] < n]
+    held = absent & {r["region"] for d in before for r in d["regions"] if r["region"] not in d["absent"]}
+    w = without(run.judge.Workload(run.workload), absent - held)
     last = max(before, key=lambda d: d["interval"], default={"regions": [], "generators": []})
     grid = run.judge.Grid(w, n, {r["region"]: r["covered"] for r in last["regions"] if r["region"] in held})
     for g in last["generators"]:
         if g["region"] in held:
             grid.pmin[g["gen"] - 1] = grid.pmax[g["gen"] - 1] = g["mw"]
     grid.rate = grid.rate + 1e-4  # held outputs may pin a line at its limit
-    return held <= may_be_absent(run, n) and run.judge.solve(grid) is None
-
-
-def silent_founder(run, n):
-    away = any(f["kind"] in DISABLING and f["hit"] for f in run.during(n))
-    return away and time_lost(run, n, "agent", 0) > run.deadline_us / 2
+    return absent <= may_be_absent(run, n) and run.judge.solve(grid) is None
 
 
 def excuse(run, entry):
@@ -138,6 +135,5 @@ def excuse(run, entry):
     n = entry["interval"]
     excuses = {"infeasible": lambda: infeasible(run, n, entry["reason"]),
                "no majority of replicas": lambda: too_few_replicas(run, n),
-               "no quorum of agents": lambda: too_few_agents(run, n),
-               "the first dispatch waits for a silent founder": lambda: not entry["in_force"] and silent_founder(run, n)}
+               "no quorum of agents": lambda: too_few_agents(run, n)}
     return next((name for name, holds in excuses.items() if holds()), None)

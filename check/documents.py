@@ -58,7 +58,7 @@ def number(party):
 
 
 def encode_settings(s):
-    return uint(*(s.get(k, 0) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")))
+    return uint(*(s.get(k, 0) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")), int(s.get("begin_together", False)))
 
 
 def encode_member(m):
@@ -138,6 +138,7 @@ class Pool:
         need(d["digest"] == digest("dispatch", raw(c["roster"]), uint(d["interval"], d["opened_ms"]), raw(d["previous"]),
                                    raw(c["rounds"]), listed(d["absent"]), raw(c["parts"])), "its head does not give its digest")
         need(len(d["absent"]) <= min(roster.settings["max_absent"], len(roster.regions) - roster.quorum), "too many are absent")
+        need(not (d["absent"] and roster.settings.get("begin_together") and not any(raw(d["previous"]))), "the first dispatch must cover every region")
         key = ed25519.seal_key(roster.keys("seal", [r for r in roster.regions if r not in d["absent"]]))
         need(key == c["seal_key"] and ed25519.verify(key, d["digest"], c["seal"]), "its seal is not by all who took part")
         if "regions" in d:

@@ -1,6 +1,4 @@
 """The promises that the pool keeps going, that its answers are right, and that the drill plays what it is told."""
-import importlib.machinery
-import importlib.util
 import re
 import subprocess
 from types import SimpleNamespace
@@ -9,13 +7,6 @@ from assumptions import excuse, gone_before_the_opening, lie_arrived, may_be_abs
 from documents import slot
 from record import HEADER_CARRIERS, check
 from workloads import AGENT_LIES, IMPOSTURES, OUTAGES
-
-
-def load_judge(path):
-    spec = importlib.util.spec_from_loader("judge", importlib.machinery.SourceFileLoader("judge", str(path)))
-    judge = importlib.util.module_from_spec(spec)
-    spec.loader.exec_module(judge)
-    return judge
 
 
 @check("intervals")

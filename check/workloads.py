@@ -69,7 +69,7 @@ class Faults:
             return None
         # An agent has one attacker at a time, since two would each undo the other's lie.
         free = [a for a in self.corrupt if not any(f["kind"] in AGENT_LIES and a in f["agents"] for f in self.active(n))]
-        if free and n > 1 and rng.random() < 0.55:  # the judge cannot judge a dispatch that goes without a founder
+        if free and n > 1 and rng.random() < 0.55:  # so that most liars have outputs to be held at
             return {"kind": rng.choice(AGENT_LIES), "agents": self.some(free)} | rng.choice([{}, {}, self.lasting(n)])
         if self.scenario["agents_per_process"] == 1 and rng.random() < 0.3:
             return {"kind": "disk_full", "agents": self.some(self.frail)} | self.lasting(n)
@@ -198,7 +198,7 @@ def make(tieline, seed, folder, grid=None):
         (folder / "coordinates.csv").unlink()
         regions = max(region for _, region in read_rows(folder / "regions.csv"))
     scenario = {"intervals": intervals, "seed": seed, "deadline_s": 20 if beyond else 60, "replicas": rng.choice([3, 5]),
-                "agents_per_process": rng.choice([1, 1, 2, max(2, regions // 4)])}
+                "agents_per_process": rng.choice([1, 1, 2, max(2, regions // 4)]), "undispatched": True}
     if rng.random() < 0.6:
         scenario["network"] = {"agent_rtt_ms": rng.choice([10, 40, 40]), "replica_rtt_ms": rng.choice([2, 20, 40]), "jitter_ms": 5}
     if rng.random() < 0.3:

@@ -21,10 +21,27 @@ that cannot do without the region still have no dispatch.
 
 ## Before the first dispatch
 
-A pool that began without a slow founder would surprise everyone, so it waits for one that is merely silent,
-and goes on only without one that is barred or at fault. Agents cannot see why a region is left out, so this
-is the witnesses' check. Testing it showed that the refusal named nobody if the leader's turn began too
-late for it to try a round. It now names the region.
+At first the pool waited for a founder that was merely silent, and went on without one that lied. So one party could
+keep it from ever beginning, and only the witnesses could enforce the difference. Now a founder is treated like a region that has just joined.
+
+That conflicts with the format of a drill's result, in which an absent region has last outputs. The outside judge fails
+*every* saved dispatch that leaves out a region which none has covered, and passes a refusal while a fault is active.
+
+| option | why not, or why |
+| --- | --- |
+| Wait for founders in interval 1 only, or for some number of intervals. | One party still has intervals refused, and the judge still fails a longer absence. |
+| Never wait. | Operators whose ties are already closed would get a first dispatch that ignores them, with no way to say no. |
+| **Never wait, unless the pool sets `begin_together`.** | It is a choice like `max_absent` 0. It needs no reason for the absence, so agents and readers can check it too. |
+
+The drill sets it, unless the scenario says `"undispatched": true`. The workloads of `check/` all say so, and
+the judge is given the grid with those regions' buses out of service, so such dispatches are judged in full.
+
+## Naming the region that is missed
+
+An interval that is infeasible while a region is absent is refused only when its time is up. The reason was kept by
+the leader that had found it, and was lost if the turn changed at the end: seed 428 of `check/` named nobody. A replica now
+keeps it for the whole interval. That was not enough for one that has just restarted, as the simulator showed.
+So a refusal for lack of time also lists the regions that are left out or have not reported.
 
 ## Amendments while a region is away
 

@@ -41,6 +41,7 @@ type settingsFlags struct {
 	period, deadline, patience time.Duration
 	start                      string
 	maxAbsent, quorum          int
+	beginTogether              bool
 }
 
 // addChangeable adds the flags for the settings that an amendment may change.
@@ -50,6 +51,7 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: all that the quorum can spare)")
 	f.IntVar(&s.quorum, "quorum", 0, "how many agents must sign each round: over half of them, or 0 for just over two thirds (a new pool: 0)")
 	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for 5s or a third of the deadline if shorter (a new pool: 0)")
+	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 }
 
 func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
@@ -71,6 +73,9 @@ func (s *settingsFlags) over(base pool.Settings) pool.Settings {
 	}
 	if s.flags.Changed("patience") {
 		base.PatienceMs = s.patience.Milliseconds()
+	}
+	if s.flags.Changed("begin-together") {
+		base.BeginTogether = s.beginTogether
 	}
 	return base
 }

@@ -104,7 +104,8 @@ def seal_key(keys):
 KEY_BYTES = {"message": 32, "link": 32, "link_proof": 64, "round": 96, "round_proof": 48, "seal": 32, "seal_proof": 64}
 
 def settings(s):
-    return b"".join(uint(s.get(k, 0)) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms"))
+    numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")
+    return b"".join(uint(s.get(k, 0)) for k in numbers) + uint(int(s.get("begin_together", False)))
 
 def tie(t):
     return b"".join(uint(t[k]) for k in ("branch", "from", "to", "neighbour")) + real(t["mw_per_rad"]) + real(t.get("shift_mw", 0))
@@ -204,6 +205,8 @@ def verify(known, d):
          and not any(r[k] for r in d["regions"] if r["covered"] == 0 for k in ("cost", "load_mw", "load_payment", "generator_revenue")),
          "an undispatched region has outputs, prices or load")
     need(len(d["absent"]) <= min(roster["settings"]["max_absent"], len(agents) - quorum(roster)), "too many regions are absent")
+    first = not any(bytes.fromhex(d["previous"]))
+    need(not (first and d["absent"] and roster["settings"].get("begin_together")), "the first dispatch must cover every region")
     need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "the cost is not the sum of the regions'")
 
     head = digest("dispatch", raw(c["roster"]) + uint(d["interval"]) + uint(d["opened_ms"]) + raw(d["previous"]) + raw(c["rounds"])

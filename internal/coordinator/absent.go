@@ -2,17 +2,14 @@ package coordinator
 
 import (
 	"fmt"
-	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// mayLeaveOut reports whether the pool can go on without the region at a position.
-// Once it has a dispatch, it can. Until then it waits for a region that is merely
-// silent, because the founders agreed to begin together, but not for one that lies.
-func (s *state) mayLeaveOut(position int) bool {
-	return s.chain.InForce() != nil || s.barred(position) || s.it.register.AtFault(position)
+// needsEveryone reports whether the founders chose to begin together, and have yet to.
+func (s *state) needsEveryone() bool {
+	return s.it.roster.Settings.BeginTogether && s.chain.InForce() == nil
 }
 
 // holding says which of some absent regions keep their part of the dispatch in force.
@@ -48,8 +45,8 @@ func (s *state) checkAbsent(regions []int) error {
 	}
 	g := s.holding(regions)
 	for _, region := range regions {
-		if position, _ := s.it.roster.Position(region); !s.mayLeaveOut(position) {
-			return fmt.Errorf("region %d is absent, and there is no earlier dispatch to hold it at", region)
+		if s.needsEveryone() {
+			return fmt.Errorf("region %d is absent, and the pool has chosen to begin with every region", region)
 		}
 		if s.shelf.StandIn(s.heldPart(g, region).StandIn) == nil {
 			return fmt.Errorf("region %d is absent, and its stand-in has not been found", region)
@@ -98,15 +95,34 @@ func (l *leader) hold(d *protocol.Draft, g *protocol.Holding, position int, slic
 // infeasibleReason words the refusal of an infeasible interval. Witnesses insist on
 // these words, so the leader cannot blame another region.
 func (s *state) infeasibleReason(inputs protocol.Inputs, cause *admm.Infeasible) string {
-	const mostNamed = 8
-	absent, reason := s.absentFrom(inputs), cause.Error()
+	return s.withoutRegions(s.absentFrom(inputs), cause.Error())
+}
+
+// withoutRegions begins a refusal's reason with the regions that were absent, if any.
+func (s *state) withoutRegions(absent []int, reason string) string {
+	var held, undispatched []int
 	g := s.holding(absent)
-	held := slices.DeleteFunc(slices.Clone(absent), func(region int) bool { return s.heldPart(g, region).Covered == 0 })
-	if len(held) > 0 {
-		reason = fmt.Sprintf("with regions %v held at their last outputs, %s", held[:min(len(held), mostNamed)], reason)
+	for _, region := range absent {
+		if s.heldPart(g, region).Covered == 0 {
+			undispatched = append(undispatched, region)
+		} else {
+			held = append(held, region)
+		}
 	}
-	if rest := slices.DeleteFunc(absent, func(region int) bool { return slices.Contains(held, region) }); len(rest) > 0 {
-		reason = fmt.Sprintf("with the ties to undispatched regions %v open, %s", rest[:min(len(rest), mostNamed)], reason)
+	if len(held) > 0 {
+		reason = fmt.Sprintf("with regions %s held at their last outputs, %s", listed(held), reason)
+	}
+	if len(undispatched) > 0 {
+		reason = fmt.Sprintf("with the ties to undispatched regions %s open, %s", listed(undispatched), reason)
 	}
 	return reason
+}
+
+// listed names as many regions as leave room in a refusal for its cause.
+func listed(regions []int) string {
+	const mostNamed = 32
+	if len(regions) > mostNamed {
+		return fmt.Sprintf("%v and %d more", regions[:mostNamed], len(regions)-mostNamed)
+	}
+	return fmt.Sprint(regions)
 }

@@ -28,9 +28,6 @@ type leader struct {
 	unused   bool           // a report has come since it last solved
 	started  bool           // it has had every region's report, and set to work
 	obstacle string         // why it cannot go on, should it have to refuse
-	// withoutAbsent is why there is no dispatch without some regions. It stays the
-	// reason if they are taken back, and fail again.
-	withoutAbsent string
 
 	asked      protocol.Ballot // the last that it asked to have confirmed
 	finalAfter uint64          // only a later round may become the dispatch

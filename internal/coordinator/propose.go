@@ -185,7 +185,7 @@ func (l *leader) propose(p *protocol.Proposal) {
 // region that may yet return, it waits for the region instead.
 func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
 	if l.obstacle = l.infeasibleReason(inputs, cause); l.awaitsReturn(inputs) {
-		l.withoutAbsent = l.obstacle
+		l.it.withoutAbsent = l.obstacle
 	} else {
 		l.propose(&protocol.Proposal{Refusal: l.refusal(l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
 	}
@@ -203,15 +203,23 @@ func (s *state) awaitsReturn(inputs protocol.Inputs) bool {
 
 // refuseForTime refuses every interval whose time is up.
 func (l *leader) refuseForTime() {
-	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.withoutAbsent)
+	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.it.withoutAbsent)
 	if _, err := l.absentees(); err != nil && reason == "" {
 		reason = err.Error() // its turn began too late for it to have tried
 	}
+	// The pool may have spent the time waiting for regions that it cannot do without.
+	// So they are named even by a replica that has only just started, and has solved nothing.
+	var away []int
+	for position, agent := range l.it.roster.Agents {
+		if out, _ := l.it.register.Out(position); out || l.it.reports.Newest(position) == nil {
+			away = append(away, agent.Party.ID)
+		}
+	}
 	switch {
-	case last > l.it.number || l.it.certificate == nil && reason == "":
+	case last > l.it.number || reason == "" && (len(away) > l.it.roster.MaxAbsent() || len(away) == 0 && l.it.certificate == nil):
 		reason = "too few agents or replicas were up"
 	case reason == "":
-		reason = "no dispatch was attested in time"
+		reason = l.withoutRegions(away, "no dispatch was attested in time")
 	}
 	l.propose(&protocol.Proposal{Refusal: l.refusal(last, reason)})
 }

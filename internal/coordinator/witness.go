@@ -138,7 +138,7 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 			agreed = agreed && !(rd.Header.Final && w.barred(position)) // the leader will soon hold the proof too
 			continue
 		}
-		if absent++; it.register.Agrees(position, rd.Header.Final) && w.mayLeaveOut(position) {
+		if absent++; it.register.Agrees(position, rd.Header.Final) && !w.needsEveryone() {
 			continue
 		}
 		agreed = false

@@ -69,6 +69,7 @@ func (c *cluster) warn(err error) {
 // ready. Whether or not it succeeds, the caller must call stop.
 func (c *cluster) start(ctx context.Context, name string, regions []*grid.Region, settings pool.Settings) error {
 	settings.Quorum, settings.MaxAbsent = c.scenario.Quorum, len(regions) // as many as the quorum can spare
+	settings.BeginTogether = !c.scenario.Undispatched
 	config, err := c.found(name, regions, settings)
 	if err != nil {
 		return err

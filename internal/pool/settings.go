@@ -41,6 +41,10 @@ type Settings struct {
 	Quorum int `json:"quorum,omitempty"`
 	// PatienceMs sets Patience; 0 means the default.
 	PatienceMs int64 `json:"patience_ms,omitempty"`
+	// BeginTogether makes the pool's first dispatch cover every region, so that any
+	// founder can keep the pool from beginning. Without it, a founder that fails to
+	// answer is left undispatched, like a region that joins later.
+	BeginTogether bool `json:"begin_together,omitempty"`
 }
 
 // OnDemand reports whether intervals open on their inputs, not on the clock.
@@ -102,4 +106,5 @@ func (s *Settings) Code(c *wire.Coder) {
 	wire.Uint(c, &s.MinRounds)
 	wire.Uint(c, &s.Quorum)
 	wire.Uint(c, &s.PatienceMs)
+	c.Bool(&s.BeginTogether)
 }

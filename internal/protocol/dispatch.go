@@ -46,6 +46,9 @@ func (h *Head) Check(r *pool.Roster) error {
 	if len(h.Absent) > r.MaxAbsent() {
 		return fmt.Errorf("%d regions are absent, and at most %d may be", len(h.Absent), r.MaxAbsent())
 	}
+	if r.Settings.BeginTogether && h.Previous.IsZero() && len(h.Absent) > 0 {
+		return errors.New("a region is absent, and the pool's first dispatch must cover all")
+	}
 	for i, region := range h.Absent {
 		if _, ok := r.Position(region); !ok || i > 0 && region <= h.Absent[i-1] {
 			return errors.New("an absent region is unknown, repeated or out of order")

@@ -185,6 +185,21 @@ func TestARegionThatTheLastDispatchDidNotKnowIsUndispatched(t *testing.T) {
 	}...)
 }
 
+func TestOnlyAPoolThatBeginsTogetherNeedsEveryRegionInItsFirstDispatch(t *testing.T) {
+	roster := newPool().Pool.Current()
+	first := protocol.Head{Roster: roster.Hash, Interval: 2, Absent: []int{3}}
+	whole, second := first, first
+	whole.Absent, second.Previous = nil, protocol.Hash{1}
+	if err := first.Check(roster); err != nil {
+		t.Error("an ordinary pool cannot begin without a region:", err)
+	}
+	roster.Settings.BeginTogether = true
+	wantError(t, first.Check(roster), "must cover all")
+	if whole.Check(roster) != nil || second.Check(roster) != nil {
+		t.Error("the pool cannot begin with everyone, or cannot leave a region out afterwards")
+	}
+}
+
 func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	p, run := running(3)
 	r := p.Pool.Current()

@@ -54,7 +54,7 @@ func Endgame(seed uint64) Scenario {
 	d.Latency, d.Jitter = d.span(time.Millisecond, 40*time.Millisecond), d.span(time.Millisecond, 40*time.Millisecond)
 	giveUp, steps := protocol.TimingOf(&pool.Roster{Settings: d.Settings}).GiveUp, 10*(d.Latency+d.Jitter)
 	within := func(span time.Duration) time.Duration { return time.Duration(d.Int64N(int64(span))) }
-	// No region has been dispatched yet, so the pool cannot go on without any.
+	d.Settings.BeginTogether = true // so the pool cannot go on without any region
 	for _, agent := range d.Perm(d.Regions)[:pick(d.Rand, 1, 1, 2, 2, 3, 4)] {
 		d.Faults = append(d.Faults, Fault{
 			At: Moment{Interval: 1, Message: pick(d.Rand, "Final", "Lock")}, Whom: Agents(agent), Until: giveUp - steps/2 + within(steps),

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -98,39 +98,57 @@ func waitsFor(region int) func(Scenario, *Result) error {
 	}
 }
 
-func TestPoolDoesNotBeginWithoutASilentFounder(t *testing.T) {
+func TestFounderStopsNothing(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := ring(replicas, in(0, 4, Cut(Both)))
-		s.Intervals = 1
-		play(t, s, waitsFor(4))
-
-		// Here the first leader alone finds the region at fault, and goes on without it.
-		// To the witnesses that is a leader which drops a silent founder.
-		s.Faults = []Fault{in(0, 4, treachery("starts over, for one replica", pool.AgentRole, func(t traitor) plot {
-			return func(p packet) (lives []packet) {
-				genuine, ok := p.Message.(*protocol.Report)
-				if !ok {
-					return []packet{p}
-				}
-				for life := uint64(0); life < protocol.MaxLives && p.To == pool.Replica(1); life++ {
-					rep := clone(genuine)
-					rep.Life += life
-					rep.Sign(t.secret(rep.Roster))
-					lives = append(lives, carrying(p, rep)...)
-				}
-				return lives
-			}
-		}))}
-		if o := play(t, s).Intervals[1].Outcome; o.Saved() {
-			t.Errorf("the pool began without regions %v", o.Head.Absent)
+		for _, harm := range []Harm{falseStandIn, Shy} { // a lie that can be proved, and one that cannot
+			play(t, ring(replicas, in(0, 4, harm)), carriesOn, covered(4, 0, 0, 0), balanced)
 		}
+		// One that is silent costs its patience, and takes part as soon as it comes.
+		soon := savedWithin(10 * time.Second)
+		play(t, ring(replicas, in(0, 4, Cut(Both))), soon, covered(4, 0, 0, 0), balanced, namesNobody)
+		play(t, ring(replicas, in(0, 4, cutUntil(3))), soon, covered(4, 0, 3, 4), balanced, namesNobody)
 	})
 }
 
-func TestPoolBeginsWithoutAFounderAtFault(t *testing.T) {
+func TestPoolThatBeginsTogetherWaitsForEveryFounder(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		for _, lie := range []Harm{falseStandIn, Shy} { // one that can be proved, and one that cannot
-			play(t, ring(replicas, in(0, 4, lie)), carriesOn, covered(4, 0, 0, 0), balanced)
+		for _, harm := range []Harm{Cut(Both), falseStandIn} {
+			s := ring(replicas, in(0, 4, harm))
+			s.Intervals, s.Settings.BeginTogether = 1, true
+			play(t, s, waitsFor(4))
+		}
+		// Once it has begun, it goes on without a region like any other pool.
+		s := ring(replicas, in(2, 4, Cut(Both)))
+		s.Intervals, s.Settings.BeginTogether = 2, true
+		play(t, s, covered(4, 1))
+	})
+}
+
+// The pool waits for the region until the time is up. Whoever leads then must name it,
+// even a replica that has only just started and has solved nothing.
+func TestRefusalNamesTheRegionThatThePoolCannotDoWithout(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for whom, want := range map[*Target]string{&Leader: "no feasible dispatch", &AllReplicas: ""} {
+			crash := Fault{At: Moment{Interval: 2, Age: 55500 * time.Millisecond}, Whom: *whom, For: respawn, What: Crash(Killed, KeptDisk)}
+			s := ring(replicas, in(2, 4, Cut(Both)), crash)
+			s.Intervals, s.Owed = 2, false
+			s.Data = func(interval uint64) []*grid.Region {
+				regions := meshed(10)(interval)
+				if interval == 2 { // each of the others needs a little more than it can make
+					for _, r := range regions {
+						if r.ID != 4 {
+							r.Buses[0].LoadMW += 103
+						}
+					}
+				}
+				return regions
+			}
+			o := play(t, s).Intervals[2].Outcome
+			if o.Saved() {
+				t.Fatal("the interval was feasible without the region")
+			} else if reason := o.Refusal.Reason; !strings.Contains(reason, "with regions [4] held") || !strings.Contains(reason, want) {
+				t.Errorf("the reason is: %s", reason)
+			}
 		}
 	})
 }

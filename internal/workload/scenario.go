@@ -21,6 +21,9 @@ type Scenario struct {
 	MinRounds int `json:"min_rounds,omitempty"`
 	// Quorum is how many agents a certificate needs; 0 means just over two thirds.
 	Quorum int `json:"quorum,omitempty"`
+	// Undispatched lets the pool go on without a region that no dispatch has covered.
+	// Otherwise it begins together, since a result's absent regions must have last outputs.
+	Undispatched bool `json:"undispatched,omitempty"`
 	// Method is how the pool finds its dispatch: ADMM, or empty for the default.
 	Method  string  `json:"method,omitempty"`
 	Network Network `json:"network,omitzero"`

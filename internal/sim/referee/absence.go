@@ -11,28 +11,15 @@ import (
 // absence checks the first half of promise 9: a region is left out only for its
 // own faults, unless most replicas are faulty too. What it did in an earlier
 // interval is no reason.
-//
-// The pool's first dispatch may not leave out a region for mere silence at all.
-type absence struct {
-	lives map[pool.Party]map[uint64]bool // that each agent has begun since the last outcome
-}
+type absence struct{}
 
-func (c *absence) check(f *facts, observation any) error {
+func (*absence) check(f *facts, observation any) error {
 	// A lying leader needs few witnesses to agree, so none that is sound may be misled.
 	if logged, ok := loggedHonestly(f, observation, protocol.Absent); ok {
 		e := logged.Event
 		if f.honest(e.Party) && f.keptUp(e.Interval, e.Party, logged.Party) && f.canSave(f.hinderedSince(f.opened[e.Interval]-aftermath)) {
 			return fmt.Errorf("%s would leave %s out of interval %d, although both are sound: %s", logged.Party, e.Party, e.Interval, e.Detail)
 		}
-	}
-	if said, rep, ok := saidHonestly[*protocol.Report](f, observation); ok {
-		if c.lives[said.From] == nil {
-			c.lives[said.From] = map[uint64]bool{}
-		}
-		c.lives[said.From][rep.Life] = true
-	}
-	if f.news.outcome != nil {
-		defer clear(c.lives)
 	}
 	o := f.news.outcome
 	if o == nil || !o.Saved() {
@@ -45,8 +32,8 @@ func (c *absence) check(f *facts, observation any) error {
 	for _, region := range o.Head.Absent {
 		if agent := pool.Agent(region); !mayBeAbsent(f, agent, interval) && !f.majority(roster, f.faulty(interval)) {
 			return fmt.Errorf("region %d is absent from interval %d after only %v of trouble", region, interval, f.trouble(agent, f.opened[interval]-aftermath))
-		} else if o.Head.Previous.IsZero() && f.honest(agent) && len(c.lives[agent]) < protocol.MaxLives && !f.majority(roster, nil) {
-			return fmt.Errorf("the pool begins in interval %d without region %d, which was merely silent", interval, region)
+		} else if o.Head.Previous.IsZero() && roster.Settings.BeginTogether {
+			return fmt.Errorf("the pool begins in interval %d without region %d, although it chose to begin together", interval, region)
 		}
 	}
 	return nil

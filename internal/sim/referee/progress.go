@@ -22,16 +22,11 @@ import (
 // leave enough voters and enough time. The referee works out both for itself,
 // and never reads the reason that a refusal gives.
 type progress struct {
-	judged    uint64              // the newest interval whose fate has been judged
-	settledAt time.Duration       // of the newest outcome
-	convicted map[pool.Party]bool // by an honest replica, in time to go on without them
+	judged    uint64        // the newest interval whose fate has been judged
+	settledAt time.Duration // of the newest outcome
 }
 
 func (c *progress) check(f *facts, observation any) error {
-	if l, ok := observation.(Logged); ok && l.Event.Kind == protocol.Proved && l.Party.IsReplica() && f.honest(l.Party) &&
-		f.now < f.opened[f.settled+1]+protocol.TimingOf(f.Pool().Current()).Hurry {
-		c.convicted[l.Event.Party] = true
-	}
 	if o := f.news.outcome; o != nil {
 		defer func() { c.settledAt = f.now }()
 		for c.judged < o.Last() {
@@ -96,12 +91,11 @@ func (c *progress) checkMissed(f *facts, interval uint64, fate string) error {
 
 // feasible reports whether there is a dispatch without the absent regions, whichever
 // of the doubtful ones are absent too, and whether the pool may leave them all out.
-// Before its first dispatch it may leave out only a region that has been convicted.
 func (c *progress) feasible(f *facts, interval uint64, absent, doubtful []int) bool {
 	roster := f.Pool().Current()
 	if len(doubtful) > 0 {
 		inForce, _ := f.history[interval-1].InForce()
-		return len(absent) < roster.Settings.MaxAbsent && (inForce > 0 || c.convicted[pool.Agent(doubtful[0])]) &&
+		return len(absent) < roster.Settings.MaxAbsent && (inForce > 0 || !roster.Settings.BeginTogether) &&
 			c.feasible(f, interval, append(slices.Clone(absent), doubtful[0]), doubtful[1:]) && c.feasible(f, interval, absent, doubtful[1:])
 	}
 	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
