@@ -39,7 +39,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |
 | [no-framing](no-framing.md) | *Superseded for leaders.* A random number in each term and opening keeps a party that has forgotten what it signed from looking guilty. |
 | [stand-in-storage](stand-in-storage.md) | The ledger keeps only digests of boundaries and stand-ins, and every agent checks every absent region. |
-| [undispatched](undispatched.md) | A region that no dispatch can hold gets an empty stand-in, which opens its ties. Only the first dispatch waits for a silent founder. |
+| [undispatched](undispatched.md) | A region that no dispatch can hold gets an empty stand-in, which opens its ties. A silent founder is no different, unless the pool has chosen to begin together. |
 | [checking-figures](checking-figures.md) | A report states most things twice. Replicas compare them, and a region first checks itself more strictly, so it is never blamed. |
 | [waiting](waiting.md) | A witness sends the certificate, witnesses relay late answers, and rounds start before an absence is certain. |
 | [stakes](stakes.md) | Kept up, the demo's lie would move $30 an hour, and no check of the total cost would see it. |
@@ -52,6 +52,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [catching-up](catching-up.md) | A replica with an empty disk checks every record, in parallel. Seven years would take about an hour. |
 | [links](links.md) | Mutual TLS with a greeting, a lobby that evicts, and no goroutine for an idle writer. |
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
+| [visits](visits.md) | Parties that have missed a change of keys cannot link, so they pass on amendments over a connection that needs no trust. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
 | [audits](audits.md) | Each agent checks at most 14 absent regions, which it draws in secret once the digest is fixed. With 26 of 400 absent on thin links, an interval fell from 36 s to 9. |
 | [sending-once](sending-once.md) | What depends only on the topology is sent and stored once, and results go in half as many rounds. A large region's result fell from 61 kB to 6. An agent in a pool of 4,000 takes 48 MB, where it took 106. |

@@ -40,6 +40,12 @@ func (k *keys) reload() {
 	}
 }
 
+// anyLink returns each of the party's TLS keys in turn, from the newest back.
+func (k *keys) anyLink(turn int) ed25519.PrivateKey {
+	ring := k.all()
+	return ring[len(ring)-1-turn%len(ring)].Link
+}
+
 // link returns, at turn 0, the TLS key that the roster lists, and at later turns
 // each newer one. A party that was away when its key was rotated can learn of
 // that only over a link, and can get a link only with the new key.

@@ -30,6 +30,8 @@ const (
 	idleAgentTick = 250 * time.Millisecond
 
 	rebuildPause = time.Second
+	// A replica that disagrees about keys is visited this often, for at most this long.
+	visitEvery, visitTimeout = time.Second, 20 * time.Second
 
 	// A peer has a link, and while that is replaced a second one and a handshake.
 	descriptorsPerPeer = 3

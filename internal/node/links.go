@@ -27,6 +27,7 @@ type arrival struct {
 	message protocol.Message
 	credits int
 	up      bool
+	visit   bool // the message is an amendment that came by a visit, and has been verified
 }
 
 // A dialler keeps a link to one replica.
@@ -76,6 +77,7 @@ func (ls *links) member(key transport.Key) *pool.Member {
 func (ls *links) admit(a arrival) bool {
 	current := ls.open[a.link.party]
 	switch {
+	case a.visit:
 	case a.up && ls.member(a.link.Peer()) == nil:
 		a.link.Close()
 		return false

@@ -169,12 +169,7 @@ func TestADeadFeedIsPublishedAsStale(t *testing.T) {
 
 func TestKeysRotateWhileRunningAndWhileAway(t *testing.T) {
 	p := newPool(t, onDemand())
-	for party := range p.full { // as in production, each has a pool.json of its own
-		f := p.party(party)
-		check(folder.SavePool(f.Path(folder.PoolFile), must(f.LoadPool())))
-		f.Config.Pool = folder.PoolFile
-		check(f.SaveConfig())
-	}
+	p.separate()
 	p.startAll()
 	p.save(1)
 	p.stop(pool.Agent(2))

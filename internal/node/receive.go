@@ -34,7 +34,13 @@ func (ls *links) serve(ctx context.Context, l net.Listener, lobby *transport.Lob
 		}
 		return ls.keys.link(ls.pool.Load(), turn.Add(1)) // the pool may know it by a newer key
 	}
-	return transport.Serve(ctx, l, lobby, identity, accept, limits, func(raw *transport.Link) { ls.read(ctx, raw) })
+	return transport.Serve(ctx, l, lobby, identity, accept, limits, func(raw *transport.Link) {
+		if !raw.IsVisit() {
+			ls.read(ctx, raw)
+		} else if m := ls.member(raw.Peer()); m != nil {
+			ls.compareRosters(ctx, raw, m.Party)
+		}
+	})
 }
 
 // dial keeps a link to a replica until ctx ends. After a failure it tries this
@@ -49,12 +55,14 @@ func (ls *links) dial(ctx context.Context, replica pool.Party, address string) {
 	}
 	var turn uint32
 	identity := func() ed25519.PrivateKey { return ls.keys.link(ls.pool.Load(), turn) }
+	visitor := &visitor{links: ls, replica: replica, address: address}
 	failed := func(err error) {
 		if errors.Is(err, transport.ErrRefused) {
 			ls.keys.reload()
 		}
 		turn++
 		ls.log.complain("no link", replica, err)
+		visitor.after(ctx, err, server())
 	}
 	transport.Maintain(ctx, address, identity, server, ls.limits(replica), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
 }

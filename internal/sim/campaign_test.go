@@ -49,7 +49,7 @@ func TestFewClocksThatLeapPastTheDeadlineCostNoInterval(t *testing.T) {
 }
 
 // While most keys stay, agents learn the new one from a replica. Once most have changed
-// and the other replicas are away, operators must hand the agents the new pool.json.
+// and the other replicas are away, they have no link, and must learn the keys by a visit.
 func TestPoolGoesOnWhenReplicasGetNewKeysWhileOneIsAway(t *testing.T) {
 	t.Parallel()
 	for _, rekeyed := range []Target{Replicas(2), Replicas(2, 3)} {

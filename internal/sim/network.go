@@ -54,7 +54,13 @@ func (w *world) dial(a, b *node) {
 		if pa == nil || pb == nil || a.process != pa || b.process != pb || linked(a, b) {
 			return
 		}
-		if a.pauses+b.pauses > 0 || w.cut(a.party, b.party) || w.cut(b.party, a.party) || !accepts(a, b) || !accepts(b, a) {
+		if a.pauses+b.pauses > 0 || w.cut(a.party, b.party) || w.cut(b.party, a.party) {
+			w.dial(a, b)
+			return
+		}
+		if !accepts(a, b) || !accepts(b, a) {
+			w.visit(a, b)
+			w.visit(b, a)
 			w.dial(a, b)
 			return
 		}
@@ -62,6 +68,19 @@ func (w *world) dial(a, b *node) {
 		w.attach(a, b)
 		w.attach(b, a)
 	})
+}
+
+// visit passes amendments between two nodes that cannot link for want of them, as
+// package node does. A dishonest node passes none while the faults last.
+func (w *world) visit(from, to *node) {
+	news := &protocol.Amendments{List: from.pool().Since(to.pool().Current().Version)}
+	caller, replica := from, to
+	if !to.party.IsReplica() || from.party.IsReplica() && to.party.ID < from.party.ID {
+		caller, replica = to, from
+	}
+	if len(news.List) > 0 && (w.calm || !w.result.Dishonest[from.party]) && replica.pool().Current().Member(caller.party) != nil {
+		w.input(to, to.process, func() { w.receive(from.party, to, protocol.Encode(news)) })
+	}
 }
 
 func linked(a, b *node) bool {

@@ -199,31 +199,7 @@ func (w *world) announce(p *pool.Pool) {
 			}
 		}
 	}
-	for _, n := range w.agents {
-		if n.up() && n.pool().Current().Version < p.Current().Version && w.stranded(n) {
-			w.after(respawn, w.trouble(n))
-			w.reinstall(n)
-		}
-	}
 	w.after(time.Second, func() { w.announce(p) })
-}
-
-// stranded reports whether an agent has to be given the new pool.json, because it can
-// link to no replica that would pass it the amendments. As long as it knows the keys of
-// most replicas, the assumptions leave it a sound one, and it gets no such help.
-func (w *world) stranded(agent *node) bool {
-	var known, honest, sound int
-	for _, n := range w.replicas {
-		if agent.pool().Current().Member(n.party).Keys != w.pool.Current().Member(n.party).Keys {
-			continue
-		}
-		if known++; !w.result.Dishonest[n.party] {
-			if honest++; n.troubles == 0 {
-				sound++
-			}
-		}
-	}
-	return honest == 0 || sound == 0 && 2*known < w.Replicas
 }
 
 // readSomewhere is a client. It reads most eagerly just after an outcome, when

@@ -41,29 +41,43 @@ func clientIf(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, server
 			}
 			return err
 		}
-		k := newKnock(self, server, time.Now())
-		if _, err := under.Write(k[:]); err != nil {
-			return nil, err
-		}
-		conn := tls.Client(under, config)
-		if err := conn.Handshake(); err != nil {
+		conn, err := knockAndShake(under, config, self, server)
+		if err != nil {
 			return nil, err
 		}
 		if !wanted() {
 			return nil, ErrClosed
 		}
-		if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
-			return nil, err
-		}
-		theirs, err := readGreeting(conn)
-		if err != nil {
-			return nil, err
-		}
-		if !theirs.welcome {
-			return nil, ErrRefused
-		}
-		return newLink(raw, conn, peer, lim, theirs.idleTimeout), nil
+		return greet(raw, conn, peer, greeting{welcome: true}, lim)
 	})
+}
+
+// knockAndShake is the client's steps up to the greeting.
+func knockAndShake(under net.Conn, config *tls.Config, self ed25519.PrivateKey, server Key) (*tls.Conn, error) {
+	k := newKnock(self, server, time.Now())
+	if _, err := under.Write(k[:]); err != nil {
+		return nil, err
+	}
+	conn := tls.Client(under, config)
+	return conn, conn.Handshake()
+}
+
+// greet is the client's last step.
+func greet(raw net.Conn, conn *tls.Conn, peer Key, ours greeting, lim Limits) (*Link, error) {
+	ours.idleTimeout = lim.IdleTimeout
+	if _, err := conn.Write(ours.encode()); err != nil {
+		return nil, err
+	}
+	theirs, err := readGreeting(conn)
+	if err != nil {
+		return nil, err
+	}
+	if !theirs.welcome {
+		return nil, ErrRefused
+	}
+	link := newLink(raw, conn, peer, lim, theirs.idleTimeout)
+	link.visit = ours.visit
+	return link, nil
 }
 
 // Accept is Client for a connection that the other end opened. accept is asked
@@ -92,10 +106,12 @@ func welcome(raw net.Conn, conn *tls.Conn, accept func(Key) bool, limitsFor func
 		return nil, wrongKey(peer)
 	}
 	lim := limitsFor(peer)
-	if _, err := conn.Write(greeting{true, lim.IdleTimeout}.encode()); err != nil {
+	if _, err := conn.Write(greeting{welcome: true, idleTimeout: lim.IdleTimeout}.encode()); err != nil {
 		return nil, err
 	}
-	return newLink(raw, conn, peer, lim, theirs.idleTimeout), nil
+	link := newLink(raw, conn, peer, lim, theirs.idleTimeout)
+	link.visit = theirs.visit
+	return link, nil
 }
 
 // handshake runs one end's steps within the bounds on time and bytes.
@@ -124,7 +140,13 @@ func handshake(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, steps
 	return link, nil
 }
 
-func wrongKey(key Key) error { return fmt.Errorf("%w (it showed %x)", ErrWrongKey, key) }
+// A WrongKeyError is ErrWrongKey, with the key that the peer showed.
+type WrongKeyError struct{ Shown Key }
+
+func (e *WrongKeyError) Error() string { return fmt.Sprintf("%v (it showed %x)", ErrWrongKey, e.Shown) }
+func (e *WrongKeyError) Unwrap() error { return ErrWrongKey }
+
+func wrongKey(key Key) error { return &WrongKeyError{key} }
 
 func explain(err error) error {
 	var notTLS tls.RecordHeaderError
@@ -144,15 +166,17 @@ func explain(err error) error {
 // first. In TLS 1.3 a client finishes before the server has seen its key, and
 // without an answer could not tell a refusal from a link that broke.
 //
-//	1 if welcome or else 0 (1 byte), IdleTimeout in milliseconds (4, big-endian)
+//	0 if unwelcome, 1 if welcome, 2 for a visit (1 byte), IdleTimeout in milliseconds (4, big-endian)
 type greeting struct {
-	welcome     bool
-	idleTimeout time.Duration
+	welcome, visit bool
+	idleTimeout    time.Duration
 }
 
 func (g greeting) encode() []byte {
 	b := []byte{0}
-	if g.welcome {
+	if g.visit {
+		b[0] = 2
+	} else if g.welcome {
 		b[0] = 1
 	}
 	return binary.BigEndian.AppendUint32(b, uint32(min(max(g.idleTimeout.Milliseconds(), 0), math.MaxUint32)))
@@ -163,8 +187,8 @@ func readGreeting(r io.Reader) (greeting, error) {
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return greeting{}, err
 	}
-	if b[0] > 1 {
+	if b[0] > 2 {
 		return greeting{}, ErrNotPeer
 	}
-	return greeting{b[0] == 1, time.Duration(binary.BigEndian.Uint32(b[1:])) * time.Millisecond}, nil
+	return greeting{b[0] > 0, b[0] == 2, time.Duration(binary.BigEndian.Uint32(b[1:])) * time.Millisecond}, nil
 }

@@ -131,7 +131,7 @@ func TestASilentConnectionIsDroppedAndALinkOutlivesItsHandshake(t *testing.T) {
 }
 
 func FuzzGreetingHasOneEncoding(f *testing.F) {
-	f.Add(greeting{true, time.Second}.encode())
+	f.Add(greeting{welcome: true, idleTimeout: time.Second}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if g, err := readGreeting(bytes.NewReader(b)); err == nil && !bytes.HasPrefix(b, g.encode()) {
 			t.Fatalf("%x reads as %v", b, g)

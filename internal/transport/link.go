@@ -52,6 +52,7 @@ type Link struct {
 	raw    net.Conn
 	conn   net.Conn // TLS over raw
 	peer   Key
+	visit  bool
 	limits Limits
 	life   context.Context // its cause is why the link ended
 	end    context.CancelCauseFunc

@@ -27,7 +27,7 @@ type Lobby struct {
 
 // A member is what one key may hold and do.
 type member struct {
-	handshakes, links *gate.Room
+	handshakes, links, visits *gate.Room
 
 	// The lobby's lock guards the rest.
 	server  Key // of which secret is
@@ -58,7 +58,7 @@ func (lb *Lobby) member(key Key) *member {
 	if lb.members[key] == nil {
 		lb.members[key] = &member{
 			handshakes: gate.NewRoom(maxHandshakesPerKey, 0), links: gate.NewRoom(maxLinksPerKey, 0),
-			knocks: gate.Bucket{PerSecond: memberHandshakes, Burst: time.Second},
+			visits: gate.NewRoom(maxLinksPerKey, 0), knocks: gate.Bucket{PerSecond: memberHandshakes, Burst: time.Second},
 		}
 	}
 	return lb.members[key]

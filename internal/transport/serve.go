@@ -15,8 +15,9 @@ import (
 
 // Serve accepts links until ctx ends, and runs handle for each in a goroutine of
 // its own. A link is closed when its handle returns, when ctx ends, or when its
-// key has opened two newer ones. Serve closes the listener and waits for every
-// handle before it returns; the error is nil if it was ctx that stopped it.
+// key has opened two newer ones. Visits are handled too, and counted apart.
+// Serve closes the listener and waits for every handle before it returns; the error
+// is nil if it was ctx that stopped it.
 func Serve(ctx context.Context, l net.Listener, lobby *Lobby, self Identity, accept func(Key) bool, lim func(Key) Limits, handle func(*Link)) error {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -44,7 +45,11 @@ func Serve(ctx context.Context, l net.Listener, lobby *Lobby, self Identity, acc
 			if link == nil {
 				return // the dialling end reports it; a stranger must not fill our log
 			}
-			leave := lobby.member(link.peer).links.Enter("", link.Close)
+			room := lobby.member(link.peer).links
+			if link.visit {
+				room = lobby.member(link.peer).visits
+			}
+			leave := room.Enter("", link.Close)
 			// A fresh goroutine, so that the stack which the handshake grew is freed.
 			running.Go(func() {
 				defer leave()

@@ -192,6 +192,9 @@ func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 		return
 	}
 	defer front.Close()
+	if front.IsVisit() {
+		return // it must not pass for a link, and the drill hands out amendments itself
+	}
 	caller, callee := keys.holders[front.Peer()], pool.Replica(replica)
 	back, err := transport.Client(ctx, behind, caller.key, transport.KeyOf(keys.replicas[replica-1]), limits)
 	if err != nil {

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"testing"
+
+	"tieline.dev/tieline/internal/disk/disktest"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/transport"
+)
+
+// separate gives each party a pool.json of its own, as in production.
+func (p *testPool) separate() {
+	for party := range p.full {
+		f := p.party(party)
+		check(folder.SavePool(f.Path(folder.PoolFile), must(f.LoadPool())))
+		f.Config.Pool = folder.PoolFile
+		check(f.SaveConfig())
+	}
+}
+
+// Replica 1 is away throughout, so nobody can learn the amendment from it.
+func TestPartiesThatKnowNoneOfEachOthersKeysFindEachOther(t *testing.T) {
+	replicas, agents := []pool.Party{pool.Replica(2), pool.Replica(3)}, []pool.Party{}
+	for region := 1; region <= testRegions; region++ {
+		agents = append(agents, pool.Agent(region))
+	}
+	for name, c := range map[string]struct{ rekeyed, told []pool.Party }{
+		"only the replicas have it": {replicas, replicas},
+		"only one replica has it":   {append(replicas, agents...), replicas[1:]},
+		"only the agents have it":   {agents, agents},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPool(t, onDemand())
+			p.separate()
+			amendment := must(folder.Readmit(p.dir, c.rekeyed...))
+			for _, party := range c.told {
+				check(folder.SavePool(p.party(party).PoolPath(), must(folder.OpenPool(p.dir))))
+			}
+			for _, party := range append(replicas, agents...) {
+				p.start(party)
+			}
+			for _, party := range append(replicas, agents...) {
+				p.until(party.String()+" had the amendment", func() bool { return must(p.party(party).LoadPool()).Current().Version == 2 })
+			}
+			if o := p.save(1); o.Head.Roster != amendment.Digest() {
+				t.Fatalf("the dispatch after the amendment has the head %+v", o.Head)
+			}
+		})
+	}
+}
+
+func TestImpostorAtAReplicasAddressLearnsNothingAndAmendsNothing(t *testing.T) {
+	p := newPool(t, onDemand())
+	founded := must(folder.OpenPool(p.dir))
+	forged := must(folder.Readmit(p.dir, pool.Replica(1)))
+	amended := must(folder.OpenPool(p.dir))
+	forged.Consents = forged.Consents[:1]
+	_, impostor, _ := ed25519.GenerateKey(nil)
+
+	for claimed, known := range map[uint32]*pool.Pool{2: founded, 1: amended} {
+		h := must(newHost(p.party(pool.Agent(1)), known, disktest.New(), slog.New(slog.DiscardHandler), nil))
+		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		heard := make(chan int)
+		go func() {
+			link := must(transport.Accept(t.Context(), must(l.Accept()), impostor, func(transport.Key) bool { return true }, transport.Limits{}))
+			link.Send(binary.BigEndian.AppendUint32(nil, claimed))
+			link.Send(protocol.Encode(&protocol.Amendments{List: []*pool.Amendment{forged}}))
+			bytes := 0
+			for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
+				bytes += len(frame)
+			}
+			heard <- bytes
+		}()
+		v := &visitor{links: &h.links, replica: pool.Replica(1), address: l.Addr().String()}
+		v.after(t.Context(), &transport.WrongKeyError{Shown: transport.KeyOf(impostor)}, transport.Key{})
+		if bytes := <-heard; bytes > 4 {
+			t.Errorf("the impostor was sent %d bytes, which is more than a version", bytes)
+		}
+		h.inbox.serve(func(arrival) { t.Error("a forged amendment reached the loop") })
+		check(l.Close())
+	}
+}
