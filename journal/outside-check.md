@@ -187,7 +187,7 @@ excused more than that cause, and were narrowed. The records that had first fail
   500 ms late in a long interval. With 150 rounds and 10 regions that took 28 s, against 15 s with no fault.
 
 The refusal with a churning agent and a 20 s deadline (seed 39) was played again at `f3ded3b`, and still happened.
-It is still open: [the fix that we tried](turns.md#what-we-got-wrong) did more harm.
+[The first fix](turns.md#what-we-got-wrong) did more harm, and [the second](time-budget.md) holds.
 
 ## What it does not show
 

@@ -56,7 +56,7 @@ carrying a debt's age into the next dispatch each failed to save it, without the
 allowance kept at 1 s, they saved it in three runs of three, after 12.8 to 14.0 s.
 
 But hurrying sooner then left out an honest region on a slow link, in another recorded run, and made honest pools disclose their
-data. Those are worse than a refusal, so we took that part back and kept the other two. The first run is refused again, and is open.
+data. Those are worse than a refusal, so we took that part back and kept the other two. The first run was refused again, until we [separated the two things](time-budget.md) that hurrying did.
 
 ## What it costs
 

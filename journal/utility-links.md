@@ -117,7 +117,7 @@ Three things follow, as we read the logs and counters:
 
 No remedy has been tried. Sending the leader's copy first, or waiting for a report that is known to be on its way, might do.
 
-The rest only cost time.
+The rest only cost time. The first two have [since been fixed](time-budget.md).
 
 - **A region that falls silent in the final round can cost two patiences** (20.0 and 21.8 s above). In one case the
   next leader had not itself left the region out, and waited again. In the other some regions had given their shares of

@@ -90,14 +90,30 @@ func TestAnswersWithinTheSlackCostNothing(t *testing.T) {
 }
 
 func TestAnAgentThatIsAlwaysNearlyTooLateIsLeftOut(t *testing.T) {
-	for _, delay := range []time.Duration{timing.Patience * 3 / 4, timing.Slack} {
-		b := opened(4)
-		for round := uint64(1); !b.out("keep coming") && b.now < timing.Deadline; round++ {
-			b.answer(round, delay)
-		}
-		if b.now > timing.Hurry+timing.Patience {
-			t.Errorf("one that is always %v late held the interval up for %v", delay, b.now)
-		}
+	b := opened(4)
+	for round := uint64(1); !b.out("keep coming") && b.now < timing.Deadline; round++ {
+		b.answer(round, timing.Patience*3/4)
+	}
+	if b.now > timing.Hurry+timing.Patience {
+		t.Errorf("it held the interval up for %v", b.now)
+	}
+}
+
+// Once the pool hurries, an agent is asked four more things at most, and as many again
+// if it starts over. A slow one must be able to answer, and a hostile one must leave time.
+func TestTheLastAnswersOfAHurriedIntervalFitBeforeTheDeadline(t *testing.T) {
+	b := opened(4).wait(timing.Hurry)
+	for round := range uint64(8) {
+		b.answer(round+1, timing.SlackAt(b.now+timing.Slack))
+	}
+	if b.Agrees(slow, true) {
+		t.Error("a region on a slow link may be left out")
+	}
+	for b.Owe(slow, 9, b.now); !b.out(""); {
+		b.wait(time.Millisecond)
+	}
+	if left := timing.GiveUp - b.now; left < timing.Patience {
+		t.Errorf("only %v is left for a dispatch without the region", left)
 	}
 }
 

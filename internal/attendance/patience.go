@@ -14,10 +14,8 @@ const (
 	// without a region that has not opened the interval.
 	headStartPercent = 55
 	// goneWait is all the patience that there is for a region that was gone
-	// before the opening. It lets one in whose link has only just come back.
+	// before it was asked. It lets one in whose link has only just come back.
 	goneWait = 500 * time.Millisecond
-	// hurriedSlack replaces the pool's slack once the deadline is near.
-	hurriedSlack = 200 * time.Millisecond
 )
 
 // Tick charges each agent for the time since the last call, and leaves out those
@@ -36,8 +34,11 @@ func (r *Register) Tick(now, age time.Duration) {
 		}
 	}
 	elapsed, budget := now-r.tickedAt, 2*r.timing.Patience
-	if r.tickedAt = now; r.hurried {
+	if r.tickedAt, r.slack = now, r.timing.SlackAt(age); r.hurried {
 		budget = min(r.timing.Patience/2, (r.timing.GiveUp-r.timing.Hurry)/4)
+	}
+	if r.heldUp = false; !r.HearsQuorum(now) {
+		r.deafAt = now
 	}
 	for i := range r.agents {
 		a := &r.agents[i]
@@ -50,10 +51,11 @@ func (r *Register) Tick(now, age time.Duration) {
 			continue
 		}
 		a.silence = now - oldest.since + inherited
-		a.late += min(elapsed-spared, max(a.silence-r.slack(), 0))
+		a.late += min(elapsed-spared, max(a.silence-r.slack, 0))
+		r.heldUp = r.heldUp || !a.out && a.silence > r.slack
 
 		patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
-		if a.lives == 0 && now-a.heardAt >= r.goneAfter() {
+		if r.gone(a, now) {
 			patience, headStart = min(patience, goneWait), 0
 		}
 		a.mayBeOut = a.mayBeOut || a.silence >= patience*witnessPercent/100 || a.late >= budget*witnessPercent/100
@@ -68,7 +70,17 @@ func (r *Register) Tick(now, age time.Duration) {
 			r.leaveOut(i, "its answers keep coming seconds after the others'", now)
 		}
 	}
+	if r.heldUp {
+		r.heldUpFor += elapsed
+	}
 }
+
+// HeldUp reports whether some agent is being charged for lateness. The leader is not
+// charged for that time as well. The agents' allowances bound it, whoever leads.
+func (r *Register) HeldUp() bool { return r.heldUp }
+
+// TimeHeldUp is for how long that has been so, in all.
+func (r *Register) TimeHeldUp() time.Duration { return r.heldUpFor }
 
 // Excuse says, for the next Tick, that an agent's answer is here but cannot be read
 // until so many bytes of its topology have come. The agent has to send those to every
@@ -105,15 +117,16 @@ func (a *agent) owed(d *debt) string {
 	return fmt.Sprintf("it has not answered round %d", d.round)
 }
 
-// goneAfter is how long an agent must have gone unheard to have used up its
-// patience beforehand. Even an idle agent is heard at every IdleStanding.
-func (r *Register) goneAfter() time.Duration { return r.timing.Patience + protocol.IdleStanding }
-
-func (r *Register) slack() time.Duration {
-	if r.hurried {
-		return min(hurriedSlack, r.timing.Slack)
+// gone reports whether an agent has used up its patience by saying nothing at all,
+// whatever it owed meanwhile. An agent with nothing to answer still sends its Standing,
+// so regions that fall silent together share one patience, even if each is missed at a
+// different step. One that has opened the interval is given the benefit of any time in
+// which the replica's own links may have been at fault.
+func (r *Register) gone(a *agent, now time.Duration) bool {
+	if a.lives == 0 {
+		return now-a.heardAt >= r.timing.Patience+protocol.IdleStanding
 	}
-	return r.timing.Slack
+	return now-max(a.heardAt, r.deafAt) >= r.timing.Patience+protocol.NudgeAfter(len(r.agents))
 }
 
 // NeedsHelp reports whether this replica should send an agent what it owes an
@@ -124,4 +137,4 @@ func (r *Register) NeedsHelp(position int) bool {
 }
 
 // HelpAfter is how late an agent is when it NeedsHelp.
-func (r *Register) HelpAfter() time.Duration { return r.slack() / 4 }
+func (r *Register) HelpAfter() time.Duration { return r.slack / 4 }

@@ -27,7 +27,11 @@ type Register struct {
 
 	opened    int // how many agents have
 	hurried   bool
+	slack     time.Duration
 	tickedAt  time.Duration
+	deafAt    time.Duration // when the replica last heard less than a quorum
+	heldUp    bool          // at the last Tick
+	heldUpFor time.Duration
 	graceLost time.Duration // in rolls that ended with someone still missing
 	changes   []Change
 }
@@ -78,6 +82,7 @@ type Change struct {
 // over only when each agent was last heard.
 func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 	r := &Register{roster: roster, timing: protocol.TimingOf(roster), agents: make([]agent, len(roster.Agents)), tickedAt: now}
+	r.slack = r.timing.Slack
 	for i := range r.agents {
 		r.agents[i] = agent{heardAt: now, keepingUp: true}
 		if before == nil {
@@ -86,7 +91,7 @@ func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 		if j, ok := before.roster.Position(roster.Region(i)); ok {
 			last := &before.agents[j]
 			if r.agents[i].heardAt = last.heardAt; last.out && now-last.heardAt >= r.timing.Patience/2 {
-				r.agents[i].heardAt = min(last.heardAt, now-r.goneAfter()) // it has had its patience
+				r.agents[i].heardAt = min(last.heardAt, now-r.timing.Patience-protocol.IdleStanding) // it has had its patience
 			}
 		}
 	}
@@ -180,7 +185,7 @@ func (r *Register) Forgive(position int) {
 func (r *Register) OweSeal(position int, round uint64, owes bool, now time.Duration) {
 	a := &r.agents[position]
 	if a.seal != nil && (!owes || a.seal.round != round) {
-		a.seal, a.unsealed = nil, a.unsealed+max(now-a.seal.since-r.slack(), 0)
+		a.seal, a.unsealed = nil, a.unsealed+max(now-a.seal.since-r.slack, 0)
 	}
 	if owes && a.seal == nil {
 		a.seal = &debt{round, now}
@@ -243,6 +248,25 @@ func (r *Register) AtFault(position int) bool { return r.agents[position].atFaul
 func (r *Register) Owes(position int) bool {
 	return len(r.agents[position].debts) > 0 || r.agents[position].seal != nil
 }
+
+// Awaits reports whether the next step is up to the agents, because too few have
+// opened the interval, or because one that is not left out owes an answer.
+func (r *Register) Awaits() bool {
+	for i := range r.agents {
+		if !r.agents[i].out && r.Owes(i) {
+			return true
+		}
+	}
+	return r.opened < r.roster.Quorum()
+}
+
+// AwaitsSeal reports whether an agent that is not left out owes a share of the seal.
+func (r *Register) AwaitsSeal() bool {
+	return slices.ContainsFunc(r.agents, func(a agent) bool { return !a.out && a.seal != nil })
+}
+
+// Hurried reports whether the deadline is near.
+func (r *Register) Hurried() bool { return r.hurried }
 
 // Late reports whether an agent is holding up, or falling behind, the rest.
 func (r *Register) Late(position int) bool {

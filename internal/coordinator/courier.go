@@ -161,11 +161,16 @@ func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool
 
 // helpAge is how old a round must be for an agent's asking to show that it was lost.
 // A witness leaves that to the leader at first, or the agent would get three copies.
+// If that holds up a whole round, it is quicker to change the leader than to carry each
+// round for it, so the witnesses try that first.
 func (c *courier) helpAge() time.Duration {
-	if c.leads() {
+	switch {
+	case c.leads():
 		return protocol.InFlight
+	case c.it.watch.Lenient():
+		return c.it.timing.Silence
 	}
-	return c.it.timing.Silence
+	return c.it.timing.Idle + protocol.Retry
 }
 
 // sendRounds sends an agent the newest certified update if it has not answered that,

@@ -129,9 +129,10 @@ func (s *state) shelved(lock *protocol.Lock) bool {
 
 // sealFailed reports whether a dispatch lacks a share that is not going to come. No
 // honest agent should decline one that has been checked. In case rounding has made one,
-// the interval gets a few more tries, and only then does declining count as silence.
+// the interval gets a few more tries, unless it is short of time. Only then does declining
+// count as silence.
 func (l *leader) sealFailed(rd *rounds.Round) bool {
-	if rd.Declined && l.it.declined <= protocol.MaxFinalTries {
+	if rd.Declined && l.it.declined <= protocol.MaxFinalTries && !l.it.register.Hurried() {
 		return true
 	}
 	for position := range l.it.roster.Agents {
@@ -214,6 +215,9 @@ func (l *leader) refuseForTime() {
 		if out, _ := l.it.register.Out(position); out || l.it.reports.Newest(position) == nil {
 			away = append(away, agent.Party.ID)
 		}
+	}
+	if len(away) > 0 && l.clock.Since(l.start.at) < l.it.timing.Silence/2 {
+		return // they may only have been slower than the rest to find this replica again
 	}
 	switch {
 	case last > l.it.number || reason == "" && (len(away) > l.it.roster.MaxAbsent() || len(away) == 0 && l.it.certificate == nil):

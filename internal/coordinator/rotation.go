@@ -17,6 +17,34 @@ type rotation struct {
 	steppedAt time.Duration
 	pause     timer.Timer
 	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
+	seen      activity
+}
+
+// An activity changes whenever an interval gets any further, even by one agent's share.
+type activity struct {
+	certified uint64
+	locked    protocol.Ballot
+	round     protocol.Hash
+	answers   int
+}
+
+func (r *rotation) activity() activity {
+	a := activity{certified: r.it.certified(), locked: r.it.lock.Ballot()}
+	if rd := r.it.book.Latest(r.turns.Turn()); rd != nil {
+		a.round, a.answers = rd.Digest, rd.Shown.Count()+len(rd.Auditing)+rd.Answered.Count()
+	}
+	return a
+}
+
+// leadersMove reports whether this replica knows of no agent that the pool is waiting
+// for, and has no check of its own to make. A leader that hears too few of them blames itself.
+func (r *rotation) leadersMove() bool {
+	it := r.it
+	if !it.register.HearsQuorum(r.now()) {
+		return r.leads()
+	}
+	rd := it.book.Latest(r.turns.Turn())
+	return !it.register.Awaits() && (rd == nil || rd.Checked && !rd.AwaitsAudit())
 }
 
 // step times the leader. trial says that the witness is timing the leader's solve.
@@ -26,7 +54,15 @@ func (r *rotation) step(trial bool) {
 		// No leader can get anywhere while too few agents are up. A leader that hears too
 		// few still times itself, since the fault may be in its own links.
 		hopeless := !r.leads() && !it.register.HearsQuorum(r.now())
-		it.watch.Run(min(r.clock.Since(r.steppedAt), protocol.Retry), it.opening.age(r.clock.Wall), trial || hopeless || r.longJob())
+		elapsed, excused := min(r.clock.Since(r.steppedAt), protocol.Retry), trial || hopeless || r.longJob()
+		waiting := it.register.HeldUp() || it.register.AwaitsSeal() && it.watch.Sealing(elapsed)
+		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), excused || waiting)
+		if seen := r.activity(); seen != r.seen {
+			r.seen = seen
+			it.watch.Stir()
+		} else if !excused && !r.busy && r.leadersMove() {
+			it.watch.Idle(elapsed)
+		}
 	}
 	r.steppedAt = r.now()
 	// Its own signature helps to show others that the present turn has begun, also

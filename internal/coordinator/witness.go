@@ -221,9 +221,9 @@ func (w *witness) working() bool { return w.trial.running }
 // tryWhenSlow starts a trial if the leader is taking a good while over its next round.
 func (w *witness) tryWhenSlow() {
 	it, rd := w.it, w.round
-	wait := it.timing.Stall / 4
+	wait := it.timing.Silence
 	if it.opening.age(w.clock.Wall) > it.timing.Hurry {
-		wait = it.timing.Silence / 2 // turns are short by then
+		wait /= 2 // turns are short by then
 	}
 	if it.watch.Stalled() > wait && it.lock == nil && (rd == nil || rd.Certificate != nil && !rd.Header.Final) {
 		w.try()

@@ -104,6 +104,10 @@ type Timing struct {
 	// GiveUp (56 s) is how long after its opening an unsaved interval is
 	// refused: early enough for the refusal to be read by the deadline.
 	GiveUp time.Duration
+	// Conclude (31 s) is when rounds that have led nowhere are ended with a central
+	// solve. That leaves a slow region time to answer those rounds before the pool
+	// hurries, and the pool time to leave out a region that then fails to seal.
+	Conclude time.Duration
 	// Hurry (36 s) is when the pool stops making allowances for slow agents.
 	Hurry time.Duration
 
@@ -116,15 +120,27 @@ type Timing struct {
 
 	// Silence (1 s) is how long a replica may go unheard before it counts as down.
 	Silence time.Duration
+	// Idle (1.5 s) is how long a leader may leave the whole pool with nothing to do.
+	Idle time.Duration
 	// Objection (2 s) is how long a witness lets a leader go on with something
 	// that an honest leader would have put right in one round trip.
 	Objection time.Duration
-	// Stall (8 s) is how long a leader may get nowhere. It exceeds Patience,
-	// which is the longest that an honest leader waits.
+	// Stall (8 s) is how long a leader may go without getting a round certified.
 	Stall time.Duration
 	// Turn (15 s) is how much of one interval a leader may use. A minority of bad
 	// leaders, one after another, leaves the next more than half of the deadline.
 	Turn time.Duration
+}
+
+// SlackAt is how late an answer may be at some age of the interval. Once the pool hurries
+// it is at most a tenth of the time that is left. The rounds have been ended by then, so
+// the pool needs only a few more answers from each agent, and those are sure to fit.
+func (t Timing) SlackAt(age time.Duration) time.Duration {
+	const least = 200 * time.Millisecond
+	if age <= t.Hurry {
+		return t.Slack
+	}
+	return min(t.Slack, max((t.GiveUp-age)/10, least))
 }
 
 // TimingOf works out a roster's timeouts.
@@ -135,6 +151,8 @@ func TimingOf(r *pool.Roster) Timing {
 		Patience: patience, Slack: max(patience/4, min(patience/2, 1250*time.Millisecond)),
 		Silence: min(max(deadline/20, 5*Heartbeat), time.Second),
 	}
+	t.Idle = t.Silence * 3 / 2
+	t.Conclude = t.Hurry - patience
 	t.Objection = max(min(deadline/10, 2*time.Second), t.Silence)
 	t.Stall = patience + max(deadline/20, t.Silence)
 	t.Turn = max(deadline/time.Duration(len(r.Replicas)+1), t.Objection)

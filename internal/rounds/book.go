@@ -72,6 +72,17 @@ func (rd *Round) Draft() *protocol.Draft {
 // LeavesOut reports whether the round is known to go on without a region.
 func (rd *Round) LeavesOut(position int) bool { return rd.Body != nil && rd.Body.Absent(position) }
 
+// AwaitsAudit reports whether some agent has said that it is auditing the round's
+// dispatch, and has not answered yet.
+func (rd *Round) AwaitsAudit() bool {
+	for position := range rd.Auditing {
+		if !rd.Shown.Has(position) {
+			return true
+		}
+	}
+	return false
+}
+
 // Discloses reports whether the round asks the regions for their data.
 func (rd *Round) Discloses() bool {
 	return rd.Body != nil && rd.Body.Update != nil && rd.Body.Update.Slices[0].Disclose

@@ -178,6 +178,8 @@ const (
 	Patchy Way = "patchy"
 	// ToLeader hits only what the node sends to whoever leads at the start.
 	ToLeader Way = "to the leader"
+	// FromLeader hits only what it is sent by that leader.
+	FromLeader Way = "from the leader"
 	// PastLeader hits a replica's links to the others, but for the one to that leader.
 	PastLeader Way = "to all replicas but the leader"
 	// WithLeader hits both ways of the one link to that leader.
@@ -193,6 +195,11 @@ func Lossy(way Way, share float64) Harm { return storm("loss", way, weather{loss
 // Slow delays each frame.
 func Slow(way Way, by time.Duration) Harm { return storm("delay", way, weather{delay: by}) }
 
+// SometimesSlow delays a share of the frames, and so those that follow them closely.
+func SometimesSlow(way Way, share float64, by time.Duration) Harm {
+	return storm("delay of some frames", way, weather{delay: by, spared: 1 - share})
+}
+
 // Shuffle repeats frames, and lets them pass each other.
 func Shuffle(way Way, by time.Duration) Harm {
 	return storm("duplication and reordering", way, weather{duplicate: 0.2, shuffle: by})
@@ -204,7 +211,7 @@ func storm(name string, way Way, model weather) Harm {
 		for _, peer := range w.peers(n) {
 			leads := peer == w.leader()
 			both := way == Both || way == WithLeader && leads || way == PastLeader && !leads && peer.party.IsReplica()
-			inbound[peer.party] = both || way == Inbound || way == Patchy && w.chance(0.5)
+			inbound[peer.party] = both || way == Inbound || way == Patchy && w.chance(0.5) || way == FromLeader && leads
 			outbound[peer.party] = both || way == Outbound || way == Patchy && w.chance(0.5) || way == ToLeader && leads
 		}
 		c.hits = func(from, to pool.Party) bool {

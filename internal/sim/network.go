@@ -31,6 +31,7 @@ type weather struct {
 	hits            func(from, to pool.Party) bool
 	loss, duplicate float64
 	delay           time.Duration
+	spared          float64       // the share of frames that escape the delay
 	shuffle         time.Duration // a random extra delay, by which frames pass each other
 }
 
@@ -213,7 +214,9 @@ func (w *world) carry(fromParty pool.Party, to *node, l *link, frame []byte) {
 		if w.chance(c.loss) {
 			return
 		}
-		delay, shuffle = delay+c.delay, shuffle+c.shuffle
+		if shuffle += c.shuffle; !w.chance(c.spared) {
+			delay += c.delay
+		}
 		if w.chance(c.duplicate) {
 			copies++
 		}

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/workload"
+)
+
+// These tests are about how long the pool waits, in simulated time.
+
+// hasty is a pool of ten regions with a deadline of 20 s.
+func hasty(seed uint64, faults ...Fault) Scenario {
+	s := audited(3+2*int(seed%2), 2, faults...)
+	s.Seed, s.Regions, s.Data, s.Settings.DeadlineMs = seed, 10, meshed(10), 20_000
+	return s
+}
+
+func churn(position int) Fault {
+	return Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Churn, 2, 1, position)}
+}
+
+func TestRoundsThatLeadNowhereEndInTimeToLeaveOutASecondAgent(t *testing.T) {
+	t.Parallel()
+	campaign(t, 4, func(seed uint64) Scenario {
+		return hasty(seed, churn(9), from2(0, Spoilers[0]),
+			Fault{At: Moment{Interval: 2}, Whom: Agents(0, 1, 2, 3, 4, 5, 6, 7, 8, 9), What: SometimesSlow(Outbound, 0.05, 500*time.Millisecond)})
+	}, carriesOn)
+}
+
+func TestRoundsThatLeadNowhereEndBeforeASlowRegionIsHurried(t *testing.T) {
+	t.Parallel()
+	campaign(t, 4, func(seed uint64) Scenario {
+		s := hasty(seed, churn(6), from2(0, Slow(Outbound, time.Second)))
+		if s.Regions, s.Data = 7, meshed(7); seed%4 >= 2 {
+			// This one also falls silent when it is asked for its data.
+			s.Faults[0], s.Settings.DeadlineMs = from2(6, Churner), 60_000
+		}
+		return s
+	}, carriesOn)
+}
+
+// laggard is an agent that uses all the time that it is allowed. It never settles until it
+// is asked for its data, is late enough to put that off, and then declines each dispatch.
+var laggard = treachery("uses every allowance", pool.AgentRole, func(t traitor) plot {
+	timing := protocol.TimingOf(t.w.pool.Current())
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
+			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
+		}
+	})
+	return func(p packet) (packets []packet) {
+		delay := timing.SlackAt(t.age()+timing.Slack) * 9 / 10
+		if t.age() < timing.Hurry/4 {
+			delay = timing.Patience * 3 / 4
+		}
+		for _, q := range im.Intercept(p) {
+			if share, ok := q.Message.(*protocol.Share); ok && share.Header.Final {
+				t.later(delay, carrying(q, &protocol.Share{Header: share.Header, Declined: true})...)
+			} else if _, report := q.Message.(*protocol.Report); report {
+				t.later(delay, q)
+			} else {
+				packets = append(packets, q)
+			}
+		}
+		return packets
+	}
+})
+
+func TestAgentThatUsesEveryAllowanceLeavesTimeForADispatch(t *testing.T) {
+	t.Parallel()
+	campaign(t, 4, func(seed uint64) Scenario {
+		s := hasty(seed, from2(1, laggard))
+		if s.Regions, s.Data = 4, meshed(4); seed%4 >= 2 {
+			s.Settings.DeadlineMs = 60_000
+		}
+		return s
+	}, carriesOn)
+}
+
+func TestWaitingForSilentRegionsIsNoReasonToDisclose(t *testing.T) {
+	t.Parallel()
+	s := hasty(0, Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(0), What: gone},
+		Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), What: gone})
+	s.Settings.PatienceMs = 4500
+	if r := play(t, s, onlyAbsent(2, 0, 1)); r.Counts[string(protocol.Disclosed)] > 0 {
+		t.Error("the regions were asked for their data")
+	}
+}
+
+func TestLeaderKeepsItsTurnWhileEveryReplicaWaitsForASeal(t *testing.T) {
+	t.Parallel()
+	if turns := play(t, hasty(1, from2(0, Spoilers[0])), onlyAbsent(2, 0)).Intervals[2].Turns; turns > 0 {
+		t.Errorf("%d leaders were replaced, and each time the wait for the seal began again", turns)
+	}
+}
+
+// costs plays a pool with and without some faults, and demands that they add no
+// more than so much to interval 2.
+func costs(t *testing.T, replicas int, limit time.Duration, faults ...Fault) {
+	t.Helper()
+	s := audited(replicas, 2)
+	s.Data = meshed(s.Regions)
+	clean := play(t, s).Intervals[2].Took()
+	s.Faults = faults
+	lost := play(t, s, savedWithin(s.Settings.Deadline())).Intervals[2].Took() - clean
+	if lost > limit {
+		t.Errorf("the faults %v cost %v, and %v should do", faults, lost, limit)
+	}
+}
+
+func TestRegionsThatFallSilentTogetherCostOnePatience(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		cut := func(whom Target, message string, delay time.Duration) Fault {
+			return Fault{At: Moment{Interval: 2, Message: message, Delay: delay}, Whom: whom, What: Cut(Both)}
+		}
+		const afterSealing = 30 * time.Millisecond
+		for name, faults := range map[string][]Fault{
+			"at an update":                    {cut(Agents(0), "Update", 0)},
+			"at a certificate":                {cut(Agents(0), "Certificate", 0)},
+			"at the final round":              {cut(Agents(0), "Final", 0)},
+			"one has sealed, and one has not": {cut(Agents(0), "Final", 0), cut(Agents(1), "Final", afterSealing)},
+			"and so does the leader":          {cut(Agents(0), "Final", 0), cut(Leader, "Final", afterSealing)},
+		} {
+			t.Run(name, func(t *testing.T) { costs(t, replicas, 6500*time.Millisecond, faults...) })
+		}
+	})
+}
+
+func TestLeaderThatCannotReachAQuorumSoonLosesItsTurn(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for _, way := range []Way{WithLeader, ToLeader, FromLeader} {
+			for _, message := range []string{"Report", "Update", "Certificate", "Final", "Lock"} {
+				t.Run(fmt.Sprint(way, " at ", message), func(t *testing.T) {
+					costs(t, replicas, 3*time.Second, Fault{At: Moment{Interval: 2, Message: message}, Whom: Agents(0, 1, 2), What: Cut(way)})
+				})
+			}
+		}
+	})
+}
