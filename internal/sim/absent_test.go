@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,24 +14,22 @@ import (
 func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 	t.Parallel()
 	schemes := []Scheme{FalseAbsence, ChangedOutputs, PhantomStandIn}
-	var runs, infeasible atomic.Int64
-	t.Cleanup(func() {
-		if runs.Load() > 1 && 10*infeasible.Load() > runs.Load() {
-			t.Errorf("%d of %d markets had no dispatch to forge, so the attack shows too little", infeasible.Load(), runs.Load())
-		}
-	})
 	campaign(t, 6, func(seed uint64) Scenario {
 		s := Calm(seed)
 		s.Regions, s.Intervals = []int{7, 22}[seed/3%2], 2
 		s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(schemes[seed%3])}}
 		return s
 	}, func(s Scenario, r *Result) error {
-		// The junta fails the run if it gets a wrong dispatch sealed. These show that it came close.
-		// It cannot, in the few markets that are infeasible with so many regions held.
-		if runs.Add(1); r.Counts[nothingToForge] > 0 {
-			infeasible.Add(1)
-			return nil
+		// In a few markets the regions that are present cannot take up the load, or any phantom,
+		// so the junta has nothing to forge. Such a run has kept every promise. The seed is then
+		// played again in a market where they can, so that no seed is excused from what follows.
+		if r.Counts[nothingToForge] > 0 {
+			s.Data = meshed(s.Regions)
+			if r = Run(traced(s)); r.Failure != nil {
+				return r.Failure
+			}
 		}
+		// The junta fails the run if it gets a wrong dispatch sealed. These show that it came close.
 		switch o := r.Intervals[2].Outcome; schemes[s.Seed%3] {
 		case FalseAbsence:
 			if !o.Saved() || len(o.Head.Absent) == 0 {
