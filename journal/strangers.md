@@ -71,9 +71,9 @@ connections that it had already evicted. There were two changes:
 
 | | runs that failed | a run took |
 | --- | --- | --- |
-| before | 3 of 3 | over 120 s |
+| before | 8 of 10 | 75 s, 107 s, or over 120 |
 | idle connections go first | 0 of 2 | 28 and 60 s |
-| **and scrapes share a reading** | **0 of 11** | **11 to 24 s** |
+| **and scrapes share a reading** | **0 of 20** | **11 to 24 s** |
 
 We weighed, and did not build, a pause in accepting while the room is full of work. It would evict nobody, but holders
 of a token wait in the same queue of the kernel, so guests could then delay them without limit.
