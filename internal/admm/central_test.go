@@ -20,6 +20,7 @@ func overduePool() *testPool {
 // Each grid is solved whole, then with a region absent, and then with ever
 // closer guesses at the most load that it can carry.
 func TestACentralSolveIsRightInTwoRounds(t *testing.T) {
+	t.Parallel()
 	for seed := range 5 * *Grids {
 		p := overduePool()
 		if iv := p.solve(t, Simulated(seed, 1)); iv.round != 2 {
@@ -197,6 +198,7 @@ func garble(r *grid.Region, random *rand.Rand) {
 // A region can choose its figures to break the solver. It is then left out, or
 // the interval is proven infeasible. No other region suffers.
 func TestWildFiguresCostOnlyTheirOwnRegion(t *testing.T) {
+	t.Parallel()
 	ends := map[string]int{}
 	for seed := range 20 * *Grids {
 		data := Simulated(seed, 2)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/longtest"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -277,7 +278,8 @@ func playHard(t *testing.T, p *testPool, seed uint64, intervals int, regions fun
 // The test pool puts every answer through the replicas' checks. Here a region's
 // check of its own claim must cost next to no rounds, either.
 func TestHonestRegionsRaiseNoAlarm(t *testing.T) {
-	seeds, claims, withdrawn := 150, 0, 0
+	t.Parallel()
+	seeds, claims, withdrawn := longtest.Choose(50, 150), 0, 0
 	if os.Getenv("TIELINE_WORKLOADS") != "" {
 		seeds = 5000
 	}

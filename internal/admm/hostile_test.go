@@ -9,13 +9,14 @@ import (
 
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
+	"tieline.dev/tieline/internal/longtest"
 )
 
 // This file lets the test pool leave regions out as a coordinator would, and
 // shows it to the tests in attack_test.go, which use the attack package.
 
 // Grids sets the size of the tests of hostile regions and of central solves.
-var Grids = flag.Int("grids", 12, "how many random grids each attacker is tried on")
+var Grids = flag.Int("grids", longtest.Choose(4, 12), "how many random grids each attacker is tried on")
 
 // leaveOut puts a hostile region's stand-in in its place. For an honest region
 // it returns an error instead, so every test also looks for false alarms.

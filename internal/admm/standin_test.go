@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
+	"tieline.dev/tieline/internal/longtest"
 )
 
 func TestAStandInGuardsItsOwnLines(t *testing.T) {
@@ -39,7 +40,8 @@ func TestAStandInGuardsItsOwnLines(t *testing.T) {
 // Held outputs leave lines exactly at their limits, and islands exactly in
 // balance, with nothing free to take up the rounding.
 func TestHeldOutputsThatPinALineAreNotRefused(t *testing.T) {
-	for seed := range 200 {
+	t.Parallel()
+	for seed := range longtest.Choose(50, 200) {
 		p, data := newTestPool(), awkward(seed)
 		p.solve(t, data)
 		for turn := 0; turn < 7 && len(data) > 1; turn++ {

@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
+	"tieline.dev/tieline/internal/longtest"
 )
 
 // judgedPU is small enough to stand for zero, and large enough for the
@@ -57,9 +58,10 @@ func judgedAs(twin []*grid.Region) *testPool {
 }
 
 func TestBreakersReachTheOptimumColdWarmAndWithARegionAbsent(t *testing.T) {
+	t.Parallel()
 	for _, reactancePU := range []float64{1e-6, 1e-7, 1e-8, 1e-10, 1e-13, 0} {
 		t.Run(fmt.Sprint(reactancePU), func(t *testing.T) {
-			for seed := range 64 {
+			for seed := range longtest.Choose(16, 64) {
 				data, twin := withBreakers(seed, reactancePU)
 				p := judgedAs(twin)
 				for turn := range min(4, len(data)+1) {

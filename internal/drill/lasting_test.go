@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/longtest"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -34,6 +35,7 @@ func TestWithNoMajorityTheDeadlineIsReportedAndTheOutcomeLater(t *testing.T) {
 }
 
 func TestNoFaultIsLiftedToLetThePoolGoOn(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		want   error
@@ -87,6 +89,7 @@ func TestAFullDiskHitsOnlyItsTargetAndOnlyForItsInterval(t *testing.T) {
 }
 
 func TestInAStarTheOtherReplicasHearNothingOfEachOther(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := small(t, 3, scripted{Kind: workload.Star, Interval: 2, Round: 1, Replica: workload.Leader})
 	w.Scenario.MinRounds, w.Scenario.Network = 30, workload.Network{AgentRTTMS: 10, ReplicaRTTMS: 2, AgentMbitS: 10, ReplicaMbitS: 100}
@@ -105,6 +108,7 @@ func TestInAStarTheOtherReplicasHearNothingOfEachOther(t *testing.T) {
 }
 
 func TestTheScenariosQuorumIsThePools(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := small(t, 2, scripted{Kind: workload.Cut, Interval: 2, Round: 1, Agents: regions{1, 4, 7}})
 	w.Scenario.Quorum = 4
@@ -120,6 +124,7 @@ func TestAFaultThatCannotBePlayedStopsTheDrillBeforeItStarts(t *testing.T) {
 }
 
 func TestNoReplicaStopsThePoolByUsurpingOrDeserting(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := small(t, 5,
 		scripted{Kind: workload.Usurp, Interval: 2, Round: 2, Replica: workload.Leader},
@@ -142,6 +147,7 @@ func TestNoReplicaStopsThePoolByUsurpingOrDeserting(t *testing.T) {
 }
 
 func TestAnAgentThatAnswersAmissCostsOnlyItsOwnRegion(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, kind := range []workload.Kind{workload.Spoil, workload.Churn, workload.Inflate} {
 		t.Run(string(kind), func(t *testing.T) {

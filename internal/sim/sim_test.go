@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/longtest"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -21,6 +23,12 @@ var (
 	seedsFlag = flag.String("seeds", "", "run these seeds, as `N` or `FIRST-LAST`, and not the usual few")
 	logFlag   = flag.Int("log", 0, "print each run's faults and events (1), or its frames too (2)")
 )
+
+// A run keeps little and makes much garbage, so collecting less often saves time.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
 
 // seeds returns the seeds that the flag names, or else the first few.
 func seeds(t *testing.T, usual uint64) (first, last uint64) {
@@ -150,12 +158,12 @@ func TestCalmPoolSavesEveryInterval(t *testing.T) {
 
 func TestMixedFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
-	campaign(t, 40, Mixed, nil)
+	campaign(t, longtest.Choose[uint64](10, 40), Mixed, nil)
 }
 
 func TestSavingRacesRefusing(t *testing.T) {
 	t.Parallel()
-	campaign(t, 20, Endgame, nil)
+	campaign(t, longtest.Choose[uint64](10, 20), Endgame, nil)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
@@ -198,10 +206,10 @@ func carriesOn(s Scenario, r *Result) error {
 	return errors.Join(savedWithin(s.Settings.Deadline())(s, r), sparesTheHonest(s, r))
 }
 
-// withThreeAndFive runs a test once for each usual number of replicas.
+// withThreeAndFive runs a test with three replicas and, among the long tests, with five too.
 func withThreeAndFive(t *testing.T, test func(t *testing.T, replicas int)) {
 	t.Parallel()
-	for _, replicas := range []int{3, 5} {
+	for _, replicas := range longtest.Choose([]int{3}, []int{3, 5}) {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			test(t, replicas)
@@ -211,12 +219,12 @@ func withThreeAndFive(t *testing.T, test func(t *testing.T, replicas int)) {
 
 func TestRandomAttacksAreCaughtAndSurvived(t *testing.T) {
 	t.Parallel()
-	campaign(t, 24, Attack, sparesTheHonest)
+	campaign(t, longtest.Choose[uint64](10, 24), Attack, sparesTheHonest)
 }
 
 func TestNoOnePartyStopsThePoolWhileOthersCrash(t *testing.T) {
 	t.Parallel()
-	campaign(t, 40, Siege, nil)
+	campaign(t, longtest.Choose[uint64](10, 40), Siege, nil)
 }
 
 func TestFuzzingMemberCrashesNobody(t *testing.T) {
