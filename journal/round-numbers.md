@@ -27,11 +27,35 @@ the open interval before, it starts above all earlier turns' numbers. Otherwise 
 
 The replica must know which turns it may have led. So a leader signs nothing until enough voters have stored that its
 turn has begun, and the probe after a start always meets one of them. `model/headers` searches this rule. It holds with a
-kept disk even if everyone else lies. With an old disk it needs the usual minority: an old disk and a liar among three
-can have the honest replica named.
+kept disk even if everyone else lies. With an old disk it needed the usual minority, until the change [below](#an-old-disk-and-a-liar).
 
 The ranges also answer a question that we had patched twice: a liar cannot use up the numbers, since the next turn
 always has fresh ones. Round numbers grew to 64 bits for this.
+
+## An old disk and a liar
+
+Among three replicas, those two faults could have the honest one named. It leads with the agents and the liar, loses its
+disk, and is then answered by all the replicas, of which the honest other has not heard of the turn. The reverse
+works too. The two kinds of set that are enough share only the liar and the forgetful replica itself.
+
+| option | why not |
+| --- | --- |
+| Always ask the agents. | The model passes, but no pool could restart or refuse while a third of its agents were away. |
+| Always ask all the replicas. | Two of three could not restart. |
+| Have a quorum of agents echo a probe before leading with them. | Not built. It cures only one of the two orders. |
+| Start at a random number after a restart. | Not built. The liar can hide that the replica had reached this interval, so every interval would have to. |
+| **Compare each kind of set only with its own kind, and give each its own numbers.** | Chosen. |
+
+It takes no new message: the leader notes the earliest position in which it has seen each voter since its start. The
+model now holds with an old disk and one liar of the other two, or three of the other four. The simulator's
+`TestLiarCannotFrameAReplicaThatHasLostItsDisk` plays the first order, and failed before. Only the model plays the reverse.
+
+We first meant to stop jumping once the agents had been seen in an earlier interval. But the replicas can refuse
+intervals that no agent hears of, so only a saved dispatch shows that the pool has moved on since the start. That rule also made
+an older one needless, by which a lock that the probe had found extended the jump to the next interval.
+
+The price is that a replica gives up its turn if the agents were already in it when it first saw them. So a new pool's
+replica 1 waits up to a second for the agents before it lets turn 1 begin.
 
 ## The agents
 

@@ -15,8 +15,8 @@ func TestSmallCases(t *testing.T) {
 		"settling liars=1/1 outcomes=RA : one_outcome kept fresh settles saves",
 		"settling liars=1/1 outcomes=RA NO_CONFIRMING_ROUND : !one_outcome",
 		"settling liars=1/1 outcomes=RA tries=7 CONFIRM_FROM_ANYONE : !settles",
-		"headers liars=1/0 interval=2 : rising one_header !idle",
-		"headers interval=2 JUMP_IN_ONE_INTERVAL : !one_header",
+		"headers liars=1/1 interval=2 : rising one_header !idle",
+		"headers liars=0/1 interval=2 JUMP_BY_PROBE_ALONE : !one_header",
 	} {
 		if report, ok := check(line, false); !ok {
 			t.Error(report)
@@ -27,7 +27,7 @@ func TestSmallCases(t *testing.T) {
 func TestWrongCasesFail(t *testing.T) {
 	for _, line := range []string{
 		"settling liars=1/1 ballots=1 : !one_outcome",
-		"headers NO_PROBE : one_header",
+		"headers NO_HANDSHAKE : one_header",
 		"headers NO_SUCH_VARIANT : !idle",
 		"headers : !no_such_property",
 		"headers :",

@@ -71,12 +71,9 @@ func (b *barrier) rejoin() {
 		b.founded = true
 		b.out.Put(foundedKey, pool.Fields(func(c *wire.Coder) { c.Bool(&b.founded) }))
 	}
-	// The replica may have confirmed the lock that the probe found. And if that
-	// outcome is settled, it may have gone on to lead the next interval.
 	b.start = &start{at: b.now(), turn: b.turns.Turn(), interval: max(b.it.number, b.voter.Interval())}
-	if lock := b.it.lock; lock != nil {
+	if lock := b.it.lock; lock != nil { // it may have confirmed that, and forgotten
 		b.voter.Adopt(lock, &b.out.Output)
-		b.start.interval = max(b.start.interval, lock.Outcome().Last()+1)
 	}
 	b.event(protocol.Event{Kind: protocol.Rejoined, Interval: b.chain.Latest().Last()})
 }

@@ -58,6 +58,7 @@ func (c *courier) standing(position int) *protocol.Standing {
 func (c *courier) onStanding(region int, m *protocol.Standing) {
 	l := c.link(region)
 	l.connected, l.standing = true, *m
+	c.past.Saw(pool.Agent(region), m.Position)
 	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval == c.it.number {
 		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond

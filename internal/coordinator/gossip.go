@@ -24,6 +24,7 @@ func (g *gossip) onStatus(p *peer, m *protocol.Status) error {
 	before := p.status
 	p.status, p.heardAt, p.down = *m, g.now(), false
 	g.timeRoundTrip(p)
+	g.past.Saw(p.party, m.Position)
 	g.prober.Heard(p.party, m.Echo, m.Position)
 	if before.Position == m.Position && before.Certified == m.Certified && p.help.Due(g.now(), protocol.Retry) {
 		g.help(p)

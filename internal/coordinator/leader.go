@@ -15,7 +15,7 @@ import (
 type leader struct {
 	*state
 	standing func(position int) *protocol.Standing
-	seated   bool
+	seat     seat
 	greet    timer.Timer
 
 	round         *rounds.Round // the last that it issued
@@ -37,15 +37,15 @@ type leader struct {
 }
 
 // step takes the interval one step further, if it can. filed are the reports that
-// have come since the last step.
-func (l *leader) step(filed []filing, standing func(position int) *protocol.Standing) {
+// have come since the last step. It returns a reason to give up the turn, if there is one.
+func (l *leader) step(filed []filing, standing func(position int) *protocol.Standing) error {
 	l.standing = standing
 	l.log.Lead(l.now())
 	for _, f := range filed {
 		l.heard(f)
 	}
-	if !l.takeSeat() {
-		return
+	if err := l.takeSeat(); l.seat == unseated {
+		return err
 	}
 	it, rd := l.it, l.round
 	pending := rd != nil && !l.awaitCertificate(rd) && !l.hopeless(rd)
@@ -61,39 +61,7 @@ func (l *leader) step(filed []filing, standing func(position int) *protocol.Stan
 			l.optimise()
 		}
 	}
-}
-
-// takeSeat reports whether the leader may start. Raft must have seated it, and
-// enough voters must have said that they are in its turn, and shown it their locks.
-//
-// Those voters confirm nothing more from earlier turns, so the leader knows of any
-// outcome that may be settled. And a probe will always find one of them, so if the
-// leader restarts it learns that it may have signed headers in this turn.
-func (l *leader) takeSeat() bool {
-	if l.seated {
-		return true
-	}
-	own, roster := l.position(), l.it.roster
-	follows := func(p protocol.Position) bool { return p.Turn == own.Turn && own.Covers(p) }
-	replicas, agents := 1, 0
-	for _, p := range l.peers {
-		if follows(p.status.Position) && !p.status.HeldBack && !l.docket.Bars(p.party) {
-			replicas++
-		}
-	}
-	greet := l.greet.Due(l.now(), protocol.Retry)
-	handover := l.turns.Handover()
-	for position := range roster.Agents {
-		if p := l.standing(position).Position; follows(p) {
-			agents++
-		} else if greet && p.Turn < own.Turn {
-			l.out.Post(l.agent(position), handover)
-		}
-	}
-	// Only a refusal can do without the agents. Waiting for them otherwise costs
-	// nothing, and tells the leader which round numbers they have used.
-	l.seated = l.log.Leads() && protocol.Enough(roster, agents >= roster.Quorum(), replicas, l.it.overdue(l.clock.Wall) != 0 || l.it.lock != nil && l.it.lock.Head == nil)
-	return l.seated
+	return nil
 }
 
 // awaitCertificate reports whether the leader's round is certified. Of three
@@ -134,37 +102,6 @@ func (l *leader) hopeless(rd *rounds.Round) bool {
 	return l.clock.Since(rd.Seen) > protocol.Retry+protocol.LongGrace && err == nil && slices.ContainsFunc(l.absent, func(region int) bool {
 		return !slices.Contains(absent, region)
 	})
-}
-
-// nextNumber picks the number of the next round. It is past all that the leader
-// knows to be used, as far as the agents will go at once. It returns 0 if the turn
-// has no number left.
-func (l *leader) nextNumber() uint64 {
-	it, turn := l.it, l.turns.Turn()
-	used := max(it.certified(), it.signed)
-	if it.number <= l.start.interval && l.start.turn >= uint64(l.self.ID) {
-		// It may have led this interval before it restarted, and must not sign any of
-		// those numbers again. They were all in earlier turns.
-		used = max(used, protocol.LastRound(turn-1))
-	}
-	ceiling, skip := protocol.RoundCeiling(turn, it.certified()), used
-	unsure := l.round == nil || l.round.Certificate == nil // of what the agents have signed
-	if unsure {
-		skip = max(skip, it.book.Highest(turn-1))
-	}
-	for position := range it.roster.Agents {
-		if rep := it.reports.Newest(position); rep != nil {
-			skip = max(skip, rep.After)
-		}
-		if m := l.standing(position); unsure && m.Settled+1 == it.number {
-			skip = max(skip, m.Signed)
-		}
-	}
-	// Those were only the agents' word, so they cannot take all the room that is left.
-	if next := max(used, min(skip, ceiling-protocol.MaxRoundJump/2)) + 1; next <= ceiling {
-		return next
-	}
-	return 0
 }
 
 // header returns the next round's header, unsigned, or false if there can be none.

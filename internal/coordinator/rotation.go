@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -112,9 +111,10 @@ func (r *rotation) objection() error {
 }
 
 // startPool ends turn 0, once replica 1 is ready for its turn or has had its chance.
+// It is ready when it has seen the agents in turn 0: see takeSeat.
 func (r *rotation) startPool() error {
-	first := r.peers.find(pool.Replica(1))
-	if first == nil || first.status.Version > 0 && !first.status.HeldBack || r.clock.Since(r.start.at) > r.it.timing.Silence {
+	ready := r.turns.IsDone(1) || r.self.ID == 1 && r.past.NeverLedAgents(r.roster(), 1)
+	if ready || r.clock.Since(r.start.at) > r.it.timing.Silence {
 		return errNewPool
 	}
 	return nil

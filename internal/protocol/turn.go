@@ -57,6 +57,13 @@ type Handover struct {
 // LastRound is the highest round number that a header of this turn may have.
 func LastRound(turn uint64) uint64 { return turn * RoundsPerTurn }
 
+// SetAside reports whether a round number is one of the first few that a turn adds.
+// Those are for a leader that only the replicas follow, and others skip them. Turn 1
+// sets none aside, so that an interval's rounds ordinarily count from 1.
+func SetAside(round uint64) bool {
+	return round > RoundsPerTurn && (round-1)%RoundsPerTurn < RoundsSetAside
+}
+
 // RoundCeiling is the highest round number that an agent signs in a turn, given
 // the newest round that it knows to be certified.
 func RoundCeiling(turn, certified uint64) uint64 {

@@ -3,6 +3,7 @@ package headers
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tieline.dev/tieline/internal/pool"
@@ -25,17 +26,24 @@ type config struct {
 	probes []group // that are enough to answer replica 1's probe
 }
 
+// The two kinds of set that are enough.
+const (
+	withAgents = iota
+	replicasAlone
+)
+
 // A group is some sound voters that are only just enough, with the liars.
 type group struct {
 	members []int
 	name    string
+	kind    int
 }
 
 // Variants are the changes that a case can make to the protocol. README.md says
 // what each does.
 var Variants = []string{
-	"NO_HANDSHAKE", "NO_PROBE", "PROBE_A_MAJORITY", "LEADS_WHERE_IT_STARTED", "NO_JUMP",
-	"JUMP_IN_ONE_INTERVAL", "NO_LAST_ROUND", "TURN_IN_MEMORY", "ALWAYS_ASK_AGENTS",
+	"NO_HANDSHAKE", "NO_SIGHTING", "NONE_SET_ASIDE", "LEADS_WHERE_IT_STARTED", "NO_JUMP",
+	"NO_LAST_ROUND", "TURN_IN_MEMORY", "JUMP_BY_PROBE_ALONE",
 }
 
 func (c *config) is(variant string) bool { return c.variant == variant }
@@ -63,24 +71,24 @@ func Check(setting, names []string) (search.Result, error) {
 	}
 
 	c.roster = &pool.Roster{Replicas: make([]*pool.Member, c.replicas)}
-	enough := func(agents, replicas int) bool {
-		return protocol.Enough(c.roster, agents >= c.quorum, replicas, !c.is("ALWAYS_ASK_AGENTS"))
+	for kind, enough := range []func(agents, replicas int) bool{
+		withAgents:    func(agents, replicas int) bool { return protocol.Enough(c.roster, agents >= c.quorum, replicas, false) },
+		replicasAlone: func(_, replicas int) bool { return protocol.Enough(c.roster, false, replicas, true) },
+	} {
+		withFirst := c.smallestGroups(kind, true, enough)
+		c.groups, c.probes = slices.Concat(c.groups, withFirst, c.smallestGroups(kind, false, enough)), append(c.probes, withFirst...)
 	}
-	c.groups = append(c.smallestGroups(true, enough), c.smallestGroups(false, enough)...)
-	c.probes = c.smallestGroups(true, func(agents, replicas int) bool {
-		return enough(agents, replicas) || c.is("NO_PROBE") || c.is("PROBE_A_MAJORITY") && replicas >= c.roster.Majority()
-	})
 	return search.All(c, chosen), nil
 }
 
 // smallestGroups lists the sets of sound voters, with or without replica 1, that
 // are enough with the liars and would not be if any other member left.
-func (c *config) smallestGroups(withFirst bool, enough func(agents, replicas int) bool) (groups []group) {
+func (c *config) smallestGroups(kind int, withFirst bool, enough func(agents, replicas int) bool) (groups []group) {
 	for set := range 1 << c.sound() {
 		if set&1 == 1 != withFirst || set == 0 {
 			continue
 		}
-		var g group
+		g := group{kind: kind}
 		var names []string
 		agents, replicas := 0, 0
 		for i := range c.sound() {

@@ -3,17 +3,22 @@
 // its disk is old. Two such headers would be proof that it had lied.
 //
 // The model follows replica 1 through its turns and restarts, and watches what it
-// signs for one interval. Three rules work together:
+// signs for one interval. These rules work together:
 //
-//   - The handshake. It signs nothing in a turn until enough voters are in that turn.
-//   - The probe. After a start it asks enough voters, so it learns of every turn in
-//     which it has signed. It does not lead the turn that it finds.
+//   - The handshake. It signs nothing in a turn until enough voters are in that turn:
+//     either a quorum of agents and a majority of replicas, or all the replicas.
+//   - The probe. After a start it asks enough voters, and does not lead the turn that it
+//     finds. With its own disk, that is safe even if everyone else lies.
+//   - The sighting. It must also have seen, since its start, the same kind of set as in
+//     the handshake stand in an earlier turn. That is safe even if its disk is old.
+//   - The numbers set aside. With the replicas alone it uses only numbers that it never
+//     uses with the agents, and that belong to one turn: see protocol.SetAside.
 //   - The jump. In an interval that it may have led before it started, it uses only
 //     numbers that no earlier turn was allowed: those above protocol.LastRound.
 //
-// A voter's turn and lock only move forward, and the more a probe learns the safer
-// the replica is. So the worst runs are those in which voters move only when they
-// must, the fewest answer, a probe takes no time and an old disk is empty. The
+// A voter's turn and lock only move forward, and the more a probe or a sighting learns
+// the safer the replica is. So the worst runs are those in which voters move only when
+// they must, the fewest answer, all that takes no time and an old disk is empty. The
 // model has just those.
 package headers
 
@@ -34,27 +39,31 @@ type voter struct {
 type state struct {
 	v       [maxVoters]voter // replica 1, the other sound replicas, and then the sound agents
 	settled uint8            // the newest interval that enough voters have confirmed
+	saved   uint8            // the newest of those that the agents confirmed, which may be a dispatch
 
 	// The rest of replica 1. Only its interval is on its disk.
-	interval  uint8  // the oldest whose outcome it lacks
-	startedIn uint8  // the turn that its probe found
-	mayBeLed  uint8  // the newest interval that it may have led before it started
-	shook     bool   // it has had the handshake of its present turn
-	last      uint64 // the last round that it has signed since it started
+	interval  uint8    // the oldest whose outcome it lacks
+	startedIn uint8    // the turn that its probe found
+	mayBeLed  uint8    // the newest interval that it may have led before it started
+	seen      [2]voter // by kind of set: the furthest that the one which it saw had got
+	shook     [2]bool  // it has had that kind of handshake in its present turn
+	last      uint64   // the last round that it has signed since it started
 
-	// What it has really signed for the watched interval.
-	highest     uint64
+	// What it has really signed for the watched interval, by kind of number.
+	highest     [2]uint64
 	fell, twice bool
 }
 
 var properties = map[string]func(*config, *state) bool{
-	// The replica's round numbers rise through the interval, so none is used twice.
+	// The replica's round numbers of each kind rise through the interval, so none is used twice.
 	"rising": func(_ *config, s *state) bool { return !s.fell },
 	// It never repeats its highest number. This follows from the above, and is here
 	// so that a broken variant must show two headers for one round.
 	"one_header": func(_ *config, s *state) bool { return !s.twice },
+	// It never signs with the replicas alone. This must break, like the next.
+	"needs_agents": func(_ *config, s *state) bool { return s.highest[replicasAlone] == 0 },
 	// It never signs at all. This must break, or the others would mean nothing.
-	"idle": func(_ *config, s *state) bool { return s.highest == 0 },
+	"idle": func(_ *config, s *state) bool { return s.highest[withAgents] == 0 },
 }
 
 // Start is a new pool.
@@ -64,7 +73,7 @@ func (c *config) Start() state { return state{interval: 1} }
 func (c *config) Next(s *state, f func(*state, move)) {
 	turn := s.v[0].turn
 	if t := *s; int(turn) < c.lastTurn() {
-		t.v[0].turn, t.shook = turn+1, false
+		t.v[0].turn, t.shook = turn+1, [2]bool{}
 		f(&t, move{"replica 1 learns that turn %d has begun", uint64(turn + 1), nil})
 	}
 	if t := *s; s.interval <= s.settled {
@@ -73,7 +82,9 @@ func (c *config) Next(s *state, f func(*state, move)) {
 	}
 	for i := range c.groups {
 		if t, g := *s, &c.groups[i]; s.settled+1 < c.interval {
-			t.settled++
+			if t.settled++; g.kind == withAgents {
+				t.saved = t.settled
+			}
 			for _, i := range g.members {
 				t.v[i].locked = t.settled
 			}
@@ -90,55 +101,86 @@ func (c *config) Next(s *state, f func(*state, move)) {
 // lead shakes hands, and then signs.
 func (c *config) lead(s *state, f func(*state, move)) {
 	turn := s.v[0].turn
-	if !s.shook && !c.is("NO_HANDSHAKE") {
-		for i := range c.groups {
-			t, g := *s, &c.groups[i]
-			if t.shook = true; g.members[0] != 0 {
-				continue // a replica always hears itself
-			}
+	for i := range c.groups {
+		// A replica always hears itself.
+		if t, g := *s, &c.groups[i]; g.members[0] == 0 && !s.shook[g.kind] && (turn > s.seen[g.kind].turn || c.is("NO_SIGHTING")) {
+			t.shook[g.kind] = true
 			for _, i := range g.members {
-				t.v[i].turn = max(t.v[i].turn, turn)
+				if !c.is("NO_HANDSHAKE") {
+					t.v[i].turn = max(t.v[i].turn, turn)
+				}
 			}
 			f(&t, move{"replica 1 has the handshake of turn %d", uint64(turn), g})
 		}
-		return
 	}
 	if s.interval != c.interval {
 		return
 	}
+	sign := func(round uint64) {
+		t, kind := *s, withAgents
+		if protocol.SetAside(round) {
+			kind = replicasAlone
+		}
+		t.fell, t.twice = s.fell || round <= s.highest[kind], s.twice || round == s.highest[kind]
+		t.last, t.highest[kind] = round, max(s.highest[kind], round)
+		f(&t, move{"replica 1 signs a header for round %d", round, nil})
+	}
+	if round := protocol.LastRound(uint64(turn)-1) + 1; s.shook[replicasAlone] && protocol.SetAside(round) && round > s.last {
+		sign(round)
+	}
+	if !s.shook[withAgents] && !(s.shook[replicasAlone] && c.is("NONE_SET_ASIDE")) {
+		return
+	}
 	above, limit := s.last, uint64(turn)
-	if s.interval <= s.mayBeLed && !c.is("NO_JUMP") {
+	if c.mayHaveLed(s) && !c.is("NO_JUMP") {
 		above = max(above, protocol.LastRound(uint64(turn)-1))
 	}
 	if c.is("NO_LAST_ROUND") {
 		limit = uint64(c.lastTurn())
 	}
 	// Other leaders and restarted agents can push its numbers up by any amount. The
-	// first and the last that each turn adds stand for all those between.
+	// last that each turn adds stands for all the others that are not set aside.
 	for earlier := range limit {
-		for _, round := range []uint64{protocol.LastRound(earlier) + 1, protocol.LastRound(earlier + 1)} {
-			if t := *s; round > above {
-				t.fell, t.twice = s.fell || round <= s.highest, s.twice || round == s.highest
-				t.last, t.highest = round, max(s.highest, round)
-				f(&t, move{"replica 1 signs a header for round %d", round, nil})
-			}
+		if round := protocol.LastRound(earlier + 1); round > above {
+			sign(round)
 		}
 	}
 }
 
-// restart wipes the replica's memory, and perhaps its disk, and has it probe.
+// mayHaveLed asks both the probe and the sighting of the agents. Replica 1 leads only
+// the oldest unsettled interval, so it holds the newest dispatch.
+func (c *config) mayHaveLed(s *state) bool {
+	agents := s.seen[withAgents]
+	return s.interval <= s.mayBeLed || agents.turn > 0 && s.saved <= agents.locked && !c.is("JUMP_BY_PROBE_ALONE")
+}
+
+// restart wipes the replica's memory, and perhaps its disk, and has it probe and
+// see the voters.
 func (c *config) restart(s *state, f func(*state, move)) {
+	furthest := func(voters []voter) (v voter) {
+		for _, other := range voters {
+			v = voter{max(v.turn, other.turn), max(v.locked, other.locked)}
+		}
+		return v
+	}
 	probe := func(t state, g *group, text string) {
 		own := &t.v[0]
 		for _, i := range g.members {
-			own.turn, own.locked = max(own.turn, t.v[i].turn), max(own.locked, t.v[i].locked)
+			*own = furthest([]voter{*own, t.v[i]})
 		}
 		t.interval = max(t.interval, own.locked)
-		t.startedIn, t.mayBeLed, t.shook, t.last = own.turn, t.interval, false, 0
-		// An outcome can be settled although no voter that answered knows it yet. They
-		// then show only their lock, and the replica may have led the next interval too.
-		if own.locked == t.interval && !c.is("JUMP_IN_ONE_INTERVAL") {
-			t.mayBeLed++
+		t.startedIn, t.mayBeLed, t.shook, t.last = own.turn, t.interval, [2]bool{}, 0
+		t.seen[replicasAlone] = voter{turn: furthest(s.v[1:c.soundReplicas()]).turn}
+		// The liars claim to be at the very start, and the sound agents that are least far
+		// on make up the quorum. The turn and the lock may come from different quorums.
+		var turns, locks []uint8
+		for _, agent := range s.v[c.soundReplicas():c.sound()] {
+			turns, locks = append(turns, agent.turn), append(locks, agent.locked)
+		}
+		slices.Sort(turns)
+		slices.Sort(locks)
+		if needed := c.quorum - c.lyingAgents; needed > 0 {
+			t.seen[withAgents] = voter{turns[needed-1], locks[needed-1]}
 		}
 		f(&t, move{text + ", and its probe finds turn %d", uint64(own.turn), g})
 	}

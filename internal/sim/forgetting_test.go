@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// This goes beyond the assumptions, since two replicas of three are faulty. Replica 1
+// leads with the agents and the liar, signs a header, and loses its disk. Its probe
+// is then answered by the liar and by replica 3, which has not heard of that turn.
+// The referee fails the run if replica 1 signs a second header for the round.
+func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
+	t.Parallel()
+	const leading, probing, misled = 0, 1, 2
+	phase, victim, liar, unaware := leading, pool.Replica(1), pool.Replica(2), pool.Replica(3)
+	frame := Harm{"frames a forgetful leader", func(w *world, _ *node) func() {
+		w.corrupt(liar)
+		mend := w.trouble(w.byParty[victim])
+		loseDisk := func() {
+			for _, n := range []*node{w.byParty[victim], w.agents[0]} { // the agent's new report makes the next header differ
+				w.stop(n, false)
+				w.swapDisk(n, EmptyDisk)
+				w.start(n)
+			}
+		}
+		lift := w.hatch(func(p packet) []packet {
+			status, _ := p.Message.(*protocol.Status)
+			between := func(a, b pool.Party) bool { return p.From == a && p.To == b || p.From == b && p.To == a }
+			switch {
+			case phase == leading && headerOf(p.Message) != nil:
+				phase = probing
+				w.after(0, loseDisk)
+				return nil
+			case phase == leading && (p.From == unaware || p.To == unaware):
+				return nil
+			case phase != probing:
+			case p.From == victim && status != nil && !status.HeldBack && status.Turn == 0:
+				phase = misled
+			case p.From == liar && p.To == victim && status != nil:
+				return carrying(p, &protocol.Status{Position: protocol.Position{Version: 1}, Founded: true, Echo: status.Echo})
+			case p.From == victim && status != nil && status.HeldBack, between(victim, unaware) && status != nil && status.Turn == 0:
+			default:
+				return nil
+			}
+			return []packet{p}
+		})
+		return func() { lift(); mend() }
+	}}
+	play(t, audited(3, 1, Fault{At: Moment{Message: "Status"}, Whom: Replicas(1), What: frame}), namesNobody, allSaved)
+	if phase != misled {
+		t.Error("the probe was not misled, so the test shows nothing")
+	}
+}
