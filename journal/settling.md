@@ -111,7 +111,7 @@ turn, and in 18 of 300 when the log outlived its turn.
   (`CONFIRM_FROM_ANYONE`). So a voter confirms a lock only when the leader of the turn sends it.
 - **That a restarted replica can have led only the interval that its probe finds open.** The probe may
   show no more than a lock on an outcome that the replica had itself seen settled. It may then have signed
-  headers for the interval after that too (`JUMP_IN_ONE_INTERVAL`).
+  headers for the interval after that too (a rule that [a later one](round-numbers.md#an-old-disk-and-a-liar) has replaced).
 
 The old design's model was for Spin, and this one is a small Go program. That lets a test hold its rules
 to the code that runs, and lets it play the honest leader against the liars from every state.

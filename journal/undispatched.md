@@ -43,6 +43,10 @@ the leader that had found it, and was lost if the turn changed at the end: seed 
 keeps it for the whole interval. That was not enough for one that has just restarted, as the simulator showed.
 So a refusal for lack of time also lists the regions that are left out or have not reported.
 
+A refusal also names the region that has added most to the miss since the last saved dispatch. That needed a stand-in
+from every region, so with a joiner present it fell back on the neediest, and in the simulator named an innocent city. A joiner
+now counts as having had no flows.
+
 ## Amendments while a region is away
 
 A stand-in has fixed injections. In the simulator, removing the only neighbour of an absent region left it an

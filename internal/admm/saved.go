@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"cmp"
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
@@ -21,13 +22,15 @@ type savedFlow struct {
 	point *point
 }
 
-// savedFlow is nil unless every region has left a stand-in.
+// savedFlow is nil before the first dispatch. A region that has joined since the last
+// one had no flows in it, so all that it needs now counts as added.
 func (m *market) savedFlow() *savedFlow {
+	if !slices.ContainsFunc(m.in, func(in Input) bool { return in.Saved != nil }) {
+		return nil
+	}
 	in := make([]Input, len(m.in))
 	for i, now := range m.in {
-		if in[i] = (Input{Region: now.Region, StandIn: now.Saved}); now.StandIn != nil {
-			in[i].StandIn = now.StandIn
-		}
+		in[i] = Input{Region: now.Region, StandIn: cmp.Or(now.StandIn, now.Saved, EmptyStandIn(now.Region))}
 	}
 	then, err := NewSolver().market(in)
 	if err != nil || then.factorise() != nil {

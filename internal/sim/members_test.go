@@ -153,6 +153,31 @@ func TestRefusalNamesTheRegionThatThePoolCannotDoWithout(t *testing.T) {
 	})
 }
 
+// Region 7 is a city that has always needed far more than the joiner does. The pool
+// could just supply it, so the joiner is what makes the interval infeasible.
+func TestRefusalNamesTheJoinerAndNotTheCity(t *testing.T) {
+	t.Parallel()
+	late := in(2, 4, Join)
+	late.For = respawn
+	s := ring(3, late)
+	s.Intervals, s.Joiners = 3, []int{4}
+	s.Data = func(interval uint64) []*grid.Region {
+		regions := meshed(10)(interval)
+		for _, r := range regions {
+			r.Buses[0].LoadMW = 130
+		}
+		if interval <= 3 {
+			regions[6].Buses[0].LoadMW, regions[3].Buses[0].LoadMW = 300, 180
+		}
+		return regions
+	}
+	if o := play(t, s).Intervals[3].Outcome; o.Saved() {
+		t.Error("the interval was feasible")
+	} else if reason := o.Refusal.Reason; !strings.Contains(reason, "region 4") || strings.Contains(reason, "region 7") {
+		t.Errorf("the reason is: %s", reason)
+	}
+}
+
 // Region 4 trades with the pool only through 3, and 5 only through 4. Held, they
 // would be an island out of balance once 3 has left.
 func TestRemovingARegionStrandsNoStandIn(t *testing.T) {

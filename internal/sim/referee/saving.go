@@ -173,7 +173,9 @@ func (c *refusing) checkObeyed(f *facts, o Obeyed) error {
 	}
 	c.obeyed[o.Agent] = inForce
 	if o.Notice.Part == nil {
-		if inForce > 0 {
+		// Only a region that has joined since that dispatch has no part in it.
+		parts := f.partsOf(digest)
+		if inForce > 0 && (len(parts) == 0 || slices.ContainsFunc(parts, func(p protocol.Part) bool { return p.Region == o.Agent.ID })) {
 			return errors.New(o.Agent.String() + " has no set points although a dispatch is in force")
 		}
 		return nil
