@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -51,5 +52,18 @@ func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
 	play(t, audited(3, 1, Fault{At: Moment{Message: "Status"}, Whom: Replicas(1), What: frame}), namesNobody, allSaved)
 	if phase != misled {
 		t.Error("the probe was not misled, so the test shows nothing")
+	}
+}
+
+// Only a third fault, which keeps the dispatch from the last replica too, makes the pool wait.
+func TestLeaderGoesAsAWitnessLosesItsDisk(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []int{2, 3} {
+		for _, message := range []string{"Final", "Lock", "Outcome"} {
+			at := Moment{Interval: 2, Message: message, Delay: time.Microsecond}
+			play(t, outage(3,
+				Fault{At: at, Whom: Replicas(1), What: gone},
+				Fault{At: at, Whom: Replicas(witness), For: respawn, What: Crash(PowerLost, EmptyDisk)}), allSaved)
+		}
 	}
 }
