@@ -39,17 +39,20 @@ def large(bench):
             share = max(n for n in range(1, 50) if (agents - 1) % n == 0)
             played[agents] = bench.play(name, [bench.synth(count, agents, 20 * agents, faults=faults, agents_per_process=share)])[0]
     bench.judge()
-    add, warm, cost = bench.table.add, range(2, count), {}
+    add, warm, cost, cost_absent = bench.table.add, range(2, count), {}, {}
     for agents, run in played.items():
         cost[agents] = ratio(sum(pick(run, "bytes", warm)), agents * sum(pick(run, "rounds", warm)))
+        cost_absent[agents] = ratio(pick(run, "bytes", (count,))[0], agents * pick(run, "rounds", (count,))[0])
         add(f"{agents} agents, clean warm s", pick(run, "seconds", warm))
         add(f"  {max(1, agents // 50)} absent, s", pick(run, "seconds", (count,)), 20)
         add("  bytes an agent-round", [cost[agents]])
+        add("  the same, with those absent", [cost_absent[agents]])
         add("  replica, peak MB", [peak_mb(run, "replica")], 500 if agents == fewer else 2000)
         alone = [e["peak_memory_bytes"].get(f"agent-{agents}", MISS) / 1e6 for e in run.entries]
         add("  one agent, peak MB", [max(alone, default=MISS)], 60)
     if len(cost) == 2:
         add("growth of bytes an agent-round", [ratio(cost[more], cost[fewer])], LINEAR)
+        add("  with one in fifty absent", [ratio(cost_absent[more], cost_absent[fewer])], LINEAR)
 
 
 def target(bench, name):

@@ -10,7 +10,7 @@ import (
 // percentage of what it keeps, and in bytes for each agent.
 const (
 	leastGarbagePercent, mostGarbagePercent = 50, 400
-	garbagePerAgent                         = 12 << 20
+	garbagePerAgent                         = 8 << 20
 )
 
 // sizeAgentHeap sets the collector's pace around the start of some agents, unless the

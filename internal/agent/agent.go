@@ -194,10 +194,14 @@ func (a *Agent) broadcast(m protocol.Message) {
 	}
 }
 
-// answer broadcasts something that moves the interval on, after which the agent
-// gives the pool a moment before it nudges anyone.
+// answer broadcasts something that moves the interval on.
 func (a *Agent) answer(m protocol.Message) {
 	a.broadcast(m)
+	a.pause()
+}
+
+// pause gives the pool a moment before the agent nudges anyone.
+func (a *Agent) pause() {
 	a.nudge.Set(a.clock.Running + protocol.NudgeAfter(len(a.pool.Current().Agents)))
 }
 

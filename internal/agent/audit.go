@@ -63,7 +63,7 @@ func exhibitWait(roster *pool.Roster, region int) time.Duration {
 	const bytesPerNumber = 8
 	t := &roster.Member(pool.Agent(region)).Territory
 	transfer := time.Duration(bytesPerNumber*len(t.Lines)*len(t.Ties)) * protocol.AuditByteTime
-	return min(protocol.ExhibitWait+transfer, protocol.TimingOf(roster).Slack)
+	return min(protocol.ExhibitWait(len(roster.Agents))+transfer, protocol.TimingOf(roster).Slack)
 }
 
 // audited reports whether an audit is over, and what it found. Until

@@ -25,6 +25,7 @@ type interval struct {
 	lives        int
 	report       *protocol.Report // the newest
 	reportDigest protocol.Hash
+	reportBytes  int
 	answered     *protocol.Certificate // of the round that it answers
 	sent         []sentReport          // those that an update may be based on
 	offers       []*offer
@@ -116,9 +117,34 @@ func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Rep
 		Round: round, Answers: answers, Equivalent: a.topology.Equivalent.Digest(), Values: *values, Result: result,
 	}
 	it.report.Sign(a.secret())
-	it.reportDigest = it.report.Digest()
+	it.reportDigest, it.reportBytes = it.report.Digest(), protocol.Size(it.report)
 	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, round})
-	a.answer(it.report)
+	for _, replica := range a.pool.Current().Replicas {
+		if a.reportIsLarge() {
+			a.sendStanding(replica.Party.ID)
+		}
+		a.postReport(replica.Party)
+	}
+	a.pause()
+}
+
+// reportIsLarge reports whether the newest report should cross the agent's line only
+// once: see protocol.Large. Near the deadline the replicas would not wait for that.
+func (a *Agent) reportIsLarge() bool {
+	it, roster := a.interval, a.pool.Current()
+	return protocol.LargeReport(roster, a.self.ID, it.reportBytes) && a.clock.Wall.Sub(it.opened) <= protocol.TimingOf(roster).Hurry
+}
+
+// postReport sends a replica the newest report, unless the leader is to pass it on.
+func (a *Agent) postReport(to pool.Party) {
+	if !a.reportIsLarge() || to.ID == protocol.LeaderOf(a.pool.Current(), a.turns.Turn()) {
+		a.sendCopy(to)
+	}
+}
+
+func (a *Agent) sendCopy(to pool.Party) {
+	a.replicas[to.ID].posted = a.interval.reportDigest
+	a.out.Post(to, a.interval.report)
 }
 
 // answerable finds the newest certified update that the agent can answer, and the

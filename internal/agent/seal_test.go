@@ -231,7 +231,7 @@ func TestAnAuditAsksOneReplicaAtATimeAndNoProvenLiar(t *testing.T) {
 				asked = append(asked, e.To.ID)
 			}
 		}
-		asked, b.now = append(asked, 0), b.now.Add(2*protocol.ExhibitWait)
+		asked, b.now = append(asked, 0), b.now.Add(2*protocol.ExhibitWait(4))
 	}
 	if !slices.Equal(asked, []int{1, 0, 3, 0}) {
 		t.Errorf("in two steps, each ending in 0, it asked replicas %v", asked)

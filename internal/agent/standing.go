@@ -14,13 +14,14 @@ type replica struct {
 	admitted *protocol.Position // where it stood when it repeated the agent's challenge
 	probe    uint64             // its newest
 	told     protocol.Standing  // the last that it was sent
+	posted   protocol.Hash      // the last report that it was sent
 
 	// A replica could ask for things until the agent's link was full, and its
 	// region late. So it gets small things only so often, and a report ever
 	// more seldom.
 	help   timer.Timer
 	resend timer.Backoff
-	resent protocol.Hash
+	resent protocol.Hash    // the last report that it asked for
 	lend   [2]timer.Backoff // for its equivalent and its lines
 }
 
@@ -75,12 +76,18 @@ func (a *Agent) onView(id int, v *protocol.View) {
 			a.repeatVotes(to)
 		}
 	}
+	if v.HasReport != nil && *v.HasReport == r.posted {
+		r.posted = protocol.Hash{}
+		withdrawal := a.standing(id)
+		withdrawal.Withdraws = true
+		a.out.Post(to, &withdrawal)
+	}
 	if it := a.interval; it != nil && v.LacksReport {
 		if r.resent != it.reportDigest {
 			r.resent, r.resend = it.reportDigest, timer.Backoff{}
 		}
 		if r.resend.Due(a.clock.Running, protocol.Retry) {
-			a.out.Post(to, it.report)
+			a.sendCopy(to)
 		}
 	}
 }
@@ -135,7 +142,7 @@ func (a *Agent) greet(id int) {
 	a.sendStanding(id)
 	a.repeatVotes(to)
 	if a.interval != nil {
-		a.out.Post(to, a.interval.report)
+		a.postReport(to)
 	}
 }
 
@@ -162,12 +169,18 @@ func (a *Agent) sendStanding(id int) {
 			a.out.Post(to, proof)
 		}
 	}
-	r.told = protocol.Standing{
-		Position: a.position(), Challenge: a.challenge, Echo: r.probe,
+	r.told = a.standing(id)
+	a.out.Post(to, new(r.told))
+}
+
+func (a *Agent) standing(id int) protocol.Standing {
+	s := protocol.Standing{
+		Position: a.position(), Challenge: a.challenge, Echo: a.replicas[id].probe,
 		Signed: max(a.numbers.signed, a.numbers.acted), Acted: a.numbers.acted, Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
 	}
 	if it := a.interval; it != nil {
-		r.told.Interval, r.told.AgeMs, r.told.Report = it.number, max(a.clock.Wall.Sub(it.opened).Milliseconds(), 0), it.reportDigest
+		s.Interval, s.AgeMs = it.number, max(a.clock.Wall.Sub(it.opened).Milliseconds(), 0)
+		s.Report, s.ReportBytes = it.reportDigest, it.reportBytes
 	}
-	a.out.Post(to, new(r.told))
+	return s
 }

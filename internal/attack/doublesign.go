@@ -34,8 +34,9 @@ func (d *doubleSign) Intercept(p Packet) []Packet {
 			break
 		}
 		s.last = m
-		if !s.twinned(m) && d.due(m.Interval, m.Round, false) {
-			d.forge(s)
+		if !s.twinned(m) && d.due(m.Interval, m.Round, false) && d.forge(s) && p.To == s.leader &&
+			protocol.LargeReport(d.loot.Pool().Current(), m.Region, protocol.Size(m)) {
+			return append(d.toWitnesses(s), p) // the core sends them no copy to replace
 		}
 		if s.twinned(m) && p.To != s.leader {
 			return p.carrying(s.twins[p.To])

@@ -220,24 +220,3 @@ func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
 		b.Answer(&second, slow, b.now)
 	}
 }
-
-func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
-	for bytes, want := range map[int]time.Duration{250_000: 6 * time.Second, 1 << 30: timing.Deadline / 3} {
-		b := opened(4)
-		b.Owe(slow, 1, b.now)
-		sending := func(d time.Duration) *bench {
-			for end := b.now + d; b.now < end; b.wait(time.Millisecond) {
-				b.Excuse(slow, bytes)
-			}
-			return b
-		}
-		if sending(want).Agrees(slow, true) {
-			t.Errorf("a region that has %d bytes to send is charged for them", bytes)
-		}
-		b.Reported(slow, 1, false, b.now)
-		b.Owe(slow, 2, b.now)
-		if !sending(timing.Patience).out("has not answered") {
-			t.Errorf("one that claims to be sending %d bytes gets more than %v", bytes, want)
-		}
-	}
-}

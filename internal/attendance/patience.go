@@ -51,8 +51,8 @@ func (r *Register) Tick(now, age time.Duration) {
 			continue
 		}
 		a.silence = now - oldest.since + inherited
-		a.late += min(elapsed-spared, max(a.silence-r.slack, 0))
-		r.heldUp = r.heldUp || !a.out && a.silence > r.slack
+		a.late += min(elapsed-spared, max(a.silence-r.slackOf(i), 0))
+		r.heldUp = r.heldUp || !a.out && a.silence > r.slackOf(i)
 
 		patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
 		if r.gone(a, now) {
@@ -81,31 +81,6 @@ func (r *Register) HeldUp() bool { return r.heldUp }
 
 // TimeHeldUp is for how long that has been so, in all.
 func (r *Register) TimeHeldUp() time.Duration { return r.heldUpFor }
-
-// Excuse says, for the next Tick, that an agent's answer is here but cannot be read
-// until so many bytes of its topology have come. The agent has to send those to every
-// replica, once for each change of its topology. Its clock stands for as long as that
-// takes on the slowest link that a pool allows for, once in an interval, and never
-// when the deadline is near.
-func (r *Register) Excuse(position, bytes int) {
-	need := time.Duration(bytes*len(r.roster.Replicas)) * (time.Second / protocol.SlowestLinkBytesPerS)
-	if r.agents[position].allowance = min(need, r.timing.Deadline/3); r.hurried {
-		r.agents[position].allowance = 0
-	}
-}
-
-// spare makes the agent's debts younger by as much of elapsed as is excused.
-func (a *agent) spare(elapsed time.Duration) time.Duration {
-	spared := min(elapsed, a.allowance-a.excused)
-	if a.allowance = 0; spared <= 0 || len(a.debts) == 0 {
-		return 0
-	}
-	a.excused += spared
-	for i := range a.debts {
-		a.debts[i].since += spared
-	}
-	return spared
-}
 
 func (a *agent) owed(d *debt) string {
 	switch {

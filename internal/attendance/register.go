@@ -51,6 +51,7 @@ type agent struct {
 	unanswered, unsealed time.Duration
 	late                 time.Duration // all the time that it has owed something for more than the slack
 
+	largeBytes int // the size of its newest report, if that is large: see Transfer
 	// While its answer waits for its topology to arrive, its clock stands: see Excuse.
 	allowance, excused time.Duration
 

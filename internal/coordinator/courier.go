@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/pool"
@@ -13,9 +14,11 @@ import (
 // leader cannot starve an agent into silence.
 type courier struct {
 	*state
-	links   map[int]*link // by region
-	waiting []int         // regions whose standing has not been answered
-	push    timer.Timer
+	topologies *rounds.Topologies // the intake's
+	links      map[int]*link      // by region
+	waiting    []int              // regions whose standing has not been answered
+	announced  []int              // regions whose large report has not come
+	push       timer.Timer
 }
 
 // A link is what a courier holds of one agent, from interval to interval.
@@ -24,6 +27,11 @@ type link struct {
 	standing  protocol.Standing // its newest
 	waiting   bool
 	answer    timer.Timer
+
+	// These are of its large reports: see large.go.
+	announcedAt time.Duration // when a standing first named the report that this one does
+	asked       bool          // a copy may be on its way
+	held        protocol.Hash // the newest that the replica held when it last looked
 
 	challenge, probe uint64 // of its present start, and the probe begun for that
 
@@ -41,7 +49,9 @@ type reached struct {
 	shown, report protocol.Hash
 }
 
-func newCourier(s *state) *courier { return &courier{state: s, links: map[int]*link{}} }
+func newCourier(s *state, topologies *rounds.Topologies) *courier {
+	return &courier{state: s, topologies: topologies, links: map[int]*link{}}
+}
 
 func (c *courier) link(region int) *link {
 	if c.links[region] == nil {
@@ -55,14 +65,21 @@ func (c *courier) standing(position int) *protocol.Standing {
 	return &c.link(c.it.roster.Region(position)).standing
 }
 
-func (c *courier) onStanding(region int, m *protocol.Standing) {
+func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 	l := c.link(region)
+	if m.Report != l.standing.Report {
+		l.announcedAt = c.now()
+	}
 	l.connected, l.standing = true, *m
 	c.past.Saw(pool.Agent(region), m.Position)
 	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval == c.it.number {
 		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
 		c.it.opening.note(region, c.clock.Wall.Add(-age))
+		c.it.register.Sending(position, m.ReportBytes)
+		if protocol.LargeReport(c.it.roster, region, m.ReportBytes) && !slices.Contains(c.announced, region) {
+			c.announced = append(c.announced, region)
+		}
 	}
 	if !l.waiting {
 		l.waiting, c.waiting = true, append(c.waiting, region)
@@ -93,6 +110,7 @@ func (c *courier) step(pending, hasVote func(position int) bool) {
 		}
 	}
 	c.waiting = still
+	c.followLargeReports(pending)
 	if !c.active() || c.leads() || !c.push.Due(c.now(), attendanceEvery) {
 		return
 	}
@@ -131,10 +149,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 	if admitted {
 		view.Challenge, l.probe = m.Challenge, 0
 	}
-	if m.Interval == c.it.number && m.Version == own.Version {
-		newest := c.it.reports.Newest(position)
-		view.LacksReport = !pending && !c.it.register.AtFault(position) && (newest == nil || newest.Digest() != m.Report)
-	}
+	_, view.LacksReport = c.lacksReport(l, position, pending)
 	if at := (reached{m.Position, m.Shown, m.Report}); l.reasked != at {
 		l.reasked, l.reask = at, timer.Backoff{}
 	}

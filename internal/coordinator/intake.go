@@ -25,6 +25,10 @@ type intake struct {
 	filed   []filing              // since the last step
 	marked  uint64                // the newest round that the agents have been charged for
 	tick    timer.Timer
+
+	// These are by region: see large.go.
+	passed map[int]passed
+	lines  map[int]*linesWait
 }
 
 // An aheadRound is a peer's round for an interval, a roster or a turn that may come next.
@@ -42,6 +46,7 @@ func newIntake(s *state) *intake {
 // restart takes up whatever arrived early for the interval that has just begun.
 func (in *intake) restart() {
 	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
+	in.passed, in.lines = map[int]passed{}, map[int]*linesWait{}
 	in.topologies.Restart(in.it.roster)
 	for _, agent := range in.it.roster.Agents {
 		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.docket.Bars(agent.Party) {

@@ -58,6 +58,9 @@ func (in *intake) take(from pool.Party, m *protocol.Report) error {
 	if err := m.Verify(in.it.roster); err != nil {
 		return err
 	}
+	if !from.IsReplica() {
+		in.passOnReport(m)
+	}
 	t, enough := in.topologies.For(from, m)
 	if !enough {
 		return nil

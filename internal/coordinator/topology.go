@@ -18,7 +18,9 @@ func (in *intake) onLines(from pool.Party, lines *protocol.Lines) error {
 	if err := lines.Verify(); err != nil {
 		return err
 	}
-	in.topologies.PutLines(from, lines)
+	if in.topologies.PutLines(from, lines) && !from.IsReplica() {
+		in.passOnLines(lines)
+	}
 	in.topologies.Retry(lines.Region, in.retake)
 	return nil
 }
@@ -27,22 +29,23 @@ func (in *intake) onLines(from pool.Party, lines *protocol.Lines) error {
 func (in *intake) retake(from pool.Party, m *protocol.Report) { in.reject(from, in.take(from, m)) }
 
 func (in *intake) askForTopologies() {
-	in.topologies.Ask(in.now(), func(from pool.Party, digest protocol.Hash) {
-		if p := in.peers.find(from); p != nil {
+	in.topologies.Ask(in.now(), func(from pool.Party, digest protocol.Hash, lines bool) bool {
+		switch p := in.peers.find(from); {
+		case p != nil:
 			p.ask(digest)
-		} else {
+		case lines && !in.mayAskForLines(from.ID, digest):
+			return false
+		default:
 			in.out.Post(from, &protocol.Need{Digests: []protocol.Hash{digest}})
 		}
+		return true
 	})
 }
 
-// excuseTransfers gives time to an agent whose result has overtaken its lines. How
-// much goes by the roster, so a small region cannot claim a large one's.
+// excuseTransfers gives time to an agent whose result has overtaken its lines.
 func (in *intake) excuseTransfers() {
-	const bytesPerTerm = 10
 	for _, region := range in.topologies.Overtaken() {
 		position, _ := in.it.roster.Position(region)
-		t := &in.it.roster.Agents[position].Territory // each line has at most one term for each end of a tie
-		in.it.register.Excuse(position, len(t.Lines)*min(len(t.Ties), len(t.Buses))*bytesPerTerm)
+		in.it.register.Excuse(position)
 	}
 }

@@ -59,7 +59,14 @@ func (g *Group) weigh(keys []PublicKey, listHash []byte, from, to int) (*ed.Poin
 		g.points[i] = point
 		g.coefficients[i] = reduce(hash(coefficientLabel, listHash, keys[i][:]))
 	}
-	return new(ed.Point).VarTimeMultiScalarMult(g.coefficients[from:to], g.points[from:to]), nil
+	// The multiplication holds a table of 1.5 kB for each point, so it takes a few at a time.
+	const batch = 128
+	sum := ed.NewIdentityPoint()
+	for ; from < to; from += batch {
+		end := min(from+batch, to)
+		sum.Add(sum, new(ed.Point).VarTimeMultiScalarMult(g.coefficients[from:end], g.points[from:end]))
+	}
+	return sum, nil
 }
 
 // Key returns the Ed25519 public key that verifies the group's signatures.

@@ -6,7 +6,7 @@
 // it. On a slow link that would queue copy after copy. An outbox makes it free:
 //
 //   - A frame is dropped if an identical one is still queued or unacknowledged.
-//   - A frame replaces a queued one of the same topic.
+//   - A frame replaces a queued one of the same topic, and may withdraw another topic's.
 //   - The frames of an interval are dropped when that interval is settled.
 //   - Frames leave in chunks, the most urgent lane first, so a heartbeat waits
 //     for one chunk of a large frame and not for all of it.

@@ -47,6 +47,19 @@ func play(script string) (arrived string) {
 	return strings.Join(frames, " ")
 }
 
+func TestAFrameWithdrawsAnotherTopicEvenIfItHasBegun(t *testing.T) {
+	o := New(1<<20, nil)
+	_ = o.Push(make([]byte, 100), Route{Lane: Bulk, Topic: 1})
+	_ = o.Push([]byte("kept"), Route{Lane: Bulk})
+	o.Next(10, Background)
+	_ = o.Push([]byte("enough"), Route{Lane: Bulk, Topic: 2, Withdraws: 1})
+	for _, want := range []string{"kept", "enough", ""} {
+		if c, _ := o.Next(10, Background); string(c.Frame) != want {
+			t.Fatalf("got %q, want %q", c.Frame, want)
+		}
+	}
+}
+
 func TestWhatArrives(t *testing.T) {
 	for _, c := range []struct{ why, script, want string }{
 		{"a queued copy suffices", "+e1 +e2 +e1", "e1 e2"},

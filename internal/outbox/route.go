@@ -18,6 +18,9 @@ type Route struct {
 	// Topic, unless it is 0, says that this frame makes useless any earlier one
 	// whose route is the same.
 	Topic uint8
+	// Withdraws, unless it is 0, is another topic whose frames the peer no longer wants.
+	// They are dropped even if they have begun.
+	Withdraws uint8
 	// Interval, unless it is 0, says that the frame is useless once that is settled.
 	Interval uint64
 	// Repeat says to send the frame even if an identical one is on its way.
@@ -32,7 +35,7 @@ const (
 	Duplicate Fate = iota
 	Queued
 	Sent     // its last chunk was taken
-	Replaced // by a newer frame of its topic
+	Replaced // by a newer frame of its topic, or one that withdraws it
 	Settled  // its interval was
 	Lost     // the link ended
 

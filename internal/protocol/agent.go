@@ -28,7 +28,7 @@ type Share struct {
 }
 
 // A Standing says how far an agent has got. It is the first message on a link,
-// answers a probe or a new turn, and is repeated while the agent is kept waiting.
+// answers a probe or a new turn, announces a large report, and is repeated while the agent is kept waiting.
 type Standing struct {
 	Position
 	Challenge uint64 // drawn at each start; zero once the agent has caught up
@@ -39,10 +39,14 @@ type Standing struct {
 	Certified uint64 // the newest round whose certificate it holds
 	Shown     Hash   // the last header that it showed
 
-	Interval uint64 // the interval that it has open, or 0
-	AgeMs    int64  // since it opened that interval
-	Report   Hash   // its newest report
-	Acted    uint64 // it acts only on later rounds than this
+	Interval    uint64 // the interval that it has open, or 0
+	AgeMs       int64  // since it opened that interval
+	Report      Hash   // its newest report
+	ReportBytes int    // the size of that: see Large
+	Acted       uint64 // it acts only on later rounds than this
+
+	// Withdraws answers View.HasReport, and ends the sending of that report.
+	Withdraws bool
 }
 
 // A View tells an agent where one replica stands. A replica sends one when it
@@ -57,6 +61,9 @@ type View struct {
 
 	LacksReport bool
 	LacksVotes  bool // the agent's shares, certificates or confirmation
+	// HasReport, unless it is nil, names a large report that the replica has asked for,
+	// and has meanwhile got in another way.
+	HasReport *Hash
 }
 
 // A Notice tells an agent the newest outcome, and its own part of the dispatch
@@ -103,7 +110,9 @@ func (s *Standing) Code(c *wire.Coder) {
 	wire.Uint(c, &s.Interval)
 	wire.Uint(c, &s.AgeMs)
 	s.Report.Code(c)
+	wire.Uint(c, &s.ReportBytes)
 	wire.Uint(c, &s.Acted)
+	c.Bool(&s.Withdraws)
 }
 
 func (v *View) Code(c *wire.Coder) {
@@ -112,6 +121,7 @@ func (v *View) Code(c *wire.Coder) {
 	wire.Uint(c, &v.Probe)
 	c.Bool(&v.LacksReport)
 	c.Bool(&v.LacksVotes)
+	wire.Optional(c, &v.HasReport)
 }
 
 func (n *Notice) Code(c *wire.Coder) {

@@ -25,7 +25,7 @@ func Route(m Message) outbox.Route {
 	case *Status:
 		return outbox.Route{Lane: outbox.Urgent, Topic: topicStatus}
 	case *View:
-		if m.Challenge != 0 || m.LacksReport || m.LacksVotes {
+		if m.Challenge != 0 || m.LacksReport || m.LacksVotes || m.HasReport != nil {
 			return outbox.Route{Lane: outbox.Urgent, Topic: topicRequest}
 		}
 		return outbox.Route{Lane: outbox.Urgent, Topic: topicView}
@@ -53,6 +53,9 @@ func Route(m Message) outbox.Route {
 	// A standing names the agent's newest report. If it overtook that, the replica
 	// would ask for the report, and be sent it again.
 	case *Standing:
+		if m.Withdraws {
+			return outbox.Route{Lane: outbox.Bulk, Topic: topicStanding, Withdraws: topicReport}
+		}
 		return outbox.Route{Lane: outbox.Bulk, Topic: topicStanding}
 	case *Update:
 		return outbox.Route{Lane: outbox.Bulk, Interval: m.Header.Interval}

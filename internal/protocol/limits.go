@@ -49,8 +49,8 @@ const (
 	// HeadersKept is how many headers of each replica a party remembers, to
 	// compare with those that turn up late.
 	HeadersKept = 4096
-	// SlowestLinkBytesPerS is the rate at which an agent is given time to send a new
-	// topology. It is 1 Mbit/s.
+	// SlowestLinkBytesPerS is the rate at which an agent is given time to send a large
+	// report or a new topology. It is 1 Mbit/s.
 	SlowestLinkBytesPerS = 125_000
 	// FetchBytes is roughly how much history one Records message carries.
 	FetchBytes = 4 << 20
@@ -83,9 +83,7 @@ const (
 	Retry = 250 * time.Millisecond
 	// AskAgain is how often a leader asks witnesses for answers that it lacks.
 	AskAgain = 50 * time.Millisecond
-	// ExhibitWait is how long an agent waits for a small exhibit before it asks
-	// another replica. Each byte adds AuditByteTime, which is that of 1 Mbit/s.
-	ExhibitWait   = 300 * time.Millisecond
+	// AuditByteTime is what each byte of an exhibit is allowed: its time at 1 Mbit/s.
 	AuditByteTime = 8 * time.Microsecond
 	// AnswerEvery is how often a replica meets one peer's requests.
 	AnswerEvery = 20 * time.Millisecond
@@ -97,6 +95,13 @@ const (
 // Standing. Rounds take longer in a very large pool, and nudges would slow them.
 func NudgeAfter(agents int) time.Duration {
 	return min(max(400*time.Millisecond, time.Duration(agents)*time.Millisecond/4), IdleStanding)
+}
+
+// ExhibitWait is how long an agent waits for a small exhibit before it asks another
+// replica. In a very large pool a witness takes longer to get the dispatch, and has
+// thousands of inquiries to answer. Asking the others too would only triple those.
+func ExhibitWait(agents int) time.Duration {
+	return max(300*time.Millisecond, time.Duration(agents)*time.Millisecond/2)
 }
 
 // Timing holds the timeouts that follow from a pool's deadline and patience. The

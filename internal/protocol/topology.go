@@ -15,7 +15,8 @@ import (
 //
 // An agent sends a new Equivalent unasked, since the first round needs it. Lines are
 // ten times as large and only a result needs them, so a replica that lacks them asks
-// with a Need, and they come behind everything else while the rounds go on.
+// with a Need, and they come behind everything else while the rounds go on. A large
+// region is asked by one replica only: see Large.
 
 // An Equivalent is a region's network as seen from its boundary, and its ties.
 type Equivalent struct {

@@ -101,13 +101,26 @@ func (ts *Topologies) For(from pool.Party, rep *protocol.Report) (t protocol.Top
 	} else if t.Lines == nil && (!enough || !from.IsReplica()) {
 		wanted = t.Equivalent.Lines // an agent is asked from its opening on
 	}
-	if wanted != s.wanted {
-		s.wanted, s.ask, ts.fresh = wanted, timer.Backoff{}, append(ts.fresh, s)
-	}
-	if !wanted.IsZero() {
-		ts.asking[s] = true
+	ts.want(s, wanted)
+	// A peer that passes a report on may withhold the lines, but the agent will not.
+	if own := ts.regions[rep.Region][0]; own.names(rep) && t.Lines == nil && own.report == nil {
+		ts.want(own, t.Equivalent.Lines)
 	}
 	return t, enough
+}
+
+// names reports whether a slot holds the equivalent that a report names.
+func (s *slot) names(rep *protocol.Report) bool {
+	return s != nil && s.Equivalent != nil && s.Equivalent.Digest() == rep.Equivalent
+}
+
+func (ts *Topologies) want(s *slot, digest protocol.Hash) {
+	if digest != s.wanted {
+		s.wanted, s.ask, ts.fresh = digest, timer.Backoff{}, append(ts.fresh, s)
+	}
+	if !digest.IsZero() {
+		ts.asking[s] = true
+	}
 }
 
 // PutEquivalent keeps a verified equivalent, if it is the sender's own or was asked for.
@@ -122,12 +135,22 @@ func (ts *Topologies) PutEquivalent(from pool.Party, e *protocol.Equivalent) {
 	}
 }
 
-// PutLines keeps verified lines, if they were asked for.
-func (ts *Topologies) PutLines(from pool.Party, l *protocol.Lines) {
-	if s := ts.awaiting(from, l.Region, l.Digest()); s != nil {
-		s.Lines = l
+// PutLines keeps verified lines if they are wanted, and reports whether they are news.
+// Those that are wanted of the agent are as good from a replica.
+func (ts *Topologies) PutLines(from pool.Party, l *protocol.Lines) (news bool) {
+	senders := []pool.Party{from}
+	if from.IsReplica() {
+		senders = append(senders, pool.Agent(l.Region))
 	}
+	for _, sender := range senders {
+		if s := ts.awaiting(sender, l.Region, l.Digest()); s != nil && !s.hasWanted() {
+			s.Lines, news = l, true
+		}
+	}
+	return news
 }
+
+func (s *slot) hasWanted() bool { return s.Lines != nil && s.Lines.Digest() == s.wanted }
 
 // Retry calls take with each report of a region that is waiting, and its sender.
 func (ts *Topologies) Retry(region int, take func(from pool.Party, rep *protocol.Report)) {
@@ -140,35 +163,45 @@ func (ts *Topologies) Retry(region int, take func(from pool.Party, rep *protocol
 	}
 }
 
-// Waiting is the agent's own report that cannot be read yet, or nil.
+// Waiting is a report of the region that cannot be read until its agent has sent more,
+// or nil. One from a peer counts only if it names the agent's present equivalent, since
+// a peer could replay an old report whose lines nobody has any more.
 func (ts *Topologies) Waiting(region int) *protocol.Report {
-	if slots := ts.regions[region]; slots != nil && slots[0] != nil {
-		return slots[0].report
+	if slots := ts.regions[region]; slots != nil {
+		for i, s := range slots {
+			if s != nil && s.report != nil && (i == 0 || slots[0].names(s.report)) {
+				return s.report
+			}
+		}
 	}
 	return nil
 }
 
-// Overtaken lists, in no order, the regions whose own result waits for its topology.
+// Overtaken lists, in no order, the regions whose result waits for its topology.
 func (ts *Topologies) Overtaken() (regions []int) {
 	for s := range ts.asking {
-		if s.report != nil && s.report.Result != nil && !s.from.IsReplica() {
+		if s.from.IsReplica() {
+			continue
+		}
+		if rep := ts.Waiting(s.from.ID); rep != nil && rep.Result != nil {
 			regions = append(regions, s.from.ID)
 		}
 	}
 	return regions
 }
 
-// Ask calls ask for whatever is still lacking, ever more seldom.
-func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest protocol.Hash)) {
+// Ask calls ask for whatever is still lacking, and says whether that is a region's
+// lines. It calls ever more seldom, unless ask answers that it has put the request off.
+func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest protocol.Hash, lines bool) (sent bool)) {
 	due := ts.fresh
 	if ts.fresh = nil; ts.again.Due(now, protocol.AskAgain) {
 		due = slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order })
 	}
 	for _, s := range due {
-		if s.wanted.IsZero() || s.Lines != nil && s.Lines.Digest() == s.wanted {
+		if s.wanted.IsZero() || s.hasWanted() {
 			delete(ts.asking, s)
-		} else if s.ask.Due(now, protocol.Retry) {
-			ask(s.from, s.wanted)
+		} else if s.ask.Due(now, protocol.Retry) && !ask(s.from, s.wanted, s.Equivalent != nil && s.Equivalent.Lines == s.wanted) {
+			s.ask = timer.Backoff{}
 		}
 	}
 }

@@ -14,7 +14,10 @@ func TestNobodyButItsAgentReplacesARegionsTopology(t *testing.T) {
 	var asked []protocol.Hash
 	readable := func() bool {
 		_, enough := ts.For(agent, rep)
-		ts.Ask(0, func(_ pool.Party, digest protocol.Hash) { asked = append(asked, digest) })
+		ts.Ask(0, func(_ pool.Party, digest protocol.Hash, _ bool) bool {
+			asked = append(asked, digest)
+			return true
+		})
 		return enough
 	}
 	readable()

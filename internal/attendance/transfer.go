@@ -1,0 +1,113 @@
+package attendance
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// This file has the time that an agent is given to send what is large: see
+// protocol.Large. None is given once the deadline is near, so an agent that only
+// pretends to be sending cannot use up the interval.
+
+// Sending notes the size of an agent's newest report, whether or not that has come.
+func (r *Register) Sending(position, bytes int) {
+	if !protocol.LargeReport(r.roster, r.roster.Region(position), bytes) {
+		bytes = 0
+	}
+	r.agents[position].largeBytes = bytes
+}
+
+// Transfer is how long one copy of an agent's report is waited for, or 0 if the report
+// is not large. The copies that faulty replicas could swallow, one after another, take
+// at most two fifths of the patience. That leaves as much again for the copy that gets
+// through, before any witness would agree to leave the region out.
+func (r *Register) Transfer(position int) time.Duration {
+	bytes := r.agents[position].largeBytes
+	if bytes == 0 || r.hurried {
+		return 0
+	}
+	return min(protocol.TransferTime(bytes)+protocol.LongGrace, r.timing.Slack, r.timing.Patience*2/5/time.Duration(r.faulty()))
+}
+
+// faulty is how many replicas may keep to themselves what they should pass on.
+func (r *Register) faulty() int { return max(len(r.roster.Replicas)-r.roster.Majority(), 1) }
+
+// slackOf is how late each of an agent's answers may be. It includes all the time
+// that faulty replicas could add, so they cannot make the agent look late.
+func (r *Register) slackOf(position int) time.Duration {
+	return r.slack + time.Duration(r.faulty())*r.Transfer(position)
+}
+
+// InTransit reports whether a roll should stay open for a large report. A round that
+// went on without it would use the region's old report, and the optimisation would
+// then need several times as many rounds.
+//
+// One that the agent has announced is waited for until it counts as late. The next
+// report would otherwise queue behind it, and the agent would never catch up.
+func (r *Register) InTransit(l *Roll, expected, announced func(position int) bool, now time.Duration) bool {
+	for i := 0; l.quorate && !l.closed && i < len(r.agents); i++ {
+		wait := r.Transfer(i)
+		if wait == 0 || r.agents[i].out || !expected(i) {
+			continue
+		}
+		if announced(i) {
+			wait = r.slackOf(i)
+		}
+		if now-l.quorumAt < wait {
+			return true
+		}
+	}
+	return false
+}
+
+// MayAskForReport reports whether a replica should stop waiting for a large report to
+// be passed on, and ask the agent. The agent announced it so long ago, and the replica
+// leads so many turns from now. Of the leader and those that ask before the last, at
+// least one is sound, and its copy serves all.
+//
+// The age of the agent's debts counts too. Otherwise a leader could run rounds so
+// quickly that no announcement ever grew old.
+func (r *Register) MayAskForReport(position, turnsAway int, announced time.Duration) bool {
+	return max(announced, r.agents[position].silence) >= time.Duration(min(max(turnsAway, 1), r.faulty()))*r.Transfer(position)
+}
+
+// MayAskForLines is the same for a region's lines, which a result has been waiting for
+// so long. The wait, and the copy that ends it, fit within what Excuse allows.
+func (r *Register) MayAskForLines(position, turnsAway int, waited time.Duration) bool {
+	each := min(r.linesTime(position), r.mostExcused()/time.Duration(r.faulty()+1))
+	return waited >= time.Duration(min(turnsAway, r.faulty()))*each
+}
+
+// Excuse says, for the next Tick, that an agent's answer is here but cannot be read
+// until its lines have come. At worst the agent has to send those to every replica,
+// once for each change of its topology. Its clock stands for as long as that takes,
+// once in an interval. The time goes by the roster, so a small region cannot claim a
+// large one's.
+func (r *Register) Excuse(position int) {
+	r.agents[position].allowance = min(time.Duration(len(r.roster.Replicas))*r.linesTime(position), r.mostExcused())
+}
+
+func (r *Register) linesTime(position int) time.Duration {
+	return protocol.TransferTime(protocol.LinesBytes(r.roster, r.roster.Region(position)))
+}
+
+func (r *Register) mostExcused() time.Duration {
+	if r.hurried {
+		return 0
+	}
+	return r.timing.Deadline / 3
+}
+
+// spare makes the agent's debts younger by as much of elapsed as is excused.
+func (a *agent) spare(elapsed time.Duration) time.Duration {
+	spared := min(elapsed, a.allowance-a.excused)
+	if a.allowance = 0; spared <= 0 || len(a.debts) == 0 {
+		return 0
+	}
+	a.excused += spared
+	for i := range a.debts {
+		a.debts[i].since += spared
+	}
+	return spared
+}
