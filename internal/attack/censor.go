@@ -41,7 +41,7 @@ func (c *censor) Intercept(p Packet) []Packet {
 	}
 	if m, ok := p.Message.(*protocol.Relay); ok && p.To == c.strike.Party {
 		named := func(s protocol.SealShare) bool { return c.names(pool.Agent(s.Region)) }
-		return p.carrying(&protocol.Relay{Final: m.Final, Shares: slices.DeleteFunc(slices.Clone(m.Shares), named)})
+		return p.carrying(&protocol.Relay{Header: m.Header, Seals: slices.DeleteFunc(slices.Clone(m.Seals), named)})
 	}
 	return []Packet{p}
 }

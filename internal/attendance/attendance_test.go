@@ -220,3 +220,46 @@ func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
 		b.Answer(&second, slow, b.now)
 	}
 }
+
+func TestAnAgentThatOpensAfterTheGraceGetsNoSecondOne(t *testing.T) {
+	for late, want := range map[time.Duration]bool{protocol.LongGrace / 2: true, 2 * protocol.LongGrace: false} {
+		b, roll := opened(3).wait(late), new(Roll)
+		b.Reported(slow, 0, true, b.now)
+		for i := range 3 {
+			b.Answer(roll, i, b.now)
+		}
+		if b.InGrace(roll, slow) != want {
+			t.Errorf("one that opened %v late is waited for: %t", late, !want)
+		}
+	}
+}
+
+// hearing lets time pass, in which all but the slow agent are heard.
+func (b *bench) hearing(d time.Duration) *bench {
+	for end := b.now + d; b.now < end; b.wait(time.Millisecond) {
+		for i := range slow {
+			b.Heard(i, b.now)
+		}
+	}
+	return b
+}
+
+func TestThePatienceRunsFromAnAgentsLastWord(t *testing.T) {
+	b := opened(4).hearing(timing.Patience * 3 / 5)
+	if b.Missing(slow) || b.Agrees(slow, false) {
+		t.Fatal("an agent that owes nothing is missed")
+	}
+	if b.OweSeal(slow, 1, true, b.now); !b.hearing(goneWait).Missing(slow) || b.out("") {
+		t.Fatal("the rounds must go on without the agent, but not end")
+	}
+	if b.OweSeal(slow, 0, false, b.now); !b.hearing(timing.Patience*2/5 - goneWait).out("seal in round 1") {
+		t.Error("giving up the dispatch has renewed the agent's patience")
+	}
+}
+
+func TestAReplicaThatWasCutOffGivesTheLastToReconnectItsPatience(t *testing.T) {
+	b := opened(4).wait(2 * timing.Patience)
+	if b.Owe(slow, 1, b.now); b.hearing(timing.Patience/3).Agrees(slow, false) {
+		t.Error("the agent is charged for the replica's own outage")
+	}
+}

@@ -10,8 +10,8 @@ import (
 const (
 	// witnessPercent is the part of each allowance after which a witness agrees.
 	witnessPercent = 80
-	// headStartPercent is the part of the patience after which the rounds begin
-	// without a region that has not opened the interval.
+	// headStartPercent is the part of the patience after which the rounds go on
+	// without a region that has not opened the interval, or has fallen silent.
 	headStartPercent = 55
 	// goneWait is all the patience that there is for a region that was gone
 	// before it was asked. It lets one in whose link has only just come back.
@@ -41,37 +41,49 @@ func (r *Register) Tick(now, age time.Duration) {
 		r.deafAt = now
 	}
 	for i := range r.agents {
-		a := &r.agents[i]
-		spared := a.spare(elapsed)
-		oldest, inherited := a.seal, a.unsealed
-		if len(a.debts) > 0 && (oldest == nil || a.debts[0].since < oldest.since) {
-			oldest, inherited = &a.debts[0], a.unanswered
-		}
-		if a.silence = 0; oldest == nil {
-			continue
-		}
-		a.silence = now - oldest.since + inherited
-		a.late += min(elapsed-spared, max(a.silence-r.slackOf(i), 0))
-		r.heldUp = r.heldUp || !a.out && a.silence > r.slackOf(i)
-
-		patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
-		if r.gone(a, now) {
-			patience, headStart = min(patience, goneWait), 0
-		}
-		a.mayBeOut = a.mayBeOut || a.silence >= patience*witnessPercent/100 || a.late >= budget*witnessPercent/100
-		if a.lives == 0 {
-			a.missing, a.mayLag = a.silence >= headStart, a.mayLag || a.silence >= headStart*witnessPercent/100
-		}
-		switch {
-		case a.out:
-		case a.silence >= patience:
-			r.leaveOut(i, a.owed(oldest), now)
-		case a.late >= budget:
-			r.leaveOut(i, "its answers keep coming seconds after the others'", now)
-		}
+		r.charge(i, now, elapsed, budget)
 	}
 	if r.heldUp {
 		r.heldUpFor += elapsed
+	}
+}
+
+// charge does that for one agent. budget is its second allowance.
+func (r *Register) charge(position int, now, elapsed, budget time.Duration) {
+	a := &r.agents[position]
+	spared := a.spare(elapsed)
+	oldest, inherited := a.seal, a.unsealed
+	if len(a.debts) > 0 && (oldest == nil || a.debts[0].since < oldest.since) {
+		oldest, inherited = &a.debts[0], a.unanswered
+	}
+	if a.silence = 0; oldest != nil {
+		a.silence, a.owing = now-oldest.since+inherited, oldest.round
+		a.owingSeal, a.missed = oldest == a.seal, a.missed || now-oldest.since >= goneWait
+	}
+	patience, headStart := r.timing.Patience, r.timing.Patience*headStartPercent/100
+	lagging := a.silence // for how long the rounds could have done without it
+	switch {
+	case a.lives > 0:
+		mute := r.mute(a, now)
+		if mute >= headStart*witnessPercent/100 {
+			a.silence = max(a.silence, mute)
+		}
+		lagging = mute - r.Transfer(position) // its heartbeats wait behind a large report
+	case oldest == nil:
+		return
+	case now-a.heardAt >= patience+protocol.IdleStanding: // it was gone before the opening
+		patience, headStart = min(patience, goneWait), 0
+	}
+	a.late += min(elapsed-spared, max(a.silence-r.slackOf(position), 0))
+	r.heldUp = r.heldUp || !a.out && a.silence > r.slackOf(position)
+	a.mayBeOut = a.mayBeOut || a.silence >= patience*witnessPercent/100 || a.late >= budget*witnessPercent/100
+	a.missing, a.mayLag = lagging >= headStart, a.mayLag || lagging >= headStart*witnessPercent/100
+	switch {
+	case a.out:
+	case a.silence >= patience:
+		r.leaveOut(position, a.owed(), now)
+	case a.late >= budget:
+		r.leaveOut(position, "its answers keep coming seconds after the others'", now)
 	}
 }
 
@@ -82,26 +94,26 @@ func (r *Register) HeldUp() bool { return r.heldUp }
 // TimeHeldUp is for how long that has been so, in all.
 func (r *Register) TimeHeldUp() time.Duration { return r.heldUpFor }
 
-func (a *agent) owed(d *debt) string {
+// owed words the debt that the agent was last charged for.
+func (a *agent) owed() string {
 	switch {
-	case d == a.seal:
-		return fmt.Sprintf("it gave no good share of the seal in round %d", d.round)
-	case d.round == 0:
+	case a.owingSeal:
+		return fmt.Sprintf("it gave no good share of the seal in round %d", a.owing)
+	case a.owing == 0:
 		return "it has not opened the interval"
 	}
-	return fmt.Sprintf("it has not answered round %d", d.round)
+	return fmt.Sprintf("it has not answered round %d", a.owing)
 }
 
-// gone reports whether an agent has used up its patience by saying nothing at all,
-// whatever it owed meanwhile. An agent with nothing to answer still sends its Standing,
-// so regions that fall silent together share one patience, even if each is missed at a
-// different step. One that has opened the interval is given the benefit of any time in
-// which the replica's own links may have been at fault.
-func (r *Register) gone(a *agent, now time.Duration) bool {
-	if a.lives == 0 {
-		return now-a.heardAt >= r.timing.Patience+protocol.IdleStanding
+// mute is for how long nothing at all has come from an agent that has been missed, or 0.
+// An agent with nothing to answer still sends its Standing. So its patience runs from its
+// last word, and regions that fall silent together share one, even if each is missed at a
+// different step. Time in which the replica's own links may have been at fault does not count.
+func (r *Register) mute(a *agent, now time.Duration) time.Duration {
+	if !a.missed {
+		return 0
 	}
-	return now-max(a.heardAt, r.deafAt) >= r.timing.Patience+protocol.NudgeAfter(len(r.agents))
+	return now - max(a.heardAt, r.deafAt)
 }
 
 // NeedsHelp reports whether this replica should send an agent what it owes an

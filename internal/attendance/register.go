@@ -25,7 +25,7 @@ type Register struct {
 	timing protocol.Timing
 	agents []agent
 
-	opened    int // how many agents have
+	opening   Roll
 	hurried   bool
 	slack     time.Duration
 	tickedAt  time.Duration
@@ -41,11 +41,14 @@ type agent struct {
 	heardAt   time.Duration
 	lives     int // how often it has opened the interval
 	keepingUp bool
+	missed    bool          // it has failed to give an answer since it was last heard
 	awaited   time.Duration // by rolls, beyond their short grace
 
-	debts   []debt        // the reports that it owes, oldest first
-	seal    *debt         // a share of the seal that it owes
-	silence time.Duration // the age of the oldest of those, with what it inherited
+	debts     []debt        // the reports that it owes, oldest first
+	seal      *debt         // a share of the seal that it owes
+	silence   time.Duration // the age of the oldest of those, with what it inherited
+	owing     uint64        // the round of the oldest, which is kept when that is cancelled
+	owingSeal bool
 	// An unpaid debt that is cancelled shortens the patience for the next one, or an
 	// agent could start its clock afresh by restarting, or with each new dispatch.
 	unanswered, unsealed time.Duration
@@ -108,7 +111,7 @@ func (r *Register) Heard(position int, now time.Duration) {
 		a.returned = true
 		r.takeBack(position, now)
 	}
-	a.heardAt = now
+	a.heardAt, a.missed = now, false
 }
 
 // Recall takes back every region that has been heard since it was left out. The
@@ -123,9 +126,9 @@ func (r *Register) Recall(now time.Duration) {
 
 func (r *Register) takeBack(position int, now time.Duration) {
 	a := &r.agents[position]
-	a.out, a.missing, a.debts, a.seal = false, false, nil, nil
+	a.out, a.missing, a.missed, a.debts, a.seal = false, false, false, nil, nil
 	a.silence, a.unanswered, a.unsealed, a.late = 0, 0, 0, 0
-	if a.lives == 0 && r.opened >= r.roster.Quorum() {
+	if a.lives == 0 && r.opening.quorate {
 		a.debts = []debt{{0, now}}
 	}
 	r.changes = append(r.changes, Change{Region: r.roster.Region(position)})
@@ -148,7 +151,7 @@ func (r *Register) Reported(position int, round uint64, newLife bool, now time.D
 	a.seal, a.lives = nil, a.lives+1
 	switch {
 	case a.lives == 1:
-		r.noteOpening(now)
+		r.noteOpening(position, now)
 	case a.lives >= protocol.MaxLives:
 		r.Fault(position, fmt.Sprintf("it has started the interval over %d times", a.lives-1), now)
 	case a.lives > 2 && r.hurried:
@@ -156,8 +159,13 @@ func (r *Register) Reported(position int, round uint64, newLife bool, now time.D
 	}
 }
 
-func (r *Register) noteOpening(now time.Duration) {
-	if r.opened++; r.opened != r.roster.Quorum() {
+// noteOpening enters an agent's first report. The pool has had to wait for that in any case.
+// If the wait outlasted a grace, the agent is a known straggler, and gets no second one.
+func (r *Register) noteOpening(position int, now time.Duration) {
+	if r.enter(&r.opening, position, now); r.opening.QuorateFor(r.longGrace(&r.opening), now) {
+		r.agents[position].keepingUp = false
+	}
+	if r.opening.count != r.roster.Quorum() {
 		return
 	}
 	for i := range r.agents {
@@ -220,8 +228,8 @@ func (r *Register) Out(position int) (out bool, reason string) {
 	return r.agents[position].out, r.agents[position].reason
 }
 
-// Missing reports whether the leader should begin the rounds without a region
-// that has not opened the interval. The dispatch is then ready if the region does
+// Missing reports whether the leader should run the rounds without a region
+// that has not opened the interval, or has fallen silent. The dispatch is then ready if the region does
 // turn out to be absent, but must not be issued until then.
 func (r *Register) Missing(position int) bool { return r.agents[position].missing }
 
@@ -254,11 +262,11 @@ func (r *Register) Owes(position int) bool {
 // opened the interval, or because one that is not left out owes an answer.
 func (r *Register) Awaits() bool {
 	for i := range r.agents {
-		if !r.agents[i].out && r.Owes(i) {
+		if !r.agents[i].out && (r.Owes(i) || r.agents[i].missed) {
 			return true
 		}
 	}
-	return r.opened < r.roster.Quorum()
+	return !r.opening.quorate
 }
 
 // AwaitsSeal reports whether an agent that is not left out owes a share of the seal.

@@ -37,12 +37,18 @@ func (l *Roll) shortGrace() time.Duration {
 	return max(protocol.ShortGrace, min(l.quorumAt-l.firstAt, protocol.LongGrace))
 }
 
-// Answer enters an agent in a roll. If it is not far behind the quorum, it is
-// keeping up, and later rolls will wait for it.
-func (r *Register) Answer(l *Roll, position int, now time.Duration) {
-	if l.Has(position) {
-		return
-	}
+// longGrace is the most that a roll waits after the quorum.
+func (r *Register) longGrace(l *Roll) time.Duration {
+	return max(protocol.LongGrace, min(2*(l.quorumAt-l.firstAt), r.timing.Objection))
+}
+
+// InGrace reports whether a roll has its quorum, and is kept open for an agent.
+func (r *Register) InGrace(l *Roll, position int) bool {
+	return l.quorate && !l.closed && !l.Has(position) && r.agents[position].keepingUp
+}
+
+// enter notes an answer, and when the first and the quorum's came.
+func (r *Register) enter(l *Roll, position int, now time.Duration) {
 	if l.heard == nil {
 		l.heard, l.firstAt = make([]bool, len(r.agents)), now
 	}
@@ -50,7 +56,15 @@ func (r *Register) Answer(l *Roll, position int, now time.Duration) {
 	if l.count++; l.count == r.roster.Quorum() {
 		l.quorate, l.quorumAt = true, now
 	}
-	if !l.quorate || now-l.quorumAt <= l.shortGrace() {
+}
+
+// Answer enters an agent in a roll. If it is not far behind the quorum, it is
+// keeping up, and later rolls will wait for it.
+func (r *Register) Answer(l *Roll, position int, now time.Duration) {
+	if l.Has(position) {
+		return
+	}
+	if r.enter(l, position, now); !l.quorate || now-l.quorumAt <= l.shortGrace() {
 		r.agents[position].keepingUp = true
 	} else if !l.closed && r.agents[position].keepingUp {
 		r.agents[position].awaited += now - l.quorumAt - l.shortGrace()
@@ -70,7 +84,7 @@ func (r *Register) Close(l *Roll, expected func(position int) bool, now time.Dur
 	}
 	grace := l.shortGrace()
 	if r.graceLost < protocol.GraceBudget {
-		grace = max(protocol.LongGrace, min(2*(l.quorumAt-l.firstAt), r.timing.Objection))
+		grace = r.longGrace(l)
 	}
 	// A wait that ends well costs time too, but is charged at a discount.
 	lost := max(now-l.quorumAt-l.shortGrace(), 0) / 5

@@ -49,6 +49,17 @@ func (g *Group) Aggregate(msg []byte, shares map[int]Share) (sig Signature, sign
 	return Signature(sum.Compress()), good.members(len(g.keys)), bad
 }
 
+// Sum adds up the well-formed shares, and checks none of them. The result passes
+// [Group.Verify] if all are good.
+func (g *Group) Sum(shares map[int]Share) (sig Signature, signers Bitmap) {
+	all, _ := g.decodeShares(shares)
+	if len(all) > 0 {
+		sum := all.sum()
+		sig = Signature(sum.Compress())
+	}
+	return sig, all.members(len(g.keys))
+}
+
 func (g *Group) decodeShares(shares map[int]Share) (all batch, malformed []int) {
 	all = make(batch, 0, len(shares))
 	for _, member := range slices.Sorted(maps.Keys(shares)) {

@@ -117,35 +117,6 @@ func (g *gossip) whole(p *peer, digest protocol.Hash) protocol.Message {
 	return rd.Content()
 }
 
-// onLack passes the leader the answers that have reached this replica but not it.
-// Three steps of an interval need every agent, and with hundreds of agents some
-// link to the leader is always slow. Rarely are all of an agent's links.
-func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
-	it := g.it
-	if !g.active() || p.party != g.leader() || lack.Interval != it.number || !p.relay.Due(g.now(), protocol.ShortGrace) {
-		return
-	}
-	var reports protocol.Materials
-	relay, final := protocol.Relay{Final: lack.Final}, it.book.Find(lack.Final)
-	for position, agent := range it.roster.Agents {
-		if _, lacking := slices.BinarySearch(lack.Regions, agent.Party.ID); !lacking {
-			continue
-		}
-		if rep := it.reports.Newest(position); lack.Final.IsZero() && rep != nil && rep.Round >= lack.Round {
-			reports.Reports = append(reports.Reports, rep.Report)
-		} else if final != nil && final.Seal.Has(position) {
-			share, _ := final.Seal.Share(position)
-			relay.Shares = append(relay.Shares, protocol.SealShare{Region: agent.Party.ID, Share: share})
-		}
-	}
-	if len(reports.Reports) > 0 {
-		g.out.Post(p.party, &reports)
-	}
-	if len(relay.Shares) > 0 {
-		g.out.Post(p.party, &relay)
-	}
-}
-
 // step meets the peers' requests and makes this replica's. It sends a status at
 // each heartbeat, whenever there is news, and in answer to a probe.
 func (g *gossip) step(founded bool) {

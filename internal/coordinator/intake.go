@@ -188,22 +188,6 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 
 var errBadSeal = errors.New("its share of the seal is invalid")
 
-// onRelay fills the leader's gaps in a seal. The link does not show that these
-// shares are the agents' own, so each is checked by itself. A bad one may be the
-// agent's doing or the witness's, and is held against neither.
-func (in *intake) onRelay(p *peer, m *protocol.Relay) {
-	rd := in.it.book.Find(m.Final)
-	if rd == nil || !rd.Checked || !p.relay.Due(in.now(), 0) {
-		return
-	}
-	for _, s := range m.Shares {
-		if position, ok := in.it.roster.Position(s.Region); ok && !rd.Seal.Add(position, s.Share, true) {
-			p.relay.Set(in.now() + protocol.Retry) // checks are slow, so no more for now
-			return
-		}
-	}
-}
-
 func (in *intake) onCountersignature(m *protocol.Countersignature) error {
 	rd := in.it.book.Find(m.Header)
 	if rd == nil || rd.Certificate != nil || m.Witness == rd.Header.Leader || rd.Witnesses[m.Witness] != nil {

@@ -32,8 +32,7 @@ type leader struct {
 	asked      protocol.Ballot // the last that it asked to have confirmed
 	finalAfter uint64          // only a later round may become the dispatch
 
-	lack   protocol.Lack
-	askFor timer.Timer
+	shortfall shortfall
 }
 
 // step takes the interval one step further, if it can. filed are the reports that
@@ -142,37 +141,4 @@ func (l *leader) issue(h *protocol.Header, body *protocol.Round, proposal *proto
 		}
 	}
 	return rd
-}
-
-// askAround asks the witnesses for the last few answers of a step, once a quorum has
-// answered and the rest have stopped coming in.
-func (l *leader) askAround() {
-	it, rd := l.it, l.round
-	lack := protocol.Lack{Interval: it.number}
-	lacks := func(position int) bool { return it.reports.Newest(position) == nil }
-	switch {
-	case rd == nil:
-	case rd.Draft() != nil:
-		lack.Final = rd.Digest
-		lacks = func(position int) bool { return !rd.LeavesOut(position) && !rd.Seal.Has(position) }
-	case rd.Certificate == nil || rd.Body == nil:
-		return
-	default:
-		lack.Round = rd.Header.Round
-		lacks = func(position int) bool { return it.reports.Expects(position, rd) }
-	}
-	for position, agent := range it.roster.Agents {
-		if out, _ := it.register.Out(position); !out && lacks(position) {
-			if lack.Regions = append(lack.Regions, agent.Party.ID); len(lack.Regions) > len(it.roster.Agents)-it.roster.Quorum() {
-				return
-			}
-		}
-	}
-	if lack.Round != l.lack.Round || lack.Final != l.lack.Final || len(lack.Regions) != len(l.lack.Regions) {
-		l.lack = lack
-		l.askFor.Set(l.now() + protocol.ShortGrace)
-	}
-	if len(lack.Regions) > 0 && l.askFor.Due(l.now(), protocol.AskAgain) {
-		l.toPeers(&lack)
-	}
 }

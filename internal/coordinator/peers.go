@@ -26,7 +26,7 @@ type peer struct {
 	echoed uint64          // its newest probe that has been answered
 	// A peer's requests are a few bytes, and their answers may be megabytes, so a
 	// liar could keep a replica busy if these did not pace them.
-	lend, help, relay timer.Timer
+	lend, help, relay, borrow timer.Timer
 }
 
 // peers are the other replicas, in order.

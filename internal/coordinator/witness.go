@@ -27,6 +27,7 @@ type witness struct {
 	used      []*rounds.Report   // by position: the inputs of the last update that it checked
 	forwarded map[int]forwarding // by position
 	trial     trial
+	shortfall shortfall
 }
 
 // A forwarding is a report that the witness has sent to a leader that had not used it.
@@ -48,6 +49,7 @@ func (w *witness) step() error {
 	if w.round != nil {
 		w.object(w.follow(leader, w.round))
 	}
+	w.askAround()
 	w.tryWhenSlow()
 	return w.objection
 }

@@ -46,19 +46,20 @@ type Content struct {
 	Parts []Part
 }
 
-// A Lack asks the witnesses for agents' answers that have not reached the
-// leader. They send reports as Materials, and shares of a seal as a Relay.
+// A Lack asks the other replicas for agents' answers that have not reached this
+// one. They send reports as Materials, and shares as a Relay.
 type Lack struct {
 	Interval uint64
 	Round    uint64 // the reports must answer this round or a later one
-	Final    Hash   // if set, shares of this header's seal are wanted instead
+	Header   Hash   // if set, shares on this header are wanted instead
 	Regions  []int  // sorted
 }
 
-// A Relay passes on shares of a seal that agents sent to a witness.
+// A Relay passes on shares that agents sent to this replica.
 type Relay struct {
-	Final  Hash
-	Shares []SealShare
+	Header Hash
+	Signed *Aggregate // the sum of their shares on the header, which need not be a quorum's
+	Seals  []SealShare
 }
 
 // A SealShare is one region's share of a seal.
@@ -105,13 +106,14 @@ func (m *Content) Code(c *wire.Coder) {
 func (l *Lack) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Interval)
 	wire.Uint(c, &l.Round)
-	l.Final.Code(c)
+	l.Header.Code(c)
 	wire.Each(c, &l.Regions, pool.MaxAgents, wire.Uint[int])
 }
 
 func (r *Relay) Code(c *wire.Coder) {
-	r.Final.Code(c)
-	wire.List(c, &r.Shares, pool.MaxAgents)
+	r.Header.Code(c)
+	wire.Optional(c, &r.Signed)
+	wire.List(c, &r.Seals, pool.MaxAgents)
 }
 
 func (s *SealShare) Code(c *wire.Coder) {

@@ -178,6 +178,8 @@ const (
 	Patchy Way = "patchy"
 	// ToLeader hits only what the node sends to whoever leads at the start.
 	ToLeader Way = "to the leader"
+	// ToWitnesses hits only what it sends to the other replicas.
+	ToWitnesses Way = "to the witnesses"
 	// FromLeader hits only what it is sent by that leader.
 	FromLeader Way = "from the leader"
 	// PastLeader hits a replica's links to the others, but for the one to that leader.
@@ -212,7 +214,7 @@ func storm(name string, way Way, model weather) Harm {
 			leads := peer == w.leader()
 			both := way == Both || way == WithLeader && leads || way == PastLeader && !leads && peer.party.IsReplica()
 			inbound[peer.party] = both || way == Inbound || way == Patchy && w.chance(0.5) || way == FromLeader && leads
-			outbound[peer.party] = both || way == Outbound || way == Patchy && w.chance(0.5) || way == ToLeader && leads
+			outbound[peer.party] = both || way == Outbound || way == Patchy && w.chance(0.5) || way == ToLeader && leads || way == ToWitnesses && !leads
 		}
 		c.hits = func(from, to pool.Party) bool {
 			return from == n.party && outbound[to] || to == n.party && inbound[from]

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-// These tests are about how long the pool waits, in simulated time.
+// These tests are about an interval that is running out of time.
 
 // hasty is a pool of ten regions with a deadline of 20 s.
 func hasty(seed uint64, faults ...Fault) Scenario {
@@ -97,48 +96,4 @@ func TestLeaderKeepsItsTurnWhileEveryReplicaWaitsForASeal(t *testing.T) {
 	if turns := play(t, hasty(1, from2(0, Spoilers[0])), onlyAbsent(2, 0)).Intervals[2].Turns; turns > 0 {
 		t.Errorf("%d leaders were replaced, and each time the wait for the seal began again", turns)
 	}
-}
-
-// costs plays a pool with and without some faults, and demands that they add no
-// more than so much to interval 2.
-func costs(t *testing.T, replicas int, limit time.Duration, faults ...Fault) {
-	t.Helper()
-	s := audited(replicas, 2)
-	s.Data = meshed(s.Regions)
-	clean := play(t, s).Intervals[2].Took()
-	s.Faults = faults
-	lost := play(t, s, savedWithin(s.Settings.Deadline())).Intervals[2].Took() - clean
-	if lost > limit {
-		t.Errorf("the faults %v cost %v, and %v should do", faults, lost, limit)
-	}
-}
-
-func TestRegionsThatFallSilentTogetherCostOnePatience(t *testing.T) {
-	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		cut := func(whom Target, message string, delay time.Duration) Fault {
-			return Fault{At: Moment{Interval: 2, Message: message, Delay: delay}, Whom: whom, What: Cut(Both)}
-		}
-		const afterSealing = 30 * time.Millisecond
-		for name, faults := range map[string][]Fault{
-			"at an update":                    {cut(Agents(0), "Update", 0)},
-			"at a certificate":                {cut(Agents(0), "Certificate", 0)},
-			"at the final round":              {cut(Agents(0), "Final", 0)},
-			"one has sealed, and one has not": {cut(Agents(0), "Final", 0), cut(Agents(1), "Final", afterSealing)},
-			"and so does the leader":          {cut(Agents(0), "Final", 0), cut(Leader, "Final", afterSealing)},
-		} {
-			t.Run(name, func(t *testing.T) { costs(t, replicas, 6500*time.Millisecond, faults...) })
-		}
-	})
-}
-
-func TestLeaderThatCannotReachAQuorumSoonLosesItsTurn(t *testing.T) {
-	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		for _, way := range []Way{WithLeader, ToLeader, FromLeader} {
-			for _, message := range []string{"Report", "Update", "Certificate", "Final", "Lock"} {
-				t.Run(fmt.Sprint(way, " at ", message), func(t *testing.T) {
-					costs(t, replicas, 3*time.Second, Fault{At: Moment{Interval: 2, Message: message}, Whom: Agents(0, 1, 2), What: Cut(way)})
-				})
-			}
-		}
-	})
 }

@@ -128,12 +128,19 @@ func (w *wording) content(m protocol.Message) string {
 	case *protocol.Content:
 		return "of " + w.outcome(m.Head.Digest(), m.Head.Interval, false)
 	case *protocol.Lack:
-		if !m.Final.IsZero() {
-			return fmt.Sprintf("region %s's share of the seal in %s", commas(m.Regions), w.names[m.Final])
+		if !m.Header.IsZero() {
+			return fmt.Sprintf("region %s's share in %s", commas(m.Regions), w.names[m.Header])
 		}
 		return fmt.Sprintf("region %s's report on round %d", commas(m.Regions), m.Round)
 	case *protocol.Relay:
-		return count(len(m.Shares), "share") + " of the seal in " + w.names[m.Final]
+		var held []string
+		if m.Signed != nil {
+			held = append(held, count(m.Signed.Signers.Count(), "share"))
+		}
+		if len(m.Seals) > 0 {
+			held = append(held, count(len(m.Seals), "share")+" of the seal")
+		}
+		return strings.Join(held, " and ") + " in " + w.names[m.Header]
 	case *protocol.Equivalent:
 		w.names[m.Digest()], w.names[m.Lines] = "an equivalent", "lines"
 	case *protocol.Fetch:

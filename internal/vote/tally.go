@@ -28,7 +28,7 @@ func NewTally(roster *pool.Roster, digest protocol.Hash) *Tally {
 // Add takes the share of the agent at a position. An agent whose share was found
 // bad gets no second try, so it cannot keep the tally busy.
 func (t *Tally) Add(position int, share bls.Share) {
-	if t.aggregate == nil && !t.spoiled[position] {
+	if !t.spoiled[position] {
 		t.shares[position] = share
 	}
 }
@@ -37,6 +37,23 @@ func (t *Tally) Add(position int, share bls.Share) {
 func (t *Tally) Wants(position int) bool {
 	_, given := t.shares[position]
 	return t.aggregate == nil && !given && !t.spoiled[position]
+}
+
+// Sum adds up the shares that have come from some positions, for a peer to check. It
+// returns nil if there are none.
+func (t *Tally) Sum(positions []int) *protocol.Aggregate {
+	shares := map[int]bls.Share{}
+	for _, position := range positions {
+		if share, ok := t.shares[position]; ok {
+			shares[position] = share
+		}
+	}
+	group, err := t.roster.RoundGroup()
+	if err != nil || len(shares) == 0 {
+		return nil
+	}
+	signature, signers := group.Sum(shares)
+	return &protocol.Aggregate{Signers: signers, Signature: signature}
 }
 
 // Aggregate returns one signature by a quorum, or nil if there is none yet. It
@@ -64,7 +81,7 @@ func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *protocol.Aggregate,
 			t.spoiled[position], suspects[position], bad = true, true, append(bad, position)
 		}
 		if signers.Count() >= t.roster.Quorum() {
-			t.aggregate, t.shares = &protocol.Aggregate{Signers: signers, Signature: signature}, nil
+			t.aggregate = &protocol.Aggregate{Signers: signers, Signature: signature}
 			break
 		}
 	}
