@@ -18,7 +18,7 @@ Small messages still go to every replica, since that hides one slow link at no c
 
 [We had rejected this](sending-once.md), because a leader could keep a report from the witnesses, who would then call the region
 late. The answer is that a witness which is kept waiting asks the agent, and that the agent's slack covers all the waiting that faulty
-replicas can cause. A hostile agent can claim that slack too. So it goes by the enrolled territory, and ends when the pool hurries.
+replicas can cause. A hostile agent can claim that slack too. So it goes by the enrolled territory, and shrinks to the usual slack when the pool hurries.
 
 | that drill, three runs, judged | cold | the next interval |
 | --- | --- | --- |
@@ -34,11 +34,11 @@ takes one part of the design away. Times are simulated, for three replicas / fiv
 | a copy to every replica, as before | the region is left out | |
 | reports passed on, but every replica asks for the lines | the region is left out | |
 | the leader does not wait for a large report | 9.6 / 8.1 s, in 15 / 11 rounds | 22.6 / 32.3 s |
-| it waits, but no longer for one that is announced | 7.8 / 8.1 s | 12.0 / 33.9 s |
+| it waits only for the time that one copy takes | 7.8 / 8.1 s | 12.0 / 33.9 s |
 | a copy that is no longer needed is not withdrawn | 7.8 / 7.5 s | 17.5 / 12.6 s |
 
 There, as many replicas as may be faulty, passing on no report, make the interval take 17.1 / 17.6 s. Passing on no lines, they make it
-17.1 / 25.6 s. Nobody is left out. A large region that is always as late as it may be, and never settles, makes it 38.8 s.
+17.1 / 25.6 s. Nobody is left out. A large region that is always as late as it may be, and never settles, makes it 40.3 s.
 
 We did not build these:
 
@@ -51,16 +51,21 @@ We did not build these:
 
 - **We thought that asking for a copy was harmless.** After one late report the witnesses' copies shared the line with the next, which
   was then late too, and so on to the end of the interval: rounds of 1.45 s, twice as long as they need be. Hence the last column above.
-  Two things end that. A witness that gets the report after all has its copy withdrawn, and the leader does not run ahead of an announced report.
+  Two things end that. A witness that gets the report after all has its copy withdrawn, and the leader does not run ahead of a large report.
 - **The agent cannot withdraw old copies by itself** when it makes a new report. A leader could then run rounds so quickly that no copy
   ever reached the witness that it starves.
+- **At first an agent sent every copy again once the pool hurried.** A small region that was slow and never settled could then draw an interval
+  out to that point, and so have the large one left out.
+- **At first the leader waited long only for a report that had been announced to it.** But an announcement can be stuck behind the last report,
+  or on a broken link. With the region cut off from the first of five leaders, the interval was refused. Always waiting saves it in 34 s, and is simpler.
+  It cost a large region that was a second slow 0.5 s of 8.6 in a warm interval, or nothing with five replicas.
 - **The drill's double signer stopped lying.** It replaced the witnesses' copies, and a large report has none. Few of the simulator's grids
   have a large region, so we found this by running its tests with every report counted as large. So run, 200 seeds of each of three campaigns passed.
 
 ## What is left
 
-Once the pool hurries, an agent sends every replica its own copy again. A large region on a thin line is then late with each answer, and
-may be left out if more than two or three are still needed. So the rounds must fit in three fifths of the deadline.
+A copy must cross the line in about a second. If it takes longer the witnesses ask for theirs in every round, and a cold start may again
+take too long. [The deployment guide](../docs/deployment.md) asks for half that.
 
 The `Equivalent` still goes to every replica, once for each change of topology.
 

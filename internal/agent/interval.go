@@ -129,10 +129,9 @@ func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Rep
 }
 
 // reportIsLarge reports whether the newest report should cross the agent's line only
-// once: see protocol.Large. Near the deadline the replicas would not wait for that.
+// once: see protocol.Large.
 func (a *Agent) reportIsLarge() bool {
-	it, roster := a.interval, a.pool.Current()
-	return protocol.LargeReport(roster, a.self.ID, it.reportBytes) && a.clock.Wall.Sub(it.opened) <= protocol.TimingOf(roster).Hurry
+	return protocol.LargeReport(a.pool.Current(), a.self.ID, a.interval.reportBytes)
 }
 
 // postReport sends a replica the newest report, unless the leader is to pass it on.

@@ -7,8 +7,8 @@ import (
 )
 
 // This file has the time that an agent is given to send what is large: see
-// protocol.Large. None is given once the deadline is near, so an agent that only
-// pretends to be sending cannot use up the interval.
+// protocol.Large. Once the deadline is near it gets no more than any other agent, so
+// one that only pretends to be sending cannot use up the interval.
 
 // Sending notes the size of an agent's newest report, whether or not that has come.
 func (r *Register) Sending(position, bytes int) {
@@ -18,16 +18,21 @@ func (r *Register) Sending(position, bytes int) {
 	r.agents[position].largeBytes = bytes
 }
 
-// Transfer is how long one copy of an agent's report is waited for, or 0 if the report
+// Transfer is how long a witness waits for one copy of an agent's report, or 0 if the report
 // is not large. The copies that faulty replicas could swallow, one after another, take
 // at most two fifths of the patience. That leaves as much again for the copy that gets
-// through, before any witness would agree to leave the region out.
+// through, before any witness would agree to leave the region out. Near the deadline
+// all those copies must fit within the slack.
 func (r *Register) Transfer(position int) time.Duration {
 	bytes := r.agents[position].largeBytes
-	if bytes == 0 || r.hurried {
+	if bytes == 0 {
 		return 0
 	}
-	return min(protocol.TransferTime(bytes)+protocol.LongGrace, r.timing.Slack, r.timing.Patience*2/5/time.Duration(r.faulty()))
+	most := min(r.slack, r.timing.Patience*2/5/time.Duration(r.faulty()))
+	if r.hurried {
+		most = r.slack / time.Duration(r.faulty()+1)
+	}
+	return min(protocol.TransferTime(bytes)+protocol.LongGrace, most)
 }
 
 // faulty is how many replicas may keep to themselves what they should pass on.
@@ -36,25 +41,19 @@ func (r *Register) faulty() int { return max(len(r.roster.Replicas)-r.roster.Maj
 // slackOf is how late each of an agent's answers may be. It includes all the time
 // that faulty replicas could add, so they cannot make the agent look late.
 func (r *Register) slackOf(position int) time.Duration {
+	if r.hurried {
+		return r.slack
+	}
 	return r.slack + time.Duration(r.faulty())*r.Transfer(position)
 }
 
-// InTransit reports whether a roll should stay open for a large report. A round that
-// went on without it would use the region's old report, and the optimisation would
-// then need several times as many rounds.
-//
-// One that the agent has announced is waited for until it counts as late. The next
-// report would otherwise queue behind it, and the agent would never catch up.
-func (r *Register) InTransit(l *Roll, expected, announced func(position int) bool, now time.Duration) bool {
+// InTransit reports whether a roll should stay open for a large report, as it does until
+// that counts as late. A round that went on without it would use the region's old report,
+// and the optimisation would then need several times as many rounds. The next report
+// would also queue behind this one, and the agent would never catch up.
+func (r *Register) InTransit(l *Roll, expected func(position int) bool, now time.Duration) bool {
 	for i := 0; l.quorate && !l.closed && i < len(r.agents); i++ {
-		wait := r.Transfer(i)
-		if wait == 0 || r.agents[i].out || !expected(i) {
-			continue
-		}
-		if announced(i) {
-			wait = r.slackOf(i)
-		}
-		if now-l.quorumAt < wait {
+		if a := &r.agents[i]; a.largeBytes > 0 && !a.out && expected(i) && now-l.quorumAt < r.slackOf(i) {
 			return true
 		}
 	}

@@ -52,7 +52,7 @@ func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *te
 			b.answer(round, delay)
 		}
 	}
-	if b.now > small.now || b.Transfer(slow) != 0 {
+	if b.now > small.now || 2*b.Transfer(slow) > timing.Slack {
 		t.Errorf("an agent that is always sending held the interval up for %v, and any other for %v", b.now, small.now)
 	}
 }
@@ -75,13 +75,10 @@ func TestARollWaitsForALargeReportButNotForEver(t *testing.T) {
 	for i := range 3 {
 		b.Answer(roll, i, 0)
 	}
-	for announced, wait := range map[bool]time.Duration{false: b.Transfer(slow), true: timing.Slack + b.Transfer(slow)} {
-		said := func(int) bool { return announced }
-		if !b.InTransit(roll, all, said, wait-1) || b.InTransit(roll, all, said, wait) {
-			t.Errorf("the wait must last %v", wait)
-		}
+	if wait := timing.Slack + b.Transfer(slow); !b.InTransit(roll, all, wait-1) || b.InTransit(roll, all, wait) {
+		t.Errorf("the wait must last %v", wait)
 	}
-	if b.InTransit(roll, func(int) bool { return false }, all, 0) {
+	if b.InTransit(roll, func(int) bool { return false }, 0) {
 		t.Error("it waits for a report that has come")
 	}
 }

@@ -24,8 +24,6 @@ type passed struct {
 // ask the agent for copies.
 func (in *intake) passOnReport(m *protocol.Report) {
 	it, bytes := in.it, protocol.Size(m)
-	position, _ := it.roster.Position(m.Region)
-	it.register.Sending(position, bytes)
 	if !protocol.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
 		return
 	}

@@ -117,6 +117,7 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 	if !filed {
 		return
 	}
+	it.register.Sending(position, protocol.Size(rep.Report))
 	if it.register.Reported(position, rep.Round, newLife, in.now()); rd != nil {
 		it.register.Answer(&rd.Answered, position, in.now())
 	}

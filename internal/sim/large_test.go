@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/longtest"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/synth"
@@ -70,11 +71,37 @@ func TestReplicasThatPassNothingOnCannotMakeALargeRegionLate(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, kind := range []string{"Report", "Lines"} {
 			// As many as may be faulty, and the first that the agent would send a copy.
-			faulty := Replicas([]int{1, 2}[:replicas/2]...)
-			it := play(t, withLargeRegion(replicas, 1, Fault{Whom: faulty, What: swallows(kind)}), allSaved).Intervals[1]
+			s := withLargeRegion(replicas, 1)
+			for turns := range replicas / 2 {
+				s.Faults = append(s.Faults, Fault{At: Moment{Interval: 1}, Whom: Next(turns), What: swallows(kind)})
+			}
+			it := play(t, s, allSaved).Intervals[1]
 			t.Logf("without the %s: %d rounds in %v", kind, it.Rounds, it.Took())
 		}
 	})
+}
+
+func TestWitnessesThatKeepAskingForCopiesCannotFillALargeRegionsLine(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	greedy := treachery("asks for everything", pool.ReplicaRole, func(t traitor) plot {
+		need := new(protocol.Need)
+		return func(p packet) []packet {
+			switch m := p.Message.(type) {
+			case *protocol.Equivalent:
+				if p.From == largeRegion {
+					need.Digests = []protocol.Hash{m.Digest(), m.Lines}
+				}
+			case *protocol.Standing:
+				if p.From == largeRegion {
+					back := packet{From: t.party, To: largeRegion}
+					return append(carrying(back, need, &protocol.View{Position: m.Position, Probe: m.Echo, LacksReport: true}), p)
+				}
+			}
+			return []packet{p}
+		}
+	})
+	t.Log(play(t, withLargeRegion(5, 1, Fault{Whom: Replicas(4, 5), What: greedy}), allSaved).Intervals[1].Took())
 }
 
 func TestLargeReportOutlivesTheLeaderThatItWasSentTo(t *testing.T) {
@@ -102,12 +129,21 @@ func TestLargeRegionThatSignsTwoReportsIsNamed(t *testing.T) {
 }
 
 func TestAgentThatNeverSettlesCannotHaveALargeRegionLeftOut(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
-	s := withLargeRegion(5, 2, Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: Churner})
-	t.Log(play(t, s, carriesOn).Intervals[2].Took())
+	// It is slow as well, so the large region's last reports are due when the pool hurries.
+	s := withLargeRegion(5, 1, Fault{Whom: Agents(1), What: Churner}, Fault{Whom: Agents(1), What: Slow(Outbound, time.Second)})
+	t.Log(play(t, s, carriesOn).Intervals[1].Took())
+}
+
+func TestLargeRegionThatCannotReachTheLeaderReportsThroughAWitness(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	t.Log(play(t, withLargeRegion(5, 1, Fault{Whom: Agents(0), What: Cut(ToLeader)}), allSaved).Intervals[1].Took())
 }
 
 func TestAgentThatOnlyPretendsToBeSendingCannotUseUpTheInterval(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	pretender := treachery("always sending", pool.AgentRole, func(t traitor) plot {
 		return func(p packet) []packet {
