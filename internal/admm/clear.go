@@ -20,9 +20,9 @@ type clearing struct {
 	point   *point
 	factors *shiftFactors
 	dual    dual
-	members []int  // the market's row behind each of the dual's
-	member  []bool // by the market's row
-	images  []span // see image
+	members []int   // the market's row behind each of the dual's
+	member  []bool  // by the market's row
+	images  []image // by member
 }
 
 // clear solves the market, starting from the multipliers of an earlier one. If
@@ -103,22 +103,8 @@ func (c *clearing) survey() (breached []int, worstMW float64) {
 func (c *clearing) admit(rows []int) {
 	old, d := len(c.members), &c.dual
 	c.members = append(c.members, rows...)
-	c.images = append(c.images, make([]span, len(rows))...)
-	factors := c.factors.of(c.market, rows)
-	inParallel(len(rows), func(k int) { c.images[old+k] = c.image(rows[k], factors[k]) })
-
-	d.response = append(d.response, make([][]float64, len(rows))...)
-	for i := range d.response {
-		d.response[i] = append(d.response[i], make([]float64, len(c.members)-len(d.response[i]))...)
-	}
-	inParallel(len(rows), func(k int) {
-		i := old + k
-		for j := range i + 1 {
-			d.response[i][j] = c.images[i].dot(c.images[j])
-			d.response[j][i] = d.response[i][j]
-		}
-		d.response[i][i] += damping(d.response[i][i])
-	})
+	c.images = append(c.images, c.imagesOf(rows, c.factors.of(c.market, rows))...)
+	d.response = extendResponse(d.response, c.images)
 	for k, j := range rows {
 		r, multiplier := &c.rows[j], c.point.multipliers[j]
 		c.member[j] = true
@@ -128,32 +114,4 @@ func (c *clearing) admit(rows []int) {
 			d.activate(old+k, math.Copysign(1, multiplier))
 		}
 	}
-}
-
-// image applies every region's slopes to a row's shift factors. The dot
-// product of two rows' images is how one answers to the other's multiplier.
-func (c *clearing) image(j int, factors []float64) span {
-	size := 0
-	for i := range c.in {
-		size += len(c.in[i].slopes())
-	}
-	image := make([]float64, 0, size)
-	for i := range c.in {
-		x, first, end := c.buses(factors, i), c.firstLine[i], c.firstLine[i+1]
-		if (j < first || j >= end) && !slices.ContainsFunc(x, func(f float64) bool { return f != 0 }) {
-			image = image[:len(image)+len(c.in[i].slopes())]
-			continue
-		}
-		for _, v := range c.in[i].slopes() {
-			sum := 0.0
-			if buses := len(v) - (end - first); buses > 0 {
-				sum = dot(v[:buses], x[len(x)-buses:])
-			}
-			if at := len(v) - (end - j); j >= first && j < end && at >= 0 {
-				sum += v[at]
-			}
-			image = append(image, sum)
-		}
-	}
-	return newSpan(image)
 }

@@ -6,67 +6,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"tieline.dev/tieline/internal/dense"
 )
 
-// dot keeps four sums, so that the processor need not wait for each addition.
-//
-// Here, in addScaled and in flowOf, each product is converted to float64, which
-// forbids the compiler to fuse it with the addition. Every processor then gets
-// the same bits. A lying leader can send prices and angles so large that rounding
-// exceeds any tolerance, and a region's check of its own claim must still come
-// out as a witness's does.
-func dot(a, b []float64) float64 {
-	var s0, s1, s2, s3 float64
-	b = b[:len(a)]
-	i := 0
-	for ; i < len(a)-3; i += 4 {
-		x, y := a[i:i+4:i+4], b[i:i+4:i+4]
-		s0, s1, s2, s3 = s0+float64(x[0]*y[0]), s1+float64(x[1]*y[1]), s2+float64(x[2]*y[2]), s3+float64(x[3]*y[3])
-	}
-	for ; i < len(a); i++ {
-		s0 += float64(a[i] * b[i])
-	}
-	return s0 + s1 + (s2 + s3)
-}
-
-// A span is a list without the zeros at either end. Many lines that bind are
-// radial, so that nothing outside their own region moves their flow.
-type span struct {
-	start  int
-	values []float64
-}
-
-func newSpan(v []float64) span {
-	start, end := 0, len(v)
-	for start < end && v[start] == 0 {
-		start++
-	}
-	for start < end && v[end-1] == 0 {
-		end--
-	}
-	return span{start, v[start:end]}
-}
-
-func (a span) dot(b span) float64 {
-	start, end := max(a.start, b.start), min(a.start+len(a.values), b.start+len(b.values))
-	if start >= end {
-		return 0
-	}
-	return dot(a.values[start-a.start:end-a.start], b.values[start-b.start:])
-}
-
-// addScaled adds scale times v to the start of sum.
-func addScaled(sum []float64, scale float64, v []float64) {
-	sum = sum[:len(v)]
-	i := 0
-	for ; i < len(v)-3; i += 4 {
-		s, x := sum[i:i+4:i+4], v[i:i+4:i+4]
-		s[0], s[1], s[2], s[3] = s[0]+float64(scale*x[0]), s[1]+float64(scale*x[1]), s[2]+float64(scale*x[2]), s[3]+float64(scale*x[3])
-	}
-	for ; i < len(v); i++ {
-		sum[i] += float64(scale * v[i])
-	}
-}
+// dot and addScaled give the same bits on every processor, as flowOf does:
+// package dense says why they must.
+func dot(a, b []float64) float64                          { return dense.Dot(a, b) }
+func addScaled(sum []float64, scale float64, v []float64) { dense.AddScaled(sum, scale, v) }
 
 // inParallel calls do for each number below n. No call may depend on another,
 // so the result does not depend on the number of processors.
@@ -95,8 +42,20 @@ func (c cholesky) forward(x []float64) {
 	for first < len(c) && x[first] == 0 {
 		first++
 	}
-	for i := first; i < len(c); i++ {
-		x[i] = (x[i] - dot(c[i][first:i], x[first:])) / c[i][i]
+	for i := first; i < len(c); {
+		if len(c)-i < 4 {
+			x[i] = (x[i] - dot(c[i][first:i], x[first:])) / c[i][i]
+			i++
+			continue
+		}
+		// Four rows at a time take in what is already solved, and then each other.
+		r0, r1, r2, r3, y := c[i], c[i+1], c[i+2], c[i+3], x[i:i+4]
+		d0, d1, d2, d3 := dense.Dot4(x[first:i], r0[first:], r1[first:], r2[first:], r3[first:])
+		y[0] = (y[0] - d0) / r0[i]
+		y[1] = (y[1] - d1 - r1[i]*y[0]) / r1[i+1]
+		y[2] = (y[2] - d2 - r2[i]*y[0] - r2[i+1]*y[1]) / r2[i+2]
+		y[3] = (y[3] - d3 - r3[i]*y[0] - r3[i+1]*y[1] - r3[i+2]*y[2]) / r3[i+3]
+		i += 4
 	}
 }
 
@@ -123,15 +82,34 @@ func (c cholesky) grow(row []float64, floor float64) cholesky {
 func (c cholesky) shrink(k int) cholesky {
 	c = slices.Delete(c, k, k+1)
 	cos, sin := make([]float64, len(c)), make([]float64, len(c))
-	for i := k; i < len(c); i++ {
-		row := c[i]
-		carry := row[k]
-		for j := k; j < i; j++ {
-			row[j], carry = cos[j]*carry+sin[j]*row[j+1], cos[j]*row[j+1]-sin[j]*carry
+	for i := k; i < len(c); i += 4 {
+		// In one row each rotation waits for the last, so four rows go side by side.
+		rows, done := c[i:min(i+4, len(c))], k
+		if len(rows) == 4 {
+			rotate4(rows[0][k:], rows[1][k:], rows[2][k:], rows[3][k:], cos[k:i], sin[k:i])
+			done = i
 		}
-		length := math.Hypot(carry, row[i+1])
-		cos[i], sin[i] = carry/length, row[i+1]/length
-		row[i], c[i] = length, row[:i+1]
+		for n, row := range rows {
+			last := i + n
+			for j := done; j < last; j++ {
+				row[j], row[j+1] = cos[j]*row[j]+sin[j]*row[j+1], cos[j]*row[j+1]-sin[j]*row[j]
+			}
+			length := math.Hypot(row[last], row[last+1])
+			cos[last], sin[last] = row[last]/length, row[last+1]/length
+			row[last], c[last] = length, row[:last+1]
+		}
 	}
 	return c
+}
+
+// rotate4 turns entries j and j+1 of four rows by the j-th rotation, for each j in turn.
+func rotate4(r0, r1, r2, r3, cos, sin []float64) {
+	n := len(cos)
+	x0, x1, x2, x3 := r0[0], r1[0], r2[0], r3[0]
+	for j, c := range cos {
+		s, y0, y1, y2, y3 := sin[j], r0[j+1], r1[j+1], r2[j+1], r3[j+1]
+		r0[j], r1[j], r2[j], r3[j] = c*x0+s*y0, c*x1+s*y1, c*x2+s*y2, c*x3+s*y3
+		x0, x1, x2, x3 = c*y0-s*x0, c*y1-s*x1, c*y2-s*x2, c*y3-s*x3
+	}
+	r0[n], r1[n], r2[n], r3[n] = x0, x1, x2, x3
 }

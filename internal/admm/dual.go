@@ -25,6 +25,12 @@ type dual struct {
 	active   []int // the rows held at a bound, in the order of factor
 	factor   cholesky
 
+	// Following every inactive row's flow through every step would be most of the
+	// work, and few of them ever come back. So only the candidates are followed,
+	// and the rest catch up on the missed changes once no candidate is left to activate.
+	candidates []int
+	missed     []float64 // by row: the change of its multiplier since the last catchUp
+
 	work, budget int64     // multiplications so far, and at most
 	step, moves  []float64 // scratch
 }
@@ -36,6 +42,7 @@ type dualRow struct {
 	change        float64 // of the multiplier, including what was too small to alter it
 	side          float64 // the sign that the multiplier has, or is about to take
 	active        bool
+	followed      bool // it is active or a candidate, so its flow is up to date
 	refused       bool // see advance
 }
 
@@ -77,6 +84,7 @@ func damping(response float64) float64 { return relativeDamping*response + absol
 func (d *dual) activate(j int, side float64) {
 	d.rows[j].active, d.rows[j].side = true, side
 	d.active = append(d.active, j)
+	d.candidates = slices.DeleteFunc(d.candidates, func(i int) bool { return i == j })
 	row := make([]float64, len(d.active))
 	for k, i := range d.active {
 		row[k] = d.response[j][i]
@@ -86,6 +94,7 @@ func (d *dual) activate(j int, side float64) {
 
 func (d *dual) deactivate(k int) {
 	d.rows[d.active[k]].active = false
+	d.candidates = append(d.candidates, d.active[k])
 	d.active, d.factor = slices.Delete(d.active, k, k+1), d.factor.shrink(k)
 }
 
@@ -93,18 +102,42 @@ func (d *dual) deactivate(k int) {
 // as near as its bounds on work allow.
 func (d *dual) solve() {
 	for j := range d.rows {
-		d.rows[j].refused = false
+		d.rows[j].refused, d.rows[j].followed = false, true
 	}
+	d.missed, d.moves = make([]float64, len(d.rows)), make([]float64, len(d.rows))
+	d.catchUp()
 	for changes := 0; changes < 4*len(d.rows)+200 && d.work < d.budget; changes++ {
 		d.work += int64(len(d.active) * len(d.rows))
 		if k := d.advance(); k >= 0 {
 			d.deactivate(k)
-		} else if j, side := d.keenest(); j >= 0 {
-			d.activate(j, side)
-		} else {
-			return
+			continue
+		}
+		j, side := d.keenest()
+		if j < 0 {
+			d.catchUp()
+			if j, side = d.keenest(); j < 0 {
+				return
+			}
+		}
+		d.activate(j, side)
+	}
+}
+
+// catchUp brings every row's flow up to date, and takes as candidates the
+// inactive rows that wish to be active.
+func (d *dual) catchUp() {
+	d.candidates = d.candidates[:0]
+	for j := range d.rows {
+		r := &d.rows[j]
+		if !r.followed {
+			r.flowMW -= dot(d.response[j], d.missed)
+		}
+		mw, _ := r.wish()
+		if r.followed = r.active || mw > activateMW; r.followed && !r.active {
+			d.candidates = append(d.candidates, j)
 		}
 	}
+	clear(d.missed)
 }
 
 // advance moves the active rows towards their bounds. If a multiplier meets
@@ -122,20 +155,15 @@ func (d *dual) advance() (blocker int) {
 			share, blocker, stop = room, k, at
 		}
 	}
-	moves := append(d.moves[:0], make([]float64, len(d.rows))...)
+	clear(d.moves)
 	for k, j := range d.active {
-		r := &d.rows[j]
-		r.multiplier = min(max(r.multiplier+share*step[k], -d.ceiling), d.ceiling)
-		r.change += share * step[k]
-		addScaled(moves, share*step[k], d.response[j]) // which is symmetric
+		r, move := &d.rows[j], share*step[k]
+		r.multiplier = min(max(r.multiplier+move, -d.ceiling), d.ceiling)
+		r.change, d.moves[j], d.missed[j] = r.change+move, move, d.missed[j]+move
+		r.flowMW -= share * (r.flowMW - r.targetMW()) // the step was chosen for where it takes this row
 	}
-	for j := range d.rows {
-		// Most rows are active, and the step was chosen for where it takes them.
-		if r := &d.rows[j]; r.active {
-			r.flowMW -= share * (r.flowMW - r.targetMW())
-		} else {
-			r.flowMW -= moves[j]
-		}
+	for _, j := range d.candidates {
+		d.rows[j].flowMW -= dot(d.response[j], d.moves)
 	}
 	if blocker >= 0 {
 		// Only rounding makes a row leave as soon as it came. Letting it try
@@ -143,15 +171,15 @@ func (d *dual) advance() (blocker int) {
 		r := &d.rows[d.active[blocker]]
 		r.multiplier, r.refused = stop, share == 0 && blocker == len(d.active)-1
 	}
-	d.step, d.moves = step, moves
+	d.step = step
 	return blocker
 }
 
-// keenest returns the inactive row that would gain most from being active.
+// keenest returns the candidate that would gain most from being active.
 func (d *dual) keenest() (row int, side float64) {
 	row, best := -1, 0.0
-	for j := range d.rows {
-		if r := &d.rows[j]; !r.active && !r.refused {
+	for _, j := range d.candidates {
+		if r := &d.rows[j]; !r.refused {
 			if mw, s := r.wish(); mw > activateMW && mw*mw > best*d.response[j][j] {
 				row, side, best = j, s, mw*mw/d.response[j][j]
 			}

@@ -29,6 +29,9 @@ func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
 			return
 		}
 		x := m.newVector()
+		// A fresh page of memory that is read before it is written costs two faults, and
+		// the second interrupts every worker. That took longer than the solve.
+		clear(x.Coarse)
 		atRoots := make([]float64, len(m.roots))
 		if j < len(m.roots) {
 			atRoots[j] = 1

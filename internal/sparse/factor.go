@@ -33,6 +33,7 @@ type Factor struct {
 	Edges []Edge
 
 	removals []removal
+	fronts   []front   // ascending
 	to       []int32   // each removed node's neighbours, one after another
 	share    []float64 // the part of its injection that each of them takes
 }
@@ -52,16 +53,20 @@ func Eliminate(edges []Edge, keep []bool) (*Factor, error) {
 	g := newGraph(edges, keep)
 	f := &Factor{}
 	for node, ok := g.next(); ok; node, ok = g.next() {
+		star := g.arcs[node]
 		pivot, _ := g.pivot(node)
-		for _, a := range g.arcs[node] {
+		for _, a := range star {
 			f.to = append(f.to, a.to)
 			f.share = append(f.share, a.weight/pivot)
 		}
 		f.removals = append(f.removals, removal{node, int32(len(f.to)), 1 / pivot})
-		if degree := int64(len(g.arcs[node])); g.work > maxWork || g.fill+degree*degree > maxFill {
+		if degree := int64(len(star)); g.work > maxWork || g.fill+degree*degree > maxFill {
 			return nil, ErrTooDense
 		}
 		g.remove(node, pivot)
+		if len(star) >= leastFront {
+			g.removeTwins(star, f)
+		}
 	}
 	for node, arcs := range g.arcs {
 		if g.removed[node] {
@@ -78,32 +83,49 @@ func Eliminate(edges []Edge, keep []bool) (*Factor, error) {
 	return f, nil
 }
 
+// star returns the neighbours that the k-th removed node had, and their shares.
+func (f *Factor) star(k int) (to []int32, share []float64) {
+	start, end := int32(0), f.removals[k].end
+	if k > 0 {
+		start = f.removals[k-1].end
+	}
+	return f.to[start:end], f.share[start:end]
+}
+
 // Reduce is the first half of a solve. Given each node's injection in x, it
 // leaves at each kept node the equivalent injection there.
 func (f *Factor) Reduce(x []float64) {
-	start := int32(0)
-	for _, r := range f.removals {
-		if injection := x[r.node]; injection != 0 {
-			share := f.share[start:r.end]
-			for i, to := range f.to[start:r.end] {
-				x[to] += share[i] * injection
+	var scratch []float64
+	fronts := f.fronts
+	for k := 0; k < len(f.removals); k++ {
+		if len(fronts) > 0 && fronts[0].first == k {
+			scratch = f.reduceFront(x, fronts[0], scratch)
+			k, fronts = fronts[0].end-1, fronts[1:]
+		} else if injection := x[f.removals[k].node]; injection != 0 {
+			to, share := f.star(k)
+			for i, node := range to {
+				x[node] += share[i] * injection
 			}
 		}
-		start = r.end
 	}
 }
 
 // Extend is the second half. Given x as Reduce left it, but with potentials
 // written at the kept nodes, it leaves every node's potential in x.
 func (f *Factor) Extend(x []float64) {
+	var scratch []float64
+	fronts := f.fronts
 	for k := len(f.removals) - 1; k >= 0; k-- {
-		r, start := f.removals[k], int32(0)
-		if k > 0 {
-			start = f.removals[k-1].end
+		if last := len(fronts) - 1; last >= 0 && fronts[last].end == k+1 {
+			scratch = f.extendFront(x, fronts[last], scratch)
+			k, fronts = fronts[last].first, fronts[:last]
+			continue
 		}
-		potential, share := x[r.node]*r.inverse, f.share[start:r.end]
-		for i, to := range f.to[start:r.end] {
-			potential += share[i] * x[to]
+		r := f.removals[k]
+		to, share := f.star(k)
+		potential := x[r.node] * r.inverse
+		for i, node := range to {
+			potential += share[i] * x[node]
 		}
 		x[r.node] = potential
 	}

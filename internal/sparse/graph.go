@@ -28,9 +28,10 @@ type graph struct {
 	keep    []bool
 	removed []bool
 	queue   queue
-	rank    []uint64 // each node's newest entry in queue; older ones are skipped
-	slot    []int32  // scratch, all zero between calls: 1 + a neighbour's position
-	seen    []bool   // scratch, by that position
+	rank    []uint64  // each node's newest entry in queue; older ones are skipped
+	slot    []int32   // scratch, all zero between calls: 1 + a neighbour's position
+	seen    []bool    // scratch, by that position
+	cells   []float64 // scratch for a front's weights
 	work    int64
 	fill    int64
 }

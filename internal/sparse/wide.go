@@ -117,21 +117,15 @@ func (v Vector) Drain(edges []Edge, potential Vector) {
 	}
 }
 
-// star returns the neighbours that the k-th removed node had, their shares, and
-// the neighbour with the largest share.
-func (f *Factor) star(k int) (to []int32, share []float64, nearest int) {
-	start := int32(0)
-	if k > 0 {
-		start = f.removals[k-1].end
-	}
-	to, share = f.to[start:f.removals[k].end], f.share[start:f.removals[k].end]
+// nearestOf returns the neighbour with the largest share.
+func nearestOf(to []int32, share []float64) int {
 	top := 0
 	for i := range share {
 		if math.Abs(share[i]) > math.Abs(share[top]) {
 			top = i
 		}
 	}
-	return to, share, int(to[top])
+	return int(to[top])
 }
 
 // Reduce is [Factor.Reduce], for vectors. Across a stiff edge a share rounds to
@@ -148,7 +142,8 @@ func (v Vector) Reduce(f *Factor) {
 		if injection.Coarse == 0 {
 			continue
 		}
-		to, share, nearest := f.star(k)
+		to, share := f.star(k)
+		nearest := nearestOf(to, share)
 		v.Set(nearest, v.At(nearest).Plus(injection))
 		for i, node := range to {
 			if int(node) != nearest {
@@ -168,7 +163,8 @@ func (v Vector) Extend(f *Factor) {
 	}
 	for k := len(f.removals) - 1; k >= 0; k-- {
 		r := f.removals[k]
-		to, share, nearest := f.star(k)
+		to, share := f.star(k)
+		nearest := nearestOf(to, share)
 		step := v.Coarse[r.node] * r.inverse
 		for i, node := range to {
 			step += share[i] * v.Between(int(node), nearest)

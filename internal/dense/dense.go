@@ -1,0 +1,54 @@
+// Package dense has the three loops over lists of numbers in which the
+// optimiser spends most of its time.
+//
+// Each gives the same bits on every processor. A lying leader can send prices
+// and angles so large that rounding exceeds any tolerance, and a region's check
+// of its own claim must still come out as a witness's does. So the order of the
+// additions is fixed, and each product is converted to float64, which forbids
+// the compiler to fuse it with the addition.
+//
+// The loops in this file are the definition. On amd64, long lists go through
+// the same steps four numbers at a time; build with -tags purego to do without.
+package dense
+
+// shortList is the length under which the plain loops are as fast as any.
+const shortList = 12
+
+// Dot returns the sum of a[i] times b[i], over the length of a. It keeps four
+// sums, so that the processor need not wait for each addition.
+func Dot(a, b []float64) float64 {
+	b = b[:len(a)]
+	if len(a) >= shortList && hasVectors {
+		return vectorDot(a, b)
+	}
+	var s0, s1, s2, s3 float64
+	i := 0
+	for ; i < len(a)-3; i += 4 {
+		x, y := a[i:i+4:i+4], b[i:i+4:i+4]
+		s0, s1, s2, s3 = s0+float64(x[0]*y[0]), s1+float64(x[1]*y[1]), s2+float64(x[2]*y[2]), s3+float64(x[3]*y[3])
+	}
+	for ; i < len(a); i++ {
+		s0 += float64(a[i] * b[i])
+	}
+	return s0 + s1 + (s2 + s3)
+}
+
+// Dot4 returns the Dot of a with each of four lists, and reads a only once.
+func Dot4(a, b0, b1, b2, b3 []float64) (d0, d1, d2, d3 float64) {
+	if n := len(a); n >= shortList && hasVectors {
+		return vectorDot4(a, b0[:n], b1[:n], b2[:n], b3[:n])
+	}
+	return Dot(a, b0), Dot(a, b1), Dot(a, b2), Dot(a, b3)
+}
+
+// AddScaled adds scale times v to the start of sum. The two must not overlap.
+func AddScaled(sum []float64, scale float64, v []float64) {
+	sum = sum[:len(v)]
+	if len(v) >= shortList && hasVectors {
+		vectorAddScaled(sum, scale, v)
+		return
+	}
+	for i, x := range v {
+		sum[i] += float64(scale * x)
+	}
+}

@@ -1,0 +1,18 @@
+//go:build !purego
+
+package dense
+
+import "golang.org/x/sys/cpu"
+
+var hasVectors = cpu.X86.HasAVX
+
+// These are in vector_amd64.s. All the lists in a call have the same length.
+
+//go:noescape
+func vectorDot(a, b []float64) float64
+
+//go:noescape
+func vectorDot4(a, b0, b1, b2, b3 []float64) (d0, d1, d2, d3 float64)
+
+//go:noescape
+func vectorAddScaled(sum []float64, scale float64, v []float64)

@@ -1,0 +1,142 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// A Y register holds four numbers, which are the four sums of Dot. Throughout,
+// AX is the position in the lists, CX their length, and DX that length rounded
+// down to a multiple of four.
+#define START(length) \
+	MOVQ length, CX; \
+	MOVQ CX, DX;     \
+	ANDQ $-4, DX;    \
+	XORQ AX, AX
+
+// Adds Y8 times four numbers of a list to the four sums.
+#define FOUR(list, sums) \
+	VMULPD (list)(AX*8), Y8, Y9; \
+	VADDPD Y9, sums, sums
+
+// Adds X8 times one number of a list to the first sum, and leaves the second.
+#define ONE(list, low) \
+	VMULSD (list)(AX*8), X8, X9; \
+	VADDSD X9, low, low
+
+// Leaves s0 + s1 + (s2 + s3) in low.
+#define TOTAL(low, high) \
+	VHADDPD low, low, low;    \
+	VHADDPD high, high, high; \
+	VADDSD  high, low, low
+
+// func vectorDot(a, b []float64) float64
+TEXT ·vectorDot(SB), NOSPLIT, $0-56
+	MOVQ   a_base+0(FP), SI
+	MOVQ   b_base+24(FP), R8
+	START(a_len+8(FP))
+	VXORPD Y0, Y0, Y0
+
+fours:
+	CMPQ    AX, DX
+	JGE     split
+	VMOVUPD (SI)(AX*8), Y8
+	FOUR(R8, Y0)
+	ADDQ    $4, AX
+	JMP     fours
+
+split:
+	VEXTRACTF128 $1, Y0, X4
+
+ones:
+	CMPQ   AX, CX
+	JGE    done
+	VMOVSD (SI)(AX*8), X8
+	ONE(R8, X0)
+	INCQ   AX
+	JMP    ones
+
+done:
+	TOTAL(X0, X4)
+	VMOVSD X0, ret+48(FP)
+	VZEROUPPER
+	RET
+
+// func vectorDot4(a, b0, b1, b2, b3 []float64) (d0, d1, d2, d3 float64)
+TEXT ·vectorDot4(SB), NOSPLIT, $0-152
+	MOVQ   a_base+0(FP), SI
+	MOVQ   b0_base+24(FP), R8
+	MOVQ   b1_base+48(FP), R9
+	MOVQ   b2_base+72(FP), R10
+	MOVQ   b3_base+96(FP), R11
+	START(a_len+8(FP))
+	VXORPD Y0, Y0, Y0
+	VXORPD Y1, Y1, Y1
+	VXORPD Y2, Y2, Y2
+	VXORPD Y3, Y3, Y3
+
+fours:
+	CMPQ    AX, DX
+	JGE     split
+	VMOVUPD (SI)(AX*8), Y8
+	FOUR(R8, Y0)
+	FOUR(R9, Y1)
+	FOUR(R10, Y2)
+	FOUR(R11, Y3)
+	ADDQ    $4, AX
+	JMP     fours
+
+split:
+	VEXTRACTF128 $1, Y0, X4
+	VEXTRACTF128 $1, Y1, X5
+	VEXTRACTF128 $1, Y2, X6
+	VEXTRACTF128 $1, Y3, X7
+
+ones:
+	CMPQ   AX, CX
+	JGE    done
+	VMOVSD (SI)(AX*8), X8
+	ONE(R8, X0)
+	ONE(R9, X1)
+	ONE(R10, X2)
+	ONE(R11, X3)
+	INCQ   AX
+	JMP    ones
+
+done:
+	TOTAL(X0, X4)
+	VMOVSD X0, d0+120(FP)
+	TOTAL(X1, X5)
+	VMOVSD X1, d1+128(FP)
+	TOTAL(X2, X6)
+	VMOVSD X2, d2+136(FP)
+	TOTAL(X3, X7)
+	VMOVSD X3, d3+144(FP)
+	VZEROUPPER
+	RET
+
+// func vectorAddScaled(sum []float64, scale float64, v []float64)
+TEXT ·vectorAddScaled(SB), NOSPLIT, $0-56
+	MOVQ         sum_base+0(FP), DI
+	VBROADCASTSD scale+24(FP), Y8
+	MOVQ         v_base+32(FP), SI
+	START(v_len+40(FP))
+
+fours:
+	CMPQ    AX, DX
+	JGE     ones
+	VMOVUPD (DI)(AX*8), Y0
+	FOUR(SI, Y0)
+	VMOVUPD Y0, (DI)(AX*8)
+	ADDQ    $4, AX
+	JMP     fours
+
+ones:
+	CMPQ   AX, CX
+	JGE    done
+	VMOVSD (DI)(AX*8), X0
+	ONE(SI, X0)
+	VMOVSD X0, (DI)(AX*8)
+	INCQ   AX
+	JMP    ones
+
+done:
+	VZEROUPPER
+	RET
