@@ -41,12 +41,17 @@ type Config struct {
 	Tokens map[string]string
 	// HTTPClient replaces the default, say to trust a private TLS authority.
 	HTTPClient *http.Client
+	// Unverified, if set, hears of each answer that was passed over because it
+	// did not verify. It may be called from several goroutines at once.
+	Unverified func(url string, err error)
 }
 
 // Errors to test for with errors.Is.
 var (
 	// ErrUnknown means that the interval is not settled yet.
 	ErrUnknown = errors.New("the interval's outcome is not known yet")
+	// ErrUnverified means that a replica sent a document that the pool did not sign.
+	ErrUnverified = errors.New("its answer does not verify")
 	// ErrForked means that two outcomes contradict each other although both
 	// are fully signed: more parties are dishonest than the pool tolerates.
 	ErrForked = errors.New("the pool has signed two histories")
@@ -58,6 +63,8 @@ type Client struct {
 	http      *http.Client
 	pool      atomic.Pointer[pool.Pool]
 	preferred atomic.Int32 // the replica that last answered first
+
+	unverified func(url string, err error)
 
 	mu     sync.Mutex
 	newest *Outcome // of all that this client has verified
@@ -81,7 +88,7 @@ func New(config Config) (*Client, error) {
 	if err := errors.Join(errSeal, errRound); err != nil {
 		return nil, fmt.Errorf("pool.json: %w", err)
 	}
-	c := &Client{http: config.HTTPClient}
+	c := &Client{http: config.HTTPClient, unverified: config.Unverified}
 	c.pool.Store(p)
 	if c.http == nil {
 		c.http = &http.Client{Transport: &http.Transport{
@@ -147,14 +154,17 @@ func (c *Client) refresh(ctx context.Context, r replica) error {
 func verified[T any](ctx context.Context, c *Client, r replica, check func(*pool.Pool) (T, error)) (T, error) {
 	value, err := check(c.pool.Load())
 	if errors.Is(err, pool.ErrUnknownRoster) {
-		if err = c.refresh(ctx, r); err == nil {
-			value, err = check(c.pool.Load())
+		// This may fail for an honest replica, whose link has dropped just now.
+		if err := c.refresh(ctx, r); err != nil {
+			return value, fmt.Errorf("its answer needs amendments that it did not give: %w", err)
 		}
+		value, err = check(c.pool.Load())
 	}
 	if err != nil {
-		return value, fmt.Errorf("its answer does not verify: %w", err)
+		err = fmt.Errorf("%w: %w", ErrUnverified, err)
+		c.report(r, err)
 	}
-	return value, nil
+	return value, err
 }
 
 // enough is how many replicas must agree that there is nothing newer. No

@@ -60,7 +60,7 @@ func (c *Client) InForce(ctx context.Context) (*InForce, error) {
 	seen := c.seen()
 	heard := make(chan *InForce, len(c.replicas)) // confirmed or not
 	_, err := gather(ctx, c, 0, func(ctx context.Context, r replica) (struct{}, error) {
-		f, err := c.inForce(ctx, r)
+		f, err := c.inForce(ctx, r, nil)
 		if f != nil && f.Settled() < seen {
 			return struct{}{}, fmt.Errorf("it stops at interval %d, but %d is settled", f.Settled(), seen)
 		} else if f != nil {
@@ -85,8 +85,8 @@ func (c *Client) InForce(ctx context.Context) (*InForce, error) {
 
 // inForce asks one replica. If that has no majority behind it, what it last
 // knew comes back beside the error.
-func (c *Client) inForce(ctx context.Context, r replica) (*InForce, error) {
-	body, _, unconfirmed := c.do(ctx, r, request{path: "/v1/dispatch", maxBytes: maxDocumentBytes})
+func (c *Client) inForce(ctx context.Context, r replica, last *InForce) (*InForce, error) {
+	body, _, unconfirmed := c.do(ctx, r, request{path: "/v1/dispatch" + last.have(), maxBytes: maxDocumentBytes})
 	if failure, ok := errors.AsType[*statusError](unconfirmed); ok && failure.Code == "no_majority" {
 		body = failure.body
 	} else if unconfirmed != nil {
@@ -96,14 +96,21 @@ func (c *Client) inForce(ctx context.Context, r replica) (*InForce, error) {
 		Latest   uint64          `json:"latest"`
 		Dispatch json.RawMessage `json:"dispatch"`
 		Refusal  json.RawMessage `json:"refusal"`
+		// These notes are of the newest outcome.
+		Rounds    int   `json:"rounds"`
+		ElapsedMs int64 `json:"elapsed_ms"`
 	}
 	err := json.Unmarshal(body, &claim)
+	if err == nil && last != nil && claim.Latest == last.Settled() {
+		return last, unconfirmed
+	}
+	notes := Notes{Rounds: claim.Rounds, ElapsedMs: claim.ElapsedMs}
 	f := &InForce{State: None}
 	if err == nil && claim.Latest > 0 {
 		if claim.Refusal == nil {
-			f.Latest, err = c.accept(ctx, r, claim.Latest, claim.Dispatch, Notes{})
+			f.Latest, err = c.accept(ctx, r, claim.Latest, claim.Dispatch, notes)
 		} else {
-			f.Latest, err = c.accept(ctx, r, claim.Latest, claim.Refusal, Notes{})
+			f.Latest, err = c.accept(ctx, r, claim.Latest, claim.Refusal, notes)
 		}
 	}
 	switch {

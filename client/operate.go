@@ -36,19 +36,21 @@ func (c *Client) Status(ctx context.Context) []Status {
 	all := make([]Status, len(c.replicas))
 	var wg sync.WaitGroup
 	for i, r := range c.replicas {
-		wg.Go(func() {
-			s := Status{URL: r.url}
-			if s.Raw, _, s.Err = c.do(ctx, r, request{path: "/v1/status"}); s.Err == nil {
-				s.Err = json.Unmarshal(s.Raw, &s)
-			}
-			if s.Err != nil {
-				s = Status{URL: r.url, Err: s.Err}
-			}
-			all[i] = s
-		})
+		wg.Go(func() { all[i] = c.status(ctx, r) })
 	}
 	wg.Wait()
 	return all
+}
+
+func (c *Client) status(ctx context.Context, r replica) Status {
+	s := Status{URL: r.url}
+	if s.Raw, _, s.Err = c.do(ctx, r, request{path: "/v1/status"}); s.Err == nil {
+		s.Err = json.Unmarshal(s.Raw, &s)
+	}
+	if s.Err != nil {
+		return Status{URL: r.url, Err: s.Err}
+	}
+	return s
 }
 
 // Amend submits an amendment that has its consents, in the JSON form that it

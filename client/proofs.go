@@ -49,13 +49,24 @@ func (c *Client) ProofsFiled(ctx context.Context, interval uint64) ([]*Proof, er
 }
 
 func (c *Client) proofs(query string) question[[]*Proof] {
-	return func(ctx context.Context, r replica) ([]*Proof, error) { return c.fetchProofs(ctx, r, query) }
+	return func(ctx context.Context, r replica) (proofs []*Proof, err error) {
+		fetched := map[string]bool{}
+		err = c.eachProof(ctx, r, query, func(digest string) bool { return fetched[digest] }, func(p *Proof) bool {
+			fetched[p.Digest], proofs = true, append(proofs, p)
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+		return proofs, nil
+	}
 }
 
-func (c *Client) fetchProofs(ctx context.Context, r replica, query string) ([]*Proof, error) {
+// eachProof fetches the proofs in r's list that the caller lacks, while visit says to.
+func (c *Client) eachProof(ctx context.Context, r replica, query string, has func(digest string) bool, visit func(*Proof) bool) error {
 	body, _, err := c.do(ctx, r, request{path: "/v1/proofs" + query})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var list struct {
 		Proofs []struct {
@@ -65,31 +76,30 @@ func (c *Client) fetchProofs(ctx context.Context, r replica, query string) ([]*P
 		} `json:"proofs"`
 	}
 	if err := document.Parse(body, maxListValues, &list); err != nil {
-		return nil, err
+		return err
 	}
-	var proofs []*Proof
-	fetched := map[pool.Hash]bool{}
 	for _, note := range list.Proofs {
-		if fetched[note.Digest] {
+		if has(note.Digest.String()) {
 			continue
 		}
-		fetched[note.Digest] = true
 		raw, _, err := c.do(ctx, r, request{path: "/v1/proofs/" + note.Digest.String() + query, maxBytes: maxDocumentBytes})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		proof, err := verified(ctx, c, r, func(p *pool.Pool) (*protocol.Proof, error) { return document.ReadProof(p, raw) })
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if proof.Digest() != note.Digest {
-			return nil, fmt.Errorf("it sent another proof for %s", note.Digest.Short())
+			return fmt.Errorf("it sent another proof for %s", note.Digest.Short())
 		}
 		_, interval, round := proof.When()
-		proofs = append(proofs, &Proof{
+		if !visit(&Proof{
 			note.Digest.String(), proof.Offence.String(), proof.Accused().String(), interval, int(round),
 			raw, note.DetectedRound, note.DetectedMs,
-		})
+		}) {
+			break
+		}
 	}
-	return proofs, nil
+	return nil
 }

@@ -14,6 +14,11 @@ info:
     can show that nothing is newer, so to rule out a lying replica, ask a
     majority and take the newest, as the Go client does.
 
+    **`tieline console`** serves every GET of this API on the reader's own machine,
+    from documents that it has verified and from a majority of replicas. There
+    the unsigned tables and summaries can be believed too, all but the counts of
+    rounds, the times taken and the `snapshot`.
+
     **When a replica cannot answer** the status is 503, and another may. One
     that has restarted or is barred is *held back*, and serves only `/v1/status`,
     `/metrics`, `/livez` and this file.
@@ -33,6 +38,8 @@ paths:
     get:
       operationId: getDispatchInForce
       summary: The dispatch in force, its age, and whether it is fresh, stale, partial or carried over
+      parameters:
+        - {name: have, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: "If this is the newest settled interval, the documents are left out."}
       responses:
         "200":
           description: Enough voters have just said that they know of nothing newer.
@@ -103,8 +110,11 @@ paths:
     get:
       operationId: listSummaries
       summary: Outcomes at a glance, unsigned
-      description: Oldest first, and at most 288 intervals. Without `from`, the last 48 of the range.
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
+      description: Oldest first, and at most 288 intervals. Without `from`, the last `count` of the range.
+      parameters:
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+        - {name: count, in: query, schema: {type: integer, minimum: 1, default: 48}}
       responses:
         "200":
           description: It is answered without a majority too.
@@ -380,6 +390,8 @@ components:
         state: {$ref: "#/components/schemas/State"}
         age_ms: {type: integer, description: Since the interval of the dispatch opened.}
         outdated: {$ref: "#/components/schemas/Outdated"}
+        rounds: {type: integer, description: "Of the newest outcome, as in a summary."}
+        elapsed_ms: {type: integer}
         refusal: {$ref: "#/components/schemas/Refusal"}
         dispatch: {$ref: "#/components/schemas/Dispatch"}
 
@@ -691,6 +703,34 @@ components:
             state: {$ref: "#/components/schemas/State"}
             outdated: {$ref: "#/components/schemas/Outdated"}
             age_ms: {type: integer}
+        verified:
+          type: object
+          description: Only from `tieline console`, whose `replica` is 0. It says how each replica has answered it.
+          additionalProperties: false
+          required: [sources, majority, word_of, proofs, proofs_confirmed]
+          properties:
+            sources:
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [replica, url, state, settled]
+                properties:
+                  replica: {type: integer, description: 0 if the roster lists none at this URL.}
+                  url: {type: string}
+                  state: {type: string, enum: [asking, vouching, wrong, silent, held_back, no_majority, unauthorized]}
+                  detail: {type: string}
+                  settled: {type: integer}
+                  wrong:
+                    type: object
+                    description: Its last answer that no honest replica gives.
+                    required: [kind, detail, at_ms]
+                    properties: {kind: {type: string, enum: [altered, old]}, detail: {type: string}, at_ms: {type: integer}}
+            majority: {type: integer}
+            word_of: {type: string, description: "The URL of the replica whose `snapshot` this is, if any gives one."}
+            proofs: {type: integer, description: How many lies are known.}
+            proofs_confirmed: {type: boolean, description: A majority of replicas have listed their proofs.}
+            forked: {type: string, description: "How two fully signed outcomes contradict each other, if they do."}
         snapshot:
           type: object
           description: The running interval and the other parties. It may gain fields.

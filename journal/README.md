@@ -66,6 +66,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [stale-inputs](stale-inputs.md) | Each region signs the interval that its inputs date from, and only an entry for that very interval counts. |
 | [client-reads](client-reads.md) | What is newest takes a majority's answers; what became of one interval takes a single verified one. |
 | [console](console.md) | The map is made up from the graph of ties. The pages check no signature, since a liar could serve any page. |
+| [verified-console](verified-console.md) | So the reader's own machine serves them, through the replica's own API code, from verified documents. |
 
 ## Trying to break it
 

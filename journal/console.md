@@ -41,7 +41,3 @@ a routine refresh 2 ms.
   over. Otherwise the last known state stays up, faded and under a banner.
 - **The last interval's rounds stay on the chart.** An interval takes about a second in every five
   minutes, so a chart of the running one alone would nearly always be empty.
-- **It checks no signature.** A replica that lied could also serve a page that says "verified". The
-  pages offer the files and the command instead.
-- **It reads one replica**, and links to the others. Reading them all would need cross-origin access,
-  and would hand one company's token to another's server.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,7 @@ attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "%s: %s\n", demo.Name, describeGrid(w))
 			fmt.Fprintf(out, "Starting %d replicas and %d agents. An interval opens every %v; Ctrl-C stops the pool.\n", w.Scenario.Replicas, synth.DefaultRegions, demo.Period)
-			narrate(out, &demo)
+			narrate(cmd.Context(), out, &demo)
 			if err := demo.Run(cmd.Context(), w); err != nil {
 				return err
 			}
@@ -64,9 +65,15 @@ attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
 	return cmd
 }
 
-func narrate(out io.Writer, demo *drill.Demo) {
+func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 	demo.Progress = out
-	demo.Ready = func(consoleURL string) { fmt.Fprintf(out, "\nConsole: %s\n\n", consoleURL) }
+	demo.Ready = func(p *pool.Pool) error {
+		url, _, err := startConsole(ctx, anyLoopbackPort, p, client.Config{})
+		if err == nil {
+			fmt.Fprintf(out, "\nConsole: %s (it verifies all that it shows)\n\n", url)
+		}
+		return err
+	}
 	demo.Settled = func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
 		if !o.Saved {
 			fmt.Fprintf(out, "interval %d  refused after %.2f s, so interval %d stays in force: %q\n", n, elapsed.Seconds(), o.InForce, o.Reason)

@@ -46,7 +46,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("Try it on one machine:", demoCommand(), upCommand(), solveCommand(), drillCommand(), synthCommand())
 	group("Run a pool:", poolCommand(), coordinatorCommand(), agentCommand(), backupCommand(), restoreCommand())
-	group("Read and check a pool:", statusCommand(), exportCommand(), verifyCommand(), auditCommand())
+	group("Read and check a pool:", consoleCommand(), statusCommand(), exportCommand(), verifyCommand(), auditCommand())
 	root.AddCommand(versionCommand(), relayCommand())
 	return root
 }

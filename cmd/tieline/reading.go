@@ -56,11 +56,22 @@ func (r *readingFlags) readPool() (*pool.Pool, error) {
 }
 
 func (r *readingFlags) client(p *pool.Pool) (*client.Client, error) {
-	config := client.Config{Pool: p.Marshal(), Fingerprint: p.Fingerprint().String(), URLs: r.urls, Tokens: map[string]string{}}
+	config, err := r.clientConfig(false)
+	if err != nil {
+		return nil, err
+	}
+	config.Pool, config.Fingerprint = p.Marshal(), p.Fingerprint().String()
+	return client.New(config)
+}
+
+// clientConfig says how to reach the replicas. compress should be as in the
+// transport that would be used without --ca-file.
+func (r *readingFlags) clientConfig(compress bool) (client.Config, error) {
+	config := client.Config{URLs: r.urls, Tokens: map[string]string{}}
 	if r.tokenFile != "" {
 		text, err := os.ReadFile(r.tokenFile)
 		if err != nil {
-			return nil, err
+			return config, err
 		}
 		for line := range strings.Lines(string(text)) {
 			if words := strings.Fields(line); len(words) == 1 {
@@ -73,18 +84,18 @@ func (r *readingFlags) client(p *pool.Pool) (*client.Client, error) {
 	if r.caFile != "" {
 		pem, err := os.ReadFile(r.caFile)
 		if err != nil {
-			return nil, err
+			return config, err
 		}
 		authorities := x509.NewCertPool()
 		if !authorities.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s must hold a certificate in PEM form", r.caFile)
+			return config, fmt.Errorf("%s must hold a certificate in PEM form", r.caFile)
 		}
 		config.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: authorities}, ForceAttemptHTTP2: true,
-			DisableCompression: true, // as in the client's own transport
+			DisableCompression: !compress,
 		}}
 	}
-	return client.New(config)
+	return config, nil
 }
 
 // source opens the ledger in a folder or, if dir is empty, behind the API.

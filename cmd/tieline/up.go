@@ -66,9 +66,14 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 	}
 	defer c.Close()
 	specs := launch.Plan(dir, p.Current(), perProcess)
-	u.greet(p, len(specs), filepath.Join(dir, "logs"))
 
 	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	consoleURL, _, err := startConsole(ctx, anyLoopbackPort, p, client.Config{})
+	if err != nil {
+		return err
+	}
+	u.greet(p, len(specs), filepath.Join(dir, "logs"), consoleURL)
 	watched := make(chan error, 1)
 	go func() {
 		defer stop()
@@ -96,10 +101,10 @@ func (u *upPrinter) printf(w io.Writer, format string, args ...any) {
 	fmt.Fprintf(w, format, args...)
 }
 
-func (u *upPrinter) greet(p *pool.Pool, processes int, logs string) {
+func (u *upPrinter) greet(p *pool.Pool, processes int, logs, consoleURL string) {
 	r := p.Current()
 	u.printf(u.notes, "Pool %q: %s and %s in %d processes, logging to %s.\nConsole: %s\n", p.Founding.Name,
-		plural(len(r.Replicas), "replica", "replicas"), plural(len(r.Agents), "agent", "agents"), processes, logs, r.Replicas[0].API)
+		plural(len(r.Replicas), "replica", "replicas"), plural(len(r.Agents), "agent", "agents"), processes, logs, consoleURL)
 	if s := r.Settings; s.OnDemand() {
 		u.printf(u.notes, "An interval opens when its inputs are given. Ctrl-C stops the pool.\n\n")
 	} else {

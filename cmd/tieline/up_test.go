@@ -117,7 +117,7 @@ func TestUpRestartsChildrenLeavesNoneAndResumes(t *testing.T) {
 	u.await("no child is left", func() bool { return len(u.children("")) == 0 })
 
 	said, err := exec.CommandContext(u.ctx, "tieline", "up", u.dir, "--intervals", "1").CombinedOutput()
-	if err != nil || !bytes.Contains(said, []byte("saved")) || !bytes.Contains(said, []byte("Console: http://"+u.addresses[0])) {
+	if err != nil || !bytes.Contains(said, []byte("saved")) || !bytes.Contains(said, []byte("Console: http://127.0.0.1:")) {
 		t.Fatalf("%v after: %s", err, said)
 	}
 	up = u.start()

@@ -25,6 +25,8 @@ type status struct {
 	// LastKnown is what this replica's own ledger ends on. It is unconfirmed.
 	LastKnown *standing            `json:"last_known,omitempty"`
 	Snapshot  coordinator.Snapshot `json:"snapshot"`
+	// Verified is given only by a mirror.
+	Verified *Findings `json:"verified,omitempty"`
 }
 
 func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
@@ -34,7 +36,7 @@ func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
 	return writeWork(w, req, func() ([]byte, error) {
 		return json.Marshal(status{
 			s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
-			snapshot.HeldBack, snapshot.Leader, snapshot.Turn, latest, known, snapshot,
+			snapshot.HeldBack, snapshot.Leader, snapshot.Turn, latest, known, snapshot, s.findings(),
 		})
 	})
 }

@@ -63,6 +63,12 @@ type standing struct {
 	Outdated *market.Outdated `json:"outdated,omitempty"` // in that dispatch
 
 	dispatch, refusal *settled
+	notes             notes // of the newest outcome
+}
+
+type notes struct {
+	Rounds    uint64 `json:"rounds,omitempty"`
+	ElapsedMs int64  `json:"elapsed_ms,omitempty"`
 }
 
 func (s *Server) standing(latest uint64) (*standing, error) {
@@ -75,6 +81,7 @@ func (s *Server) standing(latest uint64) (*standing, error) {
 		return nil, err
 	}
 	st.Latest, st.State = o.Outcome.Last(), market.StateAfter(&o.Outcome)
+	st.notes = notes{o.Rounds, o.ElapsedMs}
 	if !o.Outcome.Saved() {
 		st.refusal = o
 	}
@@ -91,16 +98,24 @@ func (s *Server) standing(latest uint64) (*standing, error) {
 // inForce serves the dispatch in force. Without a majority it still says what
 // it last knew, but as an error, which no program will take for an answer.
 func (s *Server) inForce(w http.ResponseWriter, req *http.Request) error {
+	have, err := intervalParam(req, "have")
+	if err != nil {
+		return err
+	}
 	latest, confirmed := s.sync(req.Context())
 	st, err := s.standing(latest)
 	if err != nil {
 		return err
 	}
+	if st.Latest == have {
+		st.dispatch, st.refusal = nil, nil
+	}
 	answer, status := struct {
+		notes
 		Confirmed bool `json:"confirmed"`
 		*failure
 		*standing
-	}{Confirmed: confirmed, standing: st}, http.StatusOK
+	}{notes: st.notes, Confirmed: confirmed, standing: st}, http.StatusOK
 	if !confirmed {
 		answer.failure, status = errNoMajority, errNoMajority.status
 	}

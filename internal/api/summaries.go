@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -64,7 +65,11 @@ func (s *Server) eachRecord(ctx context.Context, r span, visit func(*protocol.Re
 
 // summaries is for people to look at, so it answers without a majority too.
 func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
-	r, err := s.spanParams(req, defaultSummaries)
+	count, err := intervalParam(req, "count")
+	if err != nil {
+		return badRequest("count must be a number from 1")
+	}
+	r, err := s.spanParams(req, cmp.Or(count, defaultSummaries))
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,12 @@
-// Package console holds the pages that every replica serves at /, for people
-// who watch a pool.
+// Package console holds the pages for people who watch a pool.
 //
-// The pages are plain files with no build step. They read the public API like
-// any other client, but check no signature: they show one replica's account,
-// and link to the files with which anyone can check it.
+// The pages are plain files with no build step. They check no signature, and
+// believe the API of whoever served them. On the reader's own machine that is
+// package mirror, which has verified all that it serves. At a replica it is that
+// replica's word, and the pages say so.
 //
-//	static/watch.js   what the replica last said, and how far to trust it
+//	static/watch.js   what the server last said, and how far to trust it
+//	static/banner.js  how the pages say that
 //	static/pages/     one module for each page, made of static/panels/
 //	static/map/       from the graph of ties to a coloured map
 package console
@@ -21,7 +22,7 @@ import (
 //go:embed static
 var files embed.FS
 
-// policy allows nothing but this replica's own files. Names and reasons come
+// policy allows nothing but this server's own files. Names and reasons come
 // from parties that may be hostile, so it also has the browser refuse every
 // call that would parse text as HTML, should one ever be written.
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +

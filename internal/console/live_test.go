@@ -20,7 +20,7 @@ import (
 const liveRegions = 7
 
 // startPool runs real processes, whose leader lies in interval 2. It returns
-// the console's address, and a function that stops them all.
+// a verified console's address, and a function that stops them all.
 func startPool(t *testing.T, binary string) (url string, stop func()) {
 	w, err := synth.Generate(synth.Options{Buses: 140, Regions: liveRegions, Seed: 1, AgentsPerProcess: 4})
 	if err != nil {
@@ -30,7 +30,10 @@ func startPool(t *testing.T, binary string) (url string, stop func()) {
 	ready, ended := make(chan string, 1), make(chan struct{})
 	demo := drill.Demo{
 		Options: drill.Options{Out: t.TempDir(), Binary: binary, Progress: t.Output()}, Name: "Watched", Period: 4 * time.Second,
-		Ready:   func(url string) { ready <- url },
+		Ready: func(p *pool.Pool) error {
+			ready <- serveMirror(t, p)
+			return nil
+		},
 		Settled: func(int, *client.Outcome, int, time.Duration) {}, Caught: func(drill.Story) {}, Readmitted: func(pool.Party, int) {},
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -86,7 +89,9 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	b.click("a.brand")
 	b.shows("#standing", "Fresh")
 	stop()
-	b.shows("#banner", "does not answer", "last known state")
+	b.shows("#banner", "cannot confirm")
+	b.shows("#replicas", "0 of 3 up", "No answer")
+	b.counts("#banner .bad", 0) // no replica was blamed, through a lie, a restart and the end
 	b.shows("#standing", "Interval", "Unconfirmed")
 	b.counts(pricedCells, liveRegions)
 }

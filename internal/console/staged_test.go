@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,8 +32,11 @@ const (
 // addresses are hostile.
 type stage struct {
 	*apitest.Replica
-	pool  *pooltest.Pool
-	url   string
+	pool   *pooltest.Pool
+	server *httptest.Server
+	url    string
+	// stall, while it is locked, keeps every answer back but the pages and the status.
+	stall sync.RWMutex
 	nowMs atomic.Int64
 }
 
@@ -56,6 +60,10 @@ func newStage(t *testing.T) *stage {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		w.Header().Set("Date", time.UnixMilli(s.nowMs.Load()).UTC().Format(http.TimeFormat))
 		req.Header.Set("Forwarded", "for=192.0.2.1")
+		if strings.HasPrefix(req.URL.Path, "/v1/") && req.URL.Path != "/v1/status" {
+			s.stall.RLock()
+			defer s.stall.RUnlock()
+		}
 		if req.URL.Path != "/v1/pool" {
 			served.ServeHTTP(w, req)
 			return
@@ -63,6 +71,7 @@ func newStage(t *testing.T) *stage {
 		w.Write(bytes.ReplaceAll(s.Pool().Marshal(), []byte(`{"party":`), fmt.Appendf(nil, `{"name":%q,"api":"javascript:alert(1)","party":`, hostile)))
 	}))
 	t.Cleanup(server.Close)
+	s.server = server
 	s.url = strings.Replace(server.URL, "://", "://reader:"+token+"@", 1)
 	return s
 }
@@ -76,6 +85,7 @@ func (s *stage) show(interval uint64) {
 func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	b.open(s.url)
+	b.shows("#caveat", "Unverified", "replica 1’s word", "tieline console --pool pool.json")
 	b.shows("#standing", "None yet")
 	b.shows("#running", "round 3", "12.50 MW")
 	b.shows("#attendance", "1 barred2", "1 late5", "3 absent8–911", "8–9Left out: it is silent", "7 of 12")
@@ -107,15 +117,30 @@ func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
 	b.counts("#banner *", 0)
 	s.show(8)
 	b.shows("#standing", "Interval 6Overdue")
+	s.server.Close()
+	b.shows("#banner", "Replica 1 does not answer", "last known state")
 }
 
-func TestStaleInputsDoNotLookFresh(t *testing.T) {
+func TestNeitherALoadingPageNorStaleInputsLookFresh(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	s.pool.Save()
 	s.pool.Save()
 	s.pool.SaveAltered(func(parts []protocol.Part) { parts[2].Inputs = 1 })
 	s.show(3)
-	b.open(s.url)
+
+	// Until it knows, the page claims nothing.
+	s.stall.Lock()
+	answer := sync.OnceFunc(s.stall.Unlock)
+	defer answer()
+	b.open(s.url + "/#/incidents")
+	b.shows("#source", "replica 1")
+	b.shows("main", "Loading…")
+	b.click("a.brand")
+	b.shows("#recent", "Loading…")
+	b.shows("#binding", "Loading…")
+	b.shows(".map", "Loading…")
+	answer()
+
 	b.shows("#standing", "Interval 3Stale inputs", "1 region on stale inputs (", " MW, up to 2 intervals)")
 	b.click(`#standing a[href="#/intervals/3"]`)
 	b.shows("main", "Inputs of interval 1")

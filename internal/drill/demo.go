@@ -26,7 +26,7 @@ type Demo struct {
 	Period    time.Duration // from one opening to the next, and the deadline
 	Intervals int           // how many to run; 0 is until the context ends
 
-	Ready      func(consoleURL string)
+	Ready      func(p *pool.Pool) error // the replicas' APIs are in its roster
 	Settled    func(interval int, outcome *client.Outcome, rounds int, elapsed time.Duration)
 	Caught     func(Story)
 	Readmitted func(party pool.Party, version int)
@@ -76,7 +76,7 @@ func (r *demoRun) run(ctx context.Context) (err error) {
 	if err := r.results.WritePool(r.pool().Marshal()); err != nil {
 		return err
 	}
-	r.demo.Ready(r.replicas()[0].url + "/")
+	err = r.demo.Ready(r.pool())
 	for n := 1; err == nil && (r.demo.Intervals == 0 || n <= r.demo.Intervals); n++ {
 		err = r.play(ctx, n)
 	}

@@ -64,7 +64,12 @@ func (r *Replica) HeldBack() bool                 { return r.now().HeldBack }
 func (r *Replica) Open(uint64) error              { return nil }
 
 func (r *Replica) Snapshot() coordinator.Snapshot {
-	return coordinator.Snapshot{HeldBack: r.HeldBack()}
+	latest, _ := r.Settled()
+	return coordinator.Snapshot{
+		HeldBack: r.HeldBack(), Settled: latest, Interval: latest + 1, Phase: coordinator.Idle,
+		Peers: []coordinator.Peer{}, Progress: []coordinator.Progress{}, LastProgress: []coordinator.Progress{},
+		Late: []int{}, Absent: []int{}, LeftOut: []coordinator.LeftOut{}, Disconnected: []int{}, Barred: []pool.Party{},
+	}
 }
 
 func (r *Replica) Record(interval uint64) (*protocol.Record, error) {

@@ -1,10 +1,11 @@
-// Reads the replica's public API. Where that needs a token, the browser has
-// asked for it before it got this page, and sends it with every request.
+// Reads the API of whoever served the page: a replica, or a verified console.
+// Where that needs a token, the browser has asked for it before it got this page,
+// and sends it with every request.
 
 const base = location.origin + location.pathname;
 let clockSkewMs = 0;
 
-// now is the time by the replica's clock, so a wrong desk clock changes no age.
+// now is the time by that server's clock, so a wrong desk clock changes no age.
 export const now = () => Date.now() + clockSkewMs;
 
 function noteClock(response) {
@@ -23,7 +24,7 @@ export async function get(path, timeoutMs = 30000) {
     if (performance.now() - askedMs < 1000) noteClock(response);
     body = await response.json();
   } catch {
-    body = { code: 'unreachable', error: 'this replica does not answer' };
+    body = { code: 'unreachable', error: 'there is no answer' };
     response = undefined;
   }
   if (!response?.ok) throw Object.assign(new Error(body.error), { code: body.code });

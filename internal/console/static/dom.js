@@ -52,6 +52,9 @@ export const heading = (title, ...aside) => h('div.heading', h('h2', title), h('
 
 export const empty = (...text) => h('p.empty', text);
 
+// loading stands wherever nothing is known yet, which is not the same as nothing.
+export const loading = () => h('p.empty.loading', 'Loading…');
+
 // facts lists [name, value] pairs, but for those that are false.
 export const facts = (...pairs) => h('dl.facts', pairs.filter(Boolean).map(([name, ...value]) => [h('dt', name), h('dd', value)]));
 

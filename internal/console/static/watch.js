@@ -1,4 +1,4 @@
-// Keeps what the replica last said. A failed request erases nothing: it lowers
+// Keeps what the server last said. A failed request erases nothing: it lowers
 // the trust in what is known, and every page shows that.
 
 import { get, now } from './api.js';
@@ -8,6 +8,7 @@ export const pageIntervals = 48;
 const statusMs = { running: 150, idle: 500 };
 const ledgerMs = 1000;
 const patienceMs = 4000;
+const olderAtOnce = 12; // a verified console has to fetch each whole
 
 export const known = {
   status: undefined, // /v1/status
@@ -17,8 +18,15 @@ export const known = {
   roster: undefined,
   summaries: [], // of the newest intervals, oldest first
   market: undefined, // /v1/intervals/{n}/regions for the dispatch in force
-  proofs: [],
+  proofs: undefined,
 };
+
+// verified is what a verified console has seen of the replicas. A replica's own page has none.
+export const verified = () => known.status?.verified;
+
+// proofsIn lists an interval's incidents. A verified console may learn of one after the outcome.
+export const proofsIn = (summary) =>
+  (verified() && known.proofs ? known.proofs.filter((p) => summary.first_interval <= p.interval && p.interval <= summary.interval) : summary.proofs);
 
 // trust says how far the page can be believed. Only "live" is current.
 export function trust() {
@@ -40,7 +48,6 @@ async function readStatus() {
 }
 
 const newest = () => known.summaries.at(-1)?.interval ?? 0;
-let proofsAsOf;
 
 async function readLedger() {
   const { settled, version } = known.status;
@@ -48,16 +55,32 @@ async function readLedger() {
 
   // An open-ended range passes the read barrier, even when it is empty.
   const follows = newest() > 0 && settled - newest() < pageIntervals;
-  const { confirmed, summaries } = await get(follows ? `v1/summaries?from=${newest() + 1}` : 'v1/summaries');
+  const { confirmed, summaries } = await get(follows ? `v1/summaries?from=${newest() + 1}` : 'v1/summaries?count=1');
   const all = [...(follows ? known.summaries : []), ...summaries].slice(-pageIntervals);
   const inForce = all.at(-1)?.in_force;
   const market = inForce && inForce !== known.market?.summary.interval ? await get(`v1/intervals/${inForce}/regions`) : known.market;
   // These change together, so that no page has one interval's number over
   // another's prices.
   Object.assign(known, { confirmed, summaries: all, market });
+}
 
+// The newest interval comes first, so that the page does not wait for those before it.
+async function readOlder() {
+  const first = () => known.summaries[0]?.first_interval;
+  const [to, count] = [first() - 1, Math.min(olderAtOnce, pageIntervals - known.summaries.length)];
+  if (!(to > 0 && count > 0)) return;
+  const { summaries } = await get(`v1/summaries?to=${to}&count=${count}`);
+  if (first() === to + 1) known.summaries = [...summaries, ...known.summaries].slice(-pageIntervals);
+}
+
+// filling is whether the page of newest intervals is still to be completed.
+export const filling = () => known.summaries[0]?.first_interval > 1 && known.summaries.length < pageIntervals;
+
+let proofsAsOf;
+
+async function readProofs() {
   // A new proof bars someone, or is filed with a new interval.
-  const news = JSON.stringify([newest(), known.status.snapshot.barred]);
+  const news = JSON.stringify([newest(), known.status.snapshot.barred, verified()?.proofs]);
   if (news !== proofsAsOf) known.proofs = (await get('v1/proofs')).proofs;
   proofsAsOf = news;
 }
@@ -88,7 +111,16 @@ async function followLedger() {
   }
 }
 
+// followBehind repeats a read that the dispatch in force must not have to wait for.
+async function followBehind(read) {
+  for (;; await sleep(200)) {
+    if (known.status && !known.failure && !known.status.held_back) await read().catch(() => sleep(ledgerMs));
+  }
+}
+
 export function watch() {
+  followBehind(readOlder);
+  followBehind(readProofs);
   followStatus();
   followLedger();
 }

@@ -1,9 +1,9 @@
 // The ledger, a page of intervals at a time.
 
 import { get, lasting } from '../api.js';
-import { empty, h, heading, patch } from '../dom.js';
+import { empty, h, heading, loading, patch } from '../dom.js';
 import { downloads, intervalTable } from '../panels/ledger.js';
-import { known, pageIntervals } from '../watch.js';
+import { filling, known, pageIntervals } from '../watch.js';
 
 // Without an end, the page follows the newest intervals.
 export function history(main, to) {
@@ -17,7 +17,7 @@ export function history(main, to) {
 
   return () => {
     const { value, error } = older ? older() : { value: known };
-    if (!value) return patch(list, empty(error ? `These intervals cannot be read: ${error.message}.` : 'Reading…'));
+    if (!value) return patch(list, error ? empty(`These intervals cannot be read: ${error.message}.`) : loading());
     const { summaries } = value;
     const last = summaries.at(-1)?.interval;
     // One refusal can stand for days, which is more than one download may hold.
@@ -26,6 +26,6 @@ export function history(main, to) {
     patch(links,
       h('a.button', { href: summaries[0]?.first_interval > 1 && `#/intervals?to=${summaries[0].first_interval - 1}` }, '← Older'),
       h('a.button', { href: Boolean(to) && `#/intervals${next < known.status?.settled ? `?to=${next}` : ''}` }, 'Newer →'));
-    patch(list, last && heading(`${first} to ${last}`, downloads(first, last)), intervalTable(summaries, true));
+    patch(list, last && heading(`${first} to ${last}`, downloads(first, last)), intervalTable(summaries, true), !older && filling() && loading());
   };
 }

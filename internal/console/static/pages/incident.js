@@ -1,11 +1,11 @@
 // Proofs of lying: the list of them, and a page for each.
 
 import { get, lasting } from '../api.js';
-import { empty, facts, h, heading, patch, table, tag } from '../dom.js';
+import { empty, facts, h, heading, loading, patch, table, tag } from '../dom.js';
 import { count, moment, seconds, span } from '../format.js';
 import { check, deed, incidentLink, outcomeTag } from '../panels/ledger.js';
-import { figure } from '../panels/standing.js';
-import { known, trust } from '../watch.js';
+import { figure, unsigned } from '../panels/standing.js';
+import { known, trust, verified } from '../watch.js';
 
 const meanings = {
   equivocation: 'An honest leader signs one header for a round, so that every region acts on the same update. Both of these carry its signature.',
@@ -14,17 +14,24 @@ const meanings = {
   contradiction: 'A region’s outputs, prices, sums and boundary values state many things twice. In this signed report they disagree by more than rounding could explain.',
 };
 
+// A liar keeps back the proof against itself, so "none" takes a majority's lists.
+function none() {
+  const listed = known.proofs && (!verified() || (verified().proofs_confirmed && verified().proofs === 0));
+  if (listed && trust() === 'live') return empty('No party has been caught lying.');
+  return ['connecting', 'live'].includes(trust()) ? loading() : empty('No incident is known here, but that cannot be confirmed now.');
+}
+
 export function incidents(main) {
   const list = h('section.panel');
   main.append(h('div.title', h('h1', 'Incidents')), list);
   return () => patch(list,
     heading('Proven by the party’s own signatures', 'Silence, tampering and bad shares prove nothing, and are not listed'),
-    known.proofs.length === 0 ? empty(trust() === 'live' ? 'No party has been caught lying.' : 'No incident is known here.') : table([
-      { title: 'Detected, UTC', cell: (p) => moment(p.detected_ms) },
+    !(known.proofs?.length > 0) ? none() : table([
+      { title: 'Detected, UTC', cell: (p) => moment(p.detected_ms), kind: 'unsigned' },
       { title: 'Finding', cell: (p) => incidentLink(p), kind: 'wide' },
       { title: 'Interval', cell: (p) => h('a', { href: `#/intervals/${p.interval}` }, p.interval), kind: 'figure' },
       { title: 'Round', cell: (p) => p.round, kind: 'figure' },
-      { title: 'Caught in round', cell: (p) => p.detected_round, kind: 'figure' },
+      { title: 'Caught in round', cell: (p) => p.detected_round, kind: 'figure unsigned' },
       { title: 'Proof', cell: (p) => h('code', p.digest.slice(0, 16)) },
     ], known.proofs.toReversed()));
 }
@@ -56,7 +63,7 @@ function sentence(proof) {
 function aftermath(proof, s) {
   const title = h('a', { href: `#/intervals/${proof.interval}` }, `Interval ${s ? span(s) : proof.interval}`);
   if (!s) return figure('What became of the interval', title, 'Not known to be settled');
-  const note = s.status === 'saved' ? s.elapsed_ms > 0 && `In ${seconds(s.elapsed_ms)} and ${count(s.rounds, 'round')}` : 'The dispatch before it stayed in force';
+  const note = s.status === 'saved' ? s.elapsed_ms > 0 && unsigned(`In ${seconds(s.elapsed_ms)} and ${count(s.rounds, 'round')}`) : 'The dispatch before it stayed in force';
   return figure('What became of the interval', [title, outcomeTag(s)], note);
 }
 
@@ -69,7 +76,7 @@ export function incident(main, digest, filedIn) {
 
   return () => {
     const { value, error } = read();
-    if (!value) return patch(main, h('div.title', h('h1', 'Incident')), h('section.panel.strip', empty(error ? `This proof cannot be shown: ${error.message}.` : 'Reading…')));
+    if (!value) return patch(main, h('div.title', h('h1', 'Incident')), h('section.panel.strip', error ? empty(`This proof cannot be shown: ${error.message}.`) : loading()));
     const [proof, contrast, { proofs }] = value;
     const note = proofs.find((p) => p.digest === digest);
     outcome ??= lasting(async () => (await get(`v1/intervals/${proof.interval}/regions`)).summary);
@@ -79,7 +86,7 @@ export function incident(main, digest, filedIn) {
       h('section.panel.strip.even',
         figure('Named', [proof.party, standing], terms),
         figure('Lied in', `Round ${proof.round}`, `of interval ${proof.interval}`),
-        figure('Caught in', `Round ${note.detected_round}`, `by this replica at ${moment(note.detected_ms)} UTC`),
+        figure(unsigned('Caught in'), `Round ${note.detected_round}`, `at ${moment(note.detected_ms)} UTC`),
         aftermath(proof, outcome().value)),
       h('section.panel', heading('The two statements', `${contrast.rows.filter((r) => r.differs).length} of ${count(contrast.rows.length, 'field')} differ`),
         h('div.body.finding', h('p', h('strong', contrast.finding)), h('p.quiet', meanings[proof.offence])), sideBySide(contrast)),

@@ -1,13 +1,13 @@
 // One settled interval: its outcome, and the dispatch that held after it.
 
 import { get, lasting } from '../api.js';
-import { empty, facts, foreign, h, heading, patch, table, tag } from '../dom.js';
+import { empty, facts, foreign, h, heading, loading, patch, table, tag } from '../dom.js';
 import { count, moment, number, seconds, signed, span, staleInputs } from '../format.js';
 import { MapPanel } from '../map/panel.js';
 import { regionList } from '../panels/health.js';
 import { bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
-import { explanation, figure, marketFigures } from '../panels/standing.js';
-import { known } from '../watch.js';
+import { explanation, figure, marketFigures, unsigned } from '../panels/standing.js';
+import { known, proofsIn } from '../watch.js';
 
 const rowsAtOnce = 100;
 
@@ -53,7 +53,7 @@ function record(s) {
       ['In force after', s.in_force ? h('a', { href: `#/intervals/${s.in_force}` }, `Interval ${s.in_force}`) : 'No dispatch'],
       s.absent.length > 0 && ['Absent', h('span.chips', regionList(s.absent, 60))],
       s.outdated?.stale.regions.length > 0 && ['Stale inputs', h('span.chips', regionList(s.outdated.stale.regions, 60))],
-      s.proofs.length > 0 && ['Incidents', s.proofs.map((proof) => h('div', incidentLink(proof, s.interval)))],
+      proofsIn(s).length > 0 && ['Incidents', proofsIn(s).map((proof) => h('div', incidentLink(proof, s.interval)))],
       ['Digest', h('code', s.digest)]),
   ];
 }
@@ -81,15 +81,15 @@ export function interval(main, n) {
     patch(title, h('h1', `Interval ${value ? span(value.summary) : n}`), value?.market && downloads(n, n), h('span.buttons',
       h('a.button', { href: first > 1 && `#/intervals/${first - 1}` }, '← Earlier'),
       h('a.button', { href: last < known.status?.settled && `#/intervals/${last + 1}` }, 'Later →')));
-    if (!value) return patch(strip, empty(error ? `This interval cannot be shown: ${error.message}.` : 'Reading…'));
-    if (drawn.value && drawn.roster === known.roster) return;
+    if (!value) return patch(strip, error ? empty(`This interval cannot be shown: ${error.message}.`) : loading());
+    if (drawn.value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
     if (!drawn.value) main.append(map.element, h('div.stack', about, verify), regions, binding);
-    drawn = { value, roster: known.roster };
+    drawn = { value, roster: known.roster, proofs: known.proofs };
 
     const { summary: s, market } = value;
     patch(strip,
       figure('Outcome', [s.status === 'saved' ? 'Dispatch' : s.in_force ? `Interval ${s.in_force} holds` : 'No dispatch', outcomeTag(s)], explanation(s)),
-      figure('Took', s.elapsed_ms ? seconds(s.elapsed_ms) : '–', s.rounds > 0 && count(s.rounds, 'round')),
+      figure(unsigned('Took'), s.elapsed_ms ? seconds(s.elapsed_ms) : '–', s.rounds > 0 && count(s.rounds, 'round')),
       marketFigures(market, known.roster));
     patch(about, record(s));
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));

@@ -2,8 +2,9 @@
 
 import { h, heading, patch } from '../dom.js';
 import { MapPanel } from '../map/panel.js';
-import { attendance, replicas, trouble } from '../panels/health.js';
+import { attendance, trouble } from '../panels/health.js';
 import { bindingLines, downloads, intervalTable, timeline } from '../panels/ledger.js';
+import { replicas } from '../panels/replicas.js';
 import { running } from '../panels/running.js';
 import { standing } from '../panels/standing.js';
 import { known, trust } from '../watch.js';
@@ -27,6 +28,6 @@ export function overview(main) {
   main.append(boxes.standing, map.element, h('div.stack', boxes.running, boxes.attendance, boxes.replicas), boxes.recent, boxes.binding);
   return () => {
     for (const [id, draw] of Object.entries(panels)) patch(boxes[id], draw());
-    map.show(known.roster, known.market, trouble(), trust() === 'live' ? 'No dispatch has been saved yet.' : 'No prices have come from this replica yet.');
+    map.show(known.roster, known.market, trouble(), { live: 'No dispatch has been saved yet.', connecting: 'Loading…' }[trust()] ?? 'No prices have come yet.');
   };
 }

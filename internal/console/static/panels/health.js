@@ -1,14 +1,15 @@
-// Who is taking part: the regions and the replicas, as this replica hears them.
+// Who is taking part: the regions, as one replica hears them.
 
-import { empty, foreign, h, heading, table, tag } from '../dom.js';
+import { empty, foreign, h, heading, loading, tag } from '../dom.js';
 import { number } from '../format.js';
 import { known } from '../watch.js';
+import { speaker, unheard, word } from './replicas.js';
 
 const maxNamed = 12;
 const kinds = [
   ['Barred', 'bad', 'Proven to have lied'],
   ['Absent', 'bad', 'Left out, and held at the last set points if there are any'],
-  ['No link', 'warn', 'Not connected to this replica'],
+  ['No link', 'warn', 'Not connected to the replica that says so'],
   ['Late', 'warn', 'Slower than the rounds'],
 ];
 
@@ -48,7 +49,7 @@ function reasons(leftOut) {
 }
 
 export function attendance() {
-  if (!known.status) return heading('Regions');
+  if (!known.status) return [heading('Regions'), loading()];
   const ailing = trouble();
   const total = known.roster?.regions.length;
   const row = ([kind, tone, meaning]) => {
@@ -56,38 +57,8 @@ export function attendance() {
     return regions.length > 0 && h('li', { title: meaning }, tag(tone, `${number(regions.length)} ${kind.toLowerCase()}`), h('span.chips', regionList(regions)));
   };
   return [
-    heading('Regions', total && `${number(total - ailing.size)} of ${number(total)} keeping up`),
-    ailing.size > 0 ? h('ul.attendance', kinds.map(row)) : empty('None is late, absent or barred.'),
+    heading('Regions', word(), total && speaker() && `${number(total - ailing.size)} of ${number(total)} keeping up`),
+    ailing.size > 0 ? h('ul.attendance', kinds.map(row)) : speaker() ? empty('None is late, absent or barred.') : unheard(),
     reasons(known.status.snapshot.left_out),
-  ];
-}
-
-function condition(r, s) {
-  if (s.barred.includes(`replica-${r.replica}`)) return tag('bad', 'Barred');
-  if (r.replica === s.replica && known.failure) return tag('bad', 'No answer');
-  if (known.failure) return tag('plain', 'Unknown');
-  if (!r.up) return tag('bad', 'Not heard');
-  if (r.held_back) return tag('warn', 'Held back');
-  return r.settled + 1 < s.settled ? tag('warn', 'Behind') : tag('good', 'Up');
-}
-
-export function replicas() {
-  const s = known.status?.snapshot;
-  if (!s) return heading('Replicas');
-  const all = [{ ...s, up: true }, ...s.peers].sort((a, b) => a.replica - b.replica);
-  const serving = all.filter((r) => r.up && !r.held_back).length;
-  const name = ({ replica }) => {
-    const href = replica !== s.replica && known.roster?.consoleOf(replica);
-    const given = known.roster?.members.get(`replica-${replica}`)?.name;
-    return [h(href ? 'a' : 'span', { href }, `Replica ${replica}`), given && h('span.quiet', ' ', foreign(given))];
-  };
-  return [
-    heading('Replicas', !known.failure && `${serving} of ${all.length} up, ${Math.floor(all.length / 2) + 1} needed · ${s.leader ? `turn ${s.turn}` : 'no leader'}`),
-    table([
-      { title: 'Replica', cell: name, kind: 'wide' },
-      { title: 'Role', cell: (r) => (r.replica === s.leader ? 'Leader' : s.leader && r.up && !r.held_back ? 'Witness' : '–') },
-      { title: 'Ledger at', cell: (r) => r.settled || '–', kind: 'figure' },
-      { title: 'State', cell: (r) => condition(r, s) },
-    ], all),
   ];
 }

@@ -1,8 +1,8 @@
 // Tables of settled intervals, of binding lines, and of what can be downloaded.
 
-import { empty, foreign, h, heading, table, tag } from '../dom.js';
+import { empty, foreign, h, heading, loading, table, tag } from '../dom.js';
 import { clock, dollars, lags, moment, number, seconds, span } from '../format.js';
-import { known } from '../watch.js';
+import { known, proofsIn, trust, verified } from '../watch.js';
 
 export function outcomeTag(summary) {
   if (summary.status === 'refused') return tag('bad', 'Refused');
@@ -22,21 +22,21 @@ export const incidentLink = (proof, filedIn) =>
   h('a.incident', { href: `#/incidents/${proof.digest}${filedIn ? `?in=${filedIn}` : ''}` }, deed(proof));
 
 function notes(s) {
-  return h('span.notes', s.proofs.map((proof) => incidentLink(proof, s.interval)),
+  return h('span.notes', proofsIn(s).map((proof) => incidentLink(proof, s.interval)),
     lags(s).map((lag) => h('span', lag)), s.reason && foreign(s.reason));
 }
 
 // intervalTable lists summaries, newest first. A long one has more columns.
 export function intervalTable(summaries, long) {
-  if (summaries.length === 0) return empty('No settled interval is known.');
+  if (summaries.length === 0) return trust() === 'connecting' ? loading() : empty('No settled interval is known.');
   const total = (title, show) => ({ title, kind: 'figure', cell: (s) => (s.totals ? show(s.totals) : '–') });
   const opened = (s) => s.opened_ms ?? known.roster?.opensMs(s.first_interval);
   return table([
     { title: 'Interval', cell: (s) => h('a', { href: `#/intervals/${s.interval}` }, span(s)) },
     { title: 'Opened, UTC', cell: (s) => (opened(s) ? (long ? moment : clock)(opened(s)) : '–') },
     { title: 'Outcome', cell: outcomeTag },
-    { title: 'Took', kind: 'figure', cell: (s) => (s.elapsed_ms ? seconds(s.elapsed_ms) : '–') },
-    { title: 'Rounds', kind: 'figure', cell: (s) => s.rounds || '–' },
+    { title: 'Took', kind: 'figure unsigned', cell: (s) => (s.elapsed_ms ? seconds(s.elapsed_ms) : '–') },
+    { title: 'Rounds', kind: 'figure unsigned', cell: (s) => s.rounds || '–' },
     total('Load, MW', (t) => number(t.load_mw)),
     total('Mean $/MWh', (t) => number(t.mean_lmp, 2)),
     long && total('Highest $/MWh', (t) => number(t.max_lmp, 2)),
@@ -48,13 +48,13 @@ export function intervalTable(summaries, long) {
 
 // timeline has a mark for each interval, oldest first.
 export const timeline = (summaries) => h('span.timeline', summaries.map((s) => {
-  const label = `Interval ${span(s)}: ${outcomeTag(s).textContent.toLowerCase()}${s.proofs.length > 0 ? ', with an incident' : ''}`;
-  return h(`a.${s.status}.${lags(s).length > 0 ? 'partial' : ''}.${s.proofs.length > 0 ? 'proved' : ''}`,
+  const label = `Interval ${span(s)}: ${outcomeTag(s).textContent.toLowerCase()}${proofsIn(s).length > 0 ? ', with an incident' : ''}`;
+  return h(`a.${s.status}.${lags(s).length > 0 ? 'partial' : ''}.${proofsIn(s).length > 0 ? 'proved' : ''}`,
     { href: `#/intervals/${s.interval}`, title: label, 'aria-label': label, tabindex: -1 });
 }));
 
 export function bindingLines(market, most) {
-  if (!market || !known.roster) return heading('Binding lines');
+  if (!market || !known.roster) return [heading('Binding lines'), trust() === 'connecting' || market ? loading() : empty('No dispatch is known.')];
   const lines = known.roster.binding(market.regions);
   const where = (l) => (l.flow ? `Tie ${l.flow.join(' → ')}` : `Inside region ${l.region}`);
   return [
@@ -72,8 +72,9 @@ const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Bindin
 export const downloads = (from, to) => h('span.downloads', 'CSV', Object.entries(tables).map(([name, title]) =>
   h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}`, download: '' }, title)));
 
-// check says how to verify a file without trusting this replica.
+// check says how to verify a file without trusting this page.
 export const check = (href, file, label) => h('div.body.check',
   h('p', h('a.button.main', { href, download: file }, label), h('a.button', { href: 'v1/pool', download: 'pool.json' }, 'pool.json')),
   h('pre', `tieline verify --pool pool.json ${file}`),
-  h('p.quiet', 'This page checks no signature. The command does, offline. Compare the pool’s fingerprint with your own copy.'));
+  h('p.quiet', verified() ? 'This console has checked it. With the command anyone else can, offline.'
+    : 'This page checks no signature. The command does, offline. Compare the pool’s fingerprint with your own copy.'));

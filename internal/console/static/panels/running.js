@@ -4,6 +4,7 @@ import { now } from '../api.js';
 import { h, heading, svg } from '../dom.js';
 import { duration, number } from '../format.js';
 import { known, trust } from '../watch.js';
+import { speaker, unheard, word } from './replicas.js';
 
 const series = [
   ['mismatch_mw', 'Imbalance', 'MW'],
@@ -56,14 +57,14 @@ function timing(s) {
 
 export function running() {
   const s = known.status?.snapshot;
-  if (!s) return heading('Next interval');
+  if (!speaker()) return [heading('Next interval'), unheard()];
   // Most of the time a pool is waiting, so the last interval's rounds stay up.
   const past = s.phase === 'idle' && s.last_progress.length > 0;
   const progress = past ? s.last_progress : s.progress;
   return [
-    heading(`${s.phase === 'idle' ? 'Next' : 'Running'}: interval ${s.interval}`, timing(s)),
+    heading(`${s.phase === 'idle' ? 'Next' : 'Running'}: interval ${s.interval}`, word(), timing(s)),
     h('div.body', phases(s),
-      h('p.caption', past ? `How interval ${s.settled} converged` : 'Distance from the optimum'),
+      h('p.caption', past ? `How interval ${s.interval - 1} converged` : 'Distance from the optimum'),
       chart(progress),
       h('div.series', series.map(([key, name, unit]) => h('div',
         h('span.quiet', svg('svg', { width: 18, height: 8 }, svg(`polyline.${key}`, { points: '0,4 18,4' })), name),

@@ -11,17 +11,18 @@ const states = {
 };
 
 export const figure = (name, value, note) => h('div.figure', h('h2', name), h('div.value', value), h('p.quiet', note));
+export const unsigned = (name) => h('span.unsigned', name);
 export const unit = (text) => h('small', text);
 
 export function marketFigures(market, roster) {
   const t = market?.summary.totals;
   if (!t) return ['Load', 'Mean price', 'Cost', 'Binding lines'].map((name) => figure(name, '–'));
-  const ties = roster?.binding(market.regions).filter((line) => line.flow).length ?? 0;
+  const ties = roster?.binding(market.regions).filter((line) => line.flow).length;
   return [
     figure('Load', [number(t.load_mw), unit('MW')], `in ${count(market.regions.length, 'region')}`),
     figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),
     figure('Cost', [dollars(t.cost, 0), unit('/h')], `congestion rent ${dollars(t.load_payment - t.generator_revenue, 0)}/h`),
-    figure('Binding lines', number(t.constraints), `${count(ties, 'tie')}, ${number(t.constraints - ties)} inside regions`),
+    figure('Binding lines', number(t.constraints), roster && `${count(ties, 'tie')}, ${number(t.constraints - ties)} inside regions`),
   ];
 }
 
@@ -47,7 +48,7 @@ function lastKnown() {
 
 export function standing() {
   const last = lastKnown();
-  if (!last) return [figure('Dispatch in force', '–'), figure('Age', '–'), marketFigures()];
+  if (!last || (!last.interval && trust() !== 'live')) return [figure('Dispatch in force', '–', trust() === 'connecting' ? 'Loading…' : 'Not known'), figure('Age', '–'), marketFigures()];
   let [state, why] = [tag(...states[last.state]), last.why];
   if (trust() !== 'live') {
     [state, why] = [tag(trust() === 'connecting' ? 'plain' : 'warn', 'Unconfirmed'), ['Last known: ', last.state === 'carried_over' ? why : states[last.state][1].toLowerCase()]];

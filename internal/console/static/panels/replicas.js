@@ -1,0 +1,72 @@
+// The replicas: as a verified console finds them, or as one of them hears the rest.
+
+import { empty, foreign, h, heading, loading, table, tag } from '../dom.js';
+import { clock } from '../format.js';
+import { known, trust, verified } from '../watch.js';
+
+// sourceName is a replica's number, or its address if the roster does not list that.
+export const sourceName = (source) => (source.replica ? `Replica ${source.replica}` : source.url.replace(/^https?:\/\//, ''));
+
+export const wrongs = { altered: 'served a document that does not verify', old: 'passed off an old dispatch as the newest' };
+
+// speaker names the replica whose account of the running interval is shown.
+export function speaker() {
+  const source = verified() ? verified().sources.find((s) => s.url === verified().word_of) : known.status;
+  return source && sourceName(source).replace('Replica', 'replica');
+}
+
+// word marks what nothing signs. On a replica's own page that is everything.
+export const word = () => verified() && speaker() &&
+  h('span.word', { title: 'Nothing signs this, so it cannot be verified. No price or set point rests on it.' }, `${speaker()}’s word`);
+
+export const unheard = () => (['connecting', 'live'].includes(trust()) ? loading() : empty('No replica is giving an account.'));
+
+function heardState(r, s) {
+  if (r.replica === s.replica && known.failure) return tag('bad', 'No answer');
+  if (known.failure) return tag('plain', 'Unknown');
+  if (!r.up) return tag('bad', 'Not heard');
+  if (r.held_back) return tag('warn', 'Held back');
+  return r.settled + 1 < s.settled ? tag('warn', 'Behind') : tag('good', 'Up');
+}
+
+const foundStates = {
+  asking: ['plain', 'Asking'], vouching: ['good', 'Up'], wrong: ['bad', 'Wrong answers'], silent: ['bad', 'No answer'],
+  held_back: ['warn', 'Held back'], no_majority: ['warn', 'Cut off'], unauthorized: ['bad', 'No access'],
+};
+
+function rows(s) {
+  if (!verified()) {
+    return [{ ...s, replica: known.status.replica, up: true }, ...s.peers].sort((a, b) => a.replica - b.replica)
+      .map((r) => ({ ...r, serving: r.up && !r.held_back, shown: heardState(r, s) }));
+  }
+  return verified().sources.map((r) => ({
+    ...r, serving: r.state === 'vouching', shown: known.failure ? tag('plain', 'Unknown') : h('span', { title: r.detail }, tag(...foundStates[r.state])),
+  }));
+}
+
+function name(r, s) {
+  // A verified console does not send its reader to a page that is not.
+  const href = !verified() && r.replica !== s.replica && known.roster?.consoleOf(r.replica);
+  const given = known.roster?.members.get(`replica-${r.replica}`)?.name;
+  return [h(href ? 'a' : 'span', { href }, sourceName(r)), given && h('span.quiet', ' ', foreign(given))];
+}
+
+export function replicas() {
+  const s = known.status?.snapshot;
+  if (!s) return [heading('Replicas'), loading()];
+  const all = rows(s);
+  const needed = verified()?.majority ?? Math.floor(all.length / 2) + 1;
+  const turn = speaker() ? ` · ${s.leader ? `turn ${s.turn}` : 'no leader'}` : '';
+  const wrong = all.filter((r) => r.wrong);
+  return [
+    heading('Replicas', !known.failure && `${all.filter((r) => r.serving).length} of ${all.length} up, ${needed} needed${turn}`),
+    table([
+      { title: 'Replica', cell: (r) => name(r, s), kind: 'wide' },
+      { title: 'Role', kind: 'unsigned', cell: (r) => (s.leader && r.replica === s.leader ? 'Leader' : s.leader && r.replica && r.serving ? 'Witness' : '–') },
+      { title: 'Ledger at', cell: (r) => r.settled || '–', kind: 'figure' },
+      { title: 'State', cell: (r) => (s.barred.includes(`replica-${r.replica}`) ? tag('bad', 'Barred') : r.shown) },
+    ], all),
+    wrong.length > 0 && h('ul.wrongs', wrong.map((r) =>
+      h('li', h('strong', sourceName(r)), ` at ${clock(r.wrong.at_ms)}: `, foreign(r.wrong.detail)))),
+  ];
+}

@@ -1,0 +1,79 @@
+package console
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/api"
+	"tieline.dev/tieline/internal/api/apitest"
+	"tieline.dev/tieline/internal/market"
+	"tieline.dev/tieline/internal/mirror"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func replicaAPI(id int, r *apitest.Replica) http.Handler {
+	return api.New(api.Config{Replica: r, ID: id, Console: Handler()})
+}
+
+// serveMirror is 'tieline console'.
+func serveMirror(t *testing.T, p *pool.Pool) (url string) {
+	m, err := mirror.New(t.Context(), mirror.Config{Pool: p})
+	if err != nil {
+		t.Error(err)
+	}
+	server := httptest.NewServer(m.Handler(Handler(), false))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func meanPrice(parts ...protocol.Part) string {
+	return fmt.Sprintf("$%.2f", market.Sum(parts...).MeanLMP)
+}
+
+func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
+	b := newBrowser(t)
+	p, sites := apitest.NewSites(t, stagedRegions, replicaAPI)
+	first := p.Save()
+	sites.Show(p)
+	lie, second := p.Equivocation(), p.Save()
+	sites[1].Show(p)
+	sites[3].Show(p)
+	// Replica 1 alters every price and keeps back the proof against it. Replica 2
+	// swears that interval 1 is the newest.
+	sites[1].Alters.Store(true)
+	sites[3].Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: lie}} })
+
+	// Their own pages show what they like.
+	b.open(sites[1].URL())
+	b.shows("#standing", "Interval 2", strings.Replace(meanPrice(second.Parts...), "$", "$9", 1))
+	b.open(sites[2].URL())
+	b.shows("#standing", "Interval 1", meanPrice(first.Parts...))
+
+	b.open(serveMirror(t, p.Pool))
+	b.shows("#source", "Verified here")
+	b.counts("#caveat *", 0)
+	b.shows("#banner", "Replica 1 served a document that does not verify", "Replica 2 passed off an old dispatch as the newest", "cannot confirm")
+	b.shows("#standing", "Interval 2Unconfirmed", meanPrice(second.Parts...))
+	b.shows("#replicas", "1 of 3 up", "it called interval 1 the newest, after interval 2 was settled")
+	b.shows("#running .word", "replica 3’s word")
+	b.shows("#recent tbody tr", "replica-1 signed two updates")
+	b.counts("#banner .bad", 2)
+	price := fmt.Sprintf(",Node,%v,", second.Parts[0].Outputs.Prices[0].LMP)
+	if csv := b.download(".downloads a"); !strings.Contains(csv, price) {
+		t.Errorf("the table of prices lacks %s:\n%.300s", price, csv)
+	}
+
+	// One liar of three cannot even delay it, and the other is not forgotten.
+	sites[2].Show(p)
+	b.shows("#source", "Live")
+	third := p.Save()
+	sites.Show(p)
+	b.shows("#standing", "Interval 3", meanPrice(third.Parts...))
+	b.shows(".wrongs", "Replica 1", "Replica 2")
+	b.click(`#recent a[href="#/intervals/1"]`)
+	b.shows(".strip", "Dispatch", meanPrice(first.Parts...))
+}

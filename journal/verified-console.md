@@ -1,0 +1,30 @@
+# A console that no replica can lie to
+
+A replica served the console, and the pages checked no signature. So the one party that the pool
+distrusts could show two control rooms different prices. The browser test begins by showing that: a
+staged replica puts a 9 before every price, and its own page shows it.
+
+## Where the checking runs
+
+These options were argued, not measured.
+
+| option | why not, or why |
+| --- | --- |
+| The page checks signatures in JavaScript. | The liar serves the JavaScript. It would also be a third copy of BLS and of the encoding. |
+| A local proxy compares the replicas' summaries, and takes the majority's. | A majority of bad replicas could then skew a price, which they cannot do to a dispatch. |
+| **A local stand-in for a replica, behind the same API code.** | Chosen. `mirror.Mirror` implements `api.Replica` from verified documents, so summaries, tables and pages have one implementation, and no unsigned figure is ever fetched. |
+
+## Decisions within it
+
+- **Every replica is asked, and each one's dispatch is verified.** The Go client stops at a majority, so it
+  would name a liar only when the liar was quick. `GET /v1/dispatch?have=N` keeps that cheap: a
+  document crosses each link once, though the question is put every second.
+- **"Old" is judged by what the mirror held before it asked.** An honest replica passes its read barrier
+  after the question arrives, so it can never fall short of that. Comparing answers with one another
+  would blame whichever honest replica answered just before an interval settled.
+- **A failure to fetch amendments is not a wrong answer.** The client used to report both as "does not
+  verify", which would have named an honest replica whose link dropped at that moment.
+- **A replica's number comes from the roster, by its URL.** Its own word could put the blame on another.
+- **Proofs are kept by replica, one for each key.** With one list for all, a liar could offer a proof of some
+  harmless lie of its own first, and so displace the one that matters.
+- **It works only while it is asked.** There is no loop in the background, so it can sit in every agent.
