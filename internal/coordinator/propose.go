@@ -129,9 +129,10 @@ func (s *state) shelved(lock *protocol.Lock) bool {
 
 // sealFailed reports whether a dispatch lacks a share that is not going to come. No
 // honest agent should decline one that has been checked. In case rounding has made one,
-// the interval gets a few more tries, and only then does declining count as silence.
+// the interval gets a few more tries, unless it is short of time. Only then does declining
+// count as silence.
 func (l *leader) sealFailed(rd *rounds.Round) bool {
-	if rd.Declined && l.it.declined <= protocol.MaxFinalTries {
+	if rd.Declined && l.it.declined <= protocol.MaxFinalTries && !l.it.register.Hurried() {
 		return true
 	}
 	for position := range l.it.roster.Agents {
@@ -185,7 +186,7 @@ func (l *leader) propose(p *protocol.Proposal) {
 // region that may yet return, it waits for the region instead.
 func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
 	if l.obstacle = l.infeasibleReason(inputs, cause); l.awaitsReturn(inputs) {
-		l.withoutAbsent = l.obstacle
+		l.it.withoutAbsent = l.obstacle
 	} else {
 		l.propose(&protocol.Proposal{Refusal: l.refusal(l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
 	}
@@ -203,15 +204,26 @@ func (s *state) awaitsReturn(inputs protocol.Inputs) bool {
 
 // refuseForTime refuses every interval whose time is up.
 func (l *leader) refuseForTime() {
-	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.withoutAbsent)
+	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.it.withoutAbsent)
 	if _, err := l.absentees(); err != nil && reason == "" {
 		reason = err.Error() // its turn began too late for it to have tried
 	}
+	// The pool may have spent the time waiting for regions that it cannot do without.
+	// So they are named even by a replica that has only just started, and has solved nothing.
+	var away []int
+	for position, agent := range l.it.roster.Agents {
+		if out, _ := l.it.register.Out(position); out || l.it.reports.Newest(position) == nil {
+			away = append(away, agent.Party.ID)
+		}
+	}
+	if len(away) > 0 && l.clock.Since(l.start.at) < l.it.timing.Silence/2 {
+		return // they may only have been slower than the rest to find this replica again
+	}
 	switch {
-	case last > l.it.number || l.it.certificate == nil && reason == "":
+	case last > l.it.number || reason == "" && (len(away) > l.it.roster.MaxAbsent() || len(away) == 0 && l.it.certificate == nil):
 		reason = "too few agents or replicas were up"
 	case reason == "":
-		reason = "no dispatch was attested in time"
+		reason = l.withoutRegions(away, "no dispatch was attested in time")
 	}
 	l.propose(&protocol.Proposal{Refusal: l.refusal(last, reason)})
 }
