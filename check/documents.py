@@ -58,7 +58,8 @@ def number(party):
 
 
 def encode_settings(s):
-    return uint(*(s.get(k, 0) for k in ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")), int(s.get("begin_together", False)))
+    numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms", "begin_together")
+    return uint(*(int(s.get(k, 0)) for k in numbers)) + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
 
 
 def encode_member(m):

@@ -37,11 +37,11 @@ docs/deployment.md goes through every step.`,
 
 // settingsFlags are the flags for a pool's settings.
 type settingsFlags struct {
-	flags                      *pflag.FlagSet
-	period, deadline, patience time.Duration
-	start                      string
-	maxAbsent, quorum          int
-	beginTogether              bool
+	flags                          *pflag.FlagSet
+	period, deadline, patience     time.Duration
+	start, method                  string
+	maxAbsent, quorum, windowCents int
+	beginTogether                  bool
 }
 
 // addChangeable adds the flags for the settings that an amendment may change.
@@ -52,6 +52,8 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.IntVar(&s.quorum, "quorum", 0, "how many agents must sign each round: over half of them, or 0 for just over two thirds (a new pool: 0)")
 	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for 5s or a third of the deadline if shorter (a new pool: 0)")
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
+	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
+	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (a new pool: 1)")
 }
 
 func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
@@ -77,7 +79,22 @@ func (s *settingsFlags) over(base pool.Settings) pool.Settings {
 	if s.flags.Changed("begin-together") {
 		base.BeginTogether = s.beginTogether
 	}
+	if s.flags.Changed("method") {
+		base.Method = methodNamed(s.method)
+		base.WindowCents = 0
+	}
+	if s.flags.Changed("window-cents") {
+		base.WindowCents = s.windowCents
+	}
 	return base
+}
+
+// methodNamed turns a flag into the setting, in which the default has no name.
+func methodNamed(name string) string {
+	if name == "bids" {
+		return ""
+	}
+	return name
 }
 
 // founding returns a new pool's settings.

@@ -96,6 +96,11 @@ func (r *poolReport) pool(p *pool.Pool) {
 func rulesOf(r *pool.Roster) string {
 	rules := fmt.Sprintf("a deadline of %s, a quorum of %d, at most %s absent after %s of silence, %d to consent to a change",
 		r.Settings.Deadline(), r.Quorum(), plural(r.MaxAbsent(), "region", "regions"), r.Settings.Patience().Round(time.Millisecond), r.ConsentsNeeded())
+	if method := r.Settings.Optimiser(); method.Bids {
+		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
+	} else {
+		rules += ", plain ADMM"
+	}
 	if r.Settings.MinRounds > 0 {
 		rules += fmt.Sprintf(", at least %d rounds", r.Settings.MinRounds)
 	}

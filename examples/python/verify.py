@@ -105,7 +105,8 @@ KEY_BYTES = {"message": 32, "link": 32, "link_proof": 64, "round": 96, "round_pr
 
 def settings(s):
     numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")
-    return b"".join(uint(s.get(k, 0)) for k in numbers) + uint(int(s.get("begin_together", False)))
+    return (b"".join(uint(s.get(k, 0)) for k in numbers) + uint(int(s.get("begin_together", False)))
+            + text(s.get("method", "")) + uint(s.get("window_cents", 0)))
 
 def tie(t):
     return b"".join(uint(t[k]) for k in ("branch", "from", "to", "neighbour")) + real(t["mw_per_rad"]) + real(t.get("shift_mw", 0))

@@ -45,7 +45,7 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	switch {
 	case m.disclosed():
 		return m.checkSchedule(u)
-	case len(u.Slices) > 0 && u.Slices[0].Disclose:
+	case len(u.Slices) > 0 && (u.Slices[0].Disclose || u.Slices[0].Plain):
 		return s.checkRequest(m, u)
 	case m.anyReport(discloses):
 		return Contradicts
@@ -65,7 +65,7 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	switch {
 	case got != want && len(u.Slices) > 0 || !(excess <= provenExcess):
 		return Contradicts
-	case excess > followsExcess:
+	case excess > followsExcess || m.priceDrift(p) > followsExcess:
 		return Doubtful
 	}
 	s.remember(m, p)
@@ -79,7 +79,7 @@ func (m *market) fits(u *Update) bool {
 	}
 	for i := range u.Slices {
 		s := &u.Slices[i]
-		if s.validate(m.equivalents[i], len(m.in[i].lines())) != nil || s.Signals != u.Slices[0].Signals {
+		if s.validate(m.equivalents[i], len(m.in[i].lines()), m.in[i].bids().count()) != nil || s.Signals != u.Slices[0].Signals {
 			return false
 		}
 		if (len(s.FinePrices) > 0) != m.stiff[i] || (len(s.FineAngles) > 0) != m.stiff[i] {
@@ -102,6 +102,7 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 			copy(m.buses(p.fineAngles, i), s.FineAngles)
 		}
 		copy(m.lines(p.multipliers, i), s.LineShadows)
+		copy(m.taken(p.takenMW, i), s.TakenMW)
 		for _, shadow := range s.TieShadows {
 			if shadow != 0 {
 				priced++

@@ -10,7 +10,8 @@ import (
 // rounding, nor slow convergence, nor anything that others send can fail it.
 // Their errors complete the sentence "Region N is left out because ...".
 //
-// They make no attempt to tell whether a linear model is true, since a region
+// Bids may only grow, so a region that changes its own is caught. But the checks
+// make no attempt to tell whether a plain report's model is true, since a region
 // that churns looks just like an honest one whose neighbour does. They only
 // make sure that no region can put off the central solve (see disclose.go), or
 // fail to accept it.
@@ -46,6 +47,10 @@ func CheckAnswer(basedOn *Report, slice *Slice, answer *Report) error {
 		return errors.New("it disclosed its data unasked")
 	case answer.Disclosure == nil && slice.Disclose:
 		return errors.New("the rounds did not settle, and it would not disclose its data for a central solve")
+	case (basedOn.Plain || slice.Plain) && !answer.Plain && !slice.Disclose:
+		return errors.New("it would not keep to plain rounds")
+	case basedOn.Bids != nil && !answer.Plain && !slice.Disclose && (answer.Bids == nil || !answer.extends(basedOn)):
+		return errors.New("it changed or withdrew what it had bid")
 	case basedOn.Disclosure != nil && answer.Disclosure != nil && !answer.Disclosure.equal(basedOn.Disclosure):
 		return errors.New("it changed its data after disclosing it")
 	case slice.Schedule != nil && !answer.Settled():

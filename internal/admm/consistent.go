@@ -40,6 +40,9 @@ func (r *Report) Consistent(e *Equivalent, o *grid.Outline) error {
 	if !o.Capacitors && slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }) {
 		return errors.New("its equivalent has a negative reactance, though none of its lines has")
 	}
+	if r.Bids.count() > len(o.GenBuses) {
+		return errors.New("it has more bids than generators")
+	}
 	seen := make(map[int]bool, len(r.Watched))
 	for _, l := range r.Watched {
 		if seen[l.Branch] {

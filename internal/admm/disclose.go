@@ -1,7 +1,6 @@
 package admm
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -133,37 +132,4 @@ func discloses(r *Report) bool { return r.Disclosure != nil }
 // disclosed reports whether every region that is present has given its data.
 func (m *market) disclosed() bool {
 	return m.anyReport(discloses) && !m.anyReport(func(r *Report) bool { return !discloses(r) })
-}
-
-// disclosureDue reports whether it is time to give up on the rounds. Counting
-// the steps of the slowest region spares a pool that merely has a straggler.
-func (s *Solver) disclosureDue(m *market) bool {
-	early := m.anyReport(func(r *Report) bool { return r.Steps < patientSteps })
-	return s.Overdue || m.anyReport(discloses) || !early && !m.idle()
-}
-
-// request is the update that asks for disclosure. It holds nothing but zeros.
-func (m *market) request() *Update {
-	return m.cut(m.newPoint(), Signals{Eps: coldEps, Disclose: true})
-}
-
-// checkRequest lets a leader ask for the regions' data only if the witness
-// would have. That can depend on a clock or on rounding, so a request that
-// seems uncalled for proves nothing.
-func (s *Solver) checkRequest(m *market, u *Update) Verdict {
-	if !bytes.Equal(wire.Encode(u), wire.Encode(m.request())) {
-		return Contradicts
-	}
-	if s.disclosureDue(m) || m.factorise() != nil {
-		return Follows
-	}
-	// A leader also asks when it cannot clear the market. The witness tries with
-	// less work and more precision, so that it fails whenever an honest leader did.
-	m.budget /= 2
-	p := m.clear(nil, s.factors)
-	if s.factors.trim(len(m.island)); m.fault(p).excess > issuedExcess/10.0 ||
-		m.work >= m.budget || !m.fits(m.update(p)) {
-		return Follows
-	}
-	return Doubtful
 }

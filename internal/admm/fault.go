@@ -1,6 +1,10 @@
 package admm
 
-import "math"
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/sparse"
+)
 
 // A fault is the equation that a point misses by the most tolerances.
 type fault struct {
@@ -62,6 +66,11 @@ func (m *market) sizesMW(p *point) *sizes {
 				tail[k] += math.Abs(x) * length * price
 			}
 		}
+		for k, mw := range m.taken(p.takenMW, i) {
+			for j, x := range in.Report.Bids.at(k).Footprint {
+				size[j] += math.Abs(x * mw)
+			}
+		}
 		copy(m.lines(s.rows, i), size[copy(m.buses(s.buses, i), size):])
 	}
 	for bus := range s.buses {
@@ -113,6 +122,7 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 	}
 	strain := m.strain(p).Coarse
 	for i := range m.in {
+		m.checkBids(&worst, p, i, size.price)
 		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
 			if m.roots[m.island[bus]] == bus { // its equations follow from the others'
 				continue
@@ -122,6 +132,41 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 		}
 	}
 	return worst
+}
+
+// checkBids sees that each of a region's bids is taken as its price asks.
+func (m *market) checkBids(worst *fault, p *point, i int, peak float64) {
+	if m.in[i].bids().count() == 0 {
+		return
+	}
+	x := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i))
+	tolerance := priceError(peak, largest(x))
+	for k, mw := range m.taken(p.takenMW, i) {
+		b, length := m.in[i].bids().at(k), 0.0
+		for _, f := range b.Footprint {
+			length += math.Abs(f)
+		}
+		worst.note(max(0, b.LowMW-mw, mw-b.HighMW), exactMW, "a bid is taken beyond its size", i)
+		worst.note(b.regret(dot(b.Footprint, x), mw), max(1, length)*tolerance+10*lastDigits*math.Abs(b.Price), "a bid is not taken as its price asks", i)
+	}
+}
+
+// priceDrift measures, in tolerances, how far the prices of a round that may be the last
+// are from those that its multipliers imply. Each bus's equation may be off a little,
+// and across a grid that could add up to tieRise, and let a leader choose among equal
+// offers after all. Measuring it takes a solve, whose rounding depends on the grid. So a
+// drift keeps a witness from countersigning, but is no proof.
+func (m *market) priceDrift(p *point) float64 {
+	if len(p.takenMW) == 0 || m.blockTaken(p) || largest(p.multipliers) >= probePrice {
+		return 0
+	}
+	if m.factorise() != nil {
+		return math.Inf(1)
+	}
+	x := m.strain(p)
+	x.Solve(m.factor, sparse.Vector{})
+	peak := max(1, largest(p.prices, p.multipliers))
+	return largest(x.Coarse) / priceError(peak, peak)
 }
 
 // errorToleranceMW bounds the rounding in errorMW.

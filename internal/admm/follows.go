@@ -25,7 +25,7 @@ func (c Claim) Follows(basedOn *Report, s *Slice) error { return c.follows(based
 
 func (c Claim) follows(basedOn *Report, s *Slice, k leeway) error {
 	e, b := &c.StandIn.Equivalent, &c.Result.Boundary
-	if err := s.validate(e, len(basedOn.Watched)); err != nil {
+	if err := s.validate(e, len(basedOn.Watched), basedOn.Bids.count()); err != nil {
 		return err
 	}
 	if !s.Closing || s.ErrorMW > settledMismatchMW {
@@ -41,7 +41,7 @@ func (c Claim) follows(basedOn *Report, s *Slice, k leeway) error {
 	if !slices.EqualFunc(c.Result.Priced, b.priced(basedOn.Watched), sameLimit) {
 		return errors.New("it describes a binding line otherwise than in the report that the round was solved with")
 	}
-	promisedMW := basedOn.at(offered(nil, s.Prices, s.LineShadows), nil)
+	promisedMW := basedOn.at(offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)
 	if mw := distanceMW(c.StandIn.InjectionsMW, promisedMW); !within(k*scheduledMW, mw) {
 		return fmt.Errorf("its injections are %.3g MW from those that its own report scheduled at these prices", mw)
 	}

@@ -89,7 +89,7 @@ func TestTheFactorOfTheSlopesKeepsIslandsApart(t *testing.T) {
 		for j := range columns {
 			x := make([]float64, len(columns))
 			x[j] = 1
-			for k, got := range r.at(x, nil) {
+			for k, got := range r.at(x, nil, nil) {
 				if (j+k)%2 == 1 && got != 0 {
 					t.Fatalf("%v: %g leaks from entry %d to %d", shape, got, j, k)
 				}

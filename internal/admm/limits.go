@@ -10,6 +10,8 @@ const (
 	maxTies          = 1 << 15
 	maxWatched       = 1 << 11
 	maxGuards        = 1 << 17
+	maxBids          = 1 << 14
+	maxFootprints    = 1 << 21 // numbers in all of a report's bids
 	maxCauseBytes    = 1000
 )
 
@@ -57,6 +59,30 @@ const (
 	maxPublishedPrice = 5e8  // a dispatch has room for only 15 digits
 	ceilingStep       = 30
 	provenMissMW      = 1e-6 // a smaller miss could be rounding
+)
+
+// Bids.
+const (
+	// Every offer is taken to rise by at least this many $/MWh over its range, which is
+	// within the stopping rule. Equal offers then run at equal shares of their ranges.
+	tieRise = 2 * settledPrice
+
+	coldSteps    = 6  // plain rounds from a cold start, which find the prices roughly
+	biddingSteps = 15 // then back to plain rounds; honest regions take 1 to 4, or 10 from a cold start
+
+	// An auction does the work of many plain rounds, and may use a few of their budgets. Honest
+	// ones take up to one iteration for every two offers, or three for each from a cold start.
+	auctionBudgets     = 3
+	iterationsPerOffer = 6
+	leastIterations    = 300
+	auctionPasses      = 4
+	flatRise           = 100 * tieRise // see search
+	rowsPerAdmission   = 20
+	maxStalls          = 6 // iterations in a row that gain nothing
+	// Rows that no marginal offer moves, or that depend on others, would make an auction's
+	// factor singular. Its diagonal gets a share of the steepest slope, just over rounding.
+	dampingShare = 1e-14
+	leastDamping = 1e-7
 )
 
 // When the rounds give way to a central solve, and when that gives up. Honest

@@ -146,7 +146,9 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 func TestAMalformedSliceIsRejected(t *testing.T) {
 	type S = *Slice
 	c := honest(t)
-	eachFails(t, c.slice, func(s S) error { return s.validate(&c.StandIn.Equivalent, len(c.basedOn.Watched)) },
+	eachFails(t, c.slice, func(s S) error {
+		return s.validate(&c.StandIn.Equivalent, len(c.basedOn.Watched), c.basedOn.Bids.count())
+	},
 		func(s S) { s.Prices = nil },
 		func(s S) { s.Angles = nil },
 		func(s S) { s.TieShadows = nil },

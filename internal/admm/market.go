@@ -16,6 +16,7 @@ type market struct {
 	// other is a shadow price.
 	rows      []row
 	firstLine []int // each region's first row, and one past the last
+	firstBid  []int // likewise among a point's takenMW
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	budget, work int64
 }
@@ -35,7 +36,9 @@ type rowKey struct{ region, branch, root int }
 
 func newMarket(n *network, in []Input) *market {
 	m := &market{network: n, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
+	m.firstBid = make([]int, len(in)+1)
 	for i := range in {
+		m.firstBid[i+1] = m.firstBid[i] + in[i].bids().count()
 		if s := in[i].StandIn; s != nil && len(s.InjectionsMW) > 0 {
 			m.slackMW = min(max(m.slackMW, s.SlackMW+slackStepMW), maxSlackMW)
 		}
@@ -85,12 +88,18 @@ func (m *market) movableIslands() []bool {
 	movable := make([]bool, len(m.roots))
 	for i := range m.in {
 		islands, lines := m.island[m.start[i]:m.start[i+1]], len(m.in[i].lines())
-		for _, v := range m.in[i].slopes() {
+		mark := func(v []float64) {
 			for k := lines; k < len(v); k++ { // counting from the end, past the lines
 				if v[len(v)-1-k] != 0 {
 					movable[islands[len(islands)-1-(k-lines)]] = true
 				}
 			}
+		}
+		for _, v := range m.in[i].slopes() {
+			mark(v)
+		}
+		for k := range m.in[i].bids().count() {
+			mark(m.in[i].bids().at(k).Footprint)
 		}
 	}
 	return movable
@@ -98,6 +107,9 @@ func (m *market) movableIslands() []bool {
 
 // buses returns region i's part of a list by bus.
 func (m *market) buses(list []float64, i int) []float64 { return list[m.start[i]:m.start[i+1]] }
+
+// taken returns region i's part of a list by bid.
+func (m *market) taken(list []float64, i int) []float64 { return list[m.firstBid[i]:m.firstBid[i+1]] }
 
 // lines returns region i's part of a list by row.
 func (m *market) lines(list []float64, i int) []float64 { return list[m.firstLine[i]:m.firstLine[i+1]] }

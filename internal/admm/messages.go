@@ -38,13 +38,17 @@ type Term struct {
 // A Report is a region's linear model of its own supply. At prices x (those of
 // its boundary buses, then minus the shadow price of each watched line) it
 // yields BaseMW + W x: its injection at each boundary bus, then the local part
-// of each watched line's flow.
+// of each watched line's flow. A report with Bids has no W, and yields BaseMW
+// plus what is taken of those.
 type Report struct {
 	BaseMW []float64
 	// Slopes is a triangular factor of W, which is the sum of v v' over its
 	// rows v. A row leaves out its leading zeros. The factor says no more than
 	// W does, and no factor can make W slope downwards.
-	Slopes  [][]float64
+	Slopes [][]float64
+	Bids   *Bids // nil in a plain report
+	// Plain says that the region will not bid again in this interval.
+	Plain   bool
 	Watched []Limit
 	Movable int // how many generators can move
 	// Eps, Peak and Closing echo the update answered, so that a leader needs no memory.
@@ -91,6 +95,7 @@ type Slice struct {
 	FinePrices, FineAngles []float64
 	TieShadows             []float64 // one for each of the equivalent's ties
 	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
+	TakenMW                []float64 // of each of the report's offers, and then of its blocks
 	// Schedule is the region's part of a central solve, and nil in any other update.
 	Schedule *Schedule
 	Signals
@@ -108,6 +113,8 @@ type Signals struct {
 	// than the optimisation, or the reports answer different rounds. A leader can
 	// hold the optimisation back by using old reports, and must gain nothing by it.
 	Idle bool
+	// Plain asks regions to start again without bids: see fallback.go.
+	Plain bool
 	// Disclose asks regions for their data. If the update is also Closing, all
 	// have given it, and the update is the optimum: see disclose.go.
 	Disclose bool
@@ -194,6 +201,8 @@ func codeTerm(c *wire.Coder, t *Term) {
 func (r *Report) Code(c *wire.Coder) {
 	c.Floats(&r.BaseMW)
 	wire.Each(c, &r.Slopes, maxBoundaryBuses+maxWatched, (*wire.Coder).Floats)
+	wire.Optional(c, &r.Bids)
+	c.Bool(&r.Plain)
 	wire.List(c, &r.Watched, maxWatched)
 	wire.Uint(c, &r.Movable)
 	c.Float(&r.Eps)
@@ -230,6 +239,7 @@ func (s *Slice) Code(c *wire.Coder) {
 	c.Floats(&s.FineAngles)
 	wire.Each(c, &s.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
+	wire.Each(c, &s.TakenMW, maxBids, codeMostlyZero)
 	wire.Optional(c, &s.Schedule)
 	c.Float(&s.ErrorMW)
 	c.Float(&s.Eps)
@@ -237,6 +247,7 @@ func (s *Slice) Code(c *wire.Coder) {
 	c.Bool(&s.Closing)
 	codeMostlyZero(c, &s.SlackMW)
 	c.Bool(&s.Idle)
+	c.Bool(&s.Plain)
 	c.Bool(&s.Disclose)
 }
 

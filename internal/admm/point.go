@@ -12,6 +12,7 @@ type point struct {
 	multipliers            []float64 // by row
 	prices, angles         []float64 // by bus
 	finePrices, fineAngles []float64 // nil unless the network is wide
+	takenMW                []float64 // by bid
 
 	supplyMW []float64 // each bus's injection at those prices
 	localMW  []float64 // by row: the part of its flow that does not follow from angles
@@ -21,7 +22,8 @@ func (m *market) newPoint() *point {
 	buses, rows := len(m.island), len(m.rows)
 	prices, angles := m.newVector(), m.newVector()
 	return &point{multipliers: make([]float64, rows), prices: prices.Coarse, angles: angles.Coarse,
-		finePrices: prices.Fine, fineAngles: angles.Fine, supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
+		finePrices: prices.Fine, fineAngles: angles.Fine, takenMW: make([]float64, m.firstBid[len(m.in)]),
+		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
 }
 
 func (p *point) widePrices() sparse.Vector {
@@ -40,7 +42,7 @@ func (m *market) supply(p *point) {
 			continue
 		}
 		x = offered(x[:0], m.buses(p.prices, i), m.lines(p.multipliers, i))
-		mw = in.Report.at(x, mw)
+		mw = in.Report.at(x, m.taken(p.takenMW, i), mw)
 		copy(m.lines(p.localMW, i), mw[copy(m.buses(p.supplyMW, i), mw):])
 	}
 	clear(p.localMW[:len(m.roots)])
@@ -111,11 +113,16 @@ func (m *market) reprice(p *point) {
 // round them afresh, and a steep supply line turns that 14th digit into watts.
 // Wide prices need no nudging, and must follow the multipliers to the last digit.
 func (m *market) nudge(p *point, change []float64) {
+	p.widePrices().Add(m.priceChanges(change))
+	m.pinRoots(p)
+}
+
+// priceChanges returns how a change of the multipliers moves each bus's price.
+func (m *market) priceChanges(change []float64) sparse.Vector {
 	x, atRoots := m.pull(change), make([]float64, len(m.roots))
 	addScaled(atRoots, -1, change[:len(m.roots)])
 	x.Solve(m.factor, plain(atRoots))
-	p.widePrices().Add(x)
-	m.pinRoots(p)
+	return x
 }
 
 func (m *market) pinRoots(p *point) {
@@ -164,7 +171,8 @@ func (m *market) cut(p *point, signals Signals) *Update {
 	u := &Update{make([]Slice, len(m.in))}
 	for i, e := range m.equivalents {
 		u.Slices[i] = Slice{Prices: own(m.buses(p.prices, i)), Angles: own(m.buses(p.angles, i)),
-			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(p.multipliers, i)), Signals: signals}
+			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(p.multipliers, i)),
+			TakenMW: own(m.taken(p.takenMW, i)), Signals: signals}
 		if m.stiff[i] {
 			u.Slices[i].FinePrices, u.Slices[i].FineAngles = own(m.buses(p.finePrices, i)), own(m.buses(p.fineAngles, i))
 		}

@@ -28,6 +28,7 @@ type testPool struct {
 
 	claims, withdrawn int // those shown, and those that failed their region's own check
 
+	method    Method
 	absent    map[int]bool
 	minRounds uint64
 	lateness  func(region int, round uint64) int // ticks by which an answer is late
@@ -155,6 +156,7 @@ func (iv *interval) open(i int) error {
 	if iv.regions[id] == nil {
 		iv.regions[id] = NewRegion()
 	}
+	iv.regions[id].Use(iv.method)
 	e, report, err := iv.optimiser(id).Open(iv.data[i])
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ type Region struct {
 	released []bool    // by line: it was watched and let go in this interval
 	states   []*state  // ascending by round
 	kept     *memory
+	method   Method
 	minRound uint64 // see ClaimFrom
 }
 
@@ -28,6 +29,8 @@ type state struct {
 	steps    int // since the interval opened, along the reports that led here
 	supplies []supply
 	steepest float64 // see easeSlopes
+	book     *book   // nil unless the report has bids
+	plain    bool    // see Report.Plain
 	report   *Report
 	slice    *Slice     // the one answered; nil in an opening or cold state
 	watch    []*watched // the report's lines, which include all that the slice priced
@@ -41,11 +44,15 @@ type state struct {
 // of topology.
 type memory struct {
 	supplies map[int]supply
+	prices   map[int]float64
 	loaded   []int
 }
 
 // NewRegion returns a region that will start cold.
 func NewRegion() *Region { return &Region{} }
+
+// Use sets the method for the intervals that are opened from now on.
+func (r *Region) Use(method Method) { r.method = method }
 
 // Open starts an interval, from the round last kept if there is one, and
 // returns report 0. The equivalent is the same pointer while the region's
@@ -71,23 +78,7 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 	r.data, r.units, r.idle = data, unitsOf(data, r.interior), r.interior.withdrawals(data)
 	r.released = make([]bool, len(r.interior.lines))
 
-	start, eps := &memory{}, coldEps
-	if r.kept != nil {
-		start, eps = r.kept, warmEps
-	}
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
-	for i := range r.units {
-		s.supplies[i] = r.units[i].warm(start.supplies[r.units[i].ID])
-	}
-	for _, id := range start.loaded {
-		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && len(s.watch) < maxWatched {
-			s.watch = append(s.watch, r.newWatched(l))
-		}
-	}
-	s.report = r.report(s, eps)
-	if s.report.Validate(r.interior.equivalent) != nil {
-		s = r.coldState()
-	}
+	s := r.opening(r.method.Bids)
 	if err := s.report.Validate(r.interior.equivalent); err != nil {
 		return nil, nil, fmt.Errorf("region %d: its figures are too large to dispatch: %w", data.ID, err)
 	}
@@ -95,11 +86,46 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 	return r.interior.equivalent, s.report, nil
 }
 
+// opening returns the state that the round last kept leads to. A region that may bid does
+// so at once if it remembers its prices, and otherwise after a few plain rounds.
+func (r *Region) opening(mayBid bool) *state {
+	if r.kept == nil {
+		return r.coldState(!mayBid)
+	}
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units)), plain: !mayBid}
+	for i := range r.units {
+		s.supplies[i] = r.units[i].warm(r.kept.supplies[r.units[i].ID])
+	}
+	for _, id := range r.kept.loaded {
+		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && len(s.watch) < maxWatched {
+			s.watch = append(s.watch, r.newWatched(l))
+		}
+	}
+	prices := make([]float64, len(r.idle))
+	for _, u := range r.units {
+		price, ok := r.kept.prices[u.Bus]
+		prices[u.bus], mayBid = price, mayBid && ok
+	}
+	if mayBid {
+		for i := range r.units { // one that was not running starts from its minimum
+			s.supplies[i].mw = r.kept.supplies[r.units[i].ID].mw
+		}
+		s.book = r.startBidding(s.supplies, prices)
+		s.report = r.bidReport(s, prices, warmEps)
+	} else {
+		s.report = r.report(s, warmEps)
+	}
+	if s.report.Validate(r.interior.equivalent) != nil {
+		return r.coldState(true)
+	}
+	return s
+}
+
 // coldState depends on the region's own data alone. A region falls back on it
-// when others have driven its supply lines beyond what a report may hold, so
+// when others have driven its model beyond what a report may hold, so
 // that nobody else can make it send a report that is not valid.
-func (r *Region) coldState() *state {
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
+func (r *Region) coldState(plain bool) *state {
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units)), plain: plain}
 	for i := range r.units {
 		s.supplies[i] = r.units[i].cold()
 	}
@@ -123,15 +149,36 @@ func (r *Region) Keep(round uint64) {
 	if s == nil || s.slice == nil {
 		return
 	}
-	r.kept = &memory{supplies: make(map[int]supply, len(r.units))}
+	r.kept = &memory{supplies: make(map[int]supply, len(r.units)), prices: make(map[int]float64, len(r.idle))}
 	for i, u := range r.units {
 		r.kept.supplies[u.ID] = s.supplies[i]
+	}
+	for bus, price := range r.prices(s, s.slice.Prices, s.shadows) {
+		r.kept.prices[r.interior.buses[bus]] = price
 	}
 	angles, _ := r.powerFlow(s)
 	for l, line := range r.interior.lines {
 		if line.LimitMW > 0 && math.Abs(r.interior.flowMW(l, angles)) > watchLoading*line.LimitMW {
 			r.kept.loaded = append(r.kept.loaded, line.ID)
 		}
+	}
+}
+
+// Resume lets a region that has kept no round start from its part of the dispatch in force,
+// as after a restart. That names the lines that bound, but not those that nearly did.
+func (r *Region) Resume(o *Outputs) {
+	if r.kept != nil {
+		return
+	}
+	r.kept = &memory{supplies: map[int]supply{}, prices: map[int]float64{}}
+	for _, p := range o.Prices {
+		r.kept.prices[p.Bus] = p.LMP
+	}
+	for _, g := range o.Gens {
+		r.kept.supplies[g.Gen] = supply{mw: g.MW}
+	}
+	for _, c := range o.Constraints {
+		r.kept.loaded = append(r.kept.loaded, c.Branch)
 	}
 }
 

@@ -9,22 +9,34 @@ import (
 // report sums a state's supply lines at the boundary.
 func (r *Region) report(s *state, eps float64) *Report {
 	angles := r.injections(s, func(_ *unit, s supply) float64 { return s.scheduled(0) })
-	report := &Report{BaseMW: r.interior.spread(angles, sparse.Vector{}), Eps: eps}
-	for _, w := range s.watch {
-		report.BaseMW = append(report.BaseMW, r.interior.flowMW(w.line, angles))
-		report.Watched = append(report.Watched, w.limit)
-	}
+	report := r.base(angles, s.watch, eps)
+	report.Plain = s.plain
 	slopes := make([]float64, len(r.idle))
 	for i := range r.units {
 		if r.units[i].movable() {
 			slopes[r.units[i].bus] += s.supplies[i].slope
-			report.Movable++
 		}
 	}
 	report.Slopes = triangulate(r.footprints(slopes, s.watch))
 	if s.slice != nil { // so far the base is the supply at the anchor; a report's is at no price
 		x := offered(nil, s.slice.Prices, s.shadows)
-		addScaled(report.BaseMW, -1, (&Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).at(x, nil))
+		addScaled(report.BaseMW, -1, (&Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).at(x, nil, nil))
+	}
+	return report
+}
+
+// base returns the report of a region that makes some injections, whatever the prices. It
+// turns those into angles.
+func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *Report {
+	report := &Report{BaseMW: r.interior.spread(injections, sparse.Vector{}), Eps: eps}
+	for _, w := range watch {
+		report.BaseMW = append(report.BaseMW, r.interior.flowMW(w.line, injections))
+		report.Watched = append(report.Watched, w.limit)
+	}
+	for i := range r.units {
+		if r.units[i].movable() {
+			report.Movable++
+		}
 	}
 	return report
 }
@@ -38,9 +50,15 @@ func offered(x, prices, lineShadows []float64) []float64 {
 	return x
 }
 
-// at evaluates the model at those prices, reusing the memory of mw.
-func (r *Report) at(x, mw []float64) []float64 {
+// at evaluates the model at those prices, with so much taken of each bid. It reuses the
+// memory of mw.
+func (r *Report) at(x, takenMW, mw []float64) []float64 {
 	mw = append(mw[:0], r.BaseMW...)
+	for k, taken := range takenMW {
+		if taken != 0 {
+			addScaled(mw, taken, r.Bids.at(k).Footprint)
+		}
+	}
 	for _, v := range r.Slopes {
 		skip := len(x) - len(v)
 		addScaled(mw[skip:], dot(v, x[skip:]), v)

@@ -47,7 +47,7 @@ func (m *market) signals(p *point, mismatchMW []float64) Signals {
 	s.Eps = max(m.echo(func(r *Report) float64 { return r.Eps }), leastEps)
 	energy, movable, answered := 0.0, 0, false
 	for _, in := range m.in {
-		if in.Report != nil && in.Report.Residuals != nil {
+		if in.Report != nil && in.Report.Residuals != nil && in.Report.Bids == nil {
 			// A region can hold up the closing only by being seen not to settle.
 			if movable, answered = movable+in.Report.Movable, true; !in.Report.Settled() {
 				energy += in.Report.Residuals.Energy
@@ -59,5 +59,19 @@ func (m *market) signals(p *point, mismatchMW []float64) Signals {
 		s.Eps = min(max(energy, s.Eps/epsStep, leastEps), maxMoney)
 		s.Closing = energy <= closingEnergy
 	}
+	if m.anyReport(hasBids) {
+		s.Closing = (s.Closing || !m.anyReport(func(r *Report) bool { return r.Bids == nil })) && !m.blockTaken(p)
+	}
 	return s
+}
+
+// blockTaken reports whether the point takes any of a block. Some held generator then
+// wants to move.
+func (m *market) blockTaken(p *point) bool {
+	for i := range m.in {
+		if bids := m.in[i].bids(); bids != nil && !within(0, m.taken(p.takenMW, i)[len(bids.Offers):]...) {
+			return true
+		}
+	}
+	return false
 }

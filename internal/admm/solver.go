@@ -59,8 +59,8 @@ func (s *Solver) market(in []Input) (*market, error) {
 
 // Solve returns the next update, which passes Check with a wide margin, on any
 // processor. Ordinarily it clears the market on the regions' reports. If those
-// lead nowhere, it asks the regions to disclose their data, and then solves
-// centrally: see disclose.go.
+// lead nowhere, it asks the regions to stop bidding, or to disclose their data for
+// a central solve: see fallback.go.
 //
 // The error is an *Infeasible if the reports prove that there is no dispatch,
 // and an *Unfit if one region's disclosed figures are beyond the solver. It is
@@ -76,12 +76,14 @@ func (s *Solver) Solve(in []Input) (*Update, error) {
 	if proof := s.refute(m); proof != nil {
 		return nil, proof
 	}
-	if !s.disclosureDue(m) {
-		if u, err := s.clear(m); err == nil {
-			return u, nil
-		}
+	if request := s.giveWay(m); request != nil {
+		return request, nil
 	}
-	return m.request(), nil
+	u, err := s.clear(m)
+	if err != nil {
+		return m.request(!m.anyReport(hasBids)), nil
+	}
+	return u, nil
 }
 
 // refute looks for a proof that the interval is infeasible.
@@ -96,7 +98,15 @@ func (s *Solver) refute(m *market) *Infeasible {
 	return proof
 }
 
-// clear solves the market of the regions' linear models.
+// solve returns a point that clears the market, unless it runs out of work.
+func (m *market) solve(warm map[rowKey]float64, factors *shiftFactors) *point {
+	if m.anyReport(hasBids) {
+		return m.auction(warm, factors)
+	}
+	return m.clear(warm, factors)
+}
+
+// clear solves the market of the regions' models.
 func (s *Solver) clear(m *market) (*Update, error) {
 	if err := m.factorise(); err != nil {
 		return nil, err
@@ -105,9 +115,9 @@ func (s *Solver) clear(m *market) (*Update, error) {
 	// Multipliers left by a runaway interval can be a worse start than none.
 	var worst fault
 	for _, warm := range []map[rowKey]float64{s.last, nil} {
-		p := m.clear(warm, s.factors)
+		p := m.solve(warm, s.factors)
 		u := m.update(p)
-		if worst = m.fault(p); worst.excess <= issuedExcess && m.fits(u) {
+		if worst = m.fault(p); worst.excess <= issuedExcess && m.fits(u) && m.priceDrift(p) <= issuedExcess {
 			s.remember(m, p)
 			return u, nil
 		}

@@ -34,7 +34,7 @@ func (s *StandIn) Code(c *wire.Coder) {
 
 // Boundary returns the absent region's boundary values under its slice.
 func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
-	if err := slice.validate(&s.Equivalent, len(s.Guards)); err != nil {
+	if err := slice.validate(&s.Equivalent, len(s.Guards), 0); err != nil {
 		return nil, err
 	}
 	return newBoundary(&s.Equivalent, slice, slice.LineShadows, func(i int) int { return s.Guards[i].Branch }), nil

@@ -19,7 +19,7 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	if round <= r.states[len(r.states)-1].round {
 		return nil, errors.New("rounds must move forward")
 	}
-	if err := slice.validate(r.interior.equivalent, len(from.report.Watched)); err != nil {
+	if err := slice.validate(r.interior.equivalent, len(from.report.Watched), from.report.Bids.count()); err != nil {
 		return nil, err
 	}
 	var next *state
@@ -29,8 +29,11 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 		next, err = r.disclose(from, slice)
 	case from.report.Disclosure != nil:
 		err = errors.New("an ordinary update cannot follow from a disclosure")
+	case slice.Plain:
+		next = r.opening(false)
+		next.report.Residuals = unmeasured()
 	default:
-		next = r.advance(from, slice)
+		next = r.answer(from, slice)
 	}
 	if err != nil {
 		return nil, err
@@ -43,11 +46,38 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	return next.report, nil
 }
 
-// advance is one step of ADMM.
-func (r *Region) advance(from *state, slice *Slice) *state {
+// answer takes a step, by bids or by ADMM, and reports on the state that it leads to.
+func (r *Region) answer(from *state, slice *Slice) *state {
+	step := r.advance
+	if from.book != nil {
+		step = r.take
+	}
+	next, residuals, prices := step(from, slice)
+	if next.plain = from.plain; next.book == nil && !next.plain && (next.steps >= coldSteps || slice.Closing) {
+		next.book = r.startBidding(next.supplies, prices)
+	}
+	if next.book != nil {
+		next.report = r.bidReport(next, prices, slice.Eps)
+	} else {
+		next.report = r.report(next, slice.Eps)
+	}
+	next.report.Residuals = residuals
+	if slice.Peak >= probePrice {
+		next.report.Reach = r.reach(next, prices)
+	}
+	// A region that bids never lets go of a line, so one that has run out of room stops bidding.
+	if next.report.Validate(r.interior.equivalent) != nil || next.book != nil && len(next.watch) == maxWatched {
+		next = r.coldState(true)
+		next.report.Residuals = unmeasured()
+	}
+	return next
+}
+
+// advance is one step of ADMM. It also returns every bus's price.
+func (r *Region) advance(from *state, slice *Slice) (*state, *Residuals, []float64) {
 	prices, changes := r.prices(from, slice.Prices, slice.LineShadows), r.changes(from, slice)
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
-	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil)
+	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil, nil)
 	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies), promisedMW: promisedMW}
 	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.angles()), promisedMW)/sizeOf(r.units))
 	residuals, heldMW := r.slide(next, prices, changes)
@@ -55,22 +85,13 @@ func (r *Region) advance(from *state, slice *Slice) *state {
 	// grow there. Both must be small.
 	_, boundaryMW := r.powerFlow(next)
 	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/sizeOf(r.units) + slice.ErrorMW
-	residuals.OverloadMW = r.inspectLines(from, next, angles)
-
+	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
+	residuals.OverloadMW = worstMW
+	next.setWatch(r.startWatching(r.keepWatching(from, shadows, loading), loading), shadows)
 	if residuals.settled() && pricesInDoubt(heldMW, slice.Signals) {
 		residuals.Price, residuals.Energy = 2*settledPrice, 0
 	}
-
-	next.report = r.report(next, slice.Eps)
-	next.report.Residuals = residuals
-	if slice.Peak >= probePrice {
-		next.report.Reach = r.reach(next, prices)
-	}
-	if next.report.Validate(r.interior.equivalent) != nil {
-		next = r.coldState()
-		next.report.Residuals = unmeasured()
-	}
-	return next
+	return next, residuals, prices
 }
 
 // unmeasured stands for residuals that were not measured, and so are not settled.

@@ -147,7 +147,7 @@ func TestFinePartsHoldOnlyLastDigits(t *testing.T) {
 	s.Prices, s.FinePrices = slices.Clone(s.Prices), slices.Clone(s.FinePrices)
 	s.Prices[0]--
 	s.FinePrices[0]++
-	if s.validate(in[1].Equivalent, 0) == nil || newBoundary(in[1].Equivalent, &s, nil, nil).Validate() == nil {
+	if s.validate(in[1].Equivalent, 0, 0) == nil || newBoundary(in[1].Equivalent, &s, nil, nil).Validate() == nil {
 		t.Error("a fine part of $1/MWh is valid")
 	}
 }

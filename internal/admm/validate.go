@@ -134,6 +134,11 @@ func (r *Report) Validate(e *Equivalent) error {
 	if r.Reach != nil && !r.Reach.valid(e, size) {
 		return errors.New("a report's reach is out of range, or does not fit its equivalent")
 	}
+	if r.Bids != nil {
+		if err := r.validateBids(); err != nil {
+			return err
+		}
+	}
 	if r.Disclosure != nil {
 		return r.validateDisclosure(e)
 	}
@@ -168,16 +173,19 @@ func (s *StandIn) Validate() error {
 	return validateLimits(s.Guards, &s.Equivalent)
 }
 
-// validate checks a slice for a region with that equivalent and so many lines.
-func (s *Slice) validate(e *Equivalent, lines int) error {
+// validate checks a slice for a region with that equivalent and so many lines and bids.
+func (s *Slice) validate(e *Equivalent, lines, bids int) error {
 	if len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
-		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines {
+		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines || len(s.TakenMW) != bids {
 		return errors.New("the slice does not fit the report that it answers")
 	}
 	if s.Schedule != nil && !(s.Disclose && s.Closing) {
 		return errors.New("only a central solve has a schedule")
 	}
-	if !within(maxPrice, s.Prices...) || !within(maxAngle, s.Angles...) ||
+	if s.Plain && (s.Disclose || s.Closing) {
+		return errors.New("a request for plain rounds can be nothing else")
+	}
+	if !within(maxPrice, s.Prices...) || !within(2*maxMW, s.TakenMW...) || !within(maxAngle, s.Angles...) ||
 		!validFine(s.FinePrices, s.Prices) || !validFine(s.FineAngles, s.Angles) ||
 		!within(maxMultiplier, s.TieShadows...) || !within(maxMultiplier, s.LineShadows...) ||
 		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {

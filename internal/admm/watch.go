@@ -31,23 +31,27 @@ func (r *Region) newWatched(l int) *watched {
 	return &watched{l, Limit{line.ID, -line.LimitMW, line.LimitMW, r.interior.terms(l)}, r.interior.sensitivity(l)}
 }
 
-// inspectLines chooses the lines that a new state watches, given the angles
-// that were scheduled on the state before. It returns the worst breach of a limit.
-func (r *Region) inspectLines(from, next *state, angles sparse.Vector) (worstMW float64) {
+// inspectLines returns the worst breach of a limit at the angles that a slice scheduled
+// on a state, and each line's shadow price and loading.
+func (r *Region) inspectLines(from *state, slice *Slice, angles sparse.Vector) (worstMW float64, shadows, loading []float64) {
 	n := r.interior
-	shadows, loading := make([]float64, len(n.lines)), make([]float64, len(n.lines))
+	shadows, loading = make([]float64, len(n.lines)), make([]float64, len(n.lines))
 	for i, w := range from.watch {
-		shadows[w.line] = next.slice.LineShadows[i]
+		shadows[w.line] = slice.LineShadows[i]
 	}
 	for l, line := range n.lines {
-		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, next.slice.SlackMW)
+		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, slice.SlackMW)
 		worstMW, loading[l] = max(worstMW, breachMW(flow, -bound, bound, shadows[l])), math.Abs(flow)/bound
 	}
-	next.watch = r.startWatching(r.keepWatching(from, shadows, loading), loading)
-	for _, w := range next.watch {
-		next.shadows = append(next.shadows, shadows[w.line])
+	return worstMW, shadows, loading
+}
+
+// setWatch gives a state its lines, and picks theirs from all lines' shadow prices.
+func (s *state) setWatch(watch []*watched, shadows []float64) {
+	s.watch = watch
+	for _, w := range watch {
+		s.shadows = append(s.shadows, shadows[w.line])
 	}
-	return worstMW
 }
 
 // keepWatching returns the lines that have a shadow price, and then those of the

@@ -105,6 +105,10 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	if territory := pool.TerritoryOf(a.interval.data); !territory.Equal(&roster.Member(a.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
+	if a.notice != nil && a.notice.Part != nil {
+		a.optimiser.Resume(&a.notice.Part.Outputs)
+	}
+	a.optimiser.Use(roster.Settings.Optimiser())
 	a.optimiser.ClaimFrom(roster.Settings.MinRounds)
 	return a.optimiser.Open(a.interval.data)
 }

@@ -81,6 +81,9 @@ func (im *Impostor) Intercept(p Packet) []Packet {
 
 // open starts an interval when the core does.
 func (im *Impostor) open(genuine *protocol.Report) []Packet {
+	if _, roster := im.loot.secret(im.party, genuine.Roster); roster != nil {
+		im.optimiser.Use(roster.Settings.Optimiser())
+	}
 	e, values, err := im.optimiser.Open(im.loot.Data(genuine.Interval, genuine.Region))
 	if err != nil {
 		return nil

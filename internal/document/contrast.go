@@ -136,6 +136,7 @@ func (c *Contrast) update(r *pool.Roster, proof *protocol.Proof) error {
 			return func(k int) string { return fmt.Sprintf(format, in.Region, k+1) }
 		}
 		prices = append(prices, gaps(signed.Prices, due.Prices, at("region %d, bus %d, $/MWh"))...)
+		others = append(others, gaps(signed.TakenMW, due.TakenMW, nth("region %d, its bid no. %d, MW"))...)
 		others = append(others, gaps(signed.Angles, due.Angles, at("region %d, bus %d, radians"))...)
 		others = append(others, gaps(signed.TieShadows, due.TieShadows, nth("region %d, its tie no. %d, $/MWh"))...)
 		others = append(others, gaps(signed.LineShadows, due.LineShadows, nth("region %d, its limit no. %d, $/MWh"))...)

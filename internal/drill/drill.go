@@ -62,7 +62,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 		r.stop()
 		err = errors.Join(err, r.record.close(r.processes))
 	}()
-	settings := pool.Settings{DeadlineMs: w.Scenario.Deadline().Milliseconds(), MinRounds: uint64(w.Scenario.MinRounds)}
+	settings := pool.Settings{DeadlineMs: w.Scenario.Deadline().Milliseconds(), MinRounds: uint64(w.Scenario.MinRounds),
+		Method: w.Scenario.Method, WindowCents: w.Scenario.WindowCents}
 	if err := r.start(ctx, "drill", w.Base(), settings); err != nil {
 		return err
 	}

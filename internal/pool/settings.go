@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -13,10 +14,11 @@ const (
 	MaxAgents   = 1 << 14
 	MaxReplicas = 9
 
-	maxNameBytes = 256
-	maxEquipment = 1 << 20
-	maxMinRounds = 1000
-	maxTimeMs    = 1 << 43 // the year 2248, well within a time.Duration
+	maxNameBytes   = 256
+	maxEquipment   = 1 << 20
+	maxMinRounds   = 1000
+	maxWindowCents = 1_000_000
+	maxTimeMs      = 1 << 43 // the year 2248, well within a time.Duration
 
 	defaultPatience = 5 * time.Second
 )
@@ -45,6 +47,18 @@ type Settings struct {
 	// founder can keep the pool from beginning. Without it, a founder that fails to
 	// answer is left undispatched, like a region that joins later.
 	BeginTogether bool `json:"begin_together,omitempty"`
+	// Method is ADMM, or empty for the default, in which regions bid the offers at their price.
+	Method string `json:"method,omitempty"`
+	// WindowCents is how close to that price an offer must be, in cents for each MWh; 0 means 1.
+	WindowCents int `json:"window_cents,omitempty"`
+}
+
+// ADMM is the method in which no region ever bids.
+const ADMM = "admm"
+
+// Optimiser is the method as the optimiser takes it.
+func (s Settings) Optimiser() admm.Method {
+	return admm.Method{Bids: s.Method != ADMM, Window: float64(max(s.WindowCents, 1)) / 100}
 }
 
 // OnDemand reports whether intervals open on their inputs, not on the clock.
@@ -79,7 +93,7 @@ func (s Settings) IntervalAt(t time.Time) uint64 {
 // check sees that the settings suit a pool of so many agents.
 func (s Settings) check(agents int) error {
 	switch {
-	case s.StartMs < 0 || s.PeriodMs < 0 || s.MaxAbsent < 0 || s.Quorum < 0 || s.PatienceMs < 0:
+	case s.StartMs < 0 || s.PeriodMs < 0 || s.MaxAbsent < 0 || s.Quorum < 0 || s.PatienceMs < 0 || s.WindowCents < 0:
 		return errors.New("settings must not be negative")
 	case s.StartMs > maxTimeMs || s.PeriodMs > maxTimeMs:
 		return errors.New("the start or the period is centuries away: both are in milliseconds")
@@ -92,6 +106,10 @@ func (s Settings) check(agents int) error {
 	case s.Quorum != 0 && (s.Quorum <= agents/2 || s.Quorum > agents):
 		return fmt.Errorf("a quorum of %d does not suit %d agents: set it from %d to %d, or to 0 for just over two thirds",
 			s.Quorum, agents, agents/2+1, agents)
+	case s.Method != "" && s.Method != ADMM:
+		return fmt.Errorf("there is no method called %.40q: write %q, or leave it out for bids", s.Method, ADMM)
+	case s.WindowCents > maxWindowCents || s.WindowCents != 0 && s.Method == ADMM:
+		return errors.New("the window must be at most $10,000/MWh, and only a pool that bids has one")
 	case s.PatienceMs > s.DeadlineMs/2:
 		return errors.New("the patience must be at most half of the deadline, to leave time for a dispatch without the absent")
 	}
@@ -107,4 +125,6 @@ func (s *Settings) Code(c *wire.Coder) {
 	wire.Uint(c, &s.Quorum)
 	wire.Uint(c, &s.PatienceMs)
 	c.Bool(&s.BeginTogether)
+	c.String(&s.Method, maxNameBytes)
+	wire.Uint(c, &s.WindowCents)
 }

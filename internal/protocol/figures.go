@@ -35,6 +35,9 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 			return err
 		}
 	}
+	if rep.Values.Bids != nil && r.Settings.Method == pool.ADMM {
+		return errors.New("it bids, in a pool that has chosen plain rounds")
+	}
 	if err := rep.Values.Consistent(&e.Network, &r.Member(pool.Agent(rep.Region)).Territory.Outline); err != nil || rep.Result == nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type Pool struct {
 type Options struct {
 	// MinRounds keeps the optimisation going even after it has converged.
 	MinRounds int
+	// Method is how regions describe their supply.
+	Method admm.Method
 	// Alter may change an update before it is sent, as a lying coordinator
 	// would. The update has one slice for each of the inputs.
 	Alter func(round int, inputs []admm.Input, update *admm.Update)
@@ -105,6 +107,7 @@ func (s *session) run(ctx context.Context) error {
 }
 
 func (s *session) open(i int) error {
+	s.regions[i].Use(s.Method)
 	equivalent, report, err := s.regions[i].Open(s.data[i])
 	if err != nil {
 		return err

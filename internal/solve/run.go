@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -52,6 +53,7 @@ func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, 
 		fmt.Errorf("the optimisation did not converge by the deadline of %g s", scenario.DeadlineS))
 	defer cancel()
 	out := r.pool.Interval(ctx, r.workload.Regions(n), Options{MinRounds: scenario.MinRounds,
+		Method:   pool.Settings{Method: scenario.Method, WindowCents: scenario.WindowCents}.Optimiser(),
 		Progress: func(round int, residuals admm.Residuals) { r.observer.Round(n, round, residuals) }})
 
 	report := workload.IntervalReport{Interval: n, Status: workload.Saved, Rounds: out.Rounds, Messages: out.Messages, Bytes: out.Bytes}

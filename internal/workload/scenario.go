@@ -24,13 +24,15 @@ type Scenario struct {
 	// Undispatched lets the pool go on without a region that no dispatch has covered.
 	// Otherwise it begins together, since a result's absent regions must have last outputs.
 	Undispatched bool `json:"undispatched,omitempty"`
-	// Method is how the pool finds its dispatch: ADMM, or empty for the default.
-	Method  string  `json:"method,omitempty"`
-	Network Network `json:"network,omitzero"`
-	Faults  []Fault `json:"faults,omitempty"`
+	// Method is how the pool finds its dispatch: ADMM, or empty for bids.
+	Method string `json:"method,omitempty"`
+	// WindowCents is the pool setting of that name.
+	WindowCents int     `json:"window_cents,omitempty"`
+	Network     Network `json:"network,omitzero"`
+	Faults      []Fault `json:"faults,omitempty"`
 }
 
-// ADMM is the method that needs no bids. So far there is no other.
+// ADMM is the method that needs no bids.
 const ADMM = "admm"
 
 // A Network is the delay and the capacity of the cluster's links.
@@ -82,6 +84,7 @@ func (s Scenario) Validate() error {
 		{"deadline_s", s.DeadlineS, 0.001, maxSeconds},
 		{"replicas", float64(s.Replicas), 1, maxReplicas},
 		{"agents_per_process", float64(s.AgentsPerProcess), 1, 1e6},
+		{"window_cents", float64(s.WindowCents), 0, 1e6},
 		{"min_rounds", float64(s.MinRounds), 0, maxRounds},
 		{"agent_rtt_ms", s.Network.AgentRTTMS, 0, 1000 * maxSeconds},
 		{"replica_rtt_ms", s.Network.ReplicaRTTMS, 0, 1000 * maxSeconds},

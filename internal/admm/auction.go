@@ -1,0 +1,252 @@
+package admm
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// An auction clears a market that has bids, by Newton's method on the multipliers.
+//
+// At given prices each bid is at one of its ends, or is marginal and follows its price
+// along a straight line. If that pattern were known, one linear solve for the rows that
+// bind would give the optimum. So each iteration solves for the present pattern, and
+// moves along that direction for as long as it pays (search.go), across however many
+// changes of pattern. The Cholesky factor of the linear system is amended for each bid
+// or row that comes or goes, and not computed again.
+//
+// Rounding in that factor can only slow the auction down, since flows are measured
+// afresh in each iteration. The result is checked like any other update.
+type auction struct {
+	*market
+	point   *point
+	factors *shiftFactors
+	offers  []offer // the bids, in the order of the point's takenMW, and then all slopes
+
+	active   []activeRow // in the order of factor
+	isActive []bool      // by the market's row
+	// factor is that of the active rows' response to their multipliers: the sum, over the
+	// marginal offers, of slope times column times column', with damping on the diagonal.
+	factor  cholesky
+	damping float64
+
+	iterations int // how many more it may take
+}
+
+// An offer is a bid, or one row of the slopes of a region that does not bid, which
+// is a bid without ends.
+type offer struct {
+	input         int
+	footprint     []float64 // without leading zeros
+	slope         float64   // MW for each $/MWh
+	lowMW, highMW float64
+	// lift is its price less its Bid.Price. It is kept as a difference, and moved by
+	// differences, since a flat offer's whole range spans only the last digits of a price.
+	lift, move float64
+	marginal   bool
+	column     []float64 // if marginal: each active row's flow for each MW taken
+}
+
+type activeRow struct {
+	dualRow
+	index   int       // among the market's rows
+	factors []float64 // see shiftFactors
+}
+
+// auction clears the market, starting from the multipliers of an earlier one. If it
+// runs out of work, the point that it returns will fail the check.
+func (m *market) auction(warm map[rowKey]float64, factors *shiftFactors) *point {
+	a := &auction{market: m, point: m.newPoint(), factors: factors, isActive: make([]bool, len(m.rows)), offers: m.offers()}
+	a.damping, a.iterations = leastDamping, iterationsPerOffer*len(a.offers)+leastIterations
+	for k := range m.firstBid[len(m.in)] {
+		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
+	}
+	var start []int
+	for j := range m.rows {
+		r := &m.rows[j]
+		if multiplier := warm[r.key]; (multiplier != 0 || r.lowMW == r.highMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
+			start, a.point.multipliers[j] = append(start, j), min(max(multiplier, -m.ceiling), m.ceiling)
+		}
+	}
+	// Prices that are moved by differences drift from the multipliers, most of all if they
+	// have been far higher on the way. Each pass starts from prices worked out afresh.
+	limit := m.work + auctionBudgets*m.budget
+	for pass := range auctionPasses {
+		a.measureLifts()
+		if pass == 0 {
+			a.begin(start)
+		}
+		if a.iterate(limit); m.work >= limit || a.iterations == 0 || max(m.fault(a.point).excess, m.priceDrift(a.point)/10) <= issuedExcess/20.0 {
+			break
+		}
+	}
+	return a.point
+}
+
+func (m *market) offers() (offers []offer) {
+	for i, in := range m.in {
+		for k := range in.bids().count() {
+			b := in.bids().at(k)
+			offers = append(offers, offer{input: i, footprint: b.Footprint, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
+		}
+	}
+	for i := range m.in {
+		for _, v := range m.in[i].slopes() {
+			offers = append(offers, offer{input: i, footprint: v, slope: 1, lowMW: math.Inf(-1), highMW: math.Inf(1)})
+		}
+	}
+	return offers
+}
+
+// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers.
+func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price float64)) {
+	var x []float64
+	for k := range a.offers {
+		o := &a.offers[k]
+		if k == 0 || o.input != a.offers[k-1].input {
+			x = offered(x[:0], a.buses(prices, o.input), a.lines(multipliers, o.input))
+		}
+		do(k, dot(o.footprint, x[len(x)-len(o.footprint):]))
+	}
+}
+
+func (a *auction) measureLifts() {
+	a.reprice(a.point)
+	a.eachPrice(a.point.prices, a.point.multipliers, func(k int, price float64) {
+		if o := &a.offers[k]; k < len(a.point.takenMW) {
+			o.lift = price - a.in[o.input].bids().at(k-a.firstBid[o.input]).Price
+		}
+	})
+}
+
+func (o *offer) takenMW() float64 { return min(max(o.slope*o.lift, o.lowMW), o.highMW) }
+
+func (o *offer) inside() bool { mw := o.slope * o.lift; return mw > o.lowMW && mw < o.highMW }
+
+// iterate runs until every row is where its multiplier says that it should be. It admits
+// more rows only once the active ones are at their bounds, or as near as rounding lets
+// them get. Admitting them sooner makes the same rows come and go.
+func (a *auction) iterate(limit int64) {
+	p, bestMW, stalls, length := a.point, math.Inf(1), 0, 0.0
+	for ; a.work < limit && a.iterations > 0; a.iterations-- {
+		a.work += a.iterationWork()
+		for k := range p.takenMW {
+			p.takenMW[k] = a.offers[k].takenMW()
+		}
+		a.flow(p)
+		changed, worstMW := a.amend(), 0.0
+		for i := range a.active {
+			r := &a.active[i]
+			r.flowMW = a.flowMW(p, r.index)
+			worstMW = max(worstMW, math.Abs(r.flowMW-r.targetMW()))
+		}
+		if stalls++; changed || worstMW < 0.9*bestMW {
+			stalls, bestMW = 0, worstMW
+		}
+		stalled := stalls >= maxStalls
+		if (worstMW <= admitMW || stalled) && a.admit() {
+			stalls, bestMW = 0, math.Inf(1)
+		} else if worstMW <= exactMW/20 || stalled {
+			return
+		}
+		// A long step, along rows that no offer moves, magnifies the rounding in the others.
+		// A plain Newton step then removes that, where a search would only zigzag.
+		longest, rows := math.Inf(1), len(a.active)
+		if length > 2 && !changed {
+			longest = 1
+		}
+		if length = a.advance(longest); len(a.active) < rows {
+			bestMW = math.Inf(1)
+		}
+	}
+}
+
+// iterationWork estimates the multiplications of one iteration, apart from amendments.
+func (a *auction) iterationWork() int64 {
+	work := 20*(len(a.edges)+len(a.rows)+len(a.offers)) + len(a.active)*len(a.active) + 100_000
+	for k := range a.offers {
+		work += 2 * len(a.offers[k].footprint)
+	}
+	return int64(work)
+}
+
+// admit activates the rows that most want to be, and reports whether there were any.
+func (a *auction) admit() bool {
+	type candidate struct {
+		index          int
+		side, severity float64
+	}
+	var list []candidate
+	for j := range a.rows {
+		if r := &a.rows[j]; !a.isActive[j] && !math.IsInf(r.highMW, 1) {
+			row := dualRow{lowMW: r.lowMW, highMW: r.highMW, flowMW: a.flowMW(a.point, j), multiplier: a.point.multipliers[j]}
+			if mw, side := row.wish(); mw > admitMW || j < len(a.roots) && mw > exactMW/20 {
+				list = append(list, candidate{j, side, mw / (r.highMW - r.lowMW)})
+			}
+		}
+	}
+	slices.SortStableFunc(list, func(a, b candidate) int { return cmp.Compare(b.severity, a.severity) })
+	list = list[:min(len(list), rowsPerAdmission, maxWorkingSet-len(a.active))]
+	rows := make([]int, len(list))
+	for i, c := range list {
+		rows[i] = c.index
+	}
+	for i, factors := range a.factors.of(a.market, rows) {
+		a.activate(rows[i], list[i].side, factors)
+	}
+	return len(list) > 0
+}
+
+// advance takes one step of Newton's method, and returns its length.
+func (a *auction) advance(longest float64) float64 {
+	direction := a.direction()
+	change := make([]float64, len(a.rows))
+	for i, r := range a.active {
+		change[r.index] = direction[i]
+	}
+	p, prices := a.point, a.priceChanges(change)
+	a.eachPrice(prices.Coarse, change, func(k int, price float64) { a.offers[k].move = price })
+	length, blocker := a.search(direction, longest)
+	for k := range p.takenMW {
+		a.offers[k].lift += length * a.offers[k].move
+	}
+	for i := range a.active {
+		r := &a.active[i]
+		_, stop := r.room(direction[i], a.ceiling)
+		if r.multiplier = min(max(r.multiplier+length*direction[i], -a.ceiling), a.ceiling); i == blocker {
+			r.multiplier = stop
+		}
+		p.multipliers[r.index] = r.multiplier
+	}
+	if blocker >= 0 {
+		a.deactivate(blocker)
+	}
+	if a.wide { // such prices must follow the multipliers to the last digit
+		a.reprice(p)
+	} else {
+		addScaled(p.prices, length, prices.Coarse)
+		a.pinRoots(p)
+	}
+	return length
+}
+
+// direction solves for the change of multipliers that would bring the active rows to their
+// bounds. It first lets go of those whose multipliers have no room to change that way.
+func (a *auction) direction() []float64 {
+	for {
+		direction := make([]float64, len(a.active))
+		for i, r := range a.active {
+			direction[i] = r.flowMW - r.targetMW()
+		}
+		a.factor.solve(direction)
+		a.work += int64(len(direction) * len(direction))
+		for i := len(a.active) - 1; i >= 0; i-- {
+			if room, _ := a.active[i].room(direction[i], a.ceiling); room <= 0 {
+				a.deactivate(i)
+			}
+		}
+		if len(a.active) == len(direction) {
+			return direction
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package admm
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// A region sums its held generators into blocks: by the way in which they can move,
+// and by bands of distance between offer and price. The bands end at firstBand, and
+// at each multiple of that by bandRatio. Wider bands would say less by themselves, but
+// prices would overshoot further, and make more generators show their offers.
+const (
+	firstBand = 0.25 // $/MWh
+	bandRatio = 2
+	blockRise = 0.1 // over a block's size, as a share of its distance
+)
+
+// A book is what lies behind a report's bids. It is never modified.
+type book struct {
+	fromMW  []float64 // each unit's output in the report's base; a held unit's is at a limit
+	offered []int     // units, in the order of the report's offers
+}
+
+// bid is a movable unit's offer, measured from some output and without its footprint.
+// An offer that is flat, or nearly so, is tilted about the middle of its range.
+func (u *unit) bid(fromMW float64) Bid {
+	rangeMW := u.MaxMW - u.MinMW
+	tilt := max(0, tieRise/rangeMW-u.rise)
+	return Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW,
+		Price: u.offer(fromMW) + tilt*(fromMW-u.MinMW-rangeMW/2), Rise: u.rise + tilt}
+}
+
+// regret is by how many $/MWh a price makes the bidder wish that more or less had been taken.
+func (b *Bid) regret(price, takenMW float64) float64 {
+	margin := price - b.Price - b.Rise*takenMW
+	if margin > 0 && takenMW >= b.HighMW || margin < 0 && takenMW <= b.LowMW {
+		return 0
+	}
+	return math.Abs(margin)
+}
+
+// distance is how far a price would have to move before some of a bid is taken.
+func (b *Bid) distance(price float64) float64 {
+	switch {
+	case b.LowMW == 0:
+		return b.Price - price
+	case b.HighMW == 0:
+		return price - b.Price
+	}
+	return 0
+}
+
+// startBidding returns the book of a region whose units are at these supplies.
+func (r *Region) startBidding(supplies []supply, prices []float64) *book {
+	b := &book{fromMW: make([]float64, len(r.units))}
+	for i := range r.units {
+		u := &r.units[i]
+		switch mw := supplies[i].mw; { // published outputs are rounded
+		case mw <= u.MinMW+step:
+			b.fromMW[i] = u.MinMW
+		case mw >= u.MaxMW-step:
+			b.fromMW[i] = u.MaxMW
+		default:
+			b.fromMW[i] = mw
+		}
+	}
+	return r.extend(b, prices, nil)
+}
+
+// extend returns a book that also offers the units which are within the window at these
+// prices, or want to move, or are offered in another book.
+func (r *Region) extend(b *book, prices []float64, other *book) *book {
+	known, wanted := make([]bool, len(r.units)), make([]bool, len(r.units))
+	for _, i := range b.offered {
+		known[i] = true
+	}
+	if other != nil {
+		for _, i := range other.offered {
+			wanted[i] = true
+		}
+	}
+	next := &book{b.fromMW, slices.Clone(b.offered)}
+	for i := range r.units {
+		if u := &r.units[i]; u.movable() && !known[i] {
+			if bid := u.bid(b.fromMW[i]); wanted[i] || bid.distance(prices[u.bus]) <= r.method.Window {
+				next.offered = append(next.offered, i)
+			}
+		}
+	}
+	return next
+}
+
+// bidReport describes a state's book. The base and the offers are computed alike in
+// every round, so each report repeats the last one's to the bit, as CheckAnswer demands.
+func (r *Region) bidReport(s *state, prices []float64, eps float64) *Report {
+	injections := slices.Clone(r.idle)
+	for i, u := range r.units {
+		injections[u.bus] += s.book.fromMW[i]
+	}
+	report := r.base(r.interior.vector(injections), s.watch, eps)
+	report.Bids = &Bids{}
+	offered := make([]bool, len(r.units))
+	for _, i := range s.book.offered {
+		bid := r.units[i].bid(s.book.fromMW[i])
+		bid.Footprint, offered[i] = r.addFootprint(nil, 1, r.units[i].bus, s.watch), true
+		report.Bids.Offers = append(report.Bids.Offers, bid)
+	}
+	bands := map[float64][]int{} // by their far edge, which is negative for units that can only fall
+	for i := range r.units {
+		if u := &r.units[i]; u.movable() && !offered[i] {
+			bid, edge := u.bid(s.book.fromMW[i]), firstBand
+			for edge <= bid.distance(prices[u.bus]) {
+				edge *= bandRatio
+			}
+			if bid.HighMW == 0 {
+				edge = -edge
+			}
+			bands[edge] = append(bands[edge], i)
+		}
+	}
+	for _, edge := range slices.Sorted(maps.Keys(bands)) {
+		report.Bids.Blocks = append(report.Bids.Blocks, r.block(bands[edge], edge, prices, s.watch))
+	}
+	return report
+}
+
+// block moves some held units together. It asks for the far edge of their band, so it
+// shows none of their offers. And if any of it is taken, one of their prices has passed
+// that edge. That unit then wants to move and is offered, so every such round makes progress.
+func (r *Region) block(units []int, edge float64, prices []float64, watch []*watched) Bid {
+	b, totalMW := Bid{Price: edge}, 0.0
+	for _, i := range units {
+		totalMW += spanMW(r.units[i].Gen)
+	}
+	for _, i := range units {
+		u := &r.units[i]
+		share := spanMW(u.Gen) / totalMW
+		b.Price, b.Footprint = b.Price+share*prices[u.bus], r.addFootprint(b.Footprint, share, u.bus, watch)
+	}
+	mw := math.Copysign(min(totalMW, maxMW), edge)
+	b.LowMW, b.HighMW, b.Rise = min(0, mw), max(0, mw), blockRise*edge/mw
+	return b
+}
+
+// addFootprint adds what an injection at a bus does to each entry of a report's base.
+func (r *Region) addFootprint(sum []float64, mw float64, bus int, watch []*watched) []float64 {
+	boundary := len(r.interior.equivalent.Buses)
+	if sum == nil {
+		sum = make([]float64, boundary+len(watch))
+	}
+	for _, t := range r.interior.sharesOf(bus) {
+		sum[t.Bus] += mw * t.MWPerRad
+	}
+	for i, w := range watch {
+		sum[boundary+i] += mw * w.sensitivity[bus]
+	}
+	return sum
+}
+
+// take answers an update that cleared the region's bids. Offered units run as they were
+// told to, and the held ones stay put. The region has settled if none would rather move.
+func (r *Region) take(from *state, slice *Slice) (*state, *Residuals, []float64) {
+	prices, x := r.prices(from, slice.Prices, slice.LineShadows), &Residuals{}
+	next := &state{steps: from.steps + 1, slice: slice, supplies: make([]supply, len(r.units)),
+		promisedMW: from.report.at(offered(nil, slice.Prices, slice.LineShadows), slice.TakenMW, nil)}
+	takenMW, isOffered := make([]float64, len(r.units)), make([]bool, len(r.units))
+	for k, i := range from.book.offered {
+		takenMW[i], isOffered[i] = slice.TakenMW[k], true
+	}
+	leeway := min(max(dearness(prices), slice.Peak/probePrice), maxPriceLeeway) * roundingOf(prices)
+	for i := range r.units {
+		u, fromMW := &r.units[i], from.book.fromMW[i]
+		next.supplies[i] = supply{mw: u.clip(fromMW + takenMW[i]), price: prices[u.bus], slope: u.neutral}
+		if !u.movable() {
+			continue
+		}
+		bid := u.bid(fromMW)
+		regret := bid.regret(prices[u.bus], takenMW[i]) / leeway
+		if regret > 0 && !isOffered[i] { // however little it gains, it is owed its share among equal offers
+			regret = max(regret, 2*settledPrice)
+		}
+		x.Price = max(x.Price, regret)
+	}
+	angles, boundaryMW := r.powerFlow(next)
+	x.MismatchMW = distanceMW(boundaryMW, next.promisedMW)/sizeOf(r.units) + slice.ErrorMW
+	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
+	newest := r.states[len(r.states)-1] // which may know more than the state answered
+	x.OverloadMW, next.book = worstMW, r.extend(from.book, prices, newest.book)
+	next.setWatch(r.startWatching(joinWatches(from.watch, newest.watch), loading), shadows)
+	return next, x, prices
+}
+
+// joinWatches returns the first list, followed by what only the second has.
+func joinWatches(first, second []*watched) []*watched {
+	joined, known := slices.Clone(first), map[int]bool{}
+	for _, w := range first {
+		known[w.line] = true
+	}
+	for _, w := range second {
+		if !known[w.line] && len(joined) < maxWatched {
+			joined = append(joined, w)
+		}
+	}
+	return joined
+}

@@ -1,0 +1,80 @@
+package admm
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// search returns how far to move the multipliers in a direction, given each offer's move
+// for a length of 1. If an active row's multiplier meets zero or the ceiling first, it also
+// returns that row's position; otherwise -1.
+//
+// What a further step would gain is the active rows' breaches, weighed by the direction.
+// That falls as offers answer to their prices, and the best length is where it is zero.
+func (a *auction) search(direction []float64, longest float64) (length float64, blocker int) {
+	gain, noise, blocker := 0.0, 0.0, -1
+	for i := range a.active {
+		r := &a.active[i]
+		gain, noise = gain+direction[i]*(r.flowMW-r.targetMW()), noise+math.Abs(direction[i])*exactMW/1000
+		if room, _ := r.room(direction[i], a.ceiling); room < longest && direction[i] != 0 {
+			longest, blocker = room, i
+		}
+	}
+	if !(gain > noise) {
+		return 0, -1
+	}
+	// A full step can push dozens of flat offers off the margin at once, and most would have
+	// to be found again, one in each iteration. So it ends soon after the first has left.
+	for k := range a.offers {
+		if o := &a.offers[k]; o.marginal && o.move != 0 && (o.highMW-o.lowMW)/o.slope < flatRise {
+			beyondMW := (o.highMW - o.lowMW) / 100
+			if at := max(((o.lowMW-beyondMW)/o.slope-o.lift)/o.move, ((o.highMW+beyondMW)/o.slope-o.lift)/o.move); at < longest {
+				longest, blocker = at, -1
+			}
+		}
+	}
+	gainAt := func(length float64) float64 {
+		sum := gain
+		for k := range a.offers {
+			o := &a.offers[k]
+			nowMW := o.slope * o.lift
+			if o.marginal {
+				sum -= o.move * min(max(o.slope*o.move*length, o.lowMW-nowMW), o.highMW-nowMW)
+			} else {
+				sum -= o.move * (min(max(o.slope*(o.lift+o.move*length), o.lowMW), o.highMW) - min(max(nowMW, o.lowMW), o.highMW))
+			}
+		}
+		a.work += int64(4 * len(a.offers))
+		return sum
+	}
+	// Between two bends the gain is a straight line. Offers' slopes span too many decades
+	// for a running sum of them, so the right stretch is found by bisection.
+	bends := []float64{0, longest}
+	for k := range a.offers {
+		if o := &a.offers[k]; o.move != 0 {
+			for _, endMW := range [2]float64{o.lowMW, o.highMW} {
+				if at := (endMW/o.slope - o.lift) / o.move; at > 0 && at < longest {
+					bends = append(bends, at)
+				}
+			}
+		}
+	}
+	low, lowGain, high, highGain := 0.0, gain, longest, gainAt(longest)
+	if highGain > noise {
+		return longest, blocker
+	}
+	slices.SortFunc(bends, cmp.Compare[float64])
+	for len(bends) > 2 {
+		middle := len(bends) / 2
+		if g := gainAt(bends[middle]); g > noise {
+			low, lowGain, bends = bends[middle], g, bends[middle:]
+		} else {
+			high, highGain, bends = bends[middle], g, bends[:middle+1]
+		}
+	}
+	if length = low + (high-low)*min(1, lowGain/(lowGain-highGain)); length >= longest {
+		return longest, blocker
+	}
+	return length, -1
+}
