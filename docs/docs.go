@@ -1,4 +1,4 @@
-// Package docs embeds the one document that the program serves.
+// Package docs embeds the documents that the program serves.
 package docs
 
 import _ "embed"
@@ -7,3 +7,8 @@ import _ "embed"
 //
 //go:embed openapi.yaml
 var OpenAPI []byte
+
+// AgentOpenAPI describes the API that an agent serves to its own operator.
+//
+//go:embed agent-openapi.yaml
+var AgentOpenAPI []byte

@@ -28,3 +28,13 @@ These options were argued, not measured.
 - **Proofs are kept by replica, one for each key.** With one list for all, a liar could offer a proof of some
   harmless lie of its own first, and so displace the one that matters.
 - **It works only while it is asked.** There is no loop in the background, so it can sit in every agent.
+
+## On the agent
+
+- **The token is taken as a password only under `/console/`,** which is read-only. A browser repeats a password
+  by itself, so on the routes that take inputs another site's page might have borrowed it.
+- **Console requests do not take the port's workers.** An agent has one, and a request that waited on a
+  replica would have held up the page's own status.
+- **A tie's flow needs no new message.** The final round already shows an agent its neighbours' boundary values. The
+  live test holds the flows' sum to the net export, which comes from other figures, within 0.01 MW.
+- **The stream sends state, not a log.** A control system that falls behind must not act on a queue of old set points.

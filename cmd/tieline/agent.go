@@ -25,6 +25,10 @@ set points and prices in force. The API needs the region's token file:
 
   PUT /v1/regions/{region}/inputs/{interval}
   GET /v1/regions/{region}/dispatch
+  GET /v1/regions/{region}/stream      the same, each time that it changes
+
+/v1/openapi.yaml describes it. In a browser, the API's address leads to a verified
+console with a page for the region. Give any name, and the token as the password.
 
 Inputs hold until they are changed, but the dispatch calls a region stale in any
 interval that has none of its own. If nothing has changed, put {} for the
@@ -59,7 +63,7 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 		}
 		parties[i].Config.WaitForInputs = parties[i].Config.WaitForInputs || waitForInputs
 	}
-	agents, err := node.StartAgents(cmd.Context(), parties, log)
+	agents, err := node.StartAgents(cmd.Context(), parties, agentConsole(cmd.Context()), log)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/console"
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/mirror"
+	"tieline.dev/tieline/internal/node"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -67,6 +68,9 @@ func startConsole(ctx context.Context, address string, p *pool.Pool, config clie
 	if err != nil {
 		return "", nil, err
 	}
+	if len(m.Findings().Sources) == 0 {
+		return "", nil, errors.New("the pool's file lists no replica's API; give each with --url")
+	}
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return "", nil, fmt.Errorf("cannot listen on %q; give --listen a free port, such as 127.0.0.1:7099: %w", address, err)
@@ -74,7 +78,7 @@ func startConsole(ctx context.Context, address string, p *pool.Pool, config clie
 	if !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return "", nil, errors.Join(errors.New("--listen must be a loopback address: each reader runs a console of their own"), l.Close())
 	}
-	server := &http.Server{Handler: m.Handler(console.Handler(), false), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: m.Handler(console.Handler()), ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
 	result := make(chan error, 1)
 	go func() {
@@ -84,4 +88,23 @@ func startConsole(ctx context.Context, address string, p *pool.Pool, config clie
 		close(result)
 	}()
 	return "http://" + l.Addr().String() + "/", result, nil
+}
+
+// agentConsole gives each agent a verified console. Most are never opened, so one
+// is set up only on its first request.
+func agentConsole(ctx context.Context) node.Console {
+	return func(seat node.Seat) (http.Handler, error) {
+		var flags readingFlags
+		if name := seat.Party.Config.ReplicaTokens; name != "" {
+			flags.tokenFile = seat.Party.Path(name)
+		}
+		if name := seat.Party.Config.ReplicaCA; name != "" {
+			flags.caFile = seat.Party.Path(name)
+		}
+		config, err := flags.clientConfig(true)
+		if err != nil {
+			return nil, fmt.Errorf(`"replica_tokens" or "replica_ca" in %s: %w`, seat.Party.Path(folder.ConfigFile), err)
+		}
+		return mirror.OnDemand(ctx, seat.Pool, mirror.Config{Client: config, Busy: seat.Busy}, console.Handler()), nil
+	}
 }

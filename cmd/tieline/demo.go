@@ -67,10 +67,11 @@ attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
 
 func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 	demo.Progress = out
-	demo.Ready = func(p *pool.Pool) error {
+	demo.Ready = func(p *pool.Pool, consoleOf func(int) string) error {
 		url, _, err := startConsole(ctx, anyLoopbackPort, p, client.Config{})
 		if err == nil {
-			fmt.Fprintf(out, "\nConsole: %s (it verifies all that it shows)\n\n", url)
+			fmt.Fprintf(out, "\nConsole: %s (it verifies all that it shows)\n", url)
+			fmt.Fprintf(out, "Region %d's own, from its agent: %s\n\n", demoLie.Agents[0], consoleOf(demoLie.Agents[0]))
 		}
 		return err
 	}

@@ -63,8 +63,9 @@ type Agent struct {
 	replicas  [pool.MaxReplicas + 1]replica
 	nudge     timer.Timer
 
-	inbox      *inbox    // for the oldest interval that is not settled
-	interval   *interval // the one that it is working on; nil between intervals
+	final      *protocol.Final // see Status
+	inbox      *inbox          // for the oldest interval that is not settled
+	interval   *interval       // the one that it is working on; nil between intervals
 	optimiser  *admm.Region
 	network    *admm.Equivalent // the optimiser's, which is the same until a branch changes
 	topology   protocol.Topology
@@ -172,11 +173,14 @@ type Status struct {
 	// Notice has that outcome, and the region's part of the dispatch in force.
 	// It is nil before the first outcome, and must not be modified.
 	Notice *protocol.Notice
+	// Final is the agent's share of that dispatch's final round, which shows the flows
+	// on its ties. It is nil if the agent was not sent that, or has started since.
+	Final *protocol.Final
 }
 
 // Status says where the agent stands.
 func (a *Agent) Status() Status {
-	s := Status{Rejoined: a.rejoined(), Settled: a.latest().Last(), Notice: a.notice}
+	s := Status{Rejoined: a.rejoined(), Settled: a.latest().Last(), Notice: a.notice, Final: a.final}
 	if it := a.interval; it != nil {
 		s.Open, s.Round = it.number, it.report.Round
 	}

@@ -59,6 +59,16 @@ func (in *inbox) find(digest protocol.Hash) *delivery {
 	return nil
 }
 
+// finalOf returns the final round of the dispatch with this digest, or nil.
+func (in *inbox) finalOf(dispatch protocol.Hash) *protocol.Final {
+	for _, d := range slices.Concat(in.deliveries[:]...) {
+		if d.final != nil && d.header.Update == dispatch {
+			return d.final
+		}
+	}
+	return nil
+}
+
 // certified is the newest round that the agent knows to be certified.
 func (in *inbox) certified() uint64 {
 	if in.certificate == nil {

@@ -48,6 +48,9 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	if err := a.checkSuccession(n.Latest); err != nil {
 		return err
 	}
+	if _, inForce := n.Latest.InForce(); a.final == nil || a.final.Header.Update != inForce {
+		a.final = a.inbox.finalOf(inForce)
+	}
 	a.notice = n
 	a.turns.Reach(n.Latest.Ballot.Turn, &a.out)
 	a.out.Put(noticeKey, n)

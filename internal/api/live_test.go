@@ -48,7 +48,7 @@ func startPool(t *testing.T) *livePool {
 		agents = append(agents, l.party(m.Party))
 		l.operators = append(l.operators, &operator.Client{URL: "http://" + at[0], Region: m.Party.ID, Token: agents[len(agents)-1].Token})
 	}
-	running := must(node.StartAgents(t.Context(), agents, slog.New(slog.DiscardHandler)))
+	running := must(node.StartAgents(t.Context(), agents, nil, slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { running.Wait() })
 	for id := 1; id <= 3; id++ {
 		l.start(id)

@@ -23,11 +23,17 @@ type browser struct {
 
 func newBrowser(t *testing.T) *browser {
 	t.Helper()
-	path, err := exec.LookPath("chromium")
-	if err != nil {
+	if _, err := exec.LookPath("chromium"); err != nil {
 		t.Skip("there is no chromium on PATH; install Debian's chromium package to test the console")
 	}
 	t.Parallel() // the tests mostly wait
+	return (&browser{T: t}).another()
+}
+
+// another starts a second browser for the same test. A second tab would be put to sleep.
+func (b *browser) another() *browser {
+	t := b.T
+	path, _ := exec.LookPath("chromium")
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1600, 1000), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
@@ -68,11 +74,11 @@ func evaluate[T any](b *browser, format string, args ...any) T {
 	return value
 }
 
-// until waits for a JavaScript expression to become true.
+// until waits for a JavaScript expression, or the value that it promises, to become true.
 func (b *browser) until(format string, args ...any) {
 	b.Helper()
 	condition := fmt.Sprintf(format, args...)
-	for end := time.Now().Add(patience); !evaluate[bool](b, "Boolean(%s)", condition); time.Sleep(20 * time.Millisecond) {
+	for end := time.Now().Add(patience); !evaluate[bool](b, "Promise.resolve(%s).then(Boolean)", condition); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(end) || b.Failed() {
 			b.Fatalf("never true: %s\nThe page says:\n%s", condition, evaluate[string](b, "document.body.innerText"))
 		}

@@ -20,8 +20,8 @@ import (
 const liveRegions = 7
 
 // startPool runs real processes, whose leader lies in interval 2. It returns
-// a verified console's address, and a function that stops them all.
-func startPool(t *testing.T, binary string) (url string, stop func()) {
+// the addresses of a verified console and of region 3's, and a function that stops them all.
+func startPool(t *testing.T, binary string) (url, ownURL string, stop func()) {
 	w, err := synth.Generate(synth.Options{Buses: 140, Regions: liveRegions, Seed: 1, AgentsPerProcess: 4})
 	if err != nil {
 		t.Fatal(err)
@@ -30,7 +30,8 @@ func startPool(t *testing.T, binary string) (url string, stop func()) {
 	ready, ended := make(chan string, 1), make(chan struct{})
 	demo := drill.Demo{
 		Options: drill.Options{Out: t.TempDir(), Binary: binary, Progress: t.Output()}, Name: "Watched", Period: 4 * time.Second,
-		Ready: func(p *pool.Pool) error {
+		Ready: func(p *pool.Pool, consoleOf func(int) string) error {
+			ownURL = consoleOf(3)
 			ready <- serveMirror(t, p)
 			return nil
 		},
@@ -50,7 +51,7 @@ func startPool(t *testing.T, binary string) (url string, stop func()) {
 	case <-ended:
 		t.FailNow()
 	}
-	return url, stop
+	return url, ownURL, stop
 }
 
 func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
@@ -59,7 +60,7 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", binary, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
 		t.Fatalf("building tieline: %v\n%s", err, out)
 	}
-	url, stop := startPool(t, binary)
+	url, ownURL, stop := startPool(t, binary)
 	b.open(url) // once: all that follows must arrive by itself
 
 	b.shows("#standing", "Fresh", "Sealed by every region")
@@ -86,9 +87,20 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 		t.Errorf("the downloaded proof does not verify: %v\n%s", err, out)
 	}
 
+	operator := b.another()
+	operator.open(ownURL)
+	operator.shows("#own", "Fresh", "MW offered")
+	operator.shows("#generators tbody tr", "Generator ")
+	operator.shows("#links", "3 of 3 up")
+	operator.shows("#source", "Verified here", "Live")
+	// The flows come from boundary values, and the net export from set points and loads.
+	operator.until(`fetch(location.origin + location.pathname + 'v1/region').then((r) => r.json()).then((d) => d.previous_interval > 0 &&
+		Math.abs(d.ties.reduce((mw, t) => mw + (t.in_service ? t.export_mw : 0), 0) - d.totals.net_export_mw) < 0.01)`)
+
 	b.click("a.brand")
 	b.shows("#standing", "Fresh")
 	stop()
+	operator.shows("#own", "Unconfirmed", "The agent does not answer", "MW offered")
 	b.shows("#banner", "cannot confirm")
 	b.shows("#replicas", "0 of 3 up", "No answer")
 	b.counts("#banner .bad", 0) // no replica was blamed, through a lie, a restart and the end

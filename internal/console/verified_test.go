@@ -25,7 +25,7 @@ func serveMirror(t *testing.T, p *pool.Pool) (url string) {
 	if err != nil {
 		t.Error(err)
 	}
-	server := httptest.NewServer(m.Handler(Handler(), false))
+	server := httptest.NewServer(m.Handler(Handler()))
 	t.Cleanup(server.Close)
 	return server.URL
 }

@@ -3,13 +3,16 @@ package drill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/workload"
@@ -26,7 +29,8 @@ type Demo struct {
 	Period    time.Duration // from one opening to the next, and the deadline
 	Intervals int           // how many to run; 0 is until the context ends
 
-	Ready      func(p *pool.Pool) error // the replicas' APIs are in its roster
+	// Ready gets the pool, and the address of each region's own console, token and all.
+	Ready      func(p *pool.Pool, consoleOf func(region int) string) error
 	Settled    func(interval int, outcome *client.Outcome, rounds int, elapsed time.Duration)
 	Caught     func(Story)
 	Readmitted func(party pool.Party, version int)
@@ -76,11 +80,17 @@ func (r *demoRun) run(ctx context.Context) (err error) {
 	if err := r.results.WritePool(r.pool().Marshal()); err != nil {
 		return err
 	}
-	err = r.demo.Ready(r.pool())
+	err = r.demo.Ready(r.pool(), r.consoleOf)
 	for n := 1; err == nil && (r.demo.Intervals == 0 || n <= r.demo.Intervals); n++ {
 		err = r.play(ctx, n)
 	}
 	return err
+}
+
+func (r *demoRun) consoleOf(region int) string {
+	host := r.hosts[pool.Agent(region)]
+	i := slices.IndexFunc(host.parties, func(p *folder.Party) bool { return p.Config.Party.ID == region })
+	return fmt.Sprintf("http://operator:%s@%s/console/%d/#/region", host.parties[i].Token, strings.TrimPrefix(host.url, "http://"), region)
 }
 
 func (r *demoRun) play(ctx context.Context, n int) error {

@@ -59,6 +59,10 @@ type Config struct {
 	// of the tokens, one a line, in the file that ReadTokens names.
 	PublicRead bool   `json:"public_read,omitempty"`
 	ReadTokens string `json:"read_tokens,omitempty"`
+	// An agent's console reads the replicas' APIs. ReplicaTokens and ReplicaCA name
+	// files as the --token-file and --ca-file of 'tieline console' do.
+	ReplicaTokens string `json:"replica_tokens,omitempty"`
+	ReplicaCA     string `json:"replica_ca,omitempty"`
 }
 
 // A Party is the folder of one replica or agent.

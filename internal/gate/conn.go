@@ -156,6 +156,10 @@ func Reserve(ctx context.Context) (err error) {
 	return err
 }
 
+// Outside returns a context for which Reserve and Work do not wait. It is for a
+// trusted caller whose work is mostly waiting on the network.
+func Outside(ctx context.Context) context.Context { return context.WithValue(ctx, connKey{}, nil) }
+
 // Release says that a request no longer holds anything large.
 func Release(ctx context.Context) {
 	if c, ok := ctx.Value(connKey{}).(*conn); ok && c.release != nil {

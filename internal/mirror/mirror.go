@@ -6,6 +6,7 @@
 // majority of replicas have just said that they know of none newer.
 //
 //	mirror.go    the pool, and the replicas that it lists
+//	serve.go     the mirror behind the API
 //	newest.go    what is in force, and which replicas answered wrongly
 //	records.go   older outcomes
 //	proofs.go    the proofs that any replica holds
@@ -17,15 +18,12 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/api"
@@ -46,6 +44,8 @@ const (
 	snapshotEvery = 100 * time.Millisecond
 	// readTimeout bounds the search for one older outcome.
 	readTimeout = 30 * time.Second
+	// yieldAtMost is how long each read of history waits for the line to be free.
+	yieldAtMost = 5 * time.Second
 	// maxDetailBytes cuts short an error, which may quote a hostile replica.
 	maxDetailBytes = 300
 )
@@ -57,6 +57,9 @@ type Config struct {
 	// Client has the URLs, tokens and HTTP client. Without URLs, the mirror reads
 	// those in the roster, and follows a replica that an amendment moves.
 	Client client.Config
+	// Busy, if set, says when the reader's line is needed for an interval's rounds.
+	// The mirror then fetches history only at a trickle.
+	Busy func() bool
 }
 
 // A Mirror is safe for concurrent use.
@@ -101,15 +104,15 @@ type replica struct {
 func New(ctx context.Context, config Config) (*Mirror, error) {
 	m := &Mirror{ctx: ctx, config: config, answered: make(chan struct{}), grown: make(chan struct{})}
 	if m.config.Client.HTTPClient == nil {
-		m.config.Client.HTTPClient = &http.Client{Transport: Transport()}
+		m.config.Client.HTTPClient = &http.Client{Transport: transport()}
 	}
 	context.AfterFunc(ctx, m.config.Client.HTTPClient.CloseIdleConnections)
 	return m, m.adopt(config.Pool)
 }
 
-// Transport is the one that a mirror uses by default. Unlike a client's own, it
-// asks for compressed answers: a control room's line is dearer than a millisecond.
-func Transport() *http.Transport {
+// transport asks for compressed answers, unlike a client's own. A control room's
+// line is dearer than a millisecond.
+func transport() *http.Transport {
 	return &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute}
 }
 
@@ -119,9 +122,6 @@ func (m *Mirror) adopt(p *pool.Pool) error {
 	config.Pool, config.Fingerprint, config.Unverified = p.Marshal(), p.Fingerprint().String(), m.unverified
 	if len(config.URLs) == 0 {
 		config.URLs = listedURLs(p.Current())
-	}
-	if len(config.URLs) == 0 {
-		return errors.New("pool.json lists no replica's API; give the URLs")
 	}
 	c, err := client.New(config)
 	if err != nil {
@@ -203,31 +203,3 @@ func (m *Mirror) Pool() *pool.Pool {
 	defer m.mu.Unlock()
 	return m.pool
 }
-
-// Handler serves the API and the pages that it is given, to readers on this
-// machine. If open is set, the caller has decided who may read.
-func (m *Mirror) Handler(pages http.Handler, open bool) http.Handler {
-	server := api.New(api.Config{Replica: m, PublicRead: open, Console: pages})
-	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if req.Method != http.MethodGet && req.Method != http.MethodHead {
-			w.Header().Set("Allow", "GET, HEAD")
-			http.Error(w, errReadOnly.Error(), http.StatusMethodNotAllowed)
-			return
-		}
-		server.ServeHTTP(w, req)
-	})
-}
-
-var errReadOnly = errors.New("a console only reads; send this to a replica")
-
-// HeldBack is false: a mirror has no disk that could be old.
-func (m *Mirror) HeldBack() bool { return false }
-
-// Metrics are none. Each replica serves its own.
-func (m *Mirror) Metrics() prometheus.Gatherer { return prometheus.Gatherers{} }
-
-// Amend fails, since a mirror only reads.
-func (m *Mirror) Amend(context.Context, *pool.Amendment) error { return errReadOnly }
-
-// Open fails, since a mirror only reads.
-func (m *Mirror) Open(uint64) error { return errReadOnly }

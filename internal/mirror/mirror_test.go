@@ -192,7 +192,7 @@ func TestTwoHistoriesAreNeverConfirmed(t *testing.T) {
 
 func TestOnlyThisMachineMayReadAndNobodyWrite(t *testing.T) {
 	f := newFixture(t)
-	server := httptest.NewServer(f.Handler(nil, false))
+	server := httptest.NewServer(f.Handler(nil))
 	defer server.Close()
 	for _, c := range []struct {
 		method, path, host string

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -39,6 +40,7 @@ func (m *Mirror) outcome(interval uint64) (*protocol.Record, error) {
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, readTimeout)
 	defer cancel()
+	m.yield(ctx)
 	c := m.currentClient()
 	o, err := c.Outcome(ctx, interval)
 	if err != nil {
@@ -48,6 +50,15 @@ func (m *Mirror) outcome(interval uint64) (*protocol.Record, error) {
 		return nil, err
 	}
 	return m.recordOf(c, o)
+}
+
+// yield waits while the line is busy. It does not wait for an interval that is
+// stuck, since that is just when a control room wants its history.
+func (m *Mirror) yield(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, yieldAtMost)
+	defer cancel()
+	for m.config.Busy != nil && m.config.Busy() && sleep.For(ctx, snapshotEvery) {
+	}
 }
 
 func (m *Mirror) kept(interval uint64) *protocol.Record {

@@ -16,7 +16,7 @@ import (
 type agentNode struct {
 	*host
 	inputs *operator.Inputs
-	status atomic.Pointer[agent.Status] // as of the last step that reached the disk
+	status atomic.Pointer[shown] // as of the last step that reached the disk
 
 	machine *agent.Agent // nil after a failed write; only the loop may touch it
 }
@@ -114,26 +114,6 @@ func (n *agentNode) discard() {
 	n.publish(agent.Status{Settled: last.Settled, Notice: last.Notice})
 }
 
-// publish shows a status to the operator API, and tells the inputs what is settled.
-func (n *agentNode) publish(s agent.Status) {
-	last := n.status.Load()
-	if last != nil && *last == s {
-		return
-	}
-	if s.Notice != nil && (last == nil || s.Notice != last.Notice) {
-		n.inputs.Passed(s.Settled, covered(s.Notice))
-	}
-	n.status.Store(new(s))
-}
-
-// covered is the last interval that was saved with the region's own data.
-func covered(n *protocol.Notice) uint64 {
-	if n.Part == nil {
-		return 0
-	}
-	return n.Part.Covered
-}
-
 // nextStep is how long the loop may sleep if nothing arrives.
 func (n *agentNode) nextStep(now time.Time) time.Duration {
 	if n.status.Load().Open != 0 {
@@ -144,13 +124,6 @@ func (n *agentNode) nextStep(now time.Time) time.Duration {
 		return idleAgentTick
 	}
 	return min(idleAgentTick, settings.Opening(settings.IntervalAt(now)+1).Sub(now))
-}
-
-func (n *agentNode) state() *operator.State {
-	return &operator.State{
-		Status: *n.status.Load(), DiskProblem: n.problem(),
-		Links: int(n.replicaCount.Load()), Majority: n.pool.Load().Current().Majority(),
-	}
 }
 
 func (n *agentNode) pollInputs() {

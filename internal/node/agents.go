@@ -34,16 +34,16 @@ type Agents struct {
 }
 
 // StartAgents runs the agents of these folders until ctx ends. Their operator
-// API listens where the first one's config says, if it says.
-func StartAgents(ctx context.Context, parties []*folder.Party, log *slog.Logger) (*Agents, error) {
-	return startAgents(ctx, parties, log, openFolder)
+// API listens where the first one's config says, if it says. console may be nil.
+func StartAgents(ctx context.Context, parties []*folder.Party, console Console, log *slog.Logger) (*Agents, error) {
+	return startAgents(ctx, parties, console, log, openFolder)
 }
 
-func startAgents(ctx context.Context, parties []*folder.Party, log *slog.Logger, open opener) (*Agents, error) {
+func startAgents(ctx context.Context, parties []*folder.Party, console Console, log *slog.Logger, open opener) (*Agents, error) {
 	as := &Agents{group: newGroup(ctx)}
 	err := as.load(parties, log, open)
 	if err == nil && parties[0].Config.API != "" {
-		err = as.serveAPI(parties[0], log)
+		err = as.serveAPI(parties[0], console, log)
 	}
 	if err != nil {
 		as.abort(err)
@@ -139,14 +139,20 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 	return n, nil
 }
 
-func (as *Agents) serveAPI(first *folder.Party, log *slog.Logger) error {
+func (as *Agents) serveAPI(first *folder.Party, console Console, log *slog.Logger) (err error) {
+	regions := map[int]operator.Region{}
+	for _, n := range as.nodes {
+		region := operator.Region{Token: n.party.Token, Inputs: n.inputs, State: n.state}
+		if console != nil {
+			if region.Console, err = console(n.seat()); err != nil {
+				return err
+			}
+		}
+		regions[n.self.ID] = region
+	}
 	l, certificate, err := listenAPI(first)
 	if err != nil {
 		return err
-	}
-	regions := map[int]operator.Region{}
-	for _, n := range as.nodes {
-		regions[n.self.ID] = operator.Region{Token: n.party.Token, Inputs: n.inputs, State: n.state}
 	}
 	// Most processes are never scraped, and need not pay for the registry.
 	metrics := gate.Metrics(sync.OnceValue(func() prometheus.Gatherer { return newRegistry(collector(as.collect)) }))

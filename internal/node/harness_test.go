@@ -90,7 +90,7 @@ func (p *testPool) startAs(f *folder.Party) {
 	if party.IsReplica() {
 		p.replicas[party.ID] = must(startReplica(context.Background(), f, log, open))
 	} else {
-		p.agents[party.ID] = must(startAgents(context.Background(), []*folder.Party{f}, log, open))
+		p.agents[party.ID] = must(startAgents(context.Background(), []*folder.Party{f}, nil, log, open))
 	}
 }
 

@@ -48,6 +48,7 @@ type links struct {
 
 	pool                     atomic.Pointer[pool.Pool]
 	replicaCount, agentCount atomic.Int32 // of open links
+	linkStates               linkStates
 	traffic                  traffic
 	uplink                   *gate.Uplink
 
@@ -87,6 +88,7 @@ func (ls *links) admit(a arrival) bool {
 	case a.up:
 		ls.open[a.link.party] = a.link
 		ls.count(a.link.party).Add(1)
+		ls.linkStates.note(a.link.party, true)
 	case current != a.link:
 		return false
 	case a.message == nil: // the link has gone down
@@ -100,6 +102,7 @@ func (ls *links) admit(a arrival) bool {
 func (ls *links) forget(l *link) {
 	delete(ls.open, l.party)
 	ls.count(l.party).Add(-1)
+	ls.linkStates.note(l.party, false)
 }
 
 func (ls *links) count(p pool.Party) *atomic.Int32 {

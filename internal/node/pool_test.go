@@ -224,7 +224,7 @@ func TestAnAPIWithACertificateSpeaksOnlyTLS(t *testing.T) {
 func TestUnsafeStartsAreRefused(t *testing.T) {
 	p := newPool(t, onDemand())
 	start := func(parties ...*folder.Party) error {
-		as, err := StartAgents(t.Context(), parties, slog.New(slog.DiscardHandler))
+		as, err := StartAgents(t.Context(), parties, nil, slog.New(slog.DiscardHandler))
 		if err == nil {
 			t.Cleanup(func() { check(as.Wait()) })
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/agent"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -14,6 +15,11 @@ type State struct {
 	Links       int // to replicas
 	Majority    int
 	DiskProblem string // why its last write failed, until one succeeds
+
+	Replicas []Link
+	Previous *protocol.Notice // of the dispatch that was in force before, or nil
+	Data     *grid.Region     // that the region's part was computed from, or nil
+	News     <-chan struct{}  // closed when there is a new outcome, or Rejoined changes
 }
 
 // Ready reports whether the agent can take part in an interval.

@@ -6,8 +6,8 @@
 // folder, or over HTTP with the region's bearer token:
 //
 //	PUT /v1/regions/{region}/inputs/{interval}[?after={interval}]
-//	GET /v1/regions/{region}/dispatch
-//	GET /livez, /readyz, /metrics
+//
+// docs/agent-openapi.yaml describes that and the rest of the API.
 //
 // Either way an input is a change that holds from its interval on. For each
 // bus, generator and branch the change with the newest interval counts; within
@@ -29,6 +29,10 @@ const (
 	// keptWhole is how many past intervals' inputs stay exactly as they were
 	// given, so that a late retry is still recognised as one.
 	keptWhole = 4
+	// So many rejections are remembered, each with this much of its reason.
+	keptRejections, maxReasonBytes = 20, 500
+	// keepAlive is how often an idle stream shows that it is still there.
+	keepAlive = 15 * time.Second
 
 	// PollEvery is how often to call Inputs.Poll.
 	PollEvery = 500 * time.Millisecond

@@ -84,6 +84,7 @@ func (in *Inputs) readFiles() {
 	}
 	if err != nil {
 		f.problem = fmt.Errorf("the files in %s were rejected: %w", in.dir, err)
+		in.intake.turnAway("files", 0, err)
 		return
 	}
 	// Good files are used even if no copy can be kept: they are on disk already.

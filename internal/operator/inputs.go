@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tieline.dev/tieline/internal/disk"
 	"tieline.dev/tieline/internal/grid"
@@ -39,6 +40,8 @@ type Inputs struct {
 	given map[uint64]given
 	files files
 
+	intake Intake
+
 	opened  uint64       // the newest interval for which the region's data is fixed
 	data    *grid.Region // that data, unless it was fixed before this start
 	dated   uint64       // the interval that it dates from
@@ -67,6 +70,7 @@ func OpenInputs(base *grid.Region, dir string, kept disk.FS) (*Inputs, error) {
 		}
 	}
 	in.openFiles(stored)
+	in.intake.Accepted = time.Time{} // finding the old files again says nothing of the feed
 	return in, nil
 }
 
@@ -74,6 +78,7 @@ func OpenInputs(base *grid.Region, dir string, kept disk.FS) (*Inputs, error) {
 func (in *Inputs) Changed() <-chan struct{} { return in.changed }
 
 func (in *Inputs) announce() {
+	in.intake.Accepted = time.Now().UTC()
 	select {
 	case in.changed <- struct{}{}:
 	default:

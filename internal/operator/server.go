@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/gate"
 	"tieline.dev/tieline/internal/grid"
 )
@@ -20,6 +21,8 @@ type Region struct {
 	Token  string
 	Inputs *Inputs
 	State  func() *State
+	// Console serves the pages and a verified copy of the public API. It may be nil.
+	Console http.Handler
 }
 
 // statuses pairs each reason for a rejection with its HTTP status.
@@ -42,20 +45,36 @@ type handler struct {
 	server
 }
 
+// routes are the operations of docs/agent-openapi.yaml.
+func (s server) routes(metrics http.Handler) map[string]http.HandlerFunc {
+	return map[string]http.HandlerFunc{
+		"PUT /v1/regions/{region}/inputs/{interval}": s.guard(putInputs),
+		"GET /v1/regions/{region}/dispatch":          s.guard(getDispatch),
+		"GET /v1/regions/{region}/stream":            s.guard(getStream),
+		"GET /v1/regions/{region}/detail":            s.guard(getDetail),
+
+		"GET /v1/openapi.yaml": getOpenAPI,
+		"GET /livez":           func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") },
+		"GET /readyz":          s.getReady,
+		"GET /metrics":         metrics.ServeHTTP,
+	}
+}
+
 // Handler serves the API of the agents of one process, by region.
 func Handler(regions map[int]Region, metrics http.Handler) gate.Handler {
 	s, mux := server(regions), http.NewServeMux()
-	mux.HandleFunc("PUT /v1/regions/{region}/inputs/{interval}", s.guard(putInputs))
-	mux.HandleFunc("GET /v1/regions/{region}/dispatch", s.guard(getDispatch))
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", s.getReady)
-	mux.Handle("GET /metrics", metrics)
+	for pattern, serve := range s.routes(metrics) {
+		mux.HandleFunc(pattern, serve)
+	}
+	mux.HandleFunc("GET /{$}", s.getHome)
+	mux.HandleFunc("GET "+consolePrefix+"{region}/", s.guard(getConsole))
+	mux.HandleFunc("GET "+consolePrefix+"{region}/v1/region", s.guard(getDetail))
 	return handler{mux, s}
 }
 
 // Holder names the region of the request's path, if the request has its token.
 func (s server) Holder(r *http.Request) string {
-	rest, _ := strings.CutPrefix(r.URL.Path, "/v1/regions/")
+	rest := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/v1/regions/"), consolePrefix)
 	number, _, _ := strings.Cut(rest, "/")
 	if id, _ := strconv.Atoi(number); s[id].authorises(r) {
 		return "region-" + strconv.Itoa(id)
@@ -63,9 +82,16 @@ func (s server) Holder(r *http.Request) string {
 	return ""
 }
 
+func forConsole(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, consolePrefix) }
+
+// authorises takes the token as a password only for the console, which cannot change
+// anything. A browser repeats a password by itself, whichever page made the request.
 func (region Region) authorises(r *http.Request) bool {
-	token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	return bearer && region.Token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(region.Token)) == 1
+	token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if !given && forConsole(r) {
+		_, token, given = r.BasicAuth()
+	}
+	return given && region.Token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(region.Token)) == 1
 }
 
 // guard admits only the region's own token: one process may serve rivals.
@@ -76,11 +102,14 @@ func (s server) guard(next func(http.ResponseWriter, *http.Request, Region)) htt
 		switch {
 		case !served:
 			reply(w, http.StatusNotFound, failure{"this process does not serve that region; check the address"})
-		case !region.authorises(r):
+		case region.authorises(r):
+			next(w, r, region)
+		case forConsole(r):
+			w.Header().Set("WWW-Authenticate", fmt.Sprintf(`Basic realm="Tieline region %d: give its token as the password"`, id))
+			reply(w, http.StatusUnauthorized, map[string]string{"code": "unauthorized", "error": "give the token file of this region's folder as the password"})
+		default:
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			reply(w, http.StatusUnauthorized, failure{"send the token file of this region's folder as \"Authorization: Bearer TOKEN\""})
-		default:
-			next(w, r, region)
 		}
 	}
 }
@@ -92,7 +121,9 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 		after, err = strconv.ParseUint(text, 10, 64)
 	}
 	if err != nil {
-		reply(w, http.StatusBadRequest, failure{"an interval is a whole number from 1"})
+		err = errors.New("an interval is a whole number from 1")
+		region.Inputs.turnAway(0, err)
+		reply(w, http.StatusBadRequest, failure{err.Error()})
 		return
 	}
 	if gate.Reserve(r.Context()) != nil {
@@ -107,6 +138,7 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
+	region.Inputs.turnAway(interval, err)
 	status := http.StatusServiceUnavailable // the disk failed: try again
 	for reason, its := range statuses {
 		if errors.Is(err, reason) {
@@ -164,6 +196,15 @@ func decodeInputs(body io.Reader) (changes grid.Inputs, err error) {
 
 func getDispatch(w http.ResponseWriter, _ *http.Request, region Region) {
 	reply(w, http.StatusOK, describe(region.Inputs.base.ID, region.State(), region.Inputs.Status(), time.Now()))
+}
+
+func getDetail(w http.ResponseWriter, _ *http.Request, region Region) {
+	reply(w, http.StatusOK, detail(region.Inputs, region.State(), time.Now()))
+}
+
+func getOpenAPI(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/yaml")
+	w.Write(docs.AgentOpenAPI)
 }
 
 func (s server) getReady(w http.ResponseWriter, _ *http.Request) {

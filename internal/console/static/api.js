@@ -5,6 +5,9 @@
 const base = location.origin + location.pathname;
 let clockSkewMs = 0;
 
+// ownRegion is the region whose agent served the page, if an agent did.
+export const ownRegion = Number(location.pathname.match(/^\/console\/(\d+)\/$/)?.[1]) || undefined;
+
 // now is the time by that server's clock, so a wrong desk clock changes no age.
 export const now = () => Date.now() + clockSkewMs;
 

@@ -1,6 +1,6 @@
 // What every page says about how far it can be believed.
 
-import { now } from './api.js';
+import { now, ownRegion } from './api.js';
 import { foreign, h } from './dom.js';
 import { clock, duration } from './format.js';
 import { sourceName, wrongs } from './panels/replicas.js';
@@ -28,7 +28,7 @@ function atHome({ sources, majority, forked }) {
   if (forked) return ['bad', 'The pool has signed two histories.', [' Act on nothing here, and call the other operators: ', foreign(forked), '.']];
   const refused = sources.some((s) => s.state === 'unauthorized') ? ' A replica does not accept this console’s token.' : '';
   return {
-    unreachable: ['bad', 'This console has stopped.', since()],
+    unreachable: ['bad', ownRegion ? 'The agent does not answer.' : 'This console has stopped.', since()],
     unauthorized: ['bad', 'This console no longer accepts your token.', `${since()} Reload the page and give the token as the password.`],
     unconfirmed: ['warn', 'This console cannot confirm that it is up to date.',
       ` That takes right answers from ${majority} replicas. What it shows is genuine, but a newer dispatch may be in force.${refused}`],

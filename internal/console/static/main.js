@@ -1,6 +1,6 @@
 // The frame around every page: the header, the warning banner and the routes.
 
-import { now } from './api.js';
+import { now, ownRegion } from './api.js';
 import { banner, caveat, warnings } from './banner.js';
 import { foreign, h, patch, tag } from './dom.js';
 import { clock } from './format.js';
@@ -8,6 +8,7 @@ import { history } from './pages/history.js';
 import { incident, incidents } from './pages/incident.js';
 import { interval } from './pages/interval.js';
 import { overview } from './pages/overview.js';
+import { region } from './pages/region.js';
 import { known, trust, verified, watch } from './watch.js';
 
 // A page is a function that fills <main> once and returns how to refresh it.
@@ -16,8 +17,9 @@ const routes = [
   [/^#\/intervals(?:\?to=([1-9]\d{0,14}))?$/, 'intervals', history],
   [/^#\/incidents\/([0-9a-f]{64})(?:\?in=([1-9]\d{0,14}))?$/, 'incidents', incident],
   [/^#\/incidents$/, 'incidents', incidents],
+  ownRegion && [/^#\/region$/, 'region', region],
   [/^/, '', overview],
-];
+].filter(Boolean);
 
 let page;
 
@@ -48,7 +50,7 @@ function refresh() {
   document.body.dataset.verified = Boolean(verified());
   document.title = `${warnings().length > 0 ? '(!) ' : ''}${status ? `${status.pool} · ` : ''}Tieline`;
   show('pool', status && [foreign(status.pool), h('code', { title: `The pool's fingerprint: ${status.fingerprint}` }, status.fingerprint.slice(0, 8))]);
-  show('nav', link('', 'Overview'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
+  show('nav', ownRegion && link('region', 'My region'), link('', 'Overview'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
   show('source', origin(), tag(...trustTags[trust()]), h('time', `${clock(now())} UTC`));
   show('banner', banner());
   show('caveat', caveat());

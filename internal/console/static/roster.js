@@ -37,6 +37,18 @@ export class Roster {
     return [`Region ${id}`, name ? [' · ', foreign(name)] : []];
   }
 
+  bus(id) {
+    return `Bus ${id}`;
+  }
+
+  generator(id) {
+    return `Generator ${id}`;
+  }
+
+  branch(id) {
+    return `Branch ${id}`;
+  }
+
   // consoleOf is a replica's own console, if it has enrolled a web address.
   consoleOf(replica) {
     const address = this.members.get(`replica-${replica}`)?.api;

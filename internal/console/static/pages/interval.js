@@ -1,11 +1,12 @@
 // One settled interval: its outcome, and the dispatch that held after it.
 
 import { get, lasting } from '../api.js';
-import { empty, facts, foreign, h, heading, loading, patch, table, tag } from '../dom.js';
+import { empty, facts, foreign, h, heading, loading, patch, tag } from '../dom.js';
 import { count, moment, number, seconds, signed, span, staleInputs } from '../format.js';
 import { MapPanel } from '../map/panel.js';
 import { regionList } from '../panels/health.js';
 import { bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
+import { sortable } from '../panels/sortable.js';
 import { explanation, figure, marketFigures, unsigned } from '../panels/standing.js';
 import { known, proofsIn } from '../watch.js';
 
@@ -24,25 +25,6 @@ const columns = [
   numeric('Net export, MW', (r) => r.net_export_mw, (x) => signed(x, 1)),
   numeric('Net payment, $/h', (r) => r.load_payment - r.generator_revenue, signed),
 ];
-
-// regionTable lists the regions, in the order of whichever heading was clicked.
-function regionTable(element) {
-  let [regions, by, direction, most] = [[], 0, 1, rowsAtOnce];
-  const draw = (given = regions) => {
-    regions = given;
-    const { value } = columns[by];
-    const sorted = regions.toSorted((a, b) => direction * (value(b) - value(a)));
-    const titled = columns.map((c, i) => ({ ...c, title: h('button.sort', { type: 'button', 'data-column': i, 'aria-pressed': `${i === by}` }, c.name) }));
-    patch(element, heading('Regions', count(regions.length, 'region')), table(titled, sorted.slice(0, most)),
-      regions.length > most && h('div.body', h('button', { type: 'button', 'data-more': '' }, 'Show more')));
-  };
-  element.onclick = ({ target: { dataset } }) => {
-    if ('more' in dataset) most *= 4;
-    if ('column' in dataset) [by, direction] = [Number(dataset.column), Number(dataset.column) === by ? -direction : 1];
-    draw();
-  };
-  return draw;
-}
 
 function record(s) {
   return [
@@ -70,7 +52,7 @@ export function interval(main, n) {
   const map = new MapPanel();
   const title = h('div.title');
   const [strip, about, verify, regions, binding] = ['.strip', '', '', '', ''].map((kind) => h(`section.panel${kind}`));
-  const drawRegions = regionTable(regions);
+  const drawRegions = sortable(regions, columns);
   let drawn = {};
   main.className = 'columns';
   main.append(title, strip);
@@ -94,7 +76,7 @@ export function interval(main, n) {
     patch(about, record(s));
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
     patch(binding, bindingLines(market, rowsAtOnce));
-    drawRegions(market?.regions ?? []);
+    drawRegions(heading('Regions', count(market?.regions.length ?? 0, 'region')), market?.regions ?? []);
     map.show(known.roster, market, new Map(), 'No dispatch was in force.');
   };
 }

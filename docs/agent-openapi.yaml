@@ -1,0 +1,280 @@
+openapi: 3.0.3
+info:
+  title: Tieline agent API
+  version: "1"
+  description: |
+    An agent serves this API to the company that runs it. Loads, offers and outages
+    go in, and the set points and prices in force come out. The agent has verified
+    those itself, and needs no replica to answer. `examples/python/control.py` is a client.
+
+    **Access.** Each region has its own token, the file `token` in its folder. Off
+    loopback the API needs TLS. In a browser, `/` leads to the region's console.
+
+    Power is in MW, money in $/h, and prices in $/MWh.
+servers:
+  - url: /
+security: [{bearer: []}]
+
+paths:
+  /v1/regions/{region}/inputs/{interval}:
+    put:
+      operationId: putInputs
+      summary: Change loads, offers or outages, from an interval on
+      description: |
+        What is not mentioned stays as it is. A second request for an interval replaces
+        the first, so repeating one is harmless. A dispatch calls the region stale in any
+        interval that has no inputs of its own, so put `{}` if nothing has changed.
+      parameters:
+        - {$ref: "#/components/parameters/region"}
+        - {name: interval, in: path, required: true, schema: {type: integer, minimum: 1}}
+        - name: after
+          in: query
+          schema: {type: integer, minimum: 0}
+          description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it has lost them.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
+      responses:
+        "204": {description: They are on the agent's disk.}
+        "400": {description: "They are not valid, and the last good ones stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+        "409": {description: The interval has already opened with other data., content: *error}
+        "412": {description: "The agent lacks the inputs of `after`. Send everything again, without it.", content: *error}
+        "503": {description: The disk failed. Try again., content: *error}
+        "507": {description: The agent holds all the inputs that it has room for., content: *error}
+
+  /v1/regions/{region}/dispatch:
+    get:
+      operationId: getDispatch
+      summary: The region's set points and prices in force
+      parameters: [{$ref: "#/components/parameters/region"}]
+      responses:
+        "200": {description: What holds now., content: {application/json: {schema: {$ref: "#/components/schemas/Dispatch"}}}}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+
+  /v1/regions/{region}/stream:
+    get:
+      operationId: streamDispatch
+      summary: The same, each time that it changes, as server-sent events
+      description: |
+        Each event is a `dispatch`, with a `Dispatch` as its data. The first comes at once,
+        and another whenever an interval is settled or `caught_up` changes. A set point replaces
+        the one before, so a reader that is slow, or that connects again, gets only the newest.
+        An idle stream sends a comment every 15 s. Take a longer silence for a dead connection.
+      parameters: [{$ref: "#/components/parameters/region"}]
+      responses:
+        "200": {description: The stream., content: {text/event-stream: {}}}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+
+  /v1/regions/{region}/detail:
+    get:
+      operationId: getDetail
+      summary: The dispatch beside the region's offers, loads, ties, links and rejected inputs
+      parameters: [{$ref: "#/components/parameters/region"}]
+      responses:
+        "200": {description: What the console's page "My region" shows., content: {application/json: {schema: {$ref: "#/components/schemas/Detail"}}}}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: This file
+      security: []
+      responses:
+        "200": {description: This file., content: {application/yaml: {}}}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Metrics for Prometheus
+      security: []
+      responses:
+        "200": {description: The text format., content: {text/plain: {}}}
+
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether every agent of this process can take part in an interval
+      security: []
+      responses:
+        "200": {description: They can., content: {text/plain: {}}}
+        "503": {description: Some have not caught up with a majority of replicas., content: *error}
+
+  /livez:
+    get:
+      operationId: live
+      summary: Whether the process is up
+      security: []
+      responses:
+        "200": {description: It is., content: {text/plain: {}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
+  responses:
+    Token: {description: The token is not this region's., content: *error}
+    Region: {description: This process does not serve that region., content: *error}
+
+  schemas:
+    Error: {type: object, additionalProperties: false, required: [error], properties: {error: {type: string}}}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Time: {type: string, format: date-time}
+
+    Inputs:
+      type: object
+      additionalProperties: false
+      properties:
+        loads:
+          type: array
+          items: {type: object, additionalProperties: false, required: [bus, mw], properties: {bus: {type: integer}, mw: {type: number}}}
+        offers:
+          type: array
+          description: Producing P MW costs c2·P² + c1·P an hour, and a constant that the region's file gives.
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, pmin, pmax, c2, c1]
+            properties: {gen: {type: integer}, pmin: {type: number}, pmax: {type: number}, c2: {type: number}, c1: {type: number}}
+        outages:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [branch, status]
+            properties: {branch: {type: integer}, status: {type: boolean, description: True puts it back in service.}}
+
+    Dispatch:
+      type: object
+      additionalProperties: false
+      required: [region, caught_up, connected, in_force, latest, inputs]
+      properties: &dispatch
+        region: {type: integer}
+        caught_up:
+          type: boolean
+          description: False from a start until a majority of replicas have shown that the agent has missed nothing. Until then `in_force` was truly saved, but may have been replaced.
+        connected: {type: boolean, description: It has links to a majority of replicas now.}
+        in_force: {$ref: "#/components/schemas/InForce"}
+        latest:
+          type: object
+          nullable: true
+          description: The newest outcome that the agent knows of.
+          additionalProperties: false
+          required: [interval, status, digest]
+          properties:
+            interval: {type: integer}
+            status: {type: string, enum: [saved, refused]}
+            digest: {$ref: "#/components/schemas/Hash"}
+            reason: {type: string}
+        open_interval: {type: integer, description: The one that it is working on.}
+        round: {type: integer}
+        inputs:
+          type: object
+          additionalProperties: false
+          required: [newest, opened]
+          properties:
+            newest: {type: integer, description: The last interval that has inputs of its own.}
+            opened: {type: integer, description: Inputs up to this interval can no longer change.}
+            problem: {type: string, description: "Why the files were rejected, or that inputs were lost."}
+        disk_problem: {type: string}
+
+    InForce:
+      type: object
+      nullable: true
+      description: The region's part of the last saved dispatch that the agent knows of.
+      additionalProperties: false
+      required: [interval, digest, opened, age_seconds, carried_over, absent, covered, inputs, stale, cost, load_mw, generators, buses, constraints]
+      properties:
+        interval: {type: integer}
+        digest: {$ref: "#/components/schemas/Hash"}
+        opened: {$ref: "#/components/schemas/Time"}
+        age_seconds: {type: number}
+        carried_over: {type: boolean, description: A later interval has been refused.}
+        absent: {type: boolean, description: "The region was left out, and is held at the set points of `covered`."}
+        covered: {type: integer, description: "The interval in which the region computed these, or 0 if it has never been dispatched."}
+        inputs: {type: integer, description: "The interval that its loads, offers and outages dated from."}
+        stale: {type: boolean, description: "It took part, but on older inputs."}
+        cost: {type: number}
+        load_mw: {type: number}
+        generators:
+          type: array
+          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, mw: {type: number}}}
+        buses:
+          type: array
+          items: {type: object, additionalProperties: false, required: [bus, lmp], properties: {bus: {type: integer}, lmp: {type: number}}}
+        constraints:
+          type: array
+          description: A shadow price is positive if the branch binds from→to.
+          items:
+            type: object
+            additionalProperties: false
+            required: [branch, shadow_price]
+            properties: {branch: {type: integer}, shadow_price: {type: number}}
+
+    Totals:
+      type: object
+      description: The region's sums, as in the public API.
+      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints]
+      additionalProperties: {type: number}
+
+    Detail:
+      type: object
+      description: A figure that the agent does not have is left out. It forgets the previous dispatch, the ties' flows and the rejections when it stops.
+      additionalProperties: false
+      required: [region, caught_up, connected, in_force, latest, inputs, previous_interval, generators, buses, ties, links, majority, inputs_turned_away]
+      properties:
+        <<: *dispatch
+        previous_interval: {type: integer, description: "That of the dispatch in force before, or 0."}
+        totals: {$ref: "#/components/schemas/Totals"}
+        previous_totals: {$ref: "#/components/schemas/Totals"}
+        generators:
+          type: array
+          description: Each with the offer that it was dispatched on.
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, bus, in_service, pmin, pmax, c2, c1, c0]
+            properties:
+              {gen: {type: integer}, bus: {type: integer}, in_service: {type: boolean}, pmin: {type: number}, pmax: {type: number},
+               c2: {type: number}, c1: {type: number}, c0: {type: number}, mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}}
+        buses:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [bus, load_mw]
+            properties: {bus: {type: integer}, load_mw: {type: number}, lmp: {type: number}, previous_lmp: {type: number}}
+        ties:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [branch, neighbour, in_service]
+            properties:
+              {branch: {type: integer}, neighbour: {type: integer}, in_service: {type: boolean}, limit_mw: {type: number},
+               export_mw: {type: number}, shadow_price: {type: number}, lmp: {type: number}, far_lmp: {type: number}}
+        links:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [replica, up]
+            properties: {replica: {type: integer}, up: {type: boolean}, since: {$ref: "#/components/schemas/Time"}}
+        majority: {type: integer}
+        inputs_accepted: {$ref: "#/components/schemas/Time"}
+        inputs_turned_away:
+          type: array
+          description: The last 20, oldest first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [at, source, reason, times]
+            properties:
+              at: {$ref: "#/components/schemas/Time"}
+              source: {type: string, enum: [api, files]}
+              interval: {type: integer}
+              reason: {type: string}
+              times: {type: integer, description: "In a row, of which `at` is the last."}

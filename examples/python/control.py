@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Plays one region's control system: it sends its agent loads, and follows its set points.
+
+    control.py URL FOLDER [COUNT]
+
+URL is the agent's API, and FOLDER its folder, from which this takes the token and the
+region's usual loads. With COUNT it stops after so many new dispatches. It uses the API
+of docs/agent-openapi.yaml and no library.
+"""
+
+import http.client
+import json
+import math
+import pathlib
+import sys
+import time
+import urllib.error
+import urllib.request
+
+
+def call(method, path, body=None):
+    request = urllib.request.Request(
+        f"{url}/v1/regions/{region['region']}/{path}", method=method, data=body and json.dumps(body).encode(),
+        headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"})
+    return urllib.request.urlopen(request, timeout=40)  # an idle stream speaks every 15 s
+
+
+def dispatches():
+    """Yields what holds for the region, each time that it changes, through any outage."""
+    while True:
+        try:
+            with call("GET", "stream") as stream:
+                for line in stream:
+                    if line.startswith(b"data: ") and line.endswith(b"\n"):
+                        yield json.loads(line[len(b"data: "):])
+        except urllib.error.HTTPError:
+            raise  # the token or the region is wrong, and waiting will not mend that
+        except (OSError, http.client.HTTPException) as error:
+            print(f"the agent does not answer ({error}); the last set points hold", flush=True)
+        time.sleep(1)
+
+
+def send_loads(interval):
+    """Sends a forecast: here the usual loads, swinging by 2%. It states every load, so it
+    holds even if the agent has lost its earlier inputs."""
+    swing = 1 + 0.02 * math.sin(interval / 4)
+    loads = [{"bus": bus["bus"], "mw": round(bus["load_mw"] * swing, 3)} for bus in region["buses"]]
+    try:
+        call("PUT", f"inputs/{interval}", {"loads": loads}).close()
+    except urllib.error.HTTPError as error:
+        print(f"the loads for interval {interval} were turned away: {error.read().decode().strip()}", flush=True)
+    except (OSError, http.client.HTTPException) as error:
+        print(f"the loads for interval {interval} may not have arrived: {error}", flush=True)
+
+
+def follow(in_force):
+    """A real control system would hand these to its generators."""
+    held = f", held since interval {in_force['covered']}" if in_force["absent"] else ""
+    points = ", ".join(f"generator {g['gen']} to {g['mw']:.1f} MW" for g in in_force["generators"])
+    print(f"interval {in_force['interval']}{held}: {points}", flush=True)
+
+
+if len(sys.argv) not in (3, 4):
+    sys.exit(__doc__)
+url, folder = sys.argv[1].rstrip("/"), pathlib.Path(sys.argv[2])
+left = int(sys.argv[3]) if len(sys.argv) == 4 else math.inf
+token, region = (folder / "token").read_text().strip(), json.loads((folder / "region.json").read_text())
+
+followed = 0
+for now in dispatches():
+    if not now["caught_up"]:
+        continue  # after a start the agent's disk may be old, and its set points with it
+    if now["in_force"] and now["in_force"]["interval"] > followed:
+        follow(now["in_force"])
+        followed, left = now["in_force"]["interval"], left - 1
+    send_loads(max(now["latest"]["interval"] if now["latest"] else 0, now["inputs"]["opened"]) + 1)
+    if left <= 0:
+        break

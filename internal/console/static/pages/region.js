@@ -1,0 +1,87 @@
+// My region: what the operator's own agent holds. It needs no replica's API, and
+// is the only page with loads and offers.
+
+import { get, now, ownRegion } from '../api.js';
+import { empty, h, heading, loading, patch, tag } from '../dom.js';
+import { count, dollars, duration, number, signed } from '../format.js';
+import { inputs, links, payments } from '../panels/agent.js';
+import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
+import { sortable } from '../panels/sortable.js';
+import { figure, unit } from '../panels/standing.js';
+import { known } from '../watch.js';
+
+const readEveryMs = 1000;
+
+// state says the worst that is true of the set points in force.
+function state(d, answers) {
+  const f = d.in_force;
+  const overdue = d.latest && now() > known.roster?.opensMs(d.latest.interval + 1) + known.roster?.settings.deadline_ms;
+  return [
+    [!answers, 'bad', 'Unconfirmed', 'The agent does not answer; this is what it last said'],
+    [!d.caught_up, 'warn', 'Unconfirmed', 'The agent is catching up after a start; a newer dispatch may be in force'],
+    [!d.connected, 'bad', 'Cut off', 'The agent has links to too few replicas; a newer dispatch may be in force'],
+    [overdue, 'bad', 'Overdue', `Interval ${d.latest?.interval + 1} is past its deadline, and not yet settled`],
+    [!f, 'plain', 'None', 'No dispatch has been saved yet'],
+    [f?.absent, 'bad', 'Absent', f?.covered > 0 ? `Left out, and held at the set points of interval ${f.covered}` : 'Left out, and never dispatched as now enrolled'],
+    [f?.carried_over, 'warn', 'Carried over', `Interval ${d.latest?.interval} was refused`],
+    [f?.stale, 'warn', 'Stale inputs', f?.inputs > 0 ? `Dispatched on the inputs of interval ${f.inputs}` : 'Dispatched on the base case: no inputs have been given'],
+    [true, 'good', 'Fresh', f && `Sealed by this agent; opened ${duration(now() - Date.parse(f.opened))} ago`],
+  ].find(([applies]) => applies).slice(1);
+}
+
+function strip(d, answers) {
+  const [tone, label, why] = state(d, answers);
+  const standing = figure('Set points in force', [d.in_force ? h('a', { href: `#/intervals/${d.in_force.interval}` }, `Interval ${d.in_force.interval}`) : 'None yet', tag(tone, label)], why);
+  const [t, before] = [d.totals, d.previous_totals];
+  if (!t) return [standing, ['Generation', 'Load', 'Net export', 'Mean price'].map((name) => figure(name, '–'))];
+  const change = (key, digits) => before && `${signed(t[key] - before[key], digits)} since interval ${d.previous_interval}`;
+  const capacityMW = d.generators.filter((g) => g.in_service).reduce((sum, g) => sum + g.pmax, 0);
+  return [
+    standing,
+    figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered`),
+    figure('Load', [number(t.load_mw), unit('MW')], change('load_mw', 1)),
+    figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
+    figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),
+  ];
+}
+
+export function region(main) {
+  const title = h('div.title');
+  const boxes = Object.fromEntries(['own', 'generators', 'ties', 'buses', 'inputs', 'links', 'payments'].map((id) => [id, h('section.panel', { id })]));
+  boxes.own.classList.add('strip');
+  const tables = {
+    generators: sortable(boxes.generators, generatorColumns, { by: 3, most: 10 }),
+    ties: sortable(boxes.ties, tieColumns, { by: 3, most: 8 }),
+    buses: sortable(boxes.buses, busColumns, { by: 2, most: 8 }),
+  };
+  main.className = 'columns';
+  main.append(title, boxes.own);
+
+  let [detail, error, dueMs, drawn] = [undefined, undefined, 0, undefined];
+  async function read() {
+    dueMs = Infinity;
+    [detail, error] = await get('v1/region', 4000).then((d) => [d], (e) => [detail, e]);
+    dueMs = performance.now() + readEveryMs;
+    dispatchEvent(new Event('refresh'));
+  }
+
+  function drawTables(d) {
+    const since = d.previous_interval > 0 && `changes are since interval ${d.previous_interval}`;
+    const draw = (id, name, none, aside) => (d[id].length > 0 ? tables[id](heading(name, aside), d[id]) : patch(boxes[id], heading(name), empty(none)));
+    draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), since && ` · ${since}`]);
+    draw('ties', 'Ties', 'The region has no tie.', d.totals && d.ties.some((t) => t.in_service && t.export_mw === undefined)
+      ? 'flows come with the next dispatch that this agent seals' : 'a positive flow is an export');
+    draw('buses', 'Prices and loads', '', `${number(d.buses.length)} ${d.buses.length === 1 ? 'bus' : 'buses'}`);
+  }
+
+  return () => {
+    if (performance.now() >= dueMs) read();
+    patch(title, h('h1', known.roster?.title(ownRegion) ?? `Region ${ownRegion}`), h('span.quiet', 'No other page shows these loads and offers'));
+    if (!detail) return patch(boxes.own, error ? empty(`The region cannot be shown: ${error.message}.`) : loading());
+    if (!drawn) main.append(h('div.stack', boxes.generators, boxes.ties, boxes.buses), h('div.stack', boxes.inputs, boxes.links, boxes.payments));
+    patch(boxes.own, strip(detail, !error));
+    for (const [id, panel] of Object.entries({ inputs, links, payments })) patch(boxes[id], panel(detail));
+    if (drawn?.detail !== detail || drawn.roster !== known.roster) drawTables(detail);
+    drawn = { detail, roster: known.roster };
+  };
+}

@@ -1,0 +1,72 @@
+// The columns of an operator's own generators, ties and buses.
+
+import { svg, tag } from '../dom.js';
+import { number, signed } from '../format.js';
+import { known } from '../watch.js';
+
+const nearMW = 0.005; // closer to a limit than this is at it
+const barWidth = 150;
+
+// A figure that the agent lacks is undefined, and anything worked out from it is NaN.
+const numeric = (name, value, show, order = value) =>
+  ({ name, value: order, kind: 'figure', cell: (item) => (Number.isFinite(value(item)) ? show(value(item), item) : '–') });
+const change = (name, value, digits) => numeric(name, value, (x) => signed(x, digits), (item) => Math.abs(value(item)));
+const price = (x) => number(x, 2);
+const power = (x) => number(x, 1);
+
+// bar shows a range, how much of it lies between two values, and a tick at a third.
+function bar(low, high, from, to, tick, full) {
+  const x = (mw) => 1 + (barWidth - 2) * (high > low ? Math.min(Math.max((mw - low) / (high - low), 0), 1) : 0);
+  return svg('svg.bar', { width: barWidth, height: 14, 'aria-hidden': 'true' },
+    svg('rect.track', { x: 1, y: 3, width: barWidth - 2, height: 8, rx: 2 }),
+    Number.isFinite(to) && svg(`rect.${full ? 'full' : 'used'}`, { x: Math.min(x(from), x(to)), y: 3, width: Math.abs(x(to) - x(from)), height: 8, rx: 2 }),
+    Number.isFinite(tick) && svg('path.tick', { d: `M${x(tick)} 0V14` }));
+}
+
+function position(g) {
+  if (!g.in_service) return tag('plain', 'Out of service');
+  if (g.mw === undefined) return '';
+  if (g.pmax - g.pmin < nearMW) return 'Fixed';
+  return g.mw > g.pmax - nearMW ? 'At maximum' : g.mw < g.pmin + nearMW ? 'At minimum' : 'Marginal';
+}
+
+export const generatorColumns = [
+  { name: 'Generator', value: (g) => -g.gen, kind: 'wide', cell: (g) => known.roster?.generator(g.gen) ?? g.gen },
+  numeric('Set point, MW', (g) => g.mw, power),
+  numeric('Before', (g) => g.previous_mw, power),
+  change('Change', (g) => g.mw - g.previous_mw, 1),
+  numeric('Min', (g) => g.pmin, power),
+  {
+    name: 'Within limits', value: (g) => (g.mw - g.pmin) / (g.pmax - g.pmin),
+    cell: (g) => g.in_service && bar(g.pmin, g.pmax, g.pmin, g.mw, g.previous_mw),
+  },
+  numeric('Max', (g) => g.pmax, power),
+  { name: 'State', value: (g) => Number(position(g) === 'Marginal'), cell: position },
+  numeric('Offer, $/MWh', (g) => (g.in_service ? g.c1 + 2 * g.c2 * g.mw : NaN), price),
+  numeric('Price', (g) => g.lmp, price),
+];
+
+const loading = (t) => Math.abs(t.export_mw) / t.limit_mw;
+
+export const tieColumns = [
+  { name: 'Tie', value: (t) => -t.branch, kind: 'wide half', cell: (t) => known.roster?.branch(t.branch) ?? t.branch },
+  { name: 'To', value: (t) => -t.neighbour, kind: 'wide half', cell: (t) => known.roster?.title(t.neighbour) ?? t.neighbour },
+  numeric('Flow, MW', (t) => t.export_mw, (x) => signed(x, 1)),
+  {
+    name: 'Loading', value: loading,
+    cell: (t) => (t.in_service ? t.limit_mw > 0 && bar(-t.limit_mw, t.limit_mw, 0, t.export_mw, 0, Boolean(t.shadow_price)) : tag('plain', 'Open')),
+  },
+  numeric('Limit', (t) => t.limit_mw, power),
+  numeric('Price here', (t) => t.lmp, price),
+  numeric('There', (t) => t.far_lmp, price),
+  numeric('Shadow price', (t) => Math.abs(t.shadow_price) || NaN, price),
+];
+
+export const busColumns = [
+  { name: 'Bus', value: (b) => -b.bus, kind: 'wide', cell: (b) => known.roster?.bus(b.bus) ?? b.bus },
+  numeric('Load, MW', (b) => b.load_mw, power),
+  numeric('Price, $/MWh', (b) => b.lmp, price),
+  numeric('Before', (b) => b.previous_lmp, price),
+  change('Change', (b) => b.lmp - b.previous_lmp, 2),
+  numeric('Load pays, $/h', (b) => b.lmp * b.load_mw, (x) => number(x)),
+];

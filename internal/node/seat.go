@@ -1,0 +1,97 @@
+package node
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"tieline.dev/tieline/internal/agent"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/operator"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// A Seat is what an agent's console needs of the agent.
+type Seat struct {
+	Party *folder.Party
+	Pool  func() *pool.Pool // with the amendments that the agent has adopted
+	Busy  func() bool       // whether it is in an interval's rounds, and needs its line
+}
+
+// A Console makes the pages that an agent serves to its own operator.
+type Console func(Seat) (http.Handler, error)
+
+func (n *agentNode) seat() Seat {
+	return Seat{n.party, n.pool.Load, func() bool { return n.status.Load().Open != 0 }}
+}
+
+// A shown is an agent's status, with what its operator is shown beside it.
+type shown struct {
+	agent.Status
+	previous *protocol.Notice // of the dispatch that was in force before
+	data     *grid.Region     // that the region's part was computed from
+	news     chan struct{}    // closed when there is a new outcome, or Rejoined changes
+}
+
+// publish shows a status to the operator API, and tells the inputs what is settled.
+func (n *agentNode) publish(s agent.Status) {
+	last := n.status.Load()
+	if last == nil {
+		last = &shown{news: make(chan struct{})}
+	} else if last.Status == s {
+		return
+	}
+	next := &shown{s, last.previous, last.data, last.news}
+	if s.Notice != nil && s.Notice != last.Notice {
+		if covered(s.Notice) != covered(last.Notice) {
+			next.data = n.inputs.Used(covered(s.Notice))
+		}
+		if last.Notice != nil && last.Notice.Dispatch().Last() < s.Notice.Dispatch().Last() {
+			next.previous = last.Notice
+		}
+		n.inputs.Passed(s.Settled, covered(s.Notice))
+	}
+	if s.Settled != last.Settled || s.Rejoined != last.Rejoined {
+		next.news = make(chan struct{})
+		defer close(last.news)
+	}
+	n.status.Store(next)
+}
+
+// covered is the last interval that was saved with the region's own data.
+func covered(n *protocol.Notice) uint64 {
+	if n == nil || n.Part == nil {
+		return 0
+	}
+	return n.Part.Covered
+}
+
+func (n *agentNode) state() *operator.State {
+	s, roster := n.status.Load(), n.pool.Load().Current()
+	state := &operator.State{
+		Status: s.Status, Previous: s.previous, Data: s.data, News: s.news, DiskProblem: n.problem(),
+		Links: int(n.replicaCount.Load()), Majority: roster.Majority(),
+	}
+	for _, m := range roster.Replicas {
+		state.Replicas = append(state.Replicas, n.linkStates.of(m.Party.ID))
+	}
+	return state
+}
+
+// linkStates say, to any goroutine, when the link to each replica last came or went.
+type linkStates [pool.MaxReplicas + 1]atomic.Pointer[operator.Link]
+
+func (s *linkStates) note(peer pool.Party, up bool) {
+	if peer.IsReplica() {
+		s[peer.ID].Store(&operator.Link{Replica: peer.ID, Up: up, Since: time.Now().UTC()})
+	}
+}
+
+func (s *linkStates) of(replica int) operator.Link {
+	if l := s[replica].Load(); l != nil {
+		return *l
+	}
+	return operator.Link{Replica: replica}
+}
