@@ -17,8 +17,8 @@ var attackWorkload = flag.String("workload", "", "a workload folder to try the a
 
 type attacker func(*admm.Region) admm.Optimiser
 
-func bidding(bids ...Bid) attacker {
-	return func(r *admm.Region) admm.Optimiser { return NewBidder(r, Together(bids...)) }
+func bidding(bids ...Misreport) attacker {
+	return func(r *admm.Region) admm.Optimiser { return NewMisreporter(r, Together(bids...)) }
 }
 
 func fickle(rounds uint64, mw, price float64) attacker {
@@ -38,7 +38,7 @@ func attackers() map[string]attacker {
 		"offers change every round":   fickle(1, 0, 3),
 		"offers change every 7":       fickle(7, 0, 3),
 	}
-	for name, bid := range map[string]Bid{
+	for name, bid := range map[string]Misreport{
 		"never settled":        NeverSettled,
 		"unsettled by turns":   Every(2, InflateEnergy),
 		"inflated energy":      InflateEnergy,

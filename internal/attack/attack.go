@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -54,6 +55,9 @@ type Loot struct {
 	// An Impostor also needs its region's data, and randomness for its nonces.
 	Data   func(interval uint64, region int) *grid.Region
 	Random io.Reader
+	// InForce, if set, gives it the region's part of the newest dispatch, or nil. With
+	// that it can bid from the opening, as its core does, and need not start cold.
+	InForce func(region int) *admm.Outputs
 }
 
 // A Strike says who first misbehaved, and when.

@@ -84,6 +84,11 @@ func (im *Impostor) open(genuine *protocol.Report) []Packet {
 	if _, roster := im.loot.secret(im.party, genuine.Roster); roster != nil {
 		im.optimiser.Use(roster.Settings.Optimiser())
 	}
+	if genuine.Values.Bids != nil && im.loot.InForce != nil {
+		if outputs := im.loot.InForce(genuine.Region); outputs != nil {
+			im.optimiser.Resume(outputs)
+		}
+	}
 	e, values, err := im.optimiser.Open(im.loot.Data(genuine.Interval, genuine.Region))
 	if err != nil {
 		return nil

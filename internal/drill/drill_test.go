@@ -171,7 +171,7 @@ func TestTheDemoCatchesItsLiarOnTheWallClock(t *testing.T) {
 	var events []string
 	demo := Demo{
 		Options: Options{Out: t.TempDir(), Binary: binary, Progress: t.Output()}, Name: "test", Period: 4 * time.Second, Intervals: 3,
-		Ready: func(*pool.Pool, func(int) string) error { return nil },
+		Ready: func(*pool.Pool, func(int) string) error { events = append(events, "ready"); return nil },
 		Settled: func(n int, o *client.Outcome, _ int, _ time.Duration) {
 			if o.Saved && n > 1 { // on a busy machine the first may open before the pool is up
 				events = append(events, "saved")

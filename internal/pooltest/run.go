@@ -51,6 +51,10 @@ func (p *Pool) Open(absent ...int) *Run {
 			continue
 		}
 		r.regions[i] = admm.NewRegion()
+		r.regions[i].Use(p.Pool.Current().Settings.Optimiser())
+		if interval, _ := p.Latest().InForce(); interval > 0 {
+			r.regions[i].Resume(&r.inForce().Parts[i].Outputs)
+		}
 		network, values, err := r.regions[i].Open(data)
 		r.Topologies[i] = protocol.NewTopology(must(network, err), r.regions[i])
 		r.Equivalents[i] = r.Topologies[i].Equivalent

@@ -25,7 +25,16 @@ const (
 // A line is one direction of a party's attachment to the network. It carries one
 // write at a time. No link has more than chunksInTransit waiting, so the links
 // share it about evenly, however much one of them has to send.
-type line struct{ busyUntil time.Duration }
+type line struct {
+	busyUntil time.Duration
+	queue     []*passage // in order
+}
+
+// A passage is a write that is on a line, and what happens once it is through.
+type passage struct {
+	bytes int
+	then  func()
+}
 
 // A pipe is what package transport keeps for one end of a link. Its writes pass
 // the sender's line, the receiver's line and then the network, in order.
@@ -94,8 +103,8 @@ func (w *world) drain(l *link) {
 		l.asked = false
 		l.inTransit++
 		bytes := outbox.HeaderBytes + chunk.Bytes()
-		w.after(w.occupy(l.from, &l.from.uplink, bytes), func() {
-			w.after(w.occupy(l.to, &l.to.downlink, bytes), func() {
+		w.occupy(l.from, &l.from.uplink, bytes, func() {
+			w.occupy(l.to, &l.to.downlink, bytes, func() {
 				l.inTransit--
 				w.cross(l, wr)
 				w.drain(l)
@@ -104,8 +113,8 @@ func (w *world) drain(l *link) {
 	}
 }
 
-// occupy puts some bytes on one of a node's lines, and says when they will be through.
-func (w *world) occupy(n *node, l *line, bytes int) time.Duration {
+// occupy puts some bytes on one of a node's lines, and calls then when they are through.
+func (w *world) occupy(n *node, l *line, bytes int, then func()) {
 	rate := w.Bandwidth.Agent
 	if n.party.IsReplica() {
 		rate = w.Bandwidth.Replica
@@ -114,7 +123,23 @@ func (w *world) occupy(n *node, l *line, bytes int) time.Duration {
 		rate = min(rate, throttle)
 	}
 	l.busyUntil = max(l.busyUntil, w.now) + time.Duration(bytes)*time.Second/time.Duration(rate)
-	return l.busyUntil - w.now
+	p := &passage{bytes, then}
+	l.queue = append(l.queue, p)
+	w.after(l.busyUntil-w.now, func() {
+		if len(l.queue) > 0 && l.queue[0] == p { // or else widen has planned it anew
+			l.queue = l.queue[1:]
+			then()
+		}
+	})
+}
+
+// widen has the writes that wait for a line pass at the rate that it has now.
+func (w *world) widen(n *node, l *line) {
+	waiting := l.queue
+	*l = line{}
+	for _, p := range waiting {
+		w.occupy(n, l, p.bytes, p.then)
+	}
 }
 
 // cross takes a write over the network. Weather harms only the frame that it
@@ -155,6 +180,8 @@ func Throttle(bytesPerSecond int) Harm {
 		return func() {
 			i := slices.Index(n.throttles, bytesPerSecond)
 			n.throttles = slices.Delete(n.throttles, i, i+1)
+			w.widen(n, &n.uplink)
+			w.widen(n, &n.downlink)
 			w.after(max(n.uplink.busyUntil, n.downlink.busyUntil, w.now)-w.now, undo)
 		}
 	}}

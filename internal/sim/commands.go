@@ -36,8 +36,8 @@ func (d *director) obey(command string) (shown []string, err error) {
 		d.skipTo(d.w.pool.Current().Settings.Opening(interval).Sub(epoch))
 		return nil, err
 	}
-	if command == "region 3 lacks power in the next interval" {
-		d.shortages[d.w.opened+1] = true
+	if mw, ok := surges[command]; ok {
+		d.extraMW[d.w.opened+1] = mw
 		return nil, nil
 	}
 	whom, what, _ := strings.Cut(command, ": ")
@@ -100,6 +100,12 @@ func (d *director) mend(p pool.Party) {
 	delete(d.w.script.liars, p)
 }
 
+// surges are the commands that add load, and how many MW.
+var surges = map[string]float64{
+	"region 3 needs its reserve in the next interval": 420,
+	"region 3 lacks power in the next interval":       1000,
+}
+
 // mishaps are what may befall an honest party in a script.
 var mishaps = map[string]Harm{
 	"is killed":                         Crash(Killed, KeptDisk),
@@ -128,8 +134,9 @@ func heardByTwo(w *world, n *node) func() {
 func (d *director) lies() map[string]Harm {
 	next := d.w.opened + 1
 	return map[string]Harm{
-		"tells agent 4 another round 2":   Drill(workload.Equivocate, next, 2, 3),
-		"skews round 2 for everyone":      Drill(workload.Skew, next, 2),
+		"tells agent 4 another round 1":   Drill(workload.Equivocate, next, 1, 3),
+		"skews round 1 for everyone":      Drill(workload.Skew, next, 1),
+		"does not settle on its bids":     Grumbler,
 		"ignores agent 4":                 Deaf(3),
 		"deserts amid the final round":    Deserter("Final"),
 		"usurps the lead":                 Drill(workload.Usurp, next, 1),

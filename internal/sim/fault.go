@@ -91,10 +91,16 @@ func (w *world) witnesses() []*node {
 	return slices.DeleteFunc(slices.Clone(w.replicas), func(n *node) bool { return n == w.leader() })
 }
 
-func (m *Moment) matches(e protocol.Envelope) bool {
+// inFinalRound names the messages that take the place of an ordinary round's.
+var inFinalRound = map[string]string{"Update": "Final", "Certificate": "Lock"}
+
+// matches reports whether a message is the moment's. A pool that bids seldom reaches
+// the round that a moment names, so there its final round serves instead.
+func (w *world) matches(m *Moment, e protocol.Envelope) bool {
 	carried := attack.Carried(e.Message)
-	h := headerOf(carried)
-	return (m.Message == "" || m.Message == protocol.Name(e.Message) || m.Message == protocol.Name(carried)) && (h == nil || h.Final || h.Round >= m.Round)
+	h, name := headerOf(carried), protocol.Name(carried)
+	named := m.Message == "" || m.Message == protocol.Name(e.Message) || m.Message == name || w.bids() && inFinalRound[m.Message] == name
+	return named && (h == nil || h.Final || h.Round >= m.Round)
 }
 
 func (w *world) reached(m *Moment) bool {
@@ -106,7 +112,7 @@ func (w *world) reached(m *Moment) bool {
 func (w *world) watch(sender *node, out *coordinator.Output) {
 	for i := 0; i < len(w.waiting) && len(out.Send) > 0; i++ {
 		f := w.waiting[i]
-		if !w.reached(&f.At) || !slices.ContainsFunc(out.Send, f.At.matches) {
+		if !w.reached(&f.At) || !slices.ContainsFunc(out.Send, func(e protocol.Envelope) bool { return w.matches(&f.At, e) }) {
 			continue
 		}
 		if w.waiting[i].At.Skip--; f.At.Skip > 0 {

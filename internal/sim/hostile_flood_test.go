@@ -116,7 +116,7 @@ var shredder = treachery("has its header forgotten", pool.ReplicaRole, func(t tr
 
 func TestLeaderCannotEquivocateBehindAFloodOfHeaders(t *testing.T) {
 	t.Parallel()
-	play(t, punctual(byLeader(1, shredder)), allSaved, namesTheLiars)
+	play(t, lasting(2, punctual(byLeader(1, shredder))), allSaved, namesTheLiars)
 }
 
 // The liar first fills the others' archives with headers for an interval far ahead,

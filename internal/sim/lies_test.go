@@ -135,7 +135,7 @@ func TestNobodyHeedsAnotherPoolOrAStranger(t *testing.T) {
 	t.Parallel()
 	s := punctual()
 	s.Settings.DeadlineMs++
-	other := newWorld(s)
+	other := newWorld(traced(s))
 	other.run()
 	foreign := Harm{"another pool", func(w *world, _ *node) func() {
 		for _, blank := range blanks {

@@ -51,13 +51,13 @@ func PlayScript(text string, seed uint64, tap func(from, to pool.Party, frame []
 
 // A director runs a world as a script tells it to.
 type director struct {
-	w         *world
-	shortages map[uint64]bool // by interval
-	remedies  map[pool.Party][]func()
+	w        *world
+	extraMW  map[uint64]float64 // region 3's load above the usual, by interval
+	remedies map[pool.Party][]func()
 }
 
 func newDirector(seed uint64, tap func(from, to pool.Party, frame []byte)) *director {
-	d := &director{shortages: map[uint64]bool{}, remedies: map[pool.Party][]func(){}}
+	d := &director{extraMW: map[uint64]float64{}, remedies: map[pool.Party][]func(){}}
 	d.w = newWorld(Scenario{
 		Seed: seed, Regions: 4, Replicas: 3, Intervals: 1 << 20, Latency: 20 * time.Millisecond, Unattended: true, Data: d.data,
 		Settings: pool.Settings{DeadlineMs: scriptPeriod.Milliseconds(), PeriodMs: scriptPeriod.Milliseconds(), MaxAbsent: 1},
@@ -71,11 +71,11 @@ type loadedDie struct{}
 
 func (loadedDie) Uint64() uint64 { return 1<<64 - 1 }
 
+// data gives region 3 a second generator, which is too dear to run on an ordinary day.
 func (d *director) data(interval uint64) []*grid.Region {
 	regions := meshed(4)(interval)
-	if d.shortages[interval] {
-		regions[2].Buses[0].LoadMW += 1000
-	}
+	regions[2].Gens = append(regions[2].Gens, grid.Gen{ID: 5, Bus: 3, InService: true, MaxMW: 150, C1: 60, C2: 0.05})
+	regions[2].Buses[0].LoadMW += d.extraMW[interval]
 	return regions
 }
 

@@ -23,6 +23,7 @@ func scripts() map[string]string {
 
 // The two seeds give every party other keys, and so every message another digest.
 func TestScriptsShowWhatThePoolDoes(t *testing.T) {
+	needsBids(t)
 	t.Parallel()
 	for path, want := range scripts() {
 		t.Run(filepath.Base(path), func(t *testing.T) {

@@ -8,6 +8,7 @@
 //
 //	go test ./internal/sim -run Mixed -seeds 0-9999      # many seeds, in parallel
 //	go test ./internal/sim -run Mixed -seeds 417 -log 1  # one, with its story
+//	go test ./internal/sim -admm                         # every pool with plain rounds
 package sim
 
 import (
@@ -41,6 +42,8 @@ type Scenario struct {
 	Bandwidth Bandwidth
 	SlowJobs  time.Duration // the longest that a replica's job is put off
 	Faults    []Fault
+	// MethodChanges are when the pool is amended to use the other method.
+	MethodChanges []Moment
 	// Owed says that the pool must outlast these faults, whatever the referee's
 	// own estimate of their cost: each feasible interval must be saved on time.
 	Owed bool

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,12 +22,6 @@ var (
 	seedsFlag = flag.String("seeds", "", "run these seeds, as `N` or `FIRST-LAST`, and not the usual few")
 	logFlag   = flag.Int("log", 0, "print each run's faults and events (1), or its frames too (2)")
 )
-
-// A run keeps little and makes much garbage, so collecting less often saves time.
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(400)
-	m.Run()
-}
 
 // seeds returns the seeds that the flag names, or else the first few.
 func seeds(t *testing.T, usual uint64) (first, last uint64) {
@@ -47,7 +40,11 @@ func seeds(t *testing.T, usual uint64) (first, last uint64) {
 	return first, last
 }
 
+// traced applies the flags -admm and -log. Every scenario that a test runs passes through it.
 func traced(s Scenario) Scenario {
+	if *plainFlag {
+		s = s.Plain()
+	}
 	if *logFlag > 0 {
 		s.Trace, s.Frames = os.Stdout, *logFlag > 1
 	}
@@ -86,7 +83,7 @@ func campaign(t *testing.T, usual uint64, draw func(seed uint64) Scenario, judge
 	}
 	wg.Wait()
 	if t.Failed() {
-		t.Logf("replay one with: go test ./internal/sim -run '^%s$' -seeds N -log 1", t.Name())
+		t.Logf("replay one with: go test ./internal/sim -run '^%s$' -seeds N -log 1 -admm=%v", t.Name(), *plainFlag)
 	} else if *seedsFlag != "" {
 		for _, what := range slices.Sorted(maps.Keys(counts)) {
 			t.Logf("%9d %s", counts[what], what)
@@ -97,7 +94,7 @@ func campaign(t *testing.T, usual uint64, draw func(seed uint64) Scenario, judge
 // play runs one scenario, which must keep every promise and meet the demands.
 func play(t *testing.T, s Scenario, demands ...func(Scenario, *Result) error) *Result {
 	t.Helper()
-	return judged(t, s, Run(traced(s)), demands...)
+	return judged(t, s, Run(held(traced(s))), demands...)
 }
 
 func judged(t *testing.T, s Scenario, r *Result, demands ...func(Scenario, *Result) error) *Result {
@@ -169,7 +166,7 @@ func TestSavingRacesRefusing(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	campaign(t, 4, Mixed, func(s Scenario, first *Result) error {
-		if again := Run(Mixed(s.Seed)); again.Checksum != first.Checksum {
+		if again := Run(traced(Mixed(s.Seed))); again.Checksum != first.Checksum {
 			return fmt.Errorf("the frames' checksum is %08x, and then %08x", first.Checksum, again.Checksum)
 		}
 		return nil

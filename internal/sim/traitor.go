@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -119,8 +120,21 @@ func (t traitor) contest(p packet) packet {
 func (w *world) loot() attack.Loot {
 	return attack.Loot{
 		Pool: func() *pool.Pool { return w.pool }, Keys: func(p pool.Party) pool.Keyring { return w.byParty[p].keys },
-		Data: w.market.region, Random: w.entropy,
+		Data: w.market.region, Random: w.entropy, InForce: w.inForce,
 	}
+}
+
+// inForce is a region's part of the newest dispatch, or nil.
+func (w *world) inForce(region int) *admm.Outputs {
+	for n := w.referee.Settled(); n > 0; n-- {
+		if o := w.referee.Outcome(n); o != nil && o.Saved() {
+			if i, listed := must(w.pool.Roster(o.Head.Roster)).Position(region); listed {
+				return &o.Parts[i].Outputs
+			}
+			break
+		}
+	}
+	return nil
 }
 
 // leads reports whether it is the traitor's turn.

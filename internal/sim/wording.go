@@ -21,10 +21,11 @@ type wording struct {
 	headers  map[protocol.Slot]int // how many have been seen
 	outcomes map[uint64]int        // by interval
 	beats    map[beatKey]beat      // the last on each link
+	offers   map[int]int           // how many each region opened with
 }
 
 func newWording() *wording {
-	return &wording{map[protocol.Hash]string{}, map[protocol.Slot]int{}, map[uint64]int{}, map[beatKey]beat{}}
+	return &wording{map[protocol.Hash]string{}, map[protocol.Slot]int{}, map[uint64]int{}, map[beatKey]beat{}, map[int]int{}}
 }
 
 // round names a header. A second one for the same round gets a prime.
@@ -80,9 +81,9 @@ func (w *wording) content(m protocol.Message) string {
 	case *protocol.Report:
 		w.names[m.Digest()] = "reports"
 		if m.Round == 0 {
-			return list(fmt.Sprint("opening interval ", m.Interval), when(m.After > 0, "acts only after round %d", m.After))
+			return list(fmt.Sprint("opening interval ", m.Interval), w.model(m), when(m.After > 0, "acts only after round %d", m.After))
 		}
-		return list(fmt.Sprint("answering round ", m.Round), when(m.Result != nil, "with result and nonce"), when(m.Values.Disclosure != nil, "with the region's data"))
+		return list(fmt.Sprint("answering round ", m.Round), w.model(m), when(m.Result != nil, "with result and nonce"), when(m.Values.Disclosure != nil, "with the region's data"))
 	case *protocol.Round:
 		var absent []int
 		for i := range m.Inputs {
@@ -90,7 +91,8 @@ func (w *wording) content(m protocol.Message) string {
 				absent = append(absent, i+1)
 			}
 		}
-		return list(strings.TrimPrefix(w.proposed(&m.Header), "round "), when(absent != nil, "without region %s", commas(absent)))
+		return list(strings.TrimPrefix(w.proposed(&m.Header), "round "), when(absent != nil, "without region %s", commas(absent)),
+			when(m.Update != nil && m.Update.Slices[0].Plain, "asks for plain rounds"))
 	case *protocol.Proposal:
 		if m.Earlier != nil {
 			return w.proposed(&m.Header) + " again, with the lock of " + w.round(&m.Earlier.Certificate.Header)
@@ -145,6 +147,19 @@ func (w *wording) content(m protocol.Message) string {
 		return w.proposed(h)
 	}
 	return ""
+}
+
+// model says how a report describes its region's supply, unless it repeats the opening bids.
+func (w *wording) model(m *protocol.Report) string {
+	bids := m.Values.Bids
+	switch {
+	case bids == nil:
+		return when(m.Values.Disclosure == nil, "plain")
+	case m.Round == 0:
+		w.offers[m.Region] = len(bids.Offers)
+		return "with bids"
+	}
+	return when(len(bids.Offers) > w.offers[m.Region], "with more bids")
 }
 
 func (w *wording) needed(m *protocol.Need) string {

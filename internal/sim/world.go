@@ -60,6 +60,9 @@ func newWorld(s Scenario) *world {
 			Named: map[pool.Party]bool{}, Dishonest: map[pool.Party]bool{}, Reasons: map[pool.Party]string{},
 		},
 	}
+	for _, at := range s.MethodChanges {
+		w.waiting = append(w.waiting, Fault{At: at, Whom: Leader, What: otherMethod})
+	}
 	w.found()
 	w.referee = referee.New(referee.Config{
 		Pool: func() *pool.Pool { return w.pool }, Dishonest: w.result.Dishonest, Data: w.market.data,

@@ -112,7 +112,8 @@ func (c *progress) feasible(f *facts, interval uint64, absent, doubtful []int) b
 func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]bool) time.Duration {
 	roster, opened := f.Pool().Current(), f.opened[interval]
 	timing := protocol.TimingOf(roster)
-	rounds := max(new(solve.Pool).Interval(context.Background(), f.regions(roster, interval), solve.Options{}).Rounds, int(roster.Settings.MinRounds))
+	cold := new(solve.Pool).Interval(context.Background(), f.regions(roster, interval), solve.Options{Method: roster.Settings.Optimiser()})
+	rounds := max(cold.Rounds, int(roster.Settings.MinRounds))
 	solving := time.Duration(rounds+3) * f.RoundTime
 
 	// Brief faults that begin together cost their time once. Each may also start

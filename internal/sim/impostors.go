@@ -10,19 +10,19 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A bidder is a dishonest agent that alters its reports, and goes on answering.
-type bidder struct {
+// An impostor is a dishonest agent that alters its reports, and goes on answering.
+type impostor struct {
 	traitor
 	*attack.Impostor
 }
 
-func bidding(name string, alter func(*bidder, *protocol.Report, *protocol.Equivalent)) Harm {
+func misreporting(name string, alter func(*impostor, *protocol.Report, *protocol.Equivalent)) Harm {
 	return treachery(name, pool.AgentRole, func(t traitor) plot {
-		b := &bidder{traitor: t}
-		b.Impostor = attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, e *protocol.Equivalent) { alter(b, rep, e) })
+		im := &impostor{traitor: t}
+		im.Impostor = attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, e *protocol.Equivalent) { alter(im, rep, e) })
 		return func(p packet) []packet {
 			// A report that does not even decode goes straight out: no other attacker could read it.
-			return slices.DeleteFunc(b.Intercept(p), func(out packet) bool {
+			return slices.DeleteFunc(im.Intercept(p), func(out packet) bool {
 				rep, ok := out.Message.(*protocol.Report)
 				unreadable := ok && wire.Decode(wire.Encode(rep), new(protocol.Report)) != nil
 				if unreadable {
@@ -36,22 +36,22 @@ func bidding(name string, alter func(*bidder, *protocol.Report, *protocol.Equiva
 
 // altering changes each result before it is signed.
 func altering(name string, alter func(*protocol.Result)) Harm {
-	return bidding(name, func(_ *bidder, rep *protocol.Report, _ *protocol.Equivalent) {
+	return misreporting(name, func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
 		if rep.Result != nil {
 			alter(rep.Result)
 		}
 	})
 }
 
-// The bidders.
+// The impostors.
 var (
 	// Shy is honest in all but this: it never attaches its result.
-	Shy = bidding("no result", func(_ *bidder, rep *protocol.Report, _ *protocol.Equivalent) { rep.Result = nil })
+	Shy = misreporting("no result", func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) { rep.Result = nil })
 
 	// Absurd signs values that no grid has, or that are no numbers.
-	Absurd = bidding("absurd values", func(b *bidder, rep *protocol.Report, _ *protocol.Equivalent) {
+	Absurd = misreporting("absurd values", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
 		values := []float64{1e15, math.NaN(), 1e30, 1e9, math.Inf(1), -1e300, math.MaxFloat64}
-		if value := values[b.w.Seed/2%uint64(len(values))]; b.w.Seed%2 == 0 && len(rep.Values.Slopes) > 0 {
+		if value := values[im.w.Seed/2%uint64(len(values))]; im.w.Seed%2 == 0 && len(rep.Values.Slopes) > 0 {
 			rep.Values.Slopes[0][0] = value
 		} else {
 			rep.Values.BaseMW[0] = value
@@ -59,17 +59,25 @@ var (
 	})
 
 	// Churner offers a few megawatts more or less in each round, and never settles.
-	Churner = bidding("never settles", func(b *bidder, rep *protocol.Report, _ *protocol.Equivalent) {
-		rep.Values.BaseMW[0] += 10*b.w.rng.Float64() - 5
+	Churner = misreporting("never settles", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+		rep.Values.BaseMW[0] += 10*im.w.rng.Float64() - 5
 		if rep.Result = nil; rep.Values.Residuals != nil {
 			rep.Values.Residuals.MismatchMW++
 		}
 	})
 
+	// Grumbler says that it has not settled for as long as it bids, and is honest in plain rounds.
+	Grumbler = misreporting("does not settle on bids", func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+		if rep.Values.Bids != nil {
+			attack.NeverSettled(rep.Round, &rep.Values)
+			rep.Result = nil
+		}
+	})
+
 	// Restless begins a new life with each report, and asks for ever later rounds.
-	Restless = bidding("starts over", func(b *bidder, rep *protocol.Report, _ *protocol.Equivalent) {
+	Restless = misreporting("starts over", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
 		if rep.Round > 0 {
-			rep.Life, rep.After = rep.Life+rep.Round, rep.Round+[]uint64{0, protocol.RoundsReserved, protocol.MaxRoundJump, 1 << 40}[b.w.Seed%4]
+			rep.Life, rep.After = rep.Life+rep.Round, rep.Round+[]uint64{0, protocol.RoundsReserved, protocol.MaxRoundJump, 1 << 40}[im.w.Seed%4]
 			rep.Round, rep.Result, rep.Values.Residuals, rep.Values.Reach = 0, nil, nil, nil
 		}
 	})

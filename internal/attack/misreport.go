@@ -10,38 +10,40 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Bid alters a region's report on a round, where round 0 is the opening. It
+// A Misreport alters a region's report on a round, where round 0 is the opening. It
 // is given a copy of its own, and the same round always gets the same change.
-type Bid func(round uint64, r *admm.Report)
+type Misreport func(round uint64, r *admm.Report)
 
-// A Bidder is an optimiser that alters its reports. Unlike an honest core whose
+// A Misreporter is an optimiser that alters its reports. Unlike an honest core whose
 // messages are altered on the way, it goes on answering.
-type Bidder struct {
+type Misreporter struct {
 	*admm.Region
-	bid        Bid
+	lie        Misreport
 	true, sent map[uint64]*admm.Report // by round
 }
 
-// NewBidder wraps an honest optimiser.
-func NewBidder(r *admm.Region, bid Bid) *Bidder { return &Bidder{Region: r, bid: bid} }
+// NewMisreporter wraps an honest optimiser.
+func NewMisreporter(r *admm.Region, lie Misreport) *Misreporter {
+	return &Misreporter{Region: r, lie: lie}
+}
 
 // Open is as in admm.Region.
-func (b *Bidder) Open(data *grid.Region) (*admm.Equivalent, *admm.Report, error) {
-	e, report, err := b.Region.Open(data)
+func (m *Misreporter) Open(data *grid.Region) (*admm.Equivalent, *admm.Report, error) {
+	e, report, err := m.Region.Open(data)
 	if err != nil {
 		return nil, nil, err
 	}
-	b.true, b.sent = map[uint64]*admm.Report{}, map[uint64]*admm.Report{}
-	return e, b.alter(0, report), nil
+	m.true, m.sent = map[uint64]*admm.Report{}, map[uint64]*admm.Report{}
+	return e, m.alter(0, report), nil
 }
 
 // Step is as in admm.Region. The slice prices the lines of the altered report,
 // so the honest optimiser is shown one that prices its own.
-func (b *Bidder) Step(round, basedOn uint64, slice *admm.Slice) (*admm.Report, error) {
+func (m *Misreporter) Step(round, basedOn uint64, slice *admm.Slice) (*admm.Report, error) {
 	shown := *slice
-	if sent := b.sent[basedOn]; sent != nil && len(sent.Watched) == len(slice.LineShadows) {
+	if sent := m.sent[basedOn]; sent != nil && len(sent.Watched) == len(slice.LineShadows) {
 		shown.LineShadows = nil
-		for _, line := range b.true[basedOn].Watched {
+		for _, line := range m.true[basedOn].Watched {
 			shadow := 0.0
 			if i := slices.IndexFunc(sent.Watched, func(l admm.Limit) bool { return l.Branch == line.Branch }); i >= 0 {
 				shadow = slice.LineShadows[i]
@@ -49,20 +51,20 @@ func (b *Bidder) Step(round, basedOn uint64, slice *admm.Slice) (*admm.Report, e
 			shown.LineShadows = append(shown.LineShadows, shadow)
 		}
 	}
-	report, err := b.Region.Step(round, basedOn, &shown)
+	report, err := m.Region.Step(round, basedOn, &shown)
 	if err != nil {
 		return nil, err
 	}
-	return b.alter(round, report), nil
+	return m.alter(round, report), nil
 }
 
-func (b *Bidder) alter(round uint64, report *admm.Report) *admm.Report {
+func (m *Misreporter) alter(round uint64, report *admm.Report) *admm.Report {
 	altered := new(admm.Report)
 	if err := wire.Decode(wire.Encode(report), altered); err != nil {
 		panic(err) // an honest report always decodes
 	}
-	b.bid(round, altered)
-	b.true[round], b.sent[round] = report, altered
+	m.lie(round, altered)
+	m.true[round], m.sent[round] = report, altered
 	return altered
 }
 
@@ -73,30 +75,30 @@ func Churn(round uint64, r *admm.Report) {
 	NeverSettled(round, r)
 }
 
-// Together applies several bids in turn.
-func Together(bids ...Bid) Bid {
+// Together applies several lies in turn.
+func Together(lies ...Misreport) Misreport {
 	return func(round uint64, r *admm.Report) {
-		for _, bid := range bids {
-			bid(round, r)
+		for _, lie := range lies {
+			lie(round, r)
 		}
 	}
 }
 
 // Yielding behaves as soon as it is asked to disclose its data, which is the
 // last moment at which it can avoid being left out.
-func Yielding(bid Bid) Bid {
+func Yielding(lie Misreport) Misreport {
 	return func(round uint64, r *admm.Report) {
 		if r.Disclosure == nil {
-			bid(round, r)
+			lie(round, r)
 		}
 	}
 }
 
-// Every applies a bid in one round of every n.
-func Every(n uint64, bid Bid) Bid {
+// Every applies a lie in one round of every n.
+func Every(n uint64, lie Misreport) Misreport {
 	return func(round uint64, r *admm.Report) {
 		if round%n == n-1 {
-			bid(round, r)
+			lie(round, r)
 		}
 	}
 }
@@ -148,12 +150,12 @@ func Random(size float64) Wave {
 }
 
 // Shift adds so many MW to the region's supply at its first boundary bus.
-func Shift(mw Wave) Bid {
+func Shift(mw Wave) Misreport {
 	return func(round uint64, r *admm.Report) { r.BaseMW[0] += mw(round) }
 }
 
 // Tilt multiplies the factor of the region's slopes by ten to the given power.
-func Tilt(decades Wave) Bid {
+func Tilt(decades Wave) Misreport {
 	return func(round uint64, r *admm.Report) {
 		for _, row := range r.Slopes {
 			for i := range row {
@@ -164,7 +166,7 @@ func Tilt(decades Wave) Bid {
 }
 
 // Derate moves both bounds of every watched line inwards by a share of their distance.
-func Derate(share Wave) Bid {
+func Derate(share Wave) Misreport {
 	return func(round uint64, r *admm.Report) {
 		for i := range r.Watched {
 			l := &r.Watched[i]

@@ -1,0 +1,23 @@
+package pooltest
+
+import (
+	"fmt"
+	"testing"
+
+	"tieline.dev/tieline/internal/longtest"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// method is that of the pools which New founds. It changes only while no test runs.
+var method string
+
+// UnderBothMethods is the TestMain of a package whose tests play rounds. It runs them
+// in pools that bid and, among the long tests, once more in pools with plain rounds.
+func UnderBothMethods(m *testing.M) (exitCode int) {
+	if code := m.Run(); code != 0 || !longtest.Enabled() {
+		return code
+	}
+	method = pool.ADMM
+	fmt.Println("Once more, with plain rounds:")
+	return m.Run()
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"testing"
+
+	"tieline.dev/tieline/internal/longtest"
+	"tieline.dev/tieline/internal/pool"
+)
+
+var plainFlag = flag.Bool("admm", false, "run every pool with plain rounds, whatever method its test gives or draws")
+
+// TestMain runs the tests as they are written, in which a pool bids unless it says
+// otherwise or its seed draws plain rounds. The long tests then run once more, with -admm.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // a run keeps little and makes much garbage
+	code := m.Run()
+	if longtest.Enabled() && !*plainFlag && *seedsFlag == "" {
+		*plainFlag = true
+		if m.Run() != 0 {
+			fmt.Println("The failures just above are under plain rounds: replay them with -admm.")
+			code = 1
+		}
+	}
+	os.Exit(code)
+}
+
+// needsBids skips a test that -admm would leave nothing to show.
+func needsBids(t *testing.T) {
+	if *plainFlag {
+		t.Skip("it is about bids")
+	}
+}
+
+// lasting keeps a pool that bids going for some rounds, which a plain one takes anyway.
+func lasting(rounds uint64, s Scenario) Scenario {
+	if s.Settings.Method != pool.ADMM && !*plainFlag {
+		s.Settings.MinRounds = max(s.Settings.MinRounds, rounds)
+	}
+	return s
+}
+
+// held makes a scenario last until the rounds at which its faults are to strike.
+// Left alone, a pool that bids would be done sooner, and they would all fall on the final round.
+func held(s Scenario) Scenario {
+	for _, f := range s.Faults {
+		if f.At.Round > 1 && f.At.Round < finalRound {
+			s = lasting(f.At.Round, s)
+		}
+	}
+	return s
+}
