@@ -61,3 +61,19 @@ func TestAFaultsRoundIsAPlaceAndNotANumber(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultAtTheConfirmingRoundWaitsForTheLock(t *testing.T) {
+	s := bareStage(t, scripted{Kind: workload.Cut, Interval: 1, Round: workload.Confirm, Agents: regions{1}})
+	final := headerOf(2)
+	final.Final = true
+	s.sawHeader(&final, &proxy.Frame{From: pool.Replica(1), To: pool.Agent(1)})
+	if s.faults[0].state != waiting {
+		t.Fatal("the fault started before the confirming round")
+	}
+	lock := &protocol.Lock{Certificate: protocol.Certificate{Header: final}, Refusal: &protocol.Refusal{}}
+	s.tap(proxy.Frame{From: pool.Replica(1), To: pool.Agent(1), Data: protocol.Encode(lock)}, func(proxy.Frame) {
+		if s.faults[0].state != active {
+			t.Error("the lock was passed on before the fault started")
+		}
+	})
+}

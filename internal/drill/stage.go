@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 
 	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -57,7 +59,7 @@ func (s *stage) open(interval int) {
 			s.attackers = append(s.attackers, f)
 		}
 		switch {
-		case f.Interval != interval || f.Round > 1 || f.Round == workload.Final || leader == 0 && f.needsLeader():
+		case f.Interval != interval || f.Round > 1 || f.Round < 0 || leader == 0 && f.needsLeader():
 		case f.Kind == workload.Censor:
 			f.attacker.Open(leader)
 			s.begin(f, []pool.Party{pool.Replica(leader)}, 0)
@@ -80,9 +82,25 @@ func (s *stage) reach(interval int, n int, number uint64, final bool, leader int
 		if f.state != waiting || f.attacker != nil || f.Interval > s.interval {
 			continue
 		}
-		due := interval > f.Interval || interval == f.Interval && (final || f.Round != workload.Final && n >= max(1, int(f.Round)))
+		due := interval > f.Interval || interval == f.Interval && f.Round != workload.Confirm &&
+			(final || f.Round != workload.Final && n >= max(1, int(f.Round)))
 		if due && (leader != 0 || !f.needsLeader()) {
 			s.begin(f, s.targets(f, leader), number)
+		}
+	}
+}
+
+// reachLock starts the faults that wait for the confirming round, if the frame,
+// which holds a lock, begins that round of the open interval.
+func (s *stage) reachLock(frame proxy.Frame) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.faults {
+		if f.state != waiting || f.Round != workload.Confirm || f.Interval != s.interval {
+			continue
+		}
+		if lock, ok := decode(frame).(*protocol.Lock); ok && int(lock.Certificate.Header.Interval) == s.interval {
+			s.begin(f, s.targets(f, lock.Certificate.Header.Leader), lock.Certificate.Header.Round)
 		}
 	}
 }

@@ -43,6 +43,8 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 		if status, ok := decode(f).(*protocol.Status); ok {
 			s.sawStatus(f.From, status)
 		}
+	case "Lock":
+		s.reachLock(f)
 	case "Proof":
 		if proof, ok := decode(f).(*protocol.Proof); ok && proof.Accused() != f.From {
 			s.sawProof(proof)

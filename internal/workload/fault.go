@@ -69,12 +69,15 @@ const (
 	DiskOld   Disk = "old" // a copy taken at least one saved dispatch earlier
 )
 
-// A Round is a round's place in its interval, from 1, or Final. It is not the
+// A Round is a round's place in its interval, from 1, or a word below. It is not the
 // number in the round's header, which may jump when a leader restarts.
 type Round int
 
-// Final is the signing of the final digest.
-const Final Round = -1
+// The rounds that end an interval.
+const (
+	Final   Round = -1 - iota // the signing of the final digest
+	Confirm                   // the confirming round, which follows it
+)
 
 // A Replica is a replica's number, from 1, or one of the words below, or 0 if
 // the fault hits none.
@@ -89,14 +92,14 @@ const (
 
 // Words that stand for -1, -2 and so on.
 var (
-	roundWords   = []string{"final"}
+	roundWords   = []string{"final", "confirm"}
 	replicaWords = []string{"leader", "follower", "all"}
 )
 
-// MarshalJSON writes a number or "final".
+// MarshalJSON writes a number or a word.
 func (r Round) MarshalJSON() ([]byte, error) { return marshalWord(int(r), roundWords) }
 
-// UnmarshalJSON reads a number from 1 or "final".
+// UnmarshalJSON reads a number from 1, "final" or "confirm".
 func (r *Round) UnmarshalJSON(text []byte) error {
 	return unmarshalWord(text, (*int)(r), "round", roundWords)
 }
@@ -169,8 +172,10 @@ func (f Fault) validate(s Scenario) error {
 		return fmt.Errorf("interval is %d, but must be from 1 to %d", f.Interval, s.Intervals)
 	case f.UntilInterval != 0 && f.UntilInterval < f.Interval:
 		return fmt.Errorf("until_interval %d is before interval %d", f.UntilInterval, f.Interval)
-	case f.Round < Final:
+	case f.Round < Confirm:
 		return fmt.Errorf("there is no round %d", f.Round)
+	case f.Round == Confirm && !slices.Contains([]Kind{Slow, Cut, Pause, Kill}, f.Kind):
+		return errors.New("only a slow, cut, pause or kill fault can start at the confirming round")
 	case f.Replica < AllReplicas || int(f.Replica) > s.Replicas || f.Replica == Follower && s.Replicas == 1:
 		return fmt.Errorf("there is no such replica among %d", s.Replicas)
 	case !(f.ForS >= 0 && f.ForS <= maxSeconds):
