@@ -19,7 +19,7 @@ def breakdown(bench):
     for name, workload in (("0ms", "goc10000-400"), ("40ms", "goc10000-400-wan")):
         workloads = bench.public(workload) or [bench.synth(6, **({"network": {}} if name == "0ms" else {}))]
         played[name] = bench.play(f"breakdown-{name}-plain", workloads), bench.play(f"breakdown-{name}", workloads, record)
-    bench.judge()
+    yield
     for name, (plain, recorded) in played.items():
         bench.table.add(f"{name} warm, s", column(plain, "seconds", 2))
         bench.table.add(f"{name} warm, recorded, s", column(recorded, "seconds", 2))
@@ -132,7 +132,7 @@ def confirming(lines, leader, interval):
 def convergence(bench):
     """`tieline solve` runs the cluster's own optimiser, and prints every round."""
     runs = [run for name in ("goc10000-400", "goc10000-400-congested") for run in bench.play(name, bench.public(name), "-v", command="solve")]
-    bench.judge()
+    yield
     for run in runs:
         bench.table.add(f"{run.name} rounds", run.column("rounds"))
         found = re.findall(r"(\d+) +round \d+ +mismatch (\S+) MW", (run.out / "output.txt").read_text())

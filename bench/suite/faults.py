@@ -1,4 +1,4 @@
-"""Each class of fault by itself, in every interval but the first, on synthetic grids and on goc10000-400."""
+"""Each class of fault by itself, in the warm intervals of synthetic grids; and intervals that are held to many rounds."""
 import collections
 import csv
 import itertools
@@ -6,32 +6,35 @@ import json
 import re
 
 from .harness import column
-from .table import MISS, slowest_percent
+from .table import MISS
 
-ROUNDS = (1, 2, "final", 3, 4, 6, "final")  # 7 and 5 have no common factor, so every lie meets every round
+SAMPLES, EACH = 50, 17  # faults of a class, and on one grid
+# Round 1 of a cut or a kill is the opening. A warm interval is short, so a later round is often the final one.
+STEPS = (1, 2, "final", "confirm", 3, "final", "confirm")
+ROUNDS = (1, 2, "final", 1, 3, 1, "final")  # 7 and 5 have no common factor, so every lie meets every round
 LIED_TO = ("one", 0.5, 0.6, 1, "skew")
+GONE_FOR = 10  # intervals, after the one in which the region falls silent
 
 
 def straggler(bench):
-    played = play_class(bench, "straggler", 45, lambda i, regions: {"kind": "slow", "agents": [next(regions.telling)], "delay_ms": 500})
-    report(bench, "straggler", played, 10)
+    yield from strike(bench, "straggler", 2.3, lambda i, regions: {"kind": "slow", "agents": [next(regions.telling)], "delay_ms": 500})
 
 
 def late(bench):
-    played = play_class(bench, "late", 75, lambda i, regions: {"kind": "slow", "share": 0.01, "delay_ms": 500})
-    report(bench, "1% late", played, 6)
+    yield from strike(bench, "1% late", 1.5, lambda i, regions: {"kind": "slow", "share": 0.01, "delay_ms": 500})
 
 
 def cut(bench):
-    played = play_class(bench, "cut", 45, lambda i, regions: {"kind": "cut", "agents": [next(regions.telling)], "round": ROUNDS[i % 5]})
-    report(bench, "cut-off", played, 10)
+    yield from strike(bench, "silent region", 6.3, lambda i, regions: {"kind": "cut", "agents": [next(regions.telling)], "round": STEPS[i % 7]})
 
 
 def kill(bench):
-    played = play_class(bench, "kill", 60, lambda i, regions: {"kind": "kill", "replica": "leader", "round": ROUNDS[i % 7]}, compare=True)
-    report(bench, "killed leader", played, 10)
-    for grid, (faulty, clean) in played.items():
-        bench.table.add(f"  {grid}, extra s", extra(faulty, clean, "seconds"), 2)
+    yield from strike(bench, "killed leader", 1.3, lambda i, regions: {"kind": "kill", "replica": "leader", "round": STEPS[i % 7]})
+
+
+def silent(bench):
+    """A leader that was silent needs the next interval to catch up. Striking its successor then would be two faults at once."""
+    yield from strike(bench, "silent leader", 2.2, lambda i, regions: {"kind": ("cut", "pause")[i % 2], "replica": "leader", "round": STEPS[i % 7]}, every=2)
 
 
 def lie(bench):
@@ -42,20 +45,49 @@ def lie(bench):
         count = 1 if share == "one" else round(share * len(regions.all))
         return {"kind": "equivocate", "agents": sorted(bench.random.sample(regions.all, count))} | when
 
-    played = play_class(bench, "lie", 70, fault, compare=True)
-    report(bench, "lie", played, 10)
-    for grid, (faulty, clean) in played.items():
-        bench.table.add(f"  {grid}, extra rounds", extra(faulty, clean, "rounds"), 4)
-        bench.table.add(f"  {grid}, extra s", extra(faulty, clean, "seconds"), 1)
-    seconds = extra(*played["synth"], "seconds")
-    for i, name in enumerate(("to 1", "to half", "to 60%", "to all", "skew")):
-        bench.table.add(f"  synth, {name}, extra s", seconds[i::5], 1)
+    yield from strike(bench, "lie", 1.3, fault)
+
+
+def gone(bench):
+    """One region after another is cut off for several intervals. All but the first of them count."""
+    count, struck = bench.samples(SAMPLES), []
+    for done in range(0, count, 2 * GONE_FOR):
+        spells = [min(GONE_FOR, count - start) for start in (done, done + GONE_FOR) if start < count]
+        workload = bench.synth(1 + len(spells) + sum(spells))
+        regions, faults = Regions(bench, workload), []
+        for spell in spells:
+            first = faults[-1]["until_interval"] + 1 if faults else 2
+            faults.append({"kind": "cut", "agents": [next(regions.telling)], "interval": first, "until_interval": first + spell})
+        for run in bench.play("gone", [bench.vary(workload, faults=faults)]):
+            struck += [(run, n + 1) for f in faults for n in range(f["interval"], f["until_interval"])]
+    yield
+    bench.hold("gone beforehand", struck, 1)
+
+
+def strike(bench, name, limit, fault, every=1):
+    """Hold the slowest interval to the limit, with fault(i, regions) in the i-th."""
+    count, struck = bench.samples(SAMPLES, 7), []
+    for done in range(0, count, EACH):
+        numbers = range(2, 2 + min(EACH, count - done) * every, every)
+        workload = bench.synth(numbers[-1])
+        regions = Regions(bench, workload)
+        faults = [fault(i, regions) | {"interval": n} for i, n in enumerate(numbers, done)]
+        for run in bench.play(name.replace(" ", "-"), [bench.vary(workload, faults=faults, seed=bench.random.randrange(1, 10**9))]):
+            struck += [(run, n) for n in numbers]
+    yield
+    bench.hold(name, struck, limit)
+
+
+def held(bench):
+    count = 20 if bench.quick else 200
+    runs = bench.play("held", [bench.synth(bench.samples(2, 2), min_rounds=count, method="admm")])
+    yield
+    bench.table.add(f"ADMM, {count} rounds", column(runs, "seconds"), 23)
 
 
 def rounds(bench):
-    """Long intervals, and whether a lie costs more late in one than early."""
-    held, long, late_round = (20, 15, 12) if bench.quick else (200, 150, 140)
-    held_runs = bench.play("held", [bench.synth(bench.samples(3, 2), min_rounds=held)])
+    """Whether a lie costs more late in a long interval than early."""
+    long, late_round = (15, 12) if bench.quick else (150, 140)
     public = bench.play("150rounds", bench.public("goc10000-400-150rounds"))
     grid = bench.synth(3 if bench.quick else 4, min_rounds=long)
     clean, lied = bench.play("lie-clean", [grid]), {}
@@ -63,8 +95,7 @@ def rounds(bench):
         faults = [{"kind": "equivocate", "agents": list(range(1, count + 1)), "interval": n, "round": at}
                   for n, count in enumerate((1, bench.agents * 3 // 5, bench.agents), 2) if n <= intervals(grid)]
         lied[at] = bench.play(f"lie-{at}", [bench.vary(grid, faults=faults)])
-    bench.judge()
-    bench.table.add(f"held to {held} rounds, s", column(held_runs, "seconds"), 30)
+    yield
     bench.table.add("goc10000-400-150rounds, s", column(public, "seconds"), 25)
     for at, runs in lied.items():
         bench.table.add(f"lie in round {at}, extra rounds", extra(runs, clean, "rounds"), 4)
@@ -73,28 +104,6 @@ def rounds(bench):
 
 def intervals(workload):
     return json.loads((workload / "scenario.json").read_text())["intervals"]
-
-
-def play_class(bench, name, samples, fault, compare=False):
-    """For each kind of grid, the runs with fault(i, regions) in the i-th faulty interval, and the same runs clean."""
-    grids = {"synth": bench.grids(bench.samples(samples, 5), 15, spare=1), "goc": bench.public("goc10000-400-wan") * (1 if bench.quick else 2)}
-    played = {}
-    for grid, workloads in grids.items():
-        count, faulty, clean, regions = itertools.count(), [], [], {}
-        for workload in workloads if bench.wants(f"{name}-{grid}") else []:
-            regions[workload] = regions.get(workload) or Regions(bench, workload)
-            faults = [fault(next(count), regions[workload]) | {"interval": n} for n in range(2, intervals(workload) + 1)]
-            faulty += bench.play(f"{name}-{grid}", [bench.vary(workload, faults=faults, seed=bench.random.randrange(1, 10**9))])
-            clean += bench.play(f"{name}-{grid}-clean", [workload] * compare)
-        played[grid] = faulty, clean
-    bench.judge()
-    return played
-
-
-def report(bench, name, played, limit):
-    for grid, (faulty, _) in played.items():
-        bench.table.add(f"{name}, {grid}, slowest 1% s", column(faulty, "seconds", 2), limit, slowest_percent)
-        bench.table.add(f"  {grid}, rounds", column(faulty, "rounds", 2))
 
 
 def extra(faulty, clean, field):

@@ -1,4 +1,5 @@
 """Makes workloads, plays them one at a time, and has them judged afterwards."""
+import itertools
 import json
 import random
 import re
@@ -21,9 +22,11 @@ def say(text):
 
 
 class Run:
-    """One playing of a workload. A refused, wrong or missing interval has MISS for its seconds and rounds."""
+    """One playing of a workload. A refused, wrong or missing interval has MISS for its seconds and rounds.
 
-    def __init__(self, name, workload, out):
+    Where the inputs may be infeasible, a refusal is left to the judge, who passes it only if they are."""
+
+    def __init__(self, name, workload, out, may_refuse=False):
         self.name, self.workload, self.out = name, workload, out
         self.scenario = json.loads((workload / "scenario.json").read_text())
         report = out / "report.json"
@@ -33,16 +36,27 @@ class Run:
         expected = workload / "expected.json"
         expected = json.loads(expected.read_text()) if expected.exists() else {}
         for e in self.entries:
-            if e["status"] != "saved" and expected.get(str(e["interval"])) not in ("refused", "either"):
+            if e["status"] != "saved" and not may_refuse and expected.get(str(e["interval"])) not in ("refused", "either"):
                 self.faults[e["interval"]] = f"refused: {e.get('reason')}"
 
+    def value(self, field, n):
+        return MISS if n in self.faults else self.entries[n - 1][field]
+
     def column(self, field, first=1):
-        numbers = range(first, self.scenario["intervals"] + 1)
-        return [MISS if n in self.faults else self.entries[n - 1][field] for n in numbers]
+        return [self.value(field, n) for n in range(first, self.scenario["intervals"] + 1)]
+
+    def warm(self):
+        """The intervals after the first that was saved, and any that went wrong."""
+        first = next((e["interval"] for e in self.entries if e["status"] == "saved"), MISS)
+        return [n for n in range(2, self.scenario["intervals"] + 1) if n > first or n in self.faults]
 
 
 def column(runs, field, first=1):
     return [value for run in runs for value in run.column(field, first)]
+
+
+def warm(runs):
+    return [(run, n) for run in runs for n in run.warm()]
 
 
 class Bench:
@@ -50,10 +64,20 @@ class Bench:
         self.options, self.quick, self.scratch = options, options.quick, scratch.resolve()
         self.random, self.table = random.Random(options.seed), Table()
         self.played, self.unjudged = [], []
+        self.slowest = []  # of each row that missed its limit: (the row's name, the run, the interval)
         self.scratch.mkdir(parents=True, exist_ok=True)
-        self.binary = options.binary.resolve() if options.binary else self.build("./cmd/tieline")
+        self.numbers = itertools.count(len(list(self.scratch.iterdir())))
+        # This checkout makes the workloads, so that every build that is timed gets the same ones.
+        self.own = self.build("./cmd/tieline")
+        self.binary = options.binary.resolve() if options.binary else self.own
         self.agents, self.buses = (20, 600) if self.quick else (400, 9000)
         self.buses = options.buses or self.buses
+        self.settings = {"method": "admm"} if options.method == "admm" else {}
+        self.settings |= {"window_cents": options.window_cents} if options.window_cents else {}
+
+    def begin(self, group):
+        """A group's grids and faults depend on the seed, and not on which other groups are run."""
+        self.random = random.Random(f"{self.options.seed} {group}")
 
     def build(self, package):
         binary = self.scratch / ("bin-" + Path(package).name)
@@ -68,19 +92,19 @@ class Bench:
 
     def folder(self, name):
         """A path that is not in use."""
-        return self.scratch / f"{len(list(self.scratch.iterdir())):03}-{name}"
+        return self.scratch / f"{next(self.numbers):03}-{name}"
 
     def synth(self, intervals, agents=None, buses=None, **scenario):
         """A grid that has never been seen, by default at 40 ms round trips."""
         seed = self.random.randrange(1, 10**9)
         folder = self.folder(f"synth-{seed}")
         flags = {"out": folder, "seed": seed, "intervals": intervals, "regions": agents or self.agents, "buses": buses or self.buses}
-        subprocess.run([self.binary, "synth"] + [f"--{k}={v}" for k, v in flags.items()], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([self.own, "synth"] + [f"--{k}={v}" for k, v in flags.items()], check=True, stdout=subprocess.DEVNULL)
         return self.vary(folder, **{"network": WAN, **scenario})
 
-    def grids(self, samples, each, spare=0):
-        """Synthetic grids with that many intervals in all, and some spare ones on each."""
-        return [self.synth(min(each, samples - done) + spare) for done in range(0, samples, each)]
+    def grids(self, samples, each):
+        """Synthetic grids with that many warm intervals in all, after a cold one on each."""
+        return [self.synth(1 + min(each, samples - done)) for done in range(0, samples, each)]
 
     def public_names(self):
         folder = SHARED / "workloads"
@@ -100,13 +124,13 @@ class Bench:
         return [self.vary(folder, **scenario)]
 
     def vary(self, workload, **scenario):
-        """A copy of a workload with changes to its scenario."""
+        """A copy of a workload with changes to its scenario, and with the method and window that were asked for."""
         folder = self.folder(re.sub(r"^\d+-", "", workload.name))
         folder.mkdir(parents=True)
         for file in workload.iterdir():
             shutil.copyfile(file, folder / file.name)  # without its permissions: the original may be read-only
         path = folder / "scenario.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | scenario))
+        path.write_text(json.dumps(json.loads(path.read_text()) | self.settings | scenario))
         return folder
 
     def has_flag(self, command, flag):
@@ -114,30 +138,38 @@ class Bench:
         return flag in subprocess.run([self.binary, command, "--help"], capture_output=True, text=True).stdout
 
     def solve(self, workload):
-        """The result folder of an untimed solve, without a cluster."""
+        """The result folder of an untimed solve by this checkout, without a cluster."""
         out = self.folder("solved")
-        subprocess.run([self.binary, "solve", workload, "--out", out], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([self.own, "solve", workload, "--out", out], check=True, stdout=subprocess.DEVNULL)
         return out
 
-    def play(self, name, workloads, *flags, command="drill", watch=None):
+    def play(self, name, workloads, *flags, command="drill", watch=None, binary=None, may_refuse=False):
         """Play each in turn. watch(pid, out) is called every second. A drill that fails leaves intervals unplayed."""
         runs = []
         for workload in workloads if self.wants(name) else []:
             out = self.folder(name + "-out")
             out.mkdir()
             with open(out / "output.txt", "w") as output:
-                process = subprocess.Popen([self.binary, command, workload, "--out", out, *flags], stdout=output, stderr=output)
+                process = subprocess.Popen([binary or self.binary, command, workload, "--out", out, *flags], stdout=output, stderr=output)
                 while watch and process.poll() is None:
                     watch(process.pid, out)
                     time.sleep(1)
                 if process.wait() != 0:
                     self.table.wrong.append(f"{name}: {(out / 'output.txt').read_text()[-130:].strip()}")
-            run = Run(name, workload, out)
+            run = Run(name, workload, out, may_refuse)
             self.table.wrong += [f"{name}: {crash}" for crash in run.report.get("crashes") or []]
             say(f"{name} on {workload.name}, seconds/rounds: " + " ".join(f"{e['seconds']:.2f}/{e['rounds']}" for e in run.entries[:60]))
             runs.append(run)
         self.unjudged += runs
         return runs
+
+    def hold(self, name, intervals, limit, measure=max):
+        """Add a row for the seconds of these (run, interval) pairs, and remember the slowest if they are too slow."""
+        seconds = [run.value("seconds", n) for run, n in intervals]
+        self.table.add(name, seconds, limit, measure)
+        if seconds and limit is not None and measure(seconds) > limit:
+            played = [(run.entries[n - 1]["seconds"], run, n) for run, n in intervals if n <= len(run.entries)]
+            self.slowest += [(name, run, n) for _, run, n in sorted(played, key=lambda p: -p[0])[:self.options.explain]]
 
     def judge(self):
         """Judge all that has been played. It takes every core, so call it once the timed part is over."""

@@ -28,7 +28,7 @@ def ledger(bench):
                 subprocess.run([history, pool.folder, bench.solve(workload) / "dispatches/1.json", str(count)], check=True)
                 measured[f"{count} {name}"] = measure(bench, pool, count)
     sizes = {agents: bench.play(f"disk-{agents}", [bench.synth(5, agents, network={})], "--keep") for agents in (bench.agents // 10, bench.agents)}
-    bench.judge()
+    yield
     for name, (restarts, reads, catch_up, meanwhile) in measured.items():
         bench.table.add(f"{name}: restart s", restarts, 5)
         bench.table.add("  read, slowest 1% ms", reads, 20, slowest_percent)

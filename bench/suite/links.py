@@ -2,16 +2,24 @@
 import json
 import statistics
 
-from .harness import SHARED
-from .table import MISS
+from . import changes
+from .harness import SHARED, warm
+from .table import MISS, slowest_percent
 
 LINEAR = 1.25  # how many more bytes an agent's round may take in a pool ten times the size
+
+
+def thin_clean(bench):
+    workloads = [changes.drift(bench, w, 1 + bench.samples(50), faults=[]) for w in target(bench, "goc10000-400-thin")]
+    runs = bench.play("thin-clean", workloads, may_refuse=True)
+    yield
+    bench.hold("thin, clean", warm(runs), 1.5, slowest_percent)
 
 
 def thin(bench):
     many = bench.play("thin-400", target(bench, "goc10000-400-thin"))
     few = bench.play("thin-40", target(bench, "goc10000-40-thin"))
-    bench.judge()
+    yield
     add = bench.table.add
     for run in many:
         clean = (2, 4, 6, 7, 10)
@@ -38,7 +46,7 @@ def large(bench):
             # The processes divide all agents but one, so that the last has a process to itself.
             share = max(n for n in range(1, 50) if (agents - 1) % n == 0)
             played[agents] = bench.play(name, [bench.synth(count, agents, 20 * agents, faults=faults, agents_per_process=share)])[0]
-    bench.judge()
+    yield
     add, warm, cost = bench.table.add, range(2, count), {}
     for agents, run in played.items():
         cost[agents] = ratio(sum(pick(run, "bytes", warm)), agents * sum(pick(run, "rounds", warm)))

@@ -3,10 +3,10 @@ import collections
 import statistics
 from pathlib import Path
 
-from .harness import column
+from . import changes
+from .harness import column, warm
 from .table import MISS, short, slowest_percent
 
-WIRE_S = 0.085  # two round trips of 40 ms, and their jitter
 LINEAR = 1.25  # how much more an agent may cost in a pool ten times the size
 FLAT = 1.1  # how much more memory the last quarter of a run may take than the second
 
@@ -14,22 +14,49 @@ FLAT = 1.1  # how much more memory the last quarter of a run may take than the s
 def public(bench):
     names = [name for name in bench.public_names() if not (bench.quick and name.startswith("goc10000"))]
     runs = [run for name in names for run in bench.play(name, bench.public(name))]
-    bench.judge()
+    yield
     for run in runs:
-        bench.table.add(run.name + " s", run.column("seconds"), 4 if run.name == "goc10000-400-congested" else None)
+        bench.table.add(run.name + " s", run.column("seconds"))
         if run.name == "goc10000-400":
             bench.table.add("  warm s", run.column("seconds", 2), 0.7)
 
 
-def wan(bench):
-    runs = bench.play("wan", bench.grids(bench.samples(300, 24), 50))
-    bench.judge()
-    seconds, rounds = column(runs, "seconds"), column(runs, "rounds")
-    bench.table.add("wan, slowest 1% s", seconds, 3, slowest_percent)
-    bench.table.add("  cold only, s", [run.column("seconds")[0] for run in runs])
-    bench.table.add("  warm only, slowest 1% s", column(runs, "seconds", 2), None, slowest_percent)
-    bench.table.add("  over the wire's share", [s if s == MISS else s / ((r + 3) * WIRE_S) for s, r in zip(seconds, rounds)], 1.35, statistics.median)
-    bench.table.add("  rounds", rounds, None, slowest_percent)
+def clean(bench):
+    runs = bench.play("clean", bench.grids(bench.samples(300, 24), 20))
+    yield
+    bench.hold("clean, slowest 1%", warm(runs), 0.8, slowest_percent)
+    bench.hold("clean, median", warm(runs), 0.55, statistics.median)
+    bench.table.add("  rounds", column(runs, "rounds", 2))
+    bench.hold("cold", [(run, 1) for run in runs], 1.8)
+    note_cpu(bench, "clean", runs)
+
+
+def congested(bench):
+    workloads = [changes.drift(bench, w, 1 + bench.samples(50)) for w in bench.public("goc10000-400-congested")]
+    runs = bench.play("congested", workloads, may_refuse=True)
+    yield
+    bench.hold("congested", warm(runs), 1.2, slowest_percent)
+    bench.hold("  cold", [(run, 1) for run in runs], None)
+    note_cpu(bench, "congested", runs)
+
+
+def huge(bench):
+    agents = 100 if bench.quick else 4000
+    runs = bench.play("huge", [bench.synth(1 + bench.samples(10, 2), agents, 20 * agents)])
+    yield
+    bench.hold(f"{agents} agents", warm(runs), 2.5)
+    bench.hold(f"{agents} agents, cold", [(run, 1) for run in runs], 8)
+    note_cpu(bench, f"{agents} agents", runs)
+
+
+def note_cpu(bench, name, runs):
+    used, count = collections.Counter(), sum(len(run.entries) for run in runs)
+    for run in runs:
+        for who, seconds in run.report.get("cpu_seconds", {}).items():
+            used["replicas" if who.startswith("replica") else who] += seconds
+    if count:
+        megabytes = sum(e["bytes"] for run in runs for e in run.entries) / count / 1e6
+        bench.table.note(f"{name}, an interval: {short(megabytes)} MB; CPU s " + ", ".join(f"{who} {short(s / count)}" for who, s in used.items()))
 
 
 def scale(bench):
@@ -40,7 +67,7 @@ def scale(bench):
     for agents, buses in sizes:
         if bench.wants(name := f"scale-{agents}-agents"):
             played[agents] = bench.play(name, [bench.synth(bench.samples(12 if agents < 1000 else 4), agents, buses)])[0]
-    bench.judge()
+    yield
     bench.table.add(f"{sizes[0][0]} agents, {bench.buses} buses, s", column(production, "seconds"))
     costs = {}
     for agents, run in played.items():
@@ -74,7 +101,7 @@ def memory(bench):
                 seen[command][tenth] = max(seen[command][tenth], megabytes)
 
     runs = bench.play("memory", [bench.synth(count, network={}, agents_per_process=1)], watch=watch)
-    bench.judge()
+    yield
     for run in runs:
         bench.table.add("one agent a process, s", run.column("seconds"))
         for command, name, limit in (("coordinator", "replica", 500), ("agent", "agent", 60)):
