@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // patience only ends a test that would otherwise hang.
@@ -47,12 +50,17 @@ func newBrowser(t *testing.T) *browser {
 	return &browser{t, ctx}
 }
 
-func (b *browser) do(steps ...chromedp.Action[chromedp.Void]) {
+// do performs one step. Chromium finds an element and then acts on it in separate calls. If the
+// page has been drawn again in between, it refuses with this code, and the step begins again.
+func (b *browser) do(step chromedp.Action[chromedp.Void]) {
+	const elementIsGone = "(-32000)"
 	b.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
-	if err := chromedp.Do(ctx, steps...); err != nil {
-		b.Fatal(err)
+	for err := chromedp.Do(ctx, step); err != nil; err = chromedp.Do(ctx, step) {
+		if !strings.HasSuffix(err.Error(), elementIsGone) || !sleep.For(ctx, 20*time.Millisecond) {
+			b.Fatal(err)
+		}
 	}
 }
 
