@@ -24,9 +24,10 @@ var (
 	logFlag   = flag.Int("log", 0, "print each run's faults and events (1), or its frames too (2)")
 )
 
-// A run keeps little and makes much garbage, so collecting less often saves time.
+// A run keeps little and makes much garbage, so collecting less often saves time. The long
+// tests do without: under the race detector, their largest pools would then take 17 GB.
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(400)
+	debug.SetGCPercent(longtest.Choose(400, 100))
 	m.Run()
 }
 
