@@ -34,6 +34,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [settling](settling.md) | A seal binds nobody, and a quorum confirms it, so no one party can stall the pool. CometBFT decides in 57 to 68 ms, but not with one site of three lost. |
 | [turns](turns.md) | Leaders take turns, and a majority ends one. A witness times a long solve by making it too. Doubling the timeouts helped only the liar. |
 | [round-numbers](round-numbers.md) | Any two headers for one round are proof. A restarted leader stays safe by starting above every earlier turn's numbers. |
+| [tails](tails.md) | Replicas pass each other late shares, a late opener gets no second grace, and the rounds go on while a silent region has its patience. |
 | [time budget](time-budget.md) | The rounds end before the pool hurries, a wait is charged to one party, silence counts from the last word, and an idle pool changes its leader. |
 | [attendance](attendance.md) | A replica charges an agent only for an answer that it has itself made possible. Six first tries at the details were wrong. |
 | [saving](saving.md) | *Superseded by settling.* Raft only orders the work. Signatures decide each outcome, since Raft survives neither a liar nor an old disk. |
@@ -83,6 +84,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [model](model.md) | *Superseded by settling.* In the first design, safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
 | [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, and a clock that kept a region out. |
+| [test-time](test-time.md) | The simulator has no hot spot, so its costliest cases run only when asked for. Starved cores showed one fault of the product and one of a test. |
 
 ## Measuring it
 
@@ -92,4 +94,5 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [paying-for-votes](paying-for-votes.md) | The agents' durable votes cost 50 ms an interval on a shared disk. A faster signature check made up for about that much. |
 | [thin-links](thin-links.md) | The drill caps a link as it reads, so that the sender feels it. With several regions absent the protocol then carried up to 2.8 GB an interval, and saved nothing. |
 | [many-machines](many-machines.md) | On 44 machines an interval takes about 1.1 s at 40 ms and 1.9 s at 80. A leader that dies adds 0.1 s, or 1.2 s if it dies silently. |
-| [utility-links](utility-links.md) | Over real TCP with caps and 1% loss, all 158 intervals with a fault were saved. A cold start with large regions on 1.5 Mbit/s and five replicas is still refused. |
+| [utility-links](utility-links.md) | Over real TCP with caps and 1% loss, all 158 intervals with a fault were saved. Two cold starts were refused, which is since mended. |
+| [large-reports](large-reports.md) | A large report goes to the leader alone, which passes it on. A cold start on 1.5 Mbit/s that was refused takes 6 s. |

@@ -25,6 +25,10 @@ type intake struct {
 	filed   []filing              // since the last step
 	marked  uint64                // the newest round that the agents have been charged for
 	tick    timer.Timer
+
+	// These are by region: see large.go.
+	passed map[int]passed
+	lines  map[int]*linesWait
 }
 
 // An aheadRound is a peer's round for an interval, a roster or a turn that may come next.
@@ -42,6 +46,7 @@ func newIntake(s *state) *intake {
 // restart takes up whatever arrived early for the interval that has just begun.
 func (in *intake) restart() {
 	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
+	in.passed, in.lines = map[int]passed{}, map[int]*linesWait{}
 	in.topologies.Restart(in.it.roster)
 	for _, agent := range in.it.roster.Agents {
 		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.docket.Bars(agent.Party) {
@@ -182,22 +187,6 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 }
 
 var errBadSeal = errors.New("its share of the seal is invalid")
-
-// onRelay fills the leader's gaps in a seal. The link does not show that these
-// shares are the agents' own, so each is checked by itself. A bad one may be the
-// agent's doing or the witness's, and is held against neither.
-func (in *intake) onRelay(p *peer, m *protocol.Relay) {
-	rd := in.it.book.Find(m.Final)
-	if rd == nil || !rd.Checked || !p.relay.Due(in.now(), 0) {
-		return
-	}
-	for _, s := range m.Shares {
-		if position, ok := in.it.roster.Position(s.Region); ok && !rd.Seal.Add(position, s.Share, true) {
-			p.relay.Set(in.now() + protocol.Retry) // checks are slow, so no more for now
-			return
-		}
-	}
-}
 
 func (in *intake) onCountersignature(m *protocol.Countersignature) error {
 	rd := in.it.book.Find(m.Header)
