@@ -16,7 +16,9 @@ var plainFlag = flag.Bool("admm", false, "run every pool with plain rounds, what
 // TestMain runs the tests as they are written, in which a pool bids unless it says
 // otherwise or its seed draws plain rounds. The long tests then run once more, with -admm.
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // a run keeps little and makes much garbage
+	// A run keeps little and makes much garbage, so collecting less often saves time. The long
+	// tests do without: under the race detector, their largest pools would then take 17 GB.
+	debug.SetGCPercent(longtest.Choose(400, 100))
 	code := m.Run()
 	if longtest.Enabled() && !*plainFlag && *seedsFlag == "" {
 		*plainFlag = true
