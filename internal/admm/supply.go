@@ -52,11 +52,15 @@ type supply struct {
 	// from it, because a steep line would magnify the rounding of whole ones.
 	anchor  float64
 	movedMW float64 // in the step that led here
+	blur    float64 // of the offer curve: see blur.go
+	held    bool    // the last step left the generator at a limit, though its limits may have changed since
 }
 
 func newUnit(g grid.Gen, bus int) unit {
-	sweep := max(neutralSweep, sweepShare*math.Abs(g.C1))
-	return unit{g, bus, 2 * g.C2, 1 / (2*g.C2 + sweep/spanMW(g))}
+	u := unit{Gen: g, bus: bus, rise: 2 * g.C2}
+	sweep := max(neutralSweep, sweepShare*math.Abs(u.blurred(widestBlur).C1))
+	u.neutral = 1 / (u.rise + sweep/spanMW(g))
+	return u
 }
 
 func spanMW(g grid.Gen) float64 { return min(max(g.MaxMW-g.MinMW, 1e-9), neutralMW) }
@@ -80,7 +84,7 @@ func (u *unit) cold() supply {
 	}
 	half := spanMW(u.Gen) / 2
 	mw := u.clip(min(max(0, u.MinMW+half), u.MaxMW-half))
-	return supply{mw: mw, price: u.offer(mw), slope: u.neutral}
+	return supply{mw: mw, price: u.blurred(widestBlur).offer(mw), slope: u.neutral, blur: widestBlur}
 }
 
 // warm starts from where the last saved interval ended.
@@ -89,8 +93,12 @@ func (u *unit) warm(last supply) supply {
 		return u.cold()
 	}
 	slope := min(max(last.slope, u.neutral/warmSpread), u.neutral*warmSpread, 1/(u.rise+1/steepest))
-	mw := u.clip(last.mw)
-	return supply{mw: mw, price: min(max(last.price, u.offer(mw)-probePrice), u.offer(mw)+probePrice), slope: slope}
+	mw, blur := u.clip(last.mw), 0.0
+	if last.held || !u.marginal(mw) { // otherwise the last dispatch has shown its offer
+		blur = u.sharpen(widestBlur, last.price, warmEps/spanMW(u.Gen))
+	}
+	offer := u.blurred(blur).offer(mw)
+	return supply{mw: mw, price: min(max(last.price, offer-probePrice), offer+probePrice), slope: slope, blur: blur, held: last.held}
 }
 
 // A pace is what all of a region's generators share in one step.
@@ -99,12 +107,13 @@ type pace struct {
 	fromLimit, fromMargin, back float64
 	dearness                    float64 // how far above the ordinary prices are, at least 1
 	steepest                    float64 // see easeSlopes
+	closing                     bool
 }
 
 func newPace(s *Slice, steps int, prices []float64, steepest float64) pace {
 	calm := math.Pow(min(1, float64(calmAfter)/float64(steps)), 2)
 	return pace{s.Eps, math.Pow(stepFromLimit, calm), math.Pow(stepFromMargin, calm), math.Pow(stepBack, calm),
-		max(dearness(prices), s.Peak/probePrice), steepest}
+		max(dearness(prices), s.Peak/probePrice), steepest, s.Closing}
 }
 
 func dearness(prices []float64) float64 { return max(1, largest(prices)/ordinaryPrice) }
@@ -112,10 +121,26 @@ func dearness(prices []float64) float64 { return max(1, largest(prices)/ordinary
 // roundingOf widens a tolerance on prices so high that rounding would fill it.
 func roundingOf(prices []float64) float64 { return max(1, largest(prices)/1e6) }
 
-// step is the whole local problem: it slides a movable generator from its
-// supply line back onto its offer curve. It is written in differences, because
-// subtracting the scheduled output would lose every digit on a flat line.
+// step is the whole local problem, for a movable generator.
+//
+// Eps over its range is roughly how far prices may still be out, so that much blur
+// does no harm. In a round that may be the last, only a generator whose price is far
+// from its offer keeps any. If it settles, it has then settled on its true offer too.
 func (u *unit) step(s supply, change float64, p pace) supply {
+	enough := p.eps / spanMW(u.Gen)
+	if p.closing {
+		enough = 0
+	}
+	blur := u.sharpen(s.blur, s.anchor+change, enough)
+	next := u.blurred(blur).slide(s, change, p)
+	next.blur, next.held = blur, !u.marginal(next.mw)
+	return next
+}
+
+// slide moves a generator from its supply line back onto its offer curve. It is
+// written in differences, because subtracting the scheduled output would lose every
+// digit on a flat line.
+func (u *unit) slide(s supply, change float64, p pace) supply {
 	lift, away := s.above(change), p.fromLimit
 	if u.marginal(s.mw) { // over-relax, so as to land exactly on the scheduled output
 		lift, away = lift*(1+s.slope*u.rise), p.fromMargin
