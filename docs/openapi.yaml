@@ -148,6 +148,64 @@ paths:
                   regions: {type: array, items: {$ref: "#/components/schemas/RegionSummary"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/regions/{region}/excerpts:
+    get:
+      operationId: listExcerpts
+      summary: One region's part of each outcome, with the signatures that cover it
+      description: |
+        At most 288 intervals, oldest first; without `from`, only the last of the range. Each
+        is in the encoding of `docs/protocol.md`: an outcome without its parts, an optional
+        part, and that part's Merkle path. A refusal has no part. The Go client verifies them.
+      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
+      responses:
+        "200":
+          description: The settled part of the range. If it cannot be finished, the connection is broken.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [excerpts]
+                properties: {excerpts: {type: array, items: {type: string, format: byte}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/regions/{region}/series:
+    get:
+      operationId: getSeries
+      summary: One region's figures after each outcome, unsigned
+      description: At most 288 intervals, oldest first. A refusal has the figures of the dispatch that stayed in force.
+      parameters:
+        - {$ref: "#/components/parameters/region"}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+        - {name: bus, in: query, schema: {type: integer}, description: "One of its buses, whose price and generation are added."}
+      responses:
+        "200":
+          description: It is answered without a majority too. There are no figures where the region had no outputs.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [points]
+                properties:
+                  points:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [interval, first_interval, refused, absent, stale]
+                      properties:
+                        interval: {$ref: "#/components/schemas/Interval"}
+                        first_interval: {$ref: "#/components/schemas/Interval"}
+                        opened_ms: {type: integer}
+                        refused: {type: boolean}
+                        absent: {type: boolean}
+                        stale: {type: boolean}
+                        totals: {$ref: "#/components/schemas/Totals"}
+                        bus: {type: object, required: [lmp, generation_mw], properties: {lmp: {type: number}, generation_mw: {type: number}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/market/{table}:
     get:
       operationId: getMarketData
@@ -319,6 +377,7 @@ components:
 
   parameters:
     n: {name: "n", in: path, required: true, schema: {$ref: "#/components/schemas/Interval"}}
+    region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
     from: {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The first interval.}
     to: {name: to, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The last interval. The default is the newest.}
     wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be settled."}

@@ -88,6 +88,8 @@ func (s *Server) routes() []route {
 		{"GET /v1/intervals/{n}", readers, false, s.interval},
 		{"GET /v1/intervals/{n}/regions", readers, false, s.regions},
 		{"GET /v1/summaries", readers, false, s.summaries},
+		{"GET /v1/regions/{region}/excerpts", readers, false, s.excerpts},
+		{"GET /v1/regions/{region}/series", readers, false, s.series},
 		{"GET /v1/stream", readers, false, s.stream},
 		{"GET /v1/market/{table}", readers, false, s.market},
 		{"GET /v1/proofs", readers, false, s.proofs},

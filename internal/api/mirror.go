@@ -1,10 +1,18 @@
 package api
 
+import (
+	"context"
+
+	"tieline.dev/tieline/internal/document"
+)
+
 // A Mirror is a Replica that takes no part in the pool. It runs on a reader's own
 // machine, and holds only what it has read from the true replicas and verified.
 type Mirror interface {
 	Replica
 	Findings() Findings
+	// Excerpts covers a settled range, without reading its whole records.
+	Excerpts(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error)
 }
 
 // Findings are what a mirror has seen of the replicas for itself.

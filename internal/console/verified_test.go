@@ -2,10 +2,13 @@ package console
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 
 	"tieline.dev/tieline/internal/api"
 	"tieline.dev/tieline/internal/api/apitest"
@@ -76,4 +79,21 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	b.shows(".wrongs", "Replica 1", "Replica 2")
 	b.click(`#recent a[href="#/intervals/1"]`)
 	b.shows(".strip", "Dispatch", meanPrice(first.Parts...))
+
+	// The pictures have what was signed, with every gap in it marked.
+	p.Save(4)
+	p.Refuse(10, "no feasible dispatch")
+	last := p.Save()
+	sites.Show(p)
+	b.click(`a[href="#/history?region=4"]`)
+	b.shows("#span", "Interval 15", "12 intervals", "Refused10", "Region absent1", "Incidents0")
+	b.shows(".reading", meanPrice(last.Parts[3]))
+	b.counts(".band.refused, .band.absent", 2*3)
+	b.click(`a[href$="over=day"]`)
+	b.shows("#span", "15 intervals", "Incidents1")
+	b.counts(".plot a.lie", 3)
+	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "4\r"))
+	b.shows("h1", "Bus 4 in Region 4")
+	b.shows(".reading", fmt.Sprintf("%.2f", math.Abs(last.Parts[3].Outputs.Prices[0].LMP)))
+	b.shows(".reading", fmt.Sprintf("%.1f MW", last.Parts[3].Outputs.Gens[0].MW))
 }

@@ -9,6 +9,7 @@
 //	serve.go     the mirror behind the API
 //	newest.go    what is in force, and which replicas answered wrongly
 //	records.go   older outcomes
+//	excerpts.go  one region's part of many outcomes
 //	proofs.go    the proofs that any replica holds
 //	snapshot.go  the running interval, which is only ever one replica's word
 //
@@ -34,6 +35,8 @@ import (
 const (
 	// keptRecords covers the console's page of intervals, with some to spare.
 	keptRecords = 64
+	// keptExcerptBytes is a week of a region of 2,000 buses.
+	keptExcerptBytes = 32 << 20
 	// penalty is how long a replica is left alone after an answer that did not
 	// verify, since each such answer may be large.
 	penalty = 5 * time.Second
@@ -82,8 +85,11 @@ type Mirror struct {
 	tickets uint64 // counts the calls of Sync
 	forked  string // how two fully signed outcomes contradict each other, if they do
 
-	word word
+	word  word
+	shelf shelf
 }
+
+var _ api.Mirror = (*Mirror)(nil)
 
 // A replica is what the mirror has seen of one. The mirror's lock guards it.
 type replica struct {

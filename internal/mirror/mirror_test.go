@@ -213,3 +213,33 @@ func TestOnlyThisMachineMayReadAndNobodyWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionsHistoryHasNoGapAndNothingUnsigned(t *testing.T) {
+	f := newFixture(t)
+	f.pool.Refuse(3, "no feasible dispatch")
+	f.pool.Save(2)
+	f.pool.Rotate(pool.Agent(1))
+	f.pool.Save()
+	f.sites[3].Show(f.pool) // replica 2 lags, and replica 1 has changed a price in its ledger
+	f.sites[1].Change(func(s *apitest.State) {
+		s.History = *f.pool
+		forged := *f.pool.Record(5)
+		forged.Outcome.Parts = slices.Clone(forged.Outcome.Parts)
+		forged.Outcome.Parts[1].Outputs.LoadMW++
+		s.History.Records = slices.Clone(f.pool.Records)
+		s.History.Records[2] = &forged
+	})
+	for range 2 { // the second time, from the shelf
+		excerpts, err := f.Excerpts(t.Context(), 2, 3, 6)
+		if err != nil || len(excerpts) != 3 {
+			t.Fatalf("%d excerpts: %v", len(excerpts), err)
+		}
+		if excerpts[0].Part != nil || !excerpts[1].Part.Outputs.Equal(&f.pool.Record(5).Outcome.Parts[1].Outputs) || excerpts[2].Part.Covered != 6 {
+			t.Fatalf("the excerpts are %+v, %+v and %+v", excerpts[0], excerpts[1], excerpts[2])
+		}
+		f.sites[3].Server.Close()
+	}
+	if wrong := f.Findings().Sources[1].Wrong; wrong != nil {
+		t.Errorf("the replica that lags is blamed: %+v", wrong)
+	}
+}

@@ -7,6 +7,7 @@ import { clock } from './format.js';
 import { history } from './pages/history.js';
 import { incident, incidents } from './pages/incident.js';
 import { interval } from './pages/interval.js';
+import { intervals } from './pages/intervals.js';
 import { overview } from './pages/overview.js';
 import { region } from './pages/region.js';
 import { known, trust, verified, watch } from './watch.js';
@@ -14,9 +15,10 @@ import { known, trust, verified, watch } from './watch.js';
 // A page is a function that fills <main> once and returns how to refresh it.
 const routes = [
   [/^#\/intervals\/([1-9]\d{0,14})$/, 'intervals', interval],
-  [/^#\/intervals(?:\?to=([1-9]\d{0,14}))?$/, 'intervals', history],
+  [/^#\/intervals(?:\?to=([1-9]\d{0,14}))?$/, 'intervals', intervals],
   [/^#\/incidents\/([0-9a-f]{64})(?:\?in=([1-9]\d{0,14}))?$/, 'incidents', incident],
   [/^#\/incidents$/, 'incidents', incidents],
+  [/^#\/history(?:\?(.*))?$/, 'history', history],
   ownRegion && [/^#\/region$/, 'region', region],
   [/^/, '', overview],
 ].filter(Boolean);
@@ -50,7 +52,7 @@ function refresh() {
   document.body.dataset.verified = Boolean(verified());
   document.title = `${warnings().length > 0 ? '(!) ' : ''}${status ? `${status.pool} · ` : ''}Tieline`;
   show('pool', status && [foreign(status.pool), h('code', { title: `The pool's fingerprint: ${status.fingerprint}` }, status.fingerprint.slice(0, 8))]);
-  show('nav', ownRegion && link('region', 'My region'), link('', 'Overview'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
+  show('nav', ownRegion && link('region', 'My region'), link('', 'Overview'), link('history', 'History'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
   show('source', origin(), tag(...trustTags[trust()]), h('time', `${clock(now())} UTC`));
   show('banner', banner());
   show('caveat', caveat());

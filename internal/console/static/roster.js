@@ -37,6 +37,22 @@ export class Roster {
     return [`Region ${id}`, name ? [' · ', foreign(name)] : []];
   }
 
+  #territory(region) {
+    return this.members.get(`agent-${region}`)?.territory;
+  }
+
+  regionOfBus(bus) {
+    return this.regions.find((r) => this.#territory(r.id).buses.includes(bus))?.id;
+  }
+
+  generatesAt(region, bus) {
+    return Boolean(this.#territory(region)?.generator_buses?.includes(bus));
+  }
+
+  findBus(text) {
+    return this.regionOfBus(Number(text)) && Number(text);
+  }
+
   bus(id) {
     return `Bus ${id}`;
   }

@@ -3,7 +3,7 @@
 import { facts, h, tag } from '../dom.js';
 import { count, dollars, number, signed, staleInputs } from '../format.js';
 
-export function card(roster, id, figures, trouble) {
+export function card(roster, id, figures, trouble, pinned) {
   const { buses, ties } = roster.region(id);
   const neighbours = new Set(ties.map((t) => t.neighbour)).size;
   return [
@@ -19,5 +19,6 @@ export function card(roster, id, figures, trouble) {
       figures.absent && ['Held since', `interval ${figures.covered}`],
       staleInputs(figures) && ['Stale', staleInputs(figures)],
     ) : h('p.quiet', figures ? 'Never dispatched as now enrolled. Its ties count as open.' : 'No dispatch covers this region.'),
+    pinned && h('a.onward', { href: `#/history?region=${id}` }, 'History →'),
   ];
 }

@@ -142,7 +142,7 @@ export class MapPanel {
     const own = roster.links.filter(({ a, b }) => [a, b].includes(roster.position.get(id)));
     patch(this.#layers.focus, svg('path.outline', { d: cell.path }),
       svg('path.own', { d: own.map(({ a, b }) => this.marks.tie(this.atlas.cells[a], this.atlas.cells[b])).join('') }));
-    patch(this.#card, card(roster, id, figures.get(id), this.#troubleOf(id)));
+    patch(this.#card, card(roster, id, figures.get(id), this.#troubleOf(id), id === selected));
     this.#card.dataset.side = cell.x > this.#zoom.x ? 'left' : 'right';
   }
 }

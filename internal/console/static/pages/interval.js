@@ -9,6 +9,7 @@ import { bindingLines, check, downloads, incidentLink, outcomeTag } from '../pan
 import { sortable } from '../panels/sortable.js';
 import { explanation, figure, marketFigures, unsigned } from '../panels/standing.js';
 import { known, proofsIn } from '../watch.js';
+import { historyOf } from './history.js';
 
 const rowsAtOnce = 100;
 
@@ -16,7 +17,7 @@ const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r)
 const price = (x) => number(x, 2);
 const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
 const columns = [
-  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [known.roster?.title(r.region) ?? r.region, warnings(r)] },
+  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region) }, known.roster?.title(r.region) ?? r.region), warnings(r)] },
   numeric('Mean $/MWh', (r) => r.mean_lmp, price),
   numeric('Lowest', (r) => r.min_lmp, price),
   numeric('Highest', (r) => r.max_lmp, price),

@@ -1,6 +1,6 @@
 // The columns of an operator's own generators, ties and buses.
 
-import { svg, tag } from '../dom.js';
+import { h, svg, tag } from '../dom.js';
 import { number, signed } from '../format.js';
 import { known } from '../watch.js';
 
@@ -63,7 +63,7 @@ export const tieColumns = [
 ];
 
 export const busColumns = [
-  { name: 'Bus', value: (b) => -b.bus, kind: 'wide', cell: (b) => known.roster?.bus(b.bus) ?? b.bus },
+  { name: 'Bus', value: (b) => -b.bus, kind: 'wide', cell: (b) => h('a', { href: `#/history?bus=${b.bus}` }, known.roster?.bus(b.bus) ?? b.bus) },
   numeric('Load, MW', (b) => b.load_mw, power),
   numeric('Price, $/MWh', (b) => b.lmp, price),
   numeric('Before', (b) => b.previous_lmp, price),

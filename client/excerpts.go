@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// excerptsHedge is longer than hedgeAfter, since a replica reads a record for each excerpt.
+const excerptsHedge = 3 * time.Second
+
+// An Excerpt is what an outcome says of one region.
+type Excerpt struct {
+	Saved           bool
+	First, Interval uint64 // as in an Outcome
+	// Covered is the interval in which the region computed what follows: an earlier one
+	// if it was absent. It is 0 in a refusal, and if the region has no outputs.
+	Covered    uint64
+	LoadMW     float64
+	Generators []Generator
+	Buses      []Bus
+
+	Encoding []byte // as the API returned it
+}
+
+// Excerpts returns one region's history over at most 288 intervals, which must all
+// be settled. Each excerpt is verified as a dispatch is, at a fraction of its size.
+func (c *Client) Excerpts(ctx context.Context, region int, from, to uint64) ([]*Excerpt, error) {
+	if from == 0 {
+		return nil, errIntervalZero
+	}
+	return first(ctx, c, excerptsHedge, func(ctx context.Context, r replica) (excerpts []*Excerpt, err error) {
+		body, _, err := c.do(ctx, r, request{path: fmt.Sprintf("/v1/regions/%d/excerpts?from=%d&to=%d", region, from, to), maxBytes: maxDocumentBytes})
+		if err != nil {
+			return nil, err
+		}
+		var list struct {
+			Excerpts [][]byte `json:"excerpts"`
+		}
+		if err := document.Parse(body, maxListValues, &list); err != nil {
+			return nil, err
+		}
+		next := from
+		for _, encoding := range list.Excerpts {
+			if next > to || ctx.Err() != nil {
+				break
+			}
+			e, err := verified(ctx, c, r, func(p *pool.Pool) (*Excerpt, error) { return readExcerpt(p, region, encoding) })
+			if err != nil {
+				return nil, err
+			} else if e.First > next || e.Interval < next {
+				return nil, fmt.Errorf("it sent interval %d for interval %d", e.Interval, next)
+			}
+			excerpts, next = append(excerpts, e), e.Interval+1
+		}
+		if next <= to {
+			return nil, errors.Join(fmt.Errorf("it did not send interval %d", next), ctx.Err())
+		}
+		return excerpts, nil
+	})
+}
+
+func readExcerpt(p *pool.Pool, region int, encoding []byte) (*Excerpt, error) {
+	signed, err := document.ReadExcerpt(p, region, encoding)
+	if err != nil {
+		return nil, err
+	}
+	e := &Excerpt{Saved: signed.Outcome.Saved(), Encoding: encoding}
+	e.First, e.Interval = signed.Outcome.Span()
+	if part := signed.Part; part != nil {
+		e.Covered, e.LoadMW = part.Covered, part.Outputs.LoadMW
+		e.Generators = convert(part.Outputs.Gens, func(g admm.Output) Generator { return Generator{g.Gen, g.MW, region} })
+		e.Buses = convert(part.Outputs.Prices, func(b admm.Price) Bus { return Bus{b.Bus, b.LMP, region} })
+	}
+	return e, nil
+}
