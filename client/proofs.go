@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // A Proof convicts a party by its own signatures.
@@ -102,4 +104,51 @@ func (c *Client) eachProof(ctx context.Context, r replica, query string, has fun
 		}
 	}
 	return nil
+}
+
+// recipientsGrace is longer than stragglerGrace, since a liar may be quick to say that it has none.
+const recipientsGrace = time.Second
+
+// Recipients lists, for each header of a proof against a replica, the regions whose
+// signatures show that they were sent it. It merges what the replicas that answer have
+// kept. They keep those signatures once the lie's interval is settled.
+func (c *Client) Recipients(ctx context.Context, raw []byte) (regions [2][]int, err error) {
+	p := c.pool.Load()
+	proof, err := document.ReadProof(p, raw)
+	if err != nil {
+		return regions, err
+	}
+	told := proof.Told()
+	answers, err := gather(ctx, c, recipientsGrace, func(ctx context.Context, r replica) (shown [2][]int, err error) {
+		body, _, err := c.do(ctx, r, request{path: "/v1/proofs/" + proof.Digest().String() + "/recipients"})
+		if code(err) == "not_found" {
+			return shown, nil // it holds another proof of that lie, or none
+		} else if err != nil {
+			return shown, err
+		}
+		var answer struct {
+			Versions []struct {
+				Shares []byte `json:"shares"`
+			} `json:"versions"`
+		}
+		if err := document.Parse(body, maxListValues, &answer); err != nil {
+			return shown, err
+		}
+		for i, v := range answer.Versions[:min(len(answer.Versions), len(told))] {
+			var received protocol.Recipients
+			if err := wire.Decode(v.Shares, &received); err != nil {
+				return shown, err
+			}
+			shown[i] = received.Regions(p, &told[i])
+		}
+		return shown, nil
+	})
+	for i := range regions {
+		for _, shown := range answers {
+			regions[i] = append(regions[i], shown[i]...)
+		}
+		slices.Sort(regions[i])
+		regions[i] = slices.Compact(regions[i])
+	}
+	return regions, err
 }

@@ -283,6 +283,34 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Contrast"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/proofs/{digest}/recipients:
+    get:
+      operationId: getRecipients
+      summary: Which regions were sent each header of a proof, as far as their signed shares show
+      description: A replica has these once the lie's interval is settled. A proof against an agent has no header.
+      parameters: *proofParameters
+      responses:
+        "200":
+          description: One version for each header, in the proof's order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [versions]
+                properties:
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [header, regions]
+                      properties:
+                        header: {$ref: "#/components/schemas/Hash"}
+                        regions: {$ref: "#/components/schemas/Regions"}
+                        shares: {type: string, format: byte, description: "The signatures as the replica received them, which the Go client checks."}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/pool:
     get:
       operationId: getPool

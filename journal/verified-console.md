@@ -38,3 +38,9 @@ These options were argued, not measured.
 - **A tie's flow needs no new message.** The final round already shows an agent its neighbours' boundary values. The
   live test holds the flows' sum to the net export, which comes from other figures, within 0.01 MW.
 - **The stream sends state, not a log.** A control system that falls behind must not act on a queue of old set points.
+
+## Who was told what
+
+A replica now files the agents' shares with an incident, as it received them. They are no part of the proof, whose digest must
+not depend on who happened to answer. They are checked only when read, so that no pairing is added to an interval
+that a lie has already delayed.

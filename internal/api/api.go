@@ -95,6 +95,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/proofs", readers, false, s.proofs},
 		{"GET /v1/proofs/{digest}", readers, false, s.proof},
 		{"GET /v1/proofs/{digest}/contrast", readers, false, s.contrast},
+		{"GET /v1/proofs/{digest}/recipients", readers, false, s.recipients},
 		{"GET /v1/pool", readers, false, s.pool},
 		{"POST /v1/amendments", members, false, s.amend},
 		{"POST /v1/intervals/{n}/open", owner, false, s.open},

@@ -200,6 +200,7 @@ func TestProofsAreServedFromMemoryAndFromTheLedger(t *testing.T) {
 		path := "/v1/proofs/" + proof.Digest().String()
 		c.expect(200, "/v1/proofs", proof.Digest().String(), `"round":4,"detected_round":5`)
 		c.expect(200, path+"/contrast", `"differs":true`)
+		c.expect(200, path+"/recipients", `{"versions":[`)
 		must(document.ReadProof(p.Pool, c.get(path)))
 	}
 	c.expect(200, "/v1/summaries", filed.Digest().String())

@@ -133,8 +133,8 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 	c.expect(200, "/v1/regions/1/excerpts?from=1", `{"excerpts":["`)
 	c.expect(200, "/v1/regions/1/series?from=1&bus=1", `"refused":true`, `"bus":{"lmp":`)
 
-	// Nobody lies here; another test holds the two routes of a proof to the file.
-	c.passed["getProof"], c.passed["getContrast"] = true, true
+	// Nobody lies here; another test holds the routes of a proof to the file.
+	c.passed["getProof"], c.passed["getContrast"], c.passed["getRecipients"] = true, true, true
 	sameOperations(t, c.passed)
 
 	c.get("/v1/intervals/3")

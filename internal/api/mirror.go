@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tieline.dev/tieline/internal/document"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 // A Mirror is a Replica that takes no part in the pool. It runs on a reader's own
@@ -13,6 +14,8 @@ type Mirror interface {
 	Findings() Findings
 	// Excerpts covers a settled range, without reading its whole records.
 	Excerpts(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error)
+	// Recipients lists the regions that any replica shows to have signed each header that a proof has.
+	Recipients(ctx context.Context, proof *protocol.Proof) ([2][]int, error)
 }
 
 // Findings are what a mirror has seen of the replicas for itself.

@@ -63,14 +63,14 @@ func (s *Server) proofs(w http.ResponseWriter, req *http.Request) error {
 	return writeJSON(w, http.StatusOK, map[string]any{"proofs": notes})
 }
 
-func (s *Server) proofParam(req *http.Request) (found *protocol.Proof, err error) {
+func (s *Server) incidentParam(req *http.Request) (found *protocol.Incident, err error) {
 	var digest pool.Hash
 	if err := digest.UnmarshalText([]byte(req.PathValue("digest"))); err != nil {
 		return nil, badRequest("the proof's digest: %v", err)
 	}
 	err = s.eachIncident(req, func(in protocol.Incident) bool {
 		if in.Proof.Digest() == digest {
-			found = in.Proof
+			found = &in
 		}
 		return found == nil
 	})
@@ -81,20 +81,20 @@ func (s *Server) proofParam(req *http.Request) (found *protocol.Proof, err error
 }
 
 func (s *Server) proof(w http.ResponseWriter, req *http.Request) error {
-	proof, err := s.proofParam(req)
+	in, err := s.incidentParam(req)
 	if err != nil {
 		return err
 	}
-	return writeWork(w, req, func() ([]byte, error) { return document.WriteProof(s.replica.Pool(), proof) })
+	return writeWork(w, req, func() ([]byte, error) { return document.WriteProof(s.replica.Pool(), in.Proof) })
 }
 
 // contrast takes its turn, since it solves a miscomputed round again.
 func (s *Server) contrast(w http.ResponseWriter, req *http.Request) error {
-	proof, err := s.proofParam(req)
+	in, err := s.incidentParam(req)
 	if err != nil {
 		return err
 	}
-	c, err := gate.Work(req.Context(), func() (*document.Contrast, error) { return document.NewContrast(s.replica.Pool(), proof) })
+	c, err := gate.Work(req.Context(), func() (*document.Contrast, error) { return document.NewContrast(s.replica.Pool(), in.Proof) })
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	b.shows("tbody tr", "signed two updates")
 	b.click("a.incident")
 	b.shows(".strip", "replica-", "Readmitted", "of interval 2")
+	b.shows("#told", "A: one header", "B: the other")
 	b.shows(".contrast tr.differs", "Update")
 	b.counts(".contrast mark", 4) // the update and the signature, on each side
 	for name, link := range map[string]string{"proof.json": ".check a.main", "pool.json": `.check a[download="pool.json"]`} {

@@ -48,7 +48,12 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	// Replica 1 alters every price and keeps back the proof against it. Replica 2
 	// swears that interval 1 is the newest.
 	sites[1].Alters.Store(true)
-	sites[3].Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: lie}} })
+	accuse := func(replica int, told ...protocol.Recipients) {
+		sites[replica].Change(func(s *apitest.State) {
+			s.Incidents = []protocol.Incident{{Proof: lie, Recipients: [2]protocol.Recipients(told)}}
+		})
+	}
+	accuse(3, p.Recipients(&lie.Headers[0], 1, 2, 4, 5, 6, 7, 8), p.Recipients(&lie.Headers[1], 3))
 
 	// Their own pages show what they like.
 	b.open(sites[1].URL())
@@ -79,6 +84,17 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	b.shows(".wrongs", "Replica 1", "Replica 2")
 	b.click(`#recent a[href="#/intervals/1"]`)
 	b.shows(".strip", "Dispatch", meanPrice(first.Parts...))
+
+	// Replica 1 passes off a share of region 1 as region 9's.
+	forged := p.Recipients(&lie.Headers[1], 1)
+	forged.Shares[0].Position = 8
+	accuse(1, protocol.Recipients{}, forged)
+	accuse(2, p.Recipients(&lie.Headers[0], 1, 2, 4, 5, 6, 7, 8), p.Recipients(&lie.Headers[1], 3))
+	b.click(`nav a[href="#/incidents"]`)
+	b.click("a.incident")
+	b.shows("#told", "7 regions1–24–8", "1 regionRegion 3", "4 regionsRegion 9")
+	b.counts(".told path.many", 7)
+	b.click(`.strip a[href="#/intervals/2"]`)
 
 	// The pictures have what was signed, with every gap in it marked.
 	p.Save(4)

@@ -180,6 +180,7 @@ func (s *settler) settle(record *protocol.Record) {
 	for _, incident := range record.Incidents {
 		s.docket.File(s.pool, incident, &s.out.Output)
 	}
+	s.docket.NoteRecipients(s.it.book.Recipients)
 	record.Incidents = s.docket.Record(o.Last(), &s.out.Output)
 	s.out.Append = append(s.out.Append, s.chain.Append(s.pool, record))
 	s.turns.Reach(o.Ballot.Turn, &s.out.Output)

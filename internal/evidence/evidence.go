@@ -98,6 +98,21 @@ func (d *Docket) File(p *pool.Pool, in protocol.Incident, out *protocol.Output) 
 	return true
 }
 
+// NoteRecipients adds to each incident that is not yet in the ledger the agents'
+// signatures on its headers, as far as find knows the header. Record then stores them.
+func (d *Docket) NoteRecipients(find func(header protocol.Hash) *protocol.Recipients) {
+	for _, f := range d.cases {
+		if f.recorded != 0 {
+			continue
+		}
+		for i, h := range f.Proof.Told() {
+			if found := find(h.Digest()); found != nil {
+				f.Recipients[i] = *found
+			}
+		}
+	}
+}
+
 // Record returns the incidents that belong in an interval's ledger record: those
 // up to that interval which no earlier record holds. A record that outgrew the
 // ledger would stop the pool, so some may have to wait for the next.
@@ -105,7 +120,7 @@ func (d *Docket) Record(interval uint64, out *protocol.Output) (incidents []prot
 	size := 0
 	for _, f := range d.cases {
 		if _, when, _ := f.Proof.When(); f.recorded == 0 && when <= interval && size < protocol.FetchBytes {
-			incidents, size = append(incidents, f.Incident), size+len(wire.Encode(f.Proof))
+			incidents, size = append(incidents, f.Incident), size+len(wire.Encode(&f.Incident))
 			f.recorded = interval
 			f.store(out)
 		}

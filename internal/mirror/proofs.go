@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -104,6 +105,16 @@ func (m *Mirror) incidents() []protocol.Incident {
 		}
 	}
 	return incidents
+}
+
+// Recipients asks the replicas each time, since they have no shares until the
+// lie's interval is settled.
+func (m *Mirror) Recipients(ctx context.Context, proof *protocol.Proof) (regions [2][]int, err error) {
+	raw, err := document.WriteProof(m.Pool(), proof)
+	if err != nil {
+		return regions, err
+	}
+	return m.currentClient().Recipients(ctx, raw)
 }
 
 // barred lists the parties whose present keys have been convicted.

@@ -103,3 +103,13 @@ func (p *Pool) Forgery() *protocol.Proof {
 	round.Sign(p.Secret(pool.Replica(1)))
 	return protocol.ProveMiscomputation(round, protocol.Materials{})
 }
+
+// Recipients has these regions' shares on a header.
+func (p *Pool) Recipients(h *protocol.Header, regions ...int) (received protocol.Recipients) {
+	digest := h.Digest()
+	for _, region := range regions {
+		position, _ := p.Pool.Current().Position(region)
+		received.Shares = append(received.Shares, protocol.SingleShare{Position: position, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
+	}
+	return received
+}

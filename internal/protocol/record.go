@@ -21,6 +21,9 @@ type Incident struct {
 	Proof         *Proof
 	DetectedRound uint64 // the newest round that the replica had seen begin
 	DetectedMs    int64  // Unix time
+	// Recipients has an entry for each header that the proof has Told. It is filled in
+	// when the lie's interval is settled, with what this replica was sent by then.
+	Recipients [2]Recipients
 }
 
 // Verify checks the outcome and every proof.
@@ -44,4 +47,6 @@ func (in *Incident) Code(c *wire.Coder) {
 	wire.Ref(c, &in.Proof)
 	wire.Uint(c, &in.DetectedRound)
 	wire.Uint(c, &in.DetectedMs)
+	in.Recipients[0].Code(c)
+	in.Recipients[1].Code(c)
 }

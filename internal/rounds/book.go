@@ -163,6 +163,19 @@ func (b *Book) Find(digest protocol.Hash) *Round {
 	return nil
 }
 
+// Recipients returns the agents' signatures on the header with this digest, or nil.
+func (b *Book) Recipients(digest protocol.Hash) *protocol.Recipients {
+	rd := b.Find(digest)
+	if rd == nil {
+		return nil
+	}
+	received := rd.Shares.Received()
+	if received.Aggregate == nil && rd.Certificate != nil {
+		received.Aggregate = rd.Certificate.Agents
+	}
+	return received
+}
+
 // Holding returns the round with exactly this header, or nil. It spares hashing
 // and checking a header that hundreds of agents show.
 func (b *Book) Holding(h *protocol.Header) *Round {

@@ -2,6 +2,7 @@ package vote
 
 import (
 	"maps"
+	"slices"
 
 	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/pool"
@@ -31,6 +32,15 @@ func (t *Tally) Add(position int, share bls.Share) {
 	if !t.spoiled[position] {
 		t.shares[position] = share
 	}
+}
+
+// Received is all that the tally holds, whether it has been checked or not.
+func (t *Tally) Received() *protocol.Recipients {
+	received := &protocol.Recipients{Aggregate: t.aggregate}
+	for _, position := range slices.Sorted(maps.Keys(t.shares)) {
+		received.Shares = append(received.Shares, protocol.SingleShare{Position: position, Share: t.shares[position]})
+	}
+	return received
 }
 
 // Wants reports whether a share from this position would still be of use.

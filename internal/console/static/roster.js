@@ -1,6 +1,6 @@
 // The roster in force, from pool.json.
 
-import { foreign } from './dom.js';
+import { foreign, h } from './dom.js';
 
 export class Roster {
   constructor({ founding, amendments }) {
@@ -35,6 +35,10 @@ export class Roster {
   title(id) {
     const name = this.region(id)?.name;
     return [`Region ${id}`, name ? [' · ', foreign(name)] : []];
+  }
+
+  plainTitle(id) {
+    return h('span', this.title(id)).textContent;
   }
 
   #territory(region) {

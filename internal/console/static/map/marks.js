@@ -1,7 +1,6 @@
 // The lines and labels that lie on the map, at one zoom.
 
 import { svg } from '../dom.js';
-import { number } from '../format.js';
 
 const bow = 0.08; // a slight curve keeps ties along one row of regions apart
 
@@ -49,11 +48,12 @@ export class Marks {
     return diamond(cell.x, cell.y - [0, 11, 17][this.#lines(cell)] * this.px, 4.5 * this.px);
   }
 
-  label(cell, id, price, colour) {
+  // label has a region's number and, if there is room, a second line.
+  label(cell, id, second, colour) {
     const lines = this.#lines(cell);
-    const priced = lines > 1 && price !== undefined;
+    const priced = lines > 1 && second !== undefined;
     return lines > 0 && svg('g', { class: colour },
       svg('text.id', { x: cell.x, y: cell.y + (priced ? -2 : 3.5) * this.px }, id),
-      priced && svg('text.price', { x: cell.x, y: cell.y + 11 * this.px }, number(price, 2)));
+      priced && svg('text.price', { x: cell.x, y: cell.y + 11 * this.px }, second));
   }
 }

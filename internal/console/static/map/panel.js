@@ -1,6 +1,7 @@
 // The map of a dispatch: regions by price, their ties, and the lines that bind.
 
 import { empty, h, patch, svg } from '../dom.js';
+import { number } from '../format.js';
 import { atlas } from './atlas.js';
 import { card } from './card.js';
 import { height, width } from './land.js';
@@ -122,7 +123,7 @@ export class MapPanel {
     this.#layers.labels.setAttribute('font-size', 11 * px);
     this.#layers.labels.setAttribute('stroke-width', 3 * px);
     patch(this.#layers.labels, roster.regions.map(({ id }, i) =>
-      marks.label(cells[i], id, figures.get(id)?.covered > 0 ? figures.get(id).mean_lmp : undefined, this.#layers.cells.children[i].getAttribute('class'))));
+      marks.label(cells[i], id, figures.get(id)?.covered > 0 ? number(figures.get(id).mean_lmp, 2) : undefined, this.#layers.cells.children[i].getAttribute('class'))));
     this.#focus(this.#hovered, this.#selected);
   }
 

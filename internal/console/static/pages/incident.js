@@ -3,6 +3,7 @@
 import { get, lasting } from '../api.js';
 import { empty, facts, h, heading, loading, patch, table, tag } from '../dom.js';
 import { count, moment, seconds, span } from '../format.js';
+import { ToldPanel } from '../map/told.js';
 import { check, deed, incidentLink, outcomeTag } from '../panels/ledger.js';
 import { figure, unsigned } from '../panels/standing.js';
 import { known, trust, verified } from '../watch.js';
@@ -71,29 +72,41 @@ export function incident(main, digest, filedIn) {
   const query = filedIn ? `?from=${filedIn}&to=${filedIn}` : '';
   const path = `v1/proofs/${digest}`;
   const read = lasting(() => Promise.all([path, `${path}/contrast`, 'v1/proofs'].map((p) => get(p + query))));
-  let outcome;
+  const [title, strip, statements, aside] = [h('div.title', h('h1', 'Incident')), h('section.panel.strip.even'), h('section.panel'), h('div.stack')];
+  const told = new ToldPanel();
+  let outcome, recipients;
   main.className = 'columns';
+  main.append(title, strip);
 
   return () => {
     const { value, error } = read();
-    if (!value) return patch(main, h('div.title', h('h1', 'Incident')), h('section.panel.strip', error ? empty(`This proof cannot be shown: ${error.message}.`) : loading()));
+    if (!value) return patch(strip, error ? empty(`This proof cannot be shown: ${error.message}.`) : loading());
     const [proof, contrast, { proofs }] = value;
     const note = proofs.find((p) => p.digest === digest);
+    if (!outcome) main.append(h('div.stack', proof.headers && told.element, statements), aside);
     outcome ??= lasting(async () => (await get(`v1/intervals/${proof.interval}/regions`)).summary);
     const [standing, terms] = sentence(proof);
-    patch(main,
-      h('div.title', h('h1', `Incident: ${deed(proof)}`)),
-      h('section.panel.strip.even',
-        figure('Named', [proof.party, standing], terms),
-        figure('Lied in', `Round ${proof.round}`, `of interval ${proof.interval}`),
-        figure(unsigned('Caught in'), `Round ${note.detected_round}`, `at ${moment(note.detected_ms)} UTC`),
-        aftermath(proof, outcome().value)),
-      h('section.panel', heading('The two statements', `${contrast.rows.filter((r) => r.differs).length} of ${count(contrast.rows.length, 'field')} differ`),
-        h('div.body.finding', h('p', h('strong', contrast.finding)), h('p.quiet', meanings[proof.offence])), sideBySide(contrast)),
-      h('div.stack',
-        h('section.panel', heading('Check it yourself'), check(path + query, `proof-${digest.slice(0, 8)}.json`, 'Download the proof')),
-        h('section.panel', heading('Record'), facts(
-          ['Offence', proof.offence], ['Proof', h('code', digest)], ['Barred key', h('code', proof.key)],
-          known.status && ['Pool', h('code', known.status.fingerprint)]))));
+    patch(title, h('h1', `Incident: ${deed(proof)}`));
+    patch(strip,
+      figure('Named', [proof.party, standing], terms),
+      figure('Lied in', `Round ${proof.round}`, `of interval ${proof.interval}`),
+      figure(unsigned('Caught in'), `Round ${note.detected_round}`, `at ${moment(note.detected_ms)} UTC`),
+      aftermath(proof, outcome().value));
+    patch(statements, heading('The two statements', `${contrast.rows.filter((r) => r.differs).length} of ${count(contrast.rows.length, 'field')} differ`),
+      h('div.body.finding', h('p', h('strong', contrast.finding)), h('p.quiet', meanings[proof.offence])), sideBySide(contrast));
+
+    // The replicas keep the shares once the interval is settled.
+    if (proof.headers && outcome().value) recipients ??= lasting(() => get(`${path}/recipients${query}`));
+    const { value: shown, error: unread } = recipients?.() ?? outcome();
+    if (proof.headers) {
+      told.show(known.roster, recipients && shown?.versions, [contrast.left, contrast.right],
+        unread?.code === 'unknown' ? 'This is shown once the interval is settled.' : unread ? `The shares cannot be read: ${unread.message}.` : 'Loading…');
+    }
+    patch(aside,
+      proof.headers && recipients && shown && h('section.panel', { id: 'told' }, told.list()),
+      h('section.panel', heading('Check it yourself'), check(path + query, `proof-${digest.slice(0, 8)}.json`, 'Download the proof')),
+      h('section.panel', heading('Record'), facts(
+        ['Offence', proof.offence], ['Proof', h('code', digest)], ['Barred key', h('code', proof.key)],
+        known.status && ['Pool', h('code', known.status.fingerprint)])));
   };
 }
