@@ -26,6 +26,8 @@ type Spec struct {
 	// PipeLog has this process write the log for the child, so that the log goes
 	// on while the child cannot write to any file.
 	PipeLog bool
+	// Crowded says that it is one of more processes than the machine has cores.
+	Crowded bool
 }
 
 // A Process is a child that has been started. On Linux the kernel kills it
@@ -77,7 +79,11 @@ func (p *Process) run(started chan<- error) {
 	// Linux kills the child when the thread that started it ends, not the
 	// process, so that thread is kept for as long as the child lives.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if p.Spec.Crowded {
+		joinCrowd() // the thread stays locked, so it ends with this goroutine and runs no other
+	} else {
+		defer runtime.UnlockOSThread()
+	}
 	err := p.cmd.Start()
 	started <- err
 	if err == nil {

@@ -51,7 +51,8 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 	for _, m := range r.Agents {
 		regions = append(regions, m.Party.ID)
 	}
-	for _, regions := range Groups(regions, agentsPerProcess, alone...) {
+	groups := Groups(regions, agentsPerProcess, alone...)
+	for _, regions := range groups {
 		var group []*pool.Member
 		for _, region := range regions {
 			group = append(group, r.Member(pool.Agent(region)))
@@ -61,6 +62,7 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 			name = fmt.Sprintf("agents-%d-%d", group[0].Party.ID, group[len(group)-1].Party.ID)
 		}
 		add(name, "agent", group...)
+		specs[len(specs)-1].Crowded = len(groups) > runtime.GOMAXPROCS(0)
 		if os.Getenv("GOMAXPROCS") == "" {
 			specs[len(specs)-1].Env = []string{fmt.Sprint("GOMAXPROCS=", min(threads, len(group)+1))}
 		}

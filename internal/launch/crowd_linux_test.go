@@ -1,0 +1,22 @@
+package launch
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyTheCrowdGivesWay(t *testing.T) {
+	own, err := unix.SchedGetAttr(0, 0)
+	if err != nil || own.Policy != unix.SCHED_NORMAL {
+		t.Skip("this process is not scheduled in the usual way:", err)
+	}
+	for i, address := range reserve(t, 4) {
+		spec := role("serve", address)
+		spec.Crowded = i%2 == 0
+		attr, err := unix.SchedGetAttr(start(t, spec).PID(), 0)
+		if err != nil || (attr.Policy == unix.SCHED_BATCH) != spec.Crowded || !spec.Crowded && attr.Nice != own.Nice {
+			t.Errorf("crowded is %v, and it is scheduled as %+v: %v", spec.Crowded, attr, err)
+		}
+	}
+}
