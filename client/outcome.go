@@ -198,7 +198,7 @@ func (c *Client) Await(ctx context.Context, interval uint64) (*Outcome, error) {
 		}
 		// The replicas all answer at once, and one good answer is enough.
 		defer verifying.Add(-1)
-		if verifying.Add(1) > 1 && !sleep.For(ctx, headStart) {
+		if verifying.Add(1) > 1 && !sleep.For(ctx, headStart+time.Duration(len(raw))*headStartPerByte) {
 			return nil, ctx.Err()
 		}
 		return c.accept(ctx, r, interval, raw, notes)

@@ -15,9 +15,10 @@ import (
 const (
 	// hedgeAfter is how long a replica has before the next is asked as well.
 	hedgeAfter = 100 * time.Millisecond
-	// headStart is how long Await lets one replica's answer be verified alone.
-	// It is also the most that a liar can delay the others' by answering first.
-	headStart = 20 * time.Millisecond
+	// headStart is how long Await holds back an answer while another is being verified,
+	// and it holds a long one longer. It is also the most that a liar can delay the
+	// others' by answering first.
+	headStart, headStartPerByte = 20 * time.Millisecond, 20 * time.Nanosecond
 	// stragglerGrace is how long a question to all waits for the last few.
 	stragglerGrace = 100 * time.Millisecond
 	// hopeless is how long it goes on once it cannot succeed: long enough for

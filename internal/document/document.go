@@ -9,10 +9,12 @@ package document
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
@@ -137,12 +139,22 @@ func read[D, S any, P signed[S]](p *pool.Pool, data []byte, rebuild func(*D) (P,
 	if err := wire.Decode(wire.Encode(rough), object); err != nil {
 		return nil, nil, fmt.Errorf("it holds a value that could not have been signed: %w", err)
 	}
-	if err := object.Verify(p); err != nil {
-		return nil, nil, err
+	var doc *D
+	var genuine []byte
+	var forged error
+	verify := func() { forged = object.Verify(p) }
+	rewrite := func() {
+		doc, err = show(p, object)
+		genuine, err = write(doc, err)
 	}
-	doc, err := show(p, object)
-	genuine, err := write(doc, err)
-	if err != nil {
+	// Any dispatch that decodes can be written out, so that need not wait. A proof
+	// is explained on the assumption that it holds.
+	if _, dispatch := any(doc).(*Dispatch); dispatch {
+		parallel.Do(verify, rewrite)
+	} else if verify(); forged == nil {
+		rewrite()
+	}
+	if err := cmp.Or(forged, err); err != nil {
 		return nil, nil, err
 	}
 	if err := same(data, genuine); err != nil {

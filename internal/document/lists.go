@@ -3,9 +3,12 @@ package document
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
 	"slices"
 	"strconv"
+
+	"tieline.dev/tieline/internal/parallel"
 )
 
 // A dispatch's three long lists are most of its bytes, and encoding/json spent
@@ -19,7 +22,7 @@ type layout[T any] struct {
 	join            func(id int, value float64, region int) T
 }
 
-const regionKey = `,"region":`
+const regionKey, regionsOpen = `,"region":`, `,"regions":[`
 
 var (
 	generators = layout[Generator]{
@@ -57,35 +60,34 @@ func (l layout[T]) sorted(list []T) []T {
 
 // marshal is json.Marshal.
 func (d *Dispatch) marshal() ([]byte, error) {
-	const usualEntryBytes = 48
 	rest := *d
 	rest.Generators, rest.Buses, rest.Constraints = nil, nil, nil
-	frame, err := json.Marshal(&rest)
+	var frame []byte
+	var err error
+	var lists [][]byte
+	parallel.Do(
+		func() { frame, err = json.Marshal(&rest) },
+		func() {
+			lists = slices.Concat(generators.write(d.Generators), buses.write(d.Buses), constraints.write(d.Constraints))
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
 	before, after, _ := bytes.Cut(frame, noLists)
-	out := make([]byte, 0, len(frame)+usualEntryBytes*(len(d.Generators)+len(d.Buses)+len(d.Constraints)))
-	out = append(out, before...)
-	out = generators.write(out, d.Generators)
-	out = buses.write(out, d.Buses)
-	out = constraints.write(out, d.Constraints)
-	return append(out, after...), nil
+	return bytes.Join(slices.Concat([][]byte{before}, lists, [][]byte{after}), nil), nil
 }
 
-func (l layout[T]) write(out []byte, list []T) []byte {
-	out = append(out, l.open...)
-	for i, entry := range list {
-		if i > 0 {
-			out = append(out, ',')
-		}
+// write returns texts to be joined.
+func (l layout[T]) write(list []T) [][]byte {
+	entries := writePieces(list, func(out []byte, entry T) []byte {
 		id, value, region := l.split(entry)
 		out = strconv.AppendInt(append(out, l.id...), int64(id), 10)
 		out = appendMillionths(append(out, l.value...), value)
 		out = strconv.AppendInt(append(out, regionKey...), int64(region), 10)
-		out = append(out, '}')
-	}
-	return append(out, ']')
+		return append(out, '}')
+	})
+	return slices.Concat([][]byte{[]byte(l.open)}, entries, [][]byte{[]byte("]")})
 }
 
 // appendMillionths writes x as the signed encoding has it: in whole millionths.
@@ -113,31 +115,44 @@ func appendMillionths(out []byte, x float64) []byte {
 func (d *Dispatch) unmarshal(data []byte) error {
 	start := max(0, bytes.Index(data, []byte(generators.open)))
 	s := &scanner{rest: data[start:]}
-	g, b, c := generators.read(s), buses.read(s), constraints.read(s)
+	g, b, c, r := s.list(generators.open), s.list(buses.open), s.list(constraints.open), s.list(regionsOpen)
 	if s.failed {
 		return unmarshal(data, d)
 	}
+	var lists Dispatch
+	var errs [4]error
+	parallel.Do(
+		func() { lists.Generators, errs[0] = readPieces(g, generators.read) },
+		func() { lists.Buses, errs[1] = readPieces(b, buses.read) },
+		func() { lists.Constraints, errs[2] = readPieces(c, constraints.read) },
+		func() { lists.Regions, errs[3] = readPieces(r, readRegions) },
+	)
+	if errors.Join(errs[:]...) != nil {
+		return unmarshal(data, d)
+	}
 	err := unmarshal(slices.Concat(data[:start], noLists, s.rest), d)
-	d.Generators, d.Buses, d.Constraints = g, b, c
+	d.Generators, d.Buses, d.Constraints, d.Regions = lists.Generators, lists.Buses, lists.Constraints, lists.Regions
 	return err
 }
 
-func (l layout[T]) read(s *scanner) []T {
-	s.expect(l.open)
-	text, _, _ := bytes.Cut(s.rest, []byte("]"))
-	list := make([]T, 0, countValues(text)/3+1)
-	for !s.failed && !s.skip("]") {
+var errLayout = errors.New("a list is not laid out as Tieline writes it")
+
+// read reads a run of entries.
+func (l layout[T]) read(run []byte) ([]T, error) {
+	s, list := &scanner{rest: run}, make([]T, 0, countValues(run)/3+1)
+	for len(s.rest) > 0 {
 		if len(list) > 0 {
 			s.expect(",")
 		}
 		id, badID := strconv.Atoi(string(s.number(l.id, ',')))
 		value, badValue := strconv.ParseFloat(string(s.number(l.value, ',')), 64)
 		region, badRegion := strconv.Atoi(string(s.number(regionKey, '}')))
-		s.expect("}")
-		s.failed = s.failed || badID != nil || badValue != nil || badRegion != nil
+		if s.expect("}"); s.failed || badID != nil || badValue != nil || badRegion != nil {
+			return nil, errLayout
+		}
 		list = append(list, l.join(id, value, region))
 	}
-	return list
+	return list, nil
 }
 
 // A scanner consumes text, and remembers whether any was not as expected.
@@ -146,15 +161,21 @@ type scanner struct {
 	failed bool
 }
 
-func (s *scanner) skip(text string) (found bool) {
-	s.rest, found = bytes.CutPrefix(s.rest, []byte(text))
-	return found
-}
-
 func (s *scanner) expect(text string) {
-	if !s.skip(text) {
+	var found bool
+	if s.rest, found = bytes.CutPrefix(s.rest, []byte(text)); !found {
 		s.failed = true
 	}
+}
+
+// list consumes a list that holds no other, and returns the text between its brackets.
+func (s *scanner) list(open string) (text []byte) {
+	s.expect(open)
+	var closed bool
+	if text, s.rest, closed = bytes.Cut(s.rest, []byte("]")); !closed {
+		s.failed = true
+	}
+	return text
 }
 
 // number consumes a key, and returns the short text from there up to end.

@@ -33,10 +33,33 @@ func FuzzListsAreWrittenAsEncodingJSONDoes(f *testing.F) {
 			t.Fatalf("got  %s\nwant %s", got, want)
 		}
 		s := &scanner{rest: got[bytes.Index(got, []byte(generators.open)):]}
-		if !slices.Equal(generators.read(s), d.Generators) || !slices.Equal(buses.read(s), d.Buses) || !slices.Equal(constraints.read(s), d.Constraints) || s.failed {
+		if !readsBack(s, generators, d.Generators) || !readsBack(s, buses, d.Buses) || !readsBack(s, constraints, d.Constraints) {
 			t.Fatalf("the short cut does not read %s", got)
 		}
 	})
+}
+
+func readsBack[T comparable](s *scanner, l layout[T], want []T) bool {
+	got, err := readPieces(s.list(l.open), l.read)
+	return err == nil && !s.failed && slices.Equal(got, want)
+}
+
+func TestAListInPiecesLosesNothingAtTheSeams(t *testing.T) {
+	for _, n := range []int{2047, 2048, 3073, 9001} {
+		d := &Dispatch{Generators: []Generator{}, Constraints: []Constraint{}}
+		for i := range n {
+			d.Buses, d.Regions = append(d.Buses, Bus{i, float64(i) / 8, i % 7}), append(d.Regions, Region{Region: i})
+		}
+		data := must(d.marshal())
+		s := &scanner{rest: data[bytes.Index(data, []byte(buses.open)):]}
+		if !bytes.Equal(data, must(json.Marshal(d))) || !readsBack(s, buses, d.Buses) {
+			t.Errorf("%d buses are not written and read as they are", n)
+		}
+		s.list(constraints.open)
+		if regions, err := readPieces(s.list(regionsOpen), readRegions); err != nil || !slices.Equal(regions, d.Regions) {
+			t.Errorf("%d regions are not read as they are: %v", n, err)
+		}
+	}
 }
 
 func TestEveryDispatchIsWrittenAndReadAsEncodingJSONDoes(t *testing.T) {
@@ -66,7 +89,7 @@ func TestListsAreSortedByIDAndThenByRegion(t *testing.T) {
 func TestTheShortCutForgivesNothing(t *testing.T) {
 	p := pooltest.New(2, 2)
 	doc := must(WriteOutcome(p.Pool, p.Save()))
-	for i := bytes.Index(doc, []byte(`"absent"`)); i < bytes.Index(doc, []byte(`"covered"`)); i++ {
+	for i := bytes.Index(doc, []byte(`"absent"`)); i < bytes.Index(doc, []byte(`"pool"`)); i++ {
 		mutants := [][]byte{slices.Concat(doc[:i], doc[i+1:])}
 		for _, b := range []byte(`01+-.e_,"]} `) {
 			mutants = append(mutants, slices.Concat(doc[:i], []byte{b}, doc[i:]), slices.Concat(doc[:i], []byte{b}, doc[i+1:]))

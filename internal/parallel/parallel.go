@@ -44,6 +44,9 @@ func Run(workers int, work func(worker int)) {
 	wg.Wait()
 }
 
+// Do runs a few different tasks side by side, and waits for them all.
+func Do(tasks ...func()) { Run(len(tasks), func(i int) { tasks[i]() }) }
+
 // Map returns f(0) to f(n-1), which are small tasks.
 func Map[T any](n int, f func(i int) T) []T {
 	results, workers := make([]T, n), Workers(n)
