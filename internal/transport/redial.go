@@ -58,7 +58,7 @@ func (l *Link) awaitBackOff() bool {
 		case <-l.life.Done():
 			return false
 		}
-		for active := true; active && sleep.For(l.life, watchEvery); {
+		for active := true; active && sleep.For(l.life, sleep.Beat(watchEvery)); {
 			select {
 			case <-l.wrote:
 			default:

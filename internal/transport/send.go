@@ -64,15 +64,20 @@ func (l *Link) owe(record byte) {
 	l.wake()
 }
 
+// keepAlive sends an acknowledgement whenever nothing has been written for a period.
 func (l *Link) keepAlive(period time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.keepalive = time.AfterFunc(period, func() {
-		l.owe(acknowledgement)
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		wait := period - time.Since(l.written)
+		if wait <= 0 {
+			l.owed, wait = max(l.owed, acknowledgement), period
+			l.wake()
+		}
 		if l.life.Err() == nil {
-			l.keepalive.Reset(period)
+			l.keepalive.Reset(wait)
 		}
 	})
 }
@@ -154,7 +159,7 @@ func (l *Link) nextBatch(batch []byte) []byte {
 	if l.writing = needed; !needed {
 		return batch[:0]
 	}
-	l.owed, l.reported = 0, received
+	l.owed, l.reported, l.written = 0, received, time.Now()
 	return batch
 }
 
