@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/bls"
 	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/synth"
@@ -26,16 +27,25 @@ const (
 type cast struct {
 	*testing.B
 	secrets                map[pool.Party]*pool.Secret
+	pool                   *pool.Pool // the leader's
 	leader, witness, agent *pool.Roster
-	links                  []chan *protocol.Report // to goroutines that last, as those of links do
+	links                  []chan arrival // to goroutines that last, as those of links do
 	checked                chan error
 	spent                  map[string]time.Duration
+}
+
+// An arrival is a report, and the frame that it was decoded from.
+type arrival struct {
+	frame  []byte
+	report protocol.Message
 }
 
 // BenchmarkCriticalPath takes one round through the protocol's own functions,
 // one step after another. Agents sign on their own machines, so one agent's
 // time counts. The leader checks each report on its link's goroutine, and here
-// they all arrive at once. The witness's check of the round's content is left
+// they all arrive at once, each with a result, as in a warm interval. The
+// witness that countersigns also aggregates, as one of three replicas does.
+// The witness's check of the round's content is left
 // out of the total, since it runs while updates and shares are on the wire.
 func BenchmarkCriticalPath(b *testing.B) {
 	c := newCast(b)
@@ -61,7 +71,9 @@ func newCast(b *testing.B) *cast {
 	for _, roster := range []**pool.Roster{&c.leader, &c.witness, &c.agent} {
 		p, err := folder.OpenPool(dir)
 		c.check(err)
-		*roster = p.Current()
+		if *roster = p.Current(); c.pool == nil {
+			c.pool = p
+		}
 		_, err = p.Current().RoundGroup() // a node does this as it starts
 		c.check(err)
 	}
@@ -72,12 +84,12 @@ func newCast(b *testing.B) *cast {
 	}
 	c.checked = make(chan error, agents)
 	for range agents {
-		link := make(chan *protocol.Report, 1)
+		link := make(chan arrival, 1)
 		c.links = append(c.links, link)
 		b.Cleanup(func() { close(link) })
 		go func() {
-			for rep := range link {
-				c.checked <- rep.Verify(c.leader)
+			for a := range link {
+				c.checked <- protocol.PrecheckFrame(c.pool, a.frame, a.report)
 			}
 		}()
 	}
@@ -101,26 +113,53 @@ func (c *cast) report(number uint64) []*protocol.Report {
 	for i := range boundaryBuses {
 		values.Slopes = append(values.Slopes, make([]float64, boundaryBuses-i))
 	}
-	reports := make([]*protocol.Report, agents)
+	reports, arrivals := make([]*protocol.Report, agents), make([]arrival, agents)
 	for i, m := range c.leader.Agents {
 		reports[i] = &protocol.Report{Roster: c.leader.Hash, Interval: 1, Region: m.Party.ID, Round: number - 1, Values: values}
 		rand.Read(reports[i].Answers[:])
-		reports[i].Sign(c.secrets[m.Party])
+		reports[i].Result = result(&m.Territory, number)
+		c.check(c.sign(reports[i]))
+		frame := protocol.Encode(reports[i])
+		decoded, err := protocol.Decode(frame, pool.AgentRole, pool.ReplicaRole)
+		c.check(err)
+		arrivals[i] = arrival{frame, decoded}
 	}
-	c.time("sign-report", func() error {
-		reports[0].Sign(c.secrets[c.leader.Agents[0].Party])
-		return nil
-	})
+	c.time("sign-report", func() error { return c.sign(reports[0]) })
 	c.time("check-reports", func() (err error) {
-		for i, rep := range reports {
-			c.links[i] <- rep
+		for i, a := range arrivals {
+			c.links[i] <- a
 		}
 		for range reports {
 			err = errors.Join(err, <-c.checked)
 		}
 		return err
 	})
+	for i, a := range arrivals {
+		reports[i] = a.report.(*protocol.Report)
+	}
 	return reports
+}
+
+// result differs from round to round, so that no check of it is remembered.
+func result(t *pool.Territory, round uint64) *protocol.Result {
+	res := new(protocol.Result)
+	for _, gen := range t.Gens {
+		res.Outputs.Gens = append(res.Outputs.Gens, admm.Output{Gen: gen})
+	}
+	for _, bus := range t.Buses {
+		res.Outputs.Prices = append(res.Outputs.Prices, admm.Price{Bus: bus, LMP: float64(round)})
+	}
+	return res
+}
+
+func (c *cast) sign(rep *protocol.Report) error {
+	secret := c.secrets[pool.Agent(rep.Region)]
+	nonce, err := musig.NewNonce(rand.Reader, secret.Seal)
+	if err == nil {
+		rep.Result.Nonce = nonce.Public()
+		rep.Sign(secret)
+	}
+	return err
 }
 
 func (c *cast) update(number uint64, reports []*protocol.Report) (first *protocol.Update) {
@@ -143,7 +182,7 @@ func (c *cast) update(number uint64, reports []*protocol.Report) (first *protoco
 }
 
 func (c *cast) certify(u *protocol.Update) {
-	digest, shares, cert := u.Header.Digest(), map[int]bls.Share{}, &protocol.Certificate{Header: u.Header}
+	digest, shares, cert := u.Header.Digest(), map[int]bls.Share{}, &protocol.Certificate{Header: u.Header, Agents: new(protocol.Aggregate)}
 	for i, m := range c.leader.Agents[1:] {
 		shares[i+1] = c.secrets[m.Party].Round.Sign(digest[:])
 	}
@@ -156,10 +195,10 @@ func (c *cast) certify(u *protocol.Update) {
 	})
 	c.time("countersign", func() error {
 		cert.Witnesses = append(cert.Witnesses, *protocol.Countersign(digest, 2, c.secrets[pool.Replica(2)]))
-		return cert.Witnesses[0].Verify(c.leader)
+		return nil
 	})
 	c.time("aggregate", func() error {
-		group, err := c.leader.RoundGroup()
+		group, err := c.witness.RoundGroup()
 		cert.Agents.Signature, cert.Agents.Signers, _ = group.Aggregate(digest[:], shares)
 		return err
 	})

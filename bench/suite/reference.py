@@ -24,7 +24,7 @@ end
 
 def crypto(bench):
     """This one times the checkout's source, whatever --binary says."""
-    command = ["go", "test", "./bench/crypto", "-run=^$", "-bench=.", "-count=5", f"-benchtime={3 if bench.quick else 40}x"]
+    command = ["go", "test", "./bench/crypto", "-run=^$", "-bench=CriticalPath", "-count=5", f"-benchtime={3 if bench.quick else 40}x"]
     output = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
     steps = {}
     for ms, step in re.findall(r"([\d.]+) ([\w-]+)-ms", output):

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/operator"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // An agentNode runs one region's agent.
@@ -86,6 +88,10 @@ func (n *agentNode) step(ctx context.Context, now time.Time) {
 		}
 	}
 	out := n.machine.Step(now)
+	if len(out.Store) > 0 { // a reservation may be written early, and this saves a sync
+		maps.Copy(out.Store, out.Prepare)
+		out.Prepare = nil
+	}
 	if err := n.write(out.Store); err != nil {
 		n.failed(now, err)
 		n.discard()
@@ -117,13 +123,13 @@ func (n *agentNode) discard() {
 // nextStep is how long the loop may sleep if nothing arrives.
 func (n *agentNode) nextStep(now time.Time) time.Duration {
 	if n.status.Load().Open != 0 {
-		return agentTick
+		return sleep.Beat(agentTick)
 	}
 	settings := n.pool.Load().Current().Settings
 	if settings.OnDemand() {
-		return idleAgentTick
+		return sleep.Beat(idleAgentTick)
 	}
-	return min(idleAgentTick, settings.Opening(settings.IntervalAt(now)+1).Sub(now))
+	return min(sleep.Beat(idleAgentTick), settings.Opening(settings.IntervalAt(now)+1).Sub(now))
 }
 
 func (n *agentNode) pollInputs() {

@@ -18,6 +18,8 @@ import (
 type link struct {
 	*transport.Link
 	party pool.Party
+	// topology is that of the agent's last report, and most likely of its next.
+	topology atomic.Pointer[protocol.Topology]
 }
 
 // An arrival is what a link's goroutine tells the loop: a message, or that the

@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 // A finishedJob belongs to the machine that asked for it, and to no later one.
@@ -84,6 +85,9 @@ func (r *Replica) deliver(now time.Time, a arrival) {
 		}
 		r.machine.Receive(now, a.link.party, a.message)
 		r.track(r.machine.Pool())
+		if rep, ok := a.message.(*protocol.Report); ok {
+			a.link.topology.Store(new(r.machine.TopologyOf(rep)))
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net"
+	"runtime"
 	"sync/atomic"
 
 	"tieline.dev/tieline/internal/pool"
@@ -74,7 +75,8 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 	if m == nil {
 		return
 	}
-	l, from := &link{raw, m.Party}, ls.inbox.sender(m.Party, weight(m.Party, ls.pool.Load().Current()))
+	from := ls.inbox.sender(m.Party, weight(m.Party, ls.pool.Load().Current()))
+	l := &link{Link: raw, party: m.Party}
 	// A member's newer link waits for the older one's last check, or else it
 	// could multiply its share by dialling again and again.
 	defer from.takeOver(l)()
@@ -103,6 +105,7 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 			ls.log.event(protocol.Event{Kind: protocol.Rejected, Party: l.party, Detail: err.Error()})
 			continue
 		}
+		ls.prepare(l, a.message)
 		from.put(a)
 	}
 }
@@ -127,13 +130,29 @@ func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (prot
 		sleep.For(ctx, badFramePause)
 		return nil, err
 	}
-	if err = protocol.Precheck(known, m); err != nil {
+	if err = protocol.PrecheckFrame(known, frame, m); err != nil {
 		sleep.For(ctx, badFramePause)
 		if ls.pool.Load() != known {
 			err = protocol.Precheck(ls.pool.Load(), m)
 		}
 	}
 	return m, err
+}
+
+// preparing bounds the cores that prepare takes. Links do not take turns as the loop
+// makes them do, so without it a few members could keep every core busy.
+var preparing = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+
+// prepare checks the figures of a report, if a core is free for that. Otherwise the loop does.
+func (ls *links) prepare(from *link, m protocol.Message) {
+	if rep, ok := m.(*protocol.Report); ok && from.topology.Load() != nil {
+		select {
+		case preparing <- struct{}{}:
+			rep.Prepare(ls.pool.Load(), *from.topology.Load())
+			<-preparing
+		default:
+		}
+	}
 }
 
 // put waits for room in a queue, and reports false if ctx ends first.

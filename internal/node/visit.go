@@ -94,7 +94,7 @@ func (ls *links) takeAmendment(ctx context.Context, raw *transport.Link, peer po
 	if !from.reserve(ctx, 1) {
 		return nil
 	}
-	from.put(arrival{link: &link{raw, peer}, message: news, credits: 1, visit: true})
+	from.put(arrival{link: &link{Link: raw, party: peer}, message: news, credits: 1, visit: true})
 	return amended
 }
 

@@ -53,7 +53,9 @@ func SecretFromSeed(seed [32]byte) *Secret {
 func (s *Secret) Key() Key { return Key(s.message[ed25519.SeedSize:]) }
 
 // Sign signs a labelled digest with the key for single messages.
-func (s *Secret) Sign(digest Hash) Signature { return Signature(ed25519.Sign(s.message, digest[:])) }
+func (s *Secret) Sign(digest Hash) Signature {
+	return Signature(fasted25519.Sign(fasted25519.PrivateKey(s.message), digest[:]))
+}
 
 // stockRule makes the faster library accept exactly the signatures that Go's own does.
 // Parties that differed on one could disagree about a proof.

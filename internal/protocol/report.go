@@ -37,6 +37,7 @@ type Report struct {
 	// Verify remembers its success, so that the work can be done before the
 	// report reaches a state machine.
 	verified Hash
+	prepared preparation // see Prepare
 	// Whole sets these.
 	topology      Topology
 	contradiction error // in the result
@@ -64,12 +65,14 @@ func (rep *Report) Part() Part {
 	return Part{rep.Region, rep.Interval, res.Inputs, res.Outputs, res.BoundaryDigest, res.StandInDigest}
 }
 
+const reportLabel = "report"
+
 // Digest is what the agent signs.
 func (rep *Report) Digest() Hash {
 	if !rep.verified.IsZero() {
 		return rep.verified
 	}
-	return pool.Digest("report", pool.Fields(rep.codeSigned))
+	return pool.Digest(reportLabel, pool.Fields(rep.codeSigned))
 }
 
 // Contradicts reports whether no honest agent would sign both reports. One life
@@ -83,7 +86,7 @@ func (rep *Report) Contradicts(other *Report) bool {
 
 // Sign signs the report, and endorses its result, which must be whole.
 func (rep *Report) Sign(secret *pool.Secret) {
-	rep.verified, rep.topology = Hash{}, Topology{}
+	rep.verified, rep.topology, rep.prepared = Hash{}, Topology{}, preparation{}
 	if res := rep.Result; res != nil {
 		res.BoundaryDigest, res.StandInDigest = BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)
 		part := rep.Part()
@@ -94,11 +97,16 @@ func (rep *Report) Sign(secret *pool.Secret) {
 
 // VerifySignature checks only that the region's agent signed the report.
 func (rep *Report) VerifySignature(r *pool.Roster) (Hash, error) {
-	m, digest := r.Member(pool.Agent(rep.Region)), rep.Digest()
+	digest := rep.Digest()
+	return digest, rep.verifySignature(r, digest)
+}
+
+func (rep *Report) verifySignature(r *pool.Roster, digest Hash) error {
+	m := r.Member(pool.Agent(rep.Region))
 	if rep.Roster != r.Hash || m == nil || !m.Keys.Message.Verify(digest, rep.Signature) {
-		return digest, fmt.Errorf("the report's signature is not agent-%d's", rep.Region)
+		return fmt.Errorf("the report's signature is not agent-%d's", rep.Region)
 	}
-	return digest, nil
+	return nil
 }
 
 // Verify checks the signatures, and that a result speaks for exactly the
@@ -107,8 +115,11 @@ func (rep *Report) Verify(r *pool.Roster) error {
 	if !rep.verified.IsZero() && rep.Roster == r.Hash {
 		return nil
 	}
-	digest, err := rep.VerifySignature(r)
-	if err != nil {
+	return rep.verify(r, rep.Digest())
+}
+
+func (rep *Report) verify(r *pool.Roster, digest Hash) error {
+	if err := rep.verifySignature(r, digest); err != nil {
 		return err
 	}
 	if res := rep.Result; res != nil {

@@ -63,17 +63,20 @@ func (rs *Reports) Admit(m *protocol.Report, t protocol.Topology, now time.Durat
 		proof = protocol.ProveDoubleReport(other.Report, m)
 	}
 	e := t.Equivalent
-	if err := m.Fits(rs.roster, e); err != nil {
-		return nil, proof, err
+	whole := m.Prepared(t)
+	if whole == nil {
+		err := m.Fits(rs.roster, e)
+		if err == nil {
+			whole, err = m.Whole(rs.roster, t)
+		}
+		if err != nil {
+			return nil, proof, err
+		}
+		if err := whole.Consistent(rs.roster, e); err != nil {
+			return nil, protocol.ProveContradiction(whole, e), err
+		}
 	}
-	m, err := m.Whole(rs.roster, t)
-	if err != nil {
-		return nil, proof, err
-	}
-	if err := m.Consistent(rs.roster, e); err != nil {
-		return nil, protocol.ProveContradiction(m, e), err
-	}
-	rep := &Report{Report: m, Network: e, Position: position, Arrived: now}
+	rep := &Report{Report: whole, Network: e, Position: position, Arrived: now}
 	if s.byRound == nil {
 		s.byRound = map[uint64]*Report{}
 	}

@@ -71,8 +71,11 @@ func (ts *Topologies) awaiting(from pool.Party, region int, digest protocol.Hash
 	return nil
 }
 
-// find returns as much as is held of the topology with this equivalent.
-func (ts *Topologies) find(region int, equivalent protocol.Hash) (t protocol.Topology) {
+// Find returns as much as is held of the topology with this equivalent.
+func (ts *Topologies) Find(region int, equivalent protocol.Hash) (t protocol.Topology) {
+	if ts.regions[region] == nil {
+		return t
+	}
 	for _, s := range ts.regions[region] {
 		if t.Equivalent == nil && s != nil && s.Equivalent != nil && s.Equivalent.Digest() == equivalent {
 			t.Equivalent = s.Equivalent
@@ -90,7 +93,7 @@ func (ts *Topologies) find(region int, equivalent protocol.Hash) (t protocol.Top
 // enough to read it. If not, the report waits in place of the sender's last.
 func (ts *Topologies) For(from pool.Party, rep *protocol.Report) (t protocol.Topology, enough bool) {
 	s := ts.slot(from, rep.Region)
-	t = ts.find(rep.Region, rep.Equivalent)
+	t = ts.Find(rep.Region, rep.Equivalent)
 	enough = t.Equivalent != nil && (rep.Result == nil || t.Lines != nil)
 	if s.report = nil; !enough {
 		s.report = rep

@@ -30,7 +30,7 @@ func TestNobodyButItsAgentReplacesARegionsTopology(t *testing.T) {
 	other := protocol.Topology{Equivalent: &protocol.Equivalent{Network: own.Equivalent.Network}, Lines: &protocol.Lines{Region: 1}}
 	for _, from := range []pool.Party{pool.Agent(2), pool.Replica(1)} {
 		ts.PutEquivalent(from, other.Equivalent)
-		if ts.PutLines(from, other.Lines); !readable() || ts.find(1, other.Equivalent.Digest()).Equivalent != nil {
+		if ts.PutLines(from, other.Lines); !readable() || ts.Find(1, other.Equivalent.Digest()).Equivalent != nil {
 			t.Errorf("%s can send a topology that it was not asked for", from)
 		}
 	}

@@ -243,9 +243,12 @@ func (w *world) receive(from pool.Party, to *node, frame []byte) {
 	if _, routine := m.(*protocol.Status); !routine {
 		w.observe(referee.Heard{From: from, To: to.party, Message: attack.Carried(m)})
 	}
-	// The state machines must not rely on Precheck, so odd seeds go without.
-	if w.Seed%2 == 0 && protocol.Precheck(to.pool(), m) != nil {
+	// The state machines must not rely on Precheck or Prepare, so odd seeds go without.
+	if w.Seed%2 == 0 && protocol.PrecheckFrame(to.pool(), frame, m) != nil {
 		return
+	}
+	if rep, ok := m.(*protocol.Report); ok && w.Seed%2 == 0 {
+		rep.Prepare(to.pool(), to.replica.TopologyOf(rep))
 	}
 	if to.replica != nil {
 		to.replica.Receive(w.clock(to), from, m)

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 )
 
 // A Value lists its fields to a Coder. While encoding, Code must not modify
@@ -38,6 +39,9 @@ const (
 	roomBytes   = 64 << 20
 	roomPerByte = 3
 )
+
+// firstEntries is how much of a list is set aside on the word of its count.
+const firstEntries = 64
 
 var errShort = errors.New("the data ends early")
 
@@ -170,6 +174,8 @@ func (c *Coder) Floats(v *[]float64) {
 		if n > 0 {
 			*v = make([]float64, n)
 		}
+	} else {
+		c.buf = slices.Grow(c.buf, 8*n)
 	}
 	for i := range *v {
 		c.Float(&(*v)[i])
@@ -207,8 +213,8 @@ func (c *Coder) String(v *string, limit int) {
 	}
 }
 
-// Each codes a count, at most limit, and then each element with code. Memory
-// grows only as elements are actually read, so a false count costs nothing.
+// Each codes a count, at most limit, and then each element with code. Beyond
+// the first few, memory grows only as elements are read, so a false count costs little.
 func Each[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
 	n := len(*v)
 	Uint(c, &n)
@@ -222,6 +228,9 @@ func Each[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
 		c.Fail("a list has %d entries, over the limit of %d", n, limit)
 	}
 	size := int(reflect.TypeFor[T]().Size())
+	if n > 0 && c.err == nil {
+		*v = make([]T, 0, min(n, firstEntries))
+	}
 	for i := 0; i < n && c.spend(size); i++ {
 		var zero T
 		*v = append(*v, zero)

@@ -1,0 +1,116 @@
+package protocol
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Precheck does a message's costly checks ahead of time, so that the goroutine
+// of each link bears the cost of what it delivers. The state machines never
+// rely on it: they make the same checks, and find the successes remembered.
+// A message that fails is of no use to them, and may be dropped.
+func Precheck(p *pool.Pool, m Message) error {
+	under := func(hash Hash, verify func(*pool.Roster) error) error {
+		r, err := p.Roster(hash)
+		if err != nil {
+			return unlessEarly(err)
+		}
+		return verify(r)
+	}
+	switch m := m.(type) {
+	case *Equivalent:
+		return m.Verify()
+	case *Lines:
+		return m.Verify()
+	case *Report:
+		return under(m.Roster, m.Verify)
+	case *Share:
+		return under(m.Header.Roster, m.Header.Verify)
+	case *Certificate:
+		return under(m.Header.Roster, m.Verify)
+	case *Lock:
+		return unlessEarly(m.Verify(p))
+	case *Proposal:
+		// The receiver must see a signed header even if the content is bad, since it
+		// may be the leader's second for that round. It then rejects the content itself.
+		_ = m.Verify(p)
+		return under(m.Header.Roster, m.Header.Verify)
+	case *Round:
+		if m.Parent != nil {
+			return Precheck(p, m.Parent)
+		}
+	case *Proof:
+		return unlessEarly(m.Verify(p))
+	case *Outcome:
+		return unlessEarly(m.VerifySignatures(p))
+	case *Notice:
+		if err := Precheck(p, m.Latest); err != nil || m.InForce == nil {
+			return err
+		}
+		return Precheck(p, m.InForce)
+	case *Amendments:
+		_, err := p.Amend(m.List...)
+		return err
+	case *Materials:
+		for _, rep := range m.Reports {
+			if err := Precheck(p, rep); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unlessEarly forgives a message for naming a roster that is not known yet,
+// since the amendment may be just ahead of it in the queue.
+func unlessEarly(err error) error {
+	if errors.Is(err, pool.ErrUnknownRoster) {
+		return nil
+	}
+	return err
+}
+
+// PrecheckFrame is Precheck for a message that Decode has just read from this frame.
+// A report has one encoding, so the bytes that came are the bytes that were signed,
+// and they are hashed as they are.
+func PrecheckFrame(p *pool.Pool, frame []byte, m Message) error {
+	rep, ok := m.(*Report)
+	if !ok {
+		return Precheck(p, m)
+	}
+	r, err := p.Roster(rep.Roster)
+	if err != nil {
+		return unlessEarly(err)
+	}
+	signed := frame[1 : len(frame)-len(rep.Signature)]
+	return rep.verify(r, pool.Digest(reportLabel, pool.Fields(func(c *wire.Coder) { c.Fixed(signed) })))
+}
+
+// A preparation is a report that has passed Fits, Whole and Consistent.
+type preparation struct {
+	whole    *Report
+	topology Topology
+}
+
+// Prepare makes the checks that follow Verify ahead of time, with the topology that
+// the report is expected to name. It remembers only success. So if the guess is wrong,
+// or the report is bad, the replica makes the checks itself and draws the conclusions.
+func (rep *Report) Prepare(p *pool.Pool, t Topology) {
+	r, err := p.Roster(rep.Roster)
+	if err != nil || t.Equivalent == nil || rep.Result != nil && t.Lines == nil || rep.Verify(r) != nil || rep.Fits(r, t.Equivalent) != nil {
+		return
+	}
+	if whole, err := rep.Whole(r, t); err == nil && whole.Consistent(r, t.Equivalent) == nil {
+		rep.prepared = preparation{whole, t}
+	}
+}
+
+// Prepared returns the whole report if Prepare passed it with this very topology, or nil.
+func (rep *Report) Prepared(t Topology) *Report {
+	if rep.prepared.topology != t {
+		return nil
+	}
+	return rep.prepared.whole
+}

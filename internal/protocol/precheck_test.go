@@ -1,0 +1,36 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestEveryByteOfAReportsFrameIsUnderItsSignature(t *testing.T) {
+	p := pooltest.New(2, 2)
+	sent := p.Open().Finish().Reports[0]
+	passes := func(frame []byte) bool {
+		m, err := protocol.Decode(frame, pool.AgentRole, pool.ReplicaRole)
+		if err != nil || protocol.PrecheckFrame(p.Pool, frame, m) != nil {
+			return false
+		}
+		rep := m.(*protocol.Report)
+		if rep.Digest() != pooltest.Copy(rep).Digest() {
+			t.Fatal("the frame's digest is not the report's")
+		}
+		return rep.Verify(p.Pool.Current()) == nil
+	}
+	frame := protocol.Encode(sent)
+	if !passes(frame) {
+		t.Fatal("a genuine report fails")
+	}
+	for i := 1; i < len(frame); i++ {
+		altered := slices.Clone(frame)
+		if altered[i] ^= 1; passes(altered) {
+			t.Errorf("byte %d can be changed", i)
+		}
+	}
+}
