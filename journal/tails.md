@@ -35,6 +35,20 @@ before the certificate. The lock must come from the leader ([turns](turns.md#wha
 | 1% of the agents' messages 500 ms late | 2.14 (2.16) s | 1.56 (1.70) s |
 | a region cut off at the final round, once | 6.02 s | 5.86 s |
 
+With bids, the same large pool gives the first column below. The second is one drill of real processes on a busy machine, until a client
+had read the answer: 100 agents, 2,200 buses, and 20 ms round trips between the replicas. The judge passed it.
+
+| seconds | simulated: median (slowest) of 50, or one interval | drilled, one to three intervals |
+| --- | --- | --- |
+| clean, 2 to 4 rounds with the final one | 0.36 (0.46) | 0.33 to 0.55 |
+| an agent that is 500 ms late | 1.82 (2.32) | 1.77 to 1.80 |
+| 1% of the agents' messages 500 ms late | 0.72 (0.96) | 0.41 to 0.84 |
+| a lie; a killed leader; a silent one | 0.48; 0.46; 1.44 | 0.57; 0.63; 1.51 at most |
+| a region cut off at an update; at the final round; beforehand | 5.26; 5.34; 0.74 | 5.26; 5.47; 0.76 |
+
+The straggler was waited for three times in 49 intervals of the 50, since its answers to successive rounds are on their way together. The slowest
+took one delay more, as it must whenever that region's first answers do not settle it. No pacing can save that wait.
+
 **A late opener gets no second grace.** The pool has already waited for its opening, and it then waited 0.3 s more for its first share. Nothing
 is given away. A leader that can make its victim open late could as well have made it late for a round.
 

@@ -56,11 +56,16 @@ func TestLeaderThatCannotReachAQuorumSoonLosesItsTurn(t *testing.T) {
 }
 
 // It is needed for its opening report, its answer to the last round and its share of the
-// seal. It is waited for at no other step, and not even for the grace.
+// seal. It is waited for at no other step, and not even for the grace. Without bids, its
+// region takes a second answer to settle.
 func TestStragglerIsWaitedForThreeTimes(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const late = 500 * time.Millisecond
-		costs(t, replicas, 4*late+protocol.LongGrace/3, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(Outbound, late)})
+		waits := 3 * late
+		if *plainFlag {
+			waits += late
+		}
+		costs(t, replicas, waits+protocol.LongGrace/3, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(Outbound, late)})
 	})
 }
 
