@@ -13,7 +13,7 @@ import (
 // bind would give the optimum. So each iteration solves for the present pattern, and
 // moves along that direction for as long as it pays (search.go), across however many
 // changes of pattern. The Cholesky factor of the linear system is amended for each bid
-// or row that comes or goes, and not computed again.
+// or row that comes or goes, and is kept for the next round (response.go).
 //
 // Rounding in that factor can only slow the auction down, since flows are measured
 // afresh in each iteration. The result is checked like any other update.
@@ -30,7 +30,8 @@ type auction struct {
 	factor  cholesky
 	damping float64
 
-	iterations int // how many more it may take
+	last       *stride // nil unless the pattern is the same as then
+	iterations int     // how many more it may take
 }
 
 // An offer is a bid, or one row of the slopes of a region that does not bid, which
@@ -47,6 +48,12 @@ type offer struct {
 	column     []float64 // if marginal: each active row's flow for each MW taken
 }
 
+// A stride is what conjugate gradients remember of an iteration, by active row.
+type stride struct {
+	breachMW, direction []float64
+	gain                float64
+}
+
 type activeRow struct {
 	dualRow
 	index   int       // among the market's rows
@@ -61,6 +68,10 @@ func (m *market) auction(warm map[rowKey]float64, factors *shiftFactors) *point 
 	for k := range m.firstBid[len(m.in)] {
 		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
 	}
+	kept := factors.kept
+	if warm == nil {
+		kept = nil
+	}
 	var start []int
 	for j := range m.rows {
 		r := &m.rows[j]
@@ -70,16 +81,17 @@ func (m *market) auction(warm map[rowKey]float64, factors *shiftFactors) *point 
 	}
 	// Prices that are moved by differences drift from the multipliers, most of all if they
 	// have been far higher on the way. Each pass starts from prices worked out afresh.
-	limit := m.work + auctionBudgets*m.budget
+	limit := min(auctionBudgets*m.budget, maxAuctionWork) // for all tries together
 	for pass := range auctionPasses {
 		a.measureLifts()
 		if pass == 0 {
-			a.begin(start)
+			a.begin(start, kept)
 		}
 		if a.iterate(limit); m.work >= limit || a.iterations == 0 || max(m.fault(a.point).excess, m.priceDrift(a.point)/10) <= issuedExcess/20.0 {
 			break
 		}
 	}
+	factors.kept = a.keep()
 	return a.point
 }
 
@@ -127,7 +139,8 @@ func (o *offer) inside() bool { mw := o.slope * o.lift; return mw > o.lowMW && m
 // more rows only once the active ones are at their bounds, or as near as rounding lets
 // them get. Admitting them sooner makes the same rows come and go.
 func (a *auction) iterate(limit int64) {
-	p, bestMW, stalls, length := a.point, math.Inf(1), 0, 0.0
+	p, bestMW, stalls := a.point, math.Inf(1), 0
+	a.last = nil
 	for ; a.work < limit && a.iterations > 0; a.iterations-- {
 		a.work += a.iterationWork()
 		for k := range p.takenMW {
@@ -149,13 +162,11 @@ func (a *auction) iterate(limit int64) {
 		} else if worstMW <= exactMW/20 || stalled {
 			return
 		}
-		// A long step, along rows that no offer moves, magnifies the rounding in the others.
-		// A plain Newton step then removes that, where a search would only zigzag.
-		longest, rows := math.Inf(1), len(a.active)
-		if length > 2 && !changed {
-			longest = 1
+		if changed {
+			a.last = nil
 		}
-		if length = a.advance(longest); len(a.active) < rows {
+		rows := len(a.active)
+		if a.advance(); len(a.active) < rows {
 			bestMW = math.Inf(1)
 		}
 	}
@@ -163,7 +174,7 @@ func (a *auction) iterate(limit int64) {
 
 // iterationWork estimates the multiplications of one iteration, apart from amendments.
 func (a *auction) iterationWork() int64 {
-	work := 20*(len(a.edges)+len(a.rows)+len(a.offers)) + len(a.active)*len(a.active) + 100_000
+	work := 30*(len(a.edges)+len(a.rows)+len(a.offers)) + 8*a.market.factor.Size() + len(a.active)*len(a.active) + 100_000
 	for k := range a.offers {
 		work += 2 * len(a.offers[k].footprint)
 	}
@@ -197,16 +208,16 @@ func (a *auction) admit() bool {
 	return len(list) > 0
 }
 
-// advance takes one step of Newton's method, and returns its length.
-func (a *auction) advance(longest float64) float64 {
-	direction := a.direction()
+// advance takes one step of Newton's method.
+func (a *auction) advance() {
+	direction := a.conjugate(a.direction())
 	change := make([]float64, len(a.rows))
 	for i, r := range a.active {
 		change[r.index] = direction[i]
 	}
 	p, prices := a.point, a.priceChanges(change)
 	a.eachPrice(prices.Coarse, change, func(k int, price float64) { a.offers[k].move = price })
-	length, blocker := a.search(direction, longest)
+	length, blocker := a.search(direction)
 	for k := range p.takenMW {
 		a.offers[k].lift += length * a.offers[k].move
 	}
@@ -227,17 +238,36 @@ func (a *auction) advance(longest float64) float64 {
 		addScaled(p.prices, length, prices.Coarse)
 		a.pinRoots(p)
 	}
-	return length
+}
+
+// conjugate bends Newton's direction by the last one, if the pattern has not changed. Where
+// damping outweighs the true response, plain steps would zigzag for thousands of iterations.
+func (a *auction) conjugate(direction []float64) []float64 {
+	breachMW := a.breachesMW()
+	last, next := a.last, &stride{breachMW, direction, dot(direction, breachMW)}
+	if a.last = next; last != nil && last.gain > 0 {
+		next.direction = slices.Clone(direction)
+		addScaled(next.direction, max(0, (next.gain-dot(direction, last.breachMW))/last.gain), last.direction)
+		if !(dot(next.direction, breachMW) > next.gain/2) {
+			next.direction = direction
+		}
+	}
+	return next.direction
+}
+
+func (a *auction) breachesMW() []float64 {
+	mw := make([]float64, len(a.active))
+	for i := range a.active {
+		mw[i] = a.active[i].flowMW - a.active[i].targetMW()
+	}
+	return mw
 }
 
 // direction solves for the change of multipliers that would bring the active rows to their
 // bounds. It first lets go of those whose multipliers have no room to change that way.
 func (a *auction) direction() []float64 {
 	for {
-		direction := make([]float64, len(a.active))
-		for i, r := range a.active {
-			direction[i] = r.flowMW - r.targetMW()
-		}
+		direction := a.breachesMW()
 		a.factor.solve(direction)
 		a.work += int64(len(direction) * len(direction))
 		for i := len(a.active) - 1; i >= 0; i-- {

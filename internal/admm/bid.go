@@ -87,7 +87,7 @@ func (r *Report) validateBids() error {
 	for k := range n {
 		b := r.Bids.at(k)
 		if len(b.Footprint) != len(r.BaseMW) || !within(maxSlope, b.Footprint...) || !within(2*maxMW, b.LowMW, b.HighMW) ||
-			!within(maxPrice, b.Price, b.Rise) || b.LowMW > 0 || b.HighMW < 0 || !(b.Rise*(b.HighMW-b.LowMW) >= tieRise/2) {
+			!within(maxPrice, b.Price, b.Rise) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, neutralMW) < tieRise/2 {
 			return errors.New("a bid needs a sane size, footprint and price, and the price must rise with the amount taken")
 		}
 	}

@@ -23,12 +23,10 @@ type book struct {
 }
 
 // bid is a movable unit's offer, measured from some output and without its footprint.
-// An offer that is flat, or nearly so, is tilted about the middle of its range.
+// An offer that is flat, or nearly so, is tilted up from its minimum.
 func (u *unit) bid(fromMW float64) Bid {
-	rangeMW := u.MaxMW - u.MinMW
-	tilt := max(0, tieRise/rangeMW-u.rise)
-	return Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW,
-		Price: u.offer(fromMW) + tilt*(fromMW-u.MinMW-rangeMW/2), Rise: u.rise + tilt}
+	tilt := max(0, tieRise/min(u.MaxMW-u.MinMW, neutralMW)-u.rise)
+	return Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.offer(fromMW) + tilt*(fromMW-u.MinMW), Rise: u.rise + tilt}
 }
 
 // regret is by how many $/MWh a price makes the bidder wish that more or less had been taken.
@@ -139,7 +137,7 @@ func (r *Region) block(units []int, edge float64, prices []float64, watch []*wat
 		b.Price, b.Footprint = b.Price+share*prices[u.bus], r.addFootprint(b.Footprint, share, u.bus, watch)
 	}
 	mw := math.Copysign(min(totalMW, maxMW), edge)
-	b.LowMW, b.HighMW, b.Rise = min(0, mw), max(0, mw), blockRise*edge/mw
+	b.LowMW, b.HighMW, b.Rise = min(0, mw), max(0, mw), max(blockRise*edge/mw, tieRise/neutralMW)
 	return b
 }
 

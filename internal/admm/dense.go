@@ -113,3 +113,40 @@ func rotate4(r0, r1, r2, r3, cos, sin []float64) {
 	}
 	r0[n], r1[n], r2[n], r3[n] = x0, x1, x2, x3
 }
+
+// amend turns the factor of M into that of M + weight v v'. It changes nothing and
+// returns false if rounding leaves that matrix indefinite. The new factor is L times
+// a triangular matrix that two vectors describe (Gill, Golub, Murray and Saunders, 1974).
+func (c cholesky) amend(v []float64, weight float64) bool {
+	p := slices.Clone(v)
+	c.forward(p)
+	// t[j] is 1/weight plus the squares of p's first j entries. It is summed in the
+	// order in which nothing cancels.
+	t := make([]float64, len(p)+1)
+	if weight > 0 {
+		t[0] = 1 / weight
+		for j, x := range p {
+			t[j+1] = t[j] + x*x
+		}
+	} else {
+		if t[len(p)] = 1/weight + dot(p, p); !(t[len(p)] < 0) {
+			return false
+		}
+		for j, x := range slices.Backward(p) {
+			t[j] = t[j+1] - x*x
+		}
+	}
+	scale, share := make([]float64, len(p)), make([]float64, len(p))
+	for j, x := range p {
+		scale[j] = math.Sqrt(t[j+1] / t[j])
+		share[j] = x * scale[j] / t[j+1]
+	}
+	for _, row := range c {
+		sum, p, scale, share := 0.0, p[:len(row)], scale[:len(row)], share[:len(row)]
+		for j := len(row) - 1; j >= 0; j-- {
+			x := row[j]
+			row[j], sum = x*scale[j]+sum*share[j], sum+x*p[j]
+		}
+	}
+	return true
+}

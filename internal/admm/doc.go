@@ -1,5 +1,5 @@
 // Package admm finds the least-cost dispatch of a grid whose regions send no
-// offer or load as such; SECURITY.md says how much their reports reveal all the
+// load, and few offers or none; SECURITY.md says how much their reports reveal all the
 // same. It has no I/O, clock or cryptography.
 //
 // The method is variable-metric ADMM in price space. Each generator stands in
@@ -11,14 +11,19 @@
 // steeper if they are marginal, flatter if they are held at a limit. After 5
 // to 25 rounds nothing moves, and [Progress] says so.
 //
+// Those are plain rounds. By default a region uses them only from a cold start. Once it
+// knows roughly what its prices will be, it bids the offers that are at those prices in
+// place of straight lines, and an interval takes 1 to 4 rounds: see bid.go.
+//
 // Nobody has to trust the solver. [Solver.Check] tells whether an update
 // follows from the reports, [Solver.CheckInfeasible] whether a refusal is
 // proven, and [CheckResult] whether a region's part of a dispatch is optimal.
 // Nor need anyone take a region's word for what its other figures can check:
 // see [Claim].
 //
-// Nobody has to trust a region either. Rounds that lead nowhere end in a central
-// solve (disclose.go), and [CheckAnswer] tells when a region stands in its way.
+// Nobody has to trust a region either. Bids that lead nowhere give way to plain
+// rounds, and those to a central solve (fallback.go). [CheckAnswer] tells when a region
+// stands in the way.
 //
 // Units are MW, $/MWh and radians. The stopping rule and the bounds on
 // messages are in limits.go.

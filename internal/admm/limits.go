@@ -63,16 +63,19 @@ const (
 
 // Bids.
 const (
-	// Every offer is taken to rise by at least this many $/MWh over its range, which is
-	// within the stopping rule. Equal offers then run at equal shares of their ranges.
+	// Every offer is taken to rise by at least this many $/MWh over its range (or over
+	// neutralMW, if that is less). Equal offers then run at equal shares of their ranges, and
+	// no price moves by more than the stopping rule has always allowed.
 	tieRise = 2 * settledPrice
 
 	coldSteps    = 6  // plain rounds from a cold start, which find the prices roughly
 	biddingSteps = 15 // then back to plain rounds; honest regions take 1 to 4, or 10 from a cold start
 
-	// An auction does the work of many plain rounds, and may use a few of their budgets. Honest
-	// ones take up to one iteration for every two offers, or three for each from a cold start.
-	auctionBudgets     = 3
+	// An auction does the work of many plain rounds, and may use the budget of both tries
+	// at one. Honest ones take up to one iteration for every three offers, or three for each
+	// if the leader knows no earlier multipliers.
+	auctionBudgets     = 2
+	maxAuctionWork     = 6e9 // a few seconds
 	iterationsPerOffer = 6
 	leastIterations    = 300
 	auctionPasses      = 4

@@ -3,6 +3,7 @@ package admm
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,22 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
 )
+
+// narrow is the default method of a pool.
+var narrow = Method{Bids: true, Window: 0.01}
+
+// usualMethod is that of a test pool, unless its test chooses one.
+var usualMethod Method
+
+// TestMain runs every test under both methods.
+func TestMain(m *testing.M) {
+	for _, usualMethod = range []Method{{}, narrow} {
+		if code := m.Run(); code != 0 {
+			fmt.Printf("the method was %+v\n", usualMethod)
+			os.Exit(code)
+		}
+	}
+}
 
 // lost is the lateness of an update that never reaches its region.
 const lost = -1
@@ -83,7 +100,7 @@ type letter struct {
 }
 
 func newTestPool() *testPool {
-	return &testPool{regions: map[int]*Region{}, leader: NewSolver(), witness: NewSolver(),
+	return &testPool{method: usualMethod, regions: map[int]*Region{}, leader: NewSolver(), witness: NewSolver(),
 		standIns: map[int]*StandIn{}, savedMW: map[int]float64{}, covered: map[int]*grid.Region{}, published: map[int]*Outputs{}}
 }
 

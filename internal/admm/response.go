@@ -7,17 +7,82 @@ import (
 
 // This file keeps an auction's factor in step with its active rows and marginal offers.
 
-// begin activates the rows that a warm start brings, and factors their response.
-func (a *auction) begin(rows []int) {
+// A keptFactor is what an auction leaves for the next, which mostly has the same rows
+// and the same marginal offers, even in the next interval.
+type keptFactor struct {
+	factor   cholesky
+	rows     []rowKey
+	marginal []offer // only their slopes and columns count
+}
+
+// keep hands over the factor. The auction is of no use afterwards.
+func (a *auction) keep() *keptFactor {
+	kept := &keptFactor{factor: a.factor}
+	for _, r := range a.active {
+		kept.rows = append(kept.rows, a.rows[r.index].key)
+	}
+	for _, o := range a.offers {
+		if o.marginal {
+			kept.marginal = append(kept.marginal, offer{slope: o.slope, column: o.column})
+		}
+	}
+	return kept
+}
+
+// begin activates the rows that a warm start brings, and gives them a factor.
+func (a *auction) begin(rows []int, kept *keptFactor) {
+	position := map[rowKey]int{}
+	if kept != nil {
+		for i, key := range kept.rows {
+			position[key] = i + 1
+		}
+	}
+	at := func(j int) int { return position[a.rows[j].key] }
+	reuse := kept != nil && len(rows) == len(kept.rows) && !slices.ContainsFunc(rows, func(j int) bool { return at(j) == 0 })
+	if reuse {
+		slices.SortFunc(rows, func(i, j int) int { return at(i) - at(j) })
+	}
 	for i, factors := range a.factors.of(a.market, rows) {
 		a.addRow(rows[i], math.Copysign(1, a.point.multipliers[rows[i]]), factors)
 	}
-	a.refactor()
+	if marginal := a.findMarginal(); reuse {
+		a.adopt(kept, marginal)
+	} else {
+		a.factorOf(marginal)
+	}
+}
+
+// adopt takes over a kept factor for the same rows. Offers have no names, so they are
+// recognised by what they add to the matrix. Nothing else about them matters here.
+func (a *auction) adopt(kept *keptFactor, marginal []*offer) {
+	type likeness struct{ slope, length float64 }
+	like := func(o *offer) likeness { return likeness{o.slope, dot(o.column, o.column)} }
+	unmatched := map[likeness][]*offer{}
+	for k := range kept.marginal {
+		o := &kept.marginal[k]
+		o.marginal, unmatched[like(o)] = true, append(unmatched[like(o)], o)
+	}
+	var joining, leaving []*offer
+	for _, o := range marginal {
+		if list := unmatched[like(o)]; len(list) > 0 && slices.Equal(list[0].column, o.column) {
+			list[0].marginal, unmatched[like(o)] = false, list[1:]
+		} else {
+			joining = append(joining, o)
+		}
+	}
+	for k := range kept.marginal {
+		if o := &kept.marginal[k]; o.marginal {
+			leaving = append(leaving, o)
+		}
+	}
+	if a.factor = kept.factor; a.tooMany(len(joining)+len(leaving), len(marginal)) || !a.exchange(joining, leaving) {
+		a.factorOf(marginal)
+	}
 }
 
 func (a *auction) addRow(j int, side float64, factors []float64) *activeRow {
 	r := &a.rows[j]
-	a.isActive[j] = true
+	a.isActive[j], a.last = true, nil
 	a.active = append(a.active, activeRow{dualRow{lowMW: r.lowMW, highMW: r.highMW,
 		flowMW: a.flowMW(a.point, j), multiplier: a.point.multipliers[j], side: side}, j, factors})
 	return &a.active[len(a.active)-1]
@@ -44,8 +109,10 @@ func (a *auction) fillColumn(o *offer) {
 }
 
 // refactor computes the factor from nothing.
-func (a *auction) refactor() {
-	var marginal []*offer
+func (a *auction) refactor() { a.factorOf(a.findMarginal()) }
+
+// findMarginal lists the offers that are marginal now, and works out their columns.
+func (a *auction) findMarginal() (marginal []*offer) {
 	for k := range a.offers {
 		o := &a.offers[k]
 		if o.marginal = o.inside(); o.marginal {
@@ -53,6 +120,10 @@ func (a *auction) refactor() {
 		}
 	}
 	inParallel(len(marginal), func(k int) { a.fillColumn(marginal[k]) })
+	return marginal
+}
+
+func (a *auction) factorOf(marginal []*offer) {
 	images := make([]image, len(a.active))
 	inParallel(len(images), func(i int) {
 		values := make([]float64, len(marginal))
@@ -100,7 +171,7 @@ func (a *auction) activate(j int, side float64, factors []float64) {
 }
 
 func (a *auction) deactivate(i int) {
-	a.isActive[a.active[i].index] = false
+	a.isActive[a.active[i].index], a.last = false, nil
 	a.active, a.factor = slices.Delete(a.active, i, i+1), a.factor.shrink(i)
 	for k := range a.offers {
 		if o := &a.offers[k]; o.marginal {
@@ -111,8 +182,7 @@ func (a *auction) deactivate(i int) {
 }
 
 // amend brings the factor in line with the offers that are marginal now, and reports
-// whether any had changed. Those that join go first, since the matrix may be all but
-// singular without them.
+// whether any had changed.
 func (a *auction) amend() bool {
 	var joining, leaving []*offer
 	marginal := 0
@@ -127,57 +197,38 @@ func (a *auction) amend() bool {
 		}
 	}
 	changes := len(joining) + len(leaving)
-	if changes > (3*marginal+len(a.active))/40+10 { // refactoring is then quicker
+	if a.tooMany(changes, marginal) {
 		a.refactor()
 		return true
 	}
-	a.work += int64(changes * 2 * len(a.active) * len(a.active))
 	for _, o := range joining {
 		a.fillColumn(o)
 		o.marginal = true
-		a.factor.amend(o.column, o.slope)
 	}
 	for _, o := range leaving {
-		if o.marginal = false; !a.factor.amend(o.column, -o.slope) {
-			a.refactor()
-			break
-		}
+		o.marginal = false
+	}
+	if !a.exchange(joining, leaving) {
+		a.refactor()
 	}
 	return changes > 0
 }
 
-// amend turns the factor of M into that of M + weight v v'. It changes nothing and
-// returns false if rounding leaves that matrix indefinite. The new factor is L times
-// a triangular matrix that two vectors describe (Gill, Golub, Murray and Saunders, 1974).
-func (c cholesky) amend(v []float64, weight float64) bool {
-	p := slices.Clone(v)
-	c.forward(p)
-	// t[j] is 1/weight plus the squares of p's first j entries. It is summed in the
-	// order in which nothing cancels.
-	t := make([]float64, len(p)+1)
-	if weight > 0 {
-		t[0] = 1 / weight
-		for j, x := range p {
-			t[j+1] = t[j] + x*x
-		}
-	} else {
-		if t[len(p)] = 1/weight + dot(p, p); !(t[len(p)] < 0) {
+// tooMany reports whether so many amendments would take longer than a new factor.
+func (a *auction) tooMany(changes, marginal int) bool {
+	return changes > (marginal+len(a.active))/40+10
+}
+
+// exchange amends the factor, and reports whether rounding let it. Offers that join go
+// first, since the matrix may be all but singular without them.
+func (a *auction) exchange(joining, leaving []*offer) bool {
+	a.work += int64((len(joining) + len(leaving)) * 2 * len(a.active) * len(a.active))
+	for _, o := range joining {
+		a.factor.amend(o.column, o.slope)
+	}
+	for _, o := range leaving {
+		if !a.factor.amend(o.column, -o.slope) {
 			return false
-		}
-		for j, x := range slices.Backward(p) {
-			t[j] = t[j+1] - x*x
-		}
-	}
-	scale, share := make([]float64, len(p)), make([]float64, len(p))
-	for j, x := range p {
-		scale[j] = math.Sqrt(t[j+1] / t[j])
-		share[j] = x * scale[j] / t[j+1]
-	}
-	for _, row := range c {
-		sum, p, scale, share := 0.0, p[:len(row)], scale[:len(row)], share[:len(row)]
-		for j := len(row) - 1; j >= 0; j-- {
-			x := row[j]
-			row[j], sum = x*scale[j]+sum*share[j], sum+x*p[j]
 		}
 	}
 	return true

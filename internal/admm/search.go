@@ -12,8 +12,8 @@ import (
 //
 // What a further step would gain is the active rows' breaches, weighed by the direction.
 // That falls as offers answer to their prices, and the best length is where it is zero.
-func (a *auction) search(direction []float64, longest float64) (length float64, blocker int) {
-	gain, noise, blocker := 0.0, 0.0, -1
+func (a *auction) search(direction []float64) (length float64, blocker int) {
+	gain, noise, longest, blocker := 0.0, 0.0, math.Inf(1), -1
 	for i := range a.active {
 		r := &a.active[i]
 		gain, noise = gain+direction[i]*(r.flowMW-r.targetMW()), noise+math.Abs(direction[i])*exactMW/1000
@@ -21,8 +21,14 @@ func (a *auction) search(direction []float64, longest float64) (length float64, 
 			longest, blocker = room, i
 		}
 	}
-	if !(gain > noise) {
+	if !(gain > 0) {
 		return 0, -1
+	}
+	// A breach that is only rounding must not drive a multiplier to the ceiling.
+	if gain < 100*noise {
+		if noise = 0; longest > 1 {
+			longest, blocker = 1, -1
+		}
 	}
 	// A full step can push dozens of flat offers off the margin at once, and most would have
 	// to be found again, one in each iteration. So it ends soon after the first has left.

@@ -7,6 +7,7 @@ import "slices"
 type shiftFactors struct {
 	rows   map[rowKey]*shiftFactor
 	solves int
+	kept   *keptFactor // by the last auction
 }
 
 type shiftFactor struct {

@@ -58,6 +58,17 @@ func TestOnlyAReportThatContradictsItselfIsAProof(t *testing.T) {
 	wantError(t, rep.Consistent(p.Pool.Current(), e), "opening report")
 }
 
+func TestNobodyMayBidInAPoolThatChosePlainRounds(t *testing.T) {
+	p := pooltest.New(4, 6)
+	run, roster := p.Open(), *p.Pool.Current()
+	rep := run.Alter(0, func(rep *protocol.Report) { rep.Values.Bids, rep.Values.Slopes, rep.Values.Plain = &admm.Bids{}, nil, false })
+	if roster.Settings.Method = ""; rep.Consistent(&roster, run.Equivalents[0]) != nil {
+		t.Error("a pool that bids should take the report")
+	}
+	roster.Settings.Method = pool.ADMM
+	wantError(t, rep.Consistent(&roster, run.Equivalents[0]), "chosen plain rounds")
+}
+
 func TestAnAnswerMustFollowFromItsRound(t *testing.T) {
 	p := pooltest.New(4, 6)
 	for about, lie := range map[string]func(*protocol.Report, *protocol.Equivalent){

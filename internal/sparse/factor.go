@@ -182,3 +182,6 @@ func Pieces(edges []Edge, n int) (piece, first []int) {
 	}
 	return piece, first
 }
+
+// Size is the number of multiplications in a Reduce, or in an Extend.
+func (f *Factor) Size() int { return len(f.share) }
