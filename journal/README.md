@@ -96,5 +96,5 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [paying-for-votes](paying-for-votes.md) | The agents' durable votes cost 50 ms an interval on a shared disk. A faster signature check made up for about that much. |
 | [thin-links](thin-links.md) | The drill caps a link as it reads, so that the sender feels it. With several regions absent the protocol then carried up to 2.8 GB an interval, and saved nothing. |
 | [many-machines](many-machines.md) | On 44 machines an interval takes about 1.1 s at 40 ms and 1.9 s at 80. A leader that dies adds 0.1 s, or 1.2 s if it dies silently. |
-| [utility-links](utility-links.md) | Over real TCP with caps and 1% loss, all 158 intervals with a fault were saved. Two cold starts were refused, which is since mended. |
+| [utility-links](utility-links.md) | Over real TCP with caps and 1% loss, two cold starts of 406 intervals were refused. Once that was mended all 358 were saved, 126 of them with a fault. |
 | [large-reports](large-reports.md) | A large report goes to the leader alone, which passes it on. A cold start on 1.5 Mbit/s that was refused takes 6 s. |

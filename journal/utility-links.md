@@ -8,7 +8,8 @@ in the drill, which has no loss, no slow start and one clock. So someone who had
 old rows again over real TCP, with [bench/machines/links](../bench/machines#capped-lines-and-lost-sites).
 
 **Of 406 intervals, 404 were saved, among them all 158 that had a fault.** The two that were refused had no
-fault. Both were the first interval of 40 agents on 1.5 Mbit/s with five replicas, and **that is not mended**.
+fault. Both were the first interval of 40 agents on 1.5 Mbit/s with five replicas, and led to [a change](large-reports.md).
+**[After it](#after-the-change), all 358 intervals were saved.** The sections before that one are of the first runs.
 
 ## The set-up
 
@@ -103,7 +104,7 @@ pool's first 12 s, so it is the harness's own report that fails the two refusals
 
 A replica's memory peaked at 312 MB and an agent's at 55 MB, or 72 MB in the two pools that refused.
 
-## What is still wrong
+## What was still wrong
 
 **A cold interval can be refused on a thin line.** The drill shows the same, with no loss: that grid in 40 regions,
 five replicas, `agent_mbit_s` 1.5 and round trips of 50 ms. In 70 s the largest region sent 9.5 MB of reports, and
@@ -115,7 +116,7 @@ Three things follow, as we read the logs and counters:
 - Their topologies wait behind the reports, so their results cannot be read and they are left out. A pool's first dispatch may leave nobody out.
 - Near the deadline a leader's turn shrinks to a second or two, which is less than one such report takes.
 
-No remedy has been tried. Sending the leader's copy first, or waiting for a report that is known to be on its way, might do.
+[large-reports.md](large-reports.md) has the remedy.
 
 The rest only cost time. The first two have [since been fixed](time-budget.md).
 
@@ -132,3 +133,58 @@ The rest only cost time. The first two have [since been fixed](time-budget.md).
 Every row of the two old tables was run, with three replicas and with five. We did not run the fault rows at the
 old 0.1% loss, nor with 40 agents or on 1.5 Mbit/s, apart from the 2 s outages. Nor did we run the old table of
 4,000 and 8,000 agents, CUBIC, an old disk, or any liar. With nine intervals a row at most, the worst is no estimate of the slowest 1%.
+
+## After the change
+
+We ran every row of the two old tables again once [large reports were passed on](large-reports.md): 66 pools on 96 machines, with the
+same sites, grids and harness. **All 358 intervals were saved, 126 of them with a fault.** No region was absent unless it had been cut off
+for more than 2 s, and nobody was named. The outside check, the judge and `tieline verify` passed every record.
+
+Up to ten pools shared their machines at a time, with their openings as little as 2 s apart, so these figures are noisier than those above.
+Agents ran 27 or 34 to four cores. The replicas of most pools of 40 had two cores. The power cut was a kill behind a cut line, which keeps unsynced writes.
+
+Most pools ran `18f2355` but for three unrelated commits, with plain rounds. While they ran, the simulator showed [two faults in it](large-reports.md#wrong-guesses),
+which concern a hurried pool and the leader's wait. Rows marked * had those mended.
+
+| cold, 40 agents on 1.5 Mbit/s | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| 0.1% loss (three of each five *) | 5.4 / 5.6 (5), from 20.2 | 5.9 / 6.0 (5), from **refused** |
+| 1% loss | 6.3 / 6.7 (4), from 21.4 | 7.7 / 8.0 (4), from **refused** |
+| 1% loss * | 6.3 / 6.6 (4) | 7.1 / 7.3 (4) |
+| 1% loss, with bids * | 5.2 / 5.6 (3) | 5.2 / 5.5 (3) |
+
+Each took 12 rounds, or 9 with bids.
+
+| warm, no fault | 40 agents: `bfefb97` | 3 replicas | 5 replicas | 400 agents: `bfefb97` | 3 replicas | 5 replicas |
+| --- | --- | --- | --- | --- | --- | --- |
+| distance only, no caps * | 1.7 / 2.1 (5) | 1.1 / 1.5 (5) | 1.3 / 1.6 (5) | 1.7 / 1.9 (5) | 1.5 / 1.8 (5) | 1.8 / 2.3 (5) |
+| 10 Mbit/s, 0.1% loss | 2.5 / 4.0 (8) | 1.3 / 1.7 (5) | 1.7 / 2.4 (5) | 3.5 / 3.9 (12) | 2.8 / 3.5 (5) | 3.5 / 3.9 (5) |
+| 10 Mbit/s, 1% loss | 4.8 / 5.3 (8) | 2.4 / 3.4 (5) | 3.3 / 4.2 (5) | 4.1 / 4.5 (6) | 4.1 / 4.5 (5) | 4.1 / 4.6 (5) |
+| 1.5 Mbit/s, 0.1% loss | 12.9 / 15.6 (4) | 1.7 / 2.3 (9) | 2.0 / 3.2 (9) | 3.8 / 4.4 (6) | 2.6 / 3.7 (5) | 3.0 / 3.7 (5) |
+| 1.5 Mbit/s, 1% loss | 1 of 4 saved | 2.8 / 3.3 (8) | 3.4 / 4.2 (8) | 4.3 / 6.5 (6) | 3.9 / 4.4 (5) | 3.9 / 4.3 (5) |
+| the same, with bids * | | 1.3 / 1.5 (3) | 1.1 / 1.3 (3) | | | |
+| 10 Mbit/s, 1% loss, slow disks (* for 40) | 4.0 / 4.9 (8) | 2.7 / 3.3 (5) | 3.0 / 4.1 (5) | 3.6 / 5.2 (6) | 3.8 / 4.1 (5) | 4.3 / 5.1 (5) |
+| 10 Mbit/s, 1% loss, after minutes of idleness | 3.5 / 6.2 (3) | 2.7 / 3.0 (5) | 2.8 / 3.7 (5) | 4.4 / 4.7 (4) | 3.9 / 3.9 (5) | 3.7 / 5.8 (5) |
+
+The period was 15 s without caps, 20 s with slow disks and 180 s for idleness. Otherwise it was 60 s for 40 agents and 30 s for 400.
+
+| a fault; 400 agents on 10 Mbit/s, 1% loss | `bfefb97` | 3 replicas | 5 replicas | 3 replicas * | 5 replicas * |
+| --- | --- | --- | --- | --- | --- |
+| the leader silently gone | 4.4 / 5.0 (6) | 4.8 / 6.3 (5) | 5.8 / 7.0 (5) | 5.1 | 5.4 |
+| all replicas without power for 6 s | 10.0 / 11.0 (3) | 11.1 / 12.0 (5) | 11.4 / 12.2 (5) | | |
+| one region of 15 buses absent | 9.0 / 15.2 (3) | 7.9 / 9.1 (5) | 7.6 / 9.8 (5) | | |
+| the largest region absent | 0 of 2 saved | 7.9 / 10.4 (5) | 8.9 / 10.9 (5) | 9.3 | 9.2 |
+| 26 regions absent | 0 of 2 saved | 9.0 / 10.9 (5) | 9.9 / 10.8 (5) | | |
+| site C lost | 0 of 3 saved | 10.4 / 12.6 (5) | 10.5 / 14.6 (5) | 10.7 | 11.5 |
+| A and C cut from each other | 26.9, 28.4, 5.1 | 12.3 / 14.4 (5) | 12.4 / 18.1 (5) | 13.0, 7.3 | 7.4, 21.6 |
+| a 2 s outage of a site or of 26 regions; nobody absent | | 5.5 / 6.0 (7) | 6.1 / 6.7 (7) | 6.1 | 7.3 |
+
+| a fault; 40 agents on 1.5 Mbit/s, 1% loss | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| a 2 s outage of a site or of 10 regions; nobody absent | 5.3 / 5.9 (5) | 5.4 / 5.8 (5) |
+| the same * | 5.2 / 5.5 (3) | 5.4 / 6.1 (3) |
+| the leader silently gone * | 4.0, 4.0 | 3.4, 4.9 |
+| A and C cut from each other * | 5.4, 7.2 | 6.8, 10.3 |
+| those three faults with bids * | 3.9, 3.7, 2.1 | 3.7, 3.3, 2.1 |
+
+Two sites cut from each other is still the slowest fault. No fault struck a cold interval here, and no pool of 400 used bids.
