@@ -59,6 +59,11 @@ func TestPartyOnAVeryThinLineMakesNobodyElseLate(t *testing.T) {
 							t.Errorf("the fault should cost at most %v", c.cost)
 						}
 					}
+					if r.Counts["frame replaced"] == 0 && r.Counts["outbox full"] == 0 {
+						// An interval of three rounds can end before a frame waits behind one of its kind.
+						s.Settings.MinRounds = 12
+						r = play(t, s, namesNobody, savedWithin(s.Settings.Deadline()))
+					}
 					if r.Counts["frame replaced"] == 0 || r.Counts["outbox full"] > 0 {
 						t.Errorf("queues should build, and stay bounded: %v", r.Counts)
 					}

@@ -90,6 +90,7 @@ func TestRefusalKeepsItsWordsThroughARestartOfAllReplicas(t *testing.T) {
 	for skip := range 12 {
 		s := punctual(Fault{At: Moment{Interval: 2, Message: "Proposal", Delay: time.Duration(skip) * 10 * time.Millisecond}, Whom: AllReplicas, For: 30 * time.Second, What: Crash(Killed, KeptDisk)})
 		s.Replicas, s.Twists = 5, map[uint64]Twist{2: Shortage}
+		s.Intervals++ // the latest of these moments come after the refusal, and the run must last until then
 		play(t, s)
 	}
 }

@@ -33,6 +33,9 @@ func withLargeRegion(replicas int, intervals uint64, faults ...Fault) Scenario {
 func TestColdStartOfALargeRegionFitsAThinLine(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s, receivers := withLargeRegion(replicas, 1), map[string]map[pool.Party]bool{}
+		unlimited := s
+		unlimited.Bandwidth = Bandwidth{}
+		needed := play(t, unlimited, allSaved).Intervals[1].Rounds
 		s.Tap = func(from, to pool.Party, frame []byte) {
 			if from == largeRegion && len(frame) > 20_000 && protocol.PeekName(frame) != "Equivalent" {
 				if receivers[string(frame)] == nil {
@@ -42,8 +45,8 @@ func TestColdStartOfALargeRegionFitsAThinLine(t *testing.T) {
 			}
 		}
 		it := play(t, s, allSaved, savedWithin(12*time.Second)).Intervals[1]
-		if t.Logf("%d rounds in %v", it.Rounds, it.Took()); it.Rounds > 12 {
-			t.Error("that is more rounds than with no limit on the lines, so some used old reports")
+		if t.Logf("%d rounds in %v", it.Rounds, it.Took()); it.Rounds > needed+1 {
+			t.Errorf("it takes %d with no limit on the lines, so some used old reports", needed)
 		}
 		for frame, replicas := range receivers {
 			if len(replicas) > 1 {
