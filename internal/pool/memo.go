@@ -12,18 +12,20 @@ type memo[T any] struct {
 }
 
 func newMemo[T any](size int) *memo[T] {
-	return &memo[T]{size: size, young: map[string]func() (T, error){}}
+	return &memo[T]{size: size, young: map[string]func() (T, error){}, old: map[string]func() (T, error){}}
 }
 
 func (m *memo[T]) do(key string, compute func() (T, error)) (T, error) {
+	fresh := sync.OnceValues(compute) // every link shares the lock, so nothing is allocated under it
 	m.mu.Lock()
 	run := m.young[key]
 	if run == nil {
 		if run = m.old[key]; run == nil {
-			run = sync.OnceValues(compute)
+			run = fresh
 		}
 		if len(m.young) >= m.size {
-			m.old, m.young = m.young, map[string]func() (T, error){}
+			clear(m.old)
+			m.old, m.young = m.young, m.old
 		}
 		m.young[key] = run
 	}
