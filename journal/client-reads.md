@@ -53,7 +53,7 @@ on two cores, the versions alternating; the median of five runs, and their range
 
 With the head start, `Await` verifies the first answer alone, and the others only
 after 20 ms. A lock would have let a liar stall the honest answers for as long as it
-liked; now it can cost 20 ms. Sharing one check among equal bodies would miss
+liked; now it can cost 20 ms, and as much again for each megabyte of the honest answer. Sharing one check among equal bodies would miss
 whenever the replicas hold different receipts.
 
 Last, a stored 10,000-bus dispatch at random from a real replica's ledger of 200,

@@ -9,12 +9,11 @@ package document
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 
-	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
@@ -139,22 +138,20 @@ func read[D, S any, P signed[S]](p *pool.Pool, data []byte, rebuild func(*D) (P,
 	if err := wire.Decode(wire.Encode(rough), object); err != nil {
 		return nil, nil, fmt.Errorf("it holds a value that could not have been signed: %w", err)
 	}
-	var doc *D
-	var genuine []byte
-	var forged error
-	verify := func() { forged = object.Verify(p) }
-	rewrite := func() {
-		doc, err = show(p, object)
-		genuine, err = write(doc, err)
+	// Any dispatch that decodes can be written out, so that goes on beside its check.
+	// A proof is explained on the assumption that it holds.
+	verify := sync.OnceValue(func() error { return object.Verify(p) })
+	if _, dispatch := any(&claimed).(*Dispatch); dispatch {
+		go verify()
+	} else if err := verify(); err != nil {
+		return nil, nil, err
 	}
-	// Any dispatch that decodes can be written out, so that need not wait. A proof
-	// is explained on the assumption that it holds.
-	if _, dispatch := any(doc).(*Dispatch); dispatch {
-		parallel.Do(verify, rewrite)
-	} else if verify(); forged == nil {
-		rewrite()
+	doc, err := show(p, object)
+	genuine, err := write(doc, err)
+	if err != nil {
+		return nil, nil, err
 	}
-	if err := cmp.Or(forged, err); err != nil {
+	if err := verify(); err != nil {
 		return nil, nil, err
 	}
 	if err := same(data, genuine); err != nil {

@@ -102,9 +102,11 @@ func (rep *Report) Prepare(p *pool.Pool, t Topology) {
 	if err != nil || t.Equivalent == nil || rep.Result != nil && t.Lines == nil || rep.Verify(r) != nil || rep.Fits(r, t.Equivalent) != nil {
 		return
 	}
-	if whole, err := rep.Whole(r, t); err == nil && whole.Consistent(r, t.Equivalent) == nil {
-		rep.prepared = preparation{whole, t}
+	whole, err := rep.Whole(r, t)
+	if err != nil || whole.Consistent(r, t.Equivalent) != nil {
+		return
 	}
+	rep.prepared = preparation{whole, t}
 }
 
 // Prepared returns the whole report if Prepare passed it with this very topology, or nil.

@@ -10,8 +10,13 @@ import (
 
 func TestPreparingAReportChangesNoVerdict(t *testing.T) {
 	b := newBench(t)
+	opening := b.run.Reports[0]
 	run := b.run.Finish()
 	good, own, other := run.Reports[0], run.Topologies[0], run.Topologies[1]
+	altered := func(change func(*protocol.Report)) *protocol.Report {
+		run.Reports[0] = good
+		return run.Alter(0, change)
+	}
 	forged := pooltest.Copy(good)
 	forged.Life++
 	lie := b.p.Contradiction().Reports[0]
@@ -21,13 +26,14 @@ func TestPreparingAReportChangesNoVerdict(t *testing.T) {
 		spared        bool
 	}{
 		"good":               {good, own, own, true},
-		"no guess":           {good, protocol.Topology{}, own, false},
+		"no guess":           {opening, protocol.Topology{}, own, false},
+		"unknown roster":     {altered(func(rep *protocol.Report) { rep.Roster[0]++ }), own, own, false},
 		"no lines":           {good, protocol.Topology{Equivalent: own.Equivalent}, own, false},
 		"wrong guess":        {good, other, own, false},
 		"another's topology": {good, own, other, false},
 		"forged":             {forged, own, own, false},
-		"unfit":              {run.Alter(0, func(rep *protocol.Report) { rep.Values.Residuals = nil }), own, own, false},
-		"garbled":            {run.Alter(0, func(rep *protocol.Report) { rep.Result.Boundary.Angles = nil }), own, own, false},
+		"unfit":              {altered(func(rep *protocol.Report) { rep.Equivalent[0]++ }), own, own, false},
+		"garbled":            {altered(func(rep *protocol.Report) { rep.Result.Boundary.Angles = nil }), own, own, false},
 		"contradictory":      {lie, lie.Topology(), lie.Topology(), false},
 	} {
 		verdict := func(m *protocol.Report) string {
