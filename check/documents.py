@@ -72,6 +72,8 @@ def encode_member(m):
                      *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
                      *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
                      listed(land.get("generator_buses", [])), bytes(land.get(k, False) for k in ("series_capacitors", "phase_shifters")),
+                     *(listed(m.get("names", {}).get(k, []), lambda n: uint(n["id"]) + sized(n["name"].encode()))
+                       for k in ("buses", "generators", "branches")),
                      *(raw(m["keys"].get(k, "00" * size)) for k, size in sizes.items()), raw(m["signature"])])
 
 

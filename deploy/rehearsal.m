@@ -49,3 +49,8 @@ mpc.gencost = [
 	2	0	0	3	0.03	25	0;
 	2	0	0	3	0.02	18	0;
 ];
+
+mpc.bus_name = {
+	'Northfield'; 'Norton'; 'Eastgate'; 'Easton'; 'Southport'; 'Sutton'; 'Westbrook'; 'Weston'; 'Delta Bay'; 'Delta Town';
+};
+mpc.gen_name = {'Northfield Coal'; 'Eastgate Gas'; 'Southport Oil'; 'Westbrook Gas'; 'Delta Hydro'};

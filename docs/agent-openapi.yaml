@@ -168,7 +168,7 @@ components:
             interval: {type: integer}
             status: {type: string, enum: [saved, refused]}
             digest: {$ref: "#/components/schemas/Hash"}
-            reason: {type: string}
+            reason: {type: string, description: "The signed text, with the roster's names added."}
         open_interval: {type: integer, description: The one that it is working on.}
         round: {type: integer}
         inputs:

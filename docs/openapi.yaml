@@ -231,6 +231,10 @@ paths:
         - `regions`: `Generation MW`, `Load MW`, `Net Interchange MW` (positive if
           it exports), `Mean LMP`, and in $/h `Cost`, `Load Payment`,
           `Generator Revenue` and `Net Payment` (the first less the second).
+
+        After all those come the roster's names, where it has any: `Region Name`, and
+        then `Location Name`, `Generator Name` or `Branch Name`. One that a spreadsheet
+        would take for a formula has `'` before it.
       parameters:
         - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, regions]}}
         - {$ref: "#/components/parameters/from"}
@@ -707,7 +711,7 @@ components:
         state: {$ref: "#/components/schemas/State"}
         in_force: {type: integer}
         digest: {$ref: "#/components/schemas/Hash"}
-        reason: {type: string}
+        reason: {type: string, description: "The signed text, with the roster's names added after their numbers."}
         opened_ms: {type: integer}
         absent: {$ref: "#/components/schemas/Regions"}
         outdated: {$ref: "#/components/schemas/Outdated"}

@@ -44,3 +44,10 @@ These options were argued, not measured.
 A replica now files the agents' shares with an incident, as it received them. They are no part of the proof, whose digest must
 not depend on who happened to answer. They are checked only when read, so that no pairing is added to an interval
 that a lie has already delayed.
+
+## Names
+
+They are in each member's signed enrolment, which changed that encoding. A file of names beside `pool.json` would have changed nothing
+signed, but whoever passed it on could swap two buses' names, and so show true prices at the wrong places. They are outside
+the territory, so renaming a bus does not make a region's stand-in unfit. A refusal's signed reason keeps to numbers, and names
+are added when it is shown: witnesses compare that text exactly, and it has a bounded length.

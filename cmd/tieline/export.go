@@ -28,7 +28,8 @@ is verified first. With --json each row is an object on a line of its own.
   regions      each region's net interchange (positive if it exports), and its
                payments in $/h
 
-A refused interval repeats the dispatch that stayed in force, as carried_over.`,
+A refused interval repeats the dispatch that stayed in force, as carried_over.
+Each row ends with the names that the pool's file has for it.`,
 		Example: `  tieline export prices --pool westmark > prices.csv
   tieline export regions --from 1 --to 288 --pool westmark --folder westmark/replica-1`,
 		ValidArgs: []string{"prices", "setpoints", "constraints", "regions"},
@@ -56,7 +57,7 @@ A refused interval repeats the dispatch that stayed in force, as carried_over.`,
 				format = market.JSONLines
 			}
 			out := format(cmd.OutOrStdout(), table)
-			err = table.Walk(source.Pool().Current().Settings, cmp.Or(from, last), last, func(n uint64) (*protocol.Outcome, error) {
+			err = table.Walk(source.Pool().Current(), cmp.Or(from, last), last, func(n uint64) (*protocol.Outcome, error) {
 				record, err := source.Get(cmd.Context(), n)
 				if err != nil {
 					return nil, fmt.Errorf("interval %d: %w", n, err)

@@ -103,7 +103,7 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 	if now != nil {
 		s.State = now.State
 		if now.Latest != nil {
-			s.Latest, s.Reason = now.Latest.Interval, now.Latest.Reason
+			s.Latest, s.Reason = now.Latest.Interval, p.Current().WithNames(now.Latest.Reason)
 		}
 		if d := now.Dispatch; d != nil {
 			s.InForce = &inForceStatus{d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale, d.Undispatched}

@@ -65,6 +65,7 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 		return err
 	}
 	defer c.Close()
+	u.roster = p.Current()
 	specs := launch.Plan(dir, p.Current(), perProcess)
 
 	ctx, stop := context.WithCancel(ctx)
@@ -90,6 +91,7 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 type upPrinter struct {
 	asJSON bool
 	limit  int
+	roster *pool.Roster // for its names
 
 	mu         sync.Mutex
 	out, notes io.Writer
@@ -150,9 +152,9 @@ func (u *upPrinter) outcome(o *client.Outcome) {
 	case u.asJSON:
 		u.printf(u.out, "%s\n", o.Raw)
 	case !o.Saved && o.First < o.Interval:
-		u.printf(u.out, "%8s  refused  %q\n", fmt.Sprintf("%d-%d", o.First, o.Interval), o.Reason)
+		u.printf(u.out, "%8s  refused  %q\n", fmt.Sprintf("%d-%d", o.First, o.Interval), u.roster.WithNames(o.Reason))
 	case !o.Saved:
-		u.printf(u.out, "%8d  refused  %q\n", o.Interval, o.Reason)
+		u.printf(u.out, "%8d  refused  %q\n", o.Interval, u.roster.WithNames(o.Reason))
 	default:
 		low, high, absent := o.Buses[0].LMP, o.Buses[0].LMP, ""
 		for _, b := range o.Buses {

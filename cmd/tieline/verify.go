@@ -111,7 +111,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	if o.Saved() {
 		v.dispatch(read.Dispatch, market.Sum(o.Parts...), market.OutdatedIn(o))
 	} else {
-		v.refusal(o)
+		v.refusal(o, roster)
 	}
 	v.votes(o, voters)
 	v.say("  pool      %q (%s), version %d", p.Founding.Name, p.Fingerprint().Short(), roster.Version)
@@ -152,14 +152,14 @@ func (v *verdict) dispatch(d *document.Dispatch, t market.Totals, outdated marke
 	}
 }
 
-func (v *verdict) refusal(o *protocol.Outcome) {
+func (v *verdict) refusal(o *protocol.Outcome, r *pool.Roster) {
 	f := o.Refusal
 	if f.First == f.Last {
 		v.say("a genuine refusal of interval %d", f.Last)
 	} else {
 		v.say("a genuine refusal of intervals %d to %d", f.First, f.Last)
 	}
-	v.say("  reason    %q", f.Reason)
+	v.say("  reason    %q", r.WithNames(f.Reason))
 	if f.InForce == 0 {
 		v.say("  in force  no dispatch")
 	} else {

@@ -120,6 +120,7 @@ def member(m):
             + b"".join(text(m.get(k, "")) for k in ("name", "address", "api"))
             + b"".join(each(uint, land.get(k)) for k in ("buses", "generators", "lines")) + each(tie, land.get("ties"))
             + each(uint, land.get("generator_buses")) + bytes(land.get(k, False) for k in ("series_capacitors", "phase_shifters"))
+            + b"".join(each(lambda n: uint(n["id"]) + text(n["name"]), m.get("names", {}).get(k)) for k in ("buses", "generators", "branches"))
             + b"".join(keys) + raw(m["signature"]))
 
 def role(roster, name):

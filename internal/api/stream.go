@@ -65,7 +65,7 @@ func (s *Server) sendEvent(w http.ResponseWriter, req *http.Request, interval ui
 	}
 	if brief {
 		kind = "summary"
-		if data, err = json.Marshal(summarise(o.Record)); err != nil {
+		if data, err = json.Marshal(s.summarise(o.Record)); err != nil {
 			return 0, err
 		}
 	}

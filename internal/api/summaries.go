@@ -28,7 +28,7 @@ type summary struct {
 	Proofs    []proofNote      `json:"proofs"`
 }
 
-func summarise(r *protocol.Record) summary {
+func (s *Server) summarise(r *protocol.Record) summary {
 	o := &r.Outcome
 	sum := summary{
 		Status: "refused", State: market.StateAfter(o), Digest: o.Digest(), Absent: []int{},
@@ -40,7 +40,7 @@ func summarise(r *protocol.Record) summary {
 		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(market.Sum(o.Parts...))
 		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(market.OutdatedIn(o))
 	} else {
-		sum.Reason = o.Refusal.Reason
+		sum.Reason = s.replica.Pool().Current().WithNames(o.Refusal.Reason)
 	}
 	for _, in := range r.Incidents {
 		sum.Proofs = append(sum.Proofs, noteOf(in))
@@ -75,7 +75,7 @@ func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
 	}
 	list := []summary{}
 	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool {
-		list = append(list, summarise(record))
+		list = append(list, s.summarise(record))
 		return true
 	})
 	if err != nil {
@@ -108,7 +108,7 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	sum := summarise(record)
+	sum := s.summarise(record)
 	if !record.Outcome.Saved() && sum.InForce > 0 {
 		if record, err = s.record(req.Context(), sum.InForce); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"tieline.dev/tieline/internal/api"
 	"tieline.dev/tieline/internal/api/apitest"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/market"
 	"tieline.dev/tieline/internal/mirror"
 	"tieline.dev/tieline/internal/pool"
@@ -39,7 +40,11 @@ func meanPrice(parts ...protocol.Part) string {
 
 func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	b := newBrowser(t)
-	p, sites := apitest.NewSites(t, stagedRegions, replicaAPI)
+	p, sites := apitest.NewSites(t, stagedRegions, replicaAPI, func(m *pool.Member) {
+		if m.Party == pool.Agent(4) {
+			m.Name, m.Names.Buses = "North", grid.NameList{{ID: 4, Name: "Harbour" + hostile}}
+		}
+	})
 	first := p.Save()
 	sites.Show(p)
 	lie, second := p.Equivocation(), p.Save()
@@ -98,7 +103,7 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 
 	// The pictures have what was signed, with every gap in it marked.
 	p.Save(4)
-	p.Refuse(10, "no feasible dispatch")
+	p.Refuse(10, "region 4 adds most to this")
 	last := p.Save()
 	sites.Show(p)
 	b.click(`a[href="#/history?region=4"]`)
@@ -108,8 +113,10 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	b.click(`a[href$="over=day"]`)
 	b.shows("#span", "15 intervals", "Incidents1")
 	b.counts(".plot a.lie", 3)
-	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "4\r"))
-	b.shows("h1", "Bus 4 in Region 4")
+	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "harb\r"))
+	b.shows("h1", "Harbour"+hostile+" · bus 4 in Region 4 · North")
 	b.shows(".reading", fmt.Sprintf("%.2f", math.Abs(last.Parts[3].Outputs.Prices[0].LMP)))
 	b.shows(".reading", fmt.Sprintf("%.1f MW", last.Parts[3].Outputs.Gens[0].MW))
+	b.click(`nav a[href="#/intervals"]`)
+	b.shows("tbody tr", "Refused", "region 4 “North” adds most")
 }

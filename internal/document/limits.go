@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -66,10 +67,15 @@ type (
 	weighed[T, Lists any] struct{}
 
 	amendmentLists struct {
-		Enrol    []weighed[pool.Member, struct{ Territory territoryLists }]
+		Enrol    []weighed[pool.Member, memberLists]
 		Consents []weighed[pool.Consent, struct{}]
 	}
-	territoryLists struct{ Ties []weighed[pool.Tie, struct{}] }
+	memberLists struct {
+		Territory struct{ Ties []weighed[pool.Tie, struct{}] }
+		Names     struct {
+			Buses, Generators, Branches []weighed[grid.Name, struct{}]
+		}
+	}
 )
 
 func (*weighed[T, Lists]) UnmarshalJSON(data []byte) error {

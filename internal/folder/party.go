@@ -9,6 +9,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -163,7 +164,7 @@ func ReadRegion(path string) (*grid.Region, error) {
 	if err := readJSON(path, r); err != nil {
 		return nil, err
 	}
-	if err := r.Validate(); err != nil {
+	if err := cmp.Or(r.Validate(), r.CheckNames()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return r, nil

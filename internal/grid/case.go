@@ -17,6 +17,7 @@ type Case struct {
 	Buses    []CaseBus
 	Gens     []Gen
 	Branches []CaseBranch
+	Names    Names
 }
 
 // A CaseBus is a row of mpc.bus.
@@ -99,6 +100,7 @@ func (c *Case) Split(regionOf map[int]int) []*Region {
 	}
 	for _, r := range regions {
 		slices.SortFunc(r.Buses, func(a, b Bus) int { return a.ID - b.ID })
+		r.Names = c.Names.namesFor(r)
 	}
 	return slices.SortedFunc(maps.Values(regions), func(a, b *Region) int { return a.ID - b.ID })
 }

@@ -65,9 +65,9 @@ func (o Offer) Validate() error {
 	return Gen{ID: o.Gen, MinMW: o.MinMW, MaxMW: o.MaxMW, C2: o.C2, C1: o.C1}.validate()
 }
 
-// Clone returns a copy that shares no memory with r.
+// Clone returns a copy that shares no memory with r but its names, which never change.
 func (r *Region) Clone() *Region {
-	return &Region{r.ID, slices.Clone(r.Buses), slices.Clone(r.Gens), slices.Clone(r.Lines), slices.Clone(r.Ties)}
+	return &Region{r.ID, slices.Clone(r.Buses), slices.Clone(r.Gens), slices.Clone(r.Lines), slices.Clone(r.Ties), r.Names}
 }
 
 // With returns a valid copy of r with the inputs applied, or else the reason

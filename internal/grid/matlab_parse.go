@@ -29,6 +29,7 @@ type parser struct {
 	file    string
 	result  string // the variable that the function returns, usually "mpc"
 	tables  map[string]*table
+	names   map[string][]string
 	ignored []string // of UnmodelledTables
 }
 
@@ -74,6 +75,8 @@ func (p *parser) statement(first token) error {
 		return nil
 	case "baseMVA", "bus", "gen", "branch", "gencost":
 		return p.assignment(first, field)
+	case "bus_name", "gen_name", "branch_name":
+		p.readNames(field)
 	case "":
 		if len(p.tables) > 0 {
 			return p.computed(first)

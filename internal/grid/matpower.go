@@ -21,7 +21,7 @@ const (
 // line number. Every region split from the result is valid. Any of the
 // UnmodelledTables is an error, unless it is empty or named in ignored.
 func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
-	p := &parser{scanner: newScanner(data), file: file, result: "mpc", tables: map[string]*table{}, ignored: ignored}
+	p := &parser{scanner: newScanner(data), file: file, result: "mpc", tables: map[string]*table{}, names: map[string][]string{}, ignored: ignored}
 	if err := p.parse(); err != nil {
 		return nil, err
 	}
@@ -45,6 +45,7 @@ func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
 	if err := p.readCosts(b.Gens); err != nil {
 		return nil, err
 	}
+	b.Names = p.namesOf(&b.Case)
 	return &b.Case, nil
 }
 

@@ -22,9 +22,10 @@ func (c *Case) Format() []byte {
 		}
 		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, 0, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
 	})
-	return appendTable(out, "gencost", "model startup shutdown n c2 c1 c0", c.Gens, func(g Gen) []float64 {
+	out = appendTable(out, "gencost", "model startup shutdown n c2 c1 c0", c.Gens, func(g Gen) []float64 {
 		return []float64{polynomialModel, 0, 0, 3, g.C2, g.C1, g.C0}
 	})
+	return c.appendNames(out)
 }
 
 // busTypes gives MATPOWER the one reference bus that it needs.

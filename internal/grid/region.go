@@ -10,6 +10,7 @@ type Region struct {
 	Gens  []Gen    `json:"generators"`
 	Lines []Branch `json:"lines"`
 	Ties  []Tie    `json:"ties"`
+	Names Names    `json:"names,omitzero"` // which its enrolment makes public
 }
 
 // A Bus is a node of the grid, named by the case's own bus number.

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -46,6 +48,16 @@ func TestOldInputsAreNeverCalledFresh(t *testing.T) {
 	}
 }
 
+// roster has names for region 1, of which one is an attack on a spreadsheet. Region 2 has left.
+func roster() *pool.Roster {
+	r := pooltest.New(1, 3).Pool.Current()
+	r.Settings.StartMs, r.Agents[0].Name = 0, "North"
+	r.Agents[0].Names = grid.Names{
+		Buses: grid.NameList{{ID: 7, Name: "Harbour"}}, Gens: grid.NameList{{ID: 1, Name: "\t=cmd()\n1"}}, Branches: grid.NameList{{ID: 3, Name: "Cable"}},
+	}
+	return r
+}
+
 func TestUndispatchedRegionIsNotCalledHeldAndHasNoPrice(t *testing.T) {
 	o, _ := history(3)
 	o.Parts[1] = protocol.Undispatched(2)
@@ -54,7 +66,7 @@ func TestUndispatchedRegionIsNotCalledHeldAndHasNoPrice(t *testing.T) {
 	}
 	table, _ := Lookup("regions")
 	last := map[string]string{}
-	if err := table.interval(pool.Settings{}, 3, o, o, func(row []any) error {
+	if err := table.interval(roster(), 3, o, o, func(row []any) error {
 		for i, column := range table.Columns() {
 			last[column] = text(row[i])
 		}
@@ -72,16 +84,16 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 		want     []string
 	}{
 		{"prices", 1, 2, []string{
-			"Interval Start,Interval End,Market,Location,Location Type,LMP,Energy,Congestion,Loss,Region,Interval,State,Source Interval,Inputs Interval",
-			second + "REAL_TIME_5_MIN,7,Node,20,27.5,-7.5,0,1,2,fresh,2,2",
-			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2\n",
+			"Interval Start,Interval End,Market,Location,Location Type,LMP,Energy,Congestion,Loss,Region,Interval,State,Source Interval,Inputs Interval,Region Name,Location Name",
+			second + "REAL_TIME_5_MIN,7,Node,20,27.5,-7.5,0,1,2,fresh,2,2,North,Harbour",
+			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2,,\n",
 		}},
 		{"regions", 2, 2, []string{
-			second + "150,100,50,20,2500,2000,3000,-1000,1,2,fresh,2,2",
-			second + "250,300,-50,30,6000,9000,7500,1500,2,2,fresh,2,2\n",
+			second + "150,100,50,20,2500,2000,3000,-1000,1,2,fresh,2,2,North",
+			second + "250,300,-50,30,6000,9000,7500,1500,2,2,fresh,2,2,\n",
 		}},
-		{"constraints", 3, 3, []string{",3,to-from,-10,1,3,partial,3,3\n"}},
-		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3", fourth + "2,250,2,4,carried_over,2,2", fourth + "3,0,2,4,carried_over,2,2\n"}},
+		{"constraints", 3, 3, []string{",3,to-from,-10,1,3,partial,3,3,North,Cable\n"}},
+		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3,North,'=cmd() 1", fourth + "2,250,2,4,carried_over,2,2,,", fourth + "3,0,2,4,carried_over,2,2,,\n"}},
 	} {
 		table, err := Lookup(c.table)
 		if err != nil {
@@ -89,7 +101,7 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 		}
 		var text strings.Builder
 		out := CSV(&text, table)
-		if err := table.Walk(pool.Settings{PeriodMs: 300000}, c.from, c.to, history, out.Row); err != nil || out.Flush() != nil {
+		if err := table.Walk(roster(), c.from, c.to, history, out.Row); err != nil || out.Flush() != nil {
 			t.Fatal(err)
 		}
 		if !strings.HasSuffix(text.String(), strings.Join(c.want, "\n")) {

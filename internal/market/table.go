@@ -1,11 +1,13 @@
 package market
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -15,6 +17,9 @@ type Table struct {
 	Name    string
 	columns []string
 	rows    func(part *protocol.Part, energy float64, emit func(...any))
+	// named is the heading for the names of what the rows are about, if that is equipment.
+	named string
+	name  func(names *grid.Names, row []any) string
 }
 
 // Tables are all that there are. The columns of prices are gridstatus's.
@@ -24,13 +29,13 @@ var Tables = []Table{
 			for _, p := range part.Outputs.Prices {
 				emit("REAL_TIME_5_MIN", p.Bus, "Node", p.LMP, energy, round(p.LMP-energy, 1e6), 0)
 			}
-		}},
+		}, "Location Name", func(n *grid.Names, row []any) string { return n.Buses.Of(row[1].(int)) }},
 	{"setpoints", []string{"Generator", "MW"},
 		func(part *protocol.Part, _ float64, emit func(...any)) {
 			for _, g := range part.Outputs.Gens {
 				emit(g.Gen, g.MW)
 			}
-		}},
+		}, "Generator Name", func(n *grid.Names, row []any) string { return n.Gens.Of(row[0].(int)) }},
 	{"constraints", []string{"Branch", "Direction", "Shadow Price"},
 		func(part *protocol.Part, _ float64, emit func(...any)) {
 			for _, c := range part.Outputs.Constraints {
@@ -40,7 +45,7 @@ var Tables = []Table{
 				}
 				emit(c.Branch, direction, c.Shadow)
 			}
-		}},
+		}, "Branch Name", func(n *grid.Names, row []any) string { return n.Branches.Of(row[0].(int)) }},
 	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Cost", "Load Payment", "Generator Revenue", "Net Payment"},
 		func(part *protocol.Part, _ float64, emit func(...any)) {
 			t := Sum(*part)
@@ -50,7 +55,7 @@ var Tables = []Table{
 			}
 			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.CostPerH,
 				t.LoadPaymentPerH, t.GenRevenuePerH, round(t.LoadPaymentPerH-t.GenRevenuePerH, 1e4))
-		}},
+		}, "", nil},
 }
 
 // Lookup finds a table by its name.
@@ -70,14 +75,21 @@ func Lookup(name string) (*Table, error) {
 // or the interval was refused. Inputs Interval is the one from which the loads and
 // offers behind those values date. An undispatched region has a row only among the
 // regions, with the State "undispatched".
+//
+// Names come last. They are the roster's, and empty where it has none.
 func (t *Table) Columns() []string {
-	return slices.Concat([]string{"Interval Start", "Interval End"}, t.columns, []string{"Region", "Interval", "State", "Source Interval", "Inputs Interval"})
+	columns := slices.Concat([]string{"Interval Start", "Interval End"}, t.columns,
+		[]string{"Region", "Interval", "State", "Source Interval", "Inputs Interval", "Region Name"})
+	if t.named != "" {
+		columns = append(columns, t.named)
+	}
+	return columns
 }
 
 // Walk emits the rows of the intervals from one to another, which must all be
 // settled. A refused interval repeats the dispatch that stayed in force, which
 // is what the market settles on. A row's memory is reused for the next.
-func (t *Table) Walk(s pool.Settings, from, to uint64, get func(uint64) (*protocol.Outcome, error), emit func(row []any) error) error {
+func (t *Table) Walk(r *pool.Roster, from, to uint64, get func(uint64) (*protocol.Outcome, error), emit func(row []any) error) error {
 	var o, dispatch *protocol.Outcome
 	var err error
 	for n := from; n <= to; n++ {
@@ -96,15 +108,15 @@ func (t *Table) Walk(s pool.Settings, from, to uint64, get func(uint64) (*protoc
 				return err
 			}
 		}
-		if err := t.interval(s, n, o, dispatch, emit); err != nil {
+		if err := t.interval(r, n, o, dispatch, emit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *Table) interval(s pool.Settings, n uint64, o, dispatch *protocol.Outcome, emit func([]any) error) (err error) {
-	start, end := span(s, n, o)
+func (t *Table) interval(r *pool.Roster, n uint64, o, dispatch *protocol.Outcome, emit func([]any) error) (err error) {
+	start, end := span(r.Settings, n, o)
 	energy, state := Sum(dispatch.Parts...).MeanLMP, string(StateAfter(o))
 	var row []any
 	for i := range dispatch.Parts {
@@ -112,9 +124,13 @@ func (t *Table) interval(s pool.Settings, n uint64, o, dispatch *protocol.Outcom
 		if part.Covered == 0 {
 			state = "undispatched"
 		}
+		member := cmp.Or(r.Member(pool.Agent(part.Region)), new(pool.Member)) // it may have left since
 		t.rows(part, energy, func(values ...any) {
 			if err == nil {
-				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered, part.Inputs)
+				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered, part.Inputs, name(member.Name))
+				if t.name != nil {
+					row = append(row, name(t.name(&member.Names, values)))
+				}
 				err = emit(row)
 			}
 		})

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
+	"unicode"
 )
 
 // A Writer formats a table's rows. Nothing is complete before Flush.
@@ -33,7 +35,28 @@ func CSV(w io.Writer, t *Table) Writer {
 	}
 }
 
+// A name is text that a member of the pool has chosen.
+type name string
+
+// cell makes a name safe to open in a spreadsheet, which would run a formula, and
+// to print on a terminal, which would obey a control character.
+func (n name) cell() string {
+	plain := strings.TrimSpace(strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) || r == ';' { // some spreadsheets begin a new cell at a semicolon
+			return ' '
+		}
+		return r
+	}, string(n)))
+	if strings.IndexAny(plain, "=+-@") == 0 {
+		return "'" + plain
+	}
+	return plain
+}
+
 func text(v any) string {
+	if n, ok := v.(name); ok {
+		return n.cell()
+	}
 	if v == nil {
 		return ""
 	}

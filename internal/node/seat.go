@@ -72,7 +72,7 @@ func (n *agentNode) state() *operator.State {
 	s, roster := n.status.Load(), n.pool.Load().Current()
 	state := &operator.State{
 		Status: s.Status, Previous: s.previous, Data: s.data, News: s.news, DiskProblem: n.problem(),
-		Links: int(n.replicaCount.Load()), Majority: roster.Majority(),
+		Links: int(n.replicaCount.Load()), Majority: roster.Majority(), Roster: roster,
 	}
 	for _, m := range roster.Replicas {
 		state.Replicas = append(state.Replicas, n.linkStates.of(m.Party.ID))

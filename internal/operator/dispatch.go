@@ -16,6 +16,7 @@ type State struct {
 	Majority    int
 	DiskProblem string // why its last write failed, until one succeeds
 
+	Roster   *pool.Roster // for its names
 	Replicas []Link
 	Previous *protocol.Notice // of the dispatch that was in force before, or nil
 	Data     *grid.Region     // that the region's part was computed from, or nil
@@ -108,6 +109,9 @@ func describe(region int, s *State, inputs InputStatus, now time.Time) *Dispatch
 	d.Latest = &Outcome{Interval: latest.Last(), Status: "saved", Digest: latest.Digest()}
 	if !latest.Saved() {
 		d.Latest.Status, d.Latest.Reason = "refused", latest.Refusal.Reason
+		if s.Roster != nil {
+			d.Latest.Reason = s.Roster.WithNames(d.Latest.Reason)
+		}
 	}
 	if s.Notice.Dispatch() != nil {
 		d.InForce = describeInForce(s.Notice, now)

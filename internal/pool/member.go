@@ -11,13 +11,14 @@ import (
 
 // A Member is a party's public enrolment, signed by that party.
 type Member struct {
-	Party     Party     `json:"party"`
-	Name      string    `json:"name,omitempty"`
-	Address   string    `json:"address,omitempty"` // a replica's host:port for links
-	API       string    `json:"api,omitempty"`     // the URL of a replica's public API
-	Territory Territory `json:"territory,omitzero"`
-	Keys      Keys      `json:"keys"`
-	Signature Signature `json:"signature"`
+	Party     Party      `json:"party"`
+	Name      string     `json:"name,omitempty"`
+	Address   string     `json:"address,omitempty"` // a replica's host:port for links
+	API       string     `json:"api,omitempty"`     // the URL of a replica's public API
+	Territory Territory  `json:"territory,omitzero"`
+	Names     grid.Names `json:"names,omitzero"` // of its equipment
+	Keys      Keys       `json:"keys"`
+	Signature Signature  `json:"signature"`
 }
 
 // A Territory is what a region answers for. The roster fixes it, so that no
@@ -121,7 +122,7 @@ func (m *Member) checkShape() error {
 		if m.Address == "" || !t.Equal(&Territory{}) {
 			return errors.New("a replica needs an address, and has no territory")
 		}
-		return nil
+		return m.checkNames()
 	}
 	if len(t.Buses) == 0 {
 		return errors.New("its region has no bus")
@@ -143,7 +144,7 @@ func (m *Member) checkShape() error {
 			}
 		}
 	}
-	return nil
+	return m.checkNames()
 }
 
 func (m *Member) digest() Hash { return Digest("member", Fields(m.codeSigned)) }
@@ -160,6 +161,7 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
 	c.Bool(&m.Territory.Capacitors)
 	c.Bool(&m.Territory.Shifters)
+	codeNames(c, &m.Names)
 	m.Keys.Code(c)
 }
 

@@ -42,7 +42,8 @@ function reconcile(element, wanted) {
 }
 
 // foreign shows text from a member. It cannot reorder the text around it.
-export const foreign = (text) => h('bdi', text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\ufffd'));
+export const tame = (text) => text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\ufffd');
+export const foreign = (text) => h('bdi', tame(text));
 
 // A tag always says its meaning in words; the tone (good, warn, bad, busy or
 // plain) only repeats it.

@@ -18,6 +18,9 @@ export class Roster {
       .sort((a, b) => a.id - b.id);
     this.position = new Map(this.regions.map((r, i) => [r.id, i]));
     this.links = this.#links();
+    const named = (kind) => new Map([...this.members.values()].flatMap((m) => m.names?.[kind] ?? []).map(({ id, name }) => [id, name]));
+    this.names = { buses: named('buses'), generators: named('generators'), branches: named('branches') };
+    this.tieEnds = new Map(this.regions.flatMap((r) => r.ties).map((tie) => [tie.branch, [tie.from, tie.to]]));
   }
 
   // A link stands for all the ties between the regions at two positions.
@@ -53,20 +56,30 @@ export class Roster {
     return Boolean(this.#territory(region)?.generator_buses?.includes(bus));
   }
 
+  // findBus takes a number, a whole name or a part of one.
   findBus(text) {
-    return this.regionOfBus(Number(text)) && Number(text);
+    if (this.regionOfBus(Number(text))) return Number(text);
+    const [wanted, all] = [text.toLowerCase(), [...this.names.buses].map(([id, name]) => [id, name.toLowerCase()])];
+    return wanted && (all.find(([, name]) => name === wanted) ?? all.find(([, name]) => name.includes(wanted)))?.[0];
+  }
+
+  // Equipment goes by its name if it has one, but keeps its number, as a region does.
+  #called(kind, noun, id, place) {
+    const name = this.names[kind].get(id);
+    return name ? [foreign(name), h('span.quiet', ` · ${noun.toLowerCase()} ${id}`)] : [`${noun} ${id}`, place ? h('span.quiet', ' ', place) : []];
   }
 
   bus(id) {
-    return `Bus ${id}`;
+    return this.#called('buses', 'Bus', id);
   }
 
-  generator(id) {
-    return `Generator ${id}`;
+  generator(id, bus) {
+    return this.#called('generators', 'Generator', id, this.names.buses.has(bus) && ['at ', foreign(this.names.buses.get(bus))]);
   }
 
   branch(id) {
-    return `Branch ${id}`;
+    const ends = this.tieEnds.get(id)?.map((bus) => this.names.buses.get(bus));
+    return this.#called('branches', 'Branch', id, ends?.every(Boolean) && [foreign(ends[0]), ' – ', foreign(ends[1])]);
   }
 
   // consoleOf is a replica's own console, if it has enrolled a web address.

@@ -68,10 +68,10 @@ export class ToldPanel {
     const marks = new Marks(px, cells.length > crowd);
     this.#labels.setAttribute('font-size', 11 * px);
     this.#labels.setAttribute('stroke-width', 3 * px);
-    patch(this.#labels, roster.regions.map(({ id }, i) => {
+    patch(this.#labels, roster.regions.map(({ id, name }, i) => {
       const group = groupOf.get(id);
       const singledOut = group?.kind === 'few' && group.regions.length <= crowd / 4;
-      return marks.label(singledOut ? { ...cells[i], radius: Infinity } : cells[i], id, versions?.length > 1 ? group?.letter : undefined, group?.kind);
+      return marks.label(singledOut ? { ...cells[i], radius: Math.max(cells[i].radius, 30 * px) } : cells[i], { id, name }, versions?.length > 1 ? group?.letter : undefined, group?.kind);
     }));
   }
 

@@ -1,7 +1,7 @@
 // Proofs of lying: the list of them, and a page for each.
 
 import { get, lasting } from '../api.js';
-import { empty, facts, h, heading, loading, patch, table, tag } from '../dom.js';
+import { empty, facts, foreign, h, heading, loading, patch, table, tag } from '../dom.js';
 import { count, moment, seconds, span } from '../format.js';
 import { ToldPanel } from '../map/told.js';
 import { check, deed, incidentLink, outcomeTag } from '../panels/ledger.js';
@@ -85,10 +85,11 @@ export function incident(main, digest, filedIn) {
     const note = proofs.find((p) => p.digest === digest);
     if (!outcome) main.append(h('div.stack', proof.headers && told.element, statements), aside);
     outcome ??= lasting(async () => (await get(`v1/intervals/${proof.interval}/regions`)).summary);
+    const name = known.roster?.members.get(proof.party)?.name;
     const [standing, terms] = sentence(proof);
     patch(title, h('h1', `Incident: ${deed(proof)}`));
     patch(strip,
-      figure('Named', [proof.party, standing], terms),
+      figure('Named', [proof.party, standing], [name && [foreign(name), ' · '], terms]),
       figure('Lied in', `Round ${proof.round}`, `of interval ${proof.interval}`),
       figure(unsigned('Caught in'), `Round ${note.detected_round}`, `at ${moment(note.detected_ms)} UTC`),
       aftermath(proof, outcome().value));

@@ -2,7 +2,7 @@
 // is the only page with loads and offers.
 
 import { get, now, ownRegion } from '../api.js';
-import { empty, h, heading, loading, patch, tag } from '../dom.js';
+import { empty, foreign, h, heading, loading, patch, tag } from '../dom.js';
 import { count, dollars, duration, number, signed } from '../format.js';
 import { inputs, links, payments } from '../panels/agent.js';
 import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
@@ -23,7 +23,7 @@ function state(d, answers) {
     [overdue, 'bad', 'Overdue', `Interval ${d.latest?.interval + 1} is past its deadline, and not yet settled`],
     [!f, 'plain', 'None', 'No dispatch has been saved yet'],
     [f?.absent, 'bad', 'Absent', f?.covered > 0 ? `Left out, and held at the set points of interval ${f.covered}` : 'Left out, and never dispatched as now enrolled'],
-    [f?.carried_over, 'warn', 'Carried over', `Interval ${d.latest?.interval} was refused`],
+    [f?.carried_over, 'warn', 'Carried over', [`Interval ${d.latest?.interval} was refused: `, foreign(d.latest?.reason ?? '')]],
     [f?.stale, 'warn', 'Stale inputs', f?.inputs > 0 ? `Dispatched on the inputs of interval ${f.inputs}` : 'Dispatched on the base case: no inputs have been given'],
     [true, 'good', 'Fresh', f && `Sealed by this agent; opened ${duration(now() - Date.parse(f.opened))} ago`],
   ].find(([applies]) => applies).slice(1);

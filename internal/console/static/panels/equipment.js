@@ -31,7 +31,7 @@ function position(g) {
 }
 
 export const generatorColumns = [
-  { name: 'Generator', value: (g) => -g.gen, kind: 'wide', cell: (g) => known.roster?.generator(g.gen) ?? g.gen },
+  { name: 'Generator', value: (g) => -g.gen, kind: 'wide', cell: (g) => known.roster?.generator(g.gen, g.bus) ?? g.gen },
   numeric('Set point, MW', (g) => g.mw, power),
   numeric('Before', (g) => g.previous_mw, power),
   change('Change', (g) => g.mw - g.previous_mw, 1),

@@ -33,8 +33,11 @@ export function regionList(regions, most = maxNamed) {
   }
   const text = ([first, last]) => (first < last ? `${first}–${last}` : `${first}`);
   const rest = runs.slice(most);
+  // A few regions have room for their names.
+  const name = ([first, last]) => first === last && regions.length <= 3 && known.roster?.region(first)?.name;
+  const title = ([first, last]) => [...new Set([first, last])].map((id) => known.roster?.plainTitle(id)).join(' to ');
   return [
-    runs.slice(0, most).map((run) => h('span.chip', text(run))),
+    runs.slice(0, most).map((run) => h('span.chip', { title: title(run) }, text(run), name(run) ? [' ', foreign(name(run))] : [])),
     rest.length > 0 && h('span.quiet', { title: rest.map(text).join(', ') }, `+${number(regions.length - regions.indexOf(rest[0][0]))} more`),
   ];
 }

@@ -53,15 +53,22 @@ export const timeline = (summaries) => h('span.timeline', summaries.map((s) => {
     { href: `#/intervals/${s.interval}`, title: label, 'aria-label': label, tabindex: -1 });
 }));
 
+// whole shows, on pointing, a name that its column has cut short.
+const whole = (...content) => {
+  const element = h('span', content);
+  return Object.assign(element, { title: element.textContent });
+};
+
 export function bindingLines(market, most) {
   if (!market || !known.roster) return [heading('Binding lines'), trust() === 'connecting' || market ? loading() : empty('No dispatch is known.')];
   const lines = known.roster.binding(market.regions);
-  const where = (l) => (l.flow ? `Tie ${l.flow.join(' → ')}` : `Inside region ${l.region}`);
+  const where = (l) => h('span', { title: (l.flow ?? [l.region]).map((id) => known.roster.plainTitle(id)).join(' → ') },
+    l.flow ? `Tie ${l.flow.join(' → ')}` : `In region ${l.region}`);
   return [
     heading('Binding lines', lines.length > most && `the dearest ${most} of ${number(lines.length)}`),
     lines.length === 0 ? empty('No line is at its limit.') : table([
-      { title: 'Branch', cell: (l) => l.branch },
-      { title: 'Where', cell: where, kind: 'wide' },
+      { title: 'Branch', cell: (l) => whole(known.roster.branch(l.branch)), kind: 'wide' },
+      { title: 'Where', cell: where },
       { title: 'Shadow price', cell: (l) => dollars(Math.abs(l.shadow_price)), kind: 'figure' },
     ], lines.slice(0, most)),
   ];
