@@ -43,6 +43,10 @@ bound that time, so a liar with an accomplice gains nothing that the accomplice 
 We first excused only the time beyond the slack. An honest leader then lost its turn 0.4 s into the wait for a slow region's seal, and the second
 try fell in the hurry. So each turn is also excused one slack of waiting for a seal.
 
+Played again with bids, seed 39 showed two more. A witness had agreed to leave the withholder out, but its own clock was 0.3 s short of the patience when
+the dispatch was given up. It then came to lead, and waited for the same agent again. A witness that has agreed now leaves the region out too. And the
+leader asked for the regions' data in the very first round without that agent, though the rounds had just led to a dispatch. They now get half a patience first.
+
 ## Silence is counted from the last word
 
 A region that had sealed and then vanished owed nothing until the next round, 5 s later. But a waiting agent sends a heartbeat

@@ -263,3 +263,23 @@ func TestAReplicaThatWasCutOffGivesTheLastToReconnectItsPatience(t *testing.T) {
 		t.Error("the agent is charged for the replica's own outage")
 	}
 }
+
+func TestAWitnessThatAgreedToLeaveOutAWithholderDoesNotWaitForItAgain(t *testing.T) {
+	for round, want := range map[uint64]bool{0: true, 1: false} { // the dispatch is given up, or the share comes
+		b := opened(4)
+		b.OweSeal(slow, 1, true, 0)
+		if b.wait(timing.Patience*9/10).OweSeal(slow, round, false, b.now); b.out("seal") != want {
+			t.Errorf("the region is left out: %t", !want)
+		}
+	}
+}
+
+func TestTheRoundsGetAMomentWithoutARegionUnlessThePoolHurries(t *testing.T) {
+	b := opened(4)
+	if b.Fault(slow, "it lied", b.now); !b.Adjusting(b.now) || b.wait(timing.Patience).Adjusting(b.now) {
+		t.Error("they must get some time, but less than the patience")
+	}
+	if b.wait(timing.Hurry).Fault(0, "it lied", b.now); b.Adjusting(b.now) {
+		t.Error("one liar after another can put off the central solve until the deadline")
+	}
+}

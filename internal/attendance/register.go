@@ -32,6 +32,7 @@ type Register struct {
 	deafAt    time.Duration // when the replica last heard less than a quorum
 	heldUp    bool          // at the last Tick
 	heldUpFor time.Duration
+	settledBy time.Duration // see Adjusting
 	graceLost time.Duration // in rolls that ended with someone still missing
 	changes   []Change
 }
@@ -190,9 +191,17 @@ func (r *Register) Forgive(position int) {
 }
 
 // OweSeal says whether an agent owes a share of the seal of the final round with
-// this number. The debt dates from the first call that says so.
+// this number, which is 0 if no dispatch is being sealed. The debt dates from the
+// first call that says so.
+//
+// A dispatch may be given up when this replica, as a witness, already agrees that the agent
+// has had its time. The region is then out here too, or the replica would wait for it all over
+// again if it came to lead.
 func (r *Register) OweSeal(position int, round uint64, owes bool, now time.Duration) {
 	a := &r.agents[position]
+	if a.seal != nil && a.seal.round != round && a.silence >= r.timing.Patience*witnessPercent/100 {
+		r.leaveOut(position, a.owed(), now)
+	}
 	if a.seal != nil && (!owes || a.seal.round != round) {
 		a.seal, a.unsealed = nil, a.unsealed+max(now-a.seal.since-r.slack, 0)
 	}
@@ -212,6 +221,7 @@ func (r *Register) Fault(position int, reason string, now time.Duration) {
 func (r *Register) leaveOut(position int, reason string, now time.Duration) {
 	if a := &r.agents[position]; !a.out {
 		a.out, a.mayBeOut, a.reason, a.outAt = true, true, reason, now
+		r.settledBy = now + r.timing.Patience/2
 		r.changes = append(r.changes, Change{r.roster.Region(position), true, reason})
 	}
 }
@@ -273,6 +283,10 @@ func (r *Register) Awaits() bool {
 func (r *Register) AwaitsSeal() bool {
 	return slices.ContainsFunc(r.agents, func(a agent) bool { return !a.out && a.seal != nil })
 }
+
+// Adjusting reports whether a region has been left out so lately that the rounds have not
+// had a fair chance to do without it. There is no time for that once the pool hurries.
+func (r *Register) Adjusting(now time.Duration) bool { return now < r.settledBy && !r.hurried }
 
 // Hurried reports whether the deadline is near.
 func (r *Register) Hurried() bool { return r.hurried }

@@ -291,8 +291,9 @@ func (in *intake) chargeSeal() {
 	rd := it.book.Latest(in.turns.Turn())
 	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.QuorateFor(rd.AuditTime, in.now()) && it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
 	for position := range it.roster.Agents {
-		if due && !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.restarted(position, rd) {
-			it.register.OweSeal(position, rd.Header.Round, true, in.now())
+		if due {
+			owes := !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.restarted(position, rd)
+			it.register.OweSeal(position, rd.Header.Round, owes, in.now())
 		} else {
 			it.register.OweSeal(position, 0, false, in.now())
 		}
