@@ -24,11 +24,17 @@ type Impostor struct {
 	newest   []protocol.Message // the equivalent and the report, as they were sent
 
 	// These are of the open interval.
-	sent    map[pool.Hash]uint64             // the round of each report
+	sent    map[pool.Hash]claimed            // by the report's digest
 	nonces  map[pool.Hash]*musig.SecretNonce // by the round that they answer
 	updates map[pool.Hash]*protocol.Update   // by header
 	finals  map[pool.Hash]*protocol.Final
 	shares  map[pool.Hash]*protocol.Share
+}
+
+// A claimed is a report's round, with its values as they were sent and as they truly were.
+type claimed struct {
+	round     uint64
+	sent, own *admm.Report
 }
 
 // NewImpostor takes over an agent. It has alter change a copy of each report,
@@ -69,7 +75,8 @@ func (im *Impostor) Intercept(p Packet) []Packet {
 		return p.carrying(im.share(m))
 	case *protocol.Certificate:
 		if u := im.updates[m.Header.Digest()]; u != nil && u.Header.Round > im.last.Round && p.To == im.party {
-			values, err := im.optimiser.Step(u.Header.Round, im.sent[u.BasedOn], &u.Slice)
+			basedOn := im.sent[u.BasedOn]
+			values, err := im.optimiser.Step(u.Header.Round, basedOn.round, fitted(&u.Slice, basedOn.sent, basedOn.own))
 			if err != nil {
 				values = &im.last.Values
 			}
@@ -95,7 +102,7 @@ func (im *Impostor) open(genuine *protocol.Report) []Packet {
 	}
 	im.last, im.topology = *clone(genuine), protocol.NewTopology(e, im.optimiser)
 	im.last.Life, im.last.After = genuine.Life+1, max(genuine.After, genuine.Round)
-	im.sent, im.nonces = map[pool.Hash]uint64{}, map[pool.Hash]*musig.SecretNonce{}
+	im.sent, im.nonces = map[pool.Hash]claimed{}, map[pool.Hash]*musig.SecretNonce{}
 	im.updates, im.finals, im.shares = map[pool.Hash]*protocol.Update{}, map[pool.Hash]*protocol.Final{}, map[pool.Hash]*protocol.Share{}
 	return im.report(0, protocol.RandomHash(im.loot.Random), values)
 }
@@ -120,7 +127,7 @@ func (im *Impostor) report(round uint64, answers pool.Hash, values *admm.Report)
 	im.alter(rep, e)
 	rep.Equivalent = e.Digest()
 	rep.Sign(secret)
-	im.sent[rep.Digest()], im.newest = round, []protocol.Message{e, rep}
+	im.sent[rep.Digest()], im.newest = claimed{round, &rep.Values, values}, []protocol.Message{e, rep}
 	for _, m := range roster.Replicas {
 		packets = append(packets, Packet{From: im.party, To: m.Party}.carrying(im.newest...)...)
 	}

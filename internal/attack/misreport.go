@@ -3,7 +3,6 @@ package attack
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
@@ -37,21 +36,9 @@ func (m *Misreporter) Open(data *grid.Region) (*admm.Equivalent, *admm.Report, e
 	return e, m.alter(0, report), nil
 }
 
-// Step is as in admm.Region. The slice prices the lines of the altered report,
-// so the honest optimiser is shown one that prices its own.
+// Step is as in admm.Region.
 func (m *Misreporter) Step(round, basedOn uint64, slice *admm.Slice) (*admm.Report, error) {
-	shown := *slice
-	if sent := m.sent[basedOn]; sent != nil && len(sent.Watched) == len(slice.LineShadows) {
-		shown.LineShadows = nil
-		for _, line := range m.true[basedOn].Watched {
-			shadow := 0.0
-			if i := slices.IndexFunc(sent.Watched, func(l admm.Limit) bool { return l.Branch == line.Branch }); i >= 0 {
-				shadow = slice.LineShadows[i]
-			}
-			shown.LineShadows = append(shown.LineShadows, shadow)
-		}
-	}
-	report, err := m.Region.Step(round, basedOn, &shown)
+	report, err := m.Region.Step(round, basedOn, fitted(slice, m.sent[basedOn], m.true[basedOn]))
 	if err != nil {
 		return nil, err
 	}

@@ -66,14 +66,6 @@ var (
 		}
 	})
 
-	// Grumbler says that it has not settled for as long as it bids, and is honest in plain rounds.
-	Grumbler = misreporting("does not settle on bids", func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
-		if rep.Values.Bids != nil {
-			attack.NeverSettled(rep.Round, &rep.Values)
-			rep.Result = nil
-		}
-	})
-
 	// Restless begins a new life with each report, and asks for ever later rounds.
 	Restless = misreporting("starts over", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
 		if rep.Round > 0 {
