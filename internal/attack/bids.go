@@ -50,21 +50,24 @@ var DripBids = WhileBidding(func(round uint64, r *admm.Report) {
 	NeverSettled(round, r)
 })
 
-// DripLines watches one more made-up line with each step, in the place of the true ones.
-var DripLines = WhileBidding(func(round uint64, r *admm.Report) {
-	buses, lines := len(r.BaseMW)-len(r.Watched), r.Steps+1
-	blank := func(list []float64) []float64 { return append(list[:buses], make([]float64, lines)...) }
-	r.Watched, r.BaseMW, r.Reach = nil, blank(r.BaseMW), nil
-	for k := range lines {
-		r.Watched = append(r.Watched, admm.Limit{Branch: 1<<30 + k, LowMW: -100, HighMW: 100})
-	}
-	for _, list := range [][]admm.Bid{r.Bids.Offers, r.Bids.Blocks} {
-		for k := range list {
-			list[k].Footprint = blank(list[k].Footprint)
+// DripLines watches one more of the region's lines with each step, in the place of those
+// that it should. It says that nothing flows on them.
+func DripLines(lines []int) Misreport {
+	return WhileBidding(func(round uint64, r *admm.Report) {
+		buses, shown := len(r.BaseMW)-len(r.Watched), lines[:min(r.Steps+1, len(lines))]
+		blank := func(list []float64) []float64 { return append(list[:buses], make([]float64, len(shown))...) }
+		r.Watched, r.BaseMW, r.Reach = nil, blank(r.BaseMW), nil
+		for _, line := range shown {
+			r.Watched = append(r.Watched, admm.Limit{Branch: line, LowMW: -100, HighMW: 100})
 		}
-	}
-	NeverSettled(round, r)
-})
+		for _, list := range [][]admm.Bid{r.Bids.Offers, r.Bids.Blocks} {
+			for k := range list {
+				list[k].Footprint = blank(list[k].Footprint)
+			}
+		}
+		NeverSettled(round, r)
+	})
+}
 
 // Outlandish bids so many offers of its own making, or as many as it may if count is
 // 0. Each starts as an ordinary one, and spoil changes it. The first is number 0.

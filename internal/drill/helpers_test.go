@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/grid/gridtest"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/synth"
 	"tieline.dev/tieline/internal/workload"
 )
@@ -33,7 +34,7 @@ func TestMain(m *testing.M) {
 	if out, err := exec.Command("go", "build", "-o", binary, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
 		fmt.Printf("building tieline: %v\n%s", err, out)
 	} else {
-		status = m.Run()
+		status = pooltest.UnderBothMethods(m)
 	}
 	os.RemoveAll(dir)
 	os.Exit(status)
@@ -46,7 +47,7 @@ func small(t *testing.T, intervals int, faults ...workload.Fault) *workload.Work
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.Scenario.Faults = faults
+	w.Scenario.Faults, w.Scenario.Method = faults, pooltest.Method()
 	return w
 }
 

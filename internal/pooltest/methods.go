@@ -8,8 +8,10 @@ import (
 	"tieline.dev/tieline/internal/pool"
 )
 
-// method is that of the pools which New founds. It changes only while no test runs.
-var method string
+var method string // changes only while no test runs
+
+// Method is the one that the tests are running under, and that of the pools which New founds.
+func Method() string { return method }
 
 // UnderBothMethods is the TestMain of a package whose tests play rounds. It runs them
 // in pools that bid and, among the long tests, once more in pools with plain rounds.

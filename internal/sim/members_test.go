@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -121,6 +122,33 @@ func TestPoolThatBeginsTogetherWaitsForEveryFounder(t *testing.T) {
 		s := ring(replicas, in(2, 4, Cut(Both)))
 		s.Intervals, s.Settings.BeginTogether = 2, true
 		play(t, s, covered(4, 1))
+	})
+}
+
+// The leader's own copy of the roster lets it go on without a silent founder, as altered code would.
+func TestLeaderCannotBeginWithoutASilentFounder(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		impatient := Harm{"begins without a founder", func(w *world, n *node) func() {
+			w.corrupt(n.party)
+			settings := &n.replica.Pool().Current().Settings
+			settings.BeginTogether = false
+			return func() { settings.BeginTogether = true }
+		}}
+		s := ring(replicas, in(0, 4, Cut(Both)), Fault{At: Moment{Interval: 1}, Whom: Leader, What: impatient})
+		s.Intervals, s.Settings.BeginTogether = 1, true
+		tried := false
+		s.Tap = func(from, to pool.Party, frame []byte) {
+			m, _ := protocol.Decode(frame, from.Role, to.Role)
+			r, ok := m.(*protocol.Round)
+			tried = tried || ok && r.Header.Interval == 1 && r.Absent(3)
+		}
+		w := newWorld(traced(s))
+		for _, n := range w.replicas {
+			n.poolFile = must(pool.Parse(w.pool.Marshal()))
+		}
+		if judged(t, s, w.run(), waitsFor(4)); !tried {
+			t.Error("the attack missed: no round left the founder out")
+		}
 	})
 }
 

@@ -37,7 +37,10 @@ var Renegers = []Harm{
 var Stallers = []Harm{
 	rigging("does not settle on bids", attack.WhileBidding(attack.NeverSettled)),
 	rigging("adds a bid in each round", attack.DripBids, attack.Yielding(attack.NeverSettled)),
-	rigging("adds a line in each round", attack.DripLines, attack.NeverSettled),
+	misreporting("adds a line in each round", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+		attack.Together(attack.DripLines(im.roster(rep.Roster).Member(im.party).Territory.Lines), attack.NeverSettled)(rep.Round, &rep.Values)
+		rep.Result = nil
+	}),
 	rigging("has a block that is always taken", attack.Bait),
 	rigging("stops bidding, to churn", attack.Defect),
 }

@@ -14,14 +14,17 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
-// ladders is a ring of four regions with twenty generators each. Their offers are
-// flat, a dollar apart, and the same in every region, so four equal ones are marginal.
+// ladders is a ring of four regions with twenty generators each, on lines of their own. Their
+// offers are flat, a dollar apart, and the same in every region, so four equal ones are marginal.
 func ladders(interval uint64) []*grid.Region {
 	regions := meshed(4)(interval)
 	for _, r := range regions {
 		r.Gens, r.Buses[0].LoadMW = nil, r.Buses[0].LoadMW+100
 		for k := range 20 {
-			r.Gens = append(r.Gens, grid.Gen{ID: 100*r.ID + k, Bus: r.ID, InService: true, MaxMW: 35, C1: 20 + float64(k)})
+			id := 100*r.ID + k
+			r.Buses = append(r.Buses, grid.Bus{ID: id})
+			r.Lines = append(r.Lines, grid.Branch{ID: id, From: id, To: r.ID, InService: true, MWPerRad: 1000, LimitMW: 100})
+			r.Gens = append(r.Gens, grid.Gen{ID: id, Bus: id, InService: true, MaxMW: 35, C1: 20 + float64(k)})
 		}
 	}
 	return regions
@@ -84,7 +87,7 @@ func TestAgentWithMalformedBidsIsLeftOut(t *testing.T) {
 
 func TestAgentThatWillNotKeepToPlainRoundsIsLeftOut(t *testing.T) {
 	eachHarm(t, []Harm{Diehard}, func(t *testing.T, replicas int, harm Harm) {
-		play(t, rigged(replicas, Agents(1), harm).Plain(), leftOutFor("chosen plain rounds"))
+		play(t, rigged(replicas, Agents(1), harm).Plain(), leftOutFor("proof of contradiction"), namesTheLiars)
 		play(t, rigged(replicas, Agents(1), harm), leftOutFor("would not keep to plain rounds"))
 	})
 }

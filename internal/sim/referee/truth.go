@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -13,6 +14,9 @@ import (
 // never be certified, even if every agent is sent the same. The dishonest
 // leader's own state machine says what they lead to. If the witnesses are shown
 // the lie in full, and are keeping up, the liar is named in that round.
+//
+// A request for plain rounds has no prices, and nobody can prove that the leader's
+// own try at clearing did not fail. One without cause must still never be certified.
 type truth struct {
 	// computed is by the digest of the inputs. They can lead to two right updates,
 	// since a leader that is short of time asks for the regions' data instead of prices.
@@ -22,8 +26,13 @@ type truth struct {
 	shown    map[hash]pool.Party // a liar's headers, and a witness that was sent their content
 }
 
-// skewPerMWh is the least change of a price that counts as a lie.
-const skewPerMWh = 0.01
+// The least changes that count as a lie: of a price, and of what is taken of a bid.
+// Beyond ordinaryPrice, rounding leaves more doubt than that about which of two equal bids to take.
+const (
+	skewPerMWh    = 0.01
+	skewMW        = 0.5
+	ordinaryPrice = 1000
+)
 
 func newTruth() *truth {
 	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]pool.Party{}}
@@ -50,7 +59,7 @@ func (c *truth) check(f *facts, observation any) error {
 		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
 			// Only the present turn's leader has rounds. Witnesses throw others' away unchecked.
 			leads := r.Header.Turn >= f.turn && r.Header.Leader == protocol.LeaderOf(f.roster(r.Header.Roster), r.Header.Turn)
-			if leads && !f.movedOn(place{r.Header.Interval, r.Header.Round}) {
+			if leads && !asksForPlainRounds(r) && !f.movedOn(place{r.Header.Interval, r.Header.Round}) {
 				c.shown[r.Header.Digest()] = o.To
 			}
 		}
@@ -77,7 +86,8 @@ func (c *truth) isSkewed(f *facts, agent pool.Party, u *protocol.Update) bool {
 	return len(right) > 0 && !slices.ContainsFunc(right, func(r *protocol.Round) bool { return !departs(f, agent, u, r) })
 }
 
-// departs reports whether an agent's update has other prices than a round has for it.
+// departs reports whether an agent's update has other prices than a round has for it,
+// or takes other bids.
 func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Round) bool {
 	if f.headers[u.Header.Digest()] == nil || right.Header.Update == u.Header.Update {
 		return false
@@ -93,5 +103,13 @@ func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Rou
 			return true
 		}
 	}
-	return false
+	taken := right.Update.Slices[position].TakenMW
+	return u.Slice.Peak < ordinaryPrice && !slices.EqualFunc(taken, u.Slice.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < skewMW })
 }
+
+func asksForPlainRounds(r *protocol.Round) bool {
+	return r.Update != nil && len(r.Update.Slices) > 0 &&
+		!slices.ContainsFunc(r.Update.Slices, func(s admm.Slice) bool { return !s.Plain || slices.ContainsFunc(s.Prices, isSet) })
+}
+
+func isSet(price float64) bool { return price != 0 }
