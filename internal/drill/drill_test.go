@@ -108,7 +108,11 @@ func TestADoubleSignerIsNamedAndComesBack(t *testing.T) {
 // The fourth report of this warm interval is its last, and has a result.
 func TestADoubleSignerIsNamedForAReportWithAResult(t *testing.T) {
 	t.Parallel()
-	r := play(t, small(t, 2, scripted{Kind: workload.DoubleSign, Interval: 2, Round: 4, Agents: regions{7}}), Options{})
+	w := small(t, 2, scripted{Kind: workload.DoubleSign, Interval: 2, Round: 4, Agents: regions{7}})
+	if w.Scenario.Method != workload.ADMM {
+		w.Scenario.MinRounds = 4
+	}
+	r := play(t, w, Options{})
 	if named := r.Intervals[1].Accused; len(named) != 1 || named[0].Party != "agent-7" {
 		t.Errorf("%v are named", named)
 	}

@@ -91,9 +91,12 @@ var sluggard = treachery("issues nothing", pool.ReplicaRole, func(t traitor) plo
 
 func TestAgentIsNotLateForARoundOfALeaderThatItHasCaught(t *testing.T) {
 	t.Parallel()
-	play(t, audited(5, 2,
+	r := play(t, lasting(3, audited(5, 2,
 		Fault{At: Moment{Interval: 2}, Whom: Next(1), What: sluggard},
-		Fault{At: Moment{Interval: 2}, Whom: Leader, What: martyr(1)}), allSaved)
+		Fault{At: Moment{Interval: 2}, Whom: Leader, What: martyr(1)})), allSaved)
+	if !r.Named[pool.Replica(1)] {
+		t.Error("the attack missed: the leader was not caught")
+	}
 }
 
 // age is how long the oldest unsettled interval has been open.

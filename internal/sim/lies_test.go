@@ -236,7 +236,7 @@ func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
 		workload.Censor: namesNobody, workload.FalseReport: namesNobody, workload.BadShare: namesNobody,
 		workload.Usurp: namesNobody, workload.Desert: namesNobody, workload.Spoil: namesNobody, workload.Churn: namesNobody, workload.Inflate: namesTheLiars,
 	} {
-		for _, round := range []workload.Round{2, workload.Final} {
+		for _, round := range []workload.Round{1, 2, workload.Final} {
 			t.Run(fmt.Sprint(kind, " in round ", round), func(t *testing.T) {
 				t.Parallel()
 				play(t, punctual(Fault{Whom: Leader, What: Drill(kind, 2, round, 1)}), carriesOn, names)

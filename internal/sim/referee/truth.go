@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -16,13 +15,15 @@ import (
 // the lie in full, and are keeping up, the liar is named in that round.
 //
 // A request for plain rounds has no prices, and nobody can prove that the leader's
-// own try at clearing did not fail. One without cause must still never be certified.
+// own try at clearing did not fail. It must still never be certified, unless the leader's
+// state machine would have asked too, or the time for bidding is up.
 type truth struct {
 	// computed is by the digest of the inputs. They can lead to two right updates,
 	// since a leader that is short of time asks for the regions' data instead of prices.
 	computed map[hash][]*protocol.Round
 	versions map[pool.Party]int  // of the roster that each party has last adopted
 	skewed   map[hash]bool       // by header
+	requests map[hash]bool       // the skewed ones that only ask for plain rounds
 	shown    map[hash]pool.Party // a liar's headers, and a witness that was sent their content
 }
 
@@ -35,7 +36,7 @@ const (
 )
 
 func newTruth() *truth {
-	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]pool.Party{}}
+	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}}
 }
 
 func (c *truth) check(f *facts, observation any) error {
@@ -55,17 +56,18 @@ func (c *truth) check(f *facts, observation any) error {
 	case Heard:
 		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
 			c.skewed[u.Header.Digest()], suspects = true, append(suspects, u.Header.Digest())
+			c.requests[u.Header.Digest()] = u.Slice.Plain && !slices.ContainsFunc(u.Slice.Prices, func(price float64) bool { return price != 0 })
 		}
 		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
 			// Only the present turn's leader has rounds. Witnesses throw others' away unchecked.
 			leads := r.Header.Turn >= f.turn && r.Header.Leader == protocol.LeaderOf(f.roster(r.Header.Roster), r.Header.Turn)
-			if leads && !asksForPlainRounds(r) && !f.movedOn(place{r.Header.Interval, r.Header.Round}) {
+			if leads && !f.movedOn(place{r.Header.Interval, r.Header.Round}) {
 				c.shown[r.Header.Digest()] = o.To
 			}
 		}
 	}
 	for _, header := range suspects {
-		if h := f.headers[header]; c.skewed[header] && f.certifiable(header) {
+		if h := f.headers[header]; c.skewed[header] && f.certifiable(header) && !(c.requests[header] && biddingIsOver(f, h)) {
 			return fmt.Errorf("a skewed update can be certified in %v", place{h.Interval, h.Round})
 		}
 	}
@@ -73,7 +75,7 @@ func (c *truth) check(f *facts, observation any) error {
 		h := f.headers[header]
 		if at, liar := (place{h.Interval, h.Round}), pool.Replica(h.Leader); f.movedOn(at) {
 			void := f.roster(h.Roster).Version < c.versions[witness] // an amendment starts the rounds over
-			if delete(c.shown, header); c.skewed[header] && !void && !f.named[liar] && f.keptUp(at.interval, witness) {
+			if delete(c.shown, header); c.skewed[header] && !c.requests[header] && !void && !f.named[liar] && f.keptUp(at.interval, witness) {
 				return fmt.Errorf("%s showed %s a skewed update in %v, and was not named in that round", liar, witness, at)
 			}
 		}
@@ -107,9 +109,8 @@ func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Rou
 	return u.Slice.Peak < ordinaryPrice && !slices.EqualFunc(taken, u.Slice.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < skewMW })
 }
 
-func asksForPlainRounds(r *protocol.Round) bool {
-	return r.Update != nil && len(r.Update.Slices) > 0 &&
-		!slices.ContainsFunc(r.Update.Slices, func(s admm.Slice) bool { return !s.Plain || slices.ContainsFunc(s.Prices, isSet) })
+// biddingIsOver allows for a witness, which agrees to end the rounds a little before a leader would ask.
+func biddingIsOver(f *facts, h *protocol.Header) bool {
+	timing := protocol.TimingOf(f.roster(h.Roster))
+	return f.now-f.opened[h.Interval] >= timing.Conclude-timing.Patience/5
 }
-
-func isSet(price float64) bool { return price != 0 }
