@@ -58,19 +58,22 @@ var MalformedBids = []Harm{
 	outlandish("more bids than generators", 1000, func(int, *admm.Bid) {}),
 }
 
+// flattestRise is about the least that a large bid may have, in $/MWh for each MW.
+const flattestRise = 4e-10
+
 // ExtremeBids are as many, and as far out, as a report may hold.
 var ExtremeBids = []Harm{
 	outlandish("the highest prices", 0, func(_ int, b *admm.Bid) { b.LowMW, b.Price = -1e7, 1e15 }),
 	outlandish("the lowest prices", 0, func(_ int, b *admm.Bid) { b.HighMW, b.Price = 1e7, -1e15 }),
 	outlandish("the steepest bids", 0, func(_ int, b *admm.Bid) { b.LowMW, b.HighMW, b.Rise = -1e-20, 1e-20, 1e16 }),
 	outlandish("the flattest bids", 0, func(k int, b *admm.Bid) {
-		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, 3e-14, 20+float64(k%2)*1e-9
+		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, flattestRise, 20+float64(k%2)*1e-9
 	}),
 	outlandish("bids that trade with each other", 0, func(k int, b *admm.Bid) {
-		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, 1e-12, 1e4*float64(1-k%2*2)
+		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, flattestRise, 1e4*float64(1-k%2*2)
 	}),
 	outlandish("the largest footprints", 0, func(k int, b *admm.Bid) {
-		b.LowMW, b.HighMW, b.Rise, b.Footprint[0] = -2e7, 2e7, 3e-14, 1e7*float64(1-k%2*2)
+		b.LowMW, b.HighMW, b.Rise, b.Footprint[0] = -2e7, 2e7, flattestRise, 1e7*float64(1-k%2*2)
 	}),
 	outlandish("the smallest footprints", 0, func(_ int, b *admm.Bid) { b.Footprint[0] = 1e-300 }),
 }
