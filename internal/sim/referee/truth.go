@@ -13,20 +13,30 @@ import (
 // never be certified, even if every agent is sent the same. The dishonest
 // leader's own state machine says what they lead to. If the witnesses are shown
 // the lie in full, and are keeping up, the liar is named in that round.
+//
+// A request for plain rounds has no prices, and nobody can prove that the leader's
+// own try at clearing did not fail. It must still never be certified, unless the leader's
+// state machine would have asked too, or the time for bidding is up.
 type truth struct {
 	// computed is by the digest of the inputs. They can lead to two right updates,
 	// since a leader that is short of time asks for the regions' data instead of prices.
 	computed map[hash][]*protocol.Round
 	versions map[pool.Party]int  // of the roster that each party has last adopted
 	skewed   map[hash]bool       // by header
+	requests map[hash]bool       // the skewed ones that only ask for plain rounds
 	shown    map[hash]pool.Party // a liar's headers, and a witness that was sent their content
 }
 
-// skewPerMWh is the least change of a price that counts as a lie.
-const skewPerMWh = 0.01
+// The least changes that count as a lie: of a price, and of what is taken of a bid.
+// Beyond ordinaryPrice, rounding leaves more doubt than that about which of two equal bids to take.
+const (
+	skewPerMWh    = 0.01
+	skewMW        = 0.5
+	ordinaryPrice = 1000
+)
 
 func newTruth() *truth {
-	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]pool.Party{}}
+	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}}
 }
 
 func (c *truth) check(f *facts, observation any) error {
@@ -46,6 +56,7 @@ func (c *truth) check(f *facts, observation any) error {
 	case Heard:
 		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
 			c.skewed[u.Header.Digest()], suspects = true, append(suspects, u.Header.Digest())
+			c.requests[u.Header.Digest()] = u.Slice.Plain && !slices.ContainsFunc(u.Slice.Prices, func(price float64) bool { return price != 0 })
 		}
 		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
 			// Only the present turn's leader has rounds. Witnesses throw others' away unchecked.
@@ -56,7 +67,7 @@ func (c *truth) check(f *facts, observation any) error {
 		}
 	}
 	for _, header := range suspects {
-		if h := f.headers[header]; c.skewed[header] && f.certifiable(header) {
+		if h := f.headers[header]; c.skewed[header] && f.certifiable(header) && !(c.requests[header] && biddingIsOver(f, h)) {
 			return fmt.Errorf("a skewed update can be certified in %v", place{h.Interval, h.Round})
 		}
 	}
@@ -64,7 +75,7 @@ func (c *truth) check(f *facts, observation any) error {
 		h := f.headers[header]
 		if at, liar := (place{h.Interval, h.Round}), pool.Replica(h.Leader); f.movedOn(at) {
 			void := f.roster(h.Roster).Version < c.versions[witness] // an amendment starts the rounds over
-			if delete(c.shown, header); c.skewed[header] && !void && !f.named[liar] && f.keptUp(at.interval, witness) {
+			if delete(c.shown, header); c.skewed[header] && !c.requests[header] && !void && !f.named[liar] && f.keptUp(at.interval, witness) {
 				return fmt.Errorf("%s showed %s a skewed update in %v, and was not named in that round", liar, witness, at)
 			}
 		}
@@ -77,7 +88,8 @@ func (c *truth) isSkewed(f *facts, agent pool.Party, u *protocol.Update) bool {
 	return len(right) > 0 && !slices.ContainsFunc(right, func(r *protocol.Round) bool { return !departs(f, agent, u, r) })
 }
 
-// departs reports whether an agent's update has other prices than a round has for it.
+// departs reports whether an agent's update has other prices than a round has for it,
+// or takes other bids.
 func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Round) bool {
 	if f.headers[u.Header.Digest()] == nil || right.Header.Update == u.Header.Update {
 		return false
@@ -93,5 +105,12 @@ func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Rou
 			return true
 		}
 	}
-	return false
+	taken := right.Update.Slices[position].TakenMW
+	return u.Slice.Peak < ordinaryPrice && !slices.EqualFunc(taken, u.Slice.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < skewMW })
+}
+
+// biddingIsOver allows for a witness, which agrees to end the rounds a little before a leader would ask.
+func biddingIsOver(f *facts, h *protocol.Header) bool {
+	timing := protocol.TimingOf(f.roster(h.Roster))
+	return f.now-f.opened[h.Interval] >= timing.Conclude-timing.Patience/5
 }
