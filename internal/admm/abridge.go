@@ -72,17 +72,17 @@ func (s *StandIn) CodeAbridged(c *wire.Coder) {
 }
 
 // Restored returns a copy of an abridged stand-in that is whole, and shares its
-// terms with lines, which must be valid. The copy has yet to be validated.
-func (s StandIn) Restored(e *Equivalent, lines Lines) (StandIn, error) {
+// terms with lines, which must be valid. A guard that is not among them has no terms: the
+// boundary cannot move its line. The copy has yet to be validated.
+func (s StandIn) Restored(e *Equivalent, lines Lines) StandIn {
 	s.Equivalent, s.Guards = *e, slices.Clone(s.Guards)
 	for i := range s.Guards {
 		for len(lines) > 0 && lines[0].Branch < s.Guards[i].Branch {
 			lines = lines[1:]
 		}
-		if len(lines) == 0 || lines[0].Branch != s.Guards[i].Branch {
-			return s, errors.New("a stand-in's guards must be among its region's lines, in ascending order")
+		if len(lines) > 0 && lines[0].Branch == s.Guards[i].Branch {
+			s.Guards[i].Terms, lines = lines[0].Terms, lines[1:]
 		}
-		s.Guards[i].Terms, lines = lines[0].Terms, lines[1:]
 	}
-	return s, nil
+	return s
 }

@@ -76,7 +76,9 @@ func (m *market) auction(warm map[rowKey]float64, factors *shiftFactors) *point 
 	for j := range m.rows {
 		r := &m.rows[j]
 		if multiplier := warm[r.key]; (multiplier != 0 || r.lowMW == r.highMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
-			start, a.point.multipliers[j] = append(start, j), min(max(multiplier, -m.ceiling), m.ceiling)
+			if a.point.multipliers[j] = min(max(multiplier, -r.ceiling), r.ceiling); math.Abs(multiplier) < r.ceiling {
+				start = append(start, j)
+			}
 		}
 	}
 	// Prices that are moved by differences drift from the multipliers, most of all if they
@@ -223,8 +225,8 @@ func (a *auction) advance() {
 	}
 	for i := range a.active {
 		r := &a.active[i]
-		_, stop := r.room(direction[i], a.ceiling)
-		if r.multiplier = min(max(r.multiplier+length*direction[i], -a.ceiling), a.ceiling); i == blocker {
+		_, stop := r.room(direction[i])
+		if r.multiplier = min(max(r.multiplier+length*direction[i], -r.ceiling), r.ceiling); i == blocker {
 			r.multiplier = stop
 		}
 		p.multipliers[r.index] = r.multiplier
@@ -271,7 +273,7 @@ func (a *auction) direction() []float64 {
 		a.factor.solve(direction)
 		a.work += int64(len(direction) * len(direction))
 		for i := len(a.active) - 1; i >= 0; i-- {
-			if room, _ := a.active[i].room(direction[i], a.ceiling); room <= 0 {
+			if room, _ := a.active[i].room(direction[i]); room <= 0 {
 				a.deactivate(i)
 			}
 		}

@@ -77,16 +77,16 @@ func (b *Bids) at(k int) *Bid {
 	return &b.Blocks[k-len(b.Offers)]
 }
 
-// validateBids also bounds the work that a report can cause: no region has more bids
-// than generators, and Consistent holds it to those of its outline.
+// validateBids also bounds the work that a report can cause. Consistent then holds a
+// region to as many bids as it can have units.
 func (r *Report) validateBids() error {
 	n := r.Bids.count()
-	if len(r.Slopes) > 0 || r.Plain || r.Disclosure != nil || n > min(r.Movable, maxBids) || n*len(r.BaseMW) > maxFootprints {
-		return errors.New("a report with bids may have no other model, and no more bids than generators that can move")
+	if len(r.Slopes) > 0 || r.Plain || r.Disclosure != nil || n > maxBids || n*len(r.BaseMW) > maxFootprints {
+		return errors.New("a report with bids may have no other model, and only so many bids")
 	}
 	for k := range n {
 		b := r.Bids.at(k)
-		if len(b.Footprint) != len(r.BaseMW) || !within(maxSlope, b.Footprint...) || !within(2*maxMW, b.LowMW, b.HighMW) ||
+		if len(b.Footprint) != len(r.BaseMW) || !within(maxSlope, b.Footprint...) || !within(maxUnitMW, b.LowMW, b.HighMW) ||
 			!within(maxPrice, b.Price, b.Rise) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, neutralMW) < tieRise/2 {
 			return errors.New("a bid needs a sane size, footprint and price, and the price must rise with the amount taken")
 		}

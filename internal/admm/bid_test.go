@@ -111,7 +111,7 @@ func TestALeaderHasNoChoiceAmongBids(t *testing.T) {
 		"no number":                       func(mw []float64) { mw[0] = math.NaN() },
 	} {
 		u := resend(t, iv.updates[0])
-		if lie(u.Slices[0].TakenMW); NewSolver().Check(iv.inputs[0], u) != Contradicts {
+		if lie(u.Slices[0].TakenMW); NewSolver(hard).Check(iv.inputs[0], u) != Contradicts {
 			t.Errorf("a lie passed: %s", name)
 		}
 	}
@@ -124,7 +124,7 @@ func TestALeaderCannotTakeMoreThanWasBid(t *testing.T) {
 	iv := biddingPool(t).warmed(t, data)
 	u := resend(t, iv.updates[0])
 	mw := u.Slices[0].TakenMW
-	if mw[0], mw[1] = mw[0]+1, mw[1]-1; NewSolver().Check(iv.inputs[0], u) != Contradicts {
+	if mw[0], mw[1] = mw[0]+1, mw[1]-1; NewSolver(hard).Check(iv.inputs[0], u) != Contradicts {
 		t.Error("one generator was run above its range, and the other below")
 	}
 }
@@ -150,7 +150,7 @@ func TestPricesThatDriftAreNotCountersigned(t *testing.T) {
 		rise += float64(n-i) * priceError(10, 10)
 		u.Slices[i].Prices[0] += rise
 	}
-	if verdict := NewSolver().Check(iv.inputs[0], u); verdict != Doubtful {
+	if verdict := NewSolver(hard).Check(iv.inputs[0], u); verdict != Doubtful {
 		t.Errorf("prices that drift by %g $/MWh: the update %v", rise, verdict)
 	}
 }
@@ -208,12 +208,11 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 		"slopes too":        func(r *Report) { r.Slopes = [][]float64{{1}} },
 		"plain too":         func(r *Report) { r.Plain = true },
 		"a disclosure too":  func(r *Report) { r.Disclosure = &Disclosure{} },
-		"too few movable":   func(r *Report) { r.Movable = r.Bids.count() - 1 },
 		"too many":          func(r *Report) { r.Movable, r.Bids.Blocks = maxEntries, slices.Repeat(r.Bids.Blocks[:1], maxBids) },
 		"a bad block":       func(r *Report) { r.Bids.Blocks[0].Rise = -1 },
 		"a short footprint": bid(func(b *Bid) { b.Footprint = b.Footprint[1:] }),
 		"a huge footprint":  bid(func(b *Bid) { b.Footprint[0] = 1e9 }),
-		"a huge size":       bid(func(b *Bid) { b.HighMW = 1e9 }),
+		"a huge size":       bid(func(b *Bid) { b.HighMW = 1e10 }),
 		"no price":          bid(func(b *Bid) { b.Price = math.NaN() }),
 		"a forced rise":     bid(func(b *Bid) { b.LowMW, b.HighMW = 1, 2 }),
 		"a forced fall":     bid(func(b *Bid) { b.LowMW, b.HighMW = -2, -1 }),
@@ -229,13 +228,13 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 			t.Errorf("a report passed with %s", name)
 		}
 	}
-	if honest.Consistent(e, &grid.Outline{GenBuses: []int{5}}) == nil {
+	if honest.Consistent(e, &grid.Outline{}, 0) == nil {
 		t.Error("a region had more bids than generators")
 	}
 	lines, bids := len(slice.LineShadows), len(slice.TakenMW)
 	for name, change := range map[string]func(*Slice){
 		"too few amounts":      func(s *Slice) { s.TakenMW = s.TakenMW[1:] },
-		"a huge amount":        func(s *Slice) { s.TakenMW[0] = 1e9 },
+		"a huge amount":        func(s *Slice) { s.TakenMW[0] = 1e10 },
 		"a closing request":    func(s *Slice) { s.Plain, s.Closing = true, true },
 		"two requests at once": func(s *Slice) { s.Plain, s.Disclose = true, true },
 	} {

@@ -23,10 +23,10 @@ type book struct {
 }
 
 // bid is a movable unit's offer, measured from some output and without its footprint.
-// An offer that is flat, or nearly so, is tilted up from its minimum.
+// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
 func (u *unit) bid(fromMW float64) Bid {
 	tilt := max(0, tieRise/min(u.MaxMW-u.MinMW, neutralMW)-u.rise)
-	return Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.offer(fromMW) + tilt*(fromMW-u.MinMW), Rise: u.rise + tilt}
+	return Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.offer(fromMW) + tilt*(fromMW-u.clip(0)), Rise: u.rise + tilt}
 }
 
 // regret is by how many $/MWh a price makes the bidder wish that more or less had been taken.
@@ -105,8 +105,11 @@ func (r *Region) bidReport(s *state, prices []float64, eps float64) *Report {
 		report.Bids.Offers = append(report.Bids.Offers, bid)
 	}
 	bands := map[float64][]int{} // by their far edge, which is negative for units that can only fall
+	var resting [surplus + 1][]int
 	for i := range r.units {
-		if u := &r.units[i]; u.movable() && !offered[i] {
+		if u := &r.units[i]; !offered[i] && u.resting(s.book.fromMW[i]) {
+			resting[u.kind] = append(resting[u.kind], i)
+		} else if u.movable() && !offered[i] {
 			bid, edge := u.bid(s.book.fromMW[i]), firstBand
 			for edge <= bid.distance(prices[u.bus]) {
 				edge *= bandRatio
@@ -119,6 +122,14 @@ func (r *Region) bidReport(s *state, prices []float64, eps float64) *Report {
 	}
 	for _, edge := range slices.Sorted(maps.Keys(bands)) {
 		report.Bids.Blocks = append(report.Bids.Blocks, r.block(bands[edge], edge, prices, s.watch))
+	}
+	// All shortages are one block, which shows no bus's load, and so are all surpluses.
+	// Their price is public, so the block can ask for just a little more.
+	for _, units := range resting {
+		if len(units) > 0 {
+			price := r.units[units[0]].C1
+			report.Bids.Blocks = append(report.Bids.Blocks, r.block(units, math.Copysign(firstBand, price), slices.Repeat([]float64{price}, len(prices)), s.watch))
+		}
 	}
 	return report
 }
@@ -181,7 +192,7 @@ func (r *Region) take(from *state, slice *Slice) (*state, *Residuals, []float64)
 		x.Price = max(x.Price, regret)
 	}
 	angles, boundaryMW := r.powerFlow(next)
-	x.MismatchMW = distanceMW(boundaryMW, next.promisedMW)/sizeOf(r.units) + slice.ErrorMW
+	x.MismatchMW = distanceMW(boundaryMW, next.promisedMW)/r.size + slice.ErrorMW
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
 	newest := r.states[len(r.states)-1] // which may know more than the state answered
 	x.OverloadMW, next.book = worstMW, r.extend(from.book, prices, newest.book)

@@ -72,7 +72,7 @@ func TestARefusalNamesTheRegionThatChangedAndNoOther(t *testing.T) {
 			}
 			refused++
 			proof, ok := errors.AsType[*Infeasible](err)
-			if !ok || !NewSolver().CheckInfeasible(iv.in, resend(t, proof)) || !slices.Equal(proof.Regions, []int{culprit.ID}) ||
+			if !ok || !NewSolver(hard).CheckInfeasible(iv.in, resend(t, proof)) || !slices.Equal(proof.Regions, []int{culprit.ID}) ||
 				!strings.HasSuffix(proof.Cause, fmt.Sprintf("region %d has added most to this", culprit.ID)) {
 				t.Errorf("%s in region %d, seed %d: %v", name, culprit.ID, seed, err)
 			}

@@ -9,7 +9,7 @@ import (
 )
 
 func flatUnit(id int, offer float64) unit {
-	return newUnit(grid.Gen{ID: id, InService: true, MaxMW: 100, C1: offer}, 0)
+	return newUnit(grid.Gen{ID: id, InService: true, MaxMW: 100, C1: offer}, unitKey{}, 0, 0, offer)
 }
 
 // The prices swing from one side of the offers to the other, and pass through them

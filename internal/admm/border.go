@@ -63,7 +63,7 @@ func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []L
 			outward = 1
 		}
 		exportMW := tie.MWPerRad*b.angles().At(bus).Minus(far.angles().At(farBus)).Coarse + outward*tie.ShiftMW
-		bound := boundMW(tie.LimitMW, b.SlackMW)
+		bound := boundMW(tie.LimitMW, b.giveMW(tie.ID))
 		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i], k*signedOverloadMW); err != nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (b *Boundary) acrossTie(i int, neighbours map[int]*Boundary) (tie grid.Bran
 			shadow = far.TieShadows[j]
 		}
 	}
-	if err == nil && (shadow != b.TieShadows[i] || shadow != 0 && !tie.InService || far != nil && far.SlackMW != b.SlackMW) {
+	if err == nil && (shadow != b.TieShadows[i] || shadow != 0 && !tie.InService || far != nil && (far.SlackMW != b.SlackMW || far.LineCap != b.LineCap)) {
 		err = fmt.Errorf("tie %d is priced though open, or its two ends were told different things", own.ID)
 	}
 	return tie, far, farBus, err

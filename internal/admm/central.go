@@ -25,10 +25,10 @@ type copies struct {
 
 // copies opens every region cold, so that nothing that was sent in the rounds
 // before has any bearing on the central solve.
-func (m *market) copies() (*copies, error) {
+func (m *market) copies(method Method) (*copies, error) {
 	c := &copies{make([]*Region, len(m.in)), slices.Clone(m.in)}
 	return c, c.each(func(i int, in *Input) error {
-		r, err := in.Report.Disclosure.open(in.Equivalent)
+		r, err := in.Report.Disclosure.open(in.Equivalent, m.Penalties, method)
 		if err == nil {
 			c.regions[i], in.Equivalent, in.Report = r, r.interior.equivalent, r.states[0].report
 		}
@@ -47,25 +47,32 @@ func (c *copies) each(do func(i int, in *Input) error) error {
 	return errors.Join(errs...)
 }
 
-// solveCentrally plays the ordinary rounds with copies of the regions.
+// solveCentrally plays the ordinary rounds with copies of the regions: with bids, and
+// if those fail, without.
 func (s *Solver) solveCentrally(m *market) (*Update, error) {
-	c, err := m.copies()
+	// Nothing is private any more, so the copies bid widely.
+	c, err := m.copies(Method{Bids: true, Window: centralWindow})
 	if err != nil {
 		return nil, err
 	}
 	if s.schedule != nil && m.fits(s.schedule) && m.optimal(c, s.schedule, issuedLeeway) == nil {
 		return s.schedule, nil
 	}
-	s.schedule, err = c.solve(m)
+	s.schedule, err = c.solve(m, centralBidRounds)
+	if _, failed := errors.AsType[*Failure](err); failed {
+		if c, err = m.copies(Method{}); err == nil {
+			s.schedule, err = c.solve(m, maxCentralRounds)
+		}
+	}
 	if failure, ok := errors.AsType[*Failure](err); ok {
 		return nil, m.explain(failure)
 	}
 	return s.schedule, err
 }
 
-func (c *copies) solve(m *market) (*Update, error) {
-	solver, work := NewSolver(), int64(0)
-	for round := uint64(1); round <= maxCentralRounds && work < maxCentralWork; round++ {
+func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
+	solver, work := NewSolver(m.Penalties), int64(0)
+	for round := uint64(1); round <= rounds && work < maxCentralWork; round++ {
 		linear, err := solver.market(c.in)
 		if err != nil {
 			return nil, err
@@ -108,7 +115,7 @@ func (c *copies) unsettled() (regions []int) {
 }
 
 func (m *market) centralSignals() Signals {
-	return Signals{Eps: coldEps, Closing: true, SlackMW: m.slackMW, Disclose: true}
+	return Signals{Eps: coldEps, Closing: true, SlackMW: m.slackMW, LineCap: m.LinePriceCap, Disclose: true}
 }
 
 // schedule restates a round in which every copy settled, for the real regions.
@@ -130,7 +137,7 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 
 // checkSchedule judges an update that fits, when every region has disclosed.
 func (m *market) checkSchedule(u *Update) Verdict {
-	c, err := m.copies()
+	c, err := m.copies(Method{})
 	switch {
 	case err != nil:
 		return Doubtful
@@ -184,7 +191,7 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 // weights, and report their reach at the prices that those imply. It is nil if
 // the weights do not fit the disclosures.
 func (m *market) probe(weights []Weight) *market {
-	c, err := m.copies()
+	c, err := m.copies(Method{})
 	if err != nil || c.each(func(i int, in *Input) error {
 		r, s := c.regions[i], c.regions[i].states[0]
 		for _, w := range weights {
@@ -197,7 +204,7 @@ func (m *market) probe(weights []Weight) *market {
 	}) != nil {
 		return nil
 	}
-	probed, err := NewSolver().market(c.in)
+	probed, err := NewSolver(m.Penalties).market(c.in)
 	if err != nil || probed.factorise() != nil {
 		return nil
 	}

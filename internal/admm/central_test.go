@@ -33,7 +33,7 @@ func TestACentralSolveIsRightInTwoRounds(t *testing.T) {
 			data, extraMW := Simulated(seed, 1), (low+high)/2
 			data[len(data)-1].Buses[0].LoadMW += extraMW
 			iv, err := p.play(data)
-			if proof, ok := errors.AsType[*Infeasible](err); ok && NewSolver().CheckInfeasible(iv.in, resend(t, proof)) {
+			if proof, ok := errors.AsType[*Infeasible](err); ok && NewSolver(hard).CheckInfeasible(iv.in, resend(t, proof)) {
 				high = extraMW
 			} else if low = extraMW; err != nil {
 				t.Errorf("seed %d, %v MW more: %v", seed, extraMW, err)
@@ -68,9 +68,9 @@ func TestALeaderCannotAskForDataWithoutCause(t *testing.T) {
 		if err != nil || !asked.Slices[0].Disclose {
 			t.Fatalf("an overdue leader did not ask: %v", err)
 		}
-		early, late := NewSolver().Check(iv.in, asked), (&Solver{Overdue: true}).Check(iv.in, asked)
+		early, late := NewSolver(hard).Check(iv.in, asked), (&Solver{Overdue: true}).Check(iv.in, asked)
 		asked.Slices[0].Prices[0]++
-		if skewed := NewSolver().Check(iv.in, asked); early != Doubtful || late != Follows || skewed != Contradicts {
+		if skewed := NewSolver(hard).Check(iv.in, asked); early != Doubtful || late != Follows || skewed != Contradicts {
 			t.Errorf("the request is %v, when overdue it %v, and skewed it %v", early, late, skewed)
 		}
 	}
@@ -93,7 +93,7 @@ func TestNoScheduleThatWitnessesAcceptIsDeclined(t *testing.T) {
 				continue
 			}
 			list[random.IntN(len(list))] += by
-			verdict := NewSolver().Check(iv.in, u)
+			verdict := NewSolver(hard).Check(iv.in, u)
 			if verdicts[verdict]++; verdict != Follows {
 				continue
 			}

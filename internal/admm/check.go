@@ -60,7 +60,8 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	if len(u.Slices) > 0 {
 		got = u.Slices[0].Signals
 	}
-	excess := max(m.faultOf(p, mismatchMW, sizeMW).excess, math.Abs(got.ErrorMW-want.ErrorMW)/m.errorToleranceMW(sizeMW))
+	excess := max(m.faultOf(p, mismatchMW, sizeMW).excess, m.overloadExcess(p, u, sizeMW),
+		math.Abs(got.ErrorMW-want.ErrorMW)/m.errorToleranceMW(sizeMW))
 	got.ErrorMW = want.ErrorMW
 	switch {
 	case got != want && len(u.Slices) > 0 || !(excess <= provenExcess):
@@ -121,5 +122,8 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 		p.multipliers[island] = -p.prices[root]
 		ok = ok && p.angles[root] == 0
 	}
-	return p, ok && priced == 0 && within(m.ceiling, p.multipliers...)
+	for j, multiplier := range p.multipliers {
+		ok = ok && within(m.rows[j].ceiling, multiplier)
+	}
+	return p, ok && priced == 0
 }

@@ -92,7 +92,7 @@ func TestRoundingNeverCondemnsAnHonestLeader(t *testing.T) {
 					blur(row)
 				}
 			}
-			if v := NewSolver().Check(in, resend(t, u)); v != Follows {
+			if v := NewSolver(hard).Check(in, resend(t, u)); v != Follows {
 				t.Fatalf("seed %d, round %d: %v", seed, iv.round, v)
 			}
 		}
@@ -125,10 +125,10 @@ func TestHostileReportsNeverGetALeaderBlamed(t *testing.T) {
 		if hostile.Report = r; r.Validate(hostile.Equivalent) != nil {
 			continue
 		}
-		u, err := NewSolver().Solve(in)
+		u, err := NewSolver(hard).Solve(in)
 		if failure, ok := err.(*Failure); ok && len(failure.Suspects) > 0 {
 			failures++
-		} else if err != nil || NewSolver().Check(in, u) != Follows {
+		} else if err != nil || NewSolver(hard).Check(in, u) != Follows {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
@@ -189,14 +189,11 @@ func TestTheOptimumOfAnotherProblemIsNotSigned(t *testing.T) {
 		iv, signed := newTestPool().solve(t, told), 0
 		for _, data := range truth {
 			// The sums are restated, so that they are not what gives the lie away.
-			r, prices, outputMW := iv.results[data.ID], []float64{}, []float64{}
+			r, prices := iv.results[data.ID], []float64{}
 			for _, p := range r.Outputs.Prices {
 				prices = append(prices, p.LMP)
 			}
-			for _, g := range r.Outputs.Gens {
-				outputMW = append(outputMW, g.MW)
-			}
-			r.Outputs = publish(data, iv.regions[data.ID].units, outputMW, prices, &r.Boundary)
+			r.Outputs = publish(data, iv.regions[data.ID].interior, r.Outputs.injectedMW(), prices, &r.Boundary)
 			if CheckResult(data, r, iv.boundaries) == nil {
 				signed++
 			}

@@ -29,7 +29,7 @@ func (p *testPool) close(t *testing.T, data []*grid.Region, i int) (*interval, f
 	r := p.regions[data[i].ID]
 	s := r.state(iv.final)
 	return iv, func() *closed {
-		c := Claim{resend(t, s.claim.Report), resend(t, s.claim.Result), resend(t, s.claim.StandIn)}
+		c := Claim{resend(t, s.claim.Report), resend(t, s.claim.Result), resend(t, s.claim.StandIn), data[i].Penalties}
 		return &closed{c, data[i].Outline(), r.state(iv.final - 1).report, s.slice}
 	}
 }
@@ -105,12 +105,12 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 
 	c := fresh()
 	c.Report.Watched = append(c.Report.Watched, c.Report.Watched[0])
-	if c.Report.Consistent(&c.StandIn.Equivalent, &c.outline) == nil {
+	if c.Report.Consistent(&c.StandIn.Equivalent, &c.outline, 3) == nil {
 		t.Error("a line may be watched twice")
 	}
 	c = fresh()
 	c.StandIn.Equivalent.Links[0].Weight *= -1
-	if c.Report.Consistent(&c.StandIn.Equivalent, &c.outline) == nil {
+	if c.Report.Consistent(&c.StandIn.Equivalent, &c.outline, 3) == nil {
 		t.Error("a region without capacitors may show a negative link")
 	}
 }

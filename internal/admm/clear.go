@@ -28,12 +28,12 @@ type clearing struct {
 // clear solves the market, starting from the multipliers of an earlier one. If
 // it runs out of passes or work, the point that it returns will fail the check.
 func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
-	c := &clearing{market: m, point: m.newPoint(), factors: factors, dual: dual{ceiling: m.ceiling, budget: m.budget}, member: make([]bool, len(m.rows))}
+	c := &clearing{market: m, point: m.newPoint(), factors: factors, dual: dual{budget: m.budget}, member: make([]bool, len(m.rows))}
 	var start []int
 	for j := range m.rows {
 		r := &m.rows[j]
 		if multiplier := warm[r.key]; (multiplier != 0 || j < len(m.roots) && r.highMW != idleIslandMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
-			start, c.point.multipliers[j] = append(start, j), min(max(multiplier, -m.ceiling), m.ceiling)
+			start, c.point.multipliers[j] = append(start, j), min(max(multiplier, -r.ceiling), r.ceiling)
 		}
 	}
 	// The old multipliers alone say little about which other rows are breached,
@@ -108,8 +108,8 @@ func (c *clearing) admit(rows []int) {
 	for k, j := range rows {
 		r, multiplier := &c.rows[j], c.point.multipliers[j]
 		c.member[j] = true
-		d.rows = append(d.rows, dualRow{lowMW: r.lowMW, highMW: r.highMW, multiplier: multiplier})
-		if (multiplier != 0 || r.lowMW == r.highMW) && d.work < d.budget {
+		d.rows = append(d.rows, dualRow{lowMW: r.lowMW, highMW: r.highMW, ceiling: r.ceiling, multiplier: multiplier})
+		if (multiplier != 0 || r.lowMW == r.highMW) && math.Abs(multiplier) < r.ceiling && d.work < d.budget {
 			d.work += int64(len(d.active) * len(d.active) / 2) // a warm start may bring thousands
 			d.activate(old+k, math.Copysign(1, multiplier))
 		}

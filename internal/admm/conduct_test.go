@@ -64,7 +64,7 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 func TestClearingStopsAtItsBudget(t *testing.T) {
 	p := newTestPool()
 	p.before = func(iv *interval) {
-		s := NewSolver()
+		s := NewSolver(hard)
 		m, _ := s.market(iv.in)
 		if _, err := s.clear(m); err != nil || m.work < 1000 {
 			return

@@ -20,6 +20,8 @@ type Claim struct {
 	Report  *Report
 	Result  *Result
 	StandIn *StandIn
+	// Penalties are the pool's, and no part of what the region signs.
+	Penalties grid.Penalties
 }
 
 // How closely a claim must agree with itself.
@@ -36,12 +38,12 @@ const (
 // Consistent reports what a report contradicts in itself or in the region's
 // outline, leaving its claim aside. r must be valid for e. These checks involve
 // no arithmetic, and a Region passes them by construction.
-func (r *Report) Consistent(e *Equivalent, o *grid.Outline) error {
+func (r *Report) Consistent(e *Equivalent, o *grid.Outline, buses int) error {
 	if !o.Capacitors && slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }) {
 		return errors.New("its equivalent has a negative reactance, though none of its lines has")
 	}
-	if r.Bids.count() > len(o.GenBuses) {
-		return errors.New("it has more bids than generators")
+	if r.Bids.count() > (grid.MaxCurvePoints+1)*len(o.GenBuses)+2*buses {
+		return errors.New("it has more bids than its generators and buses could make")
 	}
 	seen := make(map[int]bool, len(r.Watched))
 	for _, l := range r.Watched {
@@ -64,8 +66,11 @@ func (c Claim) consistent(o *grid.Outline, k leeway) error {
 	if err := cmp.Or(c.Result.checkPublished(), c.checkBinding()); err != nil {
 		return err
 	}
+	if c.Result.Boundary.LineCap != c.Penalties.LinePriceCap {
+		return errors.New("its result is for another cap on shadow prices than the pool's")
+	}
 	out := &c.Result.Outputs
-	return cmp.Or(c.checkBalance(k), out.checkRevenue(o.GenBuses, k), c.checkPriceRange(o, k),
+	return cmp.Or(out.checkPenalties(c.Penalties, k), c.checkBalance(k), out.checkRevenue(o.GenBuses, k), c.checkPriceRange(o, k),
 		c.checkPayment(o, k), c.checkGuards(o, k))
 }
 
@@ -79,11 +84,14 @@ func (c Claim) checkBinding() error {
 
 // imbalanceMW bounds how far a region's published outputs less its load may be
 // from its exports. Each figure is rounded, and meets the stopping rule.
-func (o *Outputs) imbalanceMW() float64 { return step * float64(len(o.Gens)+3) }
+func (o *Outputs) imbalanceMW() float64 { return step * float64(len(o.Gens)+len(o.Prices)+3) }
 
-// surplusMW is generation less load.
+// servedMW is the load less its shortages.
+func (o *Outputs) servedMW() float64 { return o.LoadMW - totalMW(o.Shortages) }
+
+// surplusMW is generation less the load that is served and the output that is dumped.
 func (o *Outputs) surplusMW() float64 {
-	mw := -o.LoadMW
+	mw := -o.servedMW() - totalMW(o.Surpluses)
 	for _, g := range o.Gens {
 		mw += g.MW
 	}
@@ -145,14 +153,18 @@ func (c Claim) checkPayment(o *grid.Outline, k leeway) error {
 		return nil
 	}
 	wantPerH, sizePerH := out.revenuePerH(o.GenBuses)
-	tolerance := pricedLoadPerH + step*math.Abs(out.LoadMW)
+	tolerance := pricedLoadPerH + step*math.Abs(out.servedMW())
+	for _, v := range out.Surpluses {
+		price, _ := out.price(v.Bus)
+		wantPerH, sizePerH, tolerance = wantPerH-price*v.MW, sizePerH+math.Abs(price*v.MW), tolerance+step*v.MW
+	}
 	for i, mw := range c.StandIn.InjectionsMW {
 		wantPerH, sizePerH = wantPerH-b.Prices[i]*mw, sizePerH+math.Abs(b.Prices[i]*mw)
 	}
 	for _, l := range c.Result.Priced {
-		shadow, flowMW := b.shadow(l.Branch), l.HighMW+b.SlackMW
+		shadow, flowMW := b.shadow(l.Branch), l.HighMW+b.giveMW(l.Branch)
 		if shadow < 0 {
-			flowMW = l.LowMW - b.SlackMW
+			flowMW = l.LowMW - b.giveMW(l.Branch)
 		}
 		rentPerH := shadow * (flowMW - flowOf(l.Terms, b.angles()))
 		wantPerH, sizePerH = wantPerH+rentPerH, sizePerH+math.Abs(rentPerH)
@@ -184,7 +196,7 @@ func (c Claim) checkGuards(o *grid.Outline, k leeway) error {
 		drivenMW[l.From], drivenMW[l.To] = drivenMW[l.From]+l.Weight, drivenMW[l.To]+l.Weight
 	}
 	for _, g := range s.Guards {
-		if err := checkLimit(g.Branch, flowOf(g.Terms, b.angles()), g.LowMW-s.SlackMW, g.HighMW+s.SlackMW, b.shadow(g.Branch), k*guardedMW); err != nil {
+		if err := checkLimit(g.Branch, flowOf(g.Terms, b.angles()), g.LowMW-b.giveMW(g.Branch), g.HighMW+b.giveMW(g.Branch), b.shadow(g.Branch), k*guardedMW); err != nil {
 			return fmt.Errorf("by its stand-in, %w", err)
 		}
 		// No line carries more than all that a boundary angle drives into the

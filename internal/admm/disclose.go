@@ -22,12 +22,13 @@ import (
 // converging, so one that does not is left out. One that does has no say left.
 // The price is the regions' privacy from the replicas, for that interval.
 
-// A Disclosure is all of a region's data for the interval.
+// A Disclosure is all of a region's data for the interval. Its ramp rates and telemetry
+// show only in its generators' limits.
 type Disclosure struct{ grid.Region }
 
 // A Schedule is what a central solve adds to a region's slice.
 type Schedule struct {
-	OutputMW     []float64    // of each generator in service
+	OutputMW     []float64    // of each unit: see unitsOf
 	InjectionsMW []float64    // at each boundary bus, as its stand-in is to have them
 	Binding      []Constraint // the region's own lines that have a shadow price, ascending
 }
@@ -47,6 +48,10 @@ func (d *Disclosure) Code(c *wire.Coder) {
 		for _, v := range []*float64{&g.MinMW, &g.MaxMW, &g.C2, &g.C1, &g.C0} {
 			codeMostlyZero(c, v)
 		}
+		wire.Each(c, (*[]grid.Point)(&g.Curve), grid.MaxCurvePoints, func(c *wire.Coder, p *grid.Point) {
+			c.Float(&p.MW)
+			c.Float(&p.Price)
+		})
 	})
 	wire.Each(c, &d.Lines, maxEntries, codeBranch)
 	wire.Each(c, &d.Ties, maxTies, codeTie)
@@ -60,15 +65,16 @@ func (s *Schedule) Code(c *wire.Coder) {
 }
 
 func (d *Disclosure) equal(e *Disclosure) bool {
-	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.Equal(d.Gens, e.Gens) &&
+	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
 		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties)
 }
 
 // open starts a copy of the region, with the boundary of its equivalent. Its
 // links are worked out afresh, and may differ from the equivalent's by rounding.
-func (d *Disclosure) open(e *Equivalent) (*Region, error) {
-	r := NewRegion()
-	own, _, err := r.open(&d.Region, e.Buses)
+func (d *Disclosure) open(e *Equivalent, p grid.Penalties, method Method) (*Region, error) {
+	r, data := NewRegion(), d.Region
+	r.method, data.Penalties = method, p
+	own, _, err := r.open(&data, e.Buses)
 	if err != nil {
 		return nil, fmt.Errorf("the disclosed data is not valid: %w", err)
 	}
@@ -82,7 +88,7 @@ func (r *Report) validateDisclosure(e *Equivalent) error {
 	if !within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil {
 		return errors.New("a report that discloses its data must leave its model blank")
 	}
-	_, err := r.Disclosure.open(e)
+	_, err := r.Disclosure.open(e, grid.Penalties{}, Method{})
 	return err
 }
 
@@ -107,10 +113,10 @@ func (r *Region) disclose(from *state, slice *Slice) (next *state, err error) {
 // adopt returns the state in which the region runs to a slice's schedule.
 func (r *Region) adopt(slice *Slice) (*state, error) {
 	plan := slice.Schedule
-	if plan == nil || len(plan.OutputMW) != len(r.units) || !within(2*maxMW, plan.OutputMW...) ||
+	if plan == nil || len(plan.OutputMW) != len(r.units) || !within(maxUnitMW, plan.OutputMW...) ||
 		len(plan.InjectionsMW) != len(slice.Prices) || !within(maxMWPerRad, plan.InjectionsMW...) ||
 		!ascending(plan.Binding, func(c Constraint) int { return c.Branch }) {
-		return nil, errors.New("a schedule needs one sane output for each generator in service and injection for each boundary bus, and its lines ascending")
+		return nil, errors.New("a schedule needs one sane output for each unit and injection for each boundary bus, and its lines ascending")
 	}
 	s := &state{slice: slice, promisedMW: plan.InjectionsMW}
 	for _, c := range plan.Binding {

@@ -18,8 +18,7 @@ const (
 // A dual is a market cut down to a working set of rows: a small dense convex
 // problem, solved by an active-set method that starts from the last solution.
 type dual struct {
-	rows    []dualRow
-	ceiling float64 // on the size of a multiplier
+	rows []dualRow
 	// response[i][j] is how far row i's flow falls as row j's multiplier rises.
 	response [][]float64
 	active   []int // the rows held at a bound, in the order of factor
@@ -37,6 +36,7 @@ type dual struct {
 
 type dualRow struct {
 	lowMW, highMW float64
+	ceiling       float64 // on the size of its multiplier
 	flowMW        float64
 	multiplier    float64
 	change        float64 // of the multiplier, including what was too small to alter it
@@ -55,8 +55,8 @@ func (r *dualRow) targetMW() float64 {
 
 // room returns how much of a step the multiplier can take, and where it then
 // stops: at zero, unless the row is an equation, or at the ceiling.
-func (r *dualRow) room(step, ceiling float64) (share, stop float64) {
-	stop = math.Copysign(ceiling, step)
+func (r *dualRow) room(step float64) (share, stop float64) {
+	stop = math.Copysign(r.ceiling, step)
 	if step*r.side < 0 && r.lowMW != r.highMW {
 		stop = 0
 	}
@@ -151,14 +151,14 @@ func (d *dual) advance() (blocker int) {
 	d.factor.solve(step)
 	share, blocker, stop := 1.0, -1, 0.0
 	for k, j := range d.active {
-		if room, at := d.rows[j].room(step[k], d.ceiling); room < share {
+		if room, at := d.rows[j].room(step[k]); room < share {
 			share, blocker, stop = room, k, at
 		}
 	}
 	clear(d.moves)
 	for k, j := range d.active {
 		r, move := &d.rows[j], share*step[k]
-		r.multiplier = min(max(r.multiplier+move, -d.ceiling), d.ceiling)
+		r.multiplier = min(max(r.multiplier+move, -r.ceiling), r.ceiling)
 		r.change, d.moves[j], d.missed[j] = r.change+move, move, d.missed[j]+move
 		r.flowMW -= share * (r.flowMW - r.targetMW()) // the step was chosen for where it takes this row
 	}

@@ -79,7 +79,7 @@ func TestBidsThatCannotBeClearedGiveWayToPlainRounds(t *testing.T) {
 		}
 		if plain > 0 && plain <= biddingSteps {
 			fellBack++
-			if m, _ := NewSolver().market(iv.inputs[plain-1]); NewSolver().Check(m.in, m.request(true)) != Doubtful {
+			if m, _ := NewSolver(hard).market(iv.inputs[plain-1]); NewSolver(hard).Check(m.in, m.request(true)) != Doubtful {
 				t.Errorf("seed %d: the leader could have asked for the data without trying plain rounds", seed)
 			}
 		}
@@ -95,7 +95,7 @@ func TestALeaderCannotEndTheBidsWithoutCause(t *testing.T) {
 	disclosing := slices.Clone(bids)
 	disclosing[0].Report = &Report{BaseMW: make([]float64, 2), Eps: coldEps, Disclosure: &Disclosure{*congested()[0]}}
 	request := func(in []Input, disclose bool) *Update {
-		m, _ := NewSolver().market(in)
+		m, _ := NewSolver(hard).market(in)
 		return m.request(disclose)
 	}
 	priced := request(bids, false)
@@ -124,7 +124,7 @@ func TestALeaderCannotEndTheBidsWithoutCause(t *testing.T) {
 		stuck[i].Report = resend(t, stuck[i].Report)
 		stuck[i].Report.Steps = biddingSteps
 	}
-	if NewSolver().Check(stuck, request(stuck, false)) != Follows || NewSolver().Check(stuck, request(stuck, true)) != Doubtful {
+	if NewSolver(hard).Check(stuck, request(stuck, false)) != Follows || NewSolver(hard).Check(stuck, request(stuck, true)) != Doubtful {
 		t.Error("after many steps with bids, plain rounds and only those are due")
 	}
 }
@@ -132,7 +132,7 @@ func TestALeaderCannotEndTheBidsWithoutCause(t *testing.T) {
 func TestAnAuctionStopsAtItsBudget(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 1000, 20, 2)
 	p.solve(t, w.Regions(1))
-	s := NewSolver()
+	s := NewSolver(hard)
 	m, _ := s.market(p.solve(t, w.Regions(2)).inputs[0])
 	m.budget = 200_000
 	if _, err := s.clear(m); err == nil || m.work > 4*m.budget {

@@ -62,7 +62,7 @@ func (c Claim) follows(basedOn *Report, s *Slice, k leeway) error {
 // the claim's, so both must come to the same at these angles and prices.
 func (c Claim) followsSchedule(d *Disclosure, s *Slice, k leeway) error {
 	b := &c.Result.Boundary
-	r, err := d.open(&c.StandIn.Equivalent)
+	r, err := d.open(&c.StandIn.Equivalent, c.Penalties, Method{})
 	if err != nil {
 		return err
 	}

@@ -29,8 +29,8 @@ func FuzzMessages(f *testing.F) {
 	solveWith := func(t *testing.T, honest []Input, hostile Input) {
 		in := slices.Clone(honest)
 		in[1] = hostile
-		NewSolver().CheckInfeasible(in, proof)
-		if u, err := NewSolver().Solve(in); err == nil && NewSolver().Check(in, resend(t, u)) != Follows {
+		NewSolver(hard).CheckInfeasible(in, proof)
+		if u, err := NewSolver(hard).Solve(in); err == nil && NewSolver(hard).Check(in, resend(t, u)) != Follows {
 			t.Error("the solver's own update does not follow")
 		}
 	}
@@ -54,7 +54,7 @@ func FuzzMessages(f *testing.F) {
 			_ = CheckStandIn(s, iv.boundaries[2], iv.boundaries)
 		}
 		if u := new(Update); decodes(u) {
-			NewSolver().Check(iv.in, u)
+			NewSolver(hard).Check(iv.in, u)
 		}
 		if s := new(Slice); decodes(s) {
 			r := NewRegion()
@@ -70,7 +70,7 @@ func FuzzMessages(f *testing.F) {
 			_ = CheckStandIn(p.standIns[2], &r.Boundary, iv.boundaries)
 		}
 		if proof := new(Infeasible); decodes(proof) {
-			NewSolver().CheckInfeasible(refused.in, proof)
+			NewSolver(hard).CheckInfeasible(refused.in, proof)
 		}
 	})
 }

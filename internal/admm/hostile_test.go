@@ -90,7 +90,7 @@ func (a Attack) Play() (out Aftermath) {
 	}
 	iv, err := p.play(a.Data)
 	out = Aftermath{int(iv.round), iv.ticks, iv.disclosed(), iv.leftOut[a.Liar], nil, err}
-	if proof, ok := errors.AsType[*Infeasible](err); ok && NewSolver().CheckInfeasible(iv.in, proof) {
+	if proof, ok := errors.AsType[*Infeasible](err); ok && NewSolver(hard).CheckInfeasible(iv.in, proof) {
 		out.Proof, out.Err = proof, nil
 	}
 	if out.Err == nil {
@@ -114,7 +114,8 @@ type Fickle struct {
 }
 
 func (f Fickle) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
-	f.units, f.idle = unitsOf(f.data, f.interior), f.interior.withdrawals(f.data)
+	f.units = unitsOf(f.data, f.interior)
+	f.idle = idleOf(f.data, f.interior, f.units)
 	if sign := float64(1 - 2*int(round/f.Rounds%2)); !slice.Disclose {
 		f.idle[0] += sign * f.MW
 		for i := range f.units {

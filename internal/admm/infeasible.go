@@ -71,7 +71,7 @@ func (m *market) find(weights []Weight, tolerance float64) finding {
 	case m == nil || !m.probed():
 	case len(weights) == 0:
 		return m.unbalancedIsland()
-	case m.factorise() == nil:
+	case m.LinePriceCap == 0 && m.factorise() == nil: // lines that give way prove nothing
 		return m.overloadedLines(weights, tolerance)
 	}
 	return finding{}
@@ -84,6 +84,9 @@ func (m *market) infeasible(last map[rowKey]float64) *Infeasible {
 	}
 	if f := m.unbalancedIsland(); f.missMW > provenMissMW {
 		return f.proof(nil)
+	}
+	if m.LinePriceCap > 0 {
+		return nil
 	}
 	var weights []Weight
 	heaviest := 0.0

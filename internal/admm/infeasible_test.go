@@ -74,7 +74,7 @@ func TestTheEdgeOfFeasibilityLeavesNoDoubt(t *testing.T) {
 			switch {
 			case err == nil:
 				low = extraMW
-			case errors.As(err, &proof) && iv.round <= 40 && NewSolver().CheckInfeasible(iv.in, proof):
+			case errors.As(err, &proof) && iv.round <= 40 && NewSolver(hard).CheckInfeasible(iv.in, proof):
 				high = extraMW
 			default:
 				t.Fatalf("seed %d, %v MW more, round %d: %v", seed, extraMW, iv.round, err)
@@ -99,7 +99,7 @@ func TestALeaderCannotForgeARefusal(t *testing.T) {
 	} {
 		forged := *proof
 		forged.Weights = slices.Clone(proof.Weights)
-		if forge(&forged); NewSolver().CheckInfeasible(iv.in, &forged) {
+		if forge(&forged); NewSolver(hard).CheckInfeasible(iv.in, &forged) {
 			t.Errorf("a proof with %s was accepted", name)
 		}
 	}
@@ -109,7 +109,7 @@ func TestALeaderCannotForgeARefusal(t *testing.T) {
 	data[2].Gens[0].C1 = 2 * probePrice
 	p := newTestPool()
 	p.before = func(iv *interval) {
-		if NewSolver().CheckInfeasible(iv.in, proof) {
+		if NewSolver(hard).CheckInfeasible(iv.in, proof) {
 			t.Errorf("round %d of a feasible interval was refused", iv.round)
 		}
 	}

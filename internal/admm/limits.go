@@ -19,6 +19,7 @@ const (
 // to keep every product that the solver forms finite.
 const (
 	maxMW            = 1e7
+	maxUnitMW        = 9.5e8 // a shortage may be as large as a region's whole load
 	maxMWPerRad      = 1e12
 	maxStiffMWPerRad = 1e22 // thousands of closed breakers in parallel
 	maxBaseMW        = 1e13 // a supply line's intercept grows with runaway prices
@@ -32,7 +33,7 @@ const (
 // small enough for those of thousands of regions to add up to under 0.01 MW.
 const (
 	settledMismatchMW = 1e-6
-	unitsPerShare     = 20 // a region with more generators is allowed more, in proportion
+	unitsPerShare     = 20 // a region with more sources is allowed more, in proportion
 	settledOverloadMW = 1e-4
 	settledPrice      = 1e-6 // $/MWh, up to ordinaryPrice
 	ordinaryPrice     = 100  // above it, slopes are capped lower, so prices settle less finely:
@@ -93,6 +94,8 @@ const (
 const (
 	patientSteps     = 50
 	maxCentralRounds = 200
+	centralBidRounds = 25
+	centralWindow    = 1.0 // $/MWh
 	maxCentralWork   = 2 * maxDualWork
 
 	// Absurd reports can overload every line at once, and make a market very slow to

@@ -1,10 +1,13 @@
 package admm
 
+import "tieline.dev/tieline/internal/grid"
+
 // A market is the coordinator's problem in one round: find a multiplier for
 // each row such that, at the prices they imply, the regions' linear models keep
 // every row within its bounds, and at a bound wherever its multiplier is not 0.
 type market struct {
 	*network
+	grid.Penalties
 	in      []Input
 	slackMW float64
 	// At a multiplier of ceiling, a row gives way, so that every market clears.
@@ -27,15 +30,16 @@ type row struct {
 	lowMW, highMW float64
 	shiftMW       float64
 	terms         []Term
-	start         int // the bus that terms count from
+	start         int     // the bus that terms count from
+	ceiling       float64 // the market's, or the cap on a branch's shadow price if that is lower
 }
 
 // A rowKey names a row from one round to the next. A balance has no branch,
 // and goes by the ID of its root bus.
 type rowKey struct{ region, branch, root int }
 
-func newMarket(n *network, in []Input) *market {
-	m := &market{network: n, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
+func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
+	m := &market{network: n, Penalties: penalties, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
 	m.firstBid = make([]int, len(in)+1)
 	for i := range in {
 		m.firstBid[i+1] = m.firstBid[i] + in[i].bids().count()
@@ -50,19 +54,23 @@ func newMarket(n *network, in []Input) *market {
 		if !movable { // no price could remove rounding here, so none is set for it
 			bound = max(bound, idleIslandMW)
 		}
-		r := row{key: rowKey{root: n.busID(root)}, input: n.owner(root), lowMW: -bound, highMW: bound}
+		r := row{key: rowKey{root: n.busID(root)}, input: n.owner(root), lowMW: -bound, highMW: bound, ceiling: m.ceiling}
 		m.rows = append(m.rows, r)
+	}
+	ceiling := m.ceiling
+	if m.LinePriceCap > 0 {
+		ceiling = min(ceiling, m.LinePriceCap)
 	}
 	for i := range n.ties {
 		t := &n.ties[i]
 		bound := boundMW(t.LimitMW, m.slackMW)
-		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0})
+		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0, ceiling})
 	}
 	for i := range in {
 		m.firstLine = append(m.firstLine, len(m.rows))
 		for _, l := range in[i].lines() {
 			key := rowKey{region: in[i].Region, branch: l.Branch}
-			m.rows = append(m.rows, row{key, i, l.LowMW - m.slackMW, l.HighMW + m.slackMW, 0, l.Terms, n.start[i]})
+			m.rows = append(m.rows, row{key, i, l.LowMW - m.slackMW, l.HighMW + m.slackMW, 0, l.Terms, n.start[i], ceiling})
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))

@@ -50,7 +50,7 @@ type Report struct {
 	// Plain says that the region will not bid again in this interval.
 	Plain   bool
 	Watched []Limit
-	Movable int // how many generators can move
+	Movable int // how many pieces of generators' offers can move
 	// Eps, Peak and Closing echo the update answered, so that a leader needs no memory.
 	Eps, Peak float64
 	Closing   bool
@@ -96,6 +96,7 @@ type Slice struct {
 	TieShadows             []float64 // one for each of the equivalent's ties
 	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
 	TakenMW                []float64 // of each of the report's offers, and then of its blocks
+	Over                   Overloads // of the ties and those lines
 	// Schedule is the region's part of a central solve, and nil in any other update.
 	Schedule *Schedule
 	Signals
@@ -108,6 +109,7 @@ type Signals struct {
 	Peak    float64 // the largest multiplier; once it runs away, regions report their Reach
 	Closing bool    // this round may be the last, so settled regions may show their results
 	SlackMW float64 // by how much every limit gives way; 0 unless a region is absent
+	LineCap float64 // the pool's cap on shadow prices; 0 if limits are hard
 	// Idle says that the round is no step towards disclosure. Either every report
 	// was settled on a Closing round, so that the rounds go on for some other reason
 	// than the optimisation, or the reports answer different rounds. A leader can
@@ -240,12 +242,14 @@ func (s *Slice) Code(c *wire.Coder) {
 	wire.Each(c, &s.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
 	wire.Each(c, &s.TakenMW, maxBids, codeMostlyZero)
+	s.Over.Code(c)
 	wire.Optional(c, &s.Schedule)
 	c.Float(&s.ErrorMW)
 	c.Float(&s.Eps)
 	c.Float(&s.Peak)
 	c.Bool(&s.Closing)
 	codeMostlyZero(c, &s.SlackMW)
+	codeMostlyZero(c, &s.LineCap)
 	c.Bool(&s.Idle)
 	c.Bool(&s.Plain)
 	c.Bool(&s.Disclose)

@@ -86,28 +86,30 @@ func (n *interior) checkResult(data *grid.Region, own *Result, k leeway) (inject
 	if !b.isOf(n.equivalent) || len(own.Outputs.Gens) != len(data.Gens) {
 		return nil, 0, errors.New("the result does not list this region's boundary buses, ties and generators")
 	}
-	var outputMW []float64
-	for i, g := range data.Gens {
-		if g.InService {
-			outputMW = append(outputMW, own.Outputs.Gens[i].MW)
-		}
+	if b.LineCap != data.LinePriceCap {
+		return nil, 0, errors.New("the result is for another cap on shadow prices than the pool's")
+	}
+	// Whatever is listed for a source that has no unit is left out here, and so will not agree.
+	listed, amounts, sources := own.Outputs.injectedMW(), make(map[source]float64, len(units)), bySource(units)
+	for _, u := range units {
+		amounts[u.source] = listed[u.source]
 	}
 	prices := n.prices(b.Prices, lines, shadows)
-	if !own.Outputs.agree(publish(data, units, outputMW, prices, b)) {
+	if !own.Outputs.agree(publish(data, n, amounts, prices, b)) {
 		return nil, 0, errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
-	angles, roundingMW := n.vector(n.withdrawals(data)), min(b.RoundingMW, 10*step*float64(len(units)))
+	angles, roundingMW := n.vector(n.withdrawals(data)), min(b.RoundingMW, 10*step*float64(len(sources)))
 	tolerance := k * signedPrice * roundingOf(prices)
-	for i, mw := range outputMW {
-		u := &units[i]
-		if err := u.checkResponse(mw, prices[u.bus], tolerance); err != nil {
+	for _, pieces := range sources {
+		u := &pieces[0]
+		if err := checkResponse(pieces, u.position(amounts[u.source]), prices[u.bus], tolerance); err != nil {
 			return nil, 0, err
 		}
-		angles.Coarse[u.bus] += mw
+		angles.Coarse[u.bus] += amounts[u.source]
 	}
 	injectionsMW = n.spread(angles, b.angles())
 	for l, line := range n.lines {
-		bound := boundMW(line.LimitMW, b.SlackMW)
+		bound := boundMW(line.LimitMW, b.giveMW(line.ID))
 		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID), k*signedOverloadMW); err != nil {
 			return nil, 0, err
 		}
@@ -130,7 +132,7 @@ func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) e
 	}
 	for _, g := range s.Guards {
 		flowMW := flowOf(g.Terms, own.angles())
-		if err := checkLimit(g.Branch, flowMW, g.LowMW-own.SlackMW, g.HighMW+own.SlackMW, own.shadow(g.Branch), k*signedOverloadMW); err != nil {
+		if err := checkLimit(g.Branch, flowMW, g.LowMW-own.giveMW(g.Branch), g.HighMW+own.giveMW(g.Branch), own.shadow(g.Branch), k*signedOverloadMW); err != nil {
 			return err
 		}
 	}
@@ -170,22 +172,24 @@ func (o *Outputs) agree(want Outputs) bool {
 	for _, g := range o.Gens {
 		sumMW += math.Abs(g.MW)
 	}
-	paymentPerH := 2/stepsPerDollar + 2*step*(sumMW+math.Abs(o.LoadMW))
+	paymentPerH := 2/stepsPerDollar + 2*step*(sumMW+math.Abs(o.servedMW()))
 	return slices.Equal(o.Gens, want.Gens) && slices.Equal(o.Constraints, want.Constraints) &&
+		slices.Equal(o.Shortages, want.Shortages) && slices.Equal(o.Surpluses, want.Surpluses) &&
 		slices.EqualFunc(o.Prices, want.Prices, func(a, b Price) bool { return a.Bus == b.Bus && within(1.5*step, a.LMP-b.LMP) }) &&
 		within(1.5/stepsPerDollar, o.CostPerH-want.CostPerH) && within(1.5*step, o.LoadMW-want.LoadMW) &&
 		within(paymentPerH, o.LoadPaymentPerH-want.LoadPaymentPerH, o.GenRevenuePerH-want.GenRevenuePerH)
 }
 
-// checkResponse checks that a generator would gain nothing by moving.
-func (u *unit) checkResponse(mw, price, tolerance float64) error {
-	margin := price - u.offer(mw)
-	tolerance += u.rise * step
-	switch {
-	case !within(step*0.51, mw-u.clip(mw)):
-		return fmt.Errorf("generator %d is outside its limits", u.ID)
-	case margin > tolerance && mw < u.MaxMW-step, margin < -tolerance && mw > u.MinMW+step:
-		return fmt.Errorf("generator %d's output is not its best response to its price", u.ID)
+// checkResponse checks that a source, whose units these are, would gain nothing by moving.
+func checkResponse(pieces []unit, mw, price, tolerance float64) error {
+	if low, high := pieces[0].MinMW, pieces[len(pieces)-1].MaxMW; !within(step*0.55, mw-min(max(mw, low), high)) {
+		return fmt.Errorf("%v is outside its limits", pieces[0].source)
+	}
+	for _, u := range pieces {
+		margin, tolerance := price-u.offer(u.clip(mw)), tolerance+u.rise*step
+		if margin > tolerance && u.clip(mw) < u.MaxMW-step || margin < -tolerance && u.clip(mw) > u.MinMW+step {
+			return fmt.Errorf("%v is not at its best response to its price", u.source)
+		}
 	}
 	return nil
 }

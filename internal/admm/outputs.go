@@ -26,16 +26,19 @@ type Outputs struct {
 	Gens        []Output     // every generator; 0 MW if out of service
 	Prices      []Price      // every bus
 	Constraints []Constraint // binding lines, and binding ties whose From end is here
+	// Shortages and Surpluses list only the buses that have one.
+	Shortages, Surpluses []Unbalance
 
 	CostPerH        float64
-	LoadMW          float64
-	LoadPaymentPerH float64
+	LoadMW          float64 // served or not
+	LoadPaymentPerH float64 // for what is served
 	GenRevenuePerH  float64
 }
 
 // Equal reports whether two regions' outputs are the same in every figure.
 func (o *Outputs) Equal(p *Outputs) bool {
 	return slices.Equal(o.Gens, p.Gens) && slices.Equal(o.Prices, p.Prices) && slices.Equal(o.Constraints, p.Constraints) &&
+		slices.Equal(o.Shortages, p.Shortages) && slices.Equal(o.Surpluses, p.Surpluses) &&
 		o.CostPerH == p.CostPerH && o.LoadMW == p.LoadMW && o.LoadPaymentPerH == p.LoadPaymentPerH && o.GenRevenuePerH == p.GenRevenuePerH
 }
 
@@ -74,6 +77,8 @@ func (o *Outputs) Code(c *wire.Coder) {
 	codeSeries(c, &o.Gens, (*Output).fields, false)
 	codeSeries(c, &o.Prices, (*Price).fields, true)
 	codeSeries(c, &o.Constraints, (*Constraint).fields, false)
+	codeSeries(c, &o.Shortages, (*Unbalance).fields, false)
+	codeSeries(c, &o.Surpluses, (*Unbalance).fields, false)
 	codeSteps(c, &o.CostPerH, stepsPerDollar, 0)
 	codeSteps(c, &o.LoadMW, stepsPerUnit, 0)
 	codeSteps(c, &o.LoadPaymentPerH, stepsPerDollar, 0)
@@ -114,7 +119,8 @@ func codeSteps(c *wire.Coder, v *float64, steps float64, base int64) int64 {
 // Validate rejects outputs that the encoding would not carry exactly.
 func (o *Outputs) Validate() error {
 	if !validSeries(o.Gens, (*Output).fields) || !validSeries(o.Prices, (*Price).fields) ||
-		!validSeries(o.Constraints, (*Constraint).fields) {
+		!validSeries(o.Constraints, (*Constraint).fields) ||
+		!validAmounts(o.Shortages, (*Unbalance).fields) || !validAmounts(o.Surpluses, (*Unbalance).fields) {
 		return errors.New("outputs must be ascending by ID, with at most six decimals and 15 digits")
 	}
 	if !onStep(o.CostPerH, stepsPerDollar) || !onStep(o.LoadMW, stepsPerUnit) ||

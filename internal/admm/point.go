@@ -62,7 +62,7 @@ func (m *market) flowMW(p *point, j int) float64 {
 // At the ceiling, a row is allowed past its bound.
 func (m *market) breachMW(p *point, j int) float64 {
 	r, flow, multiplier := &m.rows[j], m.flowMW(p, j), p.multipliers[j]
-	if multiplier == m.ceiling && flow > r.highMW || multiplier == -m.ceiling && flow < r.lowMW {
+	if multiplier == r.ceiling && flow > r.highMW || multiplier == -r.ceiling && flow < r.lowMW {
 		return 0
 	}
 	return breachMW(flow, r.lowMW, r.highMW, multiplier)
@@ -155,7 +155,9 @@ func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
 	for j := range m.rows {
 		r := &m.rows[j]
 		mw := breachMW(m.flowMW(p, j), r.lowMW, r.highMW, p.multipliers[j])
-		if math.Abs(p.multipliers[j]) >= min(m.ceiling, maxPublishedPrice) { // not a real price, so never the last round
+		if m.soft(j) {
+			mw = m.breachMW(p, j)
+		} else if math.Abs(p.multipliers[j]) >= min(m.ceiling, maxPublishedPrice) { // not a real price, so never the last round
 			mw += 2 * settledOverloadMW
 		}
 		rowMW = max(rowMW, mw-settledOverloadMW)
@@ -182,6 +184,7 @@ func (m *market) cut(p *point, signals Signals) *Update {
 			u.Slices[end.input].TieShadows[end.position] = p.multipliers[len(m.roots)+k]
 		}
 	}
+	m.listOverloads(p, u)
 	return u
 }
 

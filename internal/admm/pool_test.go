@@ -12,6 +12,9 @@ import (
 	"tieline.dev/tieline/internal/grid/gridtest"
 )
 
+// hard is a market without penalty prices.
+var hard grid.Penalties
+
 // narrow is the default method of a pool.
 var narrow = Method{Bids: true, Window: 0.01}
 
@@ -100,7 +103,7 @@ type letter struct {
 }
 
 func newTestPool() *testPool {
-	return &testPool{method: usualMethod, regions: map[int]*Region{}, leader: NewSolver(), witness: NewSolver(),
+	return &testPool{method: usualMethod, regions: map[int]*Region{}, leader: NewSolver(hard), witness: NewSolver(hard),
 		standIns: map[int]*StandIn{}, savedMW: map[int]float64{}, covered: map[int]*grid.Region{}, published: map[int]*Outputs{}}
 }
 
@@ -122,7 +125,7 @@ func (p *testPool) refuse(t testing.TB, data []*grid.Region) (*interval, *Infeas
 	if !errors.As(err, &proof) {
 		t.Fatalf("round %d: want a proof of infeasibility, got %v", iv.round, err)
 	}
-	if !NewSolver().CheckInfeasible(iv.in, proof) {
+	if !NewSolver(data[0].Penalties).CheckInfeasible(iv.in, proof) {
 		t.Fatalf("a witness rejects the proof that %v", proof)
 	}
 	return iv, proof
@@ -131,6 +134,7 @@ func (p *testPool) refuse(t testing.TB, data []*grid.Region) (*interval, *Infeas
 func (p *testPool) play(data []*grid.Region) (*interval, error) {
 	iv := &interval{testPool: p, data: data, in: make([]Input, len(data)), basedOn: map[int]uint64{},
 		mail: map[int][]letter{}, nextFree: map[int]int{}, leftOut: map[int]error{}}
+	p.leader.Penalties, p.witness.Penalties = data[0].Penalties, data[0].Penalties
 	var present []int
 	for _, d := range data {
 		if !p.absent[d.ID] {
@@ -257,7 +261,7 @@ func (iv *interval) issue() error {
 // judgeAnswer holds a region's answer to all that a replica would hold it to.
 func (iv *interval) judgeAnswer(i int, report *Report, slice *Slice) error {
 	in, outline := iv.in[i], iv.data[i].Outline()
-	if err := report.Consistent(in.Equivalent, &outline); err != nil {
+	if err := report.Consistent(in.Equivalent, &outline, len(iv.data[i].Buses)); err != nil {
 		return err
 	}
 	if report.Residuals.MismatchMW == 2*settledMismatchMW {

@@ -15,7 +15,8 @@ type Region struct {
 	data     *grid.Region
 	interior *interior
 	units    []unit
-	idle     []float64 // each bus's injection with no generator running
+	size     float64   // see sizeOf
+	idle     []float64 // each bus's injection with every unit at zero
 	released []bool    // by line: it was watched and let go in this interval
 	states   []*state  // ascending by round
 	kept     *memory
@@ -43,9 +44,22 @@ type state struct {
 // A memory is the end of a saved interval, by ID so that it outlives a change
 // of topology.
 type memory struct {
-	supplies map[int]supply
-	prices   map[int]float64
-	loaded   []int
+	injectedMW map[source]float64
+	supplies   map[unitKey]supply // none after a restart
+	prices     map[int]float64
+	loaded     []int
+}
+
+// recall returns a unit's last supply line. A piece that was out of reach then is held
+// where the generator's output puts it.
+func (m *memory) recall(u *unit) supply {
+	last, known := m.supplies[u.unitKey]
+	mw, ran := m.injectedMW[u.source]
+	if price, priced := m.prices[u.Bus]; priced && (u.kind != generator || !known && ran) {
+		last = supply{price: price, slope: u.neutral / warmSpread, held: true}
+	}
+	last.mw = u.start(mw)
+	return last
 }
 
 // NewRegion returns a region that will start cold.
@@ -75,7 +89,8 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 		r.interior = nil
 		return nil, nil, fmt.Errorf("region %d: %w", data.ID, err)
 	}
-	r.data, r.units, r.idle = data, unitsOf(data, r.interior), r.interior.withdrawals(data)
+	r.data, r.units = data, unitsOf(data, r.interior)
+	r.idle, r.size = idleOf(data, r.interior, r.units), sizeOf(r.units)
 	r.released = make([]bool, len(r.interior.lines))
 
 	s := r.opening(r.method.Bids)
@@ -94,7 +109,7 @@ func (r *Region) opening(mayBid bool) *state {
 	}
 	s := &state{steepest: steepest, supplies: make([]supply, len(r.units)), plain: !mayBid}
 	for i := range r.units {
-		s.supplies[i] = r.units[i].warm(r.kept.supplies[r.units[i].ID])
+		s.supplies[i] = r.units[i].warm(r.kept.recall(&r.units[i]))
 	}
 	for _, id := range r.kept.loaded {
 		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && len(s.watch) < maxWatched {
@@ -108,7 +123,7 @@ func (r *Region) opening(mayBid bool) *state {
 	}
 	if mayBid {
 		for i := range r.units { // one that was not running starts from its minimum
-			s.supplies[i].mw = r.kept.supplies[r.units[i].ID].mw
+			s.supplies[i].mw = r.units[i].start(r.kept.injectedMW[r.units[i].source])
 		}
 		s.book = r.startBidding(s.supplies, prices)
 		s.report = r.bidReport(s, prices, warmEps)
@@ -133,15 +148,6 @@ func (r *Region) coldState(plain bool) *state {
 	return s
 }
 
-func unitsOf(data *grid.Region, n *interior) (units []unit) {
-	for _, g := range data.Gens {
-		if g.InService {
-			units = append(units, newUnit(g, n.position(g.Bus)))
-		}
-	}
-	return units
-}
-
 // Keep notes that a round of this interval was saved, so that the next interval
 // starts from it. A round that the region no longer holds is ignored.
 func (r *Region) Keep(round uint64) {
@@ -149,9 +155,10 @@ func (r *Region) Keep(round uint64) {
 	if s == nil || s.slice == nil {
 		return
 	}
-	r.kept = &memory{supplies: make(map[int]supply, len(r.units)), prices: make(map[int]float64, len(r.idle))}
+	r.kept = &memory{injectedMW: injectedMW(r.units, s.supplies), supplies: make(map[unitKey]supply, len(r.units)),
+		prices: make(map[int]float64, len(r.idle))}
 	for i, u := range r.units {
-		r.kept.supplies[u.ID] = s.supplies[i]
+		r.kept.supplies[u.unitKey] = s.supplies[i]
 	}
 	for bus, price := range r.prices(s, s.slice.Prices, s.shadows) {
 		r.kept.prices[r.interior.buses[bus]] = price
@@ -170,12 +177,9 @@ func (r *Region) Resume(o *Outputs) {
 	if r.kept != nil {
 		return
 	}
-	r.kept = &memory{supplies: map[int]supply{}, prices: map[int]float64{}}
+	r.kept = &memory{injectedMW: o.injectedMW(), prices: map[int]float64{}}
 	for _, p := range o.Prices {
 		r.kept.prices[p.Bus] = p.LMP
-	}
-	for _, g := range o.Gens {
-		r.kept.supplies[g.Gen] = supply{mw: g.MW}
 	}
 	for _, c := range o.Constraints {
 		r.kept.loaded = append(r.kept.loaded, c.Branch)

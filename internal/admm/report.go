@@ -34,7 +34,7 @@ func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *
 		report.Watched = append(report.Watched, w.limit)
 	}
 	for i := range r.units {
-		if r.units[i].movable() {
+		if r.units[i].movable() && r.units[i].kind == generator {
 			report.Movable++
 		}
 	}

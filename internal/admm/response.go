@@ -83,7 +83,7 @@ func (a *auction) adopt(kept *keptFactor, marginal []*offer) {
 func (a *auction) addRow(j int, side float64, factors []float64) *activeRow {
 	r := &a.rows[j]
 	a.isActive[j], a.last = true, nil
-	a.active = append(a.active, activeRow{dualRow{lowMW: r.lowMW, highMW: r.highMW,
+	a.active = append(a.active, activeRow{dualRow{lowMW: r.lowMW, highMW: r.highMW, ceiling: r.ceiling,
 		flowMW: a.flowMW(a.point, j), multiplier: a.point.multipliers[j], side: side}, j, factors})
 	return &a.active[len(a.active)-1]
 }

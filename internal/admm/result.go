@@ -32,6 +32,8 @@ type Boundary struct {
 	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch
 	// with nobody absent must insist that it is 0.
 	SlackMW float64
+	LineCap float64   // as in the slice; whoever signs must insist that it is the pool's
+	Over    Overloads // of its lines and of all its ties
 	// RoundingMW is how far the rounding of the region's own outputs moved its
 	// injections at the boundary. Only that region's check uses it.
 	RoundingMW float64
@@ -60,6 +62,8 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	wire.Each(c, &b.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &b.Binding, maxGuards, codeConstraint)
 	codeMostlyZero(c, &b.SlackMW)
+	codeMostlyZero(c, &b.LineCap)
+	b.Over.Code(c)
 	codeMostlyZero(c, &b.RoundingMW)
 }
 
@@ -83,7 +87,7 @@ func (b *Boundary) Validate() error {
 	if !ok {
 		return errors.New("boundary values must be sane, one for each bus and tie, with binding lines ascending")
 	}
-	return nil
+	return b.validateCap()
 }
 
 // Validate checks the shape of a result from a sender who may be hostile.
@@ -114,7 +118,7 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 func (b *Boundary) Repeats(s *Slice) bool {
 	return slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
 		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) &&
-		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW
+		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap && slices.Equal(b.Over, s.Over)
 }
 
 // newBoundary reads a valid slice. Its lines have these shadow prices, and the
@@ -122,7 +126,7 @@ func (b *Boundary) Repeats(s *Slice) bool {
 func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
-		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW}
+		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over}
 	for i, shadow := range shadows {
 		if shadow != 0 {
 			b.Binding = append(b.Binding, Constraint{branch(i), shadow})
@@ -189,7 +193,9 @@ func (r *Region) attachClaim(from, s *state) {
 	}
 }
 
-func (r *Region) claim(s *state) Claim { return Claim{s.report, r.result(s), r.standIn(s)} }
+func (r *Region) claim(s *state) Claim {
+	return Claim{s.report, r.result(s), r.standIn(s), r.data.Penalties}
+}
 
 // checkClaim checks a claim against itself, and against the region's data.
 func (r *Region) checkClaim(c Claim, k leeway) error {
@@ -208,36 +214,41 @@ func (r *Region) checkClaim(c Claim, k leeway) error {
 
 func (r *Region) result(s *state) *Result {
 	b := newBoundary(r.interior.equivalent, s.slice, s.shadows, func(i int) int { return s.watch[i].limit.Branch })
-	outputMW, roundingMW := make([]float64, len(r.units)), make([]float64, len(r.idle))
-	for i, u := range r.units {
-		outputMW[i] = rounded(s.supplies[i].mw, stepsPerUnit)
-		roundingMW[u.bus] += outputMW[i] - s.supplies[i].mw
+	amounts, roundingMW := injectedMW(r.units, s.supplies), make([]float64, len(r.idle))
+	for _, units := range bySource(r.units) {
+		u, exactMW := &units[0], amounts[units[0].source]
+		amounts[u.source] = rounded(exactMW, stepsPerUnit)
+		roundingMW[u.bus] += amounts[u.source] - exactMW
 	}
 	b.RoundingMW = r.interior.atBoundaryMW(roundingMW)
 	watched := make([]Limit, len(s.watch))
 	for i, w := range s.watch {
 		watched[i] = w.limit
 	}
-	return &Result{publish(r.data, r.units, outputMW, r.prices(s, s.slice.Prices, s.shadows), b), *b, b.priced(watched)}
+	return &Result{publish(r.data, r.interior, amounts, r.prices(s, s.slice.Prices, s.shadows), b), *b, b.priced(watched)}
 }
 
-// publish lists and sums the units' rounded outputs and the buses' prices.
-func publish(data *grid.Region, units []unit, outputMW, prices []float64, b *Boundary) Outputs {
+// publish lists and sums the sources' rounded amounts and the buses' prices.
+func publish(data *grid.Region, n *interior, injectedMW map[source]float64, prices []float64, b *Boundary) Outputs {
 	o := Outputs{Constraints: b.Constraints()}
 	for i, bus := range data.Buses {
 		price, loadMW := rounded(prices[i], stepsPerUnit), bus.LoadMW+bus.ShuntMW
+		shortMW := injectedMW[source{shortage, bus.ID}]
+		if shortMW > 0 {
+			o.Shortages = append(o.Shortages, Unbalance{bus.ID, shortMW})
+		}
+		if mw := -injectedMW[source{surplus, bus.ID}]; mw > 0 {
+			o.Surpluses = append(o.Surpluses, Unbalance{bus.ID, mw})
+		}
 		o.Prices = append(o.Prices, Price{bus.ID, price})
 		o.LoadMW += loadMW
-		o.LoadPaymentPerH += price * loadMW
+		o.LoadPaymentPerH += price * (loadMW - shortMW)
 	}
-	next := 0
 	for _, g := range data.Gens {
-		mw := 0.0
+		mw := injectedMW[source{generator, g.ID}]
 		if g.InService {
-			mw = outputMW[next]
-			o.CostPerH += (g.C2*mw+g.C1)*mw + g.C0
-			o.GenRevenuePerH += o.Prices[units[next].bus].LMP * mw
-			next++
+			o.CostPerH += g.CostPerH(mw)
+			o.GenRevenuePerH += o.Prices[n.position(g.Bus)].LMP * mw
 		}
 		o.Gens = append(o.Gens, Output{g.ID, mw})
 	}

@@ -17,7 +17,7 @@ func TestRunawayPricesHideNoLieElsewhere(t *testing.T) {
 		}
 		hostile := in[seed%len(in)].Report
 		hostile.BaseMW[0] -= 1e12
-		honest, err := NewSolver().Solve(in)
+		honest, err := NewSolver(hard).Solve(in)
 		if err != nil || honest.Slices[0].Disclose {
 			continue
 		}
@@ -27,7 +27,7 @@ func TestRunawayPricesHideNoLieElsewhere(t *testing.T) {
 			}
 			lie := resend(t, honest)
 			shift(lie.Slices[i].Prices, 0.05)
-			if tried++; NewSolver().Check(in, lie) != Contradicts {
+			if tried++; NewSolver(hard).Check(in, lie) != Contradicts {
 				t.Errorf("seed %d: a lie to region %d passed", seed, in[i].Region)
 			}
 		}

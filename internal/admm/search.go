@@ -17,7 +17,7 @@ func (a *auction) search(direction []float64) (length float64, blocker int) {
 	for i := range a.active {
 		r := &a.active[i]
 		gain, noise = gain+direction[i]*(r.flowMW-r.targetMW()), noise+math.Abs(direction[i])*exactMW/1000
-		if room, _ := r.room(direction[i], a.ceiling); room < longest && direction[i] != 0 {
+		if room, _ := r.room(direction[i]); room < longest && direction[i] != 0 {
 			longest, blocker = room, i
 		}
 	}

@@ -43,7 +43,8 @@ func (m *market) uneven() bool {
 // sums, quotients and comparisons alone, which every processor rounds alike, so
 // a witness can insist on the exact values.
 func (m *market) signals(p *point, mismatchMW []float64) Signals {
-	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), SlackMW: m.slackMW, Idle: m.idle() || m.uneven()}
+	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), SlackMW: m.slackMW, LineCap: m.LinePriceCap,
+		Idle: m.idle() || m.uneven()}
 	s.Eps = max(m.echo(func(r *Report) float64 { return r.Eps }), leastEps)
 	energy, movable, answered := 0.0, 0, false
 	for _, in := range m.in {

@@ -148,7 +148,7 @@ func TestRestartsInMidIntervalCostTimeOnly(t *testing.T) {
 	undisturbed := newTestPool().solve(t, w.Regions(1)).round
 
 	p := newTestPool()
-	p.before = func(iv *interval) { iv.leader = NewSolver() }
+	p.before = func(iv *interval) { iv.leader = NewSolver(hard) }
 	if rounds := p.solve(t, w.Regions(1)).round; rounds > undisturbed+1 {
 		t.Errorf("with a new leader in every round it took %d rounds, not %d", rounds, undisturbed)
 	}

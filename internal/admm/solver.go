@@ -3,6 +3,8 @@ package admm
 import (
 	"errors"
 	"fmt"
+
+	"tieline.dev/tieline/internal/grid"
 )
 
 // A Solver is the coordinator's side of the optimisation. It holds only
@@ -15,6 +17,8 @@ type Solver struct {
 	// it, a region that answers slowly and never settles could use up the interval.
 	// Time spent on rounds that the pool's minimum demands should not count.
 	Overdue bool
+	// Penalties are the pool's. The caller sets them before each use.
+	Penalties grid.Penalties
 
 	network *network
 	factors *shiftFactors
@@ -37,7 +41,7 @@ func (f *Failure) Error() string { return fmt.Sprintf("%s (look at regions %v)",
 var errInputs = errors.New("inputs must be ascending by region, each with its own equivalent and report, or its stand-in")
 
 // NewSolver returns a solver with empty caches.
-func NewSolver() *Solver { return &Solver{} }
+func NewSolver(p grid.Penalties) *Solver { return &Solver{Penalties: p} }
 
 func (s *Solver) market(in []Input) (*market, error) {
 	for i := range in {
@@ -54,7 +58,7 @@ func (s *Solver) market(in []Input) (*market, error) {
 		}
 		s.network, s.factors = n, &shiftFactors{rows: map[rowKey]*shiftFactor{}}
 	}
-	return newMarket(s.network, in), nil
+	return newMarket(s.network, in, s.Penalties), nil
 }
 
 // Solve returns the next update, which passes Check with a wide margin, on any

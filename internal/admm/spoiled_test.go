@@ -128,7 +128,7 @@ func TestASpoiledAnswerToACentralSolveFails(t *testing.T) {
 // contradicts is an error if an update is proof of a lie. A malformed one must be,
 // since no honest leader issues it.
 func contradicts(in []Input) func(*Update) error {
-	return func(u *Update) error { return holds(NewSolver().Check(in, u) != Contradicts) }
+	return func(u *Update) error { return holds(NewSolver(hard).Check(in, u) != Contradicts) }
 }
 
 func TestASpoiledUpdateIsProof(t *testing.T) {
@@ -139,18 +139,18 @@ func TestASpoiledUpdateIsProof(t *testing.T) {
 		func(u *Update) { u.Slices[0].FinePrices = []float64{0, 0} },
 		func(u *Update) { u.Slices[1].TieShadows[0] = 1; u.Slices[2].TieShadows[1] = 1 },
 	)
-	if NewSolver().Check(in, nil) != Contradicts {
+	if NewSolver(hard).Check(in, nil) != Contradicts {
 		t.Error("no update at all is not")
 	}
-	if NewSolver().Check([]Input{in[0], in[0], in[2]}, honest) != Doubtful || NewSolver().CheckInfeasible([]Input{in[0], in[0]}, new(Infeasible)) {
+	if NewSolver(hard).Check([]Input{in[0], in[0], in[2]}, honest) != Doubtful || NewSolver(hard).CheckInfeasible([]Input{in[0], in[0]}, new(Infeasible)) {
 		t.Error("inputs that a replica has laid out wrongly are held against the leader, or excuse it")
 	}
 	mismatched := slices.Clone(in)
 	mismatched[0].Equivalent = resend(t, in[0].Equivalent)
-	if mismatched[0].Equivalent.Ties[0].From = 1; NewSolver().Check(mismatched, honest) != Contradicts {
+	if mismatched[0].Equivalent.Ties[0].From = 1; NewSolver(hard).Check(mismatched, honest) != Contradicts {
 		t.Error("a leader may solve reports whose ties do not meet")
 	}
-	if NewSolver().CheckInfeasible(in, nil) || NewSolver().CheckInfeasible(in, &Infeasible{Cause: new(finding).cause(0, nil)}) {
+	if NewSolver(hard).CheckInfeasible(in, nil) || NewSolver(hard).CheckInfeasible(in, &Infeasible{Cause: new(finding).cause(0, nil)}) {
 		t.Error("an empty proof of infeasibility holds")
 	}
 
@@ -167,7 +167,7 @@ func TestASpoiledUpdateIsDoubtfulBeforeItIsProof(t *testing.T) {
 	for by := 1e-16; by < 1; by *= 1.5 {
 		u := resend(t, iv.updates[0])
 		u.Slices[1].Prices[0] += by
-		verdicts = append(verdicts, NewSolver().Check(iv.inputs[0], u))
+		verdicts = append(verdicts, NewSolver(hard).Check(iv.inputs[0], u))
 	}
 	if verdicts = slices.Compact(verdicts); !slices.Equal(verdicts, []Verdict{Follows, Doubtful, Contradicts}) {
 		t.Errorf("as the error grows the verdicts are %v", verdicts)
@@ -197,8 +197,8 @@ func TestASpoiledMarketMayNotTakeADisclosureForAModel(t *testing.T) {
 	disclosed := iv.inputs[iv.final-1][1].Report
 	in[1].Report = resend(t, disclosed)
 	in[1].Report.Disclosure = nil
-	blank, err := NewSolver().Solve(in)
-	if in[1].Report = disclosed; err != nil || NewSolver().Check(in, blank) != Contradicts {
+	blank, err := NewSolver(hard).Solve(in)
+	if in[1].Report = disclosed; err != nil || NewSolver(hard).Check(in, blank) != Contradicts {
 		t.Errorf("a leader can solve as if region 2 had no load: %v", err)
 	}
 }
@@ -217,10 +217,10 @@ func TestASpoiledMissIsCaughtEvenIfTheCauseRepeatsIt(t *testing.T) {
 	data := ring()
 	shortages["branch 2 (region 2)"](data, 1)
 	iv, proof := newTestPool().refuse(t, data)
-	m, _ := NewSolver().market(iv.in)
+	m, _ := NewSolver(hard).market(iv.in)
 	found := m.find(proof.Weights, 10*echoError)
 	proof.MissMW *= 2
-	if proof.Cause = found.cause(proof.MissMW, proof.Regions); NewSolver().CheckInfeasible(iv.in, proof) {
+	if proof.Cause = found.cause(proof.MissMW, proof.Regions); NewSolver(hard).CheckInfeasible(iv.in, proof) {
 		t.Error("the leader can publish any figure")
 	}
 }

@@ -15,6 +15,7 @@ type StandIn struct {
 	// Guards bound the boundary's angles so that every line of the region stays
 	// within its limit. They are ascending by Branch. A line is left out if
 	// those angles cannot move its flow, or if another would always bind first.
+	// Where limits give way, every line that is or could be overloaded has a guard.
 	Guards  []Limit
 	SlackMW float64 // that of the dispatch that it was left by
 }
@@ -121,9 +122,15 @@ func (r *Region) standIn(s *state) *StandIn {
 		}
 		up, down := b.firstToBind(guards, 1), b.firstToBind(guards, -1)
 		for i, guard := range guards {
-			if up[i] || down[i] {
+			if up[i] || down[i] || s.slice.LineCap > 0 {
 				standIn.Guards = append(standIn.Guards, guard)
 			}
+		}
+	}
+	for _, o := range s.slice.Over {
+		if l, isLine := n.line(o.Branch); isLine && n.terms(l) == nil {
+			flowMW, limitMW := n.flowMW(l, angles), n.lines[l].LimitMW
+			standIn.Guards = append(standIn.Guards, Limit{o.Branch, -limitMW - flowMW, limitMW - flowMW, nil})
 		}
 	}
 	slices.SortFunc(standIn.Guards, func(a, b Limit) int { return a.Branch - b.Branch })

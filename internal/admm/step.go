@@ -79,12 +79,12 @@ func (r *Region) advance(from *state, slice *Slice) (*state, *Residuals, []float
 	angles := r.injections(from, func(u *unit, s supply) float64 { return s.scheduled(changes[u.bus]) })
 	promisedMW := from.report.at(offered(nil, slice.Prices, slice.LineShadows), nil, nil)
 	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies), promisedMW: promisedMW}
-	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.angles()), promisedMW)/sizeOf(r.units))
+	next.easeSlopes(from, distanceMW(r.interior.spread(angles, slice.angles()), promisedMW)/r.size)
 	residuals, heldMW := r.slide(next, prices, changes)
 	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
 	// grow there. Both must be small.
 	_, boundaryMW := r.powerFlow(next)
-	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/sizeOf(r.units) + slice.ErrorMW
+	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/r.size + slice.ErrorMW
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
 	residuals.OverloadMW = worstMW
 	next.setWatch(r.startWatching(r.keepWatching(from, shadows, loading), loading), shadows)
@@ -103,7 +103,11 @@ func unmeasured() *Residuals { return &Residuals{MismatchMW: 1} }
 func (r *Region) slide(next *state, prices, changes []float64) (x *Residuals, heldMW float64) {
 	pace, x := newPace(next.slice, next.steps, prices, next.steepest), &Residuals{}
 	for i, s := range next.supplies {
-		if u := &r.units[i]; u.movable() {
+		if u := &r.units[i]; u.kind != generator && s.slope == 0 {
+			bid := u.bid(s.mw)
+			next.supplies[i], x.Price = u.wake(s, prices[u.bus]), max(x.Price, bid.regret(prices[u.bus], 0))
+			next.supplies[i].anchor = prices[u.bus]
+		} else if u.movable() {
 			next.supplies[i] = u.step(s, changes[u.bus], pace)
 			next.supplies[i].anchor = prices[u.bus]
 			gapMW := next.supplies[i].mw - s.scheduled(changes[u.bus])
@@ -128,10 +132,6 @@ func pricesInDoubt(heldMW float64, s Signals) bool {
 	height := s.Peak / sensitivePrice
 	return s.Eps > doubtlessEps && heldMW*height*height > settledMismatchMW
 }
-
-// sizeOf is how many small regions a region counts as, in sharing out the
-// mismatch that a dispatch may have: each generator brings its own rounding.
-func sizeOf(units []unit) float64 { return max(1, float64(len(units))/unitsPerShare) }
 
 // easeSlopes caps a new state's slopes if those of the last magnified rounding
 // so much that the pool could never settle: in this region (noiseMW), or in the

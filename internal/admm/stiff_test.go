@@ -102,11 +102,11 @@ func TestABreakerHidesNoLie(t *testing.T) {
 			lie(&u.Slices[0], &u.Slices[1])
 			return u
 		}
-		honest, err := NewSolver().Solve(iv.in)
+		honest, err := NewSolver(hard).Solve(iv.in)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if v := NewSolver().Check(iv.in, told(honest)); v != Contradicts {
+		if v := NewSolver(hard).Check(iv.in, told(honest)); v != Contradicts {
 			t.Errorf("a lie about %s %v", name, v)
 		}
 		// Region 2 has no generator, so only its border can give the lie away.
@@ -131,7 +131,7 @@ func TestFinePartsHoldOnlyLastDigits(t *testing.T) {
 		}
 		in[i] = Input{Region: r.ID, Equivalent: e, Report: report}
 	}
-	u, err := NewSolver().Solve(in)
+	u, err := NewSolver(hard).Solve(in)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -140,7 +140,7 @@ func TestFinePartsHoldOnlyLastDigits(t *testing.T) {
 	}
 	padded := resend(t, u)
 	padded.Slices[2].FineAngles = make([]float64, 2)
-	if v := NewSolver().Check(in, padded); v != Contradicts {
+	if v := NewSolver(hard).Check(in, padded); v != Contradicts {
 		t.Errorf("an update with needless fine parts %v", v)
 	}
 	s := u.Slices[1]

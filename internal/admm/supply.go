@@ -36,14 +36,6 @@ const (
 	marginWeight = 0.3
 )
 
-// A unit is a generator in service.
-type unit struct {
-	grid.Gen
-	bus     int     // its position in the region
-	rise    float64 // of its offer curve, in $/MWh per MW
-	neutral float64 // the slope for when nothing is known
-}
-
 // A supply is the straight line by which a generator stands in for its offer
 // curve: it passes through the point (mw, price) of that curve.
 type supply struct {
@@ -54,13 +46,6 @@ type supply struct {
 	movedMW float64 // in the step that led here
 	blur    float64 // of the offer curve: see blur.go
 	held    bool    // the last step left the generator at a limit, though its limits may have changed since
-}
-
-func newUnit(g grid.Gen, bus int) unit {
-	u := unit{Gen: g, bus: bus, rise: 2 * g.C2}
-	sweep := max(neutralSweep, sweepShare*math.Abs(u.blurred(widestBlur).C1))
-	u.neutral = 1 / (u.rise + sweep/spanMW(g))
-	return u
 }
 
 func spanMW(g grid.Gen) float64 { return min(max(g.MaxMW-g.MinMW, 1e-9), neutralMW) }
@@ -82,6 +67,9 @@ func (u *unit) cold() supply {
 	if !u.movable() {
 		return supply{mw: u.MinMW}
 	}
+	if u.kind != generator {
+		return u.wake(supply{mw: u.start(0)}, 0)
+	}
 	half := spanMW(u.Gen) / 2
 	mw := u.clip(min(max(0, u.MinMW+half), u.MaxMW-half))
 	return supply{mw: mw, price: u.blurred(widestBlur).offer(mw), slope: u.neutral, blur: widestBlur}
@@ -89,6 +77,9 @@ func (u *unit) cold() supply {
 
 // warm starts from where the last saved interval ended.
 func (u *unit) warm(last supply) supply {
+	if u.kind != generator {
+		return u.wake(supply{mw: last.mw}, last.price)
+	}
 	if !u.movable() || last.slope == 0 {
 		return u.cold()
 	}

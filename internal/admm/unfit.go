@@ -34,7 +34,7 @@ func (u *Unfit) Error() string {
 // CheckUnfit reports whether the witness's own central solve also fails, and
 // points at that region. It takes as long as the leader's did.
 func (s *Solver) CheckUnfit(in []Input, region int) bool {
-	_, err := NewSolver().Solve(in)
+	_, err := NewSolver(s.Penalties).Solve(in)
 	unfit, ok := errors.AsType[*Unfit](err)
 	return ok && unfit.Region == region
 }
@@ -42,7 +42,7 @@ func (s *Solver) CheckUnfit(in []Input, region int) bool {
 // explain turns the failure of a central solve into an *Unfit if it can. A region
 // whose figures are all ordinary is never blamed, whatever the others disclose.
 func (m *market) explain(failure *Failure) error {
-	c, err := m.copies()
+	c, err := m.copies(Method{})
 	if err != nil {
 		return failure
 	}
@@ -73,6 +73,9 @@ func (r *Region) strangest(saved *StandIn) (excess float64, figure string) {
 	}
 	note(totalMW, 10*ordinaryMW, "total load, over %d buses,", len(r.data.Buses))
 	for _, u := range r.units {
+		if u.kind != generator {
+			continue
+		}
 		note(largest([]float64{u.MinMW, u.MaxMW}), ordinaryMW, "limit on generator %d", u.ID)
 		note(largest([]float64{u.offer(u.MinMW), u.offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
 	}

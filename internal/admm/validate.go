@@ -96,7 +96,8 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 	}
 	piece, _ := sparse.Pieces(e.Links, len(e.Buses))
 	for _, l := range limits {
-		ok := l.Branch > 0 && l.Branch <= maxID && l.LowMW < l.HighMW && within(2*maxMWPerRad, l.LowMW, l.HighMW)
+		_, isTie := findTie(e.Ties, l.Branch)
+		ok := !isTie && l.Branch > 0 && l.Branch <= maxID && l.LowMW < l.HighMW && within(2*maxMWPerRad, l.LowMW, l.HighMW)
 		last, sum, size := -1, 0.0, 0.0
 		for _, t := range l.Terms {
 			ok = ok && t.Bus > last && t.Bus < len(piece) && piece[t.Bus] == piece[l.Terms[0].Bus]
@@ -104,7 +105,7 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 		}
 		sane := within(maxMWPerRad, size) || within(maxStiffMWPerRad, size) && e.stiff()
 		if !ok || !sane || !within(1e-13*size, sum) {
-			return fmt.Errorf("line %d needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
+			return fmt.Errorf("line %d must be no tie, and needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
 		}
 	}
 	return nil
@@ -185,11 +186,11 @@ func (s *Slice) validate(e *Equivalent, lines, bids int) error {
 	if s.Plain && (s.Disclose || s.Closing) {
 		return errors.New("a request for plain rounds can be nothing else")
 	}
-	if !within(maxPrice, s.Prices...) || !within(2*maxMW, s.TakenMW...) || !within(maxAngle, s.Angles...) ||
+	if !within(maxPrice, s.Prices...) || !within(maxUnitMW, s.TakenMW...) || !validCap(s.LineCap) || !within(maxAngle, s.Angles...) ||
 		!validFine(s.FinePrices, s.Prices) || !validFine(s.FineAngles, s.Angles) ||
 		!within(maxMultiplier, s.TieShadows...) || !within(maxMultiplier, s.LineShadows...) ||
 		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {
 		return errors.New("a number in the slice is out of range")
 	}
-	return nil
+	return s.Over.Validate()
 }

@@ -40,7 +40,7 @@ func (r *Region) inspectLines(from *state, slice *Slice, angles sparse.Vector) (
 		shadows[w.line] = slice.LineShadows[i]
 	}
 	for l, line := range n.lines {
-		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, slice.SlackMW)
+		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, slice.giveMW(line.ID))
 		worstMW, loading[l] = max(worstMW, breachMW(flow, -bound, bound, shadows[l])), math.Abs(flow)/bound
 	}
 	return worstMW, shadows, loading

@@ -118,7 +118,7 @@ func (c *Contrast) update(r *pool.Roster, proof *protocol.Proof) error {
 	if err != nil {
 		return err
 	}
-	right, err := admm.NewSolver().Solve(problem)
+	right, err := admm.NewSolver(r.Settings.Market.Penalties).Solve(problem)
 	if err != nil {
 		c.add("update", proof.Round.Header.Update, "none: "+err.Error())
 		return nil

@@ -67,7 +67,7 @@ func (o Offer) Validate() error {
 
 // Clone returns a copy that shares no memory with r but its names, which never change.
 func (r *Region) Clone() *Region {
-	return &Region{r.ID, slices.Clone(r.Buses), slices.Clone(r.Gens), slices.Clone(r.Lines), slices.Clone(r.Ties), r.Names}
+	return &Region{r.ID, slices.Clone(r.Buses), slices.Clone(r.Gens), slices.Clone(r.Lines), slices.Clone(r.Ties), r.Names, r.Penalties}
 }
 
 // With returns a valid copy of r with the inputs applied, or else the reason

@@ -11,6 +11,8 @@ type Region struct {
 	Lines []Branch `json:"lines"`
 	Ties  []Tie    `json:"ties"`
 	Names Names    `json:"names,omitzero"` // which its enrolment makes public
+	// Penalties are the pool's and not the operator's: see Under.
+	Penalties `json:"-"`
 }
 
 // A Bus is a node of the grid, named by the case's own bus number.
@@ -21,7 +23,8 @@ type Bus struct {
 }
 
 // A Gen is a generator, named by its row in mpc.gen, from 1. Producing P MW
-// costs C2*P*P + C1*P + C0 dollars an hour. One that is out of service
+// costs C2*P*P + C1*P + C0 dollars an hour, or, if it has a Curve, the area
+// under that from 0 to P, plus C0. One that is out of service
 // produces and costs nothing.
 type Gen struct {
 	ID        int     `json:"gen"`
@@ -32,6 +35,12 @@ type Gen struct {
 	C2        float64 `json:"c2"`
 	C1        float64 `json:"c1"`
 	C0        float64 `json:"c0"`
+	Curve     Curve   `json:"curve,omitempty"` // if there is one, C2 and C1 are 0
+	// These are in MW a minute; 0 means no limit.
+	RampUp   float64 `json:"ramp_up,omitempty"`
+	RampDown float64 `json:"ramp_down,omitempty"`
+	// TelemetryMW is the output that was measured as this interval opened, if any.
+	TelemetryMW *float64 `json:"telemetry_mw,omitempty"`
 }
 
 // A Branch is a line or transformer, named by its row in mpc.branch, from 1.

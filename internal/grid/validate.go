@@ -13,8 +13,12 @@ import (
 const (
 	// MaxID bounds the numbers of regions, buses, generators and branches.
 	MaxID = math.MaxInt32
-	// MaxMW bounds loads and limits. The world's load is about a third of it.
+	// MaxMW bounds limits and outputs. The world's load is about a third of it.
 	MaxMW = 1e7
+	// MaxLoadMW bounds a load. With penalty prices even an absurd one is dispatched, as far
+	// as a dispatch has the digits for a region's total.
+	MaxLoadMW   = 1e8
+	maxRegionMW = 9e8
 
 	maxC2, maxC1, maxC0      = 1e6, 1e6, 1e12
 	minMWPerRad, maxMWPerRad = 1e-6, BreakerMWPerRad
@@ -37,11 +41,20 @@ func (r *Region) Validate() error {
 		checkList("bus", r.Buses, Bus.validate),
 		checkList("generator", r.Gens, r.checkGen),
 		checkList("branch", r.Lines, r.checkLine),
-		checkList("branch", r.Ties, r.checkTie))
+		checkList("branch", r.Ties, r.checkTie),
+		r.checkTotal(), Market{Penalties: r.Penalties}.Validate())
 	if err != nil {
 		return fmt.Errorf("region %d: %w", r.ID, err)
 	}
 	return nil
+}
+
+func (r *Region) checkTotal() error {
+	mw := 0.0
+	for _, b := range r.Buses {
+		mw += math.Abs(b.LoadMW + b.ShuntMW)
+	}
+	return within("the sum of its loads", mw, maxRegionMW)
 }
 
 // numbered is anything that a region lists in order of ID.
@@ -103,16 +116,24 @@ func (r *Region) checkTie(t Tie) error {
 }
 
 func (b Bus) validate() error {
-	return about("bus", b.ID, cmp.Or(within("the load", b.LoadMW, MaxMW), within("the shunt", b.ShuntMW, MaxMW)))
+	return about("bus", b.ID, cmp.Or(within("the load", b.LoadMW, MaxLoadMW), within("the shunt", b.ShuntMW, MaxMW)))
 }
 
 func (g Gen) validate() error {
 	err := cmp.Or(within("pmin", g.MinMW, MaxMW), within("pmax", g.MaxMW, MaxMW),
-		within("c2", g.C2, maxC2), within("c1", g.C1, maxC1), within("c0", g.C0, maxC0))
+		within("c2", g.C2, maxC2), within("c1", g.C1, maxC1), within("c0", g.C0, maxC0),
+		within("the ramp rate up", g.RampUp, MaxMW), within("the ramp rate down", g.RampDown, MaxMW), g.Curve.Validate())
+	if err == nil && g.TelemetryMW != nil {
+		err = within("the telemetry", *g.TelemetryMW, MaxMW)
+	}
 	switch {
 	case err != nil:
 	case g.MinMW > g.MaxMW:
 		err = fmt.Errorf("pmin %g is above pmax %g", g.MinMW, g.MaxMW)
+	case g.RampUp < 0 || g.RampDown < 0:
+		err = fmt.Errorf("a ramp rate is %g MW a minute, but must be positive, or 0 for no limit", min(g.RampUp, g.RampDown))
+	case len(g.Curve) > 0 && (g.C2 != 0 || g.C1 != 0):
+		err = errors.New("it has both a curve and c2 or c1")
 	case g.C2 < 0:
 		err = fmt.Errorf("the cost is concave (c2 is %g), but c2 must be 0 or more", g.C2)
 	}

@@ -49,9 +49,9 @@ func (s *standIn) load(stored map[string][]byte, key string) error {
 	if err := errors.Join(protocol.Load(stored, linesPrefix+e.Lines.String(), lines), e.Verify(), lines.Verify()); err != nil {
 		return err
 	}
-	whole, err := s.Restored(&e.Network, lines.List)
+	whole := s.Restored(&e.Network, lines.List)
 	s.StandIn, s.topology = &whole, protocol.Topology{Equivalent: e, Lines: lines}
-	return err
+	return nil
 }
 
 // Topologies lists those that the shelf holds, so that a replica which has restarted

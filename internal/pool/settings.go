@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -51,6 +52,8 @@ type Settings struct {
 	Method string `json:"method,omitempty"`
 	// WindowCents is how close to that price an offer must be, in cents for each MWh; 0 means 1.
 	WindowCents int `json:"window_cents,omitempty"`
+	// Market has the ramp time and the penalty prices. Without them, every limit is hard.
+	Market grid.Market `json:"market,omitzero"`
 }
 
 // ADMM is the method in which no region ever bids.
@@ -113,7 +116,7 @@ func (s Settings) check(agents int) error {
 	case s.PatienceMs > s.DeadlineMs/2:
 		return errors.New("the patience must be at most half of the deadline, to leave time for a dispatch without the absent")
 	}
-	return nil
+	return s.Market.Validate()
 }
 
 func (s *Settings) Code(c *wire.Coder) {
@@ -127,4 +130,8 @@ func (s *Settings) Code(c *wire.Coder) {
 	c.Bool(&s.BeginTogether)
 	c.String(&s.Method, maxNameBytes)
 	wire.Uint(c, &s.WindowCents)
+	m := &s.Market
+	for _, v := range []*float64{&m.RampMinutes, &m.ShortagePrice, &m.SurplusPrice, &m.LinePriceCap, &m.ContingencyPriceCap} {
+		c.Float(v)
+	}
 }

@@ -18,7 +18,7 @@ type Closing struct {
 
 // Close solves the next interval with real regions, and signs their reports.
 func (p *Pool) Close() *Closing {
-	c, solver, h := &Closing{}, admm.NewSolver(), p.header()
+	c, solver, h := &Closing{}, admm.NewSolver(p.Pool.Current().Settings.Market.Penalties), p.header()
 	sign := func(i int, round uint64, values *admm.Report, result *protocol.Result) *protocol.Report {
 		rep := &protocol.Report{
 			Roster: h.Roster, Interval: h.Interval, Region: p.Regions[i].ID, Life: 1, Round: round,

@@ -71,7 +71,7 @@ func (p *Pool) Miscomputation() *protocol.Proof {
 		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, e)
 		round.Inputs = append(round.Inputs, protocol.Input{Digest: rep.Digest()})
 	}
-	round.Update = must(admm.NewSolver().Solve(must(m.Problem(p.Pool.Current(), round.Header.Interval, round.Inputs))))
+	round.Update = must(admm.NewSolver(p.Pool.Current().Settings.Market.Penalties).Solve(must(m.Problem(p.Pool.Current(), round.Header.Interval, round.Inputs))))
 	for i := range round.Update.Slices[1].Prices {
 		round.Update.Slices[1].Prices[i] += 5
 	}

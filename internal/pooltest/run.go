@@ -44,7 +44,7 @@ func (p *Pool) Open(absent ...int) *Run {
 	n, h := len(p.Regions), p.header()
 	r := &Run{
 		Turn: 1, Reports: make([]*protocol.Report, n), Equivalents: make([]*protocol.Equivalent, n), Topologies: make([]protocol.Topology, n),
-		p: p, absent: absent, regions: make([]*admm.Region, n), nonces: make([]*musig.SecretNonce, n), solver: admm.NewSolver(),
+		p: p, absent: absent, regions: make([]*admm.Region, n), nonces: make([]*musig.SecretNonce, n), solver: admm.NewSolver(p.Pool.Current().Settings.Market.Penalties),
 	}
 	for i, data := range p.Regions {
 		if slices.Contains(absent, data.ID) {

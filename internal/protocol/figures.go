@@ -23,8 +23,8 @@ import (
 // answers to a correct round pass them, the dispatch passes the fourth. And an
 // honest agent approves any dispatch that passes the fourth.
 
-func (rep *Report) claim() admm.Claim {
-	return admm.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn}
+func (rep *Report) claim(r *pool.Roster) admm.Claim {
+	return admm.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn, Penalties: r.Settings.Market.Penalties}
 }
 
 // Consistent reports what the report's own signed figures contradict. It must
@@ -38,7 +38,8 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if rep.Values.Bids != nil && r.Settings.Method == pool.ADMM {
 		return errors.New("it bids, in a pool that has chosen plain rounds")
 	}
-	if err := rep.Values.Consistent(&e.Network, &r.Member(pool.Agent(rep.Region)).Territory.Outline); err != nil || rep.Result == nil {
+	territory := &r.Member(pool.Agent(rep.Region)).Territory
+	if err := rep.Values.Consistent(&e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {
 		return err
 	}
 	if rep.topology.Lines == nil {
@@ -61,7 +62,7 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if res.Inputs > rep.Interval {
 		return errors.New("it dates its inputs from an interval that is yet to come")
 	}
-	return rep.claim().Consistent(&territory.Outline)
+	return rep.claim(r).Consistent(&territory.Outline)
 }
 
 // Follows checks a consistent report against the round that it answers. slice is
@@ -82,7 +83,7 @@ func (rep *Report) Follows(r *pool.Roster, basedOn *Report, e *Equivalent, slice
 	case owed && rep.Result == nil:
 		return errors.New("it has settled in a round that may be the last, but shows no result")
 	case rep.Result != nil:
-		return rep.claim().Follows(&basedOn.Values, slice)
+		return rep.claim(r).Follows(&basedOn.Values, slice)
 	}
 	return nil
 }
@@ -135,7 +136,7 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m M
 		if absent {
 			return held[k].StandIn.CheckBorder(&d.Boundaries[i], near)
 		}
-		return m.Reports[i-k].claim().CheckBorder(near)
+		return m.Reports[i-k].claim(r).CheckBorder(near)
 	}); err != nil {
 		return err
 	}

@@ -219,7 +219,7 @@ func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
 	if err != nil {
 		return err
 	}
-	if admm.NewSolver().Check(problem, round.Update) != admm.Contradicts {
+	if admm.NewSolver(r.Settings.Market.Penalties).Check(problem, round.Update) != admm.Contradicts {
 		return errors.New("that update follows from its reports, as far as rounding lets anyone tell")
 	}
 	return nil

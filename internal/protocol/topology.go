@@ -114,10 +114,7 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 		return nil, err
 	}
 	whole, res := *rep, *rep.Result
-	var err error
-	if res.StandIn, err = res.StandIn.Restored(network, t.Lines.List); err != nil {
-		return nil, err
-	}
+	res.StandIn = res.StandIn.Restored(network, t.Lines.List)
 	res.Result = res.Restored(network)
 	if err := errors.Join(res.Validate(), res.StandIn.Validate()); err != nil {
 		return nil, err

@@ -51,11 +51,15 @@ type Outcome struct {
 	Messages, Bytes int64
 }
 
-// Interval dispatches the regions, which are sorted by ID. Each side starts
+// Interval dispatches the regions, which are sorted by ID and are all under one
+// market (see grid.Region.Under). Each side starts
 // from the last interval that was solved.
 func (p *Pool) Interval(ctx context.Context, data []*grid.Region, opts Options) Outcome {
 	if p.solver == nil {
-		p.regions, p.solver = map[int]*admm.Region{}, admm.NewSolver()
+		p.regions, p.solver = map[int]*admm.Region{}, admm.NewSolver(grid.Penalties{})
+	}
+	if len(data) > 0 {
+		p.solver.Penalties = data[0].Penalties
 	}
 	s := &session{Options: opts, solver: p.solver, data: data, inputs: make([]admm.Input, len(data))}
 	ids := make([]int, len(data))

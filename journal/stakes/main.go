@@ -12,6 +12,7 @@ import (
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/solve"
 	"tieline.dev/tieline/internal/synth"
 	"tieline.dev/tieline/internal/workload"
@@ -35,7 +36,7 @@ func main() {
 			raise(in, u)
 		}
 	}))
-	solver := admm.NewSolver()
+	solver := admm.NewSolver(grid.Penalties{})
 	compare("kept up from round 4", honest, play(w, func(round int, in []admm.Input, u *admm.Update) {
 		if round >= 4 {
 			keepUp(solver, in, u)

@@ -42,7 +42,7 @@ type answer struct {
 func main() {
 	flag.Parse()
 	w := must(workload.Load(flag.Arg(0), workload.Options{}))
-	p := &pool{leader: admm.NewSolver(), witness: admm.NewSolver()}
+	p := &pool{leader: admm.NewSolver(grid.Penalties{}), witness: admm.NewSolver(grid.Penalties{})}
 	for range w.Base() {
 		p.regions = append(p.regions, admm.NewRegion())
 	}

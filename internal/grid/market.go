@@ -1,0 +1,70 @@
+package grid
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+)
+
+// A Market holds the rules of a pool's market, in the form of a workload's market.json.
+// The zero value has no ramp limits, and every limit is hard.
+type Market struct {
+	// RampMinutes is how long a generator has to reach its set point; 0 means that ramp
+	// rates are ignored.
+	RampMinutes float64 `json:"ramp_minutes,omitempty"`
+	Penalties
+}
+
+// Penalties are the prices, in $/MWh, at which limits give way. At 0 a limit is hard.
+type Penalties struct {
+	ShortagePrice float64 `json:"shortage_price,omitempty"` // for load that is not served
+	SurplusPrice  float64 `json:"surplus_price,omitempty"`  // for output that has nowhere to go
+	LinePriceCap  float64 `json:"line_price_cap,omitempty"` // for flow beyond a branch's limit
+	// ContingencyPriceCap is for flow beyond an emergency rating after an outage. No pool
+	// lists contingencies yet, so it prices nothing.
+	ContingencyPriceCap float64 `json:"contingency_price_cap,omitempty"`
+}
+
+// MaxPenalty bounds a penalty price, as it does an offer.
+const MaxPenalty = maxC1
+
+// Validate reports the first setting that is out of range.
+func (m Market) Validate() error {
+	check := func(name string, v, most float64) error {
+		if v >= 0 && v <= most {
+			return nil
+		}
+		return fmt.Errorf("%s is %g, but must be above 0 and at most %g, or be left out", name, v, most)
+	}
+	return cmp.Or(check("ramp_minutes", m.RampMinutes, 24*60), check("shortage_price", m.ShortagePrice, MaxPenalty),
+		check("surplus_price", m.SurplusPrice, MaxPenalty), check("line_price_cap", m.LinePriceCap, MaxPenalty),
+		check("contingency_price_cap", m.ContingencyPriceCap, MaxPenalty))
+}
+
+// Under returns a copy of r as the optimiser takes it: with the market's penalties, and each
+// generator's limits narrowed to what it can reach. A generator starts from its telemetry,
+// or else from inForceMW, which has the outputs of the dispatch in force by generator.
+// With neither it has no ramp limit. Its own limits always win, so a trip takes effect at once.
+func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
+	next := r.Clone()
+	next.Penalties = m.Penalties
+	reachMW := func(perMinute float64) float64 {
+		if perMinute == 0 {
+			return math.Inf(1)
+		}
+		return perMinute * m.RampMinutes
+	}
+	for i := range next.Gens {
+		g := &next.Gens[i]
+		startMW, known := inForceMW[g.ID]
+		if g.TelemetryMW != nil {
+			startMW, known = *g.TelemetryMW, true
+		}
+		if known && m.RampMinutes > 0 {
+			clamp := func(mw float64) float64 { return min(max(mw, g.MinMW), g.MaxMW) }
+			g.MinMW, g.MaxMW = clamp(startMW-reachMW(g.RampDown)), clamp(startMW+reachMW(g.RampUp))
+		}
+		g.RampUp, g.RampDown, g.TelemetryMW = 0, 0, nil
+	}
+	return next
+}
