@@ -125,7 +125,7 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 		slice := &u.Slices[i]
 		if slice.Signals = signals; r != nil {
 			s := r.state(round)
-			slice.LineShadows, slice.Schedule = nil, &Schedule{Binding: r.result(s).Boundary.Binding}
+			slice.LineShadows, slice.TakenMW, slice.Schedule = nil, nil, &Schedule{Binding: r.result(s).Boundary.Binding}
 			slice.Schedule.InjectionsMW = own(s.promisedMW[:len(slice.Prices)])
 			for _, supply := range s.supplies {
 				slice.Schedule.OutputMW = append(slice.Schedule.OutputMW, supply.mw)
