@@ -4,6 +4,7 @@
 package gridtest
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -17,61 +18,62 @@ const (
 	TolerancePrice = 0.005
 )
 
-// A Dispatch is an answer to be checked. A missing output or shadow price is 0.
+// A Dispatch is an answer to be checked. Whatever is missing, but for a price, is 0.
 type Dispatch struct {
-	MW     map[int]float64 // by generator
-	LMP    map[int]float64 // by bus
-	Shadow map[int]float64 // by branch; positive if the limit binds from→to
+	MW                map[int]float64 // by generator
+	LMP               map[int]float64 // by bus
+	Shadow            map[int]float64 // by branch; positive if the limit binds from→to
+	Shortage, Surplus map[int]float64 // in MW, by bus
+	Overload          map[int]float64 // in MW, by branch
 }
 
 // NewDispatch returns an empty dispatch to fill in.
 func NewDispatch() Dispatch {
-	return Dispatch{map[int]float64{}, map[int]float64{}, map[int]float64{}}
+	type figures = map[int]float64
+	return Dispatch{figures{}, figures{}, figures{}, figures{}, figures{}, figures{}}
 }
 
-// Hold returns r as it counts while absent: with every generator fixed at its
-// output in mw. Pass r as of the last dispatch that covered it, and check the
-// result along with the other regions' fresh data.
-func Hold(r *grid.Region, mw map[int]float64) *grid.Region {
-	held := r.Clone()
-	for i, g := range held.Gens {
-		held.Gens[i].MinMW, held.Gens[i].MaxMW = mw[g.ID], mw[g.ID]
-	}
-	return held
-}
+// Hold is Dispatch.Hold for outputs with no shortage or surplus.
+func Hold(r *grid.Region, mw map[int]float64) *grid.Region { return Dispatch{MW: mw}.Hold(r) }
 
-// Cost returns what the outputs cost, in $/h.
+// Cost returns what the outputs cost as offered, in $/h. It leaves out the penalty.
 func Cost(regions []*grid.Region, mw map[int]float64) float64 {
 	cost := 0.0
 	for _, r := range regions {
 		for _, g := range r.Gens {
-			if p := mw[g.ID]; g.InService {
-				cost += (g.C2*p+g.C1)*p + g.C0
+			if g.InService {
+				cost += areaUnderOffer(g, mw[g.ID]) + g.C0
 			}
 		}
 	}
 	return cost
 }
 
-// CheckFeasible checks generators' limits, each island's balance, and every
-// line's limit under a full power flow.
+// CheckFeasible is Dispatch.CheckFeasible for outputs with no violation.
 func CheckFeasible(regions []*grid.Region, mw map[int]float64) error {
-	_, err := assemble(regions).feasible(mw)
+	return Dispatch{MW: mw}.CheckFeasible(regions)
+}
+
+// CheckFeasible checks the bounds of outputs, shortages and surpluses, and each
+// island's balance. Under a full power flow, every branch must keep its limit or
+// pass it by just the overload that is listed.
+func (d Dispatch) CheckFeasible(regions []*grid.Region) error {
+	_, err := assemble(regions).feasible(d)
 	return err
 }
 
 // CheckOptimal checks the Karush-Kuhn-Tucker conditions. The problem is convex,
-// so they prove that d is least-cost and that its prices are valid duals.
+// so they prove that d has the least cost plus penalty, and that its prices are valid duals.
 func CheckOptimal(regions []*grid.Region, d Dispatch) error {
 	n := assemble(regions)
-	flowMW, err := n.feasible(d.MW)
+	flowMW, err := n.feasible(d)
 	if err != nil {
 		return err
 	}
 	if err := n.pricesFollowShadows(d); err != nil {
 		return err
 	}
-	if err := n.onlyFullLinesPriced(d, flowMW); err != nil {
+	if err := n.shadowsFitFlows(d, flowMW, func(int) bool { return false }); err != nil {
 		return err
 	}
 	return n.bestResponses(d)
@@ -87,10 +89,17 @@ func limits(g grid.Gen) (minMW, maxMW float64) {
 	return g.MinMW, g.MaxMW
 }
 
-func (n *network) feasible(mw map[int]float64) (flowMW map[int]float64, _ error) {
+func (n *network) feasible(d Dispatch) (flowMW map[int]float64, _ error) {
+	mw, allowed := d.injections(), map[int]bool{}
 	for _, g := range n.gens {
+		allowed[g.ID] = true
 		if low, high := limits(g); exceeds(max(low-mw[g.ID], mw[g.ID]-high), ToleranceMW) {
-			return nil, fmt.Errorf("generator %d produces %g MW, outside its limits of %g and %g", g.ID, mw[g.ID], low, high)
+			return nil, fmt.Errorf("%s produces %g MW, outside its limits of %g and %g", describe(g.ID), mw[g.ID], low, high)
+		}
+	}
+	for id := range mw {
+		if id < 0 && !allowed[id] && mw[id] != 0 {
+			return nil, fmt.Errorf("%s is %g MW, where there may be none", describe(id), math.Abs(mw[id]))
 		}
 	}
 	flowMW, surplusMW := n.flows(mw)
@@ -99,9 +108,18 @@ func (n *network) feasible(mw map[int]float64) (flowMW map[int]float64, _ error)
 			return nil, fmt.Errorf("the island of bus %d is out of balance by %g MW", b.ID, surplusMW[i])
 		}
 	}
+	for id, overMW := range d.Overload {
+		if overMW != 0 && (n.priceCap[id] == 0 || overMW < 0) {
+			return nil, fmt.Errorf("branch %d has an overload of %g MW, where there may be none", id, overMW)
+		}
+	}
 	for _, b := range n.branches {
-		if b.LimitMW > 0 && exceeds(math.Abs(flowMW[b.ID])-b.LimitMW, ToleranceMW) {
-			return nil, fmt.Errorf("branch %d carries %g MW, over its limit of %g", b.ID, flowMW[b.ID], b.LimitMW)
+		overMW := math.Abs(flowMW[b.ID]) - b.LimitMW
+		switch listedMW := d.Overload[b.ID]; {
+		case b.LimitMW > 0 && exceeds(overMW-listedMW, ToleranceMW):
+			return nil, fmt.Errorf("branch %d carries %g MW, over its limit of %g and its overload of %g", b.ID, flowMW[b.ID], b.LimitMW, listedMW)
+		case listedMW != 0 && exceeds(listedMW-overMW, ToleranceMW):
+			return nil, fmt.Errorf("branch %d carries %g MW of %g, so its overload of %g is untrue", b.ID, flowMW[b.ID], b.LimitMW, listedMW)
 		}
 	}
 	return flowMW, nil
@@ -132,12 +150,29 @@ func (n *network) pricesFollowShadows(d Dispatch) error {
 	return nil
 }
 
-func (n *network) onlyFullLinesPriced(d Dispatch, flowMW map[int]float64) error {
+// shadowSpan returns the shadow prices that a flow allows: none unless the branch is
+// full, at most its cap, and just its cap if it is overloaded.
+func (n *network) shadowSpan(b grid.Branch, flowMW float64) span {
+	overMW, s := math.Abs(flowMW)-b.LimitMW, span{0, cmp.Or(n.priceCap[b.ID], math.Inf(1))}
+	switch {
+	case b.LimitMW == 0 || overMW < -ToleranceMW:
+		return span{}
+	case overMW > ToleranceMW:
+		s.low = s.high
+	}
+	if flowMW < 0 {
+		return s.negated()
+	}
+	return s
+}
+
+// shadowsFitFlows checks the shadow price of every branch but those to skip.
+func (n *network) shadowsFitFlows(d Dispatch, flowMW map[int]float64, skip func(branch int) bool) error {
 	for _, b := range n.branches {
 		shadow := d.Shadow[b.ID]
-		full := b.LimitMW > 0 && math.Copysign(1, shadow)*flowMW[b.ID] >= b.LimitMW-ToleranceMW
-		if !full && exceeds(math.Abs(shadow), TolerancePrice) {
-			return fmt.Errorf("branch %d has the shadow price %g, but carries %g MW of %g", b.ID, shadow, flowMW[b.ID], b.LimitMW)
+		if allowed := n.shadowSpan(b, flowMW[b.ID]); !skip(b.ID) && exceeds(allowed.beyond(shadow), TolerancePrice) {
+			return fmt.Errorf("branch %d has the shadow price %g, but carries %g MW of %g, which allows %g to %g",
+				b.ID, shadow, flowMW[b.ID], b.LimitMW, allowed.low, allowed.high)
 		}
 	}
 	for id, shadow := range d.Shadow {
@@ -149,14 +184,15 @@ func (n *network) onlyFullLinesPriced(d Dispatch, flowMW map[int]float64) error 
 }
 
 func (n *network) bestResponses(d Dispatch) error {
+	mw := d.injections()
 	for _, g := range n.gens {
-		p, lmp := d.MW[g.ID], d.LMP[g.Bus]
+		p, lmp := mw[g.ID], d.LMP[g.Bus]
 		low, high := limits(g)
-		wantsMore := p < high-ToleranceMW && exceeds(lmp-g.C1-2*g.C2*(p+ToleranceMW), TolerancePrice)
-		wantsLess := p > low+ToleranceMW && exceeds(g.C1+2*g.C2*(p-ToleranceMW)-lmp, TolerancePrice)
+		wantsMore := p < high-ToleranceMW && exceeds(lmp-offerAt(g, p+ToleranceMW), TolerancePrice)
+		wantsLess := p > low+ToleranceMW && exceeds(offerAt(g, p-ToleranceMW)-lmp, TolerancePrice)
 		if wantsMore || wantsLess {
-			return fmt.Errorf("generator %d produces %g MW at a marginal cost of %g, which is no best response to the price %g",
-				g.ID, p, g.C1+2*g.C2*p, lmp)
+			return fmt.Errorf("%s produces %g MW at a marginal cost of %g, which is no best response to the price %g",
+				describe(g.ID), p, offerAt(g, p), lmp)
 		}
 	}
 	return nil

@@ -12,9 +12,10 @@ import (
 // reduced bus by bus with the star-mesh transform of circuit theory.
 type network struct {
 	buses    []grid.Bus
-	gens     []grid.Gen
-	branches []grid.Branch // those in service
-	index    map[int]int   // from a bus's ID to its place in buses
+	gens     []grid.Gen      // with the shortages and surpluses
+	priceCap map[int]float64 // by branch, for those whose limit gives way
+	branches []grid.Branch   // those in service
+	index    map[int]int     // from a bus's ID to its place in buses
 	steps    []star
 	island   []int // for each bus, the last of its island to be removed
 }
@@ -28,17 +29,24 @@ type star struct {
 }
 
 func assemble(regions []*grid.Region) *network {
-	n := &network{index: map[int]int{}}
+	n := &network{index: map[int]int{}, priceCap: map[int]float64{}}
 	for _, r := range regions {
 		for _, b := range r.Buses {
 			n.index[b.ID] = len(n.buses)
 			n.buses = append(n.buses, b)
 		}
 		n.gens = append(n.gens, r.Gens...)
+		n.gens = append(n.gens, penaltyUnits(r)...)
+		first := len(n.branches)
 		n.branches = append(n.branches, r.Lines...)
 		for _, t := range r.Ties {
 			if r.ID < t.Neighbour {
 				n.branches = append(n.branches, t.Branch)
+			}
+		}
+		for _, b := range n.branches[first:] {
+			if b.InService && b.LimitMW > 0 {
+				n.priceCap[b.ID] = r.LinePriceCap
 			}
 		}
 	}

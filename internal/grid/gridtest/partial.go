@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/grid"
 )
 
-// Feasible reports whether any dispatch keeps every limit to within a tenth of a
+// Feasible reports whether any dispatch keeps every hard limit to within a tenth of a
 // kilowatt. It says yes only if it has found one.
 func Feasible(regions []*grid.Region) bool {
 	const toleranceMW = 1e-4
@@ -32,7 +32,7 @@ func Feasible(regions []*grid.Region) bool {
 		conditions = append(conditions, condition{members, around(-surplusMW[island], toleranceMW)})
 	}
 	for _, b := range n.branches {
-		if b.LimitMW > 0 {
+		if b.LimitMW > 0 && n.priceCap[b.ID] == 0 {
 			shares := n.shares(b)
 			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), around(-idleMW[b.ID], b.LimitMW+toleranceMW)})
 		}
@@ -42,7 +42,14 @@ func Feasible(regions []*grid.Region) bool {
 	for i := range x {
 		mw[n.gens[i].ID] = x[i]
 	}
-	_, err := n.feasible(mw)
+	d := Dispatch{MW: mw, Overload: map[int]float64{}}
+	flowMW, _ := n.flows(mw)
+	for _, b := range n.branches {
+		if n.priceCap[b.ID] > 0 {
+			d.Overload[b.ID] = max(0, math.Abs(flowMW[b.ID])-b.LimitMW)
+		}
+	}
+	_, err := n.feasible(d)
 	return found && err == nil
 }
 
@@ -69,11 +76,12 @@ func (n *network) shares(b grid.Branch) []float64 {
 // may have one only if they are full. The branches in unseen may have any.
 func CheckOptimalInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool) error {
 	n := assemble(regions)
-	flowMW, err := n.feasible(d.MW)
+	flowMW, err := n.feasible(d)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(n.onlyFullLinesPriced(d, flowMW), n.bestResponses(d)); err != nil {
+	missing := func(branch int) bool { return d.Shadow[branch] == 0 && (unpriced[branch] || unseen[branch]) }
+	if err := errors.Join(n.shadowsFitFlows(d, flowMW, missing), n.bestResponses(d)); err != nil {
 		return err
 	}
 	// The unknowns are the missing shadow prices, and a price for each island.
@@ -81,14 +89,12 @@ func CheckOptimalInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map
 	var effects [][]float64 // of each unknown, on each bus's price
 	known := make([]float64, len(n.buses))
 	for _, b := range n.branches {
-		full := unpriced[b.ID] && b.LimitMW > 0 && math.Abs(flowMW[b.ID]) >= b.LimitMW-ToleranceMW
+		allowed := n.shadowSpan(b, flowMW[b.ID])
 		switch {
 		case unseen[b.ID]:
 			unknowns = append(unknowns, span{math.Inf(-1), math.Inf(1)})
-		case full && flowMW[b.ID] > 0:
-			unknowns = append(unknowns, span{math.Inf(-1), 0}) // a shadow price lowers the price at the sending end
-		case full:
-			unknowns = append(unknowns, span{0, math.Inf(1)})
+		case unpriced[b.ID] && allowed != span{}:
+			unknowns = append(unknowns, allowed.negated()) // a shadow price lowers the price at the sending end
 		case d.Shadow[b.ID] != 0:
 			for i, share := range n.shares(b) {
 				known[i] -= share * d.Shadow[b.ID]

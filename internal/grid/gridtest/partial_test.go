@@ -39,7 +39,7 @@ func TestMissingShadowPriceIsFilledInOnlyWhereItCanBe(t *testing.T) {
 		{"it is wrong", 50, 19, nil, false},
 		{"it is missing, and the line is not full", 49, 0, line, false},
 	} {
-		d := Dispatch{map[int]float64{1: c.cheapMW, 2: 80 - c.cheapMW}, map[int]float64{1: 10, 2: 30}, map[int]float64{1: c.shadow}}
+		d := Dispatch{MW: map[int]float64{1: c.cheapMW, 2: 80 - c.cheapMW}, LMP: map[int]float64{1: 10, 2: 30}, Shadow: map[int]float64{1: c.shadow}}
 		if err := CheckOptimalInPart(regions, d, c.unpriced, nil); (err == nil) != c.right {
 			t.Errorf("%s: %v", c.name, err)
 		}

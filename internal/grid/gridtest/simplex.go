@@ -13,6 +13,8 @@ func around(v, tolerance float64) span { return span{v - tolerance, v + toleranc
 // beyond is how far v lies outside the span; it is not positive if v is inside.
 func (s span) beyond(v float64) float64 { return max(s.low-v, v-s.high) }
 
+func (s span) negated() span { return span{-s.high, -s.low} }
+
 func (s span) nearest(v float64) float64 { return min(max(v, s.low), s.high) }
 
 // A condition bounds a weighted sum of the variables.
