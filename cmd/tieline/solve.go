@@ -14,7 +14,7 @@ import (
 
 func solveCommand() *cobra.Command {
 	var opts workload.Options
-	var out string
+	var out, method string
 	var verbose bool
 	cmd := &cobra.Command{
 		Use:   "solve WORKLOAD --out DIR",
@@ -24,7 +24,9 @@ scenario's network and faults. WORKLOAD is a workload folder or a bare case.m.
 
 The regions come from --regions or --regions-file, or else from the folder's
 regions.csv, or else from the case's area column. An interval that has no
-feasible dispatch is refused, with the cause; that is a result, not an error.`,
+feasible dispatch is refused, with the cause; that is a result, not an error.
+With the penalty prices of a market.json, limits give way instead, and the
+interval's line says by how much.`,
 		Example: `  tieline solve westmark --out result
   tieline solve case118.m --regions 4 --out result`,
 		Args: exactArgs(1),
@@ -35,6 +37,12 @@ feasible dispatch is refused, with the cause; that is a result, not an error.`,
 			w, err := loadWorkload(args[0], opts)
 			if err != nil {
 				return err
+			}
+			if method != "" {
+				w.Scenario.Method = methodNamed(method)
+				if err := w.Scenario.Validate(); err != nil {
+					return fmt.Errorf("--method takes bids or admm, but not %q", method)
+				}
 			}
 			p := &solvePrinter{out: cmd.OutOrStdout(), verbose: verbose, live: isTerminal(cmd.OutOrStdout())}
 			describeWorkload(p.out, args[0], w)
@@ -48,6 +56,7 @@ feasible dispatch is refused, with the cause; that is a result, not an error.`,
 	}
 	f := cmd.Flags()
 	f.StringVar(&out, "out", "", "the result `folder` to write")
+	f.StringVar(&method, "method", "", "bids or admm (default: the scenario's, or else bids)")
 	addRegionFlags(cmd, &opts)
 	addIgnoreFlag(cmd, &opts)
 	f.BoolVarP(&verbose, "verbose", "v", false, "print every round's distance from the optimum")
@@ -87,7 +96,19 @@ func (p *solvePrinter) Interval(r workload.IntervalReport, d *solve.Dispatch) {
 	}
 	p.saved++
 	low, high := d.PriceRange()
-	fmt.Fprintf(p.out, "%10.1f  %13.2f  %16s  %7d\n", d.LoadMW, d.CostPerH, fmt.Sprintf("%.2f to %.2f", low, high), len(d.Constraints))
+	fmt.Fprintf(p.out, "%10.1f  %13.2f  %16s  %7d%s\n", d.LoadMW, d.CostPerH, fmt.Sprintf("%.2f to %.2f", low, high), len(d.Constraints),
+		describeViolations(d.Violations))
+}
+
+// describeViolations sums up each kind, of which the list has one after the other.
+func describeViolations(list []solve.Violation) (text string) {
+	mw := 0.0
+	for i, v := range list {
+		if mw += v.MW; i+1 == len(list) || list[i+1].Kind != v.Kind {
+			text, mw = text+fmt.Sprintf("  %s %.3f MW", v.Kind, mw), 0
+		}
+	}
+	return text
 }
 
 func (p *solvePrinter) summarise(dir string) {

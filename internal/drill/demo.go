@@ -73,7 +73,7 @@ func (r *demoRun) run(ctx context.Context) (err error) {
 		return err
 	}
 	periodMs := r.demo.Period.Milliseconds()
-	settings := pool.Settings{StartMs: time.Now().Add(demoLead).UnixMilli(), PeriodMs: periodMs, DeadlineMs: periodMs}
+	settings := pool.Settings{StartMs: time.Now().Add(demoLead).UnixMilli(), PeriodMs: periodMs, DeadlineMs: periodMs, Market: r.workload.Market}
 	if err := r.start(ctx, r.demo.Name, r.workload.Base(), settings); err != nil {
 		return err
 	}
@@ -127,14 +127,7 @@ func (r *demoRun) play(ctx context.Context, n int) error {
 func (r *demoRun) inputs(n int) map[int]grid.Inputs {
 	all := map[int]grid.Inputs{}
 	for _, region := range r.workload.Regions((n-1)%r.scenario.Intervals + 1) {
-		var in grid.Inputs
-		for _, b := range region.Buses {
-			in.Loads = append(in.Loads, grid.Load{Bus: b.ID, MW: b.LoadMW})
-		}
-		for _, g := range region.Gens {
-			in.Offers = append(in.Offers, grid.Offer{Gen: g.ID, MinMW: g.MinMW, MaxMW: g.MaxMW, C2: g.C2, C1: g.C1})
-		}
-		all[region.ID] = in
+		all[region.ID] = region.Restated()
 	}
 	return all
 }

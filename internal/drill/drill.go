@@ -63,7 +63,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 		err = errors.Join(err, r.record.close(r.processes))
 	}()
 	settings := pool.Settings{DeadlineMs: w.Scenario.Deadline().Milliseconds(), MinRounds: uint64(w.Scenario.MinRounds),
-		Method: w.Scenario.Method, WindowCents: w.Scenario.WindowCents}
+		Method: w.Scenario.Method, WindowCents: w.Scenario.WindowCents, Market: w.Market}
 	if err := r.start(ctx, "drill", w.Base(), settings); err != nil {
 		return err
 	}

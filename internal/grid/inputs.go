@@ -1,17 +1,23 @@
 package grid
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 )
 
-// Inputs are what an operator hands its agent for one interval. Whatever they
-// do not mention stays as it is. Of two entries for one thing, the later wins.
+// Inputs are what an operator hands its agent for one interval. Whatever they do not mention
+// stays as it is, except for telemetry. Of two entries for one thing, the later wins, and a
+// curve wins over the polynomial of an offer.
 type Inputs struct {
-	Loads   []Load   `json:"loads,omitempty"`
-	Offers  []Offer  `json:"offers,omitempty"`
-	Outages []Outage `json:"outages,omitempty"`
+	Loads     []Load       `json:"loads,omitempty"`
+	Offers    []Offer      `json:"offers,omitempty"`
+	Curves    []OfferCurve `json:"curves,omitempty"`
+	Ramps     []Ramp       `json:"ramps,omitempty"`
+	Telemetry []Telemetry  `json:"telemetry,omitempty"`
+	Outages   []Outage     `json:"outages,omitempty"`
 }
 
 // A Load replaces a bus's LoadMW.
@@ -20,14 +26,39 @@ type Load struct {
 	MW  float64 `json:"mw"`
 }
 
-// An Offer replaces a generator's limits and cost, but for C0. It does not
-// bring back a generator that is out of service.
+// An Offer replaces a generator's limits. With a Polynomial it replaces its cost too, but for
+// C0. It does not bring back a generator that is out of service.
 type Offer struct {
 	Gen   int     `json:"gen"`
 	MinMW float64 `json:"pmin"`
 	MaxMW float64 `json:"pmax"`
-	C2    float64 `json:"c2"`
-	C1    float64 `json:"c1"`
+	*Polynomial
+}
+
+// A Polynomial is a cost of C2*P*P + C1*P dollars an hour for P MW.
+type Polynomial struct {
+	C2 float64 `json:"c2"`
+	C1 float64 `json:"c1"`
+}
+
+// An OfferCurve replaces a generator's cost, but for C0. It sets no limits.
+type OfferCurve struct {
+	Gen    int   `json:"gen"`
+	Points Curve `json:"points"`
+}
+
+// A Ramp replaces a generator's ramp rates, in MW a minute. 0 means no limit.
+type Ramp struct {
+	Gen  int     `json:"gen"`
+	Up   float64 `json:"up"`
+	Down float64 `json:"down"`
+}
+
+// Telemetry is a generator's measured output as an interval opens. It holds for that interval
+// alone: a ramp from an old measurement would pull the unit back to where it once was.
+type Telemetry struct {
+	Gen int     `json:"gen"`
+	MW  float64 `json:"mw"`
 }
 
 // An Outage switches a branch out of service, or back in.
@@ -60,18 +91,71 @@ func (o *Outage) UnmarshalJSON(text []byte) error {
 // Validate checks the load's value, though not that its bus exists.
 func (l Load) Validate() error { return Bus{ID: l.Bus, LoadMW: l.MW}.validate() }
 
-// Validate checks the offer's values, though not that its generator exists.
-func (o Offer) Validate() error {
-	return Gen{ID: o.Gen, MinMW: o.MinMW, MaxMW: o.MaxMW, C2: o.C2, C1: o.C1}.validate()
+// A GenInput is an input that is about one generator.
+type GenInput interface {
+	// Generator is that generator's ID.
+	Generator() int
+	// Validate checks the input's values, though not that its generator exists.
+	Validate() error
+	apply(*Gen)
 }
 
-// Clone returns a copy that shares no memory with r but its names, which never change.
+func (o Offer) Generator() int      { return o.Gen }
+func (c OfferCurve) Generator() int { return c.Gen }
+func (r Ramp) Generator() int       { return r.Gen }
+func (t Telemetry) Generator() int  { return t.Gen }
+
+func (o Offer) Validate() error     { return validateAlone(o) }
+func (r Ramp) Validate() error      { return validateAlone(r) }
+func (t Telemetry) Validate() error { return validateAlone(t) }
+
+func (c OfferCurve) Validate() error {
+	if len(c.Points) == 0 {
+		return about("generator", c.Gen, errors.New("a curve needs at least one point"))
+	}
+	return validateAlone(c)
+}
+
+func validateAlone(in GenInput) error {
+	g := Gen{ID: in.Generator()}
+	in.apply(&g)
+	return g.validate()
+}
+
+func (o Offer) apply(g *Gen) {
+	g.MinMW, g.MaxMW = o.MinMW, o.MaxMW
+	if o.Polynomial != nil {
+		g.C2, g.C1, g.Curve = o.C2, o.C1, nil
+	}
+}
+
+func (c OfferCurve) apply(g *Gen) { g.C2, g.C1, g.Curve = 0, 0, c.Points }
+func (r Ramp) apply(g *Gen)       { g.RampUp, g.RampDown = r.Up, r.Down }
+func (t Telemetry) apply(g *Gen)  { g.TelemetryMW = &t.MW }
+
+// applyAll checks each input by itself, so that a later one cannot hide a bad one.
+func applyAll[T GenInput](r *Region, inputs []T) error {
+	for _, in := range inputs {
+		g := find(r.Gens, in.Generator())
+		if g == nil {
+			return fmt.Errorf("region %d has no generator %d", r.ID, in.Generator())
+		}
+		if err := in.Validate(); err != nil {
+			return fmt.Errorf("region %d: %w", r.ID, err)
+		}
+		in.apply(g)
+	}
+	return nil
+}
+
+// Clone returns a copy that shares no memory with r but its names, curves and
+// telemetry, which never change.
 func (r *Region) Clone() *Region {
 	return &Region{r.ID, slices.Clone(r.Buses), slices.Clone(r.Gens), slices.Clone(r.Lines), slices.Clone(r.Ties), r.Names, r.Penalties}
 }
 
 // With returns a valid copy of r with the inputs applied, or else the reason
-// why there is none. It never changes r.
+// why there is none. Its only telemetry is that of the inputs. It never changes r.
 func (r *Region) With(in Inputs) (*Region, error) {
 	next := r.Clone()
 	for _, l := range in.Loads {
@@ -81,12 +165,12 @@ func (r *Region) With(in Inputs) (*Region, error) {
 		}
 		b.LoadMW = l.MW
 	}
-	for _, o := range in.Offers {
-		g := find(next.Gens, o.Gen)
-		if g == nil {
-			return nil, fmt.Errorf("region %d has no generator %d", r.ID, o.Gen)
-		}
-		g.MinMW, g.MaxMW, g.C2, g.C1 = o.MinMW, o.MaxMW, o.C2, o.C1
+	for i := range next.Gens {
+		next.Gens[i].TelemetryMW = nil
+	}
+	err := cmp.Or(applyAll(next, in.Offers), applyAll(next, in.Curves), applyAll(next, in.Ramps), applyAll(next, in.Telemetry))
+	if err != nil {
+		return nil, err
 	}
 	for _, o := range in.Outages {
 		if b := find(next.Lines, o.Branch); b != nil {
@@ -101,6 +185,27 @@ func (r *Region) With(in Inputs) (*Region, error) {
 		return nil, err
 	}
 	return next, nil
+}
+
+// Restated returns inputs that give any copy of the region r's loads, offers, ramp rates and
+// telemetry, whatever it had before.
+func (r *Region) Restated() (in Inputs) {
+	for _, b := range r.Buses {
+		in.Loads = append(in.Loads, Load{b.ID, b.LoadMW})
+	}
+	for _, g := range r.Gens {
+		offer := Offer{Gen: g.ID, MinMW: g.MinMW, MaxMW: g.MaxMW}
+		if len(g.Curve) == 0 {
+			offer.Polynomial = &Polynomial{g.C2, g.C1}
+		} else {
+			in.Curves = append(in.Curves, OfferCurve{g.ID, g.Curve})
+		}
+		in.Offers, in.Ramps = append(in.Offers, offer), append(in.Ramps, Ramp{g.ID, g.RampUp, g.RampDown})
+		if g.TelemetryMW != nil {
+			in.Telemetry = append(in.Telemetry, Telemetry{g.ID, *g.TelemetryMW})
+		}
+	}
+	return in
 }
 
 // CanSwitchIn reports why b could not be put in service, if it could not.

@@ -54,8 +54,8 @@ func TestBadInputsAreRefusedWithTheReason(t *testing.T) {
 		"the load is 1e+30":  {Loads: []grid.Load{{Bus: 10, MW: 1e30}}},
 		"has no generator 2": {Offers: []grid.Offer{{Gen: 2}}},
 		"pmin 1 is above":    {Offers: []grid.Offer{{Gen: 1, MinMW: 1}}},
-		"concave":            {Offers: []grid.Offer{{Gen: 1, C2: -1e-9}}},
-		"c1 is -Inf":         {Offers: []grid.Offer{{Gen: 1, C1: math.Inf(-1)}}},
+		"concave":            {Offers: []grid.Offer{{Gen: 1, Polynomial: &grid.Polynomial{C2: -1e-9}}}},
+		"c1 is -Inf":         {Offers: []grid.Offer{{Gen: 1, Polynomial: &grid.Polynomial{C1: math.Inf(-1)}}}},
 		"has no branch 4":    {Outages: []grid.Outage{{Branch: 4}}},
 	} {
 		if _, err := base.With(in); err == nil || !strings.Contains(err.Error(), want) {

@@ -15,6 +15,12 @@ type Market struct {
 	Penalties
 }
 
+// DefaultMarket is that of a new pool. The cap on a line is above the other two prices
+// together, so that load is cut or output dumped before a line is overloaded to avoid it.
+func DefaultMarket() Market {
+	return Market{5, Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000, ContingencyPriceCap: 2000}}
+}
+
 // Penalties are the prices, in $/MWh, at which limits give way. At 0 a limit is hard.
 type Penalties struct {
 	ShortagePrice float64 `json:"shortage_price,omitempty"` // for load that is not served

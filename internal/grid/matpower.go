@@ -2,7 +2,6 @@ package grid
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 )
@@ -10,7 +9,7 @@ import (
 // Columns of MATPOWER's tables, counted from 0.
 const (
 	busID, busType, busPD, busGS, busArea                = 0, 1, 2, 4, 6
-	genBus, genStatus, genPMax, genPMin                  = 0, 7, 8, 9
+	genBus, genStatus, genPMax, genPMin, genRampAGC      = 0, 7, 8, 9, 16
 	brFrom, brTo, brX, brRateA, brTap, brShift, brStatus = 0, 1, 3, 5, 8, 9, 10
 	brAngleMin, brAngleMax                               = 11, 12
 	costModel, costCount, costFirst                      = 0, 3, 4
@@ -118,6 +117,9 @@ func (c *caseBuilder) addGen(v []float64) error {
 	if g.MinMW > g.MaxMW && !(g.InService && c.live[g.Bus]) {
 		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone
 	}
+	if len(v) > genRampAGC && !(v[genRampAGC] > MaxMW) {
+		g.RampUp, g.RampDown = v[genRampAGC], v[genRampAGC]
+	}
 	c.Gens = append(c.Gens, g)
 	return g.validate()
 }
@@ -152,39 +154,4 @@ func angleLimit(deg, none float64) float64 {
 		return deg
 	}
 	return none
-}
-
-// readCosts ignores a second set of rows, which prices reactive power.
-func (p *parser) readCosts(gens []Gen) error {
-	costs := p.tables["gencost"]
-	if n := len(costs.rows); n != len(gens) && n != 2*len(gens) {
-		return p.errorAt(costs.line, "%s.gencost has %d rows, but there are %d generators", p.result, n, len(gens))
-	}
-	for i := range gens {
-		r := costs.rows[i]
-		if err := cmp.Or(about("generator", i+1, gens[i].setCost(r.values)), gens[i].validate()); err != nil {
-			return p.errorAt(r.line, "%w", err)
-		}
-	}
-	return nil
-}
-
-func (g *Gen) setCost(v []float64) error {
-	switch {
-	case v[costModel] == piecewiseLinearModel:
-		return errors.New("the cost is piecewise linear, but must be a polynomial (model 2) of degree 2 at most")
-	case v[costModel] != polynomialModel:
-		return fmt.Errorf("the cost model is %g, but must be 2, a polynomial", v[costModel])
-	case len(v) < costFirst || !isWhole(v[costCount], 0, float64(len(v)-costFirst)):
-		return errors.New("the cost's row does not hold as many coefficients as its fourth column says")
-	}
-	terms := append([]float64{0, 0, 0}, v[costFirst:costFirst+int(v[costCount])]...)
-	n := len(terms) - 3
-	for _, c := range terms[:n] {
-		if c != 0 {
-			return errors.New("the cost must be a polynomial of degree 2 at most")
-		}
-	}
-	g.C2, g.C1, g.C0 = terms[n], terms[n+1], terms[n+2]
-	return nil
 }

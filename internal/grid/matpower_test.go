@@ -151,7 +151,7 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 		{"3 0.01", "3 -0.01", "22: generator 1: the cost is concave"},
 		{"3 0.01", "4 1 0.01", "22: generator 1: the cost must be a polynomial of degree 2"},
 		{"3 0.01", "4 0.01", "22: generator 1: the cost's row"},
-		{"2 0 0 3", "1 0 0 3", "22: generator 1: the cost is piecewise"},
+		{"2 0 0 3", "1 0 0 3", "22: generator 1: the cost's row does not hold as many points"},
 		{"mpc.gencost", "mpc.cost", "26: the file ends without mpc.gencost"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc.bus(:, 3) = 0;", "26: mpc.bus is computed"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc = scale_load(2, mpc);", "26: mpc is computed"},

@@ -26,7 +26,7 @@ type files struct {
 }
 
 // stamps tell whether the files have changed, without reading them.
-type stamps [3]struct{ sizeBytes, modifiedNs int64 }
+type stamps [workload.ScheduleFileCount]struct{ sizeBytes, modifiedNs int64 }
 
 func stampsOf(dir string) (s stamps) {
 	for i, name := range workload.ScheduleFiles() {

@@ -26,7 +26,9 @@ func newGiven(changes grid.Inputs) given {
 	return given{changes, encoded}
 }
 
-func (g given) count() int { return len(g.Loads) + len(g.Offers) + len(g.Outages) }
+func (g given) count() int {
+	return len(g.Loads) + len(g.Offers) + len(g.Curves) + len(g.Ramps) + len(g.Telemetry) + len(g.Outages)
+}
 
 // Put records changes that hold from an interval on, in place of any given for
 // that interval before. They are durable when it returns nil.
@@ -71,9 +73,10 @@ func (in *Inputs) Put(interval, after uint64, changes grid.Inputs) error {
 }
 
 // prune drops the changes that later ones, up to interval by, have overruled. So
-// the past holds at most one change for each bus, generator and branch.
+// the past holds at most one change to each load, limit, cost, ramp rate and branch,
+// and no telemetry.
 func prune(all map[uint64]given, by uint64) {
-	buses, gens, branches := map[int]bool{}, map[int]bool{}, map[int]bool{}
+	var buses, limits, costs, ramps, branches idSet
 	newest := true
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
 		if n > by {
@@ -81,9 +84,15 @@ func prune(all map[uint64]given, by uint64) {
 		}
 		g := all[n]
 		left := given{Inputs: grid.Inputs{
-			Loads:   unseen(g.Loads, buses, func(l grid.Load) int { return l.Bus }),
-			Offers:  unseen(g.Offers, gens, func(o grid.Offer) int { return o.Gen }),
-			Outages: unseen(g.Outages, branches, func(o grid.Outage) int { return o.Branch }),
+			Loads: latest(g.Loads, func(l grid.Load) bool { return buses.add(l.Bus) }),
+			// Curves come before offers, because one wins over a polynomial of its interval.
+			Curves: latest(g.Curves, func(c grid.OfferCurve) bool { return costs.add(c.Gen) }),
+			Offers: latest(g.Offers, func(o grid.Offer) bool {
+				setsLimits, setsCost := limits.add(o.Gen), o.Polynomial != nil && costs.add(o.Gen)
+				return setsLimits || setsCost
+			}),
+			Ramps:   latest(g.Ramps, func(r grid.Ramp) bool { return ramps.add(r.Gen) }),
+			Outages: latest(g.Outages, func(o grid.Outage) bool { return branches.add(o.Branch) }),
 		}}
 		if left.count() == 0 && !newest { // the next Put may build on the newest
 			delete(all, n)
@@ -94,14 +103,28 @@ func prune(all map[uint64]given, by uint64) {
 	}
 }
 
-// unseen returns the last change to each thing not yet seen, and marks it seen.
-func unseen[T any](changes []T, seen map[int]bool, id func(T) int) (left []T) {
+// latest asks of each change, from the last to the first, whether it still counts. It
+// returns those that do, in their order.
+func latest[T any](changes []T, counts func(T) bool) (left []T) {
 	for _, c := range slices.Backward(changes) {
-		if !seen[id(c)] {
-			seen[id(c)], left = true, append(left, c)
+		if counts(c) {
+			left = append(left, c)
 		}
 	}
+	slices.Reverse(left)
 	return left
+}
+
+type idSet map[int]bool
+
+// add reports whether the ID is new to the set.
+func (s *idSet) add(id int) bool {
+	if *s == nil {
+		*s = idSet{}
+	}
+	seen := (*s)[id]
+	(*s)[id] = true
+	return !seen
 }
 
 func checkRoom(all map[uint64]given, past uint64) error {

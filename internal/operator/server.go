@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/gate"
-	"tieline.dev/tieline/internal/grid"
 )
 
 // A Region is one agent, as the API sees it.
@@ -146,52 +144,6 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 		}
 	}
 	reply(w, status, failure{err.Error()})
-}
-
-// decodeInputs is strict, because a misspelt or missing field would otherwise
-// read as a load of 0 MW, a free offer or a line out of service.
-func decodeInputs(body io.Reader) (changes grid.Inputs, err error) {
-	var stated *struct {
-		Loads []struct {
-			Bus *int
-			MW  *float64
-		}
-		Offers []struct {
-			Gen                *int
-			PMin, PMax, C2, C1 *float64
-		}
-		Outages []struct {
-			Branch *int
-			Status *bool
-		}
-	}
-	d := json.NewDecoder(body)
-	d.DisallowUnknownFields()
-	if err := d.Decode(&stated); err != nil {
-		return changes, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	if _, err := d.Token(); err != io.EOF || stated == nil {
-		return changes, fmt.Errorf("%w: the body must be one JSON object", ErrInvalid)
-	}
-	for _, l := range stated.Loads {
-		if l.Bus == nil || l.MW == nil {
-			return changes, fmt.Errorf("%w: each load needs bus and mw", ErrInvalid)
-		}
-		changes.Loads = append(changes.Loads, grid.Load{Bus: *l.Bus, MW: *l.MW})
-	}
-	for _, o := range stated.Offers {
-		if o.Gen == nil || o.PMin == nil || o.PMax == nil || o.C2 == nil || o.C1 == nil {
-			return changes, fmt.Errorf("%w: each offer needs gen, pmin, pmax, c2 and c1", ErrInvalid)
-		}
-		changes.Offers = append(changes.Offers, grid.Offer{Gen: *o.Gen, MinMW: *o.PMin, MaxMW: *o.PMax, C2: *o.C2, C1: *o.C1})
-	}
-	for _, o := range stated.Outages {
-		if o.Branch == nil || o.Status == nil {
-			return changes, fmt.Errorf("%w: each outage needs branch and status", ErrInvalid)
-		}
-		changes.Outages = append(changes.Outages, grid.Outage{Branch: *o.Branch, InService: *o.Status})
-	}
-	return changes, nil
 }
 
 func getDispatch(w http.ResponseWriter, _ *http.Request, region Region) {

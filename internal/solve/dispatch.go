@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -18,10 +20,12 @@ type Dispatch struct {
 	Digest      string       `json:"digest"`
 	Previous    string       `json:"previous"`
 	CostPerH    float64      `json:"cost"`
+	PenaltyPerH float64      `json:"penalty,omitempty"`
 	LoadMW      float64      `json:"load_mw"`
 	Generators  []Generator  `json:"generators"`
 	Buses       []Bus        `json:"buses"`
 	Constraints []Constraint `json:"constraints"`
+	Violations  []Violation  `json:"violations,omitempty"`
 	Absent      []int        `json:"absent"`
 	Certificate struct{}     `json:"certificate"`
 }
@@ -44,20 +48,33 @@ type Constraint struct {
 	Shadow float64 `json:"shadow_price"`
 }
 
+// A Violation is a limit that gave way: a bus's shortage or surplus, or a branch's overload.
+type Violation struct {
+	Kind   string  `json:"kind"`
+	Bus    int     `json:"bus,omitempty"`
+	Branch int     `json:"branch,omitempty"`
+	MW     float64 `json:"mw"`
+}
+
 // digestLabel keeps an unsigned digest from ever equalling one that a pool signs.
 const digestLabel = "tieline/v1/unsigned-dispatch"
 
 // NewDispatch joins the regions' results, and chains them to the previous digest.
-func NewDispatch(interval int, previous string, results []*admm.Result) *Dispatch {
+func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*admm.Result) *Dispatch {
 	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: []int{}}
 	preimage := fmt.Appendf(nil, "%s %d %s\n", digestLabel, interval, previous)
 	for _, r := range results {
-		preimage = wire.Append(preimage, &r.Outputs)
+		overloads := r.Boundary.Overloads()
+		preimage = wire.Append(wire.Append(preimage, &r.Outputs), &overloads)
 		d.add(&r.Outputs)
+		d.addViolations(&r.Outputs, overloads)
+		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads)
 	}
 	digest := sha256.Sum256(preimage)
 	d.Digest = hex.EncodeToString(digest[:])
 	d.CostPerH, d.LoadMW = math.Round(d.CostPerH*1e4)/1e4, math.Round(d.LoadMW*1e6)/1e6
+	d.PenaltyPerH = math.Round(d.PenaltyPerH*1e4) / 1e4
+	slices.SortFunc(d.Violations, func(a, b Violation) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), a.Bus-b.Bus, a.Branch-b.Branch) })
 	slices.SortFunc(d.Generators, func(a, b Generator) int { return a.Gen - b.Gen })
 	slices.SortFunc(d.Buses, func(a, b Bus) int { return a.Bus - b.Bus })
 	slices.SortFunc(d.Constraints, func(a, b Constraint) int { return a.Branch - b.Branch })
@@ -75,6 +92,27 @@ func (d *Dispatch) add(o *admm.Outputs) {
 	for _, c := range o.Constraints {
 		d.Constraints = append(d.Constraints, Constraint(c))
 	}
+}
+
+func (d *Dispatch) addViolations(o *admm.Outputs, overloads admm.Overloads) {
+	for _, v := range o.Shortages {
+		d.Violations = append(d.Violations, Violation{Kind: "shortage", Bus: v.Bus, MW: v.MW})
+	}
+	for _, v := range o.Surpluses {
+		d.Violations = append(d.Violations, Violation{Kind: "surplus", Bus: v.Bus, MW: v.MW})
+	}
+	for _, v := range overloads {
+		d.Violations = append(d.Violations, Violation{Kind: "overload", Branch: v.Branch, MW: v.MW})
+	}
+}
+
+// OutputsMW returns each generator's output.
+func (d *Dispatch) OutputsMW() map[int]float64 {
+	outputs := make(map[int]float64, len(d.Generators))
+	for _, g := range d.Generators {
+		outputs[g.Gen] = g.MW
+	}
+	return outputs
 }
 
 // PriceRange returns the lowest and the highest price at any bus.

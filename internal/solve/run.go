@@ -52,7 +52,11 @@ func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, 
 	ctx, cancel := context.WithTimeoutCause(ctx, scenario.Deadline(),
 		fmt.Errorf("the optimisation did not converge by the deadline of %g s", scenario.DeadlineS))
 	defer cancel()
-	out := r.pool.Interval(ctx, r.workload.Regions(n), Options{MinRounds: scenario.MinRounds,
+	market, regions, inForceMW := r.workload.Market, r.workload.Regions(n), r.inForce.OutputsMW()
+	for i, region := range regions {
+		regions[i] = region.Under(market, inForceMW)
+	}
+	out := r.pool.Interval(ctx, regions, Options{MinRounds: scenario.MinRounds,
 		Method:   pool.Settings{Method: scenario.Method, WindowCents: scenario.WindowCents}.Optimiser(),
 		Progress: func(round int, residuals admm.Residuals) { r.observer.Round(n, round, residuals) }})
 
@@ -61,7 +65,7 @@ func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, 
 	if out.Refusal != nil {
 		report.Status, report.Reason = workload.Refused, out.Refusal.Error()
 	} else {
-		dispatch = NewDispatch(n, r.inForce.Digest, out.Results)
+		dispatch = NewDispatch(n, r.inForce.Digest, market.Penalties, out.Results)
 		r.inForce = dispatch
 	}
 	report.InForce, report.Seconds = r.inForce.Interval, float64(time.Since(start).Microseconds())/1e6

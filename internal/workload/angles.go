@@ -39,19 +39,19 @@ func (w *Workload) AngleBreaches(resultDir string) (breaches []AngleBreach, err 
 		flow.position[b.ID] = i
 	}
 	for n := 1; n <= w.Scenario.Intervals; n++ {
-		outputMW, absent, err := readOutputs(filepath.Join(resultDir, dispatchesDir, fmt.Sprint(n, ".json")))
+		d, err := readInjections(filepath.Join(resultDir, dispatchesDir, fmt.Sprint(n, ".json")))
 		if errors.Is(err, fs.ErrNotExist) { // the interval was refused
 			continue
 		} else if err != nil {
 			return nil, err
 		}
 		for i, r := range w.Regions(n) {
-			if !slices.Contains(absent, r.ID) {
+			if !slices.Contains(d.Absent, r.ID) {
 				held[i] = r
 			}
 		}
 		branches := branchesInService(held)
-		angles, err := flow.angles(held, branches, outputMW)
+		angles, err := flow.angles(held, branches, d)
 		if err != nil {
 			return nil, err
 		}
@@ -66,26 +66,30 @@ func (w *Workload) AngleBreaches(resultDir string) (breaches []AngleBreach, err 
 	return breaches, nil
 }
 
-func readOutputs(path string) (outputMW map[int]float64, absent []int, err error) {
-	var dispatch struct {
-		Absent     []int
-		Generators []struct {
-			Gen int
-			MW  float64
-		}
+// injections are the parts of a dispatch that flows follow from.
+type injections struct {
+	Absent     []int
+	Generators []struct {
+		Gen int
+		MW  float64
 	}
+	Violations []struct {
+		Kind string
+		Bus  int
+		MW   float64
+	}
+}
+
+func readInjections(path string) (*injections, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if err := json.Unmarshal(data, &dispatch); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	d := new(injections)
+	if err := json.Unmarshal(data, d); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	outputMW = map[int]float64{}
-	for _, g := range dispatch.Generators {
-		outputMW[g.Gen] = g.MW
-	}
-	return outputMW, dispatch.Absent, nil
+	return d, nil
 }
 
 // branchesInService lists each once. A tie is in service if both its ends say so.
@@ -116,8 +120,20 @@ type powerFlow struct {
 	factor   *sparse.Factor
 }
 
-func (f *powerFlow) angles(regions []*grid.Region, branches []grid.Branch, outputMW map[int]float64) (x sparse.Vector, err error) {
+func (f *powerFlow) angles(regions []*grid.Region, branches []grid.Branch, d *injections) (x sparse.Vector, err error) {
 	x = sparse.NewVector(make([]float64, len(f.position)), true)
+	outputMW := map[int]float64{}
+	for _, g := range d.Generators {
+		outputMW[g.Gen] = g.MW
+	}
+	for _, v := range d.Violations {
+		switch v.Kind {
+		case "shortage":
+			x.Coarse[f.position[v.Bus]] += v.MW
+		case "surplus":
+			x.Coarse[f.position[v.Bus]] -= v.MW
+		}
+	}
 	for _, r := range regions {
 		for _, b := range r.Buses {
 			x.Coarse[f.position[b.ID]] -= b.LoadMW + b.ShuntMW

@@ -21,13 +21,17 @@ type format struct {
 	name   string
 	header string
 	whole  int // this many leading columns hold whole numbers from 1
+	blank  int // this many last columns may all be empty, and then read as NaN
 	// Other tools' partition files have another header, or none.
 	anyHeader bool
 }
 
 var (
 	loadsCSV       = format{name: "loads.csv", header: "interval,bus,mw", whole: 2}
-	offersCSV      = format{name: "offers.csv", header: "interval,gen,pmin,pmax,c2,c1", whole: 2}
+	offersCSV      = format{name: "offers.csv", header: "interval,gen,pmin,pmax,c2,c1", whole: 2, blank: 2}
+	curvesCSV      = format{name: "curves.csv", header: "interval,gen,mw,price", whole: 2}
+	rampsCSV       = format{name: "ramps.csv", header: "interval,gen,up,down", whole: 2}
+	telemetryCSV   = format{name: "telemetry.csv", header: "interval,gen,mw", whole: 2}
 	outagesCSV     = format{name: "outages.csv", header: "interval,branch,status", whole: 2}
 	regionsCSV     = format{name: "regions.csv", header: "bus,region", whole: 2, anyHeader: true}
 	coordinatesCSV = format{name: "coordinates.csv", header: "bus,x,y", whole: 1}
@@ -44,7 +48,6 @@ func (f format) readOptional(dir string, add func(row []float64) error) error {
 
 // exists counts a dangling link as a file, so that reading it fails aloud.
 // Workloads share big files by links, which a careless copy breaks.
-// exists is true of a link that leads nowhere, so that reading it fails aloud.
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
@@ -100,6 +103,12 @@ func (f format) parseRow(columns, fields []string, row []float64) error {
 	if len(fields) != len(columns) {
 		return fmt.Errorf("this line has %d values, but needs %d: %s", len(fields), len(columns), f.header)
 	}
+	if stated := len(fields) - f.blank; strings.TrimSpace(strings.Join(fields[stated:], "")) == "" {
+		for i := stated; i < len(row); i++ {
+			row[i] = math.NaN()
+		}
+		fields = fields[:stated]
+	}
 	for i, text := range fields {
 		v, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
 		if err != nil || math.IsNaN(v) || math.IsInf(v, 0) {
@@ -123,7 +132,10 @@ func (f format) write(dir string, rows [][]float64) error {
 	out := []byte(f.header + "\n")
 	for _, row := range rows {
 		for _, v := range row {
-			out = append(strconv.AppendFloat(out, v, 'f', -1, 64), ',')
+			if !math.IsNaN(v) {
+				out = strconv.AppendFloat(out, v, 'f', -1, 64)
+			}
+			out = append(out, ',')
 		}
 		out[len(out)-1] = '\n'
 	}

@@ -118,10 +118,7 @@ type fieldError struct {
 // would pass for a test of something that it never played. isRegion tells which
 // agents a fault may name.
 func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario, error) {
-	fail := func(offset int64, err error) (Scenario, error) {
-		line := 1 + bytes.Count(data[:min(max(offset, 0), int64(len(data)))], []byte("\n"))
-		return Scenario{}, fmt.Errorf("%s:%d: %w", path, line, err)
-	}
+	fail := func(offset int64, err error) (Scenario, error) { return Scenario{}, errorAt(path, data, offset, err) }
 	file := struct {
 		Scenario
 		Faults []json.RawMessage `json:"faults"`
@@ -143,6 +140,12 @@ func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario,
 		s.Faults = append(s.Faults, f)
 	}
 	return s, nil
+}
+
+// errorAt names the file and the line that hold an offset.
+func errorAt(path string, data []byte, offset int64, err error) error {
+	line := 1 + bytes.Count(data[:min(max(offset, 0), int64(len(data)))], []byte("\n"))
+	return fmt.Errorf("%s:%d: %w", path, line, err)
 }
 
 // decodeStrictly is json.Unmarshal, but fails at a key that v has no field for.

@@ -2,8 +2,6 @@ package workload
 
 import (
 	"encoding/json"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -85,14 +83,6 @@ func TestTheKindsFromDiskFullOnLastForTheirInterval(t *testing.T) {
 		if err != nil || s.Faults[3].StrikesOnce() {
 			t.Errorf("%s is refused, or strikes only once: %v", fault, err)
 		}
-	}
-}
-
-func TestAMarketIsRefusedRatherThanIgnored(t *testing.T) {
-	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "market.json"), []byte("{}"), 0o600))
-	if _, err := Load(dir, Options{}); err == nil || !strings.Contains(err.Error(), "market.json") {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -2,90 +2,87 @@ package workload
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
 	"tieline.dev/tieline/internal/grid"
 )
 
-// A Schedule holds loads.csv, offers.csv and outages.csv: how a grid's inputs
-// change from interval to interval. The zero value changes nothing.
+// A Schedule holds the ScheduleFiles: how a grid's inputs change from interval to
+// interval. The zero value changes nothing.
 type Schedule struct {
-	loads   timeline[grid.Load]
-	offers  timeline[grid.Offer]
-	outages timeline[grid.Outage]
+	loads timeline[grid.Load]
+	// An offer's limits and its cost change apart, so limits has no polynomials.
+	limits    timeline[grid.Offer]
+	costs     timeline[cost]
+	ramps     timeline[grid.Ramp]
+	telemetry timeline[grid.Telemetry]
+	outages   timeline[grid.Outage]
 
 	intervals []int // ascending
 }
 
-// A timeline holds each bus's, generator's or branch's changes, in order.
-type timeline[T any] map[int][]change[T]
-
-type change[T any] struct {
-	interval int
-	value    T
+// A cost is a polynomial or a curve. Either replaces the other.
+type cost struct {
+	polynomial *grid.Polynomial
+	curve      grid.Curve
 }
 
-// through counts the changes made in or before an interval.
-func through[T any](changes []change[T], interval int) int {
-	return sort.Search(len(changes), func(i int) bool { return changes[i].interval > interval })
-}
-
-func (t *timeline[T]) add(id, interval int, value T) {
-	if *t == nil {
-		*t = timeline[T]{}
-	}
-	changes := (*t)[id]
-	(*t)[id] = slices.Insert(changes, through(changes, interval), change[T]{interval, value})
-}
-
-// appendInForce appends the newest change to id as of an interval, if any.
-func (t timeline[T]) appendInForce(list []T, id, interval int) []T {
-	if n := through(t[id], interval); n > 0 {
-		return append(list, t[id][n-1].value)
-	}
-	return list
-}
-
-// rows lists every change, by interval and then by ID.
-func (t timeline[T]) rows(values func(T) []float64) [][]float64 {
-	var rows [][]float64
-	for id, changes := range t {
-		for i, c := range changes {
-			if through(changes, c.interval) == i+1 { // not overruled within its interval
-				rows = append(rows, append([]float64{float64(c.interval), float64(id)}, values(c.value)...))
-			}
-		}
-	}
-	slices.SortFunc(rows, slices.Compare)
-	return rows
-}
-
-// Add records changes that hold from an interval on. It does not check them.
+// Add records changes that hold from an interval on, over any that it was given for that
+// interval before. It does not check them.
 func (s *Schedule) Add(interval int, in grid.Inputs) {
-	if at, known := slices.BinarySearch(s.intervals, interval); !known {
-		s.intervals = slices.Insert(s.intervals, at, interval)
-	}
+	s.note(interval)
 	for _, l := range in.Loads {
 		s.loads.add(l.Bus, interval, l)
 	}
 	for _, o := range in.Offers {
-		s.offers.add(o.Gen, interval, o)
+		s.limits.add(o.Gen, interval, grid.Offer{Gen: o.Gen, MinMW: o.MinMW, MaxMW: o.MaxMW})
+		if o.Polynomial != nil {
+			s.costs.add(o.Gen, interval, cost{polynomial: o.Polynomial})
+		}
+	}
+	for _, c := range in.Curves {
+		s.costs.add(c.Gen, interval, cost{curve: c.Points})
+	}
+	for _, r := range in.Ramps {
+		s.ramps.add(r.Gen, interval, r)
+	}
+	for _, t := range in.Telemetry {
+		s.telemetry.add(t.Gen, interval, t)
 	}
 	for _, o := range in.Outages {
 		s.outages.add(o.Branch, interval, o)
 	}
 }
 
+func (s *Schedule) note(interval int) {
+	if at, known := slices.BinarySearch(s.intervals, interval); !known {
+		s.intervals = slices.Insert(s.intervals, at, interval)
+	}
+}
+
 // Inputs returns all the changes to r up to and including an interval. They
-// are cumulative, so r.With gives that interval's data whatever came before.
+// are cumulative, so r.With gives that interval's data whatever came before. The telemetry
+// is that of this interval alone.
 func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	var in grid.Inputs
 	for _, b := range r.Buses {
 		in.Loads = s.loads.appendInForce(in.Loads, b.ID, interval)
 	}
 	for _, g := range r.Gens {
-		in.Offers = s.offers.appendInForce(in.Offers, g.ID, interval)
+		cost := s.costs.newest(g.ID, interval).value
+		if offer := s.limits.newest(g.ID, interval); offer.interval > 0 { // as it is if there is a polynomial
+			offer.value.Polynomial = cost.polynomial
+			in.Offers = append(in.Offers, offer.value)
+		}
+		if cost.curve != nil {
+			in.Curves = append(in.Curves, grid.OfferCurve{Gen: g.ID, Points: cost.curve})
+		}
+		in.Ramps = s.ramps.appendInForce(in.Ramps, g.ID, interval)
+		if t := s.telemetry.newest(g.ID, interval); t.interval > 0 && t.interval == interval {
+			in.Telemetry = append(in.Telemetry, t.value)
+		}
 	}
 	for _, b := range r.Lines {
 		in.Outages = s.outages.appendInForce(in.Outages, b.ID, interval)
@@ -112,47 +109,44 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 
 // Clone returns a schedule that can be added to without changing s.
 func (s *Schedule) Clone() *Schedule {
-	return &Schedule{s.loads.clone(), s.offers.clone(), s.outages.clone(), s.Intervals()}
-}
-
-func (t timeline[T]) clone() timeline[T] {
-	c := make(timeline[T], len(t))
-	for id, changes := range t {
-		c[id] = slices.Clip(changes) // so an insertion must copy
-	}
-	return c
+	return &Schedule{s.loads.clone(), s.limits.clone(), s.costs.clone(), s.ramps.clone(), s.telemetry.clone(), s.outages.clone(), s.Intervals()}
 }
 
 // Only returns the part of the schedule that r's operator may know.
 func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own, e := new(Schedule), equipmentOf(r)
-	for id := range e.buses {
-		for _, c := range s.loads[id] {
-			own.Add(c.interval, grid.Inputs{Loads: []grid.Load{c.value}})
-		}
-	}
-	for id := range e.gens {
-		for _, c := range s.offers[id] {
-			own.Add(c.interval, grid.Inputs{Offers: []grid.Offer{c.value}})
-		}
-	}
-	for id := range e.branches {
-		for _, c := range s.outages[id] {
-			own.Add(c.interval, grid.Inputs{Outages: []grid.Outage{c.value}})
-		}
-	}
+	own.loads, own.outages = only(s.loads, e.buses, own.note), only(s.outages, e.branches, own.note)
+	own.limits, own.costs = only(s.limits, e.gens, own.note), only(s.costs, e.gens, own.note)
+	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
 	return own
 }
 
-// Write writes the three files into dir, which must exist.
+// Write writes the ScheduleFiles into dir, which must exist.
 func (s *Schedule) Write(dir string) error {
 	return cmp.Or(
-		loadsCSV.write(dir, s.loads.rows(func(l grid.Load) []float64 { return []float64{l.MW} })),
-		offersCSV.write(dir, s.offers.rows(func(o grid.Offer) []float64 { return []float64{o.MinMW, o.MaxMW, o.C2, o.C1} })),
-		outagesCSV.write(dir, s.outages.rows(func(o grid.Outage) []float64 {
+		loadsCSV.write(dir, s.loads.rows(func(_ int, l grid.Load) [][]float64 { return [][]float64{{l.MW}} })),
+		offersCSV.write(dir, s.limits.rows(s.offerRow)),
+		curvesCSV.write(dir, s.costs.rows(curveRows)),
+		rampsCSV.write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
+		telemetryCSV.write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
+		outagesCSV.write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 {
 			if o.InService {
-				return []float64{1}
+				return [][]float64{{1}}
 			}
-			return []float64{0}
+			return [][]float64{{0}}
 		})))
+}
+
+func (s *Schedule) offerRow(interval int, o grid.Offer) [][]float64 {
+	if c := s.costs.newest(o.Gen, interval); c.interval == interval && c.value.polynomial != nil {
+		return [][]float64{{o.MinMW, o.MaxMW, c.value.polynomial.C2, c.value.polynomial.C1}}
+	}
+	return [][]float64{{o.MinMW, o.MaxMW, math.NaN(), math.NaN()}}
+}
+
+func curveRows(_ int, c cost) (rows [][]float64) {
+	for _, p := range c.curve {
+		rows = append(rows, []float64{p.MW, p.Price})
+	}
+	return rows
 }

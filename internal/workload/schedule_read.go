@@ -1,33 +1,57 @@
 package workload
 
 import (
-	"cmp"
 	"fmt"
+	"math"
 
 	"tieline.dev/tieline/internal/grid"
 )
 
+// ScheduleFileCount is how many ScheduleFiles there are.
+const ScheduleFileCount = 6
+
+// scheduleFormats pairs each file with what takes its rows.
+var scheduleFormats = [ScheduleFileCount]struct {
+	format
+	add func(*scheduleReader, []float64) error
+}{
+	{loadsCSV, (*scheduleReader).addLoad},
+	{offersCSV, (*scheduleReader).addOffer},
+	{curvesCSV, (*scheduleReader).addPoint},
+	{rampsCSV, (*scheduleReader).addRamp},
+	{telemetryCSV, (*scheduleReader).addTelemetry},
+	{outagesCSV, (*scheduleReader).addOutage},
+}
+
 // ScheduleFiles names the files that make up a schedule.
-func ScheduleFiles() []string { return []string{loadsCSV.name, offersCSV.name, outagesCSV.name} }
+func ScheduleFiles() (names []string) {
+	for _, f := range scheduleFormats {
+		names = append(names, f.name)
+	}
+	return names
+}
 
 // ParseSchedule reads one region's own files, given by name; any may be missing.
 // Every row must be valid, and about that region's equipment.
 func ParseSchedule(files map[string][]byte, region *grid.Region) (*Schedule, error) {
-	r := scheduleReader{new(Schedule), equipmentOf(region)}
-	parse := func(f format, add func([]float64) error) error { return f.parse(f.name, files[f.name], add) }
-	if err := cmp.Or(parse(loadsCSV, r.addLoad), parse(offersCSV, r.addOffer), parse(outagesCSV, r.addOutage)); err != nil {
-		return nil, err
-	}
-	return r.Schedule, nil
+	return newSchedule(equipmentOf(region), func(f format, add func([]float64) error) error { return f.parse(f.name, files[f.name], add) })
 }
 
-// readSchedule reads whichever of the three files are in a workload's folder.
+// readSchedule reads whichever of the files are in a workload's folder.
 func readSchedule(dir string, e *equipment) (*Schedule, error) {
-	r := scheduleReader{new(Schedule), e}
-	err := cmp.Or(loadsCSV.readOptional(dir, r.addLoad), offersCSV.readOptional(dir, r.addOffer),
-		outagesCSV.readOptional(dir, r.addOutage))
-	if err != nil {
-		return nil, err
+	return newSchedule(e, func(f format, add func([]float64) error) error { return f.readOptional(dir, add) })
+}
+
+func newSchedule(e *equipment, read func(f format, add func([]float64) error) error) (*Schedule, error) {
+	r := &scheduleReader{new(Schedule), e, map[curveKey]grid.Curve{}}
+	for _, f := range scheduleFormats {
+		if err := read(f.format, func(row []float64) error { return f.add(r, row) }); err != nil {
+			return nil, err
+		}
+	}
+	// Curves come last, because one wins over a polynomial of the same interval.
+	for key, points := range r.curves {
+		r.Add(key.interval, grid.Inputs{Curves: []grid.OfferCurve{{Gen: key.gen, Points: points}}})
 	}
 	return r.Schedule, nil
 }
@@ -73,9 +97,12 @@ func equipmentOfCase(c *grid.Case) *equipment {
 type scheduleReader struct {
 	*Schedule
 	*equipment
+	curves map[curveKey]grid.Curve // the points read so far
 }
 
-func (r scheduleReader) addLoad(row []float64) error {
+type curveKey struct{ interval, gen int }
+
+func (r *scheduleReader) addLoad(row []float64) error {
 	l := grid.Load{Bus: int(row[1]), MW: row[2]}
 	if !r.buses[l.Bus] {
 		return fmt.Errorf("%s has no bus %d", r.owner, l.Bus)
@@ -84,16 +111,42 @@ func (r scheduleReader) addLoad(row []float64) error {
 	return l.Validate()
 }
 
-func (r scheduleReader) addOffer(row []float64) error {
-	o := grid.Offer{Gen: int(row[1]), MinMW: row[2], MaxMW: row[3], C2: row[4], C1: row[5]}
-	if !r.gens[o.Gen] {
-		return fmt.Errorf("%s has no generator %d", r.owner, o.Gen)
+func (r *scheduleReader) check(in grid.GenInput) error {
+	if !r.gens[in.Generator()] {
+		return fmt.Errorf("%s has no generator %d", r.owner, in.Generator())
 	}
-	r.Add(int(row[0]), grid.Inputs{Offers: []grid.Offer{o}})
-	return o.Validate()
+	return in.Validate()
 }
 
-func (r scheduleReader) addOutage(row []float64) error {
+func (r *scheduleReader) addOffer(row []float64) error {
+	o := grid.Offer{Gen: int(row[1]), MinMW: row[2], MaxMW: row[3]}
+	if !math.IsNaN(row[4]) {
+		o.Polynomial = &grid.Polynomial{C2: row[4], C1: row[5]}
+	}
+	r.Add(int(row[0]), grid.Inputs{Offers: []grid.Offer{o}})
+	return r.check(o)
+}
+
+// addPoint checks the curve so far, so that an error names the line of the point at fault.
+func (r *scheduleReader) addPoint(row []float64) error {
+	key := curveKey{int(row[0]), int(row[1])}
+	r.curves[key] = append(r.curves[key], grid.Point{MW: row[2], Price: row[3]})
+	return r.check(grid.OfferCurve{Gen: key.gen, Points: r.curves[key]})
+}
+
+func (r *scheduleReader) addRamp(row []float64) error {
+	ramp := grid.Ramp{Gen: int(row[1]), Up: row[2], Down: row[3]}
+	r.Add(int(row[0]), grid.Inputs{Ramps: []grid.Ramp{ramp}})
+	return r.check(ramp)
+}
+
+func (r *scheduleReader) addTelemetry(row []float64) error {
+	t := grid.Telemetry{Gen: int(row[1]), MW: row[2]}
+	r.Add(int(row[0]), grid.Inputs{Telemetry: []grid.Telemetry{t}})
+	return r.check(t)
+}
+
+func (r *scheduleReader) addOutage(row []float64) error {
 	o := grid.Outage{Branch: int(row[1]), InService: row[2] == 1}
 	unusable, known := r.branches[o.Branch]
 	switch {

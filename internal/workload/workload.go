@@ -16,15 +16,13 @@ import (
 
 const caseFile, scenarioFile = "case.m", "scenario.json"
 
-// marketFiles belong to a workload with a market, which Load refuses.
-var marketFiles = []string{"market.json", "curves.csv", "ramps.csv", "telemetry.csv"}
-
 // A Workload is a whole pool's data. Only the tools that play every operator
 // at once hold one. Its methods are safe to call from several goroutines.
 type Workload struct {
 	Case        *grid.Case
 	RegionOf    map[int]int // by bus number
 	Schedule    *Schedule
+	Market      grid.Market
 	Scenario    Scenario
 	Coordinates map[int]Point // by bus number; nil if the workload has no map
 
@@ -60,16 +58,14 @@ func Load(path string, opts Options) (*Workload, error) {
 	if !info.IsDir() {
 		return loadCase(path, opts)
 	}
-	for _, name := range marketFiles {
-		if file := filepath.Join(path, name); exists(file) {
-			return nil, fmt.Errorf("%s: offer curves, ramp limits, penalty prices and contingencies are not supported, and the answer without them would be another", file)
-		}
-	}
 	if own := filepath.Join(path, regionsCSV.name); opts.Regions == 0 && opts.RegionsFile == "" && exists(own) {
 		opts.RegionsFile = own
 	}
 	w, err := loadCase(filepath.Join(path, caseFile), opts)
 	if err != nil {
+		return nil, err
+	}
+	if w.Market, err = readMarket(path); err != nil {
 		return nil, err
 	}
 	known := equipmentOfCase(w.Case)
@@ -178,7 +174,7 @@ func (w *Workload) Write(dir string) error {
 	}
 	return cmp.Or(replaceFile(filepath.Join(dir, caseFile), w.Case.Format()),
 		regionsCSV.write(dir, regions), coordinatesCSV.write(dir, points), w.Schedule.Write(dir),
-		writeJSON(filepath.Join(dir, scenarioFile), w.Scenario))
+		writeMarket(dir, w.Market), writeJSON(filepath.Join(dir, scenarioFile), w.Scenario))
 }
 
 func writeJSON(path string, v any) error {

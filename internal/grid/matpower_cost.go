@@ -1,0 +1,105 @@
+package grid
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// slopeRounding is how far, in $/MWh, a slope of a piecewise linear cost may be below an
+// earlier one. Cases print dollars to a few digits, so equal slopes come out slightly apart.
+const slopeRounding = 1e-3
+
+// readCosts ignores a second set of rows, which prices reactive power.
+func (p *parser) readCosts(gens []Gen) error {
+	costs := p.tables["gencost"]
+	if n := len(costs.rows); n != len(gens) && n != 2*len(gens) {
+		return p.errorAt(costs.line, "%s.gencost has %d rows, but there are %d generators", p.result, n, len(gens))
+	}
+	for i := range gens {
+		r := costs.rows[i]
+		if err := cmp.Or(about("generator", i+1, gens[i].setCost(r.values)), gens[i].validate()); err != nil {
+			return p.errorAt(r.line, "%w", err)
+		}
+	}
+	return nil
+}
+
+func (g *Gen) setCost(v []float64) error {
+	set, width, what := g.setPolynomial, 1, "coefficients"
+	switch v[costModel] {
+	case polynomialModel:
+	case piecewiseLinearModel:
+		set, width, what = g.setSteps, 2, "points"
+	default:
+		return fmt.Errorf("the cost model is %g, but must be 1 (piecewise linear) or 2 (a polynomial)", v[costModel])
+	}
+	if len(v) < costFirst || !isWhole(v[costCount], 0, float64((len(v)-costFirst)/width)) {
+		return fmt.Errorf("the cost's row does not hold as many %s as its fourth column says", what)
+	}
+	return set(v[costFirst : costFirst+width*int(v[costCount])])
+}
+
+func (g *Gen) setPolynomial(coefficients []float64) error {
+	terms := append([]float64{0, 0, 0}, coefficients...)
+	n := len(terms) - 3
+	for _, c := range terms[:n] {
+		if c != 0 {
+			return errors.New("the cost must be a polynomial of degree 2 at most")
+		}
+	}
+	g.C2, g.C1, g.C0 = terms[n], terms[n+1], terms[n+2]
+	return nil
+}
+
+// setSteps takes pairs of MW and $/h. Each segment between them is one step of the curve.
+func (g *Gen) setSteps(pairs []float64) error {
+	if len(pairs) < 4 {
+		return errors.New("a piecewise linear cost needs at least two points")
+	}
+	var steps Curve
+	price := math.Inf(-1)
+	for i := 2; i < len(pairs); i += 2 {
+		fromMW, toMW := pairs[i-2], pairs[i]
+		slope := (pairs[i+1] - pairs[i-1]) / (toMW - fromMW)
+		if !(toMW > fromMW) {
+			return fmt.Errorf("point %d of the cost is at %g MW, but must be above the %g MW before it", i/2+1, toMW, fromMW)
+		}
+		if err := within(fmt.Sprint("the cost's slope up to point ", i/2+1), slope, maxC1); err != nil {
+			return err
+		}
+		switch {
+		case slope > price:
+			price, steps = slope, append(steps, Point{fromMW, slope}, Point{toMW, slope})
+		case price-slope < slopeRounding:
+			steps[len(steps)-1].MW = toMW
+		default:
+			return fmt.Errorf("the cost is not convex: its slope falls from %g to %g $/MWh after point %d", price, slope, i/2)
+		}
+	}
+	if len(steps) > MaxCurvePoints {
+		return fmt.Errorf("the cost has %d slopes, but may have at most %d", len(steps)/2, MaxCurvePoints/2)
+	}
+	g.Curve = steps
+	if err := steps.Validate(); err != nil {
+		return err
+	}
+	g.C0 = pairs[1] - g.CostPerH(pairs[0])
+	return nil
+}
+
+// costRow is g's row of gencost. Its curve, if any, must be of steps, as setSteps makes them.
+func (g Gen) costRow() []float64 {
+	if len(g.Curve) == 0 {
+		return []float64{polynomialModel, 0, 0, 3, g.C2, g.C1, g.C0}
+	}
+	row := []float64{piecewiseLinearModel, 0, 0, 0}
+	for i, p := range g.Curve {
+		if i == 0 || p.MW > g.Curve[i-1].MW {
+			row = append(row, p.MW, g.CostPerH(p.MW))
+			row[costCount]++
+		}
+	}
+	return row
+}

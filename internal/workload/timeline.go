@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"slices"
+	"sort"
+)
+
+// A timeline holds each bus's, generator's or branch's changes, in order.
+type timeline[T any] map[int][]change[T]
+
+type change[T any] struct {
+	interval int
+	value    T
+}
+
+// through counts the changes made in or before an interval.
+func through[T any](changes []change[T], interval int) int {
+	return sort.Search(len(changes), func(i int) bool { return changes[i].interval > interval })
+}
+
+func (t *timeline[T]) add(id, interval int, value T) {
+	if *t == nil {
+		*t = timeline[T]{}
+	}
+	changes := (*t)[id]
+	(*t)[id] = slices.Insert(changes, through(changes, interval), change[T]{interval, value})
+}
+
+// newest returns the last change to id as of an interval. If there is none, its interval is 0.
+func (t timeline[T]) newest(id, interval int) change[T] {
+	if n := through(t[id], interval); n > 0 {
+		return t[id][n-1]
+	}
+	return change[T]{}
+}
+
+// appendInForce appends the newest change to id as of an interval, if any.
+func (t timeline[T]) appendInForce(list []T, id, interval int) []T {
+	if c := t.newest(id, interval); c.interval > 0 {
+		return append(list, c.value)
+	}
+	return list
+}
+
+// rows lists every change, by interval and then by ID. A change may have any number of rows,
+// which keep their order.
+func (t timeline[T]) rows(values func(interval int, value T) [][]float64) [][]float64 {
+	var rows [][]float64
+	for id, changes := range t {
+		for i, c := range changes {
+			if through(changes, c.interval) > i+1 { // overruled within its interval
+				continue
+			}
+			for _, v := range values(c.interval, c.value) {
+				rows = append(rows, append([]float64{float64(c.interval), float64(id)}, v...))
+			}
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b []float64) int { return slices.Compare(a[:2], b[:2]) })
+	return rows
+}
+
+func (t timeline[T]) clone() timeline[T] {
+	c := make(timeline[T], len(t))
+	for id, changes := range t {
+		c[id] = slices.Clip(changes) // so an insertion must copy
+	}
+	return c
+}
+
+// only returns the changes to some IDs, and tells note the interval of each.
+func only[T, V any](t timeline[T], ids map[int]V, note func(interval int)) (part timeline[T]) {
+	for id := range ids {
+		for _, c := range t[id] {
+			part.add(id, c.interval, c.value)
+			note(c.interval)
+		}
+	}
+	return part
+}
