@@ -1,5 +1,6 @@
 """A verifier of pools, dispatches, refusals, headers and proofs, written from part 2 of docs/protocol.md."""
 import base64
+import math
 import struct
 from decimal import Decimal
 from functools import cache
@@ -9,6 +10,7 @@ import ed25519
 
 raw = bytes.fromhex
 NONE = "00" * 32
+PRICES = {"shortage": "shortage_price", "surplus": "surplus_price", "overload": "line_price_cap"}
 
 
 class Invalid(Exception):
@@ -59,7 +61,9 @@ def number(party):
 
 def encode_settings(s):
     numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms", "begin_together")
-    return uint(*(int(s.get(k, 0)) for k in numbers)) + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
+    market = (s.get("market", {}).get(k, 0) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap"))
+    return (uint(*(int(s.get(k, 0)) for k in numbers)) + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
+            + struct.pack(">5d", *market))
 
 
 def encode_member(m):
@@ -148,6 +152,12 @@ class Pool:
             need([r["region"] for r in d["regions"]] == roster.regions, "its regions are not the roster's")
             need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "its cost is not the regions' sum")
             need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
+            market, penalty = roster.settings.get("market", {}), 0.0
+            for v in d["violations"]:
+                need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == market.get(PRICES[v["kind"]], 0) > 0,
+                     "a violation is not at the pool's price")
+                penalty += v["mw"] * v["price"]
+            need(d["penalty"] == math.floor(penalty * 1e4 + 0.5) / 1e4, "its penalty is not that of its violations")
 
     def refusal(self, d):
         c, span = d["certificate"], uint(d["first_interval"], d["interval"])
@@ -203,18 +213,28 @@ def confirmation(voters, when, outcome):
     return digest("confirmation", raw(voters), uint(*ballot(when)), raw(outcome))
 
 
+def series(entries, key, field, differences=False):
+    ids, values = [0] + [e[key] for e in entries], [0] + [steps(e[field], 6) for e in entries]
+    return uint(len(entries)) + b"".join(uint(ids[i + 1] - ids[i]) + signed_int(values[i + 1] - values[i] * differences)
+                                         for i in range(len(entries)))
+
+
 def leaf(d, r, roster):
     region, outputs = r["region"], b""
     land = roster.members[f"agent-{region}"]["territory"]
     need(r["covered"] < d["interval"] if region in d["absent"] else r["covered"] == d["interval"], "it misstates who is absent")
     for name, key, field in (("generators", "gen", "mw"), ("buses", "bus", "lmp"), ("constraints", "branch", "shadow_price")):
         own = [e for e in d[name] if e["region"] == region]
-        ids, values = [0] + [e[key] for e in own], [0] + [steps(e[field], 6) for e in own]
-        need(name == "constraints" or region in d["absent"] or ids[1:] == land.get(name, []), f"region {region}'s {name} are not its own")
-        outputs += uint(len(own)) + b"".join(uint(ids[i + 1] - ids[i]) + signed_int(values[i + 1] - values[i] * (name == "buses"))
-                                             for i in range(len(own)))
+        need(name == "constraints" or region in d["absent"] or [e[key] for e in own] == land.get(name, []), f"region {region}'s {name} are not its own")
+        outputs += series(own, key, field, name == "buses")
+    short, dumped, over = ([v for v in d["violations"] if (v["region"], v["kind"]) == (region, kind)] for kind in PRICES)
+    branches = land.get("lines", []) + [t["branch"] for t in land.get("ties", []) if t["from"] in land["buses"]]
+    need(all(v["bus"] in land["buses"] for v in short + dumped) and all(v["branch"] in branches for v in over),
+         f"region {region}'s violations are not its own")
+    outputs += series(short, "bus", "mw") + series(dumped, "bus", "mw")
     sums = [signed_int(steps(r[k], n)) for k, n in (("cost", 4), ("load_mw", 6), ("load_payment", 4), ("generator_revenue", 4))]
-    return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), raw(digest("outputs", outputs, *sums)), raw(r["boundary"]), raw(r["stand_in"])))
+    return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), raw(digest("outputs", outputs, *sums)),
+                      raw(digest("overloads", series(over, "branch", "mw"))), raw(r["boundary"]), raw(r["stand_in"])))
 
 
 def merkle_root(entries):

@@ -489,18 +489,34 @@ components:
     Outcome:
       oneOf: [{$ref: "#/components/schemas/Dispatch"}, {$ref: "#/components/schemas/Refusal"}]
 
+    Violation:
+      type: object
+      description: |
+        A limit that gave way at its penalty price. A `shortage` is load at a bus that is not served, and a
+        `surplus` is output at a bus that has nowhere to go. An `overload` is a branch's flow beyond its limit.
+      additionalProperties: false
+      required: [kind, mw, price, region]
+      properties:
+        kind: {type: string, enum: [shortage, surplus, overload]}
+        bus: {type: integer}
+        branch: {type: integer}
+        mw: {type: number, description: Above 0.}
+        price: {type: number, description: "The pool's penalty price for this kind, in $/MWh."}
+        region: {type: integer, description: "For a tie, the region of its `from` bus."}
     Dispatch:
       type: object
       additionalProperties: false
-      required: [kind, interval, digest, previous, opened_ms, cost, absent, generators, buses, constraints, regions, certificate]
+      required: [kind, interval, digest, previous, opened_ms, cost, penalty, absent, generators, buses, constraints, regions, violations, certificate]
       properties:
         kind: {type: string, enum: [dispatch]}
         interval: {$ref: "#/components/schemas/Interval"}
         digest: {$ref: "#/components/schemas/Hash"}
         previous: {$ref: "#/components/schemas/Hash"}
         opened_ms: {type: integer}
-        cost: {type: number}
+        cost: {type: number, description: "Of the offers, in $/h."}
+        penalty: {type: number, description: "Of the violations, in $/h. The dispatch has the least sum of cost and penalty."}
         absent: {$ref: "#/components/schemas/Regions"}
+        violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
         generators:
           type: array
           items:

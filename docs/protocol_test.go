@@ -52,16 +52,19 @@ func writeVectors() {
 	outcomes["refusal-5"] = p.RefuseWithoutAgents("too few agents were up")
 	sealed, acrossRosters := p.NextDispatch(), p.EquivocationAcrossRosters()
 	outcomes["dispatch-6"] = p.Settle(sealed)
+	proofs := map[string]*protocol.Proof{
+		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
+		"equivocation-across": acrossRosters,
+		"contradiction":       p.Contradiction(),
+	}
+	p.SetMarket(pooltest.Market)
+	outcomes["dispatch-7"] = p.SaveScarce()
 	for name, o := range outcomes {
 		var indented bytes.Buffer
 		must(0, json.Indent(&indented, must(document.WriteOutcome(p.Pool, o)), "", "  "))
 		write("vectors/"+name+".json", append(indented.Bytes(), '\n'))
 	}
-	for name, proof := range map[string]*protocol.Proof{
-		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
-		"equivocation-across": acrossRosters,
-		"contradiction":       p.Contradiction(),
-	} {
+	for name, proof := range proofs {
 		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
 	}
 	write("vectors/pool.json", p.Pool.Marshal())
@@ -85,9 +88,10 @@ func steps() string {
 	show("int -300", wire.Encode(pool.Fields(func(c *wire.Coder) { wire.Int(c, new(-300)) })))
 	show("Settings", wire.Encode(&p.Founding.Settings))
 	hash("fingerprint", p.Fingerprint())
-	hash("roster 2", p.Current().Hash)
+	hash("roster 2", p.Amendments[0].Digest())
 	show("Outputs", wire.Encode(&o.Parts[0].Outputs))
 	hash("its digest", leaf.Outputs)
+	hash("no overloads", leaf.Overloads)
 	show("Leaf", wire.Encode(&leaf))
 	hash("its digest", pool.Digest("leaf", &leaf))
 	hash("parts", o.Head.Parts)
@@ -117,7 +121,7 @@ func TestTheVectorsStillVerify(t *testing.T) {
 			t.Errorf("%s: %v\n%s", name, err, changed)
 		}
 	}
-	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5", "dispatch-6"} {
+	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5", "dispatch-6", "dispatch-7"} {
 		if _, err := document.ReadOutcome(p, vector(name)); err != nil {
 			t.Fatalf("%s: %v\n%s", name, err, changed)
 		}
@@ -185,7 +189,7 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	if !bytes.Contains(must(os.ReadFile("../examples/README.md")), []byte(fingerprint.String())) {
 		t.Error("examples/README.md should give the fingerprint", fingerprint)
 	}
-	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6")} {
+	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6"), vector("dispatch-7")} {
 		if out, err := run(poolFile, fingerprint, dispatch, ""); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
@@ -202,6 +206,11 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	for _, marker := range []string{`"cost": `, `"mw": `, `"lmp": `, `"previous": "`, `"seal_key": "`, `"seal": "`, `"signature": "`, `"voters": "`, `"turn": `, `"round": `, `"signers": "0`} {
 		if out, err := run(poolFile, fingerprint, flip(second, marker), ""); err == nil || !strings.Contains(out, "REJECTED") {
 			t.Errorf("with another %s %s", marker, out)
+		}
+	}
+	for _, marker := range []string{`"penalty": `, `"price": `, `"mw": 8.`, `"mw": 0.`, `"mw": 3.`} {
+		if out, err := run(poolFile, fingerprint, flip(vector("dispatch-7"), marker), ""); err == nil || !strings.Contains(out, "REJECTED") {
+			t.Errorf("with violations and another %s %s", marker, out)
 		}
 	}
 	for _, marker := range []string{`"seal":"`, `{"region":1,"signature":"`} {

@@ -12,6 +12,7 @@ The BLS pairing is in check/bls.py, which is plain Python too. To use this file
 outside the repository, copy that one beside it.
 """
 import json
+import math
 import struct
 import sys
 import urllib.request
@@ -102,11 +103,13 @@ def seal_key(keys):
 # The pool
 
 KEY_BYTES = {"message": 32, "link": 32, "link_proof": 64, "round": 96, "round_proof": 48, "seal": 32, "seal_proof": 64}
+PRICES = {"shortage": "shortage_price", "surplus": "surplus_price", "overload": "line_price_cap"}
 
 def settings(s):
     numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")
     return (b"".join(uint(s.get(k, 0)) for k in numbers) + uint(int(s.get("begin_together", False)))
-            + text(s.get("method", "")) + uint(s.get("window_cents", 0)))
+            + text(s.get("method", "")) + uint(s.get("window_cents", 0))
+            + b"".join(real(s.get("market", {}).get(k, 0)) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap")))
 
 def tie(t):
     return b"".join(uint(t[k]) for k in ("branch", "from", "to", "neighbour")) + real(t["mw_per_rad"]) + real(t.get("shift_mw", 0))
@@ -153,6 +156,8 @@ def rosters(pool, fingerprint):
 
 # The dispatch
 
+LISTS = ("generators", "buses", "constraints", "violations")
+
 def series(entries, id_key, value_key, differences=False):
     out, last_id, base = uint(len(entries)), 0, 0
     for e in entries:
@@ -162,17 +167,19 @@ def series(entries, id_key, value_key, differences=False):
     return out
 
 def leaves(d):
-    own = {r["region"]: {"generators": [], "buses": [], "constraints": []} for r in d["regions"]}
-    for kind in ("generators", "buses", "constraints"):
-        for entry in d[kind]:
-            own[entry["region"]][kind].append(entry)
+    own = {r["region"]: {kind: [] for kind in (*LISTS, *PRICES)} for r in d["regions"]}
+    for name in LISTS:
+        for entry in d[name]:
+            own[entry["region"]][entry["kind"] if name == "violations" else name].append(entry)
     for r in d["regions"]:
         mine = own[r["region"]]
         outputs = (series(mine["generators"], "gen", "mw") + series(mine["buses"], "bus", "lmp", True)
-                   + series(mine["constraints"], "branch", "shadow_price") + sint(steps(r["cost"], 4)) + sint(steps(r["load_mw"], 6))
+                   + series(mine["constraints"], "branch", "shadow_price") + series(mine["shortage"], "bus", "mw")
+                   + series(mine["surplus"], "bus", "mw") + sint(steps(r["cost"], 4)) + sint(steps(r["load_mw"], 6))
                    + sint(steps(r["load_payment"], 4)) + sint(steps(r["generator_revenue"], 4)))
         yield digest("leaf", uint(r["region"]) + uint(r["covered"]) + uint(r["inputs"])
-                     + digest("outputs", outputs) + raw(r["boundary"]) + raw(r["stand_in"]))
+                     + digest("outputs", outputs) + digest("overloads", series(mine["overload"], "branch", "mw"))
+                     + raw(r["boundary"]) + raw(r["stand_in"]))
 
 def merkle_root(entries):
     level = [sha256(b"tieline/merkle/leaf/v1" + e).digest() for e in entries]
@@ -191,8 +198,28 @@ def check_sums(agents, d):
             error = r["generator_revenue"] - max(-9 * 10**10, min(sum(terms), 9 * 10**10))
             need(abs(error) <= Decimal("2e-4") + Decimal("2e-9") * sum(map(abs, terms)), f"region {r['region']}'s revenue is wrong")
     surplus = sum(g["mw"] for g in d["generators"]) - sum(r["load_mw"] for r in d["regions"])
+    surplus += sum(v["mw"] * {"shortage": 1, "surplus": -1, "overload": 0}[v["kind"]] for v in d["violations"])
     allowed = Decimal("1e-5") * (len(d["generators"]) + len(d["buses"])) + Decimal("5e-4") * len(d["buses"]) * bool(d["absent"])
     need(abs(surplus) <= allowed, "generation does not meet load")
+
+def check_violations(agents, market, d):
+    lmp = {(b["region"], b["bus"]): b["lmp"] for b in d["buses"]}
+    shadow = {(c["region"], c["branch"]): abs(c["shadow_price"]) for c in d["constraints"]}
+    cap, penalty = market.get("line_price_cap", 0), 0.0
+    need(not cap or all(p <= cap + Decimal("1e-6") for (r, _), p in shadow.items() if r not in d["absent"]), "a shadow price is above the cap")
+    for v in d["violations"]:
+        kind, region, land = v["kind"], v["region"], agents[v["region"]]["territory"]
+        need(v["mw"] > 0 and v["price"] == market.get(PRICES[kind], 0) > 0, f"a {kind} is not at the pool's price")
+        if kind == "overload":
+            own = v["branch"] in land.get("lines", []) + [t["branch"] for t in land.get("ties", []) if t["from"] in land["buses"]]
+            reached = shadow.get((region, v["branch"]), 0) + Decimal("1e-6")
+        else:
+            own = v["bus"] in land["buses"]
+            reached = lmp.get((region, v["bus"]), 0) * (1 if kind == "shortage" else -1) + Decimal("1.8e-4")
+        need(own, f"a {kind} is not in its region's territory")
+        need(region in d["absent"] or reached >= v["price"], f"a {kind} is listed where the price does not call for one")
+        penalty += float(v["mw"]) * float(v["price"])
+    need(float(d["penalty"]) == math.floor(penalty * 1e4 + 0.5) / 1e4, "the penalty is not that of the violations")
 
 def verify(known, d):
     c = d["certificate"]
@@ -203,7 +230,7 @@ def verify(known, d):
     need(d["absent"] == [r["region"] for r in d["regions"] if r["covered"] != d["interval"]], "it misstates who is absent")
     need(all(r["inputs"] <= r["covered"] <= d["interval"] for r in d["regions"]), "a region's part dates from the future")
     undispatched = {r["region"] for r in d["regions"] if r["covered"] == 0}
-    need(not any(e["region"] in undispatched for kind in ("generators", "buses", "constraints") for e in d[kind])
+    need(not any(e["region"] in undispatched for kind in LISTS for e in d[kind])
          and not any(r[k] for r in d["regions"] if r["covered"] == 0 for k in ("cost", "load_mw", "load_payment", "generator_revenue")),
          "an undispatched region has outputs, prices or load")
     need(len(d["absent"]) <= min(roster["settings"]["max_absent"], len(agents) - quorum(roster)), "too many regions are absent")
@@ -215,6 +242,7 @@ def verify(known, d):
                   + each(uint, d["absent"]) + merkle_root(list(leaves(d))))
     need(head.hex() == d["digest"], "the content does not give the digest")
     check_sums(agents, d)
+    check_violations(agents, roster["settings"].get("market", {}), d)
     key = seal_key([raw(m["keys"]["seal"]) for region, m in agents.items() if region not in d["absent"]])
     need(key.hex() == c["seal_key"] and signed(key, head, raw(c["seal"])), "the seal is not the agents' signature")
     confirmed(known, roster, c, head)
@@ -258,6 +286,9 @@ if __name__ == "__main__":
     except (KeyError, TypeError, ValueError) as e:
         need(False, f"it is malformed: {e!r}")
     print(f"interval {dispatch['interval']} is genuine: digest {dispatch['digest']}, ${dispatch['cost']}/h")
+    for v in dispatch["violations"]:
+        place = f"branch {v['branch']}" if "branch" in v else f"bus {v['bus']}"
+        print(f"  region {v['region']}, {place}: {v['kind']} of {v['mw']} MW, at ${v['price']}/MWh")
     for r in dispatch["regions"]:
         if r["inputs"] < dispatch["interval"]:
             print(f"  region {r['region']}, with {r['load_mw']} MW of load, rests on the inputs of interval {r['inputs']}")

@@ -42,6 +42,19 @@ func (o *Outputs) Equal(p *Outputs) bool {
 		o.CostPerH == p.CostPerH && o.LoadMW == p.LoadMW && o.LoadPaymentPerH == p.LoadPaymentPerH && o.GenRevenuePerH == p.GenRevenuePerH
 }
 
+// SetPointsMW has each generator's output by its ID, as grid.Region.Under takes them. A nil
+// o has none.
+func (o *Outputs) SetPointsMW() map[int]float64 {
+	if o == nil {
+		return nil
+	}
+	mw := make(map[int]float64, len(o.Gens))
+	for _, g := range o.Gens {
+		mw[g.Gen] = g.MW
+	}
+	return mw
+}
+
 // An Output is what one generator produces.
 type Output struct {
 	Gen int

@@ -12,12 +12,13 @@ import (
 	"tieline.dev/tieline/internal/timer"
 )
 
-// An interval is the agent's work on the one that it has open. In a pool that
-// runs by the clock, that may be later than the oldest unsettled one.
+// An interval is the agent's work on the one that it has open, which is always the
+// oldest unsettled one.
 type interval struct {
 	number uint64
-	data   *grid.Region
-	dated  uint64 // the interval that data dates from
+	inputs *grid.Region // as the operator gave them
+	dated  uint64       // the interval that they date from
+	data   *grid.Region // the inputs under the market's rules: see grid.Region.Under
 	opened time.Time
 
 	// The agent's present life in this interval: see protocol.Report.
@@ -38,21 +39,25 @@ type sentReport struct {
 }
 
 // open starts the next interval when it is due and its inputs are there.
+//
+// Generators ramp from the dispatch in force, and the agent knows which one that is only
+// once it holds the outcome of the interval before. So it opens no interval until then,
+// whatever the clock says. It could act on none of that interval's rounds anyway. That
+// outcome cannot change, and the next one closes the interval. Hence every report and
+// every seal starts from the dispatch that the new one will follow.
 func (a *Agent) open() {
 	settings, now := a.pool.Current().Settings, a.clock.Wall
 	number, opened := a.inbox.number, now
 	if !settings.OnDemand() {
-		due := settings.IntervalAt(now)
-		if due < number || !now.Before(settings.Opening(due).Add(settings.Deadline())) {
+		if opened = settings.Opening(number); settings.IntervalAt(now) != number || !now.Before(opened.Add(settings.Deadline())) {
 			return
 		}
-		number, opened = due, settings.Opening(due)
 	}
-	if a.interval != nil && a.interval.number == number {
+	if a.interval != nil {
 		return
 	}
-	if data, dated := a.cfg.Inputs(number); data != nil {
-		if a.interval = (&interval{number: number, data: data, dated: min(dated, number), opened: opened}); a.begin() {
+	if inputs, dated := a.cfg.Inputs(number); inputs != nil {
+		if a.interval = (&interval{number: number, inputs: inputs, dated: min(dated, number), opened: opened}); a.begin() {
 			a.event(protocol.Event{Kind: protocol.Opened})
 		}
 	}
@@ -103,12 +108,15 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	if a.secret() == nil {
 		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
 	}
-	if territory := pool.TerritoryOf(a.interval.data); !territory.Equal(&roster.Member(a.self).Territory) {
+	if territory := pool.TerritoryOf(a.interval.inputs); !territory.Equal(&roster.Member(a.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
+	var inForce *admm.Outputs
 	if a.notice != nil && a.notice.Part != nil {
-		a.optimiser.Resume(&a.notice.Part.Outputs)
+		inForce = &a.notice.Part.Outputs
+		a.optimiser.Resume(inForce)
 	}
+	a.interval.data = a.interval.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
 	a.optimiser.Use(roster.Settings.Optimiser())
 	a.optimiser.ClaimFrom(roster.Settings.MinRounds)
 	return a.optimiser.Open(a.interval.data)

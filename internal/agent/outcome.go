@@ -60,7 +60,7 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 		e.Kind, e.Detail = protocol.Refused, n.Latest.Refusal.Reason
 	}
 	a.event(e)
-	if it := a.interval; it != nil && it.number <= e.Interval {
+	if a.interval != nil {
 		if head := a.inForce(); head != nil && a.offerFor(head) != nil {
 			a.optimiser.Keep(a.offerFor(head).round.Round) // the next interval starts from there
 		}

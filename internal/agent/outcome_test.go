@@ -130,9 +130,8 @@ func TestARefusalEndsOnlyTheIntervalsThatItCovers(t *testing.T) {
 		t.Error("the agent goes on with a refused interval")
 	}
 	b.now = b.now.Add(10 * time.Minute)
-	b.send(1)
-	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[protocol.Report](b) != nil {
-		t.Error("interval 2's refusal made the agent start interval 3 over")
+	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[protocol.Report](b).Interval != 3 {
+		t.Error("interval 2's refusal kept the agent from interval 3")
 	}
 }
 

@@ -112,7 +112,10 @@ func (a *Agent) checkFinal(roster *pool.Roster, f *protocol.Final) error {
 	if len(f.Head.Absent) == 0 && own.Boundary.SlackMW != 0 {
 		return errors.New("limits may give way only for the sake of an absent region")
 	}
-	return admm.CheckResult(a.interval.data, own, opened.Around(roster, a.self.ID))
+	if err := admm.CheckResult(a.interval.data, own, opened.Around(roster, a.self.ID)); err != nil {
+		return err
+	}
+	return opened[a.self.ID].CheckOverloads(roster)
 }
 
 // repeatAnswer is for a replica that sends a round again, and so lacks the answer.

@@ -172,9 +172,9 @@ func TestACertifiedUpdateMustBeForTheAgentsLifeHistoryAndInterval(t *testing.T) 
 	}
 	b := ready(t)
 	b.now = b.now.Add(5 * time.Minute)
-	b.send(1)
-	b.run.Reports[0] = sent[protocol.Report](b) // of interval 2, while interval 1 is not settled
 	rd := b.p.Open().Round()
+	b.settle(b.p.Refuse(1, "late"))
+	b.run.Reports[0] = sent[protocol.Report](b) // of interval 2
 	rd.Inputs[0].Digest = b.run.Reports[0].Digest()
 	if b.acts(b.run.Sign(rd).Updates()(0), b.run.Certify(rd.Header)) {
 		t.Error("an update for interval 1 reached the optimiser of interval 2")

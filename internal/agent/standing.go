@@ -151,7 +151,8 @@ func (a *Agent) greet(id int) {
 // answers with whatever the agent lacks, which is the cure for any lost message.
 func (a *Agent) sendStandings() {
 	wait := protocol.IdleStanding
-	if a.interval != nil || a.inbox.lastShown != (protocol.Hash{}) || a.inbox.lock != nil || !a.rejoined() {
+	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
+	if a.interval != nil || overdue || a.inbox.lastShown != (protocol.Hash{}) || a.inbox.lock != nil || !a.rejoined() {
 		wait = protocol.NudgeAfter(len(a.pool.Current().Agents))
 	}
 	waiting := a.nudge.Due(a.clock.Running, wait)

@@ -55,8 +55,8 @@ type Loot struct {
 	// An Impostor also needs its region's data, and randomness for its nonces.
 	Data   func(interval uint64, region int) *grid.Region
 	Random io.Reader
-	// InForce, if set, gives it the region's part of the newest dispatch, or nil. With
-	// that it can bid from the opening, as its core does, and need not start cold.
+	// InForce gives it the region's part of the newest dispatch, or nil. Its generators
+	// ramp from there, and it can bid from the opening, as its core does.
 	InForce func(region int) *admm.Outputs
 }
 

@@ -88,15 +88,15 @@ func (im *Impostor) Intercept(p Packet) []Packet {
 
 // open starts an interval when the core does.
 func (im *Impostor) open(genuine *protocol.Report) []Packet {
+	data, inForce := im.loot.Data(genuine.Interval, genuine.Region), im.loot.InForce(genuine.Region)
 	if _, roster := im.loot.secret(im.party, genuine.Roster); roster != nil {
 		im.optimiser.Use(roster.Settings.Optimiser())
+		data = data.Under(roster.Settings.Market, inForce.SetPointsMW())
 	}
-	if genuine.Values.Bids != nil && im.loot.InForce != nil {
-		if outputs := im.loot.InForce(genuine.Region); outputs != nil {
-			im.optimiser.Resume(outputs)
-		}
+	if genuine.Values.Bids != nil && inForce != nil {
+		im.optimiser.Resume(inForce)
 	}
-	e, values, err := im.optimiser.Open(im.loot.Data(genuine.Interval, genuine.Region))
+	e, values, err := im.optimiser.Open(data)
 	if err != nil {
 		return nil
 	}

@@ -18,7 +18,8 @@ func (s *state) holding(absent []int) *protocol.Holding {
 	return g
 }
 
-// heldPart is an absent region's part of the next dispatch, but for its boundary.
+// heldPart is an absent region's part of the next dispatch, but for its boundary
+// values and its overloads.
 func (s *state) heldPart(g *protocol.Holding, region int) protocol.Part {
 	part := protocol.Undispatched(region)
 	if g.Keeps(region) {
@@ -87,8 +88,7 @@ func (l *leader) hold(d *protocol.Draft, g *protocol.Holding, position int, slic
 	if err != nil {
 		return err
 	}
-	part.Boundary = protocol.BoundaryDigest(boundary)
-	d.Parts[position], d.Boundaries[position] = part, *boundary
+	d.Parts[position], d.Boundaries[position] = part.Hold(boundary), *boundary
 	return nil
 }
 

@@ -10,18 +10,20 @@ import (
 
 // A Dispatch is a saved interval. Its lists are sorted by ID.
 type Dispatch struct {
-	Kind        string       `json:"kind"`
-	Interval    uint64       `json:"interval"`
-	Digest      pool.Hash    `json:"digest"`
-	Previous    pool.Hash    `json:"previous"`
-	OpenedMs    int64        `json:"opened_ms"`
-	CostPerH    float64      `json:"cost"`
-	Absent      []int        `json:"absent"`
-	Generators  []Generator  `json:"generators"`
-	Buses       []Bus        `json:"buses"`
-	Constraints []Constraint `json:"constraints"`
-	Regions     []Region     `json:"regions"`
-	Certificate Seal         `json:"certificate"`
+	Kind        string               `json:"kind"`
+	Interval    uint64               `json:"interval"`
+	Digest      pool.Hash            `json:"digest"`
+	Previous    pool.Hash            `json:"previous"`
+	OpenedMs    int64                `json:"opened_ms"`
+	CostPerH    float64              `json:"cost"`
+	PenaltyPerH float64              `json:"penalty"`
+	Absent      []int                `json:"absent"`
+	Generators  []Generator          `json:"generators"`
+	Buses       []Bus                `json:"buses"`
+	Constraints []Constraint         `json:"constraints"`
+	Regions     []Region             `json:"regions"`
+	Violations  []protocol.Violation `json:"violations"`
+	Certificate Seal                 `json:"certificate"`
 }
 
 // A Generator is one unit's set point.
@@ -113,6 +115,8 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...),
 		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, pool.Key(group.Key()), o.Seal, showVotes(o)},
 	}
+	d.Violations = protocol.Violations(r.Settings.Market.Penalties, o.Parts...)
+	d.PenaltyPerH = protocol.PenaltyPerH(d.Violations)
 	d.reserve(o.Parts)
 	for i := range o.Parts {
 		d.add(&o.Parts[i])
@@ -154,25 +158,36 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 		},
 		Seal: c.Seal, Parts: convert(d.Regions, Region.part),
 	}
-	outputs := make(map[int]*admm.Outputs, len(o.Parts))
+	parts := make(map[int]*protocol.Part, len(o.Parts))
 	for i := range o.Parts {
-		outputs[o.Parts[i].Region] = &o.Parts[i].Outputs
+		parts[o.Parts[i].Region] = &o.Parts[i]
 	}
 	// An entry of an unlisted region is left out here. The document then
 	// differs from the genuine one, and is rejected for that.
 	for _, g := range d.Generators {
-		if out := outputs[g.Region]; out != nil {
-			out.Gens = append(out.Gens, admm.Output{Gen: g.Gen, MW: g.MW})
+		if p := parts[g.Region]; p != nil {
+			p.Outputs.Gens = append(p.Outputs.Gens, admm.Output{Gen: g.Gen, MW: g.MW})
 		}
 	}
 	for _, b := range d.Buses {
-		if out := outputs[b.Region]; out != nil {
-			out.Prices = append(out.Prices, admm.Price{Bus: b.Bus, LMP: b.LMP})
+		if p := parts[b.Region]; p != nil {
+			p.Outputs.Prices = append(p.Outputs.Prices, admm.Price{Bus: b.Bus, LMP: b.LMP})
 		}
 	}
 	for _, c := range d.Constraints {
-		if out := outputs[c.Region]; out != nil {
-			out.Constraints = append(out.Constraints, admm.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
+		if p := parts[c.Region]; p != nil {
+			p.Outputs.Constraints = append(p.Outputs.Constraints, admm.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
+		}
+	}
+	for _, v := range d.Violations {
+		switch p := parts[v.Region]; {
+		case p == nil:
+		case v.Kind == protocol.Shortage:
+			p.Outputs.Shortages = append(p.Outputs.Shortages, admm.Unbalance{Bus: v.Bus, MW: v.MW})
+		case v.Kind == protocol.Surplus:
+			p.Outputs.Surpluses = append(p.Outputs.Surpluses, admm.Unbalance{Bus: v.Bus, MW: v.MW})
+		default:
+			p.Overloads = append(p.Overloads, admm.Overload{Branch: v.Branch, MW: v.MW})
 		}
 	}
 	return o, c.rebuild(o)

@@ -25,12 +25,13 @@ const (
 
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
-	const perEntry, perRegion = 3, 10
+	const perEntry, perViolation, perRegion = 3, 5, 10
 	total := maxOtherValues
 	count := func(members []*pool.Member) {
 		for _, m := range members {
 			t := &m.Territory
 			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
+			total += perViolation * (2*len(t.Buses) + len(t.Lines) + len(t.Ties))
 		}
 	}
 	count(p.Founding.Members)

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/drill/proxy"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -33,9 +35,10 @@ func checkPlayable(s workload.Scenario) error {
 }
 
 // loot is all that an attacker could steal from the party that it takes over.
-func (c *cluster) loot() attack.Loot {
+func (s *stage) loot() attack.Loot {
+	c := s.cluster
 	return attack.Loot{
-		Pool: c.pool, Random: rand.Reader,
+		Pool: c.pool, Random: rand.Reader, InForce: s.inForce,
 		Keys: func(p pool.Party) pool.Keyring { return c.membership.Load().keys[p] },
 		Data: func(interval uint64, region int) *grid.Region {
 			// A demo starts its inputs over when they run out.
@@ -43,6 +46,21 @@ func (c *cluster) loot() attack.Loot {
 			return regions[slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == region })]
 		},
 	}
+}
+
+// inForce is a region's part of the newest dispatch that its agent has been told of, or nil.
+func (s *stage) inForce(region int) (outputs *admm.Outputs) {
+	var newest uint64
+	for _, m := range s.pool().Current().Replicas {
+		f, told := s.notices.Load([2]pool.Party{m.Party, pool.Agent(region)})
+		if !told {
+			continue
+		}
+		if n, ok := decode(f.(proxy.Frame)).(*protocol.Notice); ok && n.Part != nil && n.Latest.Last() > newest {
+			newest, outputs = n.Latest.Last(), &n.Part.Outputs
+		}
+	}
+	return outputs
 }
 
 // aimAttackers is told of each header before any attacker sees it. An attack

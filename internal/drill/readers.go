@@ -123,7 +123,7 @@ func abridge(body []byte) any {
 	short := fields{}
 	for key, value := range object {
 		switch key {
-		case "generators", "buses", "constraints", "regions":
+		case "generators", "buses", "constraints", "regions", "violations":
 			sum := sha256.Sum256(value)
 			short[key+"_sha256"] = hex.EncodeToString(sum[:])
 		default:

@@ -20,6 +20,7 @@ type stage struct {
 	*cluster
 	attacked atomic.Bool // there are attackers on the links
 	ending   sync.WaitGroup
+	notices  sync.Map // the last frame with a notice, by its sender and its recipient
 
 	mu         sync.Mutex
 	faults     []*fault
@@ -37,7 +38,7 @@ func newStage(c *cluster) *stage {
 	for i, f := range c.scenario.Faults {
 		staged := &fault{Fault: f, number: i + 1}
 		if needsAttacker(f.Kind) {
-			staged.attacker, _ = attack.New(f, c.loot()) // checkPlayable has passed it
+			staged.attacker, _ = attack.New(f, s.loot()) // checkPlayable has passed it
 		}
 		s.faults = append(s.faults, staged)
 	}

@@ -43,6 +43,8 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 		if status, ok := decode(f).(*protocol.Status); ok {
 			s.sawStatus(f.From, status)
 		}
+	case "Notice":
+		s.notices.Store([2]pool.Party{f.From, f.To}, f)
 	case "Lock":
 		s.reachLock(f)
 	case "Proof":

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -52,16 +53,29 @@ func (p *Pool) Open(absent ...int) *Run {
 		}
 		r.regions[i] = admm.NewRegion()
 		r.regions[i].Use(p.Pool.Current().Settings.Optimiser())
-		if interval, _ := p.Latest().InForce(); interval > 0 {
-			r.regions[i].Resume(&r.inForce().Parts[i].Outputs)
+		if outputs := p.outputsInForce(i); outputs != nil {
+			r.regions[i].Resume(outputs)
 		}
-		network, values, err := r.regions[i].Open(data)
+		network, values, err := r.regions[i].Open(p.Data(i))
 		r.Topologies[i] = protocol.NewTopology(must(network, err), r.regions[i])
 		r.Equivalents[i] = r.Topologies[i].Equivalent
 		r.Reports[i] = &protocol.Report{Roster: h.Roster, Interval: h.Interval, Region: data.ID, Life: 1, Equivalent: r.Equivalents[i].Digest(), Values: *values}
 		r.Alter(i, func(*protocol.Report) {})
 	}
 	return r
+}
+
+// outputsInForce are those at a position in the dispatch in force, or nil.
+func (p *Pool) outputsInForce(position int) *admm.Outputs {
+	if interval, _ := p.Latest().InForce(); interval > 0 {
+		return &p.Record(interval).Outcome.Parts[position].Outputs
+	}
+	return nil
+}
+
+// Data is what the agent at a position gives its optimiser in the next interval.
+func (p *Pool) Data(position int) *grid.Region {
+	return p.Regions[position].Under(p.Pool.Current().Settings.Market, p.outputsInForce(position).SetPointsMW())
 }
 
 // Alter replaces the newest report at a position with a changed one, signed anew.
@@ -195,7 +209,8 @@ func (r *Run) Final() *protocol.Round {
 		}
 		parts := r.inForce().Parts
 		standIn := r.p.standIns[parts[i].StandIn]
-		d.Parts[i], d.Boundaries[i] = parts[i], *must(standIn.Boundary(&r.Last.Update.Slices[i]))
+		b := must(standIn.Boundary(&r.Last.Update.Slices[i]))
+		d.Parts[i], d.Boundaries[i] = parts[i].Hold(b), *b
 	}
 	rd.Draft, h.Nonces = Copy(d), must(musig.SumNonces(nonces))
 	return r.Sign(rd)

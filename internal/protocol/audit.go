@@ -107,12 +107,15 @@ func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Ex
 }
 
 // CheckHeld sees that an absent region's stand-in is in balance and within its limits,
-// and that the prices around it agree. v must have taken an answer to every inquiry.
+// but for the overloads that it lists, and that the prices around it agree. v must have taken an answer to every inquiry.
 func (v Vicinity) CheckHeld(r *pool.Roster, region int, s *admm.StandIn) error {
 	if err := s.Validate(); err != nil {
 		return err
 	}
-	return admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region))
+	if err := admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {
+		return err
+	}
+	return v[region].CheckOverloads(r)
 }
 
 func (q *Inquiry) Code(c *wire.Coder) {

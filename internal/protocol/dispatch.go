@@ -68,8 +68,11 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 		if p.Region != r.Region(i) || p.Covered > h.Interval || p.Inputs > p.Covered || covered != h.Covers(p.Region) {
 			return fmt.Errorf("region %d's part is out of place", p.Region)
 		}
-		if p.Covered == 0 && !p.Outputs.Equal(&admm.Outputs{}) {
+		if p.Covered == 0 && (!p.Outputs.Equal(&admm.Outputs{}) || len(p.Overloads) > 0) {
 			return fmt.Errorf("region %d is undispatched, and yet has outputs, prices or load", p.Region)
+		}
+		if err := errors.Join(p.Outputs.Validate(), p.Overloads.Validate()); err != nil {
+			return fmt.Errorf("region %d: %w", p.Region, err)
 		}
 		if covered {
 			if err := p.checkTerritory(r); err != nil {
@@ -84,16 +87,20 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 }
 
 // CheckSums makes the checks of a dispatch's figures that need nothing but its
-// parts, which must have passed CheckParts: each region's revenue, and the
-// pool's balance.
+// parts, which must have passed CheckParts: each region's violations and revenue,
+// and the pool's balance.
 func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
 	var balance admm.Balance
 	for i := range parts {
 		p := &parts[i]
-		if balance.Add(&p.Outputs); p.Covered == h.Interval {
-			if err := p.Outputs.CheckRevenue(r.Agents[i].Territory.GenBuses); err != nil {
-				return fmt.Errorf("region %d: %w", p.Region, err)
-			}
+		balance.Add(&p.Outputs)
+		fresh := p.Covered == h.Interval
+		err := p.checkViolations(r, fresh)
+		if err == nil && fresh {
+			err = p.Outputs.CheckRevenue(r.Agents[i].Territory.GenBuses)
+		}
+		if err != nil {
+			return fmt.Errorf("region %d: %w", p.Region, err)
 		}
 	}
 	return balance.Check(len(h.Absent) > 0)
@@ -108,10 +115,12 @@ type Part struct {
 	// Inputs is the newest interval for which its operator had then given loads,
 	// offers and outages, or said that they were unchanged. It is 0 if the region
 	// has only its base case.
-	Inputs   uint64
-	Outputs  admm.Outputs
-	Boundary Hash // its boundary values, which only its neighbours need
-	StandIn  Hash // what it leaves behind in case it is absent next
+	Inputs  uint64
+	Outputs admm.Outputs
+	// Overloads are as they are in this dispatch, even if the region is absent.
+	Overloads admm.Overloads
+	Boundary  Hash // its boundary values, which only its neighbours need
+	StandIn   Hash // what it leaves behind in case it is absent next
 }
 
 func (p *Part) checkTerritory(r *pool.Roster) error {
@@ -121,24 +130,24 @@ func (p *Part) checkTerritory(r *pool.Roster) error {
 		slices.ContainsFunc(out.Constraints, func(c admm.Constraint) bool { return !t.Prices(c.Branch) }) {
 		return fmt.Errorf("region %d does not list exactly its own generators, buses and branches", p.Region)
 	}
-	return out.Validate()
+	return nil
 }
 
 func (p *Part) equal(q Part) bool {
 	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs &&
-		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs)
+		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Overloads, q.Overloads)
 }
 
-// A Leaf is a Part with its outputs hashed: what the Merkle tree holds.
+// A Leaf is a Part with its outputs and overloads hashed: what the Merkle tree holds.
 type Leaf struct {
-	Region                     int
-	Covered, Inputs            uint64
-	Outputs, Boundary, StandIn Hash
+	Region                                int
+	Covered, Inputs                       uint64
+	Outputs, Overloads, Boundary, StandIn Hash
 }
 
 // Leaf is p's leaf.
 func (p *Part) Leaf() Leaf {
-	return Leaf{p.Region, p.Covered, p.Inputs, OutputsDigest(&p.Outputs), p.Boundary, p.StandIn}
+	return Leaf{p.Region, p.Covered, p.Inputs, OutputsDigest(&p.Outputs), OverloadsDigest(p.Overloads), p.Boundary, p.StandIn}
 }
 
 // OutputsDigest names a region's outputs in its leaf.
@@ -198,6 +207,7 @@ func (p *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Covered)
 	wire.Uint(c, &p.Inputs)
 	p.Outputs.Code(c)
+	p.Overloads.Code(c)
 	p.Boundary.Code(c)
 	p.StandIn.Code(c)
 }
@@ -207,6 +217,7 @@ func (l *Leaf) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Covered)
 	wire.Uint(c, &l.Inputs)
 	l.Outputs.Code(c)
+	l.Overloads.Code(c)
 	l.Boundary.Code(c)
 	l.StandIn.Code(c)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -62,7 +63,11 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if res.Inputs > rep.Interval {
 		return errors.New("it dates its inputs from an interval that is yet to come")
 	}
-	return rep.claim(r).Consistent(&territory.Outline)
+	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) {
+		return errors.New("its published overloads are not those of its boundary values")
+	}
+	part := rep.Part()
+	return cmp.Or(rep.claim(r).Consistent(&territory.Outline), part.checkViolations(r, true))
 }
 
 // Follows checks a consistent report against the round that it answers. slice is
@@ -134,7 +139,8 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m M
 	if err := each(func(i, k int, absent bool) error {
 		near := Neighbours(r, r.Region(i), func(j int) *admm.Boundary { return &d.Boundaries[j] })
 		if absent {
-			return held[k].StandIn.CheckBorder(&d.Boundaries[i], near)
+			shown := Opening{Leaf: d.Parts[i].Leaf(), Boundary: d.Boundaries[i]}
+			return cmp.Or(shown.CheckOverloads(r), held[k].StandIn.CheckBorder(&d.Boundaries[i], near))
 		}
 		return m.Reports[i-k].claim(r).CheckBorder(near)
 	}); err != nil {

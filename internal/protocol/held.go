@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -37,7 +38,8 @@ type Holding struct {
 // A stand-in lapses when an amendment takes away something that it rests on: see
 // restsOnLess. Otherwise its fixed injections might have nowhere to go, and no
 // interval could be saved until its region came back. The stand-ins of its absent
-// neighbours rest on it in turn, so they lapse with it.
+// neighbours rest on it in turn, so they lapse with it. Every stand-in also rests on
+// which limits give way: see givesWayAlike.
 func NewHolding(p *pool.Pool, r *pool.Roster, last *Head, absent []int) (*Holding, error) {
 	g := &Holding{last: last, then: r, lapsed: map[int]bool{}}
 	if last == nil || last.Roster == r.Hash {
@@ -57,7 +59,7 @@ func NewHolding(p *pool.Pool, r *pool.Roster, last *Head, absent []int) (*Holdin
 		}
 	}
 	for _, region := range absent {
-		if g.Keeps(region) && restsOnLess(g.then, r, pool.Agent(region)) {
+		if g.Keeps(region) && (restsOnLess(g.then, r, pool.Agent(region)) || !givesWayAlike(g.then, r)) {
 			lapse(region)
 		}
 	}
@@ -65,14 +67,25 @@ func NewHolding(p *pool.Pool, r *pool.Roster, last *Head, absent []int) (*Holdin
 }
 
 // restsOnLess reports whether a member of two rosters has lost, from one to the
-// other, a bus, a generator, a tie as it was, or the region across a tie. What it
-// has gained does not matter: that stays out of service until the region answers.
+// other, a bus, a generator, a line, a tie as it was, or the region across a tie.
+// What it has gained does not matter: that stays out of service until the region answers.
 func restsOnLess(then, now *pool.Roster, agent pool.Party) bool {
 	had, has := &then.Member(agent).Territory, &now.Member(agent).Territory
-	return !subset(had.Buses, has.Buses) || !subset(had.Gens, has.Gens) || slices.ContainsFunc(had.Ties, func(tie pool.Tie) bool {
+	return !subset(had.Buses, has.Buses) || !subset(had.Gens, has.Gens) || !subset(had.Lines, has.Lines) || slices.ContainsFunc(had.Ties, func(tie pool.Tie) bool {
 		far := pool.Agent(tie.Neighbour)
 		return !slices.Contains(has.Ties, tie) || then.Member(far) != nil && now.Member(far) == nil
 	})
+}
+
+// givesWayAlike reports whether the same limits have penalty prices under two rosters,
+// whatever those prices are. A stand-in that was left under hard limits does not guard the
+// lines that others protect, so their overloads would go unlisted once those others gave way.
+// One that was left under penalty prices may hold violations that hard limits forbid.
+func givesWayAlike(then, now *pool.Roster) bool {
+	soft := func(p grid.Penalties) [3]bool {
+		return [3]bool{p.ShortagePrice > 0, p.SurplusPrice > 0, p.LinePriceCap > 0}
+	}
+	return soft(then.Settings.Market.Penalties) == soft(now.Settings.Market.Penalties)
 }
 
 func subset(some, sorted []int) bool {
@@ -88,6 +101,12 @@ func (g *Holding) Keeps(region int) bool {
 	return g.last != nil && g.then.Member(pool.Agent(region)) != nil && !g.lapsed[region]
 }
 
+// Hold returns an absent region's part with this dispatch's boundary values, and their overloads.
+func (p Part) Hold(b *admm.Boundary) Part {
+	p.Boundary, p.Overloads = BoundaryDigest(b), b.Overloads()
+	return p
+}
+
 // Held shows that an absent region is kept as the last dispatch left it.
 type Held struct {
 	StandIn admm.StandIn
@@ -96,14 +115,15 @@ type Held struct {
 }
 
 // Opens sees that an absent region's leaf repeats what it last signed, as the
-// last saved dispatch has it, and that the stand-in is that leaf's.
+// last saved dispatch has it, and that the stand-in is that leaf's. Only its
+// boundary values and its overloads are new.
 func (h *Held) Opens(g *Holding, now *Opening) error {
 	region, kept := now.Leaf.Region, h.Before
 	shown := g.Keeps(region) && h.Before.In(g.then, g.last, h.Path)
 	if !g.Keeps(region) {
 		kept, shown = new(Undispatched(region)).Leaf(), h.Before == Leaf{} && len(h.Path) == 0
 	}
-	if kept.Boundary = now.Leaf.Boundary; !shown || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
+	if kept.Boundary, kept.Overloads = now.Leaf.Boundary, now.Leaf.Overloads; !shown || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
 		return fmt.Errorf("absent region %d is not held as it last signed", region)
 	}
 	return nil

@@ -50,6 +50,7 @@ type Result struct {
 	StandIn admm.StandIn
 	// Sign sets these, from the whole boundary values and the whole stand-in.
 	BoundaryDigest, StandInDigest Hash
+	Overloads                     admm.Overloads
 
 	Inputs uint64 // see Part
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
@@ -62,7 +63,7 @@ type Result struct {
 // Part is the report's result as it would stand in the dispatch.
 func (rep *Report) Part() Part {
 	res := rep.Result
-	return Part{rep.Region, rep.Interval, res.Inputs, res.Outputs, res.BoundaryDigest, res.StandInDigest}
+	return Part{rep.Region, rep.Interval, res.Inputs, res.Outputs, res.Overloads, res.BoundaryDigest, res.StandInDigest}
 }
 
 const reportLabel = "report"
@@ -89,6 +90,7 @@ func (rep *Report) Sign(secret *pool.Secret) {
 	rep.verified, rep.topology, rep.prepared = Hash{}, Topology{}, preparation{}
 	if res := rep.Result; res != nil {
 		res.BoundaryDigest, res.StandInDigest = BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)
+		res.Overloads = res.Boundary.Overloads()
 		part := rep.Part()
 		res.Endorsement = secret.Sign(part.Leaf().endorsement(rep.Roster))
 	}
@@ -189,6 +191,7 @@ func (res *Result) Code(c *wire.Coder) {
 	res.StandIn.CodeAbridged(c)
 	res.BoundaryDigest.Code(c)
 	res.StandInDigest.Code(c)
+	res.Overloads.Code(c)
 	wire.Uint(c, &res.Inputs)
 	res.Endorsement.Code(c)
 	c.Fixed(res.Nonce[:])

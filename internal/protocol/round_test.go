@@ -104,7 +104,10 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
 		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
 		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].LimitMW++ }},
-		{"among its region's lines", func(rep report) { rep.Result.StandIn.Guards = []admm.Limit{{Branch: 99}} }},
+		{"guards lines that are not", func(rep report) {
+			rep.Result.StandIn.Guards = []admm.Limit{{Branch: r.Agents[2].Territory.Lines[0], LowMW: -1, HighMW: 1}}
+		}},
+		{"needs sane bounds", func(rep report) { rep.Result.StandIn.Guards = []admm.Limit{{Branch: 99}} }},
 		{"another network", func(rep report) {
 			for branch := range len(lines) + 1 {
 				rep.Result.Boundary.Binding = append(rep.Result.Boundary.Binding[:branch], admm.Constraint{Branch: branch + 1, Shadow: 1})

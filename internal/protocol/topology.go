@@ -123,6 +123,10 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 		len(res.Boundary.Binding) > len(territory.Lines) {
 		return nil, errors.New("the result is for another network than the report")
 	}
+	// A guard's branch is published as overloaded, should it ever be, while the region is absent.
+	if !ownLines(territory, res.StandIn.Guards) {
+		return nil, errors.New("the stand-in guards lines that are not the region's")
+	}
 	whole.Result, whole.topology = &res, t
 	whole.contradiction = whole.checkClaim(r)
 	return &whole, nil

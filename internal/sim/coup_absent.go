@@ -32,7 +32,7 @@ func (j *junta) hold() *protocol.Draft {
 	d := new(protocol.Draft)
 	for position := range j.absent {
 		part, boundary := j.last().Parts[position], must(j.standIn(position).Boundary(&j.closing.Update.Slices[position]))
-		if part.Boundary = protocol.BoundaryDigest(boundary); j.scheme == ChangedOutputs && position == j.victim() {
+		if part = part.Hold(boundary); j.scheme == ChangedOutputs && position == j.victim() {
 			part.Outputs.LoadMW++
 		}
 		d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, part), append(d.Boundaries, *boundary), append(d.Endorsements, pool.Signature{})

@@ -55,7 +55,7 @@ var MalformedBids = []Harm{
 	outlandish("a price that falls", 1, func(_ int, b *admm.Bid) { b.Rise = -1 }),
 	outlandish("a flat bid", 1, func(_ int, b *admm.Bid) { b.Rise = 0 }),
 	outlandish("a footprint cut short", 1, func(_ int, b *admm.Bid) { b.Footprint = nil }),
-	outlandish("more bids than generators", 1000, func(int, *admm.Bid) {}),
+	outlandish("more bids than it could make", 1<<13, func(int, *admm.Bid) {}),
 }
 
 // flattestRise is about the least that a large bid may have, in $/MWh for each MW.

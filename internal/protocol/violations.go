@@ -1,0 +1,117 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pool"
+)
+
+// Shortages and surpluses are among a region's outputs, and are held with them while it is
+// absent. Overloads are not: its neighbours' power still flows through an absent region, so
+// every part lists them as they are in this dispatch. They are a copy of those in the
+// region's boundary values, which are checked against the flows but are not published.
+
+// The kinds of Violation.
+const (
+	Shortage = "shortage" // load at a bus that is not served
+	Surplus  = "surplus"  // output at a bus that has nowhere to go
+	Overload = "overload" // flow on a branch beyond its limit
+)
+
+// ViolationKinds has those in the order in which they are listed.
+var ViolationKinds = []string{Shortage, Surplus, Overload}
+
+// A Violation is a limit that gave way at its penalty price, in the form that is published.
+type Violation struct {
+	Kind   string  `json:"kind"`
+	Bus    int     `json:"bus,omitempty"`    // of a shortage or a surplus
+	Branch int     `json:"branch,omitempty"` // of an overload
+	MW     float64 `json:"mw"`
+	Price  float64 `json:"price"` // the pool's for this kind, in $/MWh
+	Region int     `json:"region"`
+}
+
+// Violations lists those of some parts by kind, then by bus or branch, and then in the
+// parts' order. prices are those of the dispatch's roster. The list is never nil.
+func Violations(prices grid.Penalties, parts ...Part) []Violation {
+	var shortages, surpluses, overloads []Violation
+	for i := range parts {
+		p := &parts[i]
+		for _, v := range p.Outputs.Shortages {
+			shortages = append(shortages, Violation{Shortage, v.Bus, 0, v.MW, prices.ShortagePrice, p.Region})
+		}
+		for _, v := range p.Outputs.Surpluses {
+			surpluses = append(surpluses, Violation{Surplus, v.Bus, 0, v.MW, prices.SurplusPrice, p.Region})
+		}
+		for _, v := range p.Overloads {
+			overloads = append(overloads, Violation{Overload, 0, v.Branch, v.MW, prices.LinePriceCap, p.Region})
+		}
+	}
+	all := []Violation{}
+	for _, list := range [][]Violation{shortages, surpluses, overloads} {
+		slices.SortStableFunc(list, func(a, b Violation) int { return cmp.Or(a.Bus-b.Bus, a.Branch-b.Branch) })
+		all = append(all, list...)
+	}
+	return all
+}
+
+// PenaltyPerH is what some violations cost, to four decimals. Each operation is rounded by
+// itself, so that the result is the same on every processor and in every language.
+func PenaltyPerH(list []Violation) float64 {
+	sum := 0.0
+	for _, v := range list {
+		sum += float64(v.MW * v.Price)
+	}
+	return math.Floor(float64(sum*1e4)+0.5) / 1e4
+}
+
+// OverloadsDigest names a region's overloads in its leaf.
+func OverloadsDigest(list admm.Overloads) Hash { return pool.Digest("overloads", &list) }
+
+// checkViolations makes the checks of a part's violations that need only what is published.
+// An absent region's prices are those of an earlier dispatch, perhaps under other penalty
+// prices, so they are compared with the violations only if the part is fresh.
+func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
+	t, prices := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market.Penalties
+	for _, v := range Violations(prices, *p) {
+		if v.Price == 0 {
+			return fmt.Errorf("it lists a %s, but the pool has no price for one", v.Kind)
+		}
+		if !t.HasBus(v.Bus) && !t.Prices(v.Branch) {
+			return fmt.Errorf("it lists a %s that is not in its territory", v.Kind)
+		}
+	}
+	if !fresh {
+		return nil
+	}
+	for _, o := range p.Overloads {
+		const lastDigit = 1e-6
+		shadow, list := 0.0, p.Outputs.Constraints
+		if i, ok := slices.BinarySearchFunc(list, o.Branch, func(c admm.Constraint, branch int) int { return c.Branch - branch }); ok {
+			shadow = list[i].Shadow
+		}
+		if math.Abs(shadow) < prices.LinePriceCap-lastDigit {
+			return fmt.Errorf("it overloads branch %d, which is not priced at the pool's cap", o.Branch)
+		}
+	}
+	return p.Outputs.CheckPenalties(prices)
+}
+
+// CheckOverloads sees that a region's boundary values are for the pool's cap on shadow
+// prices, and that its leaf lists just the overloads that they have. Whoever checks those
+// values against the flows thereby checks what is published. They must be valid.
+func (o *Opening) CheckOverloads(r *pool.Roster) error {
+	if o.Boundary.LineCap != r.Settings.Market.LinePriceCap {
+		return errors.New("its boundary values are for another cap on shadow prices than the pool's")
+	}
+	if o.Leaf.Overloads != OverloadsDigest(o.Boundary.Overloads()) {
+		return errors.New("its published overloads are not those of its boundary values")
+	}
+	return nil
+}
