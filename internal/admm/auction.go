@@ -83,7 +83,7 @@ func (m *market) auction(warm map[rowKey]float64, factors *shiftFactors) *point 
 	}
 	// Prices that are moved by differences drift from the multipliers, most of all if they
 	// have been far higher on the way. Each pass starts from prices worked out afresh.
-	limit := min(auctionBudgets*m.budget, maxAuctionWork) // for all tries together
+	limit := m.auctionBudget
 	for pass := range auctionPasses {
 		a.measureLifts()
 		if pass == 0 {

@@ -84,7 +84,7 @@ func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
 				return nil, f.proof(proof.Weights)
 			}
 		}
-		linear.budget = maxDualWork
+		linear.budget, linear.auctionBudget = maxDualWork, maxCentralWork-work
 		u, err := solver.clear(linear)
 		if err != nil {
 			return nil, err

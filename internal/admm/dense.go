@@ -141,12 +141,33 @@ func (c cholesky) amend(v []float64, weight float64) bool {
 		scale[j] = math.Sqrt(t[j+1] / t[j])
 		share[j] = x * scale[j] / t[j+1]
 	}
-	for _, row := range c {
-		sum, p, scale, share := 0.0, p[:len(row)], scale[:len(row)], share[:len(row)]
-		for j := len(row) - 1; j >= 0; j-- {
-			x := row[j]
-			row[j], sum = x*scale[j]+sum*share[j], sum+x*p[j]
+	// In one row each entry waits for the last, so four rows go side by side.
+	for i := 0; i < len(c); i += 4 {
+		rows, shared := c[i:min(i+4, len(c))], 0
+		if len(rows) == 4 {
+			shared = i
+		}
+		var sums [4]float64
+		for n, row := range rows {
+			for j := len(row) - 1; j >= shared; j-- {
+				row[j], sums[n] = row[j]*scale[j]+sums[n]*share[j], sums[n]+row[j]*p[j]
+			}
+		}
+		if shared > 0 {
+			amend4(rows, sums, p[:shared], scale, share)
 		}
 	}
 	return true
+}
+
+// amend4 amends the first len(p) entries of four rows, given the sums over the rest.
+func amend4(rows [][]float64, sums [4]float64, p, scale, share []float64) {
+	n := len(p)
+	r0, r1, r2, r3, scale, share := rows[0][:n], rows[1][:n], rows[2][:n], rows[3][:n], scale[:n], share[:n]
+	s0, s1, s2, s3 := sums[0], sums[1], sums[2], sums[3]
+	for j := n - 1; j >= 0; j-- {
+		x0, x1, x2, x3, a, b, c := r0[j], r1[j], r2[j], r3[j], scale[j], share[j], p[j]
+		r0[j], r1[j], r2[j], r3[j] = x0*a+s0*b, x1*a+s1*b, x2*a+s2*b, x3*a+s3*b
+		s0, s1, s2, s3 = s0+x0*c, s1+x1*c, s2+x2*c, s3+x3*c
+	}
 }

@@ -52,12 +52,19 @@ func (s *Solver) checkRequest(m *market, u *Update) Verdict {
 		return Follows
 	}
 	// A leader also asks when it cannot clear the market. The witness tries with
-	// less work and more precision, so that it fails whenever an honest leader did.
-	m.budget /= 2
-	p := m.solve(nil, s.factors)
-	if s.factors.trim(len(m.island)); m.fault(p).excess > issuedExcess/10.0 ||
-		!bidding && m.work >= m.budget || !m.fits(m.update(p)) || m.priceDrift(p) > issuedExcess/2.0 {
+	// less work and more precision, so that it fails whenever an honest leader did. A
+	// leader may spend an auction's whole budget on its first try, from the last multipliers.
+	m.budget, m.auctionBudget = m.budget/2, m.auctionBudget/2
+	if bidding && s.last != nil && !s.clearsEasily(m, s.last) || !s.clearsEasily(m, nil) {
 		return Follows
 	}
 	return Doubtful
+}
+
+func (s *Solver) clearsEasily(m *market, warm map[rowKey]float64) bool {
+	defer s.factors.trim(len(m.island))
+	m.work = 0
+	p := m.solve(warm, s.factors)
+	return m.fault(p).excess <= issuedExcess/10.0 && (m.anyReport(hasBids) || m.work < m.budget) &&
+		m.fits(m.update(p)) && m.priceDrift(p) <= issuedExcess/2.0
 }

@@ -134,8 +134,8 @@ func TestAnAuctionStopsAtItsBudget(t *testing.T) {
 	p.solve(t, w.Regions(1))
 	s := NewSolver(hard)
 	m, _ := s.market(p.solve(t, w.Regions(2)).inputs[0])
-	m.budget = 200_000
-	if _, err := s.clear(m); err == nil || m.work > 4*m.budget {
+	m.auctionBudget = 400_000
+	if _, err := s.clear(m); err == nil || m.work > 2*m.auctionBudget {
 		t.Errorf("it did %d multiplications, and ended with %v", m.work, err)
 	}
 }

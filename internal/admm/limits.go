@@ -72,11 +72,10 @@ const (
 	coldSteps    = 6  // plain rounds from a cold start, which find the prices roughly
 	biddingSteps = 15 // then back to plain rounds; honest regions take 1 to 4, or 10 from a cold start
 
-	// An auction does the work of many plain rounds, and may use the budget of both tries
-	// at one. Honest ones take up to one iteration for every three offers, or three for each
-	// if the leader knows no earlier multipliers.
-	auctionBudgets     = 2
-	maxAuctionWork     = 6e9 // a few seconds
+	// An auction does the work of many plain rounds, and may use a few of their budgets. Honest
+	// ones take up to one iteration for each offer, or three if the leader knows no earlier multipliers.
+	auctionBudgets     = 4
+	maxAuctionWork     = 1.2e10 // about five seconds
 	iterationsPerOffer = 6
 	leastIterations    = 300
 	auctionPasses      = 4

@@ -21,7 +21,8 @@ type market struct {
 	firstLine []int // each region's first row, and one past the last
 	firstBid  []int // likewise among a point's takenMW
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
-	budget, work int64
+	budget, work  int64
+	auctionBudget int64 // for all tries at an auction together
 }
 
 type row struct {
@@ -40,6 +41,7 @@ type rowKey struct{ region, branch, root int }
 
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	m := &market{network: n, Penalties: penalties, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
+	m.auctionBudget = min(auctionBudgets*m.budget, maxAuctionWork)
 	m.firstBid = make([]int, len(in)+1)
 	for i := range in {
 		m.firstBid[i+1] = m.firstBid[i] + in[i].bids().count()

@@ -113,13 +113,17 @@ func (a *auction) refactor() { a.factorOf(a.findMarginal()) }
 
 // findMarginal lists the offers that are marginal now, and works out their columns.
 func (a *auction) findMarginal() (marginal []*offer) {
+	var joining []*offer
 	for k := range a.offers {
 		o := &a.offers[k]
+		if o.inside() && !o.marginal {
+			joining = append(joining, o)
+		}
 		if o.marginal = o.inside(); o.marginal {
 			marginal = append(marginal, o)
 		}
 	}
-	inParallel(len(marginal), func(k int) { a.fillColumn(marginal[k]) })
+	inParallel(len(joining), func(k int) { a.fillColumn(joining[k]) })
 	return marginal
 }
 
