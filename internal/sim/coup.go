@@ -186,7 +186,7 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 		m.StandIns[(j.victim()+j.tries/2)%len(j.absent)].InjectionsMW[0] += []float64{0.05, -0.05}[j.tries%2]
 	}
 	var err error
-	if r.Update, err = admm.NewSolver(j.w.Settings.Market.Penalties).Solve(problem(*m)); err != nil {
+	if r.Update, err = admm.NewSolver(j.w.penalties()).Solve(problem(*m)); err != nil {
 		return err
 	}
 	for i := range r.Update.Slices[victim].Prices {

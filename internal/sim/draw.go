@@ -43,7 +43,7 @@ func Mixed(seed uint64) Scenario {
 	for range pick(d.Rand, 0, 0, 1, 1, 2) {
 		d.Faults = append(d.Faults, d.attack(true))
 	}
-	return withMethod(thinned(d.Scenario))
+	return withMarket(withMethod(thinned(d.Scenario)))
 }
 
 // Endgame draws a pool whose seal is held up until the very moment at which the
@@ -79,7 +79,7 @@ func Endgame(seed uint64) Scenario {
 				Slow(way, d.span(d.Latency, time.Second)), Shuffle(way, d.span(d.Latency, time.Second)), Pause, NewKeys),
 		})
 	}
-	return withMethod(thinned(d.Scenario))
+	return withMarket(withMethod(thinned(d.Scenario)))
 }
 
 // Attack draws a pool in which one attacker strikes and nothing else goes wrong.
@@ -90,7 +90,7 @@ func Attack(seed uint64) Scenario {
 	d.Regions, d.Replicas, d.Prompt = pick(d.Rand, 4, 4, 5, 7, 7, 10, 13), pick(d.Rand, 3, 3, 5), true
 	d.Latency, d.Jitter = d.span(200*time.Microsecond, 40*time.Millisecond), d.span(time.Millisecond, 10*time.Millisecond)
 	d.Faults, d.Owed = []Fault{d.attack(false)}, true
-	return withMethod(thinned(d.Scenario))
+	return withMarket(withMethod(thinned(d.Scenario)))
 }
 
 // Siege draws a pool in which one party is hostile, or one replica is away, for the
@@ -140,7 +140,7 @@ func Siege(seed uint64) Scenario {
 			})
 		}
 	}
-	return withMethod(thinned(d.Scenario))
+	return withMarket(withMethod(thinned(d.Scenario)))
 }
 
 // lowerQuorum gives some pools a lower quorum, which still outlasts one liar.

@@ -197,7 +197,7 @@ var (
 			lie.Inputs[position].Digest = altered.Digest()
 		}
 		var err error
-		if lie.Update, err = admm.NewSolver(f.w.Settings.Market.Penalties).Solve(problem(materials)); err != nil {
+		if lie.Update, err = admm.NewSolver(f.w.penalties()).Solve(problem(materials)); err != nil {
 			return nil
 		}
 		return toAll(f.w.nodes, f.sign(lie))

@@ -62,7 +62,7 @@ func (u *puppet) solve(reports []*protocol.Report) *protocol.Round {
 		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
 		problem = append(problem, admm.Input{Region: rep.Region, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
 	}
-	r.Update = must(admm.NewSolver(u.w.Settings.Market.Penalties).Solve(problem))
+	r.Update = must(admm.NewSolver(u.w.penalties()).Solve(problem))
 	u.round++
 	_, previous := u.w.referee.Outcome(u.interval - 1).InForce()
 	r.Header = protocol.Header{Roster: reports[0].Roster, Interval: u.interval, Turn: u.w.turn, Round: u.round, Leader: u.party.ID, Previous: previous}

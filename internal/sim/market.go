@@ -20,21 +20,31 @@ const (
 	TieOutage
 	// Reliance is a load that only the first region's generators can serve.
 	Reliance
+	// AbsurdLoad is a load of up to the most that an operator may state.
+	AbsurdLoad
+	// Glut is a minimum output that all loads together cannot take.
+	Glut
 )
 
-// A market is a small grid's true data, interval by interval. Without a twist,
-// an interval is feasible.
+// A market is a small grid's true data, interval by interval. Without a twist
+// or ramp limits, an interval is feasible.
 type market struct {
 	seed   uint64
 	twists map[uint64]Twist
 	grid   *gridtest.Grid
 	given  func(uint64) []*grid.Region
 	known  map[uint64][]*grid.Region
+
+	tradesUntil uint64
 }
 
 func newMarket(s Scenario) *market {
 	buses := s.Regions * (2 + int(s.Seed%3))
-	return &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), s.Data, map[uint64][]*grid.Region{}}
+	m := &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), s.Data, map[uint64][]*grid.Region{}, s.TradesUntil}
+	if m.tradesUntil > 0 {
+		m.addResponsiveUnits()
+	}
+	return m
 }
 
 func (m *market) data(interval uint64) []*grid.Region {
@@ -54,7 +64,14 @@ func (m *market) data(interval uint64) []*grid.Region {
 			c.Buses[bus].LoadMW += (g.MaxMW - g.MinMW) * (rng.Float64() - 0.5) / 50
 		}
 	}
+	if 0 < interval && interval <= m.tradesUntil {
+		m.trade(c.Gens, interval)
+	}
 	switch twist := m.twists[interval]; twist {
+	case AbsurdLoad:
+		c.Buses[rng.IntN(len(c.Buses))].LoadMW = pick(rng, 1e5, 1e6, grid.MaxLoadMW, -grid.MaxLoadMW)
+	case Glut:
+		flood(rng, c.Gens)
 	case Shortage:
 		c.Buses[rng.IntN(len(c.Buses))].LoadMW += 1e3 * float64(1+len(c.Gens))
 	case Reliance:

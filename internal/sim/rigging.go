@@ -100,7 +100,7 @@ func misclearing(name string, doctor func(own *admm.Report, all []admm.Input), s
 				continue
 			}
 			doctor(inputs[i].Report, inputs)
-			if u, err := admm.NewSolver(f.w.Settings.Market.Penalties).Solve(inputs); err == nil && serves(&u.Slices[i], &genuine.Update.Slices[i]) {
+			if u, err := admm.NewSolver(f.w.penalties()).Solve(inputs); err == nil && serves(&u.Slices[i], &genuine.Update.Slices[i]) {
 				lie := clone(genuine)
 				lie.Update = u
 				return toAll(f.w.nodes, f.sign(lie))

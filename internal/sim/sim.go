@@ -32,6 +32,9 @@ type Scenario struct {
 	Twists            map[uint64]Twist // by interval
 	// Data, if set, takes the place of the small random grid and its twists.
 	Data func(interval uint64) []*grid.Region
+	// TradesUntil is the last interval in which that grid's generators have offer
+	// curves, ramp rates and telemetry.
+	TradesUntil uint64
 	// Joiners are the regions that the pool is founded without: see Join.
 	Joiners []int
 

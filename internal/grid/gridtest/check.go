@@ -41,7 +41,7 @@ func Cost(regions []*grid.Region, mw map[int]float64) float64 {
 	cost := 0.0
 	for _, r := range regions {
 		for _, g := range r.Gens {
-			if g.InService {
+			if g.InService && g.ID > 0 { // the others are held shortages and surpluses
 				cost += areaUnderOffer(g, mw[g.ID]) + g.C0
 			}
 		}

@@ -79,9 +79,12 @@ func (d Dispatch) Penalty(regions []*grid.Region) (penalty float64) {
 // result is for this package's checks only.
 func (d Dispatch) Hold(r *grid.Region) *grid.Region {
 	held, mw := r.Clone(), d.injections()
-	for _, unit := range penaltyUnits(r) {
-		if mw[unit.ID] != 0 {
-			held.Gens = append(held.Gens, unit)
+	for _, b := range r.Buses {
+		if d.Shortage[b.ID] != 0 {
+			held.Gens = append(held.Gens, grid.Gen{ID: shortageID(b.ID), Bus: b.ID, InService: true, C1: r.ShortagePrice})
+		}
+		if d.Surplus[b.ID] != 0 {
+			held.Gens = append(held.Gens, grid.Gen{ID: surplusID(b.ID), Bus: b.ID, InService: true, C1: -r.SurplusPrice})
 		}
 	}
 	for i, g := range held.Gens {

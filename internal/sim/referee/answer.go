@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -66,12 +67,12 @@ func (c *rightAnswer) check(f *facts, observation any) error {
 	return nil
 }
 
-// judge checks the optimality conditions. An absent region publishes no fresh
+// judge checks the optimality conditions, within the ramp windows. An absent region publishes no fresh
 // prices. What a dishonest one publishes of its offers, inner prices and lines
 // is its own word, but its outputs must still balance the grid, and the prices
 // of its boundary and ties must be right.
 func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, parts []protocol.Part) error {
-	d, regions := gridtest.NewDispatch(), f.regions(roster, interval)
+	d, regions := published(parts...), f.regions(roster, interval)
 	unpriced, unseen, whole := map[int]bool{}, map[int]bool{}, true
 	var absent []int
 	for i := range parts {
@@ -82,9 +83,6 @@ func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, part
 	held := f.heldAt(roster, interval, absent)
 	for i := range parts {
 		p := &parts[i]
-		for _, g := range p.Outputs.Gens {
-			d.MW[g.Gen] = g.MW
-		}
 		if p.Covered != interval {
 			if err := checkHeld(p, held[p.Region]); err != nil {
 				return err
@@ -93,7 +91,7 @@ func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, part
 				regions[i] = nil // the rest must be right as if it were not in the pool
 				continue
 			}
-			regions[i], whole = hold(f, p), false
+			regions[i], whole = hold(f, roster, p), false
 			for _, branch := range pricedBy(regions[i]) {
 				unpriced[branch] = true
 			}
@@ -104,9 +102,10 @@ func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, part
 		}
 		trusted := f.honest(pool.Agent(p.Region)) || c.own[protocol.OutputsDigest(&p.Outputs)]
 		if !trusted {
-			regions[i], whole = hold(f, p), false
+			regions[i], whole = hold(f, roster, p), false
 			for k, line := range regions[i].Lines {
 				regions[i].Lines[k].LimitMW, unseen[line.ID] = 0, true
+				delete(d.Overload, line.ID)
 			}
 		}
 		for _, price := range p.Outputs.Prices {
@@ -119,8 +118,11 @@ func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, part
 				d.Shadow[constraint.Branch] = constraint.Shadow
 			}
 		}
+		if err := checkAccounts(regions[i], p, d); trusted && err != nil {
+			return err
+		}
 	}
-	if err := checkBalance(parts); err != nil {
+	if err := errors.Join(checkBalance(parts), checkPenalty(roster.Settings.Market.Penalties, parts)); err != nil {
 		return err
 	}
 	if regions = connected(regions); whole {
@@ -158,14 +160,13 @@ func checkRevenue(r *grid.Region, p *protocol.Part) error {
 	return nil
 }
 
-// checkBalance sees that the published outputs add up to the published loads.
+// checkBalance sees that the published outputs add up to the published loads,
+// but for the shortages and surpluses that are listed.
 func checkBalance(parts []protocol.Part) error {
-	shortMW := 0.0
+	d := published(parts...)
+	shortMW := total(d.Surplus) - total(d.Shortage) - total(d.MW)
 	for _, p := range parts {
 		shortMW += p.Outputs.LoadMW
-		for _, g := range p.Outputs.Gens {
-			shortMW -= g.MW
-		}
 	}
 	if !(math.Abs(shortMW) <= gridtest.ToleranceMW*float64(len(parts))) {
 		return fmt.Errorf("by its own figures the dispatch is %.3f MW short", shortMW)

@@ -17,10 +17,12 @@ func (f *facts) region(interval uint64, id int) *grid.Region {
 	return all[slices.IndexFunc(all, func(r *grid.Region) bool { return r.ID == id })]
 }
 
-// regions is the true data of a roster's regions, by position.
+// regions is the true data of a roster's regions, by position, with the roster's
+// penalty prices and with each generator limited to its ramp window.
 func (f *facts) regions(roster *pool.Roster, interval uint64) (list []*grid.Region) {
+	inForceMW := f.inForceMW(interval)
 	for _, m := range roster.Agents {
-		list = append(list, f.region(interval, m.Party.ID))
+		list = append(list, gridtest.InMarket(f.region(interval, m.Party.ID), roster.Settings.Market, inForceMW))
 	}
 	return list
 }
@@ -28,7 +30,8 @@ func (f *facts) regions(roster *pool.Roster, interval uint64) (list []*grid.Regi
 // heldAt returns the parts that some absent regions must repeat in an interval. A
 // region is missing from the result if it must be left out with its ties open:
 // either the dispatch in force has no outputs for it, or an amendment has since
-// taken something from it, or from absent regions that it is tied to.
+// taken something from it, or from absent regions that it is tied to, or has
+// changed which limits are hard.
 func (f *facts) heldAt(roster *pool.Roster, interval uint64, absent []int) map[int]*protocol.Part {
 	held := map[int]*protocol.Part{}
 	number, digest := f.history[interval-1].InForce()
@@ -63,10 +66,16 @@ func (f *facts) heldAt(roster *pool.Roster, interval uint64, absent []int) map[i
 
 func diminished(then, now *pool.Roster, agent pool.Party) bool {
 	had, has := then.Member(agent).Territory, now.Member(agent).Territory
-	return lost(had.Buses, has.Buses) || lost(had.Gens, has.Gens) || lost(had.Ties, has.Ties) ||
+	return lost(had.Buses, has.Buses) || lost(had.Gens, has.Gens) || lost(had.Lines, has.Lines) || lost(had.Ties, has.Ties) ||
+		hardLimits(then) != hardLimits(now) ||
 		slices.ContainsFunc(had.Ties, func(tie pool.Tie) bool {
 			return then.Member(pool.Agent(tie.Neighbour)) != nil && now.Member(pool.Agent(tie.Neighbour)) == nil
 		})
+}
+
+func hardLimits(roster *pool.Roster) [3]bool {
+	m := roster.Settings.Market
+	return [3]bool{m.ShortagePrice == 0, m.SurplusPrice == 0, m.LinePriceCap == 0}
 }
 
 func lost[T comparable](had, has []T) bool {
@@ -77,7 +86,7 @@ func lost[T comparable](had, has []T) bool {
 // or is empty if that is nil.
 func checkHeld(p, before *protocol.Part) error {
 	switch {
-	case before == nil && (p.Covered != 0 || !p.Outputs.Equal(&admm.Outputs{})):
+	case before == nil && (p.Covered != 0 || !p.Outputs.Equal(&admm.Outputs{}) || len(p.Overloads) > 0):
 		return fmt.Errorf("absent region %d has nothing to be held at, and yet its part is not empty", p.Region)
 	case before != nil && (before.Covered != p.Covered || !before.Outputs.Equal(&p.Outputs)):
 		return fmt.Errorf("absent region %d is not held at its last saved outputs", p.Region)
@@ -85,13 +94,11 @@ func checkHeld(p, before *protocol.Part) error {
 	return nil
 }
 
-// hold is a region, fixed as its part of some dispatch has it.
-func hold(f *facts, p *protocol.Part) *grid.Region {
-	mw := map[int]float64{}
-	for _, g := range p.Outputs.Gens {
-		mw[g.Gen] = g.MW
-	}
-	return gridtest.Hold(f.region(p.Covered, p.Region), mw)
+// hold is a region, fixed as its part of some dispatch has it. Its lines give way at
+// the roster's price, whatever that was then.
+func hold(f *facts, roster *pool.Roster, p *protocol.Part) *grid.Region {
+	prices := grid.Market{Penalties: roster.Settings.Market.Penalties}
+	return published(*p).Hold(gridtest.InMarket(f.region(p.Covered, p.Region), prices, nil))
 }
 
 // connected drops the regions that are nil, and every tie whose far end is missing.

@@ -19,8 +19,9 @@ import (
 // a deadline, an open interval has been settled.
 //
 // And an interval is saved by its deadline if it is feasible, and its faults
-// leave enough voters and enough time. The referee works out both for itself,
-// and never reads the reason that a refusal gives.
+// leave enough voters and enough time. Penalty prices make nearly every interval
+// feasible. The referee works out both for itself, and never reads the reason that
+// a refusal gives.
 type progress struct {
 	judged    uint64        // the newest interval whose fate has been judged
 	settledAt time.Duration // of the newest outcome
@@ -31,7 +32,7 @@ func (c *progress) check(f *facts, observation any) error {
 		defer func() { c.settledAt = f.now }()
 		for c.judged < o.Last() {
 			if c.judged++; !o.Saved() {
-				if err := c.checkMissed(f, c.judged, fmt.Sprintf("refused (%s)", o.Refusal.Reason)); err != nil {
+				if err := c.checkMissed(f, f.roster(o.Refusal.Roster), c.judged, fmt.Sprintf("refused (%s)", o.Refusal.Reason)); err != nil {
 					return err
 				}
 			}
@@ -46,7 +47,7 @@ func (c *progress) check(f *facts, observation any) error {
 	}
 	if c.judged < interval {
 		c.judged = interval
-		if err := c.checkMissed(f, interval, "not settled by its deadline"); err != nil {
+		if err := c.checkMissed(f, f.Pool().Current(), interval, "not settled by its deadline"); err != nil {
 			return err
 		}
 	}
@@ -59,8 +60,9 @@ func (c *progress) check(f *facts, observation any) error {
 	return nil
 }
 
-// checkMissed looks for a reason why an interval was not saved in time.
-func (c *progress) checkMissed(f *facts, interval uint64, fate string) error {
+// checkMissed looks for a reason why an interval was not saved in time. Whether it is
+// feasible depends on the market of the roster that it was tried under.
+func (c *progress) checkMissed(f *facts, tried *pool.Roster, interval uint64, fate string) error {
 	opened, open := f.opened[interval]
 	if !open {
 		return nil // only clocks that are wrong can bring this about, and their parties are not sound
@@ -80,7 +82,7 @@ func (c *progress) checkMissed(f *facts, interval uint64, fate string) error {
 			doubtful = append(doubtful, m.Party.ID)
 		}
 	}
-	if !c.feasible(f, interval, nil, doubtful) {
+	if !c.feasible(f, tried, interval, nil, doubtful) {
 		if !f.Owed || f.settled >= interval {
 			return nil
 		}
@@ -91,18 +93,17 @@ func (c *progress) checkMissed(f *facts, interval uint64, fate string) error {
 
 // feasible reports whether there is a dispatch without the absent regions, whichever
 // of the doubtful ones are absent too, and whether the pool may leave them all out.
-func (c *progress) feasible(f *facts, interval uint64, absent, doubtful []int) bool {
-	roster := f.Pool().Current()
+func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, absent, doubtful []int) bool {
 	if len(doubtful) > 0 {
 		inForce, _ := f.history[interval-1].InForce()
 		return len(absent) < roster.Settings.MaxAbsent && (inForce > 0 || !roster.Settings.BeginTogether) &&
-			c.feasible(f, interval, append(slices.Clone(absent), doubtful[0]), doubtful[1:]) && c.feasible(f, interval, absent, doubtful[1:])
+			c.feasible(f, roster, interval, append(slices.Clone(absent), doubtful[0]), doubtful[1:]) && c.feasible(f, roster, interval, absent, doubtful[1:])
 	}
 	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
 	for _, region := range absent {
 		position, _ := roster.Position(region)
 		if regions[position] = nil; held[region] != nil {
-			regions[position] = hold(f, held[region])
+			regions[position] = hold(f, roster, held[region])
 		}
 	}
 	return gridtest.Feasible(connected(regions))
