@@ -6,7 +6,7 @@ catching up is the pool's own job. Nothing here excuses a wrong answer or a wron
 import re
 
 from documents import slot
-from judging import without
+from judging import held_grid, without
 from record import FOR_EVER
 from workloads import AGENT_LIES, OUTAGES, REPLICA_LIES, overloaded
 
@@ -113,19 +113,16 @@ def out_of_action(run, n):
 
 def infeasible(run, n, reason):
     """The reason is believed in nothing. It only says which regions to do without, and those must really have been away.
-    With no judge, only a load that the workload made impossible counts.
+    With no judge, only a load that the workload made impossible counts, and only if it may not be cut.
     """
     if not run.judge:
-        return overloaded(run.workload, n)
+        return overloaded(run.workload, n) and not run.pool.founding.settings.get("market", {}).get("shortage_price")
     absent = {int(region) for listed in re.findall(r"regions \[([\d ]+)\] (?:held|open)", reason) for region in listed.split()}
     before = [d for d in run.dispatches if d["interval"] < n]
     held = absent & {r["region"] for d in before for r in d["regions"] if r["region"] not in d["absent"]}
     w = without(run.judge.Workload(run.workload), absent - held)
     last = max(before, key=lambda d: d["interval"], default={"regions": [], "generators": []})
-    grid = run.judge.Grid(w, n, {r["region"]: r["covered"] for r in last["regions"] if r["region"] in held})
-    for g in last["generators"]:
-        if g["region"] in held:
-            grid.pmin[g["gen"] - 1] = grid.pmax[g["gen"] - 1] = g["mw"]
+    grid = held_grid(run.judge, w, n, last, held)
     grid.rate = grid.rate + 1e-4  # held outputs may pin a line at its limit
     return absent <= may_be_absent(run, n) and run.judge.solve(grid) is None
 

@@ -116,6 +116,11 @@ def thin_notices(run):
             del line["outcome"]["receipts"][1:]
 
 
+def invented_shortage(run):
+    bus = run.dispatches[0]["buses"][0]
+    run.dispatches[0]["violations"].append({"kind": "shortage", "bus": bus["bus"], "mw": 1, "price": 5000, "region": bus["region"]})
+
+
 def moved_megawatt(run):
     """The judge and `tieline verify` read files, so this one is made on disk, and comes last."""
     next(g for g in run.dispatches[0]["generators"] if g["mw"] > 1)["mw"] -= 1
@@ -130,6 +135,9 @@ FORGERIES = [
     ("genuine", "receipts from another ballot", lambda r: served(r, "dispatch")["certificate"]["ballot"].update(round=999)),
     ("figures_agree", "revenue overstated", lambda r: r.dispatches[0]["regions"][0].update(generator_revenue=1e7)),
     ("figures_agree", "load understated", lambda r: r.dispatches[0]["regions"][0].update(load_mw=-1)),
+    ("figures_agree", "a shortage invented", invented_shortage),
+    ("genuine", "a shortage invented", invented_shortage),
+    ("genuine", "a penalty invented", lambda r: r.dispatches[0].update(penalty=5000)),
     ("genuine", "a refusal reworded", lambda r: served(r, "refusal").update(reason="no")),
     ("one_outcome", "saved and refused", lambda r: find(r, event="saved").update(event="refused")),
     ("one_outcome", "other lists under one digest", lambda r: flip(served(r, "dispatch"), "buses_sha256")),

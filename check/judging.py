@@ -6,6 +6,7 @@ as if it were not in the pool. So such a dispatch is judged, by all the usual ru
 import copy
 import importlib.machinery
 import importlib.util
+import math
 
 
 def without(workload, regions):
@@ -16,6 +17,22 @@ def without(workload, regions):
     rest.live = workload.live & [region not in regions for region in workload.region]
     rest.watched = set()
     return rest
+
+
+def in_force(judge, workload, dispatch):
+    """The MW of the judge's units in a dispatch. A generator that it does not list has nothing to ramp from."""
+    mw, gens = judge.read_units(workload, dispatch)[0], len(workload.gen)
+    mw[:gens] = judge.vector(dispatch["generators"], "gen", "mw", gens, missing=math.nan)
+    return mw
+
+
+def held_grid(judge, workload, n, last, held):
+    """The problem of interval n after the dispatch `last`, with some regions' outputs, shortages and surpluses held."""
+    before = in_force(judge, workload, last)
+    grid = judge.Grid(workload, n, {r["region"]: r["covered"] for r in last["regions"] if r["region"] in held}, before)
+    limits = judge.np.where(judge.np.isin(workload.region[grid.at], list(held)), before, [grid.low, grid.high])
+    (grid.pmin, grid.pmax), (grid.bus_low, grid.bus_high) = limits[:, grid.is_gen], limits[:, ~grid.is_gen]
+    return grid
 
 
 def load_judge(path):
@@ -32,6 +49,8 @@ def load_judge(path):
             check_dispatch(without(workload, undispatched), n, rest, absent - undispatched, past, row)
         finally:
             past.covered = {region: at for region, at in past.covered.items() if region not in undispatched}
+        if undispatched:
+            past.p = in_force(judge, workload, dispatch)
 
     judge.check_dispatch = check_with_ties_open
     return judge

@@ -7,29 +7,17 @@ assumptions.py works out from the record where progress was due.
 """
 import json
 import random
-import re
 import shutil
 import subprocess
+
+import markets
+from tables import read_case, read_rows, set_load, write_rows
 
 LEADER_LIES = ("equivocate", "skew")
 REPLICA_LIES = LEADER_LIES + ("censor", "usurp", "desert")
 IMPOSTURES = ("spoil", "churn", "inflate")
 AGENT_LIES = ("false_report", "double_sign", "bad_share") + IMPOSTURES
 OUTAGES = ("cut", "pause", "kill")
-
-
-def read_case(folder, table):
-    text = re.sub(r"%.*", "", (folder / "case.m").read_text())
-    rows = re.search(rf"mpc\.{table}\s*=\s*\[(.*?)\]", text, re.S)[1]
-    return [[float(v) for v in row.split()] for row in re.split(r"[;\n]", rows) if row.strip()]
-
-
-def read_rows(path):
-    return [[json.loads(v) for v in line.split(",")] for line in path.read_text().splitlines()[1:]]
-
-
-def write_rows(path, header, rows):
-    path.write_text("\n".join([header] + [",".join(map(str, row)) for row in rows]) + "\n")
 
 
 class Faults:
@@ -178,12 +166,9 @@ def overloaded(folder, n):
 
 def overload(rng, folder, n):
     """For one interval, gives a bus more load than can reach it."""
-    supply, rows = most_supply(folder), read_rows(folder / "loads.csv")
+    supply = most_supply(folder)
     bus = rng.choice([b for b in supply if supply[b] < float("inf")])
-    after = [b[2] for b in read_case(folder, "bus") if b[0] == bus] + [mw for at, b, mw in rows if b == bus and at <= n + 1]
-    rows = [row for row in rows if row[1] != bus or row[0] not in (n, n + 1)]
-    rows += [[n, bus, supply[bus] + rng.choice([1, 50, 100000])], [n + 1, bus, after[-1]]]
-    write_rows(folder / "loads.csv", "interval,bus,mw", sorted(rows))
+    set_load(folder, n, bus, supply[bus] + rng.choice([1, 50, 100000]))
 
 
 def make(tieline, seed, folder, grid=None):
@@ -218,6 +203,7 @@ def make(tieline, seed, folder, grid=None):
     if safe and not beyond and rng.random() < 0.5:  # no branch may be switched while its region is absent
         n, branch = rng.randint(2, intervals - 1), rng.choice(safe)
         write_rows(folder / "outages.csv", "interval,branch,status", [[n, branch, 0], [n + 1, branch, 1]])
+    markets.add(seed, folder, intervals)
     lines = ",\n  ".join(map(json.dumps, faults.drawn))
     (folder / "scenario.json").write_text(f'{json.dumps(scenario)[:-1]},\n "faults": [\n  {lines}]}}\n')
     (folder / "expected.json").write_text(json.dumps({n: "either" for n in range(1, intervals + 1)}))
