@@ -36,7 +36,7 @@ attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
 			if demo.Intervals < 0 || demo.Period < time.Second {
 				return errors.New("--intervals must not be negative, and --period must be 1s or more")
 			}
-			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1})
+			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1, Ramps: true})
 			if err != nil {
 				return err
 			}

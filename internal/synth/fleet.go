@@ -16,16 +16,17 @@ type technology struct {
 	price      float64 // $/MWh at no output
 	rise       float64 // by how much of that the price has risen at full output
 	flat       float64 // the share of units whose price does not rise
+	ramp       float64 // the share of pmax by which it can move in a minute
 	weather    bool
 }
 
 var technologies = []technology{
-	{perHundred: 1, sizeMW: 1000, least: 0.8, price: 8, rise: 0.1, flat: 0.5},  // nuclear
-	{perHundred: 8, sizeMW: 380, least: 0.35, price: 19, rise: 0.45},           // coal
-	{perHundred: 20, sizeMW: 220, least: 0.2, price: 26, rise: 0.5, flat: 0.1}, // combined cycle
-	{perHundred: 33, sizeMW: 55, price: 48, rise: 0.6, flat: 0.25},             // peaking
-	{perHundred: 16, sizeMW: 50, price: 12, rise: 2.5},                         // hydro, priced by its water
-	{perHundred: 22, sizeMW: 70, flat: 1, weather: true},                       // wind
+	{perHundred: 1, sizeMW: 1000, least: 0.8, price: 8, rise: 0.1, flat: 0.5, ramp: 0.005}, // nuclear
+	{perHundred: 8, sizeMW: 380, least: 0.35, price: 19, rise: 0.45, ramp: 0.015},          // coal
+	{perHundred: 20, sizeMW: 220, least: 0.2, price: 26, rise: 0.5, flat: 0.1, ramp: 0.04}, // combined cycle
+	{perHundred: 33, sizeMW: 55, price: 48, rise: 0.6, flat: 0.25, ramp: 0.12},             // peaking
+	{perHundred: 16, sizeMW: 50, price: 12, rise: 2.5, ramp: 0.25},                         // hydro, priced by its water
+	{perHundred: 22, sizeMW: 70, flat: 1, ramp: 0.2, weather: true},                        // wind
 }
 
 const (
@@ -58,7 +59,7 @@ func (b *builder) addGenerators() {
 			b.wind = append(b.wind, i)
 			g.C1 = -5 * float64(b.IntN(2)) // some are paid a subsidy to run
 		}
-		b.Gens = append(b.Gens, g)
+		b.Gens, b.kinds = append(b.Gens, g), append(b.kinds, t)
 	}
 	b.fitFleetToLoad()
 }

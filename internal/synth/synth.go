@@ -4,7 +4,8 @@
 //
 // Every interval is feasible by construction. The lines are rated last, each
 // above the most that it carries under a known dispatch: the pro rata one, in
-// which every unit runs at the same fraction of its range.
+// which every unit runs at the same fraction of its range. The exception is the
+// tight hour of a workload with a market, which is meant to run short.
 package synth
 
 import (
@@ -23,6 +24,11 @@ type Options struct {
 	Regions   int
 	Intervals int
 	Seed      int64
+
+	// Ramps adds ramp rates, and the default market with its penalty prices.
+	Ramps bool
+	// Market adds those too, with offers of ten steps, telemetry and a tight hour.
+	Market bool
 
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
@@ -61,6 +67,7 @@ type builder struct {
 	// The lowest voltage has the first buses, and all the load. The rest are hubs.
 	lowBuses int
 	wind     []int         // the generators that follow the weather
+	kinds    []technology  // by generator
 	changes  []grid.Inputs // those of each interval; the first is the case itself
 	workload *workload.Workload
 }
@@ -81,7 +88,19 @@ func build(opts Options) (*builder, error) {
 	if err := b.rateLines(); err != nil {
 		return nil, err
 	}
+	var market grid.Market
+	if opts.Ramps || opts.Market {
+		market = grid.DefaultMarket()
+		b.addRampRates()
+	}
+	if opts.Market {
+		b.varyRampRates()
+		b.addTightHour()
+		b.addTelemetry()
+		b.offerInSteps()
+	}
 	b.finish(scenario)
+	b.workload.Market = market
 	return b, nil
 }
 
