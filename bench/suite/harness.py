@@ -94,17 +94,17 @@ class Bench:
         """A path that is not in use."""
         return self.scratch / f"{next(self.numbers):03}-{name}"
 
-    def synth(self, intervals, agents=None, buses=None, **scenario):
+    def synth(self, intervals, agents=None, buses=None, switches=(), **scenario):
         """A grid that has never been seen, by default at 40 ms round trips."""
         seed = self.random.randrange(1, 10**9)
         folder = self.folder(f"synth-{seed}")
         flags = {"out": folder, "seed": seed, "intervals": intervals, "regions": agents or self.agents, "buses": buses or self.buses}
-        subprocess.run([self.own, "synth"] + [f"--{k}={v}" for k, v in flags.items()], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([self.own, "synth", *switches] + [f"--{k}={v}" for k, v in flags.items()], check=True, stdout=subprocess.DEVNULL)
         return self.vary(folder, **{"network": WAN, **scenario})
 
-    def grids(self, samples, each):
+    def grids(self, samples, each, *switches):
         """Synthetic grids with that many warm intervals in all, after a cold one on each."""
-        return [self.synth(1 + min(each, samples - done)) for done in range(0, samples, each)]
+        return [self.synth(1 + min(each, samples - done), switches=switches) for done in range(0, samples, each)]
 
     def public_names(self):
         folder = SHARED / "workloads"

@@ -70,11 +70,11 @@ def excerpt(run, numbers, folder):
     """Write a workload of only these intervals and the faults that start in them, renumbered from 1."""
     shift = numbers[0] - 1
     folder.mkdir(parents=True)
-    for name in ("case.m", "regions.csv"):
-        shutil.copy(run.workload / name, folder)
-    for path in (run.workload / name for name in ("loads.csv", "offers.csv", "outages.csv")):
-        if path.exists():
-            (folder / path.name).write_text(renumber(path.read_text().splitlines(), numbers))
+    for path in run.workload.iterdir():
+        if path.name in ("case.m", "regions.csv", "market.json"):
+            shutil.copy(path, folder)
+        elif path.stem in ("loads", "offers", "curves", "ramps", "telemetry", "outages"):
+            (folder / path.name).write_text(renumber(path.read_text().splitlines(), numbers, lasting=path.stem != "telemetry"))
     if (run.workload / "expected.json").exists():
         expected = json.loads((run.workload / "expected.json").read_text())
         (folder / "expected.json").write_text(json.dumps({int(n) - shift: v for n, v in expected.items() if int(n) in numbers}))
@@ -84,10 +84,12 @@ def excerpt(run, numbers, folder):
     return folder
 
 
-def renumber(lines, numbers):
-    """Changes from before the piece become its first interval's, the latest for each bus, generator or branch."""
-    rows = {}
-    for interval, key, rest in sorted((line.split(",", 2) for line in lines[1:]), key=lambda row: int(row[0])):
-        if int(interval) <= numbers[-1]:
-            rows[max(1, int(interval) - numbers[0] + 1), key] = rest
-    return "".join([lines[0] + "\n"] + [f"{n},{key},{rest}\n" for (n, key), rest in rows.items()])
+def renumber(lines, numbers, lasting):
+    """Lasting changes from before the piece become its first interval's, the latest for each bus, generator or branch.
+    A change may have several rows, as a curve does."""
+    changes = {}
+    for interval, key, rest in (line.split(",", 2) for line in lines[1:]):
+        changes.setdefault((int(interval), key), []).append(rest)
+    kept = {(max(1, n - numbers[0] + 1), key): rows for (n, key), rows in sorted(changes.items(), key=lambda change: change[0][0])
+            if n in numbers or lasting and n < numbers[0]}
+    return "".join([lines[0] + "\n"] + [f"{n},{key},{rest}\n" for (n, key), rows in kept.items() for rest in rows])
