@@ -3,8 +3,8 @@ info:
   title: Tieline agent API
   version: "1"
   description: |
-    An agent serves this API to the company that runs it. Loads, offers and outages
-    go in, and the set points and prices in force come out. The agent has verified
+    An agent serves this API to the company that runs it. Loads, offers, ramp rates,
+    telemetry and outages go in, and the set points and prices in force come out. The agent has verified
     those itself, and needs no replica to answer. `examples/python/control.py` is a client.
 
     **Access.** Each region has its own token, the file `token` in its folder. Off
@@ -19,10 +19,10 @@ paths:
   /v1/regions/{region}/inputs/{interval}:
     put:
       operationId: putInputs
-      summary: Change loads, offers or outages, from an interval on
+      summary: Change loads, offers, ramp rates or outages from an interval on, and give its telemetry
       description: |
-        What is not mentioned stays as it is. A second request for an interval replaces
-        the first, so repeating one is harmless. A dispatch calls the region stale in any
+        What is not mentioned stays as it is, except for telemetry. A second request for an
+        interval replaces the first, so repeating one is harmless. A dispatch calls the region stale in any
         interval that has no inputs of its own, so put `{}` if nothing has changed.
       parameters:
         - {$ref: "#/components/parameters/region"}
@@ -39,6 +39,7 @@ paths:
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened with other data., content: *error}
         "412": {description: "The agent lacks the inputs of `after`. Send everything again, without it.", content: *error}
+        "422": {description: "A load is beyond `max_load_mw` or `max_jump_mw` in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: The disk failed. Try again., content: *error}
         "507": {description: The agent holds all the inputs that it has room for., content: *error}
 
@@ -124,6 +125,13 @@ components:
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Time: {type: string, format: date-time}
 
+    Curve:
+      type: array
+      description: Neither MW nor price ever falls. The price is linear between points, and flat beyond the ends. Two points with one MW make a step.
+      minItems: 1
+      maxItems: 64
+      items: {type: object, additionalProperties: false, required: [mw, price], properties: {mw: {type: number}, price: {type: number}}}
+
     Inputs:
       type: object
       additionalProperties: false
@@ -133,12 +141,28 @@ components:
           items: {type: object, additionalProperties: false, required: [bus, mw], properties: {bus: {type: integer}, mw: {type: number}}}
         offers:
           type: array
-          description: Producing P MW costs c2·P² + c1·P an hour, and a constant that the region's file gives.
+          description: Producing P MW costs c2·P² + c1·P an hour, and a constant that the region's file gives. Without both c2 and c1, only the limits change.
           items:
             type: object
             additionalProperties: false
-            required: [gen, pmin, pmax, c2, c1]
+            required: [gen, pmin, pmax]
             properties: {gen: {type: integer}, pmin: {type: number}, pmax: {type: number}, c2: {type: number}, c1: {type: number}}
+        curves:
+          type: array
+          description: A curve replaces a generator's cost, even a c2 and c1 of the same interval. It sets no limits.
+          items: {type: object, additionalProperties: false, required: [gen, points], properties: {gen: {type: integer}, points: {$ref: "#/components/schemas/Curve"}}}
+        ramps:
+          type: array
+          description: In MW a minute; 0 means no limit. They count only if the pool's settings have `ramp_minutes`.
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, up, down]
+            properties: {gen: {type: integer}, up: {type: number, minimum: 0}, down: {type: number, minimum: 0}}
+        telemetry:
+          type: array
+          description: A generator's measured output, from which it ramps in this interval alone. Without it, it ramps from the dispatch in force.
+          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, mw: {type: number}}}
         outages:
           type: array
           items:
@@ -239,7 +263,9 @@ components:
             required: [gen, bus, in_service, pmin, pmax, c2, c1, c0]
             properties:
               {gen: {type: integer}, bus: {type: integer}, in_service: {type: boolean}, pmin: {type: number}, pmax: {type: number},
-               c2: {type: number}, c1: {type: number}, c0: {type: number}, mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}}
+               c2: {type: number}, c1: {type: number}, c0: {type: number}, curve: {$ref: "#/components/schemas/Curve"},
+               ramp_up: {type: number}, ramp_down: {type: number}, telemetry_mw: {type: number},
+               mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}}
         buses:
           type: array
           items:

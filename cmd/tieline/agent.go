@@ -19,9 +19,17 @@ func agentCommand() *cobra.Command {
 		Short: "Run the agents of one or more regions",
 		Long: `Run the agents whose folders are given, until SIGTERM or SIGINT.
 
-Each takes its loads, offers and outages from loads.csv, offers.csv and
-outages.csv in its inputs folder, or from the operator API, which also tells the
-set points and prices in force. The API needs the region's token file:
+Each takes its inputs from these files in its inputs folder:
+
+  loads.csv      interval,bus,mw
+  offers.csv     interval,gen,pmin,pmax,c2,c1   with c2 and c1 empty, the cost stays
+  curves.csv     interval,gen,mw,price          a row for each point of an offer curve
+  ramps.csv      interval,gen,up,down           in MW a minute; 0 is no limit
+  telemetry.csv  interval,gen,mw                for that interval alone
+  outages.csv    interval,branch,status         0 is out, and 1 is in
+
+or from the operator API, which also tells the set points and prices in force.
+The API needs the region's token file:
 
   PUT /v1/regions/{region}/inputs/{interval}
   GET /v1/regions/{region}/dispatch
@@ -33,6 +41,9 @@ console with a page for the region. Give any name, and the token as the password
 Inputs hold until they are changed, but the dispatch calls a region stale in any
 interval that has none of its own. If nothing has changed, put {} for the
 interval before it opens, or repeat any one row under its number.
+
+"max_load_mw" and "max_jump_mw" in config.json bound the load at any one bus, and
+how far it moves in an interval. Inputs beyond them are turned away.
 
 One process has one API, at the address in the first folder's config.json.`,
 		Example: "  tieline agent westmark/agent-7",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -42,6 +44,7 @@ type settingsFlags struct {
 	start, method                  string
 	maxAbsent, quorum, windowCents int
 	beginTogether                  bool
+	market                         marketFlags
 }
 
 // addChangeable adds the flags for the settings that an amendment may change.
@@ -54,6 +57,7 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
 	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (a new pool: 1)")
+	s.market.add(f)
 }
 
 func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
@@ -86,6 +90,7 @@ func (s *settingsFlags) over(base pool.Settings) pool.Settings {
 	if s.flags.Changed("window-cents") {
 		base.WindowCents = s.windowCents
 	}
+	base.Market = s.market.over(s.flags, base.Market)
 	return base
 }
 
@@ -97,8 +102,9 @@ func methodNamed(name string) string {
 	return name
 }
 
-// founding returns a new pool's settings.
-func (s *settingsFlags) founding(start time.Time) (settings pool.Settings, err error) {
+// founding returns a new pool's settings. The flags change the market that is given, or
+// the default one if none is.
+func (s *settingsFlags) founding(start time.Time, market grid.Market) (settings pool.Settings, err error) {
 	if s.start != "" {
 		if start, err = time.Parse(time.RFC3339, s.start); err != nil {
 			return settings, errors.New("write --start as a date and time with its zone, such as 2030-01-01T00:00:00Z")
@@ -113,6 +119,7 @@ func (s *settingsFlags) founding(start time.Time) (settings pool.Settings, err e
 	}
 	return s.over(pool.Settings{
 		StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), DeadlineMs: deadline.Milliseconds(), MaxAbsent: pool.MaxAgents,
+		Market: cmp.Or(market, grid.DefaultMarket()),
 	}), nil
 }
 

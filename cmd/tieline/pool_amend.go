@@ -56,7 +56,7 @@ the place of its old one: that rotates a key, readmits a party or replaces a rep
 			}
 			facts := report.amendment(p, a, next)
 			if len(facts.Changes) == 0 {
-				return errors.New("this would change nothing: give a new --enrol, or --remove, --deadline, --max-absent, --quorum, --patience, --begin-together, --method or --window-cents")
+				return errors.New("this would change nothing: give a new --enrol, or --remove, or another value for a setting (see --help)")
 			}
 			if err := folder.WriteAmendment(out, a); err != nil {
 				return err

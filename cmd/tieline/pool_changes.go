@@ -49,8 +49,13 @@ func rosterChanges(now, next *pool.Roster) []string {
 			changes = append(changes, memberTitle(old)+" "+change)
 		}
 	}
-	if now.Settings != next.Settings || rulesOf(now) != rulesOf(next) {
+	others := next.Settings
+	others.Market = now.Settings.Market
+	if now.Settings != others || rulesOf(now) != rulesOf(next) {
 		changes = append(changes, fmt.Sprintf("the rules become: %s (they were: %s)", rulesOf(next), rulesOf(now)))
+	}
+	if was, is := now.Settings.Market, next.Settings.Market; was != is {
+		changes = append(changes, fmt.Sprintf("the market becomes: %s (it was: %s)", describeMarket(is), describeMarket(was)))
 	}
 	return changes
 }

@@ -23,6 +23,7 @@ func poolEnrolCommand() *cobra.Command {
 		poolName, regionFile string
 		replica              int
 		details              memberFlags
+		bounds               grid.LoadBounds
 		report               poolReport
 	)
 	cmd := &cobra.Command{
@@ -38,11 +39,13 @@ a replica's addresses or a region's outline, and no load or offer.`,
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var m pool.Member
-			var config folder.Config
+			config := folder.Config{LoadBounds: bounds}
 			var region *grid.Region
 			switch {
 			case (regionFile == "") == (replica < 1):
 				return errors.New("give either --region FILE for an agent, or --replica N (from 1) for a replica")
+			case regionFile == "" && bounds != grid.LoadBounds{}:
+				return errors.New("--max-load-mw and --max-jump-mw are for an agent: a replica has no loads")
 			case regionFile != "":
 				if region, err = folder.ReadRegion(regionFile); err != nil {
 					return err
@@ -51,7 +54,7 @@ a replica's addresses or a region's outline, and no load or offer.`,
 			default:
 				m.Party, err = pool.Replica(replica), needFlags(cmd, "address", "url")
 			}
-			if err := cmp.Or(err, needFlags(cmd, "pool-name"), checkLabel("pool-name", poolName), details.apply(&m, &config)); err != nil {
+			if err := cmp.Or(err, bounds.Validate(), needFlags(cmd, "pool-name"), checkLabel("pool-name", poolName), details.apply(&m, &config)); err != nil {
 				return err
 			}
 			e, err := folder.Enrol(args[0], poolName, m, config, region)
@@ -66,6 +69,8 @@ a replica's addresses or a region's outline, and no load or offer.`,
 	f.StringVar(&poolName, "pool-name", "", "the `name` that the members have agreed on for the pool")
 	f.StringVar(&regionFile, "region", "", "an agent's own data, a `file` such as 'tieline pool cut' writes")
 	f.IntVar(&replica, "replica", 0, "a replica's `number`, from 1")
+	f.Float64Var(&bounds.MaxLoadMW, "max-load-mw", 0, "have the agent turn away inputs with a larger load at any one bus")
+	f.Float64Var(&bounds.MaxJumpMW, "max-jump-mw", 0, "have it turn away inputs in which a bus's load moves by more in one interval")
 	details.add(f)
 	report.addFlag(f)
 	return cmd

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 )
 
@@ -22,11 +23,14 @@ func poolAssembleCommand() *cobra.Command {
 		Short: "Put enrolments together into a new pool.json",
 		Long: `Check every enrolment, and that they fit together, and write a new pool.json.
 Anyone may do this, and need not be trusted: each party checks the result for
-itself with 'tieline pool confirm'. The start and the period can never be changed.`,
+itself with 'tieline pool confirm'. The start and the period can never be changed.
+
+The pool has penalty prices, so that every interval gets a dispatch, unless you ask
+for --hard-limits.`,
 		Example: `  tieline pool assemble enrolments/*.json --out pool.json`,
 		Args:    atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := settings.founding(time.Now().Truncate(settings.period).Add(settings.period))
+			s, err := settings.founding(time.Now().Truncate(settings.period).Add(settings.period), grid.Market{})
 			if err := cmp.Or(err, needFlags(cmd, "out")); err != nil {
 				return err
 			}

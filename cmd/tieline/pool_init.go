@@ -32,6 +32,9 @@ func poolInitCommand() *cobra.Command {
 case or the synthetic Westmark grid. Each region gets its own part of the loads,
 offers and outages. 'tieline up DIR' then runs them all.
 
+The market is that of the workload's market.json, if it has one. Otherwise the pool
+has the default penalty prices, unless you ask for --hard-limits.
+
 DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead.`,
 		Example: `  tieline pool init westmark --period 10s
   tieline pool init trial --from case118.m --regions 4`,
@@ -46,7 +49,7 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 			if !cmd.Flags().Changed("replicas") {
 				o.Replicas = w.Scenario.Replicas
 			}
-			if o.Settings, err = settings.founding(time.Now().Truncate(time.Second).Add(time.Second)); err != nil {
+			if o.Settings, err = settings.founding(time.Now().Truncate(time.Second).Add(time.Second), w.Market); err != nil {
 				return err
 			}
 			if highest := 65535 - folder.PortsBeforeAgents - len(o.Regions); port < 1024 || port > highest {
@@ -82,7 +85,7 @@ func loadOrSynthesise(from string, load workload.Options) (*workload.Workload, e
 	case load.RegionsFile != "":
 		return nil, errors.New("--regions-file needs the case that it divides: add --from")
 	}
-	return synth.Generate(synth.Options{Regions: load.Regions, Seed: workload.DefaultScenario(1).Seed})
+	return synth.Generate(synth.Options{Regions: load.Regions, Ramps: true, Seed: workload.DefaultScenario(1).Seed})
 }
 
 func poolCutCommand() *cobra.Command {
@@ -94,7 +97,8 @@ func poolCutCommand() *cobra.Command {
 		Short: "Cut one region's own data out of a case",
 		Long: `Write one region's buses, generators, lines and ties to a file for 'tieline pool
 enrol'. CASE is a MATPOWER case or a workload folder. The file holds the region's
-loads and offers, so keep it private; it holds nothing of any other region's.`,
+loads, offers and ramp rates as the case has them, so keep it private; it holds
+nothing of any other region's.`,
 		Example: `  tieline pool cut planning-case.m --region 7 --out region.json`,
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -91,6 +91,7 @@ func (r *poolReport) pool(p *pool.Pool) {
 		r.say("  intervals    every %s from %s", time.Duration(s.PeriodMs)*time.Millisecond, s.Opening(1).UTC().Format(time.RFC3339))
 	}
 	r.say("  rules        %s", rulesOf(now))
+	r.say("  market       %s", describeMarket(now.Settings.Market))
 }
 
 func rulesOf(r *pool.Roster) string {

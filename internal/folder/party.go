@@ -56,6 +56,8 @@ type Config struct {
 	// WaitForInputs makes an agent on the clock sit out an interval for which it
 	// was given no inputs, rather than bid the newest earlier ones.
 	WaitForInputs bool `json:"wait_for_inputs,omitempty"`
+	// LoadBounds make an agent turn away loads that its operator thinks implausible.
+	grid.LoadBounds
 	// Other machines may read a replica's API if PublicRead is set, or with one
 	// of the tokens, one a line, in the file that ReadTokens names.
 	PublicRead bool   `json:"public_read,omitempty"`
@@ -90,6 +92,9 @@ func Open(dir string) (*Party, error) {
 	case (p.Config.TLSCert == "") != (p.Config.TLSKey == ""):
 		return nil, fmt.Errorf(`%s must give both "tls_cert" and "tls_key", or neither`, p.Path(ConfigFile))
 	}
+	if err := p.Config.LoadBounds.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", p.Path(ConfigFile), err)
+	}
 	for _, load := range []func() error{p.loadKeys, p.loadToken, p.loadRegion} {
 		if err := load(); err != nil {
 			return nil, err
@@ -109,7 +114,7 @@ func (p *Party) Path(name string) string {
 // DataDir holds the node's store and, for a replica, its ledger.
 func (p *Party) DataDir() string { return p.Path(dataDir) }
 
-// InputsDir holds an agent's loads.csv, offers.csv and outages.csv.
+// InputsDir holds an agent's loads.csv, offers.csv and the other files of its inputs.
 func (p *Party) InputsDir() string { return p.Path(inputsDir) }
 
 // PoolPath is the party's pool.json.
@@ -166,6 +171,11 @@ func ReadRegion(path string) (*grid.Region, error) {
 	}
 	if err := cmp.Or(r.Validate(), r.CheckNames()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, g := range r.Gens {
+		if g.TelemetryMW != nil {
+			return nil, fmt.Errorf("%s: generator %d has telemetry_mw, which is for one interval: give it with that interval's inputs", path, g.ID)
+		}
 	}
 	return r, nil
 }

@@ -37,7 +37,7 @@ const MaxPenalty = maxC1
 // Validate reports the first setting that is out of range.
 func (m Market) Validate() error {
 	check := func(name string, v, most float64) error {
-		if v >= 0 && v <= most {
+		if !math.Signbit(v) && v <= most { // -0 would be signed as such, and then left out of pool.json
 			return nil
 		}
 		return fmt.Errorf("%s is %g, but must be above 0 and at most %g, or be left out", name, v, most)

@@ -1,8 +1,8 @@
 // Package operator is the border between an agent and the company that runs it:
-// loads, offers and outages go in, and the set points and prices in force come
-// out. Nothing in it talks to the pool.
+// loads, offers, ramp rates, telemetry and outages go in, and the set points and
+// prices in force come out. Nothing in it talks to the pool.
 //
-// Inputs come from loads.csv, offers.csv and outages.csv in the region's inputs
+// Inputs come from the workload.ScheduleFiles in the region's inputs
 // folder, or over HTTP with the region's bearer token:
 //
 //	PUT /v1/regions/{region}/inputs/{interval}[?after={interval}]
@@ -11,7 +11,8 @@
 //
 // Either way an input is a change that holds from its interval on. For each
 // bus, generator and branch the change with the newest interval counts; within
-// one interval, the API's.
+// one interval, the API's. Telemetry is the exception: it holds for its own
+// interval alone.
 //
 // A dispatch says from which interval each region's inputs date, and calls them
 // stale unless that is its own. An operator with nothing to change says so by
@@ -21,7 +22,7 @@ package operator
 import "time"
 
 const (
-	// maxInputBytes bounds the three files together, and also all that is kept
+	// maxInputBytes bounds the files together, and also all that is kept
 	// of what the API was given.
 	maxInputBytes = 16 << 20
 	// maxAhead bounds the intervals to come that have inputs: two weeks' worth.

@@ -15,7 +15,7 @@ import (
 
 const filePrefix = "file/"
 
-// files is what is known of the three CSV files.
+// files is what is known of the CSV files.
 type files struct {
 	// schedule is from the last good files. It is nil if there are files and
 	// none has ever been good: the base case is then not what the operator meant.
@@ -56,7 +56,7 @@ func (in *Inputs) openFiles(stored map[string][]byte) {
 }
 
 // Poll reads the files if they have changed and then stood still since the
-// last call, so that half-written ones, or one of three, are not taken for the
+// last call, so that half-written ones, or one of several, are not taken for the
 // whole. It reports whether it read them, and why it rejected them.
 //
 // Files may rewrite the past, since an operator will trim them. An interval
@@ -81,6 +81,9 @@ func (in *Inputs) readFiles() {
 	var schedule *workload.Schedule
 	if err == nil {
 		schedule, err = workload.ParseSchedule(contents, in.base)
+	}
+	if err == nil {
+		err = in.checkFileBounds(schedule)
 	}
 	if err != nil {
 		f.problem = fmt.Errorf("the files in %s were rejected: %w", in.dir, err)

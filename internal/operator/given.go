@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -48,11 +49,11 @@ func (in *Inputs) Put(interval, after uint64, changes grid.Inputs) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if _, held := in.given[after]; after != 0 && !held {
-		return fmt.Errorf("%w, those of interval %d; send every load, offer and outage again, without \"after\"", ErrGap, after)
+		return fmt.Errorf("%w, those of interval %d; send all inputs again, without \"after\"", ErrGap, after)
 	}
 	next := maps.Clone(in.given)
 	next[interval] = entry
-	if err := in.checkUnchanged(interval, next); err != nil {
+	if err := cmp.Or(in.checkUnchanged(interval, next), in.checkPutBounds(interval, next)); err != nil {
 		return err
 	}
 	past := max(in.opened, in.settled)

@@ -17,10 +17,11 @@ import (
 
 // Why inputs are rejected, to test for with errors.Is. The last good ones stay.
 var (
-	ErrInvalid = errors.New("the inputs are not valid")
-	ErrOpened  = errors.New("the interval has already opened with other data")
-	ErrGap     = errors.New("the agent lacks the inputs that these build on")
-	ErrTooMany = errors.New("the agent holds all the inputs that it has room for")
+	ErrInvalid     = errors.New("the inputs are not valid")
+	ErrBeyondBound = errors.New("the inputs are beyond a bound in the agent's config.json")
+	ErrOpened      = errors.New("the interval has already opened with other data")
+	ErrGap         = errors.New("the agent lacks the inputs that these build on")
+	ErrTooMany     = errors.New("the agent holds all the inputs that it has room for")
 )
 
 // lostKey is in the store from when it is found damaged until the next Put.
@@ -31,6 +32,7 @@ const lostKey = "lost"
 // folder: that one can be emptied and refilled by the pool, and this cannot.
 type Inputs struct {
 	base    *grid.Region
+	bounds  grid.LoadBounds
 	dir     string
 	changed chan struct{}
 
@@ -49,12 +51,12 @@ type Inputs struct {
 }
 
 // OpenInputs reads the files in dir, and what was accepted earlier from kept.
-func OpenInputs(base *grid.Region, dir string, kept disk.FS) (*Inputs, error) {
+func OpenInputs(base *grid.Region, bounds grid.LoadBounds, dir string, kept disk.FS) (*Inputs, error) {
 	store, err := disk.OpenStore(kept)
 	if err != nil {
 		return nil, err
 	}
-	in := &Inputs{base: base, dir: dir, changed: make(chan struct{}, 1), store: store, given: map[uint64]given{}}
+	in := &Inputs{base: base, bounds: bounds, dir: dir, changed: make(chan struct{}, 1), store: store, given: map[uint64]given{}}
 	stored := store.All()
 	_, in.lost = stored[lostKey]
 	if store.Damaged() {
@@ -135,19 +137,23 @@ func (in *Inputs) Passed(settled, covered uint64) {
 	}
 }
 
-// at is the region's data in an interval: the files, with what was given over
-// the API on top.
+// at is the region's data in an interval.
 func (in *Inputs) at(interval uint64, given map[uint64]given) (*grid.Region, error) {
+	return in.base.With(merge(in.files.schedule, given, interval).Inputs(in.base, int(min(interval, grid.MaxID))))
+}
+
+// merge returns the files, if any, with what the API was given up to an interval on top.
+func merge(files *workload.Schedule, given map[uint64]given, through uint64) *workload.Schedule {
 	merged := new(workload.Schedule)
-	if in.files.schedule != nil {
-		merged = in.files.schedule.Clone()
+	if files != nil {
+		merged = files.Clone()
 	}
 	for _, n := range slices.Sorted(maps.Keys(given)) {
-		if n <= interval {
+		if n <= through {
 			merged.Add(int(n), given[n].Inputs)
 		}
 	}
-	return in.base.With(merged.Inputs(in.base, int(min(interval, grid.MaxID))))
+	return merged
 }
 
 // checkUnchanged lets inputs for the past through only if they say nothing new.
@@ -187,7 +193,7 @@ func (in *Inputs) Status() InputStatus {
 	if in.files.problem != nil {
 		s.Problem = in.files.problem.Error()
 	} else if in.lost {
-		s.Problem = "the disk has lost inputs that were accepted; send every load, offer and outage again"
+		s.Problem = "the disk has lost inputs that were accepted; send all of them again"
 	}
 	return s
 }

@@ -25,8 +25,9 @@ func testRegion() *grid.Region {
 type fixture struct {
 	*testing.T
 	*Inputs
-	folder string
-	disk   *disktest.FS
+	folder     string
+	configured grid.LoadBounds
+	disk       *disktest.FS
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -38,7 +39,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) restart() {
 	var err error
 	f.disk.PowerLoss(rand.New(rand.NewPCG(1, 1)))
-	f.Inputs, err = OpenInputs(testRegion(), f.folder, f.disk)
+	f.Inputs, err = OpenInputs(testRegion(), f.configured, f.folder, f.disk)
 	f.expect(err, nil)
 }
 

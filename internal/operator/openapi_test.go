@@ -115,8 +115,11 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 	const inputs = "/v1/regions/7/inputs/"
 	s.call(http.StatusServiceUnavailable, "GET", "/readyz", "", "")
 	s.call(http.StatusNoContent, "PUT", inputs+"1", "ours", `{"loads": [{"bus": 1, "mw": 5}], "outages": [{"branch": 1, "status": true}],
-		"offers": [{"gen": 1, "pmin": 0, "pmax": 90, "c2": 0, "c1": 30}]}`)
-	s.Open(1, true)
+		"offers": [{"gen": 1, "pmin": 0, "pmax": 90, "c2": 0, "c1": 30}, {"gen": 1, "pmin": 0, "pmax": 80}],
+		"curves": [{"gen": 1, "points": [{"mw": 0, "price": 30}]}], "ramps": [{"gen": 1, "up": 2, "down": 3}], "telemetry": [{"gen": 1, "mw": 9}]}`)
+	data, _ := s.Open(1, true)
+	s.bounds.MaxLoadMW = 100
+	s.call(http.StatusUnprocessableEntity, "PUT", inputs+"2", "ours", `{"loads": [{"bus": 1, "mw": 500}]}`)
 	s.call(http.StatusConflict, "PUT", inputs+"1", "ours", `{}`)
 	s.call(http.StatusPreconditionFailed, "PUT", inputs+"3?after=2", "ours", `{}`)
 	s.call(http.StatusUnauthorized, "PUT", inputs+"2", "theirs", `{}`)
@@ -128,7 +131,7 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 	full := saved(2)
 	full.Notice.InForce, full.Notice.Latest = full.Notice.Latest, &protocol.Outcome{Refusal: &protocol.Refusal{Last: 3, InForce: 2, Reason: "infeasible"}}
 	full.Open, full.Round, full.DiskProblem, full.Previous = 4, 2, "the disk is full", saved(1).Notice
-	full.Replicas, full.Data = []Link{{1, true, time.Now()}, {Replica: 2}}, testRegion()
+	full.Replicas, full.Data = []Link{{1, true, time.Now()}, {Replica: 2}}, data.Clone()
 	tie := grid.Branch{ID: 2, From: 2, To: 3, InService: true, MWPerRad: 100, LimitMW: 50}
 	full.Data.Ties, full.Final = []grid.Tie{{Branch: tie, Neighbour: 8}}, &protocol.Final{Openings: []protocol.Opening{
 		{Leaf: protocol.Leaf{Region: 7}, Boundary: *border(7, 2, 0.25, grid.Tie{Branch: tie, Neighbour: 8})},

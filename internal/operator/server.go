@@ -25,10 +25,11 @@ type Region struct {
 
 // statuses pairs each reason for a rejection with its HTTP status.
 var statuses = map[error]int{
-	ErrInvalid: http.StatusBadRequest,
-	ErrOpened:  http.StatusConflict,
-	ErrGap:     http.StatusPreconditionFailed,
-	ErrTooMany: http.StatusInsufficientStorage,
+	ErrInvalid:     http.StatusBadRequest,
+	ErrBeyondBound: http.StatusUnprocessableEntity,
+	ErrOpened:      http.StatusConflict,
+	ErrGap:         http.StatusPreconditionFailed,
+	ErrTooMany:     http.StatusInsufficientStorage,
 }
 
 // failure is the body of every answer that is not a success.

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"tieline.dev/tieline/internal/grid"
+)
+
+// marketFlags are the flags for the ramp time and the penalty prices.
+type marketFlags struct {
+	given      grid.Market
+	hardLimits bool
+}
+
+// A marketSetting is one number of a grid.Market, with its flag.
+type marketSetting struct {
+	flag, usage string
+	value       *float64
+}
+
+func marketSettings(m *grid.Market) []marketSetting {
+	return []marketSetting{
+		{"ramp-minutes", "how many `minutes` a unit has to reach its set point; 0 ignores ramp rates", &m.RampMinutes},
+		{"shortage-price", "the `price` in $/MWh at which load goes unserved; 0 never lets it", &m.ShortagePrice},
+		{"surplus-price", "the `price` in $/MWh of output that has nowhere to go; 0 allows none", &m.SurplusPrice},
+		{"line-price-cap", "the `price` in $/MWh at which a line is overloaded; 0 never lets it be", &m.LinePriceCap},
+	}
+}
+
+func (m *marketFlags) add(f *pflag.FlagSet) {
+	defaults := marketSettings(new(grid.DefaultMarket()))
+	for i, s := range marketSettings(&m.given) {
+		f.Float64Var(s.value, s.flag, 0, fmt.Sprintf("%s (a new pool: %g)", s.usage, *defaults[i].value))
+	}
+	f.BoolVar(&m.hardLimits, "hard-limits", false, "have no penalty price but those given here, and refuse an interval that is infeasible; =false sets the default prices")
+}
+
+// over returns base with the flags that were given.
+func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market) grid.Market {
+	if m.hardLimits {
+		base.Penalties = grid.Penalties{}
+	} else if f.Changed("hard-limits") {
+		base.Penalties = grid.DefaultMarket().Penalties
+	}
+	given := marketSettings(&m.given)
+	for i, s := range marketSettings(&base) {
+		if f.Changed(s.flag) {
+			*s.value = *given[i].value
+		}
+	}
+	return base
+}
+
+func describeMarket(m grid.Market) string {
+	parts := []string{"no ramp limits"}
+	if m.RampMinutes > 0 {
+		parts[0] = fmt.Sprintf("ramps of %g min", m.RampMinutes)
+	}
+	if m.Penalties == (grid.Penalties{}) {
+		return parts[0] + ", hard limits"
+	}
+	for i, price := range []float64{m.ShortagePrice, m.SurplusPrice, m.LinePriceCap} {
+		if what := []string{"shortage", "surplus", "overload"}[i]; price > 0 {
+			parts = append(parts, fmt.Sprintf("%s at $%.10g/MWh", what, price))
+		} else {
+			parts = append(parts, "no "+what+" allowed")
+		}
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"tieline.dev/tieline/internal/grid"
+)
+
+func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
+	for args, want := range map[string]string{
+		"":                                  "ramps of 5 min, shortage at $5000/MWh, surplus at $1000/MWh, overload at $7000/MWh",
+		"--hard-limits":                     "ramps of 5 min, hard limits",
+		"--hard-limits --surplus-price 250": "ramps of 5 min, no shortage allowed, surplus at $250/MWh, no overload allowed",
+		"--ramp-minutes 0 --line-price-cap 0 --shortage-price 9e3": "no ramp limits, shortage at $9000/MWh, surplus at $1000/MWh, no overload allowed",
+	} {
+		var flags settingsFlags
+		set := pflag.NewFlagSet("", pflag.ContinueOnError)
+		flags.addAll(set, "now")
+		if err := set.Parse(strings.Fields(args)); err != nil {
+			t.Fatal(err)
+		}
+		if s, err := flags.founding(time.Now(), grid.Market{}); err != nil || describeMarket(s.Market) != want {
+			t.Errorf("%q gives %s, and %v", args, describeMarket(s.Market), err)
+		}
+	}
+}
