@@ -26,7 +26,8 @@ replicas can cause. A hostile agent can claim that slack too. So it goes by the 
 | after | 6.0 to 6.1 s, 12 rounds | 2.3 to 2.4 s, 6 rounds |
 
 The simulator has a smaller case: seven regions, of which one has reports of 72 kB and lines of 347 kB, on 1 Mbit/s. Each row
-takes one part of the design away. Times are simulated, for three replicas / five.
+takes one part of the design away. Times are simulated, for three replicas / five, with plain rounds. The rows were measured as the
+design grew, so they also differ in small ways.
 
 | | a cold interval | the same, if the line shrinks to a sixth for 2 s |
 | --- | --- | --- |
@@ -89,3 +90,15 @@ One exhibit is still larger in the larger pools. Its Merkle paths are longer, an
 
 **An agent's memory.** Adding up the seal's keys held a table of 1.5 kB for each at once, which is 6 MB among 4,000. It now takes 128 at a
 time. An agent also allows itself 8 MB of garbage in place of 12.
+
+With both changes and with bids, one drill of each size on a busy 32-core machine, not judged:
+
+| | 400 agents | 4,000 | growth |
+| --- | --- | --- | --- |
+| bytes for each agent and round, in a clean warm interval | 7,038 | 7,151 | 1.02 |
+| with one in fifty absent | 9,865, in 3 rounds | 12,207, in 5 | 1.24 |
+| seconds of that interval | 5.2 | 10.3 | |
+| one agent's peak memory | 29 MB | 47 MB | |
+
+The 1.24 has no room to spare. The larger pool's interval had two dispatches, and so twice the bytes in all. And with so few rounds the
+figure mostly measures what is sent once: the `Final` and the exhibit, whose Merkle paths grow with the pool.
