@@ -65,6 +65,8 @@ class Bench:
         self.random, self.table = random.Random(options.seed), Table()
         self.played, self.unjudged = [], []
         self.slowest = []  # of each row that missed its limit: (the row's name, the run, the interval)
+        if (SHARED / "judge").is_file() and subprocess.run([judging.PYTHON, SHARED / "judge", "--help"], capture_output=True).returncode:
+            sys.exit(f"the judge does not start: install SciPy for {judging.PYTHON}")
         self.scratch.mkdir(parents=True, exist_ok=True)
         self.numbers = itertools.count(len(list(self.scratch.iterdir())))
         # This checkout makes the workloads, so that every build that is timed gets the same ones.

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+PYTHON = "/usr/bin/python3"
 CORES = os.cpu_count()
 LARGE_CASE_BYTES = 5e6  # the judge then takes a minute an interval
 
@@ -20,7 +21,7 @@ def judge(program, runs):
 
 def verdict(program, workload, out, numbers):
     """What is wrong with each of the intervals, which the folders number from 1."""
-    done = subprocess.run(["/usr/bin/python3", program, workload, out, "--json"], capture_output=True, text=True)
+    done = subprocess.run([PYTHON, program, workload, out, "--json"], capture_output=True, text=True)
     if done.returncode not in (0, 1) or not done.stdout:
         return {n: f"the judge failed: {done.stderr.strip()[-100:]}" for n in numbers}
     found = json.loads(done.stdout)
