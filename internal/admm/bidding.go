@@ -11,7 +11,7 @@ import (
 // at each multiple of that by bandRatio. Wider bands would say less by themselves, but
 // prices would overshoot further, and make more generators show their offers.
 const (
-	firstBand = 0.25 // $/MWh
+	firstBand = narrowestBlur // $/MWh
 	bandRatio = 2
 	blockRise = 0.1 // over a block's size, as a share of its distance
 )
@@ -53,17 +53,39 @@ func (b *Bid) distance(price float64) float64 {
 func (r *Region) startBidding(supplies []supply, prices []float64) *book {
 	b := &book{fromMW: make([]float64, len(r.units))}
 	for i := range r.units {
-		u := &r.units[i]
-		switch mw := supplies[i].mw; { // published outputs are rounded
-		case mw <= u.MinMW+step:
-			b.fromMW[i] = u.MinMW
-		case mw >= u.MaxMW-step:
-			b.fromMW[i] = u.MaxMW
-		default:
-			b.fromMW[i] = mw
-		}
+		b.fromMW[i] = r.units[i].startMW(supplies[i], prices[r.units[i].bus])
 	}
 	return r.extend(b, prices, nil)
+}
+
+// startMW is the output that a unit's bids start from. That is its last one, so that the
+// base is near a feasible dispatch: moving every unit whose offer has changed makes a
+// congested auction several times slower.
+//
+// But a unit that is between its limits, or at the wrong one, must show its offer. If
+// that is only because its limits have changed, as after an outage or with the wind, it
+// goes straight to the limit that a distant price calls for.
+func (u *unit) startMW(last supply, price float64) float64 {
+	mw := u.snap(last.mw)
+	switch {
+	case last.held == !u.marginal(mw) || u.near(price, widestBlur):
+		return mw
+	case price > u.offer(mw):
+		return u.MaxMW
+	}
+	return u.MinMW
+}
+
+// snap takes an output that is beyond a limit, or within a published output's rounding of
+// it, to be at that limit.
+func (u *unit) snap(mw float64) float64 {
+	switch {
+	case mw <= u.MinMW+step:
+		return u.MinMW
+	case mw >= u.MaxMW-step:
+		return u.MaxMW
+	}
+	return mw
 }
 
 // extend returns a book that also offers the units which are within the window at these
@@ -107,13 +129,7 @@ func (r *Region) bidReport(s *state, prices []float64, eps float64) *Report {
 	bands := map[float64][]int{} // by their far edge, which is negative for units that can only fall
 	for i := range r.units {
 		if u := &r.units[i]; u.movable() && !offered[i] {
-			bid, edge := u.bid(s.book.fromMW[i]), firstBand
-			for edge <= bid.distance(prices[u.bus]) {
-				edge *= bandRatio
-			}
-			if bid.HighMW == 0 {
-				edge = -edge
-			}
+			edge := u.band(s.book.fromMW[i], prices[u.bus])
 			bands[edge] = append(bands[edge], i)
 		}
 	}
@@ -121,6 +137,20 @@ func (r *Region) bidReport(s *state, prices []float64, eps float64) *Report {
 		report.Bids.Blocks = append(report.Bids.Blocks, r.block(bands[edge], edge, prices, s.watch))
 	}
 	return report
+}
+
+// band returns the far edge of a held unit's band. The bands move with the price, so their
+// edges would close in on an offer over many rounds. They go by the far side of its cell instead.
+func (u *unit) band(fromMW, price float64) float64 {
+	blur := u.sharpen(widestBlur, price, firstBand)
+	bid, edge := u.blurred(blur).bid(fromMW), firstBand
+	for edge <= bid.distance(price)+blur/2 {
+		edge *= bandRatio
+	}
+	if bid.HighMW == 0 {
+		return -edge
+	}
+	return edge
 }
 
 // block moves some held units together. It asks for the far edge of their band, so it
@@ -169,7 +199,8 @@ func (r *Region) take(from *state, slice *Slice) (*state, *Residuals, []float64)
 	leeway := min(max(dearness(prices), slice.Peak/probePrice), maxPriceLeeway) * roundingOf(prices)
 	for i := range r.units {
 		u, fromMW := &r.units[i], from.book.fromMW[i]
-		next.supplies[i] = supply{mw: u.clip(fromMW + takenMW[i]), price: prices[u.bus], slope: u.neutral}
+		mw := u.clip(fromMW + takenMW[i])
+		next.supplies[i] = supply{mw: mw, price: prices[u.bus], slope: u.neutral, held: u.movable() && !u.marginal(u.snap(mw))}
 		if !u.movable() {
 			continue
 		}

@@ -3,8 +3,9 @@
 // same. It has no I/O, clock or cryptography.
 //
 // The method is variable-metric ADMM in price space. Each generator stands in
-// as a straight supply line through a point of its true offer curve
-// (supply.go). A [Region] sums those lines at its boundary into a [Report]. The
+// as a straight supply line through a point of its offer curve (supply.go), which is
+// blurred unless the price is near it (blur.go).
+// A [Region] sums those lines at its boundary into a [Report]. The
 // [Solver] clears that market exactly, over all ties and all the lines that
 // regions have asked it to watch, and gives each region a [Slice] of prices
 // and angles. Generators slide back onto their curves and change their slopes:

@@ -53,7 +53,7 @@ type supply struct {
 	anchor  float64
 	movedMW float64 // in the step that led here
 	blur    float64 // of the offer curve: see blur.go
-	held    bool    // the last step left the generator at a limit, though its limits may have changed since
+	held    bool    // the generator could move and was at a limit, though its limits may have changed since
 }
 
 func newUnit(g grid.Gen, bus int) unit {

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/admm"
+)
+
+// readBids finds whose each offer is, and narrows the range of any generator that is
+// alone in a block.
+func (a *attacker) readBids(round int, report *admm.Report) {
+	footprints, prices := a.network.footprints(report.Watched), a.prices(round)
+	for _, bid := range report.Bids.Offers {
+		for _, gen := range a.owners(bid, footprints) {
+			a.note(gen, a.data.Gens[gen].MinMW-bid.LowMW, bid.Price, fromBid)
+		}
+	}
+	for _, block := range report.Bids.Blocks {
+		for _, gen := range a.owners(block, footprints) {
+			// The block is priced at the far edge of a band, whose near edge is half as far.
+			near, band := (block.Price+prices[gen])/2, &a.bands[gen]
+			low, high := min(near, block.Price), max(near, block.Price)
+			if low >= band[1] || high <= band[0] { // the offer has changed, or this is its first band
+				*band = [2]float64{low, high}
+			}
+			band[0], band[1] = max(band[0], low), min(band[1], high)
+			a.note(gen, a.data.Gens[gen].MinMW-block.LowMW, (band[0]+band[1])/2, fromBlock)
+		}
+	}
+}
+
+// owners returns the generators that have a bid's size and footprint.
+func (a *attacker) owners(bid admm.Bid, footprints [][]float64) (gens []int) {
+	near := func(x, y float64) bool { return math.Abs(x-y) < 1e-7 }
+	for gen, g := range a.data.Gens {
+		if movable(g) && near(g.MaxMW-g.MinMW, bid.HighMW-bid.LowMW) && slices.EqualFunc(footprints[gen], bid.Footprint, near) {
+			gens = append(gens, gen)
+		}
+	}
+	return gens
+}

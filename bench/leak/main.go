@@ -1,0 +1,124 @@
+// Command leak measures what a pool's messages give away of the offers that are
+// never marginal. A marginal offer is in the published dispatch already.
+//
+//	go run ./bench/leak [-admm] [-window-cents N] WORKLOAD...
+//
+// It plays each workload's first ten intervals from a cold start, and prints a line of
+// JSON. See bench/README.md for the figures.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"log"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/wire"
+	"tieline.dev/tieline/internal/workload"
+)
+
+const (
+	cent       = 0.01 // $/MWh
+	roundingMW = 1e-5 // of a published output
+)
+
+// A tally counts generators that could move and were never marginal.
+type tally struct {
+	Workload  string `json:"workload"`
+	Rounds    []int  `json:"rounds"`       // of each interval
+	Bytes     int    `json:"report_bytes"` // in all
+	Held      int    `json:"held"`
+	Pinned    int    `json:"pinned"`     // the most that any attack on the reports could be sure of, to a cent
+	Attacked  int    `json:"attacked"`   // that our attack on the reports got right, lucky guesses included
+	FromCosts int    `json:"from_costs"` // that our attack on the published costs got right
+	Either    int    `json:"either"`     // that either of our attacks did
+}
+
+func main() {
+	intervals := flag.Int("intervals", 10, "how many to play, if the workload has so many")
+	plain := flag.Bool("admm", false, "play plain rounds only, in place of bids")
+	window := flag.Float64("window-cents", 1, "how near its price an offer is bid")
+	flag.Parse()
+	for _, path := range flag.Args() {
+		w, err := workload.Load(path, workload.Options{})
+		if err != nil {
+			log.Fatal(err)
+		}
+		played, err := play(w, min(*intervals, w.Scenario.Intervals), admm.Method{Bids: !*plain, Window: *window * cent})
+		if err != nil {
+			log.Fatal(err)
+		}
+		t := measure(played)
+		t.Workload = filepath.Base(path)
+		if err := json.NewEncoder(os.Stdout).Encode(t); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func measure(played [][]transcript) *tally {
+	sum := &tally{}
+	for _, t := range played[0] {
+		sum.Rounds = append(sum.Rounds, len(t.slices))
+	}
+	var mutex sync.Mutex
+	count := func(total *int, yes bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if yes {
+			*total++
+		}
+	}
+	for _, transcripts := range played {
+		for _, t := range transcripts {
+			for _, report := range t.reports {
+				sum.Bytes += len(wire.Encode(report))
+			}
+		}
+		fromReports, fromCosts := attack(transcripts), readCosts(transcripts)
+		_ = parallel.Each(len(fromReports), runtime.GOMAXPROCS(0), func(gen int) error {
+			if neverMarginal(transcripts, gen) {
+				a, b := right(transcripts, gen, fromReports[gen]), right(transcripts, gen, fromCosts[gen])
+				count(&sum.Held, true)
+				count(&sum.Pinned, pinned(transcripts, gen, cent))
+				count(&sum.Attacked, a)
+				count(&sum.FromCosts, b)
+				count(&sum.Either, a || b)
+			}
+			return nil
+		})
+	}
+	return sum
+}
+
+// right marks a guess against the true offer.
+func right(transcripts []transcript, gen int, g guess) bool {
+	offer := transcripts[g.interval].data.Gens[gen]
+	return g.source != nowhere && math.Abs(offer.C1+2*offer.C2*g.mw-g.price) <= cent
+}
+
+func neverMarginal(transcripts []transcript, gen int) (could bool) {
+	for _, t := range transcripts {
+		if t.marginal(gen) {
+			return false
+		}
+		could = could || movable(t.data.Gens[gen])
+	}
+	return could
+}
+
+func movable(g grid.Gen) bool { return g.InService && g.MaxMW > g.MinMW }
+
+func (t *transcript) outputMW(gen int) float64 { return t.result.Outputs.Gens[gen].MW }
+
+func (t *transcript) marginal(gen int) bool {
+	g, mw := t.data.Gens[gen], t.outputMW(gen)
+	return g.InService && mw > g.MinMW+roundingMW && mw < g.MaxMW-roundingMW
+}
