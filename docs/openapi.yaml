@@ -798,7 +798,7 @@ components:
           type: object
           description: Only from `tieline console`, whose `replica` is 0. It says how each replica has answered it.
           additionalProperties: false
-          required: [sources, majority, word_of, proofs, proofs_confirmed]
+          required: [sources, majority, word_of, proofs]
           properties:
             sources:
               type: array
@@ -820,7 +820,6 @@ components:
             majority: {type: integer}
             word_of: {type: string, description: "The URL of the replica whose `snapshot` this is, if any gives one."}
             proofs: {type: integer, description: How many lies are known.}
-            proofs_confirmed: {type: boolean, description: A majority of replicas have listed their proofs.}
             forked: {type: string, description: "How two fully signed outcomes contradict each other, if they do."}
         snapshot:
           type: object

@@ -51,3 +51,26 @@ They are in each member's signed enrolment, which changed that encoding. A file 
 signed, but whoever passed it on could swap two buses' names, and so show true prices at the wrong places. They are outside
 the territory, so renaming a bus does not make a region's stand-in unfit. A refusal's signed reason keeps to numbers, and names
 are added when it is shown: witnesses compare that text exactly, and it has a bounded length.
+
+## History
+
+The pictures need a week of one region, and a verified console may use no replica's summary. Sizes are from Westmark, with 9,000 buses:
+
+| what is fetched for each interval | plain | compressed | a week, compressed |
+| --- | --- | --- | --- |
+| the whole dispatch | 433 kB | 113 kB | 228 MB |
+| **an excerpt** of a region of 287 buses: its part, the Merkle path and the signatures | 3.0 kB | 2.3 kB | 4.5 MB |
+| an excerpt of the largest region, of 1,124 buses | 8.8 kB | 6.4 kB | 13 MB |
+
+Fetching and verifying 54 excerpts took 0.26 s over loopback, on a busy machine. The page reads backwards from the newest, and draws as it goes.
+
+## What the screenshots changed
+
+They were taken at 40 and 400 regions, with a replica and some agents' machines frozen.
+
+- Names cut short with an ellipsis ran into their neighbours on the map. A label now has only the whole words that fit.
+- A console that had just started answered that there were no proofs, before it had asked anyone. It now waits for a majority's lists.
+- "Next: interval 11" stood for a second beside "Interval 9 in force". A replica's word that an interval is over now brings the next check forward.
+- The demo's victims were blank on the incident's map. Its lie had come to fall in the final round, and an agent gives no share for a
+  dispatch that fails its check. The demo now lies in the first round, and a few blank regions are labelled.
+- Generators at their maximum were orange, like a binding tie, and so most of the table looked like an alarm.

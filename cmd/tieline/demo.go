@@ -20,8 +20,9 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-// demoLie is what the demo's leader does.
-var demoLie = workload.Fault{Kind: workload.Equivocate, Interval: 2, Round: 4, Agents: []int{3, 12}}
+// demoLie is what the demo's leader does. It lies in the first round, since a later
+// one may already be the final round, which carries a dispatch and no update.
+var demoLie = workload.Fault{Kind: workload.Equivocate, Interval: 2, Round: 1, Agents: []int{3, 12}}
 
 func demoCommand() *cobra.Command {
 	demo := drill.Demo{Name: "Westmark"}

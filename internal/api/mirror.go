@@ -12,6 +12,8 @@ import (
 type Mirror interface {
 	Replica
 	Findings() Findings
+	// SyncIncidents returns once a majority of replicas have lately listed their proofs.
+	SyncIncidents(ctx context.Context) error
 	// Excerpts covers a settled range, without reading its whole records.
 	Excerpts(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error)
 	// Recipients lists the regions that any replica shows to have signed each header that a proof has.
@@ -24,10 +26,7 @@ type Findings struct {
 	Majority int      `json:"majority"` // how many must vouch
 	// WordOf is the URL of the replica whose snapshot is shown, or empty if none gives one.
 	WordOf string `json:"word_of"`
-	// Proofs counts the lies that are known. ProofsConfirmed says that a majority of
-	// replicas have listed theirs, so that no liar can have kept one back.
-	Proofs          int  `json:"proofs"`
-	ProofsConfirmed bool `json:"proofs_confirmed"`
+	Proofs int    `json:"proofs"` // how many lies are known
 	// Forked says how two fully signed outcomes contradict each other, if they do.
 	Forked string `json:"forked,omitempty"`
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
@@ -36,6 +37,14 @@ func (s *Server) eachIncident(req *http.Request, visit func(protocol.Incident) (
 			return !slices.ContainsFunc(list, func(in protocol.Incident) bool { return !visit(in) }), nil
 		})
 		return more && err == nil
+	}
+	if m, ok := s.replica.(Mirror); ok {
+		// A proof speaks for itself, but only a majority can show that there is none.
+		ctx, cancel := context.WithTimeout(req.Context(), syncTimeout)
+		defer cancel()
+		if m.SyncIncidents(ctx) != nil && len(m.Incidents()) == 0 {
+			return errNoMajority
+		}
 	}
 	if query := req.URL.Query(); !query.Has("from") && !query.Has("to") {
 		visitAll(s.replica.Incidents())

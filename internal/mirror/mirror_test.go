@@ -164,15 +164,20 @@ func TestItFollowsAReplicaThatMoves(t *testing.T) {
 
 func TestALiarNeitherHidesItsProofNorSpeaksForThePool(t *testing.T) {
 	f := newFixture(t)
-	lie := f.pool.Equivocation()
+	lie, twin := f.pool.Equivocation(), f.pool.Equivocation()
 	f.pool.Save()
 	// It offers proofs of lesser lies, in the hope of displacing the one that matters.
 	decoys := []protocol.Incident{{Proof: f.pool.Equivocation()}, {Proof: f.pool.Equivocation()}, {Proof: f.pool.Equivocation()}}
 	f.sites[1].Change(func(s *apitest.State) { s.Incidents = decoys })
 	f.sites[3].Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: lie}} })
 	f.sites.Show(f.pool)
+	if err := f.SyncIncidents(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	f.until("both lies are known", func() bool { return f.Findings().Proofs == 2 })
 	f.until("another replica speaks", func() bool { word := f.Findings().WordOf; return word != "" && word != f.sites[1].URL() })
+	f.sites[1].Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: twin}} })
+	f.until("it offers another proof of the same lie", func() bool { return f.Findings().Proofs == 1 })
 	if in := f.Incidents(); in[0].Proof.Digest() != lie.Digest() || !slices.Equal(f.Snapshot().Barred, []pool.Party{pool.Replica(1)}) {
 		t.Errorf("it holds %+v, and bars %v", in, f.Snapshot().Barred)
 	}
@@ -241,5 +246,20 @@ func TestARegionsHistoryHasNoGapAndNothingUnsigned(t *testing.T) {
 	}
 	if wrong := f.Findings().Sources[1].Wrong; wrong != nil {
 		t.Errorf("the replica that lags is blamed: %+v", wrong)
+	}
+}
+
+func TestNoProofIsAnAnswerOnlyFromAMajority(t *testing.T) {
+	f := newFixture(t)
+	f.sites[2].Server.Close()
+	f.sites[3].Server.Close()
+	server := httptest.NewServer(f.Handler(nil))
+	defer server.Close()
+	resp, err := http.Get(server.URL + "/v1/proofs")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if resp.Body.Close(); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("with only replica 1's word for it: %s", resp.Status)
 	}
 }

@@ -185,7 +185,6 @@ func (m *Mirror) Findings() api.Findings {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	f := api.Findings{Majority: m.pool.Current().Majority(), Forked: m.forked, Proofs: len(m.incidents())}
-	listed := 0
 	for _, r := range m.replicas {
 		view := r.view
 		if !r.asked.IsZero() && time.Since(r.asked) > silentAfter {
@@ -194,12 +193,8 @@ func (m *Mirror) Findings() api.Findings {
 		if r == m.word.from {
 			f.WordOf = view.URL
 		}
-		if r.docket.listed {
-			listed++
-		}
 		f.Sources = append(f.Sources, view)
 	}
-	f.ProofsConfirmed = listed >= f.Majority
 	return f
 }
 

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/document"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // A docket is the proofs that one replica has shown. An honest replica lists one
@@ -19,7 +20,7 @@ type docket struct {
 	cases  []*incident
 	asking bool
 	asked  time.Time
-	listed bool // its whole list has been read
+	listed time.Time // when its whole list was last read
 }
 
 // An incident has a verified proof. When it was detected is a replica's word.
@@ -35,6 +36,31 @@ type lie struct {
 	interval, round uint64
 }
 
+// SyncIncidents returns once a majority of replicas have listed their proofs, since
+// it was called or within proofsEvery before.
+func (m *Mirror) SyncIncidents(ctx context.Context) error {
+	for since := time.Now().Add(-proofsEvery); !m.listedSince(since); {
+		if !sleep.For(ctx, snapshotEvery/10) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (m *Mirror) listedSince(since time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	listed := 0
+	for _, r := range m.replicas {
+		if r.docket.listed.After(since) {
+			listed++
+		} else {
+			m.askForProofs(r)
+		}
+	}
+	return listed >= m.pool.Current().Majority()
+}
+
 // askForProofs reads a replica's list again, unless it has just been read. A proof
 // may be large, so the answer to Sync does not wait for this.
 func (m *Mirror) askForProofs(r *replica) {
@@ -48,7 +74,9 @@ func (m *Mirror) askForProofs(r *replica) {
 		cases, err := m.readProofs(c, r.source, cases)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		d.cases, d.asking, d.asked, d.listed = cases, false, time.Now(), d.listed || err == nil
+		if d.cases, d.asking, d.asked = cases, false, time.Now(); err == nil {
+			d.listed = d.asked
+		}
 	}()
 }
 
@@ -90,10 +118,19 @@ func (m *Mirror) Incidents() []protocol.Incident {
 }
 
 func (m *Mirror) incidents() []protocol.Incident {
-	var all []*incident
+	// A liar's proofs against itself come last. It could make up a second proof of a
+	// real lie, with headers that nobody was sent, and so hide who was told what.
+	var all, own []*incident
 	for _, r := range m.replicas {
-		all = append(all, r.docket.cases...)
+		for _, in := range r.docket.cases {
+			if in.Proof.Accused() == pool.Replica(r.number) {
+				own = append(own, in)
+			} else {
+				all = append(all, in)
+			}
+		}
 	}
+	all = append(all, own...)
 	slices.SortStableFunc(all, func(a, b *incident) int {
 		return cmp.Or(cmp.Compare(a.lie.interval, b.lie.interval), cmp.Compare(a.lie.round, b.lie.round))
 	})

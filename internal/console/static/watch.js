@@ -106,7 +106,9 @@ async function followLedger() {
       known.confirmed = false; // until a majority has said so again
     }
     const due = performance.now() + ledgerMs;
-    const behind = () => known.confirmed !== false && (known.confirmed === undefined || known.status.settled > newest());
+    // A replica's word that an interval is over is a reason to look sooner, but not to spin.
+    const hinted = () => known.status.snapshot.interval - 1 > newest() && performance.now() > due - 0.75 * ledgerMs;
+    const behind = () => known.confirmed !== false && (known.confirmed === undefined || known.status.settled > newest() || hinted());
     do await sleep(50); while (performance.now() < due && !behind());
   }
 }

@@ -4,7 +4,7 @@ import { svg, tame } from '../dom.js';
 
 const bow = 0.08; // a slight curve keeps ties along one row of regions apart
 
-const [letterPx, maxLetters] = [5.6, 24];
+const [letterPx, maxLetters] = [5.8, 20];
 
 const pair = (x, y) => `${x.toFixed(1)} ${y.toFixed(1)}`;
 
@@ -50,15 +50,15 @@ export class Marks {
     return diamond(cell.x, cell.y - [0, 11, 17][this.#lines(cell)] * this.px, 4.5 * this.px);
   }
 
-  // label has a region's number, as much of its name as fits and, if there is room, a second line.
+  // label has a region's number, as many words of its name as fit and, if there is room, a second line.
   label(cell, { id, name }, second, colour) {
     const lines = this.#lines(cell);
     const both = lines > 1 && second !== undefined;
-    const room = Math.min(maxLetters, Math.floor((2.2 * cell.radius) / (letterPx * this.px))) - `${id} `.length;
-    const letters = [...tame(name ?? '')];
-    const called = room < Math.min(letters.length, 5) ? '' : letters.length > room ? `${letters.slice(0, room - 1).join('').trimEnd()}…` : letters.join('');
+    const room = Math.min(maxLetters, (1.9 * cell.radius) / (letterPx * this.px));
+    const words = [id, ...tame(name ?? '').split(' ').filter(Boolean)];
+    while (words.length > 1 && (words.join(' ').length > room || words.at(-1) === '&')) words.pop();
     return lines > 0 && svg('g', { class: colour },
-      svg('text.id', { x: cell.x, y: cell.y + (both ? -2 : 3.5) * this.px }, `${id} ${called}`.trimEnd()),
+      svg('text.id', { x: cell.x, y: cell.y + (both ? -2 : 3.5) * this.px }, words.join(' ')),
       both && svg('text.price', { x: cell.x, y: cell.y + 11 * this.px }, second));
   }
 }

@@ -60,7 +60,7 @@ export class ToldPanel {
     this.#drawLabels();
   }
 
-  // A letter repeats the colour, and the few always have theirs, however small they are.
+  // A letter repeats the colour. A few regions that stand apart are labelled however small they are.
   #drawLabels() {
     const { roster, versions, groupOf, cells } = this.#shown;
     if (!cells) return;
@@ -70,8 +70,8 @@ export class ToldPanel {
     this.#labels.setAttribute('stroke-width', 3 * px);
     patch(this.#labels, roster.regions.map(({ id, name }, i) => {
       const group = groupOf.get(id);
-      const singledOut = group?.kind === 'few' && group.regions.length <= crowd / 4;
-      return marks.label(singledOut ? { ...cells[i], radius: Math.max(cells[i].radius, 30 * px) } : cells[i], { id, name }, versions?.length > 1 ? group?.letter : undefined, group?.kind);
+      const singledOut = group && group.kind !== 'many' && group.regions.length <= namedInFull;
+      return marks.label(singledOut ? { ...cells[i], radius: Math.max(cells[i].radius, 28.5 * px) } : cells[i], { id, name }, versions?.length > 1 ? group?.letter ?? '?' : undefined, group?.kind);
     }));
   }
 

@@ -15,10 +15,8 @@ const meanings = {
   contradiction: 'A region’s outputs, prices, sums and boundary values state many things twice. In this signed report they disagree by more than rounding could explain.',
 };
 
-// A liar keeps back the proof against itself, so "none" takes a majority's lists.
 function none() {
-  const listed = known.proofs && (!verified() || (verified().proofs_confirmed && verified().proofs === 0));
-  if (listed && trust() === 'live') return empty('No party has been caught lying.');
+  if (known.proofs && !verified()?.proofs && trust() === 'live') return empty('No party has been caught lying.');
   return ['connecting', 'live'].includes(trust()) ? loading() : empty('No incident is known here, but that cannot be confirmed now.');
 }
 

@@ -49,8 +49,8 @@ export const generatorColumns = [
 const loading = (t) => Math.abs(t.export_mw) / t.limit_mw;
 
 export const tieColumns = [
-  { name: 'Tie', value: (t) => -t.branch, kind: 'wide half', cell: (t) => known.roster?.branch(t.branch) ?? t.branch },
-  { name: 'To', value: (t) => -t.neighbour, kind: 'wide half', cell: (t) => known.roster?.title(t.neighbour) ?? t.neighbour },
+  { name: 'Tie', value: (t) => -t.branch, kind: 'wide major', cell: (t) => known.roster?.branch(t.branch) ?? t.branch },
+  { name: 'To', value: (t) => -t.neighbour, kind: 'wide minor', cell: (t) => known.roster?.title(t.neighbour) ?? t.neighbour },
   numeric('Flow, MW', (t) => t.export_mw, (x) => signed(x, 1)),
   {
     name: 'Loading', value: loading,

@@ -39,8 +39,8 @@ function axis(values, heightPx) {
   const [least, most] = [Math.min(...values), Math.max(...values)];
   const margin = Math.max(0.08 * (most - least), 0.002 * Math.abs(most), 0.1);
   const [low, high] = [least - margin, most + margin];
-  const decade = 10 ** Math.floor(Math.log10((high - low) / 4));
-  const step = decade * [1, 2, 5, 10].find((m) => (high - low) / (m * decade) <= 5);
+  const decade = 10 ** Math.floor(Math.log10((high - low) / 6));
+  const step = decade * [1, 2, 5, 10].find((m) => (high - low) / (m * decade) <= 6);
   return {
     y: (value) => top + ((heightPx - top - bottom) * (high - value)) / (high - low),
     ticks: multiples(step, low, high), digits: step >= 1 ? 0 : step >= 0.1 ? 1 : 2,
