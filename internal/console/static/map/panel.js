@@ -18,7 +18,7 @@ const keys = () => [
   key('Ties', svg('path.ties', { d: 'M0 6H20' })),
   key('Binding tie', svg('path.binding', { d: 'M2 6H18M14 3L18 6L14 9' })),
   key('Binding inside', svg('path.inside', { d: diamond(10, 6, 5) })),
-  key('Late or no link', svg('path.late', { d: 'M1 1H19V11H1Z' })),
+  key(h('span.unsigned', 'Late or no link'), svg('path.late', { d: 'M1 1H19V11H1Z' })),
   key('Absent or barred', svg('path.out', { d: 'M1 1H19V11H1ZM1 7L7 1M4 11L14 1M11 11L19 3' })),
 ];
 

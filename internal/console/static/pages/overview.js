@@ -7,7 +7,7 @@ import { bindingLines, downloads, intervalTable, timeline } from '../panels/ledg
 import { replicas } from '../panels/replicas.js';
 import { running } from '../panels/running.js';
 import { standing } from '../panels/standing.js';
-import { known, trust } from '../watch.js';
+import { known, trust, verified } from '../watch.js';
 
 const rows = 5;
 
@@ -19,6 +19,9 @@ function recent() {
   ];
 }
 
+// On a verified map, only a signed dispatch can call a region absent. A replica's word makes it late.
+const onMap = (ailing) => (verified() ? new Map([...ailing].map(([id, kind]) => [id, kind === 'Absent' ? 'Late' : kind])) : ailing);
+
 export function overview(main) {
   const map = new MapPanel();
   const panels = { standing, running, attendance, replicas, recent, binding: () => bindingLines(known.market, rows) };
@@ -28,6 +31,6 @@ export function overview(main) {
   main.append(boxes.standing, map.element, h('div.stack', boxes.running, boxes.attendance, boxes.replicas), boxes.recent, boxes.binding);
   return () => {
     for (const [id, draw] of Object.entries(panels)) patch(boxes[id], draw());
-    map.show(known.roster, known.market, trouble(), { live: 'No dispatch has been saved yet.', connecting: 'Loading…' }[trust()] ?? 'No prices have come yet.');
+    map.show(known.roster, known.market, onMap(trouble()), { live: 'No dispatch has been saved yet.', connecting: 'Loading…' }[trust()] ?? 'No prices have come yet.');
   };
 }

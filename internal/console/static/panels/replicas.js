@@ -56,10 +56,10 @@ export function replicas() {
   if (!s) return [heading('Replicas'), loading()];
   const all = rows(s);
   const needed = verified()?.majority ?? Math.floor(all.length / 2) + 1;
-  const turn = speaker() ? ` · ${s.leader ? `turn ${s.turn}` : 'no leader'}` : '';
+  const turn = speaker() ? [' · ', h('span.unsigned', s.leader ? `turn ${s.turn}` : 'no leader')] : [];
   const wrong = all.filter((r) => r.wrong);
   return [
-    heading('Replicas', !known.failure && `${all.filter((r) => r.serving).length} of ${all.length} up, ${needed} needed${turn}`),
+    heading('Replicas', !known.failure && h('span', `${all.filter((r) => r.serving).length} of ${all.length} up, ${needed} needed`, turn)),
     table([
       { title: 'Replica', cell: (r) => name(r, s), kind: 'wide' },
       { title: 'Role', kind: 'unsigned', cell: (r) => (s.leader && r.replica === s.leader ? 'Leader' : s.leader && r.replica && r.serving ? 'Witness' : '–') },

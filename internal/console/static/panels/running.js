@@ -17,7 +17,8 @@ const leastExponent = -6; // the optimiser stops at about this
 const brief = (x) => (x < 10 ** leastExponent ? '< 1e−6' : x < 0.01 || x >= 1e6 ? x.toExponential(0).replace('-', '−') : number(x, x < 100 ? 2 : 0));
 const powerOfTen = (e) => ['10', svg('tspan', { dy: -4 }, number(e))];
 
-function chart(progress) {
+// instead is what to say if there is nothing to plot.
+function chart(progress, instead) {
   const exponent = (x) => Math.max(leastExponent, Math.log10(x || Number.MIN_VALUE));
   const highest = Math.max(3, ...progress.flatMap((p) => series.map(([key]) => exponent(p[key]))));
   const stride = 3 * Math.ceil((highest - leastExponent) / 15);
@@ -34,6 +35,7 @@ function chart(progress) {
       svg('text', { x: 4, y: y(e) + 4 }, e ? powerOfTen(e) : '1')]),
     steps(0, rounds, Math.ceil(rounds / 6)).map((i) =>
       svg('text', { x: x(i), y: 138, 'text-anchor': i ? 'middle' : 'start' }, i ? numberOf(i) : `Round ${numberOf(i)}`)),
+    progress.length === 0 && instead && svg('text', { x: (plot.left + plot.right) / 2, y: (plot.top + plot.bottom) / 2 + 4, 'text-anchor': 'middle' }, instead),
     progress.length > 0 && series.map(([key]) => [
       svg(`polyline.${key}`, { points: progress.map((p, i) => `${x(i).toFixed(1)},${y(exponent(p[key])).toFixed(1)}`).join(' ') }),
       svg(`circle.${key}`, { cx: x(last), cy: y(exponent(progress.at(-1)[key])), r: 2.5 })]));
@@ -61,11 +63,13 @@ export function running() {
   // Most of the time a pool is waiting, so the last interval's rounds stay up.
   const past = s.phase === 'idle' && s.last_progress.length > 0;
   const progress = past ? s.last_progress : s.progress;
+  const last = known.summaries.at(-1);
+  const quick = s.phase === 'idle' && last?.status === 'saved' && last.rounds === 2; // the other round carried the dispatch
   return [
     heading(`${s.phase === 'idle' ? 'Next' : 'Running'}: interval ${s.interval}`, word(), timing(s)),
     h('div.body', phases(s),
       h('p.caption', past ? `How interval ${s.interval - 1} converged` : 'Distance from the optimum'),
-      chart(progress),
+      chart(progress, quick && `Interval ${last.interval} was cleared by its first update`),
       h('div.series', series.map(([key, name, unit]) => h('div',
         h('span.quiet', svg('svg', { width: 18, height: 8 }, svg(`polyline.${key}`, { points: '0,4 18,4' })), name),
         h('span', progress.length > 0 ? `${brief(progress.at(-1)[key])} ${unit}` : '–'))))),
