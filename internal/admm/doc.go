@@ -4,11 +4,10 @@
 //
 // The method is variable-metric ADMM in price space. Each generator stands in
 // as a straight supply line through a point of its offer curve (supply.go), which is
-// blurred unless the price is near it (blur.go).
-// A [Region] sums those lines at its boundary into a [Report]. The
-// [Solver] clears that market exactly, over all ties and all the lines that
-// regions have asked it to watch, and gives each region a [Slice] of prices
-// and angles. Generators slide back onto their curves and change their slopes:
+// blurred unless the price is near it (blur.go). A [Region] sums those lines at its
+// boundary into a [Report]. The [Solver] clears that market exactly, over all ties and
+// all the lines that regions have asked it to watch, and gives each region a [Slice] of
+// prices and angles. Generators slide back onto their curves and change their slopes:
 // steeper if they are marginal, flatter if they are held at a limit. After 5
 // to 25 rounds nothing moves, and [Progress] says so.
 //
