@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,7 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 				return err
 			}
 			debug.SetGCPercent(400) // the proxy's pauses would count against the pool
+			limitProxyThreads()
 			options.Progress = cmd.OutOrStdout()
 			if err := drill.Run(cmd.Context(), w, options); err != nil {
 				return err
@@ -58,6 +60,15 @@ func relayCommand() *cobra.Command {
 		Use:    proxy.RelayCommand + " ADDRESS",
 		Hidden: true,
 		Args:   exactArgs(1),
-		RunE:   func(cmd *cobra.Command, args []string) error { return proxy.ServeRelay(cmd.Context(), args[0]) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			limitProxyThreads()
+			return proxy.ServeRelay(cmd.Context(), args[0])
+		},
 	}
+}
+
+// limitProxyThreads keeps a proxy's idle threads from spinning on cores that the pool needs.
+func limitProxyThreads() {
+	cores := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(cores, max(8, cores/4)))
 }

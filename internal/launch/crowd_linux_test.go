@@ -13,10 +13,13 @@ func TestOnlyTheCrowdGivesWay(t *testing.T) {
 	}
 	for i, address := range reserve(t, 4) {
 		spec := role("serve", address)
-		spec.Crowded = i%2 == 0
+		crowded := i%2 == 0
+		if crowded {
+			spec.Crowd = 2
+		}
 		attr, err := unix.SchedGetAttr(start(t, spec).PID(), 0)
-		if err != nil || (attr.Policy == unix.SCHED_BATCH) != spec.Crowded || !spec.Crowded && attr.Nice != own.Nice {
-			t.Errorf("crowded is %v, and it is scheduled as %+v: %v", spec.Crowded, attr, err)
+		if err != nil || (attr.Policy == unix.SCHED_BATCH) != crowded || !crowded && attr.Nice != own.Nice {
+			t.Errorf("crowded is %v, and it is scheduled as %+v: %v", crowded, attr, err)
 		}
 	}
 }

@@ -2,4 +2,4 @@
 
 package launch
 
-func joinCrowd() {}
+func joinCrowd(float64) {}

@@ -26,8 +26,8 @@ type Spec struct {
 	// PipeLog has this process write the log for the child, so that the log goes
 	// on while the child cannot write to any file.
 	PipeLog bool
-	// Crowded says that it is one of more processes than the machine has cores.
-	Crowded bool
+	// Crowd is how many processes like it there are for each core.
+	Crowd float64
 }
 
 // A Process is a child that has been started. On Linux the kernel kills it
@@ -79,8 +79,8 @@ func (p *Process) run(started chan<- error) {
 	// Linux kills the child when the thread that started it ends, not the
 	// process, so that thread is kept for as long as the child lives.
 	runtime.LockOSThread()
-	if p.Spec.Crowded {
-		joinCrowd() // the thread stays locked, so it ends with this goroutine and runs no other
+	if p.Spec.Crowd > 1 {
+		joinCrowd(p.Spec.Crowd) // the thread stays locked, so it ends with this goroutine and runs no other
 	} else {
 		defer runtime.UnlockOSThread()
 	}

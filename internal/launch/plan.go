@@ -11,6 +11,9 @@ import (
 	"tieline.dev/tieline/internal/pool"
 )
 
+// cores is how many this process was given, whether or not it has since kept to fewer.
+var cores = runtime.GOMAXPROCS(0)
+
 // Groups fills processes with regions, in their order. Those that are to be
 // alone are then taken out into processes of their own, and no other moves.
 func Groups(regions []int, perProcess int, alone ...int) (groups [][]int) {
@@ -46,7 +49,7 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 	}
 	// Each process would take itself for alone on the machine, and its idle
 	// threads would spin on cores that the others need.
-	threads := max(2, 2*runtime.GOMAXPROCS(0)*agentsPerProcess/len(r.Agents))
+	threads := max(2, 5*cores*agentsPerProcess/len(r.Agents))
 	var regions []int
 	for _, m := range r.Agents {
 		regions = append(regions, m.Party.ID)
@@ -62,7 +65,7 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 			name = fmt.Sprintf("agents-%d-%d", group[0].Party.ID, group[len(group)-1].Party.ID)
 		}
 		add(name, "agent", group...)
-		specs[len(specs)-1].Crowded = len(groups) > runtime.GOMAXPROCS(0)
+		specs[len(specs)-1].Crowd = float64(len(groups)) / float64(cores)
 		if os.Getenv("GOMAXPROCS") == "" {
 			specs[len(specs)-1].Env = []string{fmt.Sprint("GOMAXPROCS=", min(threads, len(group)+1))}
 		}
