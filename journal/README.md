@@ -58,6 +58,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [catching-up](catching-up.md) | A replica with an empty disk checks every record, in parallel. Seven years would take about an hour. |
 | [links](links.md) | Mutual TLS with a greeting, a lobby that evicts, and no goroutine for an idle writer. |
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
+| [processor-time](processor-time.md) | On one machine most processor time went on waking threads, not on signatures. Batches of Ed25519 would save 6 ms of one core a round, and are not worth a second rule. |
 | [visits](visits.md) | Parties that have missed a change of keys cannot link, so they pass on amendments over a connection that needs no trust. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
 | [audits](audits.md) | Each agent checks at most 14 absent regions, which it draws in secret once the digest is fixed. With 26 of 400 absent on thin links, an interval fell from 36 s to 9. |
