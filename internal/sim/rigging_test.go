@@ -98,8 +98,8 @@ func TestAgentCannotKeepThePoolBidding(t *testing.T) {
 		s := rigged(replicas, Agents(1), harm)
 		sent := reports(&s, 2)
 		play(t, s, carriesOn, namesNobody)
-		if !slices.ContainsFunc(*sent, func(rep *protocol.Report) bool { return rep.Region == 1 && isPlain(rep) }) {
-			t.Error("the attack missed: the honest regions never had to stop bidding")
+		if !slices.ContainsFunc(*sent, func(rep *protocol.Report) bool { return rep.Region == 1 && rep.Values.Plain }) {
+			t.Error("the honest regions were never asked for plain rounds")
 		}
 	})
 }

@@ -128,7 +128,7 @@ func (w *world) loot() attack.Loot {
 func (w *world) inForce(region int) *admm.Outputs {
 	for n := w.referee.Settled(); n > 0; n-- {
 		if o := w.referee.Outcome(n); o != nil && o.Saved() {
-			if i, listed := must(w.pool.Roster(o.Head.Roster)).Position(region); listed {
+			if i, listed := must(w.pool.Roster(o.Head.Roster)).Position(region); listed && o.Parts != nil { // the referee may have seen only a summary
 				return &o.Parts[i].Outputs
 			}
 			break
