@@ -14,13 +14,16 @@ import (
 var plainFlag = flag.Bool("admm", false, "run every pool with plain rounds, whatever method its test gives or draws")
 
 // TestMain runs the tests as they are written, in which a pool bids unless it says
-// otherwise or its seed draws plain rounds. The long tests then run once more, with -admm.
+// otherwise or its seed draws plain rounds. The long tests then run once more, with
+// -admm, unless that flag or -seeds has already said what to run.
 func TestMain(m *testing.M) {
 	// A run keeps little and makes much garbage, so collecting less often saves time. The long
 	// tests do without: under the race detector, their largest pools would then take 17 GB.
 	debug.SetGCPercent(longtest.Choose(400, 100))
 	code := m.Run()
-	if longtest.Enabled() && !*plainFlag && *seedsFlag == "" {
+	chosen := false
+	flag.Visit(func(f *flag.Flag) { chosen = chosen || f.Name == "admm" || f.Name == "seeds" })
+	if longtest.Enabled() && !chosen {
 		*plainFlag = true
 		if m.Run() != 0 {
 			fmt.Println("The failures just above are under plain rounds: replay them with -admm.")
