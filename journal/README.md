@@ -16,6 +16,8 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [optimiser](optimiser.md) | ADMM in price space, with a slope for each generator that adapts, takes 5 to 19 rounds. Textbook ADMM had not converged after 2,000. |
 | [bids](bids.md) | Regions name the offers at their price, and a warm interval takes 1 to 5 rounds. A tiny tilt settles equal offers. Narrow bands proved more private than wide ones. |
 | [auction](auction.md) | Newton's method with an amended factor clears 700 binding lines in a fraction of the time of plain rounds. |
+| [privacy](privacy.md) | Generators work from offers that are blurred to $1 until the price comes near. An attack on the reports then finds 2 to 9% of the held offers, not 80%. |
+| [cold-solve](cold-solve.md) | Blocked products, dense fronts and a lazier active set cut the work of a large cold solve to a quarter. |
 | [barrier](barrier.md) | Built in Go and raced on real clusters, the closest rival was 3 to 8% faster on three workloads and slower on three. ADMM stays. |
 | [pacing](pacing.md) | Tuned slopes cut a warm interval from 10.7 rounds to 7.9. The leader may run 8 rounds ahead of a straggler. |
 | [factorisation](factorisation.md) | Eliminating a graph's nodes gives both the factor and a region's equivalent, which then cannot create power. |
@@ -56,6 +58,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [catching-up](catching-up.md) | A replica with an empty disk checks every record, in parallel. Seven years would take about an hour. |
 | [links](links.md) | Mutual TLS with a greeting, a lobby that evicts, and no goroutine for an idle writer. |
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
+| [processor-time](processor-time.md) | On one machine most processor time went on waking threads, not on signatures. Batches of Ed25519 would save 6 ms of one core a round, and are not worth a second rule. |
 | [visits](visits.md) | Parties that have missed a change of keys cannot link, so they pass on amendments over a connection that needs no trust. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
 | [audits](audits.md) | Each agent checks at most 14 absent regions, which it draws in secret once the digest is fixed. With 26 of 400 absent on thin links, an interval fell from 36 s to 9. |
@@ -86,6 +89,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [model](model.md) | *Superseded by settling.* In the first design, safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
 | [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, and a clock that kept a region out. |
+| [both-methods](both-methods.md) | Every fault test runs under bids and under plain rounds. A fault that strikes is not yet an attack that bites. Rigged bids found nothing in the product. |
 | [test-time](test-time.md) | The simulator has no hot spot, so its costliest cases run only when asked for. Starved cores showed one fault of the product and one of a test. |
 
 ## Measuring it

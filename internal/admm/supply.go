@@ -45,7 +45,7 @@ type supply struct {
 	anchor  float64
 	movedMW float64 // in the step that led here
 	blur    float64 // of the offer curve: see blur.go
-	held    bool    // the last step left the generator at a limit, though its limits may have changed since
+	held    bool    // the generator could move and was at a limit, though its limits may have changed since
 }
 
 func spanMW(g grid.Gen) float64 { return min(max(g.MaxMW-g.MinMW, 1e-9), neutralMW) }
