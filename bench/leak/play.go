@@ -33,7 +33,7 @@ func newRegion(method admm.Method) *admm.Region {
 // play runs a workload's first intervals from a cold start, and returns each
 // region's transcripts.
 func play(w *workload.Workload, intervals int, method admm.Method) ([][]transcript, error) {
-	solver, played := admm.NewSolver(), make([][]transcript, len(w.Base()))
+	solver, played := admm.NewSolver(grid.Penalties{}), make([][]transcript, len(w.Base()))
 	regions := make([]*admm.Region, len(played))
 	for i := range regions {
 		regions[i] = newRegion(method)
