@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -102,8 +101,7 @@ func methodNamed(name string) string {
 	return name
 }
 
-// founding returns a new pool's settings. The flags change the market that is given, or
-// the default one if none is.
+// founding returns a new pool's settings. The flags change the market that is given.
 func (s *settingsFlags) founding(start time.Time, market grid.Market) (settings pool.Settings, err error) {
 	if s.start != "" {
 		if start, err = time.Parse(time.RFC3339, s.start); err != nil {
@@ -119,7 +117,7 @@ func (s *settingsFlags) founding(start time.Time, market grid.Market) (settings 
 	}
 	return s.over(pool.Settings{
 		StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), DeadlineMs: deadline.Milliseconds(), MaxAbsent: pool.MaxAgents,
-		Market: cmp.Or(market, grid.DefaultMarket()),
+		Market: market,
 	}), nil
 }
 

@@ -30,7 +30,7 @@ for --hard-limits.`,
 		Example: `  tieline pool assemble enrolments/*.json --out pool.json`,
 		Args:    atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := settings.founding(time.Now().Truncate(settings.period).Add(settings.period), grid.Market{})
+			s, err := settings.founding(time.Now().Truncate(settings.period).Add(settings.period), grid.DefaultMarket())
 			if err := cmp.Or(err, needFlags(cmd, "out")); err != nil {
 				return err
 			}

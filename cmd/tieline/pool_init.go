@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -32,8 +33,8 @@ func poolInitCommand() *cobra.Command {
 case or the synthetic Westmark grid. Each region gets its own part of the loads,
 offers and outages. 'tieline up DIR' then runs them all.
 
-The market is that of the workload's market.json, if it has one. Otherwise the pool
-has the default penalty prices, unless you ask for --hard-limits.
+The pool has the default penalty prices, unless you ask for --hard-limits. A workload
+folder keeps its own market: that of its market.json, or hard limits if it has none.
 
 DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead.`,
 		Example: `  tieline pool init westmark --period 10s
@@ -49,7 +50,7 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 			if !cmd.Flags().Changed("replicas") {
 				o.Replicas = w.Scenario.Replicas
 			}
-			if o.Settings, err = settings.founding(time.Now().Truncate(time.Second).Add(time.Second), w.Market); err != nil {
+			if o.Settings, err = settings.founding(time.Now().Truncate(time.Second).Add(time.Second), marketFor(from, w)); err != nil {
 				return err
 			}
 			if highest := 65535 - folder.PortsBeforeAgents - len(o.Regions); port < 1024 || port > highest {
@@ -76,6 +77,15 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 	f.IntVar(&port, "port", folder.DefaultPort, "the loopback ports begin after this one")
 	report.addFlag(f)
 	return cmd
+}
+
+// marketFor lets a workload folder mean to a pool what it means to solve and drill. A case
+// says nothing of the market, so its pool gets the default one.
+func marketFor(from string, w *workload.Workload) grid.Market {
+	if info, err := os.Stat(from); err == nil && info.IsDir() {
+		return w.Market
+	}
+	return grid.DefaultMarket()
 }
 
 func loadOrSynthesise(from string, load workload.Options) (*workload.Workload, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/workload"
 )
 
 func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
@@ -23,8 +24,15 @@ func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
 		if err := set.Parse(strings.Fields(args)); err != nil {
 			t.Fatal(err)
 		}
-		if s, err := flags.founding(time.Now(), grid.Market{}); err != nil || describeMarket(s.Market) != want {
+		if s, err := flags.founding(time.Now(), marketFor("", nil)); err != nil || describeMarket(s.Market) != want {
 			t.Errorf("%q gives %s, and %v", args, describeMarket(s.Market), err)
 		}
+	}
+}
+
+func TestAWorkloadFolderKeepsItsOwnMarket(t *testing.T) {
+	hard := new(workload.Workload)
+	if marketFor(t.TempDir(), hard) != hard.Market || marketFor("../../deploy/rehearsal.m", hard) != grid.DefaultMarket() {
+		t.Error("a folder without market.json must keep hard limits, and a bare case get the default prices")
 	}
 }
