@@ -73,6 +73,11 @@ func (s *Solver) solveCentrally(m *market) (*Update, error) {
 func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
 	solver, work := NewSolver(m.Penalties), int64(0)
 	for round := uint64(1); round <= rounds && work < maxCentralWork; round++ {
+		for i, in := range m.in { // the schedule must have the fine parts that the real reports ask for
+			if in.Report != nil {
+				c.in[i].Report.Huge = in.Report.Huge
+			}
+		}
 		linear, err := solver.market(c.in)
 		if err != nil {
 			return nil, err
@@ -97,7 +102,7 @@ func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
 			return nil, err
 		}
 		if len(c.unsettled()) == 0 {
-			if u = c.schedule(round, u, m.centralSignals()); m.optimal(c, u, issuedLeeway) == nil {
+			if u = c.schedule(round, u, m.centralSignals()); m.fits(u) && m.optimal(c, u, issuedLeeway) == nil {
 				return u, nil
 			}
 		}

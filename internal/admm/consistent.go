@@ -30,8 +30,8 @@ const (
 	// less than slackStepMW, by which they give way when the region is absent, so
 	// those angles remain feasible whatever guards a region leaves behind.
 	guardedMW = 2 * settledOverloadMW
-	// pricedLoadPerH covers the rounding of prices at loads that cancel, and so
-	// do not show in the region's total: up to 2,000 GW of them.
+	// pricedLoadPerH covers the arithmetic on loads that cancel, and so do not show in
+	// the region's total.
 	pricedLoadPerH = 1.0
 )
 
@@ -110,7 +110,7 @@ func (c Claim) checkBalance(k leeway) error {
 		sizeMW += math.Abs(l.Weight * angles.Between(l.From, l.To))
 	}
 	// Huge figures that cancel would drown the sums of every check in rounding.
-	if !within(k*maxMW, sizeMW) {
+	if !within(k*maxUnitMW, sizeMW) {
 		return errors.New("it moves more power than any grid could")
 	}
 	if surplusMW := out.surplusMW(); !within(k*out.imbalanceMW(), surplusMW-exportMW) {

@@ -1,6 +1,10 @@
 package admm
 
-import "tieline.dev/tieline/internal/grid"
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+)
 
 // A market is the coordinator's problem in one round: find a multiplier for
 // each row such that, at the prices they imply, the regions' linear models keep
@@ -8,6 +12,8 @@ import "tieline.dev/tieline/internal/grid"
 type market struct {
 	*network
 	grid.Penalties
+	stiff   []bool // by region: it is sent fine parts; see stiff.go
+	wide    bool   // some region is
 	in      []Input
 	slackMW float64
 	// At a multiplier of ceiling, a row gives way, so that every market clears.
@@ -42,6 +48,10 @@ type rowKey struct{ region, branch, root int }
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	m := &market{network: n, Penalties: penalties, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
 	m.auctionBudget = min(auctionBudgets*m.budget, maxAuctionWork)
+	if m.stiff = n.breakers; slices.ContainsFunc(in, Input.huge) {
+		m.stiff = slices.Repeat([]bool{true}, len(in))
+	}
+	m.wide = slices.Contains(m.stiff, true)
 	m.firstBid = make([]int, len(in)+1)
 	for i := range in {
 		m.firstBid[i+1] = m.firstBid[i] + in[i].bids().count()

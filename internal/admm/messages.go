@@ -48,7 +48,9 @@ type Report struct {
 	Slopes [][]float64
 	Bids   *Bids // nil in a plain report
 	// Plain says that the region will not bid again in this interval.
-	Plain   bool
+	Plain bool
+	// Huge says that the region has a load or an output that is far beyond any grid's: see stiff.go.
+	Huge    bool
 	Watched []Limit
 	Movable int // how many pieces of generators' offers can move
 	// Eps, Peak and Closing echo the update answered, so that a leader needs no memory.
@@ -205,6 +207,7 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.Each(c, &r.Slopes, maxBoundaryBuses+maxWatched, (*wire.Coder).Floats)
 	wire.Optional(c, &r.Bids)
 	c.Bool(&r.Plain)
+	c.Bool(&r.Huge)
 	wire.List(c, &r.Watched, maxWatched)
 	wire.Uint(c, &r.Movable)
 	c.Float(&r.Eps)

@@ -17,8 +17,7 @@ type network struct {
 	ties        []tie     // those in service
 	shiftMW     []float64 // the transfers by which phase-shifting ties act
 	stiffness   []float64 // see stiffnessOf
-	stiff       []bool    // by region; see stiff.go
-	wide        bool      // some region is stiff
+	breakers    []bool    // by region: its equivalent is stiff
 	island      []int     // of each bus
 	roots       []int     // each island's first bus, whose angle is zero
 
@@ -64,7 +63,7 @@ func newNetwork(in []Input) (*network, error) {
 		for _, l := range e.Links {
 			n.edges = append(n.edges, sparse.Edge{From: start + l.From, To: start + l.To, Weight: l.Weight})
 		}
-		n.stiff = append(n.stiff, e.stiff())
+		n.breakers = append(n.breakers, e.stiff())
 		n.equivalents, n.start = append(n.equivalents, e), append(n.start, start+len(e.Buses))
 	}
 	n.shiftMW = make([]float64, n.start[len(in)])
@@ -75,7 +74,7 @@ func newNetwork(in []Input) (*network, error) {
 			}
 		}
 	}
-	n.stiffness, n.wide = stiffnessOf(n.edges, len(n.shiftMW)), slices.Contains(n.stiff, true)
+	n.stiffness = stiffnessOf(n.edges, len(n.shiftMW))
 	n.island, n.roots = sparse.Pieces(n.edges, len(n.shiftMW))
 	return n, nil
 }
@@ -131,8 +130,8 @@ func (n *network) describes(in []Input) bool {
 }
 
 // newVector returns zeros by bus, with fine parts if they are needed.
-func (n *network) newVector() sparse.Vector {
-	return sparse.NewVector(make([]float64, len(n.island)), n.wide)
+func (m *market) newVector() sparse.Vector {
+	return sparse.NewVector(make([]float64, len(m.island)), m.wide)
 }
 
 // owner returns the input that a bus belongs to.

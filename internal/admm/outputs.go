@@ -15,8 +15,9 @@ const (
 	stepsPerDollar = 1e4  // $/h
 	maxSteps       = 1e15 // 15 digits, which a float64 always carries
 
-	// At the very edge of feasibility prices reach millions. Payments, which
-	// only summarise them, stop here rather than cost the pool its dispatch.
+	// At the very edge of feasibility prices reach millions, and with penalty prices even an
+	// absurd output is dispatched. Costs and payments, which only summarise those, stop here
+	// rather than cost the pool its dispatch.
 	maxPaymentPerH = 9e10
 )
 

@@ -42,7 +42,7 @@ type testPool struct {
 	leader    *Solver
 	witness   *Solver
 	standIns  map[int]*StandIn
-	savedMW   map[int]float64
+	saved     gridtest.Dispatch
 	covered   map[int]*grid.Region // each region's data when it last signed
 	published map[int]*Outputs
 
@@ -104,7 +104,7 @@ type letter struct {
 
 func newTestPool() *testPool {
 	return &testPool{method: usualMethod, regions: map[int]*Region{}, leader: NewSolver(hard), witness: NewSolver(hard),
-		standIns: map[int]*StandIn{}, savedMW: map[int]float64{}, covered: map[int]*grid.Region{}, published: map[int]*Outputs{}}
+		standIns: map[int]*StandIn{}, covered: map[int]*grid.Region{}, published: map[int]*Outputs{}}
 }
 
 // solve plays an interval that must end with a right answer.
@@ -285,7 +285,7 @@ func (iv *interval) finish() (err error) {
 	for i, in := range iv.in {
 		id := in.Region
 		if in.StandIn != nil {
-			judged[i] = gridtest.Hold(iv.covered[id], iv.savedMW)
+			judged[i] = iv.saved.Hold(iv.covered[id])
 			if iv.boundaries[id], err = in.StandIn.Boundary(&iv.updates[iv.final-1].Slices[i]); err != nil {
 				return err
 			}
@@ -306,7 +306,8 @@ func (iv *interval) finish() (err error) {
 	for i, in := range iv.in {
 		if in.StandIn == nil {
 			iv.published[in.Region] = &iv.results[in.Region].Outputs
-			err = errors.Join(err, iv.published[in.Region].CheckRevenue(iv.data[i].Outline().GenBuses))
+			err = errors.Join(err, iv.published[in.Region].CheckRevenue(iv.data[i].Outline().GenBuses),
+				iv.published[in.Region].CheckPenalties(iv.data[i].Penalties))
 		}
 		balance.Add(iv.published[in.Region])
 	}
@@ -317,11 +318,11 @@ func (iv *interval) finish() (err error) {
 		iv.judge(judged)
 	}
 	if len(iv.absent)+len(iv.leftOut) > 0 {
-		err = gridtest.CheckFeasible(judged, iv.dispatch.MW)
+		err = iv.dispatch.CheckFeasible(judged)
 	} else {
 		err = gridtest.CheckOptimal(judged, iv.dispatch)
 	}
-	iv.savedMW = iv.dispatch.MW
+	iv.saved = iv.dispatch
 	for i, in := range iv.in {
 		if in.StandIn == nil {
 			iv.regions[in.Region].Keep(iv.final)
@@ -333,16 +334,12 @@ func (iv *interval) finish() (err error) {
 
 func (iv *interval) sign(in Input, data *grid.Region) error {
 	if in.StandIn != nil {
-		for _, g := range data.Gens {
-			iv.dispatch.MW[g.ID] = iv.savedMW[g.ID]
-		}
 		own := iv.boundaries[in.Region]
+		iv.record(iv.published[in.Region], own)
 		return errors.Join(in.StandIn.CheckBorder(own, iv.boundaries), CheckStandIn(in.StandIn, own, iv.boundaries))
 	}
 	result := iv.results[in.Region]
-	for _, g := range result.Outputs.Gens {
-		iv.dispatch.MW[g.Gen] = g.MW
-	}
+	iv.record(&result.Outputs, &result.Boundary)
 	for _, p := range result.Outputs.Prices {
 		iv.dispatch.LMP[p.Bus] = p.LMP
 	}
@@ -351,4 +348,20 @@ func (iv *interval) sign(in Input, data *grid.Region) error {
 	}
 	claim := iv.regions[in.Region].state(iv.final).claim
 	return errors.Join(claim.CheckBorder(iv.boundaries), CheckResult(data, result, iv.boundaries))
+}
+
+// record enters a region's amounts in the dispatch, whether they are fresh or held.
+func (iv *interval) record(o *Outputs, b *Boundary) {
+	for _, g := range o.Gens {
+		iv.dispatch.MW[g.Gen] = g.MW
+	}
+	for _, v := range o.Shortages {
+		iv.dispatch.Shortage[v.Bus] = v.MW
+	}
+	for _, v := range o.Surpluses {
+		iv.dispatch.Surplus[v.Bus] = v.MW
+	}
+	for _, v := range b.Overloads() {
+		iv.dispatch.Overload[v.Branch] = v.MW
+	}
 }

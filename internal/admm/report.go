@@ -37,6 +37,7 @@ func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *
 		if r.units[i].movable() && r.units[i].kind == generator {
 			report.Movable++
 		}
+		report.Huge = report.Huge || r.units[i].kind != generator && math.Abs(r.units[i].offsetMW) > hugeMW
 	}
 	return report
 }

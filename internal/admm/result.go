@@ -242,7 +242,7 @@ func publish(data *grid.Region, n *interior, injectedMW map[source]float64, pric
 		}
 		o.Prices = append(o.Prices, Price{bus.ID, price})
 		o.LoadMW += loadMW
-		o.LoadPaymentPerH += price * (loadMW - shortMW)
+		o.LoadPaymentPerH += prices[i] * (loadMW - shortMW) // unrounded, since huge loads that cancel would magnify that
 	}
 	for _, g := range data.Gens {
 		mw := injectedMW[source{generator, g.ID}]
@@ -253,8 +253,7 @@ func publish(data *grid.Region, n *interior, injectedMW map[source]float64, pric
 		o.Gens = append(o.Gens, Output{g.ID, mw})
 	}
 	o.LoadMW = rounded(o.LoadMW, stepsPerUnit)
-	o.CostPerH = rounded(o.CostPerH, stepsPerDollar)
-	for _, sum := range []*float64{&o.LoadPaymentPerH, &o.GenRevenuePerH} {
+	for _, sum := range []*float64{&o.CostPerH, &o.LoadPaymentPerH, &o.GenRevenuePerH} {
 		*sum = rounded(capped(*sum), stepsPerDollar)
 	}
 	return o

@@ -14,6 +14,18 @@ import (
 // whose equivalent has a stiff link or tie is sent the next 16 digits of its
 // angles and prices too, and all who use them compute with [sparse.Wide] numbers.
 // No equation changes, and no check is looser than on an ordinary line.
+//
+// The same happens on ordinary lines if limits give way and two absurd inputs meet, such as
+// a huge load and a huge minimum output. Angles then run to millions of radians, everywhere.
+// So while any region has a figure beyond hugeMW, all are sent fine parts.
+const hugeMW = 1e6
+
+func (in Input) huge() bool {
+	if in.StandIn != nil {
+		return !within(hugeMW, in.StandIn.InjectionsMW...)
+	}
+	return in.Report.Huge
+}
 
 // stiff reports whether the region's boundary values need their fine parts.
 func (e *Equivalent) stiff() bool {
