@@ -110,7 +110,12 @@ func (c Claim) checkBalance(k leeway) error {
 		sizeMW += math.Abs(l.Weight * angles.Between(l.From, l.To))
 	}
 	// Huge figures that cancel would drown the sums of every check in rounding.
-	if !within(k*maxUnitMW, sizeMW) {
+	// With penalty prices, though, even absurd loads are dispatched.
+	mostMW := maxMW
+	if c.Penalties != (grid.Penalties{}) {
+		mostMW = maxUnitMW
+	}
+	if !within(k*mostMW, sizeMW) {
 		return errors.New("it moves more power than any grid could")
 	}
 	if surplusMW := out.surplusMW(); !within(k*out.imbalanceMW(), surplusMW-exportMW) {
