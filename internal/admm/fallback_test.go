@@ -162,3 +162,36 @@ func TestAKeptFactorIsThatOfTheNextMarket(t *testing.T) {
 		p.solve(t, w.Regions(n))
 	}
 }
+
+// A leader's first try starts from the last multipliers, and may use up its budget. Its second,
+// or a new leader's only one, starts from nothing. A witness agrees if either is too hard.
+func TestAWitnessLetsALeaderGiveWayIfEitherTryFails(t *testing.T) {
+	p, w := biddingPool(t), synthetic(t, 2000, 40, 1)
+	in := p.warmed(t, w.Regions(1)).inputs[0]
+	work := func(warm map[rowKey]float64) int64 {
+		s := NewSolver(hard)
+		m, _ := s.market(in)
+		if err := m.factorise(); err != nil {
+			t.Fatal(err)
+		}
+		m.solve(warm, s.factors)
+		return m.work
+	}
+	good, bad := p.leader.last, map[rowKey]float64{}
+	m, _ := NewSolver(hard).market(in)
+	for _, r := range m.rows[:100] {
+		bad[r.key] = 1e4
+	}
+	for _, c := range []struct {
+		last   map[rowKey]float64
+		budget int64 // of which a witness allows itself half
+		want   Verdict
+	}{{good, 2 * work(nil), Doubtful}, {good, work(nil) + work(good), Follows}, {bad, 2 * work(nil), Follows}} {
+		s := NewSolver(hard)
+		m, _ := s.market(in)
+		s.last, m.auctionBudget = c.last, c.budget
+		if got := s.checkRequest(m, m.request(false)); got != c.want {
+			t.Errorf("with a budget of %d the request %v", c.budget, got)
+		}
+	}
+}

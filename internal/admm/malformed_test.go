@@ -89,7 +89,9 @@ func TestAMalformedStandInIsRejected(t *testing.T) {
 		func(s S) { s.SlackMW = -1e-9 },
 		func(s S) { s.SlackMW = 2 * maxSlackMW },
 		func(s S) { s.Guards = append(s.Guards, s.Guards[0]) },
-		func(s S) { s.Guards = counted(maxGuards+1, func(id int) Limit { return Limit{Branch: id, HighMW: 1} }) },
+		func(s S) {
+			s.Guards = counted(maxGuards+1, func(id int) Limit { return Limit{Branch: 100 + id, HighMW: 1} })
+		},
 		func(s S) { s.Guards[0].LowMW = s.Guards[0].HighMW },
 		func(s S) { s.Guards[0].HighMW = math.Inf(1) },
 		func(s S) { s.Guards[0].Terms = []Term{{1, 1}, {0, -1}} },
@@ -108,7 +110,9 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 	watch := func(r R, lines []Limit) { r.Watched, r.BaseMW, r.Slopes = lines, make([]float64, 2+len(lines)), nil }
 	c.Report.Reach = &Reach{Prices: []float64{1, 2}, LeastMW: []float64{0}, MostMW: []float64{1}}
 	eachFails(t, c.Report, valid,
-		func(r R) { watch(r, counted(maxWatched+1, func(id int) Limit { return Limit{Branch: id, HighMW: 1} })) },
+		func(r R) {
+			watch(r, counted(maxWatched+1, func(id int) Limit { return Limit{Branch: 100 + id, HighMW: 1} }))
+		},
 		func(r R) { watch(r, []Limit{r.Watched[0], r.Watched[0]}) },
 		func(r R) { r.Watched[0].Branch = 0 },
 		func(r R) { r.Watched[0].Branch = maxID + 1 },

@@ -83,8 +83,8 @@ func (n *interior) checkResult(data *grid.Region, own *Result, k leeway) (inject
 		}
 		lines[i], shadows[i] = l, c.Shadow
 	}
-	if !b.isOf(n.equivalent) || len(own.Outputs.Gens) != len(data.Gens) {
-		return nil, 0, errors.New("the result does not list this region's boundary buses, ties and generators")
+	if !b.isOf(n.equivalent) {
+		return nil, 0, errors.New("the result does not list this region's boundary buses and ties")
 	}
 	if b.LineCap != data.LinePriceCap {
 		return nil, 0, errors.New("the result is for another cap on shadow prices than the pool's")

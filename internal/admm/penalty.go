@@ -148,7 +148,7 @@ func (m *market) overloadExcess(p *point, u *Update, size *sizes) float64 {
 	}
 	m.eachBranch(func(j, input int) {
 		listedMW := u.Slices[input].Over.of(m.rows[j].key.branch)
-		if listedMW > 0 && m.soft(j) && math.Abs(p.multipliers[j]) == m.LinePriceCap {
+		if listedMW > 0 && m.overloadMW(p, j) > 0 {
 			unaccounted--
 		}
 		worst.note(listedMW-m.overloadMW(p, j), step+relativeError*(size.total+size.rows[j]), "", input)

@@ -263,6 +263,7 @@ func TestARegionWillNotSignAWrongResultAboutViolations(t *testing.T) {
 		region int
 		lie    func(*Result)
 	}{
+		"an unknown generator":               {1, func(r *Result) { r.Outputs.Gens = append(r.Outputs.Gens, Output{99, 0}) }},
 		"a hidden overload of a tie":         {2, func(r *Result) { r.Boundary.Over = nil }},
 		"a shortage where there is no load":  {3, func(r *Result) { r.Outputs.Shortages = append(r.Outputs.Shortages, Unbalance{6, 1e-6}) }},
 		"a surplus where there is no output": {3, func(r *Result) { r.Outputs.Surpluses = []Unbalance{{6, 1e-6}} }},
