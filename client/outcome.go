@@ -31,10 +31,12 @@ type Outcome struct {
 
 	Opened      time.Time
 	CostPerH    float64
+	PenaltyPerH float64 // of the violations
 	Generators  []Generator
 	Buses       []Bus
 	Constraints []Constraint
-	Absent      []int // regions, each of them either Held or Undispatched
+	Violations  []Violation // shortages, then surpluses, then overloads
+	Absent      []int       // regions, each of them either Held or Undispatched
 	// Held is the absent regions whose outputs and prices are those of an earlier
 	// dispatch, and Stale the regions that took part on older inputs.
 	Held, Stale Lag
@@ -76,6 +78,18 @@ type Constraint struct {
 	Branch      int
 	ShadowPrice float64
 	Region      int
+}
+
+// A Violation is a limit that gave way at its penalty price.
+type Violation struct {
+	// Kind is "shortage" for load at Bus that is not served, "surplus" for output at Bus
+	// that has nowhere to go, or "overload" for flow on Branch beyond its limit.
+	Kind   string  `json:"kind"`
+	Bus    int     `json:"bus,omitempty"`
+	Branch int     `json:"branch,omitempty"`
+	MW     float64 `json:"mw"`
+	Price  float64 `json:"price"` // in $/MWh
+	Region int     `json:"region"`
 }
 
 // Notes say how an interval went.
@@ -126,6 +140,7 @@ func readOutcome(p *pool.Pool, raw []byte) (*Outcome, error) {
 	o.Generators = convert(d.Generators, func(g document.Generator) Generator { return Generator(g) })
 	o.Buses = convert(d.Buses, func(b document.Bus) Bus { return Bus(b) })
 	o.Constraints = convert(d.Constraints, func(c document.Constraint) Constraint { return Constraint(c) })
+	o.PenaltyPerH, o.Violations = d.PenaltyPerH, convert(d.Violations, func(v protocol.Violation) Violation { return Violation(v) })
 	return o, nil
 }
 

@@ -210,7 +210,8 @@ components:
       nullable: true
       description: The region's part of the last saved dispatch that the agent knows of.
       additionalProperties: false
-      required: [interval, digest, opened, age_seconds, carried_over, absent, covered, inputs, stale, cost, load_mw, generators, buses, constraints]
+      required: [interval, digest, opened, age_seconds, carried_over, absent, covered, inputs, stale, cost, load_mw, generators, buses, constraints,
+                 violations, penalty]
       properties:
         interval: {type: integer}
         digest: {$ref: "#/components/schemas/Hash"}
@@ -237,16 +238,30 @@ components:
             additionalProperties: false
             required: [branch, shadow_price]
             properties: {branch: {type: integer}, shadow_price: {type: number}}
+        violations:
+          type: array
+          description: |
+            The region's limits that gave way, at `price` in $/MWh. The set points take it for granted that the load
+            of a shortage is not served, and that a surplus is got rid of. Tieline does neither.
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, mw, price, region]
+            properties:
+              {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
+               mw: {type: number}, price: {type: number}, region: {type: integer}}
+        penalty: {type: number, description: "Of those, in $/h."}
 
     Totals:
       type: object
       description: The region's sums, as in the public API.
-      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints]
+      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints,
+                 shortage_mw, surplus_mw, overload_mw]
       additionalProperties: {type: number}
 
     Detail:
       type: object
-      description: A figure that the agent does not have is left out. It forgets the previous dispatch, the ties' flows and the rejections when it stops.
+      description: A figure that the agent does not have is left out. It forgets the previous dispatch, the ramp windows, the ties' flows and the rejections when it stops.
       additionalProperties: false
       required: [region, caught_up, connected, in_force, latest, inputs, previous_interval, generators, buses, ties, links, majority, inputs_turned_away]
       properties:
@@ -256,7 +271,7 @@ components:
         previous_totals: {$ref: "#/components/schemas/Totals"}
         generators:
           type: array
-          description: Each with the offer that it was dispatched on.
+          description: Each with the offer that it was dispatched on, and its ramp window from `low_mw` to `high_mw`.
           items:
             type: object
             additionalProperties: false
@@ -265,7 +280,7 @@ components:
               {gen: {type: integer}, bus: {type: integer}, in_service: {type: boolean}, pmin: {type: number}, pmax: {type: number},
                c2: {type: number}, c1: {type: number}, c0: {type: number}, curve: {$ref: "#/components/schemas/Curve"},
                ramp_up: {type: number}, ramp_down: {type: number}, telemetry_mw: {type: number},
-               mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}}
+               mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}, low_mw: {type: number}, high_mw: {type: number}}
         buses:
           type: array
           items:

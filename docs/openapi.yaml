@@ -228,15 +228,17 @@ paths:
           `Energy`) and `Loss` (0).
         - `setpoints`: `Generator` and `MW`.
         - `constraints`: `Branch`, `Direction` and `Shadow Price`.
+        - `violations`: `Kind`, `Bus` or `Branch`, `MW`, the penalty `Price`, and `Penalty` in $/h.
         - `regions`: `Generation MW`, `Load MW`, `Net Interchange MW` (positive if
           it exports), `Mean LMP`, and in $/h `Cost`, `Load Payment`,
           `Generator Revenue` and `Net Payment` (the first less the second).
+          Then `Shortage MW` and `Surplus MW`.
 
         After all those come the roster's names, where it has any: `Region Name`, and
-        then `Location Name`, `Generator Name` or `Branch Name`. One that a spreadsheet
+        then `Location Name`, `Generator Name`, `Branch Name` or `Name`. One that a spreadsheet
         would take for a formula has `'` before it.
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, regions]}}
+        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
       responses:
@@ -719,7 +721,7 @@ components:
     Summary:
       type: object
       additionalProperties: false
-      required: [interval, first_interval, status, state, in_force, digest, absent, rounds, elapsed_ms, proofs]
+      required: [interval, first_interval, status, state, in_force, digest, absent, penalty, rounds, elapsed_ms, proofs]
       properties:
         interval: {$ref: "#/components/schemas/Interval"}
         first_interval: {$ref: "#/components/schemas/Interval"}
@@ -732,35 +734,41 @@ components:
         absent: {$ref: "#/components/schemas/Regions"}
         outdated: {$ref: "#/components/schemas/Outdated"}
         totals: {$ref: "#/components/schemas/Totals"}
+        penalty: {type: number, description: "The dispatch's, in $/h; 0 in a refusal."}
         rounds: {type: integer}
         elapsed_ms: {type: integer}
         proofs: {type: array, items: {$ref: "#/components/schemas/ProofNote"}}
 
     Totals:
       type: object
-      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints]
+      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints,
+                 shortage_mw, surplus_mw, overload_mw]
       properties:
         generation_mw: {type: number}
-        load_mw: {type: number}
+        load_mw: {type: number, description: Served or not.}
         net_export_mw: {type: number}
         cost: {type: number}
         load_payment: {type: number}
         generator_revenue: {type: number}
         min_lmp: {type: number}
-        mean_lmp: {type: number, description: "Weighted by load, if there is any."}
+        mean_lmp: {type: number, description: "Weighted by the load that is served, if there is any."}
         max_lmp: {type: number}
         constraints: {type: integer}
+        shortage_mw: {type: number}
+        surplus_mw: {type: number}
+        overload_mw: {type: number}
 
     RegionSummary:
       allOf:
         - {$ref: "#/components/schemas/Totals"}
         - type: object
-          required: [region, absent, covered, inputs, binding]
+          required: [region, absent, covered, inputs, binding, violations]
           properties:
             region: {type: integer}
             absent: {type: boolean}
             covered: {type: integer}
             inputs: {type: integer}
+            violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
             binding:
               type: array
               items:

@@ -16,7 +16,7 @@ func exportCommand() *cobra.Command {
 	var from, to uint64
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "export prices|setpoints|constraints|regions",
+		Use:   "export prices|setpoints|constraints|violations|regions",
 		Short: "Print verified market data as CSV",
 		Long: `Print one table for a range of intervals, by default the newest. Every dispatch
 is verified first. With --json each row is an object on a line of its own.
@@ -25,6 +25,7 @@ is verified first. With --json each row is an object on a line of its own.
                load-weighted mean price, Congestion the rest, and Loss 0.
   setpoints    each generator's MW
   constraints  the binding branches, and their shadow prices
+  violations   shortages, surpluses and overloads, with their penalty prices
   regions      each region's net interchange (positive if it exports), and its
                payments in $/h
 
@@ -32,7 +33,7 @@ A refused interval repeats the dispatch that stayed in force, as carried_over.
 Each row ends with the names that the pool's file has for it.`,
 		Example: `  tieline export prices --pool westmark > prices.csv
   tieline export regions --from 1 --to 288 --pool westmark --folder westmark/replica-1`,
-		ValidArgs: []string{"prices", "setpoints", "constraints", "regions"},
+		ValidArgs: []string{"prices", "setpoints", "constraints", "violations", "regions"},
 		Args:      exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			table, err := market.Lookup(args[0])
@@ -57,7 +58,7 @@ Each row ends with the names that the pool's file has for it.`,
 				format = market.JSONLines
 			}
 			out := format(cmd.OutOrStdout(), table)
-			err = table.Walk(source.Pool().Current(), cmp.Or(from, last), last, func(n uint64) (*protocol.Outcome, error) {
+			err = table.Walk(source.Pool(), cmp.Or(from, last), last, func(n uint64) (*protocol.Outcome, error) {
 				record, err := source.Get(cmd.Context(), n)
 				if err != nil {
 					return nil, fmt.Errorf("interval %d: %w", n, err)

@@ -19,6 +19,7 @@ import (
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 // statusPatience leaves a replica without a majority time to say so.
@@ -81,6 +82,9 @@ type inForceStatus struct {
 	Stale    client.Lag `json:"stale"`
 
 	Undispatched []int `json:"undispatched"`
+
+	PenaltyPerH float64              `json:"penalty"`
+	Violations  []protocol.Violation `json:"violations"`
 }
 
 type replicaStatus struct {
@@ -106,7 +110,13 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 			s.Latest, s.Reason = now.Latest.Interval, p.Current().WithNames(now.Latest.Reason)
 		}
 		if d := now.Dispatch; d != nil {
-			s.InForce = &inForceStatus{d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale, d.Undispatched}
+			s.InForce = &inForceStatus{
+				d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale, d.Undispatched,
+				d.PenaltyPerH, []protocol.Violation{},
+			}
+			for _, v := range d.Violations {
+				s.InForce.Violations = append(s.InForce.Violations, protocol.Violation(v))
+			}
 		}
 	}
 	for _, status := range <-statuses {
@@ -147,6 +157,9 @@ func (s *poolStatus) print(out io.Writer) {
 	default:
 		fmt.Fprintf(out, "%s  interval %d, %s, opened %s ago, $%.2f/h\n", heading, d.Interval,
 			strings.ReplaceAll(string(s.State), "_", " "), (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
+		for _, line := range violationLines(d.Violations) {
+			fmt.Fprintf(out, "%-11s %s\n", line[0], line[1])
+		}
 		printLag(out, "held", d.Held)
 		if len(d.Undispatched) > 0 {
 			fmt.Fprintf(out, "ties open   %s\n", describeUndispatched(d.Undispatched))

@@ -132,6 +132,9 @@ func (v *verdict) dispatch(d *document.Dispatch, t market.Totals, outdated marke
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding branch", "binding branches"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
+	for _, line := range violationLines(d.Violations) {
+		v.say("  %-9s %s", line[0], line[1])
+	}
 	v.say("  digest    %s", d.Digest)
 	if !d.Previous.IsZero() {
 		v.say("  follows   %s", d.Previous)

@@ -46,6 +46,13 @@ groups:
           summary: "The newest interval was refused, so no fresh dispatch is in force."
           runbook: docs/runbook.md#tielineintervalrefused
 
+      - alert: TielineViolation
+        expr: max by (region, kind, price) (tieline_violation_mw) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Region {{ $labels.region }} has {{ $value }} MW of {{ $labels.kind }}, at ${{ $labels.price }}/MWh."
+          runbook: docs/runbook.md#tielineviolation
+
       - alert: TielineDown
         expr: up{job=~"tieline.*"} == 0
         for: 1m

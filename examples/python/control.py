@@ -58,6 +58,8 @@ def follow(in_force):
     held = f", held since interval {in_force['covered']}" if in_force["absent"] else ""
     points = ", ".join(f"generator {g['gen']} to {g['mw']:.1f} MW" for g in in_force["generators"])
     print(f"interval {in_force['interval']}{held}: {points}", flush=True)
+    for v in in_force["violations"]:  # and would call the control room for these
+        print(f"  {v['kind']} of {v['mw']} MW at", f"branch {v['branch']}" if "branch" in v else f"bus {v['bus']}", flush=True)
 
 
 if len(sys.argv) not in (3, 4):

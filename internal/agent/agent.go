@@ -64,6 +64,7 @@ type Agent struct {
 	nudge     timer.Timer
 
 	final      *protocol.Final // see Status
+	reach      *grid.Region    // likewise
 	inbox      *inbox          // for the oldest interval that is not settled
 	interval   *interval       // the one that it is working on; nil between intervals
 	optimiser  *admm.Region
@@ -176,11 +177,14 @@ type Status struct {
 	// Final is the agent's share of that dispatch's final round, which shows the flows
 	// on its ties. It is nil if the agent was not sent that, or has started since.
 	Final *protocol.Final
+	// Reach is the data that the region's part was computed from, in which each generator's
+	// limits are its ramp window. It is nil if the agent has started since.
+	Reach *grid.Region
 }
 
 // Status says where the agent stands.
 func (a *Agent) Status() Status {
-	s := Status{Rejoined: a.rejoined(), Settled: a.latest().Last(), Notice: a.notice, Final: a.final}
+	s := Status{Rejoined: a.rejoined(), Settled: a.latest().Last(), Notice: a.notice, Final: a.final, Reach: a.reach}
 	if it := a.interval; it != nil {
 		s.Open, s.Round = it.number, it.report.Round
 	}

@@ -51,6 +51,12 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	if _, inForce := n.Latest.InForce(); a.final == nil || a.final.Header.Update != inForce {
 		a.final = a.inbox.finalOf(inForce)
 	}
+	switch it := a.interval; {
+	case n.Part != nil && it != nil && n.Part.Covered == it.number:
+		a.reach = it.data
+	case n.Part == nil || a.notice == nil || a.notice.Part == nil || n.Part.Covered != a.notice.Part.Covered:
+		a.reach = nil
+	}
 	a.notice = n
 	a.turns.Reach(n.Latest.Ballot.Turn, &a.out)
 	a.out.Put(noticeKey, n)

@@ -186,7 +186,7 @@ func (s *Server) market(w http.ResponseWriter, req *http.Request) error {
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%d-%d.csv"`, table.Name, r.from, r.to))
 	out := market.CSV(w, table)
-	err = table.Walk(s.replica.Pool().Current(), r.from, r.to, func(n uint64) (*protocol.Outcome, error) {
+	err = table.Walk(s.replica.Pool(), r.from, r.to, func(n uint64) (*protocol.Outcome, error) {
 		record, err := s.record(req.Context(), n)
 		if err != nil {
 			return nil, err

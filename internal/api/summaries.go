@@ -12,20 +12,21 @@ import (
 
 // A summary is an outcome at a glance. It carries no signature.
 type summary struct {
-	Interval  uint64           `json:"interval"`
-	First     uint64           `json:"first_interval"`
-	Status    string           `json:"status"`
-	State     market.State     `json:"state"`
-	InForce   uint64           `json:"in_force"`
-	Digest    pool.Hash        `json:"digest"`
-	Reason    string           `json:"reason,omitempty"`
-	OpenedMs  int64            `json:"opened_ms,omitempty"`
-	Absent    []int            `json:"absent"`
-	Outdated  *market.Outdated `json:"outdated,omitempty"`
-	Totals    *market.Totals   `json:"totals,omitempty"`
-	Rounds    uint64           `json:"rounds"`
-	ElapsedMs int64            `json:"elapsed_ms"`
-	Proofs    []proofNote      `json:"proofs"`
+	Interval    uint64           `json:"interval"`
+	First       uint64           `json:"first_interval"`
+	Status      string           `json:"status"`
+	State       market.State     `json:"state"`
+	InForce     uint64           `json:"in_force"`
+	Digest      pool.Hash        `json:"digest"`
+	Reason      string           `json:"reason,omitempty"`
+	OpenedMs    int64            `json:"opened_ms,omitempty"`
+	Absent      []int            `json:"absent"`
+	Outdated    *market.Outdated `json:"outdated,omitempty"`
+	Totals      *market.Totals   `json:"totals,omitempty"`
+	PenaltyPerH float64          `json:"penalty"`
+	Rounds      uint64           `json:"rounds"`
+	ElapsedMs   int64            `json:"elapsed_ms"`
+	Proofs      []proofNote      `json:"proofs"`
 }
 
 func (s *Server) summarise(r *protocol.Record) summary {
@@ -39,6 +40,7 @@ func (s *Server) summarise(r *protocol.Record) summary {
 	if o.Saved() {
 		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(market.Sum(o.Parts...))
 		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(market.OutdatedIn(o))
+		sum.PenaltyPerH = protocol.PenaltyPerH(protocol.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
 	} else {
 		sum.Reason = s.replica.Pool().Current().WithNames(o.Refusal.Reason)
 	}
@@ -90,7 +92,8 @@ type regionSummary struct {
 	Covered uint64 `json:"covered"`
 	Inputs  uint64 `json:"inputs"`
 	market.Totals
-	Binding []binding `json:"binding"`
+	Binding    []binding            `json:"binding"`
+	Violations []protocol.Violation `json:"violations"`
 }
 
 type binding struct {
@@ -114,9 +117,11 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 			return err
 		}
 	}
-	list := []regionSummary{}
+	list, prices := []regionSummary{}, record.Outcome.Penalties(s.replica.Pool())
 	for _, part := range record.Outcome.Parts {
-		region := regionSummary{part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs, market.Sum(part), []binding{}}
+		region := regionSummary{
+			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs, market.Sum(part), []binding{}, protocol.Violations(prices, part),
+		}
 		for _, c := range part.Outputs.Constraints {
 			region.Binding = append(region.Binding, binding{c.Branch, c.Shadow})
 		}

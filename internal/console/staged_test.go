@@ -146,6 +146,28 @@ func TestNeitherALoadingPageNorStaleInputsLookFresh(t *testing.T) {
 	b.shows("main", "Inputs of interval 1")
 }
 
+func TestScarcityIsOnEveryPageUntilItEnds(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.SetMarket(pooltest.Market)
+	s.pool.SaveScarce()
+	s.pool.Refuse(1, "late")
+	s.show(2)
+	b.open(s.url)
+	b.shows("#banner", "Shortage of 8.10 MW in region 1, at $5,000/MWh", "Surplus of 0.25 MW in region 2, at $1,000", "Overload of 3.06 MW in region 3, at $7,000")
+	b.shows("#binding", "penalty $62,170/h", "Shortage1 · Bus 498.10$5,000")
+	b.counts(`[data-layer="violations"] .violated`, 3)
+	b.do(chromedp.SendKeys(chromedp.CSS(".map input[type=search]"), "3"))
+	b.shows(".card", "Overload3.06 MW at $7,000")
+	b.click("#banner a")
+	b.shows("#violations tr", "Surplus", "Bus 50", "Region 2", "0.25$1,000$250")
+	if csv := b.download(`a[href^="v1/market/violations"]`); !strings.Contains(csv, "shortage,49,,8.1,5000,40500,1,") {
+		t.Errorf("the download is %s", csv)
+	}
+	s.pool.Save()
+	s.show(3)
+	b.counts("#banner *", 0)
+}
+
 func TestHostileTextIsOnlyEverText(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	s.pool.Save()

@@ -8,7 +8,6 @@ package market
 import (
 	"math"
 
-	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -42,15 +41,18 @@ func StateAfter(o *protocol.Outcome) State {
 // Totals sum up one region, or the whole pool.
 type Totals struct {
 	GenerationMW    float64 `json:"generation_mw"`
-	LoadMW          float64 `json:"load_mw"`
+	LoadMW          float64 `json:"load_mw"` // served or not
 	NetExportMW     float64 `json:"net_export_mw"`
 	CostPerH        float64 `json:"cost"`
 	LoadPaymentPerH float64 `json:"load_payment"`
 	GenRevenuePerH  float64 `json:"generator_revenue"`
 	MinLMP          float64 `json:"min_lmp"`
-	MeanLMP         float64 `json:"mean_lmp"` // weighted by load, if there is any
+	MeanLMP         float64 `json:"mean_lmp"` // weighted by the load that is served, if there is any
 	MaxLMP          float64 `json:"max_lmp"`
 	Constraints     int     `json:"constraints"`
+	ShortageMW      float64 `json:"shortage_mw"`
+	SurplusMW       float64 `json:"surplus_mw"`
+	OverloadMW      float64 `json:"overload_mw"`
 }
 
 // Sum adds up some parts of a dispatch.
@@ -59,7 +61,7 @@ func Sum(parts ...protocol.Part) Totals {
 	buses, priceSum := 0, 0.0
 	for i := range parts {
 		out := &parts[i].Outputs
-		t.add(out)
+		t.add(&parts[i])
 		for _, p := range out.Prices {
 			if buses == 0 {
 				t.MinLMP, t.MaxLMP = p.LMP, p.LMP
@@ -69,13 +71,14 @@ func Sum(parts ...protocol.Part) Totals {
 		}
 	}
 	// Under a megawatt, the rounding of the payment would show in the price.
-	if t.LoadMW >= 1 {
-		t.MeanLMP = t.LoadPaymentPerH / t.LoadMW
+	servedMW := t.LoadMW - t.ShortageMW
+	if servedMW >= 1 {
+		t.MeanLMP = t.LoadPaymentPerH / servedMW
 	} else if buses > 0 {
 		t.MeanLMP = priceSum / float64(buses)
 	}
-	t.NetExportMW = t.GenerationMW - t.LoadMW
-	for _, v := range []*float64{&t.GenerationMW, &t.LoadMW, &t.NetExportMW, &t.MeanLMP} {
+	t.NetExportMW = t.GenerationMW - t.SurplusMW - servedMW
+	for _, v := range []*float64{&t.GenerationMW, &t.LoadMW, &t.NetExportMW, &t.MeanLMP, &t.ShortageMW, &t.SurplusMW, &t.OverloadMW} {
 		*v = round(*v, 1e6)
 	}
 	for _, v := range []*float64{&t.CostPerH, &t.LoadPaymentPerH, &t.GenRevenuePerH} {
@@ -84,9 +87,19 @@ func Sum(parts ...protocol.Part) Totals {
 	return t
 }
 
-func (t *Totals) add(out *admm.Outputs) {
+func (t *Totals) add(part *protocol.Part) {
+	out := &part.Outputs
 	for _, g := range out.Gens {
 		t.GenerationMW += g.MW
+	}
+	for _, v := range out.Shortages {
+		t.ShortageMW += v.MW
+	}
+	for _, v := range out.Surpluses {
+		t.SurplusMW += v.MW
+	}
+	for _, v := range part.Overloads {
+		t.OverloadMW += v.MW
 	}
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH

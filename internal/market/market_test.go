@@ -48,14 +48,15 @@ func TestOldInputsAreNeverCalledFresh(t *testing.T) {
 	}
 }
 
-// roster has names for region 1, of which one is an attack on a spreadsheet. Region 2 has left.
-func roster() *pool.Roster {
-	r := pooltest.New(1, 3).Pool.Current()
+// named has names for region 1, of which one is an attack on a spreadsheet. Region 2 has left.
+func named() *pool.Pool {
+	p := pooltest.New(1, 3).Pool
+	r := p.Current()
 	r.Settings.StartMs, r.Agents[0].Name = 0, "North"
 	r.Agents[0].Names = grid.Names{
 		Buses: grid.NameList{{ID: 7, Name: "Harbour"}}, Gens: grid.NameList{{ID: 1, Name: "\t=cmd()\n1"}}, Branches: grid.NameList{{ID: 3, Name: "Cable"}},
 	}
-	return r
+	return p
 }
 
 func TestUndispatchedRegionIsNotCalledHeldAndHasNoPrice(t *testing.T) {
@@ -66,7 +67,7 @@ func TestUndispatchedRegionIsNotCalledHeldAndHasNoPrice(t *testing.T) {
 	}
 	table, _ := Lookup("regions")
 	last := map[string]string{}
-	if err := table.interval(roster(), 3, o, o, func(row []any) error {
+	if err := table.interval(named(), 3, o, o, func(row []any) error {
 		for i, column := range table.Columns() {
 			last[column] = text(row[i])
 		}
@@ -89,8 +90,8 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2,,\n",
 		}},
 		{"regions", 2, 2, []string{
-			second + "150,100,50,20,2500,2000,3000,-1000,1,2,fresh,2,2,North",
-			second + "250,300,-50,30,6000,9000,7500,1500,2,2,fresh,2,2,\n",
+			second + "150,100,50,20,2500,2000,3000,-1000,0,0,1,2,fresh,2,2,North",
+			second + "250,300,-50,30,6000,9000,7500,1500,0,0,2,2,fresh,2,2,\n",
 		}},
 		{"constraints", 3, 3, []string{",3,to-from,-10,1,3,partial,3,3,North,Cable\n"}},
 		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3,North,'=cmd() 1", fourth + "2,250,2,4,carried_over,2,2,,", fourth + "3,0,2,4,carried_over,2,2,,\n"}},
@@ -101,12 +102,45 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 		}
 		var text strings.Builder
 		out := CSV(&text, table)
-		if err := table.Walk(roster(), c.from, c.to, history, out.Row); err != nil || out.Flush() != nil {
+		if err := table.Walk(named(), c.from, c.to, history, out.Row); err != nil || out.Flush() != nil {
 			t.Fatal(err)
 		}
 		if !strings.HasSuffix(text.String(), strings.Join(c.want, "\n")) {
 			t.Errorf("%s:\n%s", c.table, &text)
 		}
+	}
+}
+
+func TestViolationsAreListedAtThePricesOfTheirOwnRoster(t *testing.T) {
+	p := pooltest.New(4, 3)
+	p.SetMarket(pooltest.Market)
+	o := p.SaveScarce()
+	p.SetMarket(grid.Market{})
+	table, _ := Lookup("violations")
+	var text strings.Builder
+	out := CSV(&text, table)
+	if err := table.Walk(p.Pool, 1, 1, func(uint64) (*protocol.Outcome, error) { return o, nil }, out.Row); err != nil || out.Flush() != nil {
+		t.Fatal(err)
+	}
+	for _, row := range []string{",shortage,9,,8.1,5000,40500,1,1,fresh", ",surplus,10,,0.25,1000,250,2,1,fresh", ",overload,,3,3.06,7000,21420,3,1,fresh"} {
+		if !strings.Contains(text.String(), row) {
+			t.Errorf("no row has %s:\n%s", row, &text)
+		}
+	}
+	if all := Sum(o.Parts...); all.NetExportMW != 0 || all.ShortageMW != 8.1 || all.SurplusMW != 0.25 || all.OverloadMW != 3.06 {
+		t.Errorf("the totals are %+v", all)
+	}
+}
+
+func TestTheMeanPriceIsThatOfTheLoadThatIsServed(t *testing.T) {
+	short := []admm.Unbalance{{Bus: 1, MW: 60}, {Bus: 2, MW: 30}}
+	part := protocol.Part{Region: 4, Outputs: admm.Outputs{LoadMW: 100, Shortages: short, LoadPaymentPerH: 50000}}
+	if got := Sum(part); got.MeanLMP != 5000 || got.NetExportMW != -10 {
+		t.Errorf("got %+v", got)
+	}
+	got := ScarcityOf(protocol.Violations(pooltest.Market.Penalties, part))
+	if want := []Scarcity{{protocol.Shortage, 4, 2, 90, 5000}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -16,28 +16,34 @@ import (
 type Table struct {
 	Name    string
 	columns []string
-	rows    func(part *protocol.Part, energy float64, emit func(...any))
+	rows    func(part *protocol.Part, d *dispatched, emit func(...any))
 	// named is the heading for the names of what the rows are about, if that is equipment.
 	named string
 	name  func(names *grid.Names, row []any) string
 }
 
+// dispatched is what a part's rows need of the whole dispatch.
+type dispatched struct {
+	energy    float64
+	penalties grid.Penalties
+}
+
 // Tables are all that there are. The columns of prices are gridstatus's.
 var Tables = []Table{
 	{"prices", []string{"Market", "Location", "Location Type", "LMP", "Energy", "Congestion", "Loss"},
-		func(part *protocol.Part, energy float64, emit func(...any)) {
+		func(part *protocol.Part, d *dispatched, emit func(...any)) {
 			for _, p := range part.Outputs.Prices {
-				emit("REAL_TIME_5_MIN", p.Bus, "Node", p.LMP, energy, round(p.LMP-energy, 1e6), 0)
+				emit("REAL_TIME_5_MIN", p.Bus, "Node", p.LMP, d.energy, round(p.LMP-d.energy, 1e6), 0)
 			}
 		}, "Location Name", func(n *grid.Names, row []any) string { return n.Buses.Of(row[1].(int)) }},
 	{"setpoints", []string{"Generator", "MW"},
-		func(part *protocol.Part, _ float64, emit func(...any)) {
+		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
 			for _, g := range part.Outputs.Gens {
 				emit(g.Gen, g.MW)
 			}
 		}, "Generator Name", func(n *grid.Names, row []any) string { return n.Gens.Of(row[0].(int)) }},
 	{"constraints", []string{"Branch", "Direction", "Shadow Price"},
-		func(part *protocol.Part, _ float64, emit func(...any)) {
+		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
 			for _, c := range part.Outputs.Constraints {
 				direction := "from-to"
 				if c.Shadow < 0 {
@@ -46,15 +52,31 @@ var Tables = []Table{
 				emit(c.Branch, direction, c.Shadow)
 			}
 		}, "Branch Name", func(n *grid.Names, row []any) string { return n.Branches.Of(row[0].(int)) }},
-	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Cost", "Load Payment", "Generator Revenue", "Net Payment"},
-		func(part *protocol.Part, _ float64, emit func(...any)) {
+	{"violations", []string{"Kind", "Bus", "Branch", "MW", "Price", "Penalty"},
+		func(part *protocol.Part, d *dispatched, emit func(...any)) {
+			for _, v := range protocol.Violations(d.penalties, *part) {
+				var bus, branch any = v.Bus, nil
+				if v.Kind == protocol.Overload {
+					bus, branch = nil, v.Branch
+				}
+				emit(v.Kind, bus, branch, v.MW, v.Price, round(v.MW*v.Price, 1e4))
+			}
+		}, "Name", func(n *grid.Names, row []any) string {
+			if bus, ok := row[1].(int); ok {
+				return n.Buses.Of(bus)
+			}
+			return n.Branches.Of(row[2].(int))
+		}},
+	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Cost", "Load Payment", "Generator Revenue",
+		"Net Payment", "Shortage MW", "Surplus MW"},
+		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
 			t := Sum(*part)
 			var meanLMP any = t.MeanLMP
 			if part.Covered == 0 {
 				meanLMP = nil // it has no price, which is not a price of zero
 			}
 			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.CostPerH,
-				t.LoadPaymentPerH, t.GenRevenuePerH, round(t.LoadPaymentPerH-t.GenRevenuePerH, 1e4))
+				t.LoadPaymentPerH, t.GenRevenuePerH, round(t.LoadPaymentPerH-t.GenRevenuePerH, 1e4), t.ShortageMW, t.SurplusMW)
 		}, "", nil},
 }
 
@@ -89,7 +111,7 @@ func (t *Table) Columns() []string {
 // Walk emits the rows of the intervals from one to another, which must all be
 // settled. A refused interval repeats the dispatch that stayed in force, which
 // is what the market settles on. A row's memory is reused for the next.
-func (t *Table) Walk(r *pool.Roster, from, to uint64, get func(uint64) (*protocol.Outcome, error), emit func(row []any) error) error {
+func (t *Table) Walk(p *pool.Pool, from, to uint64, get func(uint64) (*protocol.Outcome, error), emit func(row []any) error) error {
 	var o, dispatch *protocol.Outcome
 	var err error
 	for n := from; n <= to; n++ {
@@ -108,16 +130,17 @@ func (t *Table) Walk(r *pool.Roster, from, to uint64, get func(uint64) (*protoco
 				return err
 			}
 		}
-		if err := t.interval(r, n, o, dispatch, emit); err != nil {
+		if err := t.interval(p, n, o, dispatch, emit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *Table) interval(r *pool.Roster, n uint64, o, dispatch *protocol.Outcome, emit func([]any) error) (err error) {
+func (t *Table) interval(p *pool.Pool, n uint64, o, dispatch *protocol.Outcome, emit func([]any) error) (err error) {
+	r := p.Current()
 	start, end := span(r.Settings, n, o)
-	energy, state := Sum(dispatch.Parts...).MeanLMP, string(StateAfter(o))
+	d, state := &dispatched{Sum(dispatch.Parts...).MeanLMP, dispatch.Penalties(p)}, string(StateAfter(o))
 	var row []any
 	for i := range dispatch.Parts {
 		part, state := &dispatch.Parts[i], state
@@ -125,7 +148,7 @@ func (t *Table) interval(r *pool.Roster, n uint64, o, dispatch *protocol.Outcome
 			state = "undispatched"
 		}
 		member := cmp.Or(r.Member(pool.Agent(part.Region)), new(pool.Member)) // it may have left since
-		t.rows(part, energy, func(values ...any) {
+		t.rows(part, d, func(values ...any) {
 			if err == nil {
 				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered, part.Inputs, name(member.Name))
 				if t.name != nil {

@@ -2,12 +2,14 @@ package node
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/market"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -64,6 +66,14 @@ func (s scrape) port(name string, figures []gate.Figure) {
 	}
 }
 
+// scarcity writes the violations of the dispatch in force.
+func (s scrape) scarcity(sums []market.Scarcity) {
+	for _, v := range sums {
+		s.gauge("violation_mw", "A region's shortages, surpluses or overloads in the dispatch in force, with their price in $/MWh.", v.MW,
+			"region", strconv.Itoa(v.Region), "kind", v.Kind, "price", strconv.FormatFloat(v.Price, 'f', -1, 64))
+	}
+}
+
 // collect writes the figures that replicas and agents share.
 func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *protocol.Head) scrape {
 	s := scrape{out, h.self.String()}
@@ -103,6 +113,12 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))
 		if inForce != nil && state.Notice.Part != nil {
 			s.gauge("inputs_age_intervals", "How much older this region's inputs are than the dispatch in force.", float64(inForce.Interval-state.Notice.Part.Inputs))
+			own, prices := market.Sum(*state.Notice.Part), state.Penalties
+			s.scarcity([]market.Scarcity{ // even if they are 0, so that an operator can draw them
+				{Kind: protocol.Shortage, Region: n.self.ID, MW: own.ShortageMW, Price: prices.ShortagePrice},
+				{Kind: protocol.Surplus, Region: n.self.ID, MW: own.SurplusMW, Price: prices.SurplusPrice},
+				{Kind: protocol.Overload, Region: n.self.ID, MW: own.OverloadMW, Price: prices.LinePriceCap},
+			})
 		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")

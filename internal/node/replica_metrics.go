@@ -24,6 +24,7 @@ type replicaMetrics struct {
 type inForceMetrics struct {
 	head     *protocol.Head
 	outdated market.Outdated
+	scarcity []market.Scarcity
 }
 
 func newReplicaMetrics(r *Replica) *replicaMetrics {
@@ -56,7 +57,8 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	inForce := cmp.Or(r.metrics.inForce.Load(), &inForceMetrics{})
 	if v.InForce != 0 && (inForce.head == nil || inForce.head.Interval != v.InForce) {
 		if record, err := r.Record(v.InForce); err == nil {
-			inForce = &inForceMetrics{record.Outcome.Head, market.OutdatedIn(&record.Outcome)}
+			o := &record.Outcome
+			inForce = &inForceMetrics{o.Head, market.OutdatedIn(o), market.ScarcityOf(protocol.Violations(o.Penalties(r.Pool()), o.Parts...))}
 			r.metrics.inForce.Store(inForce)
 		}
 	}
@@ -65,6 +67,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	s.port("uplink", r.uplink.Figures())
 	s.port("api", r.port.Figures())
 	if inForce.head != nil {
+		s.scarcity(inForce.scarcity)
 		s.gauge("undispatched_regions", "Absent regions that no earlier dispatch could hold, and whose ties count as open.", float64(len(inForce.outdated.Undispatched)))
 		for why, lag := range map[string]market.Lag{"stale": inForce.outdated.Stale, "held": inForce.outdated.Held} {
 			s.gauge("outdated_regions", "Regions of the dispatch in force that had stale inputs, or are held.", float64(len(lag.Regions)), "why", why)

@@ -74,6 +74,9 @@ func (n *agentNode) state() *operator.State {
 		Status: s.Status, Previous: s.previous, Data: s.data, News: s.news, DiskProblem: n.problem(),
 		Links: int(n.replicaCount.Load()), Majority: roster.Majority(), Roster: roster,
 	}
+	if s.Notice != nil && s.Notice.Dispatch() != nil {
+		state.Penalties = s.Notice.Dispatch().Penalties(n.pool.Load())
+	}
 	for _, m := range roster.Replicas {
 		state.Replicas = append(state.Replicas, n.linkStates.of(m.Party.ID))
 	}

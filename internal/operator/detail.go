@@ -35,6 +35,9 @@ type GeneratorDetail struct {
 	MW         *float64 `json:"mw,omitempty"`
 	PreviousMW *float64 `json:"previous_mw,omitempty"`
 	LMP        *float64 `json:"lmp,omitempty"`
+	// These are the least and the most that it could reach in the interval.
+	LowMW  *float64 `json:"low_mw,omitempty"`
+	HighMW *float64 `json:"high_mw,omitempty"`
 }
 
 // A BusDetail is a bus's price, beside its load.
@@ -107,8 +110,14 @@ func detail(in *Inputs, s *State, now time.Time) *Detail {
 	if data == nil {
 		data = in.base
 	}
+	lowMW, highMW := map[int]*float64{}, map[int]*float64{}
+	if s.Reach != nil {
+		for _, g := range s.Reach.Gens {
+			lowMW[g.ID], highMW[g.ID] = &g.MinMW, &g.MaxMW
+		}
+	}
 	for _, g := range data.Gens {
-		d.Generators = append(d.Generators, GeneratorDetail{g, mw[g.ID], previousMW[g.ID], lmp[g.Bus]})
+		d.Generators = append(d.Generators, GeneratorDetail{g, mw[g.ID], previousMW[g.ID], lmp[g.Bus], lowMW[g.ID], highMW[g.ID]})
 	}
 	for _, b := range data.Buses {
 		d.Buses = append(d.Buses, BusDetail{b.ID, b.LoadMW + b.ShuntMW, lmp[b.ID], previousLMP[b.ID]})

@@ -16,11 +16,12 @@ type State struct {
 	Majority    int
 	DiskProblem string // why its last write failed, until one succeeds
 
-	Roster   *pool.Roster // for its names
-	Replicas []Link
-	Previous *protocol.Notice // of the dispatch that was in force before, or nil
-	Data     *grid.Region     // that the region's part was computed from, or nil
-	News     <-chan struct{}  // closed when there is a new outcome, or Rejoined changes
+	Roster    *pool.Roster   // for its names
+	Penalties grid.Penalties // of the dispatch in force
+	Replicas  []Link
+	Previous  *protocol.Notice // of the dispatch that was in force before, or nil
+	Data      *grid.Region     // that the region's part was computed from, or nil
+	News      <-chan struct{}  // closed when there is a new outcome, or Rejoined changes
 }
 
 // Ready reports whether the agent can take part in an interval.
@@ -77,6 +78,10 @@ type InForce struct {
 	Generators  []SetPoint   `json:"generators"`
 	Buses       []Price      `json:"buses"`
 	Constraints []Constraint `json:"constraints"`
+	// Violations are the region's own. The set points take it for granted that the load of
+	// a shortage is not served, and that a surplus is got rid of.
+	Violations  []protocol.Violation `json:"violations"`
+	PenaltyPerH float64              `json:"penalty"`
 }
 
 // A SetPoint is what a generator is to produce.
@@ -114,18 +119,18 @@ func describe(region int, s *State, inputs InputStatus, now time.Time) *Dispatch
 		}
 	}
 	if s.Notice.Dispatch() != nil {
-		d.InForce = describeInForce(s.Notice, now)
+		d.InForce = describeInForce(s.Notice, s.Penalties, now)
 	}
 	return d
 }
 
-func describeInForce(n *protocol.Notice, now time.Time) *InForce {
+func describeInForce(n *protocol.Notice, prices grid.Penalties, now time.Time) *InForce {
 	head := n.Dispatch().Head
 	opened := time.UnixMilli(head.OpenedMs).UTC()
 	f := &InForce{
 		Interval: head.Interval, Digest: head.Digest(), Opened: opened, AgeSeconds: now.Sub(opened).Seconds(),
 		CarriedOver: !n.Latest.Saved(), Absent: n.Part == nil || !head.Covers(n.Part.Region),
-		Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{},
+		Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{}, Violations: []protocol.Violation{},
 	}
 	if n.Part == nil {
 		return f
@@ -133,6 +138,8 @@ func describeInForce(n *protocol.Notice, now time.Time) *InForce {
 	outputs := &n.Part.Outputs
 	f.Covered, f.CostPerH, f.LoadMW = n.Part.Covered, outputs.CostPerH, outputs.LoadMW
 	f.Inputs, f.Stale = n.Part.Inputs, !f.Absent && n.Part.Inputs < head.Interval
+	f.Violations = protocol.Violations(prices, *n.Part)
+	f.PenaltyPerH = protocol.PenaltyPerH(f.Violations)
 	for _, g := range outputs.Gens {
 		f.Generators = append(f.Generators, SetPoint(g))
 	}

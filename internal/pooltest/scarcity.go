@@ -11,6 +11,31 @@ import (
 // Market has ramp limits and every penalty price.
 var Market = grid.Market{RampMinutes: 5, Penalties: grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000}}
 
+// Strained has a cap so low that a line gives way before load does.
+var Strained = grid.Market{Penalties: grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 2000}}
+
+// StrainedRegions are Regions of three buses that have too little generation, and too weak
+// a grid. Under the market Strained, each is short at its two buses without a generator,
+// and overloads its first line and the tie that starts in it.
+func StrainedRegions(count int) []*grid.Region {
+	regions := Regions(count, 3)
+	for _, r := range regions {
+		r.Gens[0].MaxMW, r.Lines[0].LimitMW = 25, 5
+		for i := range r.Ties {
+			r.Ties[i].LimitMW = 5
+		}
+	}
+	return regions
+}
+
+// NewStrained founds a pool of four such regions. Its Runs have real violations.
+func NewStrained() *Pool {
+	p := New(4, 3)
+	p.Regions = StrainedRegions(4)
+	p.SetMarket(Strained)
+	return p
+}
+
 // SaveScarce is Save with made-up violations, in a pool that has penalty prices. The first
 // region is 8.1 MW short at its last bus, the second has a surplus of 0.25 MW at its own, and
 // the third overloads its first line by 3.06 MW.

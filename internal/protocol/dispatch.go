@@ -171,6 +171,11 @@ func (l Leaf) endorsement(roster Hash) Hash {
 	}))
 }
 
+// Endorse puts the leaf forward, with its own region's key.
+func (l Leaf) Endorse(roster Hash, secret *pool.Secret) pool.Signature {
+	return secret.Sign(l.endorsement(roster))
+}
+
 // Endorsed checks that the leaf is one that its own region put forward.
 func (l Leaf) Endorsed(r *pool.Roster, sig pool.Signature) error {
 	digest := l.endorsement(r.Hash)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
@@ -47,6 +48,12 @@ func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
 	remove := func(region int) func(*pooltest.Pool, *pool.Amendment) {
 		return func(_ *pooltest.Pool, a *pool.Amendment) { a.Remove = []int{region} }
 	}
+	market := func(change func(*grid.Market)) func(*pooltest.Pool, *pool.Amendment) {
+		return func(p *pooltest.Pool, a *pool.Amendment) {
+			a.Settings = new(p.Pool.Current().Settings)
+			change(&a.Settings.Market)
+		}
+	}
 	// In a ring of ten, region 1 is not in the pool. Regions 2, 4, 5 and 7 are absent.
 	absent := []int{2, 4, 5, 7}
 	for name, c := range map[string]struct {
@@ -56,6 +63,11 @@ func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
 		"a new bus":              {edit(4, func(t *pool.Territory) { t.Buses = append(t.Buses, 99) }), nil},
 		"a retired generator":    {edit(7, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), []int{7}},
 		"a lost bus":             {edit(5, func(t *pool.Territory) { t.Buses = slices.Delete(t.Buses, 1, 2) }), []int{4, 5}},
+		"a lost line":            {edit(7, func(t *pool.Territory) { t.Lines = t.Lines[1:] }), []int{7}},
+		"other prices":           {market(func(m *grid.Market) { m.ShortagePrice, m.LinePriceCap, m.RampMinutes = 1, 2, 0 }), nil},
+		"no more shortages":      {market(func(m *grid.Market) { m.ShortagePrice = 0 }), absent},
+		"no more overloads":      {market(func(m *grid.Market) { m.LinePriceCap = 0 }), absent},
+		"a first surplus price":  {market(func(m *grid.Market) { m.SurplusPrice = 1 }), absent},
 		"a neighbour leaves":     {remove(3), []int{2, 4, 5}},
 		"another region leaves":  {remove(9), nil},
 		"a tie to a non-member":  {edit(2, func(t *pool.Territory) { t.Ties[0].MWPerRad *= 2 }), []int{2}},
@@ -75,6 +87,7 @@ func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
 			}
 		}
 		amend(remove(1))
+		amend(market(func(m *grid.Market) { m.RampMinutes, m.ShortagePrice, m.LinePriceCap = 5, 5000, 7000 }))
 		last := p.Save().Head
 		amend(c.amend)
 		holding, _ := protocol.NewHolding(p.Pool, p.Pool.Current(), last, absent)
@@ -88,5 +101,10 @@ func TestUndispatchedRegionHasNoFigures(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Save()
 	o := p.SaveAltered(func(parts []protocol.Part) { parts[2].Covered, parts[2].Inputs = 0, 0 }, 3)
+	wantError(t, o.Verify(p.Pool), "undispatched")
+	o = p.SaveAltered(func(parts []protocol.Part) {
+		parts[2] = protocol.Undispatched(3)
+		parts[2].Overloads = admm.Overloads{{Branch: 3, MW: 1}}
+	}, 3)
 	wantError(t, o.Verify(p.Pool), "undispatched")
 }

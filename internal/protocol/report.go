@@ -92,7 +92,7 @@ func (rep *Report) Sign(secret *pool.Secret) {
 		res.BoundaryDigest, res.StandInDigest = BoundaryDigest(&res.Boundary), StandInDigest(&res.StandIn)
 		res.Overloads = res.Boundary.Overloads()
 		part := rep.Part()
-		res.Endorsement = secret.Sign(part.Leaf().endorsement(rep.Roster))
+		res.Endorsement = part.Leaf().Endorse(rep.Roster, secret)
 	}
 	rep.Signature = secret.Sign(rep.Digest())
 }

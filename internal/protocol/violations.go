@@ -24,9 +24,6 @@ const (
 	Overload = "overload" // flow on a branch beyond its limit
 )
 
-// ViolationKinds has those in the order in which they are listed.
-var ViolationKinds = []string{Shortage, Surplus, Overload}
-
 // A Violation is a limit that gave way at its penalty price, in the form that is published.
 type Violation struct {
 	Kind   string  `json:"kind"`
@@ -59,6 +56,14 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		all = append(all, list...)
 	}
 	return all
+}
+
+// Penalties are the prices of the roster that o was made under, if p has that.
+func (o *Outcome) Penalties(p *pool.Pool) (prices grid.Penalties) {
+	if r, err := o.Roster(p); err == nil {
+		prices = r.Settings.Market.Penalties
+	}
+	return prices
 }
 
 // PenaltyPerH is what some violations cost, to four decimals. Each operation is rounded by

@@ -27,6 +27,13 @@ const (
 	// RaisedPrices gives one region higher prices than the solution has.
 	RaisedPrices Scheme = "raised prices"
 
+	// LoweredCap solves as if lines gave way at a lower price.
+	LoweredCap Scheme = "lowered cap"
+	// UnderstatedOverloads tells every region of half its overloads.
+	UnderstatedOverloads Scheme = "understated overloads"
+	// HiddenShortage publishes none of one region's shortages.
+	HiddenShortage Scheme = "hidden shortage"
+
 	// The rest call as many regions absent as the pool allows, and need an earlier
 	// dispatch. FalseAbsence does no more than that.
 	FalseAbsence Scheme = "false absence"
@@ -34,7 +41,16 @@ const (
 	ChangedOutputs Scheme = "changed outputs"
 	// PhantomStandIn solves as if one of the absent injected more.
 	PhantomStandIn Scheme = "phantom stand-in"
+	// UnlistedOverloads publishes none of the overloads of one of the absent.
+	UnlistedOverloads Scheme = "unlisted overloads"
+	// ChangedShortage publishes less of the shortage of one of the absent.
+	ChangedShortage Scheme = "changed shortage"
 )
+
+// wrongsTheAbsent reports whether a scheme's dispatch is wrong at an absent region.
+func (s Scheme) wrongsTheAbsent() bool {
+	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, UnlistedOverloads, ChangedShortage}, s)
+}
 
 // nothingToForge counts the solves that proved the junta's market to have no dispatch.
 const nothingToForge = "nothing to forge"
@@ -76,7 +92,7 @@ func Coup(scheme Scheme) Harm {
 		for _, n := range w.replicas {
 			j.handover.Done = append(j.handover.Done, protocol.NewDone(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
 		}
-		if scheme == FalseAbsence || scheme == ChangedOutputs || scheme == PhantomStandIn {
+		if scheme == FalseAbsence || scheme.wrongsTheAbsent() {
 			for position := range j.roster.MaxAbsent() {
 				j.absent = append(j.absent, j.roster.Region(position))
 			}
@@ -156,6 +172,9 @@ func (j *junta) next(mayClose bool) *protocol.Round {
 			d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
 			nonces = append(nonces, rep.Result.Nonce)
 		}
+		if j.scheme == HiddenShortage {
+			r.Draft.Parts[int(j.w.Seed)%j.w.Regions].Outputs.Shortages = nil
+		}
 		r.Header.Nonces = must(musig.SumNonces(nonces))
 		return r
 	}
@@ -185,9 +204,16 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 	if j.scheme == PhantomStandIn {
 		m.StandIns[(j.victim()+j.tries/2)%len(j.absent)].InjectionsMW[0] += []float64{0.05, -0.05}[j.tries%2]
 	}
+	prices := j.w.penalties()
+	if j.scheme == LoweredCap {
+		prices.LinePriceCap *= 0.99
+	}
 	var err error
-	if r.Update, err = admm.NewSolver(j.w.penalties()).Solve(problem(*m)); err != nil {
+	if r.Update, err = admm.NewSolver(prices).Solve(problem(*m)); err != nil {
 		return err
+	}
+	if j.scheme == UnderstatedOverloads {
+		halveOverloads(r.Update)
 	}
 	for i := range r.Update.Slices[victim].Prices {
 		if j.scheme == RaisedPrices {
@@ -195,6 +221,16 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 		}
 	}
 	return nil
+}
+
+// halveOverloads reports whether the update had any.
+func halveOverloads(u *admm.Update) (had bool) {
+	for _, s := range u.Slices {
+		for i := range s.Over {
+			s.Over[i].MW, had = math.Ceil(s.Over[i].MW*1e6/2)/1e6, true
+		}
+	}
+	return had
 }
 
 func (j *junta) issue(r *protocol.Round) {
@@ -236,7 +272,7 @@ func (j *junta) onShare(p packet) {
 	j.certified = true
 	var next protocol.Message = j.twin.certificate()
 	if j.round.Draft != nil {
-		if j.scheme == ChangedOutputs || j.scheme == PhantomStandIn {
+		if j.scheme.wrongsTheAbsent() {
 			j.w.fail("audit", errors.New("the agents sealed a dispatch that is wrong at an absent region"))
 		}
 		lock := j.twin.lock()

@@ -32,8 +32,14 @@ func (j *junta) hold() *protocol.Draft {
 	d := new(protocol.Draft)
 	for position := range j.absent {
 		part, boundary := j.last().Parts[position], must(j.standIn(position).Boundary(&j.closing.Update.Slices[position]))
-		if part = part.Hold(boundary); j.scheme == ChangedOutputs && position == j.victim() {
+		switch part = part.Hold(boundary); {
+		case position != j.victim():
+		case j.scheme == ChangedOutputs:
 			part.Outputs.LoadMW++
+		case j.scheme == UnlistedOverloads:
+			part.Overloads = nil
+		case j.scheme == ChangedShortage:
+			part.Outputs.Shortages = part.Outputs.Shortages[1:]
 		}
 		d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, part), append(d.Boundaries, *boundary), append(d.Endorsements, pool.Signature{})
 	}

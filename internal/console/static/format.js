@@ -8,6 +8,8 @@ const formats = [0, 1, 2].map((digits) => new Intl.NumberFormat('en-US', {
 export const number = (x, digits = 0) => formats[digits].format(x).replace('-', '−');
 export const signed = (x, digits = 0) => (x >= 0.5 * 10 ** -digits ? '+' : '') + number(x, digits);
 export const dollars = (x, digits = 2) => number(x, digits).replace(/^(−?)/, '$1$$');
+// megawatts never rounds a violation away.
+export const megawatts = (mw) => (mw < 0.01 ? '<0.01' : number(mw, mw < 100 ? 2 : 0));
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 
 // A leader chooses an interval's time, and it may be one that no Date can hold.
@@ -33,6 +35,9 @@ export const lags = ({ outdated }) => [['absent', outdated?.held], ['on stale in
   .filter(([, lag]) => lag?.regions.length > 0)
   .map(([how, lag]) => `${count(lag.regions.length, 'region')} ${how} (${number(lag.load_mw)} MW, up to ${count(lag.intervals, 'interval')})`)
   .concat(outdated?.undispatched.length > 0 ? [`${count(outdated.undispatched.length, 'region')} never dispatched (ties open)`] : []);
+
+// scarcities has a phrase for each kind of violation in some totals.
+export const scarcities = (t) => ['shortage', 'surplus', 'overload'].filter((kind) => t?.[`${kind}_mw`] > 0).map((kind) => `${megawatts(t[`${kind}_mw`])} MW ${kind}`);
 
 // staleInputs says how old a region's inputs are, unless they are the dispatch's own.
 export const staleInputs = (r) => r.inputs < r.covered && (r.inputs > 0 ? `Inputs of interval ${r.inputs}` : 'No inputs yet');

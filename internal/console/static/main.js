@@ -1,7 +1,7 @@
 // The frame around every page: the header, the warning banner and the routes.
 
 import { now, ownRegion } from './api.js';
-import { banner, caveat, warnings } from './banner.js';
+import { alarming, banner, caveat } from './banner.js';
 import { foreign, h, patch, tag } from './dom.js';
 import { clock } from './format.js';
 import { history } from './pages/history.js';
@@ -50,7 +50,7 @@ function refresh() {
   const link = (section, ...text) => h('a', { href: `#/${section}`, 'aria-current': section === page.section && 'page' }, text);
   document.body.dataset.trust = trust();
   document.body.dataset.verified = Boolean(verified());
-  document.title = `${warnings().length > 0 ? '(!) ' : ''}${status ? `${status.pool} · ` : ''}Tieline`;
+  document.title = `${alarming() ? '(!) ' : ''}${status ? `${status.pool} · ` : ''}Tieline`;
   show('pool', status && [foreign(status.pool), h('code', { title: `The pool's fingerprint: ${status.fingerprint}` }, status.fingerprint.slice(0, 8))]);
   show('nav', ownRegion && link('region', 'My region'), link('', 'Overview'), link('history', 'History'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
   show('source', origin(), tag(...trustTags[trust()]), h('time', `${clock(now())} UTC`));

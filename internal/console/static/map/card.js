@@ -2,6 +2,7 @@
 
 import { facts, h, tag } from '../dom.js';
 import { count, dollars, number, signed, staleInputs } from '../format.js';
+import { regionFacts } from '../panels/violations.js';
 
 export function card(roster, id, figures, trouble, pinned) {
   const { buses, ties } = roster.region(id);
@@ -10,6 +11,7 @@ export function card(roster, id, figures, trouble, pinned) {
     h('h3', h('span', roster.title(id)), trouble && tag(trouble === 'Barred' ? 'bad' : 'warn', trouble)),
     h('p.quiet', `${number(buses)} ${buses === 1 ? 'bus' : 'buses'} · ${count(ties.length, 'tie')} to ${count(neighbours, 'region')}`),
     figures?.covered > 0 ? facts(
+      ...regionFacts(figures.violations),
       ['Mean price', `${dollars(figures.mean_lmp)}/MWh`],
       ['Bus prices', `${dollars(figures.min_lmp)} to ${dollars(figures.max_lmp)}`],
       ['Load', `${number(figures.load_mw, 1)} MW`],

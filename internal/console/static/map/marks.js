@@ -10,6 +10,13 @@ const pair = (x, y) => `${x.toFixed(1)} ${y.toFixed(1)}`;
 
 export const diamond = (x, y, r) => `M${x - r} ${y}L${x} ${y - r}L${x + r} ${y}L${x} ${y + r}Z`;
 
+// signs has a shape for each kind of violation.
+export const signs = {
+  shortage: (x, y, r) => `M${x - r} ${y - 0.8 * r}H${x + r}L${x} ${y + r}Z`,
+  surplus: (x, y, r) => `M${x - r} ${y + 0.8 * r}H${x + r}L${x} ${y - r}Z`,
+  overload: diamond,
+};
+
 export class Marks {
   // px is the size of a screen pixel, in the map's units.
   constructor(px, crowded) {
@@ -48,6 +55,12 @@ export class Marks {
   // inside marks a region with a binding line of its own, above its number.
   inside(cell) {
     return diamond(cell.x, cell.y - [0, 11, 17][this.#lines(cell)] * this.px, 4.5 * this.px);
+  }
+
+  // violated marks a region with its kinds of violation, side by side above its number.
+  violated(cell, kinds) {
+    const r = (this.#lines(cell) > 0 ? 6.5 : 4.5) * this.px;
+    return kinds.map((kind, i) => signs[kind](cell.x + (2 * i + 1 - kinds.length) * 1.1 * r, cell.y - [0, 13, 19][this.#lines(cell)] * this.px, r)).join('');
   }
 
   // label has a region's number, as many words of its name as fit and, if there is room, a second line.

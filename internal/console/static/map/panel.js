@@ -1,11 +1,12 @@
-// The map of a dispatch: regions by price, their ties, and the lines that bind.
+// The map of a dispatch: regions by price, their ties, the lines that bind, and the limits that give way.
 
 import { empty, h, patch, svg } from '../dom.js';
 import { number } from '../format.js';
+import { violationsIn } from '../panels/violations.js';
 import { atlas } from './atlas.js';
 import { card } from './card.js';
 import { height, width } from './land.js';
-import { Marks, diamond } from './marks.js';
+import { Marks, diamond, signs } from './marks.js';
 import { priceScale } from './scale.js';
 import { Zoom } from './zoom.js';
 
@@ -13,6 +14,9 @@ const maxLinksShown = 2500; // more would hide the prices, so they start switche
 const crowd = 120; // with more regions than this, fewer are labelled
 
 const key = (text, ...marks) => h('span.key', svg('svg', { viewBox: '0 0 20 12', width: 20, height: 12 }, marks), text);
+
+const violationKeys = (kinds) => Object.entries({ shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload' })
+  .filter(([kind]) => kinds.has(kind)).map(([kind, text]) => key(text, svg('path.violated', { d: signs[kind](10, 6, 5.5) })));
 
 const keys = () => [
   key('Ties', svg('path.ties', { d: 'M0 6H20' })),
@@ -23,7 +27,7 @@ const keys = () => [
 ];
 
 export class MapPanel {
-  #layers = Object.fromEntries(['land', 'cells', 'trouble', 'ties', 'binding', 'focus', 'labels'].map((name) => [name, svg('g', { 'data-layer': name })]));
+  #layers = Object.fromEntries(['land', 'cells', 'trouble', 'ties', 'binding', 'focus', 'labels', 'violations'].map((name) => [name, svg('g', { 'data-layer': name })]));
   #hatch = svg('pattern', { id: 'hatch', patternUnits: 'userSpaceOnUse', width: 5, height: 5 }, svg('path', { d: 'M1 0V5' }));
   #image = svg('svg.chart', { role: 'img', 'aria-label': 'Map of regions by price. Each interval has the same figures as a table.' }, this.#hatch, Object.values(this.#layers));
   #zoom = new Zoom(this.#image, width, height, () => this.#drawMarks());
@@ -90,7 +94,7 @@ export class MapPanel {
       path.setAttribute('class', region?.covered > 0 ? scale.classOf(region.mean_lmp) : '');
     });
     patch(this.#title, market && `Interval ${market.summary.interval} · load-weighted, $/MWh · `, 'placed by ties, not by geography');
-    patch(this.#legend, scale?.legend(), h('div.keys', keys()));
+    patch(this.#legend, scale?.legend(), h('div.keys', violationKeys(new Set(violationsIn(market).map((v) => v.kind))), keys()));
     this.#drawMarks();
   }
 
@@ -114,9 +118,14 @@ export class MapPanel {
     this.#hatch.setAttribute('patternTransform', `rotate(45) scale(${px})`);
     patch(this.#layers.ties, this.#ties.checked && svg('path.ties', { d: roster.links.map(({ a, b }) => marks.tie(cells[a], cells[b])).join('') }));
 
-    const flows = binding.filter((line) => line.flow).map((line) => line.flow.map((r) => this.#cell(r))).filter(([a, b]) => a && b);
-    const arrows = flows.map(([from, to]) => marks.arrow(from, to)).join('');
-    const inside = [...new Set(binding.filter((line) => !line.flow).map((line) => this.#cell(line.region)))].filter(Boolean);
+    const arrowsOf = (lines) => lines.filter((line) => line.flow).map((line) => line.flow.map((r) => this.#cell(r))).filter(([a, b]) => a && b)
+      .map(([from, to]) => marks.arrow(from, to)).join('');
+    const arrows = arrowsOf(binding);
+    const violated = [...figures.values()].filter((r) => r.violations.length > 0 && this.#cell(r.region));
+    const overloaded = new Set(violated.flatMap((r) => r.violations.map((v) => v.branch)));
+    const inside = [...new Set(binding.filter((line) => !line.flow && figures.get(line.region).violations.length === 0).map((line) => this.#cell(line.region)))].filter(Boolean);
+    patch(this.#layers.violations, svg('path.overloaded', { d: arrowsOf(binding.filter((line) => overloaded.has(line.branch))) }),
+      violated.map((r) => svg('path.violated', { d: marks.violated(this.#cell(r.region), [...new Set(r.violations.map((v) => v.kind))]) })));
     patch(this.#layers.binding, svg('path.casing', { d: arrows }), svg('path.binding', { d: arrows }),
       svg('path.inside', { d: inside.map((cell) => marks.inside(cell)).join('') }));
 

@@ -2,12 +2,13 @@
 
 import { get, lasting } from '../api.js';
 import { empty, facts, foreign, h, heading, loading, patch, tag } from '../dom.js';
-import { count, moment, number, seconds, signed, span, staleInputs } from '../format.js';
+import { count, dollars, moment, number, scarcities, seconds, signed, span, staleInputs } from '../format.js';
 import { MapPanel } from '../map/panel.js';
 import { regionList } from '../panels/health.js';
 import { bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
 import { sortable } from '../panels/sortable.js';
 import { explanation, figure, marketFigures, unsigned } from '../panels/standing.js';
+import { violationColumns, violationsIn } from '../panels/violations.js';
 import { known, proofsIn } from '../watch.js';
 import { historyOf } from './history.js';
 
@@ -16,8 +17,9 @@ const rowsAtOnce = 100;
 const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => (r.covered > 0 ? show(value(r)) : '–') });
 const price = (x) => number(x, 2);
 const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
+const violatedIn = (r) => scarcities(r).map((text) => [' ', tag('bad', text)]);
 const columns = [
-  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region) }, known.roster?.title(r.region) ?? r.region), warnings(r)] },
+  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region) }, known.roster?.title(r.region) ?? r.region), violatedIn(r), warnings(r)] },
   numeric('Mean $/MWh', (r) => r.mean_lmp, price),
   numeric('Lowest', (r) => r.min_lmp, price),
   numeric('Highest', (r) => r.max_lmp, price),
@@ -54,6 +56,8 @@ export function interval(main, n) {
   const title = h('div.title');
   const [strip, about, verify, regions, binding] = ['.strip', '', '', '', ''].map((kind) => h(`section.panel${kind}`));
   const drawRegions = sortable(regions, columns);
+  const violations = h('section.panel.across', { id: 'violations' });
+  const drawViolations = sortable(violations, violationColumns, { by: 3, most: 8 });
   let drawn = {};
   main.className = 'columns';
   main.append(title, strip);
@@ -66,7 +70,8 @@ export function interval(main, n) {
       h('a.button', { href: last < known.status?.settled && `#/intervals/${last + 1}` }, 'Later →')));
     if (!value) return patch(strip, error ? empty(`This interval cannot be shown: ${error.message}.`) : loading());
     if (drawn.value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
-    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), regions, binding);
+    const violated = violationsIn(value.market);
+    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), regions, binding);
     drawn = { value, roster: known.roster, proofs: known.proofs };
 
     const { summary: s, market } = value;
@@ -76,6 +81,7 @@ export function interval(main, n) {
       marketFigures(market, known.roster));
     patch(about, record(s));
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
+    drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);
     patch(binding, bindingLines(market, rowsAtOnce));
     drawRegions(heading('Regions', count(market?.regions.length ?? 0, 'region')), market?.regions ?? []);
     map.show(known.roster, market, new Map(), 'No dispatch was in force.');

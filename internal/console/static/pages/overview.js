@@ -7,6 +7,7 @@ import { bindingLines, downloads, intervalTable, timeline } from '../panels/ledg
 import { replicas } from '../panels/replicas.js';
 import { running } from '../panels/running.js';
 import { standing } from '../panels/standing.js';
+import { violationsIn, worstViolations } from '../panels/violations.js';
 import { known, trust, verified } from '../watch.js';
 
 const rows = 5;
@@ -22,9 +23,12 @@ function recent() {
 // On a verified map, only a signed dispatch can call a region absent. A replica's word makes it late.
 const onMap = (ailing) => (verified() ? new Map([...ailing].map(([id, kind]) => [id, kind === 'Absent' ? 'Late' : kind])) : ailing);
 
+// Violations matter more than binding lines, and take their place.
+const limits = () => (violationsIn(known.market).length > 0 ? worstViolations(known.market, rows) : bindingLines(known.market, rows));
+
 export function overview(main) {
   const map = new MapPanel();
-  const panels = { standing, running, attendance, replicas, recent, binding: () => bindingLines(known.market, rows) };
+  const panels = { standing, running, attendance, replicas, recent, binding: limits };
   const boxes = Object.fromEntries(Object.keys(panels).map((id) => [id, h('section.panel', { id })]));
   boxes.standing.classList.add('strip');
   main.className = 'columns overview';

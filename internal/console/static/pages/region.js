@@ -3,11 +3,12 @@
 
 import { get, now, ownRegion } from '../api.js';
 import { empty, foreign, h, heading, loading, patch, tag } from '../dom.js';
-import { count, dollars, duration, number, signed } from '../format.js';
+import { count, dollars, duration, megawatts, number, signed } from '../format.js';
 import { inputs, links, payments } from '../panels/agent.js';
 import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
 import { sortable } from '../panels/sortable.js';
 import { figure, unit } from '../panels/standing.js';
+import { violationColumns } from '../panels/violations.js';
 import { known } from '../watch.js';
 
 const readEveryMs = 1000;
@@ -39,7 +40,7 @@ function strip(d, answers) {
   return [
     standing,
     figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered`),
-    figure('Load', [number(t.load_mw), unit('MW')], change('load_mw', 1)),
+    figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `of which ${megawatts(t.shortage_mw)} MW is not served` : change('load_mw', 1)),
     figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
     figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),
   ];
@@ -47,9 +48,10 @@ function strip(d, answers) {
 
 export function region(main) {
   const title = h('div.title');
-  const boxes = Object.fromEntries(['own', 'generators', 'ties', 'buses', 'inputs', 'links', 'payments'].map((id) => [id, h('section.panel', { id })]));
+  const boxes = Object.fromEntries(['own', 'violations', 'generators', 'ties', 'buses', 'inputs', 'links', 'payments'].map((id) => [id, h('section.panel', { id })]));
   boxes.own.classList.add('strip');
   const tables = {
+    violations: sortable(boxes.violations, violationColumns.filter((c) => c.name !== 'Region'), { by: 2, most: 5 }),
     generators: sortable(boxes.generators, generatorColumns, { by: 3, most: 10 }),
     ties: sortable(boxes.ties, tieColumns, { by: 3, most: 8 }),
     buses: sortable(boxes.buses, busColumns, { by: 2, most: 8 }),
@@ -68,9 +70,14 @@ export function region(main) {
   function drawTables(d) {
     const since = d.previous_interval > 0 && `changes are since interval ${d.previous_interval}`;
     const draw = (id, name, none, aside) => (d[id].length > 0 ? tables[id](heading(name, aside), d[id]) : patch(boxes[id], heading(name), empty(none)));
+    const violated = d.in_force?.violations ?? [];
+    boxes.violations.hidden = violated.length === 0;
+    tables.violations(heading('Violations', 'the set points take these for granted, and only you can act on them'), violated);
     draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), since && ` · ${since}`]);
     draw('ties', 'Ties', 'The region has no tie.', d.totals && d.ties.some((t) => t.in_service && t.export_mw === undefined)
       ? 'flows come with the next dispatch that this agent seals' : 'a positive flow is an export');
+    const shortMW = new Map(violated.filter((v) => v.kind === 'shortage').map((v) => [v.bus, v.mw]));
+    for (const b of d.buses) b.served_mw = b.load_mw - (shortMW.get(b.bus) ?? 0);
     draw('buses', 'Prices and loads', '', `${number(d.buses.length)} ${d.buses.length === 1 ? 'bus' : 'buses'}`);
   }
 
@@ -78,7 +85,7 @@ export function region(main) {
     if (performance.now() >= dueMs) read();
     patch(title, h('h1', known.roster?.title(ownRegion) ?? `Region ${ownRegion}`), h('span.quiet', 'No other page shows these loads and offers'));
     if (!detail) return patch(boxes.own, error ? empty(`The region cannot be shown: ${error.message}.`) : loading());
-    if (!drawn) main.append(h('div.stack', boxes.generators, boxes.ties, boxes.buses), h('div.stack', boxes.inputs, boxes.links, boxes.payments));
+    if (!drawn) main.append(h('div.stack', boxes.violations, boxes.generators, boxes.ties, boxes.buses), h('div.stack', boxes.inputs, boxes.links, boxes.payments));
     patch(boxes.own, strip(detail, !error));
     for (const [id, panel] of Object.entries({ inputs, links, payments })) patch(boxes[id], panel(detail));
     if (drawn?.detail !== detail || drawn.roster !== known.roster) drawTables(detail);

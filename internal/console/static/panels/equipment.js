@@ -14,12 +14,14 @@ const change = (name, value, digits) => numeric(name, value, (x) => signed(x, di
 const price = (x) => number(x, 2);
 const power = (x) => number(x, 1);
 
-// bar shows a range, how much of it lies between two values, and a tick at a third.
-function bar(low, high, from, to, tick, full) {
+// bar shows a range, how much of it lies between two values, and a tick at a third. A frame
+// may mark a part of the range.
+function bar(low, high, from, to, tick, full, frame) {
   const x = (mw) => 1 + (barWidth - 2) * (high > low ? Math.min(Math.max((mw - low) / (high - low), 0), 1) : 0);
   return svg('svg.bar', { width: barWidth, height: 14, 'aria-hidden': 'true' },
     svg('rect.track', { x: 1, y: 3, width: barWidth - 2, height: 8, rx: 2 }),
     Number.isFinite(to) && svg(`rect.${full ? 'full' : 'used'}`, { x: Math.min(x(from), x(to)), y: 3, width: Math.abs(x(to) - x(from)), height: 8, rx: 2 }),
+    frame && svg('rect.frame', { x: x(frame[0]), y: 1, width: Math.max(x(frame[1]) - x(frame[0]), 1), height: 12, rx: 1 }),
     Number.isFinite(tick) && svg('path.tick', { d: `M${x(tick)} 0V14` }));
 }
 
@@ -27,7 +29,22 @@ function position(g) {
   if (!g.in_service) return tag('plain', 'Out of service');
   if (g.mw === undefined) return '';
   if (g.pmax - g.pmin < nearMW) return 'Fixed';
-  return g.mw > g.pmax - nearMW ? 'At maximum' : g.mw < g.pmin + nearMW ? 'At minimum' : 'Marginal';
+  if (g.mw > g.pmax - nearMW) return 'At maximum';
+  if (g.mw < g.pmin + nearMW) return 'At minimum';
+  if (g.mw > g.high_mw - nearMW) return tag('warn', 'Ramping up');
+  if (g.mw < g.low_mw + nearMW) return tag('warn', 'Ramping down');
+  return g.curve?.some((p, i) => Math.abs(p.mw - g.mw) < nearMW && g.curve[i + 1]?.mw === p.mw) ? 'At a step' : 'Marginal';
+}
+
+const ramped = (g) => g.in_service && (g.low_mw > g.pmin || g.high_mw < g.pmax);
+
+// offer is the price of a generator's last MW.
+function offer({ curve, mw, c1, c2 }) {
+  if (!curve || mw === undefined) return c1 + 2 * c2 * mw;
+  const next = curve.findIndex((p) => p.mw > mw - nearMW);
+  if (next <= 0) return curve.at(next).price;
+  const [a, b] = [curve[next - 1], curve[next]];
+  return a.price + (b.price - a.price) * Math.min((mw - a.mw) / (b.mw - a.mw), 1);
 }
 
 export const generatorColumns = [
@@ -38,11 +55,12 @@ export const generatorColumns = [
   numeric('Min', (g) => g.pmin, power),
   {
     name: 'Within limits', value: (g) => (g.mw - g.pmin) / (g.pmax - g.pmin),
-    cell: (g) => g.in_service && bar(g.pmin, g.pmax, g.pmin, g.mw, g.previous_mw),
+    cell: (g) => g.in_service && bar(g.pmin, g.pmax, g.pmin, g.mw, g.previous_mw, false, ramped(g) && [g.low_mw, g.high_mw]),
   },
   numeric('Max', (g) => g.pmax, power),
+  { name: 'Ramp window', value: (g) => g.high_mw - g.low_mw, kind: 'figure', cell: (g) => (ramped(g) ? `${power(g.low_mw)} to ${power(g.high_mw)}` : '–') },
   { name: 'State', value: (g) => Number(position(g) === 'Marginal'), cell: position },
-  numeric('Offer, $/MWh', (g) => (g.in_service ? g.c1 + 2 * g.c2 * g.mw : NaN), price),
+  numeric('Offer, $/MWh', (g) => (g.in_service ? offer(g) : NaN), price),
   numeric('Price', (g) => g.lmp, price),
 ];
 
@@ -68,5 +86,5 @@ export const busColumns = [
   numeric('Price, $/MWh', (b) => b.lmp, price),
   numeric('Before', (b) => b.previous_lmp, price),
   change('Change', (b) => b.lmp - b.previous_lmp, 2),
-  numeric('Load pays, $/h', (b) => b.lmp * b.load_mw, (x) => number(x)),
+  numeric('Load pays, $/h', (b) => b.lmp * b.served_mw, (x) => number(x)),
 ];

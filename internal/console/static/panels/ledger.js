@@ -1,7 +1,7 @@
 // Tables of settled intervals, of binding lines, and of what can be downloaded.
 
 import { empty, foreign, h, heading, loading, table, tag } from '../dom.js';
-import { clock, dollars, lags, moment, number, seconds, span } from '../format.js';
+import { clock, dollars, lags, moment, number, scarcities, seconds, span } from '../format.js';
 import { known, proofsIn, trust, verified } from '../watch.js';
 
 export function outcomeTag(summary) {
@@ -23,7 +23,7 @@ export const incidentLink = (proof, filedIn) =>
 
 function notes(s) {
   return h('span.notes', proofsIn(s).map((proof) => incidentLink(proof, s.interval)),
-    lags(s).map((lag) => h('span', lag)), s.reason && foreign(s.reason));
+    scarcities(s.totals).map((text) => tag('bad', text)), lags(s).map((lag) => h('span', lag)), s.reason && foreign(s.reason));
 }
 
 // intervalTable lists summaries, newest first. A long one has more columns.
@@ -48,8 +48,8 @@ export function intervalTable(summaries, long) {
 
 // timeline has a mark for each interval, oldest first.
 export const timeline = (summaries) => h('span.timeline', summaries.map((s) => {
-  const label = `Interval ${span(s)}: ${outcomeTag(s).textContent.toLowerCase()}${proofsIn(s).length > 0 ? ', with an incident' : ''}`;
-  return h(`a.${s.status}.${lags(s).length > 0 ? 'partial' : ''}.${proofsIn(s).length > 0 ? 'proved' : ''}`,
+  const label = `Interval ${span(s)}: ${outcomeTag(s).textContent.toLowerCase()}${scarcities(s.totals).map((text) => `, ${text}`).join('')}${proofsIn(s).length > 0 ? ', with an incident' : ''}`;
+  return h(`a.${s.status}.${lags(s).length > 0 ? 'partial' : ''}.${scarcities(s.totals).length > 0 ? 'scarce' : ''}.${proofsIn(s).length > 0 ? 'proved' : ''}`,
     { href: `#/intervals/${s.interval}`, title: label, 'aria-label': label, tabindex: -1 });
 }));
 
@@ -74,7 +74,7 @@ export function bindingLines(market, most) {
   ];
 }
 
-const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding lines', regions: 'Regions' };
+const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding lines', violations: 'Violations', regions: 'Regions' };
 
 export const downloads = (from, to) => h('span.downloads', 'CSV', Object.entries(tables).map(([name, title]) =>
   h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}`, download: '' }, title)));

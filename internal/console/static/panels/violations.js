@@ -1,0 +1,50 @@
+// Limits that gave way at their penalty prices.
+
+import { h, heading, table, tag } from '../dom.js';
+import { count, dollars, megawatts } from '../format.js';
+import { known } from '../watch.js';
+
+const kinds = { shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload' };
+
+export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r.violations);
+
+const place = (v) => (v.branch ? known.roster?.branch(v.branch) ?? `Branch ${v.branch}` : known.roster?.bus(v.bus) ?? `Bus ${v.bus}`);
+
+export const violationColumns = [
+  { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kinds[v.kind]) },
+  { name: 'Where', value: (v) => -(v.bus ?? v.branch), kind: 'wide half', cell: place },
+  { name: 'Region', value: (v) => -v.region, kind: 'wide half', cell: (v) => known.roster?.title(v.region) ?? v.region },
+  { name: 'MW', value: (v) => v.mw, kind: 'figure', cell: (v) => megawatts(v.mw) },
+  { name: 'Price, $/MWh', value: (v) => v.price, kind: 'figure', cell: (v) => dollars(v.price, 0) },
+  { name: 'Penalty, $/h', value: (v) => v.mw * v.price, kind: 'figure', cell: (v) => dollars(v.mw * v.price, 0) },
+];
+
+// sums adds up some violations by kind and region, and puts the largest first.
+export const sums = (violations) => [...Map.groupBy(violations, (v) => `${v.kind} ${v.region}`).values()]
+  .map((list) => ({ ...list[0], places: list.length, mw: list.reduce((mw, v) => mw + v.mw, 0) })).sort((a, b) => b.mw - a.mw);
+
+// phrases has one for each kind among some violations, with its regions, MW and price.
+export const phrases = (violations) => Object.keys(kinds).map((kind) => sums(violations.filter((v) => v.kind === kind))).filter((list) => list.length > 0)
+  .map((list) => {
+    const where = list.length > 3 ? count(list.length, 'region') : `region${list.length > 1 ? 's' : ''} ${list.map((s) => s.region).join(', ')}`;
+    return `${kinds[list[0].kind]} of ${megawatts(list.reduce((mw, s) => mw + s.mw, 0))} MW in ${where}, at ${dollars(list[0].price, 0)}/MWh`;
+  });
+
+// regionFacts are for one region's card.
+export const regionFacts = (violations) =>
+  sums(violations).map((s) => [h('strong.violated', kinds[s.kind]), `${megawatts(s.mw)} MW at ${dollars(s.price, 0)}`]);
+
+// worstViolations lists the regions that are worst off.
+export function worstViolations(market, most) {
+  const all = sums(violationsIn(market));
+  const several = (s) => (s.branch ? `${s.places} branches` : `${s.places} buses`);
+  return [
+    heading(h('a', { href: `#/intervals/${market.summary.interval}` }, 'Violations'), all.length > most && `the largest ${most} of ${all.length} · `, `penalty ${dollars(market.summary.penalty, 0)}/h`),
+    table([
+      { title: 'Kind', cell: (s) => tag('bad', kinds[s.kind]) },
+      { title: 'Region', kind: 'wide', cell: (s) => [`${s.region}`, h('span.quiet', ' · ', s.places > 1 ? several(s) : place(s))] },
+      { title: 'MW', kind: 'figure', cell: (s) => megawatts(s.mw) },
+      { title: 'Price', kind: 'figure', cell: (s) => dollars(s.price, 0) },
+    ], all.slice(0, most)),
+  ];
+}
