@@ -22,7 +22,8 @@ import (
 // TestReadingScripts runs testdata/reading/*.txtar on a history that has every
 // kind of outcome and proof: as files, as the folder data, and at $API. The
 // replica at $ALONE has no majority, the one at $FRAMING has forged a proof, and
-// the one at $REMOTE is behind TLS and takes nobody for a local user.
+// the one at $REMOTE is behind TLS and takes nobody for a local user. The one at $SCARCE
+// is of another history, whose dispatch has violations.
 func TestReadingScripts(t *testing.T) {
 	p := pooltest.New(4, 2)
 	files := map[string][]byte{"founding.json": p.Pool.Marshal()}
@@ -59,7 +60,16 @@ func TestReadingScripts(t *testing.T) {
 	t.Cleanup(remote.Close)
 	files["ca.pem"] = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: remote.Certificate().Raw})
 	files["tokens"] = []byte("wrong\n" + remote.URL + " sesame\n")
+	scarce := pooltest.New(4, 2)
+	scarce.SetMarket(pooltest.Market)
+	files["scarce.json"], errs[6] = document.WriteOutcome(scarce.Pool, scarce.SaveScarce())
+	if files["scarce-pool.json"] = scarce.Pool.Marshal(); errs[6] != nil {
+		t.Fatal(errs[6])
+	}
+	short := httptest.NewServer(api.New(api.Config{Replica: apitest.NewReplica(scarce), ID: 1}))
+	t.Cleanup(short.Close)
 	urls := []string{
+		"SCARCE=" + short.URL,
 		"API=" + serve(func(*apitest.State) {}), "ALONE=" + serve(func(s *apitest.State) { s.Alone = true }),
 		"FRAMING=" + serve(framing), "REMOTE=" + remote.URL,
 	}

@@ -166,7 +166,7 @@ func (a *Agent) answerable() (c *protocol.Certificate, d *delivery, base uint64)
 		if it == nil || next == nil || c != nil && next.Header.Round <= c.Header.Round {
 			continue
 		}
-		if h := &next.Header; h.Interval != it.number || !a.numbers.mayAct(h) || !a.follows(h) {
+		if h := &next.Header; !a.numbers.mayAct(h) || !a.follows(h) {
 			continue
 		}
 		held := a.inbox.find(next.Header.Digest())

@@ -130,6 +130,8 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 	// This state sets every field that may be left out.
 	full := saved(2)
 	full.Notice.InForce, full.Notice.Latest = full.Notice.Latest, &protocol.Outcome{Refusal: &protocol.Refusal{Last: 3, InForce: 2, Reason: "infeasible"}}
+	full.Notice.Part.Outputs.Shortages, full.Notice.Part.Overloads = []admm.Unbalance{{Bus: 2, MW: 3}}, admm.Overloads{{Branch: 1, MW: 2}}
+	full.Reach, full.Penalties = data, grid.Penalties{ShortagePrice: 5000, LinePriceCap: 7000}
 	full.Open, full.Round, full.DiskProblem, full.Previous = 4, 2, "the disk is full", saved(1).Notice
 	full.Replicas, full.Data = []Link{{1, true, time.Now()}, {Replica: 2}}, data.Clone()
 	tie := grid.Branch{ID: 2, From: 2, To: 3, InService: true, MWPerRad: 100, LimitMW: 50}

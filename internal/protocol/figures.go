@@ -66,8 +66,7 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) {
 		return errors.New("its published overloads are not those of its boundary values")
 	}
-	part := rep.Part()
-	return cmp.Or(rep.claim(r).Consistent(&territory.Outline), part.checkViolations(r, true))
+	return rep.claim(r).Consistent(&territory.Outline)
 }
 
 // Follows checks a consistent report against the round that it answers. slice is

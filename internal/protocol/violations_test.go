@@ -36,7 +36,8 @@ func TestAReaderChecksEveryViolation(t *testing.T) {
 		{"not priced at the pool's cap", func(o outcome) { o.Parts[2].Outputs.Constraints[0].Shadow = -6999.99 }},
 		{"not priced at the pool's cap", func(o outcome) { o.Parts[2].Outputs.Constraints = nil }},
 		{"above the pool's cap", func(o outcome) { o.Parts[0].Outputs.Constraints[0].Shadow = 7000.01 }},
-		// An absent region's shadow prices are old, and its overloads new.
+		// An absent region's prices and revenue were checked in their own dispatch. Its overloads are new.
+		{"", func(o outcome) { o.Parts[3].Outputs.GenRevenuePerH = 1 }},
 		{"", func(o outcome) { o.Parts[3].Overloads = admm.Overloads{{Branch: 4, MW: 1}} }},
 	}...)
 	roster.Settings.Market.LinePriceCap = 0

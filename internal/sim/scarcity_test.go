@@ -94,8 +94,10 @@ func TestLeaderThatLiesAboutAnAbsentRegionsViolationsLosesItsTurn(t *testing.T) 
 	}
 }
 
-func TestAgentThatLiesAboutScarcityIsNamedAndLeftOut(t *testing.T) {
+func TestAgentThatLiesAboutScarcityIsLeftOut(t *testing.T) {
 	t.Parallel()
+	// This report agrees with itself, though not with its round, so it is no proof.
+	unproven := altering("an inflated overload of a tie", func(res *protocol.Result) { res.Boundary.Over[len(res.Boundary.Over)-1].MW = 50 })
 	for _, harm := range []Harm{
 		altering("a hidden shortage", func(res *protocol.Result) { res.Outputs.Shortages = nil }),
 		altering("a shortage where power is cheaper", func(res *protocol.Result) { res.Outputs.Shortages[0].Bus = res.Outputs.Prices[0].Bus }),
@@ -103,12 +105,15 @@ func TestAgentThatLiesAboutScarcityIsNamedAndLeftOut(t *testing.T) {
 			res.Outputs.Surpluses, res.Outputs.Shortages[0].MW = []admm.Unbalance{{Bus: res.Outputs.Prices[0].Bus, MW: 1}}, 3.5
 		}),
 		altering("a hidden overload", func(res *protocol.Result) { res.Boundary.Over = res.Boundary.Over[1:] }),
-		altering("an inflated overload of a tie", func(res *protocol.Result) { res.Boundary.Over[len(res.Boundary.Over)-1].MW = 50 }),
+		unproven,
 		altering("another cap", func(res *protocol.Result) { res.Boundary.LineCap, res.Boundary.Over = 3000, nil }),
 	} {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
-			r := play(t, strained(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: harm}), namesTheLiars)
+			r := play(t, strained(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: harm}))
+			if r.Named[pool.Agent(2)] == (harm.name == unproven.name) {
+				t.Errorf("%v were named", r.Named)
+			}
 			if o := r.Intervals[2].Outcome; !o.Saved() || !slices.Equal(o.Head.Absent, []int{2}) {
 				t.Errorf("interval 2 should be saved without region 2: %+v", o.Head)
 			}

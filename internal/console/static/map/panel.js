@@ -132,7 +132,7 @@ export class MapPanel {
     this.#layers.labels.setAttribute('font-size', 11 * px);
     this.#layers.labels.setAttribute('stroke-width', 3 * px);
     patch(this.#layers.labels, roster.regions.map(({ id, name }, i) =>
-      marks.label(cells[i], { id, name }, figures.get(id)?.covered > 0 ? number(figures.get(id).mean_lmp, 2) : undefined, this.#layers.cells.children[i].getAttribute('class'))));
+      marks.label(cells[i], { id, name }, figures.get(id)?.covered > 0 ? number(figures.get(id).mean_lmp, Math.abs(figures.get(id).mean_lmp) < 1000 ? 2 : 0) : undefined, this.#layers.cells.children[i].getAttribute('class'))));
     this.#focus(this.#hovered, this.#selected);
   }
 

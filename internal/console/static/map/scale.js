@@ -6,6 +6,7 @@ import { dollars } from '../format.js';
 
 const stepsEachWay = 4; // map.css has a colour for each
 const leastStep = 0.05; // $/MWh, so that an uncongested pool is one colour
+const leastShare = 0.001; // of the median, so that at $5,000 a few cents are no colour either
 const outlierShare = 0.04; // so that one price spike does not wash out the rest
 
 const roundUp = (x) => {
@@ -20,7 +21,7 @@ export function priceScale(prices) {
   const median = at(0.5);
   // The steps widen outwards, since most prices crowd around the median.
   const side = (range) => {
-    const step = roundUp(Math.max(leastStep, range / 9));
+    const step = roundUp(Math.max(leastStep, leastShare * Math.abs(median), range / 9));
     return [0.5, 2, 4, 7.5].map((k) => k * step);
   };
   const bounds = [

@@ -40,7 +40,7 @@ function strip(d, answers) {
   return [
     standing,
     figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered`),
-    figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `of which ${megawatts(t.shortage_mw)} MW is not served` : change('load_mw', 1)),
+    figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served` : change('load_mw', 1)),
     figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
     figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),
   ];

@@ -69,7 +69,7 @@ const loading = (t) => Math.abs(t.export_mw) / t.limit_mw;
 export const tieColumns = [
   { name: 'Tie', value: (t) => -t.branch, kind: 'wide major', cell: (t) => known.roster?.branch(t.branch) ?? t.branch },
   { name: 'To', value: (t) => -t.neighbour, kind: 'wide minor', cell: (t) => known.roster?.title(t.neighbour) ?? t.neighbour },
-  numeric('Flow, MW', (t) => t.export_mw, (x) => signed(x, 1)),
+  numeric('Flow, MW', (t) => t.export_mw, (x, t) => (Math.abs(x) > t.limit_mw + nearMW ? tag('bad', `Overloaded: ${signed(x, 1)}`) : signed(x, 1))),
   {
     name: 'Loading', value: loading,
     cell: (t) => (t.in_service ? t.limit_mw > 0 && bar(-t.limit_mw, t.limit_mw, 0, t.export_mw, 0, Boolean(t.shadow_price)) : tag('plain', 'Open')),
