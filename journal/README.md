@@ -103,3 +103,4 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [many-machines](many-machines.md) | On 44 machines an interval takes about 1.1 s at 40 ms and 1.9 s at 80. A leader that dies adds 0.1 s, or 1.2 s if it dies silently. |
 | [utility-links](utility-links.md) | Over real TCP with caps and 1% loss, two cold starts of 406 intervals were refused. Once that was mended all 358 were saved, 126 of them with a fault. |
 | [large-reports](large-reports.md) | A large report goes to the leader alone, which passes it on. A cold start on 1.5 Mbit/s that was refused takes 6 s. |
+| [market-checks](market-checks.md) | The checks of curves, ramps and penalties were written from the specification, and agree with the outside judge on 259 random markets. Absurd inputs overflowed two published sums. |
