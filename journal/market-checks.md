@@ -41,11 +41,13 @@ So a few random seeds do not take the place of the scenarios.
 
 ## What the first campaigns found
 
-The grids are small and the inputs absurd, and both findings were about the fifteen digits of a published sum.
+The grids are small and the inputs absurd, and two findings were about the fifteen digits of a published sum.
 
 - A load of -100,000,000 MW at -$1,000 pays more than `load_payment` can hold, which stops at $90 billion an hour
   (6 of the first 300 seeds). That bound was deliberate, but no document had it. The protocol's page now does, and the
   referee holds payments to it.
 - A minimum output of 1,000,000 MW with a quadratic cost of 0.26 costs more than `cost` could hold. The region had no
   valid result, so after 51 rounds every region was asked to disclose its data, and the honest one was left out
-  (3 of 4,000 runs).
+  (3 of 4,000 runs). A region's cost now stops at the same bound.
+- An absurd load made the coordinator send every region its prices in two parts, for precision. An undispatched region
+  has no prices, so the witnesses found its second part missing, and named an honest leader.

@@ -40,8 +40,8 @@ func published(parts ...protocol.Part) gridtest.Dispatch {
 // sameDollars allows for the rounding of the figures that go into a sum of that size.
 func sameDollars(a, b, size float64) bool { return math.Abs(a-b) <= 0.5+1e-6*math.Abs(size) }
 
-// mostPaymentPerH is where a published payment stops, as docs/protocol.md says.
-const mostPaymentPerH = 9e10
+// publishable stops a sum where docs/protocol.md says that a region's do.
+func publishable(perH float64) float64 { return min(max(perH, -9e10), 9e10) }
 
 // checkAccounts sees that an honest region publishes its true load and cost, and that
 // its loads pay for what is served.
@@ -51,8 +51,7 @@ func checkAccounts(r *grid.Region, p *protocol.Part, d gridtest.Dispatch) error 
 		paid := (b.LoadMW + b.ShuntMW - d.Shortage[b.ID]) * d.LMP[b.ID]
 		loadMW, payment, size = loadMW+b.LoadMW+b.ShuntMW, payment+paid, size+math.Abs(paid)
 	}
-	payment = min(max(payment, -mostPaymentPerH), mostPaymentPerH)
-	switch cost := gridtest.Cost([]*grid.Region{r}, d.MW); {
+	switch cost, payment := publishable(gridtest.Cost([]*grid.Region{r}, d.MW)), publishable(payment); {
 	case !(math.Abs(loadMW-p.Outputs.LoadMW) <= gridtest.ToleranceMW):
 		return fmt.Errorf("region %d publishes a load of %.3f MW, and has %.3f", p.Region, p.Outputs.LoadMW, loadMW)
 	case !sameDollars(cost, p.Outputs.CostPerH, cost):
