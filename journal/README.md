@@ -18,6 +18,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [auction](auction.md) | Newton's method with an amended factor clears 700 binding lines in a fraction of the time of plain rounds. |
 | [privacy](privacy.md) | Generators work from offers that are blurred to $1 until the price comes near. An attack on the reports then finds 2 to 9% of the held offers, not 80%. |
 | [cold-solve](cold-solve.md) | Blocked products, dense fronts and a lazier active set cut the work of a large cold solve to a quarter. |
+| [penalty-prices](penalty-prices.md) | A shortage is a unit that runs from all the load up to none, so an absurd load never enters a sum. Steps cost bids a round, and plain rounds twenty. |
 | [barrier](barrier.md) | Built in Go and raced on real clusters, the closest rival was 3 to 8% faster on three workloads and slower on three. ADMM stays. |
 | [pacing](pacing.md) | Tuned slopes cut a warm interval from 10.7 rounds to 7.9. The leader may run 8 rounds ahead of a straggler. |
 | [factorisation](factorisation.md) | Eliminating a graph's nodes gives both the factor and a region's equivalent, which then cannot create power. |

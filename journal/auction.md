@@ -49,6 +49,17 @@ Those are single runs on a busy machine. A second run of the last row, with the 
   3e-7 MW. Such a step is now taken, but is not stretched.
 - **Plain steps where damping outweighs the true response.** They zigzag. Conjugate gradients, with the last point, took the
   failures on awkward grids from 14 in 18,000 intervals to 7 in 36,000.
+- **Long steps on a new pattern.** While the prices of an infeasible interval ran to 9e7, each such step overshot the breaches
+  that it could mend and pushed an offer off the margin, for thousands of iterations. Five refusals on PGLib's grids fell back to
+  plain rounds for that. The first step on a pattern is now at most Newton's, and one does.
+- **Softening the offers first,** so that each spans $10, then $1, and so on. With ten steps on every unit and loads up by half, it cut
+  the iterations on `goc10000-400-congested` fourfold, but each then needed dozens of amendments. The work fell by a tenth, and the
+  worst auction's by a third, and on `8387_pegase` the cold interval got slower. It is in [auction/soften.patch](auction/soften.patch).
+
+## What is still slow
+
+An infeasible interval under hard limits can take thousands of iterations at the ceiling. On `4661_sdet__api` a refusal costs the leader 5 s,
+where plain rounds took 0.7 s in all. A jump of a quarter in every load, with stepped offers and 500 binding lines, costs 4 to 8 s.
 
 ## Hostile bids
 
@@ -56,4 +67,5 @@ A region has at most as many bids as generators. Both tries at an auction share 
 asks for plain rounds, which a witness countersigns only if its own try fails too. We gave one region of
 `goc10000-400-congested` blocks of 10,000,000 MW with the steepest slope allowed and footprints of up to 1e7, in 16 ways. The
 leader's solves for the interval took at most 5.3 s and a witness's checks 2.3 s, on an overloaded machine. Each interval was
-saved with the right answer, and none needed the regions' data.
+saved with the right answer, and none needed the regions' data. The budget has since been doubled, for the sake of stepped offers,
+so those times may be twice as long.

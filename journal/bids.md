@@ -73,11 +73,11 @@ On 77 of PGLib's grids, of 1,354 to 10,480 buses in 400 regions, with changing l
 
 | rounds before the final one | 1 | 2 | 3 | 4 | 5 | 7 to 9 |
 | --- | --- | --- | --- | --- | --- | --- |
-| warm intervals | 116 | 262 | 109 | 13 | 4 | |
+| warm intervals | 116 | 262 | 105 | 19 | 2 | |
 | cold intervals | | | | | | 77 |
 
 Every update passed a witness's check, and every dispatch our independent check of optimality. No feasible interval fell
-back. Of 35 infeasible ones, 5 did, and were then refused with a proof.
+back. The 35 infeasible ones were refused with a proof after 2 to 9 rounds, one of them by way of plain rounds.
 
 ## What is weak
 

@@ -212,14 +212,20 @@ func (a *auction) admit() bool {
 
 // advance takes one step of Newton's method.
 func (a *auction) advance() {
-	direction := a.conjugate(a.direction())
+	// The first step on a new pattern is at most Newton's. A longer one would overshoot the
+	// breaches that it can mend, and push offers off the margin, time after time.
+	direction, longest := a.direction(), math.Inf(1)
+	if a.last == nil {
+		longest = 1
+	}
+	direction = a.conjugate(direction)
 	change := make([]float64, len(a.rows))
 	for i, r := range a.active {
 		change[r.index] = direction[i]
 	}
 	p, prices := a.point, a.priceChanges(change)
 	a.eachPrice(prices.Coarse, change, func(k int, price float64) { a.offers[k].move = price })
-	length, blocker := a.search(direction)
+	length, blocker := a.search(direction, longest)
 	for k := range p.takenMW {
 		a.offers[k].lift += length * a.offers[k].move
 	}

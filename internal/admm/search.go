@@ -6,14 +6,14 @@ import (
 	"slices"
 )
 
-// search returns how far to move the multipliers in a direction, given each offer's move
+// search returns how far to move the multipliers in a direction, up to longest, given each offer's move
 // for a length of 1. If an active row's multiplier meets zero or the ceiling first, it also
 // returns that row's position; otherwise -1.
 //
 // What a further step would gain is the active rows' breaches, weighed by the direction.
 // That falls as offers answer to their prices, and the best length is where it is zero.
-func (a *auction) search(direction []float64) (length float64, blocker int) {
-	gain, noise, longest, blocker := 0.0, 0.0, math.Inf(1), -1
+func (a *auction) search(direction []float64, longest float64) (length float64, blocker int) {
+	gain, noise, blocker := 0.0, 0.0, -1
 	for i := range a.active {
 		r := &a.active[i]
 		gain, noise = gain+direction[i]*(r.flowMW-r.targetMW()), noise+math.Abs(direction[i])*exactMW/1000
