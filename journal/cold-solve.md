@@ -36,6 +36,10 @@ two after, taking turns, with 8 workers on a busy machine:
 
 On 77 of PGLib's grids the rounds are as they were: 16.7 cold and 10.1 warm. No sum depends on the number of workers.
 
+At 160,000 buses the second round still took 3.3 to 4.4 s. It started from the first round's 1,403 binding rows, and ended with 459. So a
+warm start now drops the rows that have plenty of room at the old multipliers, if there are many (`cull`). That round then takes about 1.5 s.
+The first still takes 2 to 3 s, and its work grows with the cube of the grid's size.
+
 ## What we guessed wrong, and what we did not build
 
 **With fronts, the sparse solves still took 5 core-seconds.** We blamed the scattered writes, but a solve has only 22,000 of

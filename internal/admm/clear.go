@@ -40,7 +40,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 	// so the first step comes before the first survey.
 	m.reprice(c.point)
 	m.flow(c.point)
-	c.admit(start)
+	c.admit(c.cull(start))
 	quiet, lastMW := 0, math.Inf(1)
 	for range maxPasses {
 		c.step()
@@ -49,7 +49,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 			break
 		}
 		if len(breached) > 0 {
-			c.admit(breached)
+			c.admit(breached, c.imagesOf(breached, factors.of(m, breached)))
 			quiet, lastMW = 0, math.Inf(1)
 			continue
 		}
@@ -61,6 +61,35 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 	}
 	m.work += c.dual.work
 	return c.point
+}
+
+// cull lets go of the rows of a warm start that have so much room that each, by itself,
+// would give up its multiplier. In the second round of a cold interval that is most of
+// them, and the work grows with the square of their number. A wrong guess costs only
+// time, since the row is then breached and comes back.
+func (c *clearing) cull(start []int) (kept []int, images []image) {
+	p, all := c.point, c.imagesOf(start, c.factors.of(c.market, start))
+	var idle []int
+	for k, j := range start {
+		roomMW := c.rows[j].highMW - c.flowMW(p, j)
+		if p.multipliers[j] < 0 {
+			roomMW = c.flowMW(p, j) - c.rows[j].lowMW
+		}
+		if v := all[k].values; j >= len(c.roots) && roomMW > math.Abs(p.multipliers[j])*dot(v, v) {
+			idle = append(idle, j)
+		} else {
+			kept, images = append(kept, j), append(images, all[k])
+		}
+	}
+	if len(idle) < 2*rowsPerPass { // too few to pay for new prices and flows
+		return start, all
+	}
+	for _, j := range idle {
+		p.multipliers[j] = 0
+	}
+	c.reprice(p)
+	c.flow(p)
+	return kept, images
 }
 
 // step solves for the working set, and brings the whole point in line.
@@ -100,10 +129,10 @@ func (c *clearing) survey() (breached []int, worstMW float64) {
 }
 
 // admit adds rows to the working set.
-func (c *clearing) admit(rows []int) {
+func (c *clearing) admit(rows []int, images []image) {
 	old, d := len(c.members), &c.dual
 	c.members = append(c.members, rows...)
-	c.images = append(c.images, c.imagesOf(rows, c.factors.of(c.market, rows))...)
+	c.images = append(c.images, images...)
 	d.response = extendResponse(d.response, c.images)
 	for k, j := range rows {
 		r, multiplier := &c.rows[j], c.point.multipliers[j]
