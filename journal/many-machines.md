@@ -86,6 +86,28 @@ waited for its certificate, and all four such kills, in the first two runs, fell
 dispatch had been proposed to Raft. The present test waits for a gap in the progress: of nine kills,
 six fell in the final round and three, misled by a slow round, in an earlier one. All are counted above.
 
+## 8,000 agents
+
+One later run, of a03e7e4, with bids: a fresh synthetic grid of 160,000 buses in 8,000 regions, each agent a process
+of its own. There were 32 machines of 250 agents and three of one replica, all with 8 cores, and a client. Any two were
+40 ms apart, with no loss, no cap and packets of up to 60,000 bytes. The period and the deadline were 60 s.
+
+| interval | saved, s | read and verified, s | rounds, with the final one | absent |
+| --- | --- | --- | --- | --- |
+| cold | 21.7 | 22.3 | 9 | 0 |
+| warm | 3.3 | 3.7 | 3 | 0 |
+
+The target for the cold one is 30 s. Both dispatches passed `tieline verify` and the outside judge. A replica peaked at 2.6 GB, and an
+agent at 65 MB (median) to 81 MB. In the warm interval's minute the leader used 128 s of CPU and each witness 56,
+which is far more than its 3 s of work on 8 cores can explain. We did not profile the rest.
+
+**Over half of the cold interval went on its first two rounds.** They were certified 4.8 and 12.6 s after the opening,
+and the next seven took 0.9 to 1.6 s each. The honest leader was deposed for leaving the pool idle before its second
+round, and its successor then needed 4 s to have that round certified.
+
+The same pool on one machine of 32 cores, which other work had already overloaded, had saved nothing after two minutes.
+The replicas deposed their leaders again and again. So a pool that is short of processors does not merely get slower.
+
 ## Not measured
 
 Five replicas, lost packets, sites at unequal distances, and the real five-minute pause between

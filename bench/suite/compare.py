@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import changes
 from .harness import WAN, Run, column, say, warm
+from .judging import CORES
 from .speed import note_cpu
 from .table import MISS
 
@@ -34,7 +35,7 @@ def pglib(bench):
         return
     cases = [case for case in sorted(options.pglib.glob("*.m")) if bench.wants(f"pglib-{case.stem}")]
     partition, baseline = bench.build("./bench/regions"), options.baseline.resolve()
-    with ThreadPoolExecutor(max(1, os.cpu_count() // 2)) as pool:
+    with ThreadPoolExecutor(max(1, CORES // 2)) as pool:
         workloads = [w for w in pool.map(lambda case: prepare(bench, partition, case), cases) if w]
         say(f"solving {len(workloads)} cases with both programs")
         solved = list(pool.map(lambda w: (solve(bench, bench.binary, w), solve(bench, baseline, w)), workloads))

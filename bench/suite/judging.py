@@ -6,7 +6,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 PYTHON = "/usr/bin/python3"
-CORES = os.cpu_count()
+CORES = len(os.sched_getaffinity(0))
 LARGE_CASE_BYTES = 5e6  # the judge then takes a minute an interval
 
 
