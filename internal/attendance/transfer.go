@@ -60,6 +60,17 @@ func (r *Register) InTransit(l *Roll, expected func(position int) bool, now time
 	return false
 }
 
+// MayBeSending reports whether a large report on a round that was certified so long ago
+// may still be on its way. Until it has come, the pool only looks idle.
+func (r *Register) MayBeSending(l *Roll, since time.Duration) bool {
+	for i := range r.agents {
+		if a := &r.agents[i]; a.largeBytes > 0 && !a.out && !l.Has(i) && since < r.slackOf(i) {
+			return true
+		}
+	}
+	return false
+}
+
 // MayAskForReport reports whether a replica should stop waiting for a large report to
 // be passed on, and ask the agent. The agent announced it so long ago, and the replica
 // leads so many turns from now. Of the leader and those that ask before the last, at

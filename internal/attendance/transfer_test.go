@@ -106,3 +106,17 @@ func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeReportIsOnItsWayUntilItComesOrIsLate(t *testing.T) {
+	b := large(1000)
+	var roll Roll
+	if b.MayBeSending(&roll, 0) {
+		t.Error("small reports take no time")
+	}
+	if b.Sending(slow, reportBytes); !b.MayBeSending(&roll, timing.Slack) || b.MayBeSending(&roll, timing.Patience) {
+		t.Error("it should be awaited for the agent's slack, and no longer")
+	}
+	if b.Answer(&roll, slow, b.now); b.MayBeSending(&roll, 0) {
+		t.Error("it has come")
+	}
+}

@@ -123,7 +123,7 @@ func (g *gossip) step(founded bool) {
 	leader := g.peers.find(g.leader())
 	status := protocol.Status{
 		Position: g.position(), Handover: *g.turns.Handover(), Barred: g.docket.Barred(), Probe: g.prober.Newest(),
-		HeldBack: !g.active(), Founded: founded, Follows: leader == nil || g.hears(leader),
+		HeldBack: !g.active(), Founded: founded, Follows: leader == nil || g.hears(leader), Working: g.longBusy(),
 	}
 	news := !reflect.DeepEqual(status, g.sent)
 	if g.sent = status; news {

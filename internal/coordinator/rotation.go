@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
@@ -35,15 +36,35 @@ func (r *rotation) activity() activity {
 	return a
 }
 
-// leadersMove reports whether this replica knows of no agent that the pool is waiting
-// for, and has no check of its own to make. A leader that hears too few of them blames itself.
+// leadersMove reports whether this replica knows of nobody that the pool is waiting for,
+// and has no check of its own to make. A leader that hears too few agents blames itself.
+//
+// It takes a peer's word for being at work. That only keeps the pool from counting as
+// idle, so a liar still loses its turn when the interval has stalled.
 func (r *rotation) leadersMove() bool {
 	it := r.it
-	if !it.register.HearsQuorum(r.now()) {
-		return r.leads()
-	}
 	rd := it.book.Latest(r.turns.Turn())
+	switch {
+	case r.busy || r.peerAtWork():
+		return false
+	case !it.register.HearsQuorum(r.now()):
+		return r.leads()
+	case rd != nil && rd.Certificate != nil && it.register.MayBeSending(&rd.Answered, r.clock.Since(rd.CertifiedAt)):
+		return false
+	}
 	return !it.register.Awaits() && (rd == nil || rd.Checked && !rd.AwaitsAudit())
+}
+
+// peerAtWork reports whether another replica says that it is making a long solve or check.
+func (r *rotation) peerAtWork() bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return r.hears(p) && p.status.Working })
+}
+
+// awaitsCheck reports whether this replica leads, and has good reason to wait for a witness
+// that says it is checking. A check repeats the leader's own solve at most, so the leader
+// allows it twice the time that this took. A lying witness can gain no more.
+func (r *rotation) awaitsCheck() bool {
+	return r.leads() && !r.busy && r.peerAtWork() && r.clock.Since(r.busySince) < 3*r.jobTook
 }
 
 // step times the leader. trial says that the witness is timing the leader's solve.
@@ -53,13 +74,13 @@ func (r *rotation) step(trial bool) {
 		// No leader can get anywhere while too few agents are up. A leader that hears too
 		// few still times itself, since the fault may be in its own links.
 		hopeless := !r.leads() && !it.register.HearsQuorum(r.now())
-		elapsed, excused := min(r.clock.Since(r.steppedAt), protocol.Retry), trial || hopeless || r.longJob()
+		elapsed, excused := min(r.clock.Since(r.steppedAt), protocol.Retry), trial || hopeless || r.longJob() || r.awaitsCheck()
 		waiting := it.register.HeldUp() || it.register.AwaitsSeal() && it.watch.Sealing(elapsed)
 		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), excused || waiting)
 		if seen := r.activity(); seen != r.seen {
 			r.seen = seen
 			it.watch.Stir()
-		} else if !excused && !r.busy && r.leadersMove() {
+		} else if !excused && r.leadersMove() {
 			it.watch.Idle(elapsed)
 		}
 	}
@@ -81,9 +102,7 @@ func (r *rotation) step(trial bool) {
 // longJob reports whether the replica's own solve or check is taking long enough to
 // be held in the leader's favour. Only the first after each certified round is, or a
 // liar could stop the watch by giving the witnesses one round after another to check.
-func (r *rotation) longJob() bool {
-	return r.busy && r.jobs <= 1 && r.clock.Since(r.busySince) > r.it.timing.Silence/4
-}
+func (r *rotation) longJob() bool { return r.longBusy() && r.jobs <= 1 }
 
 // objection says why the present leader should go, or returns nil.
 func (r *rotation) objection() error {

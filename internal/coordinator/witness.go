@@ -50,7 +50,7 @@ func (w *witness) step() error {
 		w.object(w.follow(leader, w.round))
 	}
 	w.askAround()
-	w.tryWhenSlow()
+	w.tryWhenSlow(leader)
 	return w.objection
 }
 
@@ -221,13 +221,15 @@ type trial struct {
 func (w *witness) working() bool { return w.trial.running }
 
 // tryWhenSlow starts a trial if the leader is taking a good while over its next round.
-func (w *witness) tryWhenSlow() {
+// It waits until the leader says that it is at work. By then both hold the same reports,
+// and a trial on earlier ones would say nothing about how long the leader needs.
+func (w *witness) tryWhenSlow(leader *peer) {
 	it, rd := w.it, w.round
 	wait := it.timing.Silence
 	if it.opening.age(w.clock.Wall) > it.timing.Hurry {
 		wait /= 2 // turns are short by then
 	}
-	if it.watch.Stalled() > wait && it.lock == nil && (rd == nil || rd.Certificate != nil && !rd.Header.Final) {
+	if leader.status.Working && it.watch.Stalled() > wait && it.lock == nil && (rd == nil || rd.Certificate != nil && !rd.Header.Final) {
 		w.try()
 	}
 }

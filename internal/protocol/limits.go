@@ -127,7 +127,8 @@ type Timing struct {
 
 	// Silence (1 s) is how long a replica may go unheard before it counts as down.
 	Silence time.Duration
-	// Idle (1.5 s) is how long a leader may leave the whole pool with nothing to do.
+	// Idle (1.5 s) is how long a leader may leave the whole pool with nothing to do. It is
+	// longer among more than 3,000 agents, where merely sending an update to all takes a while.
 	Idle time.Duration
 	// Objection (2 s) is how long a witness lets a leader go on with something
 	// that an honest leader would have put right in one round trip.
@@ -158,10 +159,10 @@ func TimingOf(r *pool.Roster) Timing {
 		Patience: patience, Slack: max(patience/4, min(patience/2, 1250*time.Millisecond)),
 		Silence: min(max(deadline/20, 5*Heartbeat), time.Second),
 	}
-	t.Idle = t.Silence * 3 / 2
 	t.Conclude = t.Hurry - patience
 	t.Objection = max(min(deadline/10, 2*time.Second), t.Silence)
 	t.Stall = patience + max(deadline/20, t.Silence)
+	t.Idle = max(t.Silence*3/2, min(time.Duration(len(r.Agents))*time.Millisecond/2, t.Stall/2))
 	t.Turn = max(deadline/time.Duration(len(r.Replicas)+1), t.Objection)
 	return t
 }

@@ -18,6 +18,7 @@ type Status struct {
 	HeldBack bool // it has restarted, and is still catching up
 	Founded  bool // its disk has been part of this pool
 	Follows  bool // it hears the leader of its turn
+	Working  bool // it is in the middle of a long solve or check
 
 	// A replica answers a new Probe at once, with that number as its Echo. The
 	// asker then knows that the status was written after it asked.
@@ -88,6 +89,7 @@ func (s *Status) Code(c *wire.Coder) {
 	c.Bool(&s.HeldBack)
 	c.Bool(&s.Founded)
 	c.Bool(&s.Follows)
+	c.Bool(&s.Working)
 	wire.Uint(c, &s.Probe)
 	wire.Uint(c, &s.Echo)
 	wire.Uint(c, &s.MyMs)

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// These tests are about a pool that is slow although nobody is at fault.
+
+// longJobAt makes the jobs long that some replicas start within so long of a moment.
+func longJobAt(at Moment, whom Target, window, each time.Duration) Fault {
+	return Fault{At: at, Whom: whom, For: window, What: LongJobs(each)}
+}
+
+func TestLeaderKeepsItsTurnHoweverItsLongSolveIsTimed(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		const solve = 5 * time.Second
+		certified := Moment{Interval: 2, Message: "Certificate"}
+		answered := certified
+		answered.Delay = 1200 * time.Millisecond
+		for name, faults := range map[string][]Fault{
+			// A witness that tried the solve before the answers came would find it short.
+			"after slow answers": {
+				{At: certified, Whom: Agents(0, 1, 2, 3, 4, 5, 6), For: 100 * time.Millisecond, What: Slow(Outbound, 1300*time.Millisecond)},
+				longJobAt(answered, AllReplicas, 3*time.Second, solve),
+			},
+			"on a slower machine than the witnesses'": {longJobAt(certified, Leader, time.Second, solve)},
+		} {
+			t.Run(name, func(t *testing.T) {
+				s := audited(replicas, 2, faults...)
+				s.Settings.MinRounds = 3
+				if took := play(t, s, allSaved, keepsItsLeader).Intervals[2].Took(); took < solve {
+					t.Errorf("the interval took %v, so no job was long", took)
+				}
+			})
+		}
+	})
+}
+
+func TestLeaderKeepsItsTurnWhileWitnessesMakeLongChecks(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 2, longJobAt(Moment{Interval: 2}, AllReplicas, 29*time.Second, 5*time.Second))
+		s.Settings.MinRounds = 3
+		if took := play(t, s, allSaved, keepsItsLeader).Intervals[2].Took(); took < 30*time.Second {
+			t.Errorf("the interval took %v, so three solves and their checks were not all long", took)
+		}
+	})
+}
+
+func TestLeaderThatOnlyClaimsToBeAtWorkLosesItsTurn(t *testing.T) {
+	shirker := treachery("claims to be at work", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			status, ok := p.Message.(*protocol.Status)
+			if p.From == t.party && ok {
+				claim := *status
+				claim.Working, claim.Handover = true, protocol.Handover{}
+				return carrying(p, &claim)
+			} else if p.From == t.party && t.w.leader().party == t.party {
+				return nil
+			}
+			return []packet{p}
+		}
+	})
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		play(t, audited(replicas, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: shirker}), allSaved, savedWithin(10*time.Second))
+	})
+}
