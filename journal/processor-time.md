@@ -54,6 +54,11 @@ a beat. A link that is in use sends no keepalive. An agent's round numbers go wi
 | 4,000 agents, cold | 16.0 s | 7.4 to 10.2 s |
 | 200 plain rounds | 24.5 s | 24.4 s |
 
+Those runs had a fixed niceness of 5. A last series, with the niceness by the size of the crowd and up to four threads a
+process, fell in a time when the host took 5 to 50 s from each run, and the replicas too used a quarter more processor time.
+It gave 0.58 and 0.73 s at 400 agents, 3.2 and 3.9 s at 4,000 (8.7 and 11.1 cold), and 25.2 s for 200 rounds. So that
+last change has not been shown to help.
+
 ## What lost
 
 **Ed25519 in batches.** `BenchmarkEd25519` in `bench/crypto` checks 400 signatures on one core of a busy machine:
