@@ -83,7 +83,7 @@ func (m *market) fits(u *Update) bool {
 		if s.validate(m.equivalents[i], len(m.in[i].lines()), m.in[i].bids().count()) != nil || s.Signals != u.Slices[0].Signals {
 			return false
 		}
-		if (len(s.FinePrices) > 0) != m.stiff[i] || (len(s.FineAngles) > 0) != m.stiff[i] {
+		if fine := m.stiff[i] && len(s.Prices) > 0; (len(s.FinePrices) > 0) != fine || (len(s.FineAngles) > 0) != fine {
 			return false
 		}
 	}
