@@ -67,4 +67,4 @@ too, by carrying each round to the agents after 1 s. They now wait for the chang
 ## What is left
 
 With a 20 s deadline, an agent that never settles and then falls silent takes the pool into the hurry, and a region that is
-1 s slow may then be left out. The audit of absent regions takes such a region one round trip for every three that it draws.
+1 s slow may then be left out.

@@ -12,9 +12,9 @@ import (
 )
 
 // An audit is the agent's check of the absent regions that it has drawn for one
-// dispatch: see protocol.AuditSize. It asks every replica for one region at a time.
-// So the fastest replica does the most, and one that is down or withholds holds up
-// a single region, until another is asked for that.
+// dispatch: see protocol.AuditSize. It shares them out among the replicas and asks for
+// them together, so small regions take one round trip in all. A replica that is down or
+// withholds holds up only its own part, until another is asked for that.
 type audit struct {
 	final   *protocol.Final
 	holding *protocol.Holding
@@ -27,14 +27,14 @@ type audit struct {
 // A subject is one region of an audit.
 type subject struct {
 	*protocol.Inquiry
-	wait time.Duration // how long its exhibit may take
-	next time.Duration // when another replica may be asked for it
+	transfer time.Duration // how long its exhibit takes on a thin link
+	next     time.Duration // when another replica may be asked for it
 }
 
 // A request is what a replica has been asked for, and has until some time to send.
 type request struct {
-	region int
-	until  time.Duration
+	regions []int
+	until   time.Duration
 }
 
 // beginAudit draws the regions to audit for a dispatch. A later dispatch does not
@@ -51,38 +51,63 @@ func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) (*audit, erro
 	}
 	it.draws++
 	for _, q := range au.opened.Inquiries(roster, f.Header.Digest(), protocol.DrawAudit(roster, f.Head.Absent, it.draws, a.cfg.Random)) {
-		au.open = append(au.open, &subject{Inquiry: q, wait: exhibitWait(roster, q.Region)})
+		au.open = append(au.open, &subject{Inquiry: q, transfer: exhibitTransfer(roster, q.Region)})
 	}
-	slices.SortStableFunc(au.open, func(x, y *subject) int { return cmp.Compare(y.wait, x.wait) })
+	slices.SortStableFunc(au.open, func(x, y *subject) int { return cmp.Compare(y.transfer, x.transfer) })
 	return au, nil
 }
 
-// exhibitWait guesses how long a region's exhibit takes on a thin link. A stand-in
+// exhibitTransfer guesses how long a region's exhibit takes on a thin link. A stand-in
 // has about a number for each pair of a line and a tie.
-func exhibitWait(roster *pool.Roster, region int) time.Duration {
+func exhibitTransfer(roster *pool.Roster, region int) time.Duration {
 	const bytesPerNumber = 8
 	t := &roster.Member(pool.Agent(region)).Territory
-	transfer := time.Duration(bytesPerNumber*len(t.Lines)*len(t.Ties)) * protocol.AuditByteTime
-	return min(protocol.ExhibitWait(len(roster.Agents))+transfer, protocol.TimingOf(roster).Slack)
+	return time.Duration(bytesPerNumber*len(t.Lines)*len(t.Ties)) * protocol.AuditByteTime
 }
 
-// audited reports whether an audit is over, and what it found. Until
-// then it asks each replica that is free for another region.
+// audited reports whether an audit is over, and what it found. Until then it asks for what is missing.
 func (a *Agent) audited(roster *pool.Roster, au *audit) (over bool, failure error) {
-	now := a.clock.Running
 	if len(au.open) == 0 {
 		return true, au.check(roster)
 	}
+	a.inquire(roster, au)
+	return false, nil
+}
+
+// inquire shares out the regions that are due among the replicas that have sent all that
+// they were asked for, or have had long enough.
+func (a *Agent) inquire(roster *pool.Roster, au *audit) {
+	now := a.clock.Running
+	var free []pool.Party
 	position, _ := roster.Position(a.self.ID)
 	for i := range roster.Replicas {
 		to := roster.Replicas[(position+i)%len(roster.Replicas)].Party // agents begin with different replicas
-		s := slices.MinFunc(au.open, func(x, y *subject) int { return cmp.Compare(x.next, y.next) })
-		if now >= au.asked[to.ID].until && now >= s.next && a.replicas[to.ID].proof == nil {
-			s.next, au.asked[to.ID] = now+s.wait, request{s.Region, now + time.Duration(len(roster.Replicas))*s.wait}
-			a.out.Post(to, s.Inquiry)
+		if asked := au.asked[to.ID]; (len(asked.regions) == 0 || now >= asked.until) && a.replicas[to.ID].proof == nil {
+			free = append(free, to)
 		}
 	}
-	return false, nil
+	due := slices.DeleteFunc(slices.Clone(au.open), func(s *subject) bool { return now < s.next })
+	slices.SortStableFunc(due, func(x, y *subject) int { return cmp.Compare(x.next, y.next) })
+	for ; len(free) > 0 && len(due) > 0; free = free[1:] {
+		batch, transfer := firstBatch(due, (len(due)+len(free)-1)/len(free))
+		wait := min(protocol.ExhibitWait(len(roster.Agents))+transfer, protocol.TimingOf(roster).Slack)
+		asked := request{until: now + time.Duration(len(roster.Replicas))*wait}
+		for _, s := range batch {
+			s.next, asked.regions = now+wait, append(asked.regions, s.Region)
+			a.out.Post(free[0], s.Inquiry)
+		}
+		au.asked[free[0].ID], due = asked, due[len(batch):]
+	}
+}
+
+// firstBatch takes one subject, and more while they are small, up to some count. It also
+// returns how long their exhibits take on a thin link.
+func firstBatch(due []*subject, most int) (batch []*subject, transfer time.Duration) {
+	count, transfer := 1, due[0].transfer
+	for ; count < most && transfer+due[count].transfer <= protocol.ExhibitBatch; count++ {
+		transfer += due[count].transfer
+	}
+	return due[:count], transfer
 }
 
 // check checks the regions, once all their exhibits are in.
@@ -120,8 +145,7 @@ func (a *Agent) onExhibit(from int, e *protocol.Exhibit) error {
 		au.open, au.seen = slices.Delete(au.open, i, i+1), append(au.seen, e)
 		a.nudge.Set(a.clock.Running + protocol.NudgeAfter(len(roster.Agents))) // it is not being kept waiting
 	}
-	if au.asked[from].region == e.Region {
-		au.asked[from] = request{}
-	}
+	asked := &au.asked[from]
+	asked.regions = slices.DeleteFunc(asked.regions, func(region int) bool { return region == e.Region })
 	return nil
 }

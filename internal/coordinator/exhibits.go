@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/timer"
@@ -11,13 +13,13 @@ import (
 type exhibitor struct {
 	*state
 	auditors map[int]*auditor // by region
-	waiting  []int            // regions whose inquiry has not been answered
+	waiting  []int            // regions whose inquiries have not all been answered
 }
 
 // An auditor is what an exhibitor holds of one agent.
 type auditor struct {
-	inquiry *protocol.Inquiry // its newest that could not be answered at once
-	excess  timer.Backoff
+	inquiries []*protocol.Inquiry // that could not be answered at once, all about one dispatch
+	excess    timer.Backoff
 }
 
 func newExhibitor(s *state) *exhibitor { return &exhibitor{state: s, auditors: map[int]*auditor{}} }
@@ -30,10 +32,13 @@ func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
 	if x.answer(region, a, m) {
 		return
 	}
-	if a.inquiry == nil {
+	if len(a.inquiries) == 0 {
 		x.waiting = append(x.waiting, region)
 	}
-	a.inquiry = m
+	a.inquiries = slices.DeleteFunc(a.inquiries, func(q *protocol.Inquiry) bool { return q.Final != m.Final || q.Region == m.Region })
+	if len(a.inquiries) < protocol.MaxInquiries {
+		a.inquiries = append(a.inquiries, m)
+	}
 }
 
 // step answers the inquiries that it can. The others wait, since an agent often gets
@@ -41,9 +46,11 @@ func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
 func (x *exhibitor) step() {
 	still := x.waiting[:0]
 	for _, region := range x.waiting {
-		if a := x.auditors[region]; x.answer(region, a, a.inquiry) {
-			a.inquiry = nil
-		} else {
+		a := x.auditors[region]
+		for len(a.inquiries) > 0 && x.answer(region, a, a.inquiries[0]) {
+			a.inquiries = a.inquiries[1:]
+		}
+		if len(a.inquiries) > 0 {
 			still = append(still, region)
 		}
 	}

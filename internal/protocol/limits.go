@@ -43,6 +43,9 @@ const (
 	// AuditMiss bounds the chance that no honest agent audits a given absent
 	// region of a dispatch: see AuditSize.
 	AuditMiss = 1e-6
+	// MaxInquiries is how many of an agent's inquiries a replica keeps until it can answer
+	// them. A first audit makes at most 14.
+	MaxInquiries = 16
 	// MaxShownPerSecond is how many headers of one replica an agent shows the
 	// others without signing them.
 	MaxShownPerSecond = 32
@@ -85,6 +88,9 @@ const (
 	AskAgain = 50 * time.Millisecond
 	// AuditByteTime is what each byte of an exhibit is allowed: its time at 1 Mbit/s.
 	AuditByteTime = 8 * time.Microsecond
+	// ExhibitBatch bounds what an agent asks of one replica at a time, by its time at that
+	// rate: about 37 kB. A single exhibit may be larger.
+	ExhibitBatch = 300 * time.Millisecond
 	// AnswerEvery is how often a replica meets one peer's requests.
 	AnswerEvery = 20 * time.Millisecond
 	// Heartbeat is how often replicas send their Status.

@@ -69,3 +69,13 @@ func TestReplicasThatWithholdExhibitsMakeNoAuditorLate(t *testing.T) {
 		})
 	}
 }
+
+// With nearly a third absent, each agent audits many. A slow one has no time to ask for them in turn.
+func TestSlowAgentAuditsManyAbsentRegionsInOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	absent := []int{1, 4, 7, 10, 13, 16, 19, 22, 25, 28, 31, 34, 37}
+	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Agents(absent...), What: Crash(Killed, KeptDisk)},
+		Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(0), What: Slow(Outbound, time.Second)})
+	s.Regions, s.Data = 43, meshed(43)
+	t.Log(play(t, s, onlyAbsent(2, absent...), savedWithin(8*time.Second)).Intervals[2].Took())
+}
