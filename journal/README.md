@@ -40,6 +40,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [round-numbers](round-numbers.md) | Any two headers for one round are proof. A restarted leader stays safe by starting above every earlier turn's numbers. |
 | [tails](tails.md) | Replicas pass each other late shares, a late opener gets no second grace, and the rounds go on while a silent region has its patience. |
 | [time budget](time-budget.md) | The rounds end before the pool hurries, a wait is charged to one party, silence counts from the last word, and an idle pool changes its leader. |
+| [slow pools](slow-pools.md) | A replica says when it is at work, a starved pool stops changing its leader, and an audit takes one round trip. |
 | [attendance](attendance.md) | A replica charges an agent only for an answer that it has itself made possible. Six first tries at the details were wrong. |
 | [saving](saving.md) | *Superseded by settling.* Raft only orders the work. Signatures decide each outcome, since Raft survives neither a liar nor an old disk. |
 | [replication](replication/README.md) | Both Raft libraries that we tried lose committed entries when a member returns with an empty disk. |

@@ -18,6 +18,8 @@ type rotation struct {
 	pause     timer.Timer
 	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
 	seen      activity
+
+	unneededAt time.Duration // when a new pool last had no use for a leader
 }
 
 // An activity changes whenever an interval gets any further, even by one agent's share.
@@ -116,13 +118,13 @@ func (r *rotation) objection() error {
 		return r.it.watch.Expired()
 	case r.docket.Bars(leader.party):
 		return errors.New("it is barred")
-	case !r.hears(leader):
+	case leader.down || r.clock.Since(leader.heardAt) >= r.it.watch.Silence():
 		return errors.New("it is silent")
 	case leader.status.HeldBack:
 		return errors.New("it has restarted")
 	case r.turns.IsDone(leader.party.ID):
 		return errors.New("it has resigned")
-	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number:
+	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number && !r.it.watch.Starved():
 		r.lagged = r.it.number // only once, in case every leader looks slow from here
 		return errors.New("its link is far slower than the other replicas'")
 	}
@@ -130,10 +132,15 @@ func (r *rotation) objection() error {
 }
 
 // startPool ends turn 0, once replica 1 is ready for its turn or has had its chance.
-// It is ready when it has seen the agents in turn 0: see takeSeat.
+// It is ready when it has seen the agents in turn 0: see takeSeat. So its chance begins
+// only when the agents have come, or when an interval will soon have to be refused without them.
 func (r *rotation) startPool() error {
-	ready := r.turns.IsDone(1) || r.self.ID == 1 && r.past.NeverLedAgents(r.roster(), 1)
-	if ready || r.clock.Since(r.start.at) > r.it.timing.Silence {
+	seen := r.past.NeverLedAgents(r.roster(), 1)
+	if !seen && r.it.opening.age(r.clock.Wall) < r.it.timing.Hurry {
+		r.unneededAt = r.now()
+	}
+	ready := r.turns.IsDone(1) || r.self.ID == 1 && seen
+	if ready || r.clock.Since(max(r.start.at, r.unneededAt)) > r.it.timing.Silence {
 		return errNewPool
 	}
 	return nil

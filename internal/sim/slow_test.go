@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,5 +67,40 @@ func TestLeaderThatOnlyClaimsToBeAtWorkLosesItsTurn(t *testing.T) {
 	})
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		play(t, audited(replicas, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: shirker}), allSaved, savedWithin(10*time.Second))
+	})
+}
+
+// On a starved machine every replica falls silent now and then, so another leader does no better.
+func TestStarvedPoolStopsChangingItsLeader(t *testing.T) {
+	t.Parallel()
+	const every = 2500 * time.Millisecond
+	campaign(t, 4, func(seed uint64) Scenario {
+		at := Moment{Interval: 2}
+		s := audited(3+2*int(seed%2), 2, Fault{At: at, Whom: AllReplicas, What: LongJobs(time.Second)})
+		s.Seed, s.Settings.MinRounds = seed, 3
+		for i := range 20 {
+			at.Delay = time.Duration(i) * every
+			s.Faults = append(s.Faults, Fault{At: at, Whom: Leader, For: 1500 * time.Millisecond, What: Pause})
+		}
+		return s
+	}, func(s Scenario, r *Result) error {
+		// Each replica loses one turn to a pause. After that a leader goes only when it has used its share.
+		it := r.Intervals[2]
+		shares := (it.Took() - time.Duration(s.Replicas)*every) / protocol.TimingOf(r.Pool.Current()).Turn
+		if it.Turns > s.Replicas+int(shares) {
+			return fmt.Errorf("the leader changed %d times in %v", it.Turns, it.Took())
+		}
+		return allSaved(s, r)
+	})
+}
+
+func TestFirstLeaderKeepsItsTurnWhenTheAgentsStartLate(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		at, agents := Moment{Message: "Status"}, Agents(0, 1, 2, 3, 4, 5, 6)
+		r := play(t, audited(replicas, 1, Fault{At: at, Whom: agents, For: 3 * time.Second, What: Cut(Both)},
+			Fault{At: at, Whom: agents, For: 3300 * time.Millisecond, What: Cut(ToLeader)}), allSaved)
+		if r.Counts[string(protocol.Deposed)] > 0 {
+			t.Error("a leader was deposed")
+		}
 	})
 }

@@ -20,6 +20,7 @@ type Watch struct {
 	hurried time.Duration // of its time, since the pool began to hurry
 	left    time.Duration // until the refusal was due, when that began
 	overdue time.Duration // of its time, since the interval should have been refused
+	ended   int           // turns, since the interval opened
 	expired int           // leaders whose time for refusing ran out
 
 	idle    time.Duration // since anything last happened: see Idle
@@ -34,8 +35,11 @@ func NewWatch(timing protocol.Timing, replicas int) *Watch {
 
 // Begin starts the timing of a new turn.
 func (w *Watch) Begin() {
-	if w.overdue > w.refusalTime() {
+	if w.overdue > w.refusalTime()/2 { // the other replicas' watches may have run out first
 		w.expired++
+	}
+	if w.led+w.overdue > 0 {
+		w.ended++
 	}
 	w.lenient = w.lenient || w.idle > w.timing.Idle/2
 	w.led, w.stalled, w.hurried, w.overdue, w.idle, w.sealing = 0, 0, 0, 0, 0, 0
@@ -60,6 +64,19 @@ func (w *Watch) Stir() { w.idle = 0 }
 
 // Lenient reports whether a leader may now be idle until it counts as stalled.
 func (w *Watch) Lenient() bool { return w.lenient }
+
+// Starved reports whether every replica has already lost a turn in this interval. Changing
+// the leader has then not helped, so a moment's silence or a slow link is no reason for more.
+// That gives a liar nothing, since it could always have sent heartbeats and stalled.
+func (w *Watch) Starved() bool { return w.ended >= w.replicas }
+
+// Silence is how long the leader may go unheard.
+func (w *Watch) Silence() time.Duration {
+	if w.Starved() {
+		return max(w.timing.Stall/2, w.timing.Silence)
+	}
+	return w.timing.Silence
+}
 
 // Progress notes that a round has been certified.
 func (w *Watch) Progress() { w.stalled = 0 }
