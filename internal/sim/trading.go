@@ -67,14 +67,17 @@ func NewMarket(m grid.Market) Harm {
 // penalties are those of the newest roster.
 func (w *world) penalties() grid.Penalties { return w.pool.Current().Settings.Market.Penalties }
 
-// addResponsiveUnits adds some storage, and demand that responds to price. Each may stay
-// at 0 MW, so the grid is as feasible as it was.
+// addResponsiveUnits adds some storage, and demand that responds to price. Each takes the
+// place of some load at its bus, and can move either way from there. So the grid is as
+// feasible as it was, and the unit can follow that load as it drifts.
 func (m *market) addResponsiveUnits() {
 	rng, c := rand.New(rand.NewPCG(m.seed, 10)), m.grid.Case
 	for range rng.IntN(3) {
-		mw := 5 + 50*rng.Float64()
+		mw, bus := 5+50*rng.Float64(), &c.Buses[rng.IntN(len(c.Buses))]
+		bus.LoadMW -= mw / 2
+		m.grid.WitnessMW[len(c.Gens)+1] = -mw / 2
 		c.Gens = append(c.Gens, grid.Gen{
-			ID: len(c.Gens) + 1, Bus: pick(rng, c.Buses...).ID, InService: true,
+			ID: len(c.Gens) + 1, Bus: bus.ID, InService: true,
 			MinMW: -mw, MaxMW: pick(rng, 0, mw), C1: pick[float64](rng, 20, 200, 900),
 		})
 	}
