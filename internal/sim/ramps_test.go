@@ -110,3 +110,11 @@ func TestAmendmentChangesTheRampTimeAndBringsPenalties(t *testing.T) {
 	s.Prompt = true
 	play(t, s, allSaved, climbs(0, 5, 15, 25))
 }
+
+// With an absurd load all regions are sent their prices in two parts, and an undispatched one has none.
+func TestAbsurdLoadBesideAnUndispatchedRegionGetsADispatch(t *testing.T) {
+	t.Parallel()
+	s := climbing(2, absurdIn(1), Fault{Whom: Agents(1), What: gone})
+	s.Settings.Market.Penalties = usualPenalties
+	play(t, s, namesNobody, onlyAbsent(1, 1), onlyAbsent(2, 1))
+}
