@@ -212,7 +212,7 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 		"a bad block":       func(r *Report) { r.Bids.Blocks[0].Rise = -1 },
 		"a short footprint": bid(func(b *Bid) { b.Footprint = b.Footprint[1:] }),
 		"a huge footprint":  bid(func(b *Bid) { b.Footprint[0] = 1e9 }),
-		"a huge size":       bid(func(b *Bid) { b.HighMW = 1e10 }),
+		"a huge size":       bid(func(b *Bid) { b.HighMW = 1e9 }),
 		"no price":          bid(func(b *Bid) { b.Price = math.NaN() }),
 		"a forced rise":     bid(func(b *Bid) { b.LowMW, b.HighMW = 1, 2 }),
 		"a forced fall":     bid(func(b *Bid) { b.LowMW, b.HighMW = -2, -1 }),
@@ -228,13 +228,17 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 			t.Errorf("a report passed with %s", name)
 		}
 	}
-	if honest.Consistent(e, &grid.Outline{}, 0) == nil {
-		t.Error("a region had more bids than generators")
+	const most = grid.MaxCurvePoints + 1 + 2*2 // the pieces of one curve, and two buses' shortages and surpluses
+	for _, n := range []int{most, most + 1} {
+		r := Report{Bids: &Bids{Offers: make([]Bid, n-1), Blocks: make([]Bid, 1)}}
+		if err := r.Consistent(e, &grid.Outline{GenBuses: []int{1}}, 2); (err == nil) != (n == most) {
+			t.Errorf("%d bids for one generator and two buses: %v", n, err)
+		}
 	}
 	lines, bids := len(slice.LineShadows), len(slice.TakenMW)
 	for name, change := range map[string]func(*Slice){
 		"too few amounts":      func(s *Slice) { s.TakenMW = s.TakenMW[1:] },
-		"a huge amount":        func(s *Slice) { s.TakenMW[0] = 1e10 },
+		"a huge amount":        func(s *Slice) { s.TakenMW[0] = 1e9 },
 		"a closing request":    func(s *Slice) { s.Plain, s.Closing = true, true },
 		"two requests at once": func(s *Slice) { s.Plain, s.Disclose = true, true },
 	} {

@@ -73,9 +73,9 @@ func (s *Solver) solveCentrally(m *market) (*Update, error) {
 func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
 	solver, work := NewSolver(m.Penalties), int64(0)
 	for round := uint64(1); round <= rounds && work < maxCentralWork; round++ {
-		for i, in := range m.in { // the schedule must have the fine parts that the real reports ask for
+		for _, in := range c.in { // a schedule always has fine parts: see stiff.go
 			if in.Report != nil {
-				c.in[i].Report.Huge = in.Report.Huge
+				in.Report.Huge = true
 			}
 		}
 		linear, err := solver.market(c.in)

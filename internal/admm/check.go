@@ -50,27 +50,47 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	case m.anyReport(discloses):
 		return Contradicts
 	}
-	p, ok := m.read(u)
-	if !ok {
-		return Contradicts
-	}
-	m.supply(p)
-	mismatchMW, sizeMW := m.mismatchMW(p), m.sizesMW(p)
-	got, want := Signals{}, m.signals(p, mismatchMW)
-	if len(u.Slices) > 0 {
-		got = u.Slices[0].Signals
-	}
-	excess := max(m.faultOf(p, mismatchMW, sizeMW).excess, m.overloadExcess(p, u, sizeMW),
-		math.Abs(got.ErrorMW-want.ErrorMW)/m.errorToleranceMW(sizeMW))
-	got.ErrorMW = want.ErrorMW
+	p, excess := m.measure(u)
 	switch {
-	case got != want && len(u.Slices) > 0 || !(excess <= provenExcess):
+	case excess > provenExcess:
 		return Contradicts
-	case excess > followsExcess || m.priceDrift(p) > followsExcess:
+	case excess > followsExcess || !(m.priceDrift(p) <= followsExcess):
 		return Doubtful
 	}
 	s.remember(m, p)
 	return Follows
+}
+
+// measure returns the point that an update describes, and by how many tolerances it misses
+// the market's equations. The update must fit. The point is of no use if the excess is infinite.
+func (m *market) measure(u *Update) (*point, float64) {
+	p, ok := m.read(u)
+	if !ok {
+		return nil, math.Inf(1)
+	}
+	m.supply(p)
+	mismatchMW, sizeMW := m.mismatchMW(p), m.sizesMW(p)
+	worst := m.faultOf(p, mismatchMW, sizeMW)
+	worst.note(m.overloadExcess(p, u, sizeMW), 1, "", 0)
+	if len(u.Slices) > 0 {
+		got, want := u.Slices[0].Signals, m.signals(p, mismatchMW)
+		worst.note(got.ErrorMW-want.ErrorMW, m.errorToleranceMW(sizeMW), "", 0)
+		if got.ErrorMW = want.ErrorMW; got != want {
+			return nil, math.Inf(1)
+		}
+	}
+	return p, worst.excess
+}
+
+// issuable reports whether an honest leader may issue an update. It measures the update as a
+// witness will, and takes nothing from the solve that led to it. So however that solve ended,
+// and whatever a hostile report did to it, the leader cannot be named for the result.
+func (m *market) issuable(u *Update, drift float64) bool {
+	if !m.fits(u) {
+		return false
+	}
+	p, excess := m.measure(u)
+	return excess <= issuedExcess && m.priceDrift(p) <= drift
 }
 
 // fits reports whether every region would accept the shape of its slice.

@@ -66,5 +66,5 @@ func (s *Solver) clearsEasily(m *market, warm map[rowKey]float64) bool {
 	m.work = 0
 	p := m.solve(warm, s.factors)
 	return m.fault(p).excess <= issuedExcess/10.0 && (m.anyReport(hasBids) || m.work < m.budget) &&
-		m.fits(m.update(p)) && m.priceDrift(p) <= issuedExcess/2.0
+		m.issuable(m.update(p), issuedExcess/2.0)
 }

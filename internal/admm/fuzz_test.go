@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -16,21 +17,35 @@ import (
 func FuzzMessages(f *testing.F) {
 	data := ring()
 	data[1].Lines[0].LimitMW = 40
-	p := newTestPool()
-	iv := p.solve(f, data)
+	fuzzMessages(f, data)
+}
+
+// FuzzMarketMessages starts from a market with an offer curve, a shortage and an overload.
+func FuzzMarketMessages(f *testing.F) {
+	data := priced(ring())
+	data[1].Lines[0].LimitMW, data[2].Buses[0].LoadMW = 40, 500
+	data[1].Gens = []grid.Gen{{ID: 3, Bus: 4, InService: true, MaxMW: 20, Curve: grid.Curve{{MW: 5, Price: 15}, {MW: 15, Price: 9000}}}}
+	fuzzMessages(f, data)
+}
+
+func fuzzMessages(f *testing.F, data []*grid.Region) {
+	p, prices := newTestPool(), data[0].Penalties
+	p.method = narrow // a cold interval has plain rounds too
+	cold := p.solve(f, data)
+	iv, central := p.solve(f, data), newTestPool().centrally().solve(f, data)
 	last := iv.updates[len(iv.updates)-1]
 	short := ring()
 	shortages["branch 2 (region 2)"](short, 1)
 	refused, proof := newTestPool().refuse(f, short)
 	for _, v := range []wire.Value{iv.in[1].Equivalent, iv.in[1].Report, refused.in[1].Report, last,
-		&last.Slices[1], iv.results[2], p.standIns[2], proof} {
+		&last.Slices[1], iv.results[2], p.standIns[2], proof, cold.inputs[1][1].Report, central.in[1].Report, central.updates[1]} {
 		f.Add(wire.Encode(v))
 	}
 	solveWith := func(t *testing.T, honest []Input, hostile Input) {
 		in := slices.Clone(honest)
 		in[1] = hostile
-		NewSolver(hard).CheckInfeasible(in, proof)
-		if u, err := NewSolver(hard).Solve(in); err == nil && NewSolver(hard).Check(in, resend(t, u)) != Follows {
+		NewSolver(prices).CheckInfeasible(in, proof)
+		if u, err := NewSolver(prices).Solve(in); err == nil && NewSolver(prices).Check(in, resend(t, u)) != Follows {
 			t.Error("the solver's own update does not follow")
 		}
 	}
@@ -47,6 +62,7 @@ func FuzzMessages(f *testing.F) {
 		}
 		if r := new(Report); decodes(r) && r.Validate(iv.in[1].Equivalent) == nil {
 			solveWith(t, iv.in, Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})
+			solveWith(t, central.in, Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})
 			solveWith(t, refused.in, Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})
 		}
 		if s := new(StandIn); decodes(s) && s.Validate() == nil {
@@ -54,13 +70,18 @@ func FuzzMessages(f *testing.F) {
 			_ = CheckStandIn(s, iv.boundaries[2], iv.boundaries)
 		}
 		if u := new(Update); decodes(u) {
-			NewSolver(hard).Check(iv.in, u)
+			NewSolver(prices).Check(iv.inputs[len(iv.inputs)-1], u)
+			NewSolver(prices).Check(central.in, u)
 		}
 		if s := new(Slice); decodes(s) {
-			r := NewRegion()
-			if _, _, err := r.Open(data[2]); err == nil {
-				_, _ = r.Step(1, 0, s)
-				r.Result(1)
+			bidder := NewRegion()
+			bidder.Use(narrow)
+			bidder.Resume(p.published[2])
+			for _, r := range []*Region{NewRegion(), bidder} {
+				if _, _, err := r.Open(data[1]); err == nil {
+					_, _ = r.Step(1, 0, s)
+					r.Result(1)
+				}
 			}
 			_, _ = p.standIns[2].Boundary(s)
 		}

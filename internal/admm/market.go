@@ -48,7 +48,7 @@ type rowKey struct{ region, branch, root int }
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	m := &market{network: n, Penalties: penalties, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
 	m.auctionBudget = min(auctionBudgets*m.budget, maxAuctionWork)
-	if m.stiff = n.breakers; slices.ContainsFunc(in, Input.huge) {
+	if m.stiff = n.breakers; m.disclosed() || slices.ContainsFunc(in, Input.huge) {
 		m.stiff = slices.Repeat([]bool{true}, len(in))
 	}
 	m.wide = slices.Contains(m.stiff, true)

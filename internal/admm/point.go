@@ -165,8 +165,16 @@ func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
 	return min(largest(regionMW)+rowMW, maxMW)
 }
 
-// update is what the regions are told of a point.
-func (m *market) update(p *point) *Update { return m.cut(p, m.signals(p, m.mismatchMW(p))) }
+// update is what the regions are told of a point. It first drops the fine parts that will not
+// be sent, so that the error and the overloads are those of the angles that regions get.
+func (m *market) update(p *point) *Update {
+	for i, stiff := range m.stiff {
+		if m.wide && !stiff {
+			clear(m.buses(p.fineAngles, i))
+		}
+	}
+	return m.cut(p, m.signals(p, m.mismatchMW(p)))
+}
 
 // cut cuts a point into slices.
 func (m *market) cut(p *point, signals Signals) *Update {

@@ -13,7 +13,10 @@ type shiftFactors struct {
 type shiftFactor struct {
 	terms  []Term
 	values []float64
-	used   int // the solve that last did
+	// wide says how the values were rounded. A witness must fail to clear a market whenever
+	// its leader did, so neither may use values that were rounded for another kind of market.
+	wide bool
+	used int // the solve that last did
 }
 
 // cachedValues bounds the cache's memory between solves, at 64 MB, unless the
@@ -25,7 +28,7 @@ func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
 	inParallel(len(rows), func(k int) {
 		j := rows[k]
 		r := &m.rows[j]
-		if f := s.rows[r.key]; f != nil && j >= len(m.roots) && slices.Equal(f.terms, r.terms) {
+		if f := s.rows[r.key]; f != nil && f.wide == m.wide && j >= len(m.roots) && slices.Equal(f.terms, r.terms) {
 			values[k] = f.values
 			return
 		}
@@ -42,7 +45,7 @@ func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
 		values[k] = x.Coarse
 	})
 	for k, j := range rows {
-		s.rows[m.rows[j].key] = &shiftFactor{m.rows[j].terms, values[k], s.solves}
+		s.rows[m.rows[j].key] = &shiftFactor{m.rows[j].terms, values[k], m.wide, s.solves}
 	}
 	return values
 }

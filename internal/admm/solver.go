@@ -120,12 +120,13 @@ func (s *Solver) clear(m *market) (*Update, error) {
 	var worst fault
 	for _, warm := range []map[rowKey]float64{s.last, nil} {
 		p := m.solve(warm, s.factors)
-		u := m.update(p)
-		if worst = m.fault(p); worst.excess <= issuedExcess && m.fits(u) && m.priceDrift(p) <= issuedExcess {
+		if u := m.update(p); m.issuable(u, issuedExcess) {
 			s.remember(m, p)
 			return u, nil
 		}
 		if warm == nil {
+			m.supply(p)
+			worst = m.fault(p)
 			break
 		}
 	}

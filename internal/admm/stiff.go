@@ -18,6 +18,10 @@ import (
 // The same happens on ordinary lines if limits give way and two absurd inputs meet, such as
 // a huge load and a huge minimum output. Angles then run to millions of radians, everywhere.
 // So while any region has a figure beyond hugeMW, all are sent fine parts.
+//
+// A hostile region can make such angles from ordinary figures too, by a weak line, and can
+// leave them behind in its stand-in. Nobody could then be left out for it. So the central
+// solve, which is the last resort, always has fine parts.
 const hugeMW = 1e6
 
 func (in Input) huge() bool {

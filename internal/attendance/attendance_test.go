@@ -99,6 +99,18 @@ func TestAnAgentThatIsAlwaysNearlyTooLateIsLeftOut(t *testing.T) {
 	}
 }
 
+// The slack shrinks as the deadline nears, so an agent cannot use all of it for ever. The
+// bench sees that it is out only once its last answer has come.
+func TestAnAgentThatAlwaysUsesTheWholeSlackIsLeftOut(t *testing.T) {
+	b := opened(4)
+	for round := uint64(1); !b.out("keep coming") && b.now < timing.Deadline; round++ {
+		b.answer(round, timing.Slack)
+	}
+	if b.now > timing.GiveUp-timing.Patience+timing.Slack {
+		t.Errorf("it held the interval up for %v", b.now)
+	}
+}
+
 // Once the pool hurries, an agent is asked four more things at most, and as many again
 // if it starts over. A slow one must be able to answer, and a hostile one must leave time.
 func TestTheLastAnswersOfAHurriedIntervalFitBeforeTheDeadline(t *testing.T) {

@@ -46,7 +46,12 @@ func checkFrame(t *testing.T, p *pool.Pool, frame []byte) (decodes bool) {
 			continue
 		}
 		decodes = true
-		_ = protocol.Precheck(p, m) // it may fail, but must neither panic nor change the message
+		// A check may fail, but must neither panic nor change the message. Each gets its own
+		// copy, since a message remembers its successes.
+		twin, _ := protocol.Decode(frame, way[0], way[1])
+		if (protocol.Precheck(p, m) == nil) != (protocol.PrecheckFrame(p, frame, twin) == nil) {
+			t.Fatalf("a %s is judged otherwise by its frame than by its fields:\n%x", protocol.Name(m), frame)
+		}
 		if again := protocol.Encode(m); !bytes.Equal(again, frame) {
 			t.Fatalf("a %s has two encodings:\n%x\n%x", protocol.Name(m), frame, again)
 		}

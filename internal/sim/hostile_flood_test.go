@@ -77,46 +77,49 @@ func TestLeaderCannotLeaveTheAgentsAuditingItsDispatch(t *testing.T) {
 // shredder is a leader that shows the witnesses a round, and then so many other headers
 // that they forget its header. Only then does it send the agents that round, and one
 // agent another. That agent is made to forget too, before the certificate arrives.
-var shredder = treachery("has its header forgotten", pool.ReplicaRole, func(t traitor) plot {
-	const target = 2
-	victim := t.w.agents[1]
-	junk := func(like protocol.Header, interval uint64) (list []protocol.Header) {
-		for i := range uint64(protocol.HeadersKept) {
-			h := protocol.Header{Roster: like.Roster, Interval: interval, Round: protocol.MaxRounds + i, Leader: like.Leader}
-			h.Sign(t.secret(h.Roster))
-			list = append(list, h)
-		}
-		return list
-	}
-	return func(p packet) []packet {
-		round := t.whole(p.Message)
-		if p.From != t.party || round == nil || round.Header.Round != target || round.Draft != nil {
-			return []packet{p}
-		}
-		h, packets := round.Header, []packet{p}
-		switch {
-		case p.To.IsReplica():
-			for _, other := range junk(h, h.Interval-1) {
-				packets = append(packets, carrying(p, &protocol.Round{Header: other, Update: new(admm.Update)})...)
+func shredder(target uint64) Harm {
+	return treachery("has its header forgotten", pool.ReplicaRole, func(t traitor) plot {
+		victim := t.w.agents[1]
+		junk := func(like protocol.Header, interval uint64) (list []protocol.Header) {
+			for i := range uint64(protocol.HeadersKept) {
+				h := protocol.Header{Roster: like.Roster, Interval: interval, Round: protocol.MaxRounds + i, Leader: like.Leader}
+				h.Sign(t.secret(h.Roster))
+				list = append(list, h)
 			}
-			return packets
-		case p.To == victim.party:
-			lie := skewed(round, 1)
-			lie.Sign(t.secret(h.Roster))
-			t.forged(lie)
-			packets = carrying(p, lie.Updates()(1))
-			for _, other := range junk(h, h.Interval) {
-				packets = append(packets, carrying(p, &protocol.Update{Header: other})...)
-			}
+			return list
 		}
-		t.later(t.w.Latency, packets...)
-		return nil
-	}
-})
+		return func(p packet) []packet {
+			round := t.whole(p.Message)
+			if p.From != t.party || round == nil || round.Header.Round != target || round.Draft != nil {
+				return []packet{p}
+			}
+			h, packets := round.Header, []packet{p}
+			switch {
+			case p.To.IsReplica():
+				for _, other := range junk(h, h.Interval-1) {
+					packets = append(packets, carrying(p, &protocol.Round{Header: other, Update: new(admm.Update)})...)
+				}
+				return packets
+			case p.To == victim.party:
+				lie := skewed(round, 1)
+				lie.Sign(t.secret(h.Roster))
+				t.forged(lie)
+				packets = carrying(p, lie.Updates()(1))
+				for _, other := range junk(h, h.Interval) {
+					packets = append(packets, carrying(p, &protocol.Update{Header: other})...)
+				}
+			}
+			t.later(t.w.Latency, packets...)
+			return nil
+		}
+	})
+}
 
 func TestLeaderCannotEquivocateBehindAFloodOfHeaders(t *testing.T) {
 	t.Parallel()
-	play(t, lasting(2, punctual(byLeader(1, shredder))), allSaved, namesTheLiars)
+	for _, round := range []uint64{1, 2} { // under bids the first may be the last
+		play(t, lasting(round, punctual(byLeader(1, shredder(round)))), allSaved, namesTheLiars)
+	}
 }
 
 // The liar first fills the others' archives with headers for an interval far ahead,

@@ -53,18 +53,18 @@ func TestAgentCannotExcuseItselfFromEveryRound(t *testing.T) {
 	})
 }
 
-// martyr is a leader that keeps the second round's certificate from one agent until
+// martyr is a leader that keeps a round's certificate from one agent until
 // the others have answered, and then shows that agent a second header for the round.
 // The agent owes an answer, and would not give one to a leader that it had caught lying.
-func martyr(victim int) Harm {
+func martyr(victim int, round uint64) Harm {
 	return treachery("is caught on purpose", pool.ReplicaRole, func(t traitor) plot {
 		target, struck := t.w.agents[victim], false
 		return func(p packet) []packet {
 			h := headerOf(p.Message)
-			if p.From != t.party || h == nil || h.Round < 2 {
+			if p.From != t.party || h == nil || h.Round < round {
 				return []packet{p}
 			}
-			if _, certificate := p.Message.(*protocol.Certificate); h.Round > 2 || certificate && p.To == target.party {
+			if _, certificate := p.Message.(*protocol.Certificate); h.Round > round || certificate && p.To == target.party {
 				if certificate && !struck {
 					lie := skewed(t.w.wiretap.rounds[h.Digest()], victim)
 					lie.Sign(t.secret(h.Roster))
@@ -91,11 +91,13 @@ var sluggard = treachery("issues nothing", pool.ReplicaRole, func(t traitor) plo
 
 func TestAgentIsNotLateForARoundOfALeaderThatItHasCaught(t *testing.T) {
 	t.Parallel()
-	r := play(t, lasting(3, audited(5, 2,
-		Fault{At: Moment{Interval: 2}, Whom: Next(1), What: sluggard},
-		Fault{At: Moment{Interval: 2}, Whom: Leader, What: martyr(1)})), allSaved)
-	if !r.Named[pool.Replica(1)] {
-		t.Error("the attack missed: the leader was not caught")
+	for round, rounds := range map[uint64]uint64{1: 0, 2: 3} { // under bids the first may be the last
+		r := play(t, lasting(rounds, audited(5, 2,
+			Fault{At: Moment{Interval: 2}, Whom: Next(1), What: sluggard},
+			Fault{At: Moment{Interval: 2}, Whom: Leader, What: martyr(1, round)})), allSaved)
+		if !r.Named[pool.Replica(1)] {
+			t.Errorf("the attack on round %d missed: the leader was not caught", round)
+		}
 	}
 }
 

@@ -1,0 +1,44 @@
+# A second review: bids and penalty prices
+
+Someone who had written none of it attacked the optimiser with one region's key. The tests are in
+`internal/admm/wild_test.go`, and each failed before its fix.
+
+## What was found
+
+1. **An honest leader could be named.** It judged its update by the flows that the auction had last
+   measured. Both tries at an auction share one budget, so the second can run out before it has measured
+   any. Flows of zero then passed, while a witness worked out the true ones and found a contradiction.
+   We showed this with a small budget, and did not build a report that uses up the real one. Measuring
+   once more at the end of the auction would have mended this case. Instead the leader now reads its own
+   update back with the witnesses' code, which mends every case of the kind.
+2. **One region could stop the pool with ordinary figures.** It is the only path between two parts of
+   the grid, and says that 100,000 MW cross a line of 0.1 MW a radian. The angles beyond it are then too
+   large to balance without fine parts. The central solve failed, and no figure was unusual enough to
+   leave the region out. With a weaker line it could also say `Huge`, get a dispatch, and go away, which
+   stopped every later interval.
+
+   We first gave the central solve fine parts only while a region is absent. That missed the region that
+   stays. Now it always has them. A central solve of 9,000 buses in 40 regions takes 0.25 s in place of
+   0.16 s, and one of 10,000 in 400 takes 0.41 s in place of 0.19 s (four cores of a busy machine).
+3. **An update could understate its error.** With a breaker in one region, the leader measured the error
+   with fine parts that the other regions are not sent. Behind a weak line it stated 1e-13 MW where there
+   were 1e-4, and all regions settled on a dispatch whose borders failed. That was one of 2,466 random
+   pools with a wild region absent. The leader now drops those parts before it measures.
+4. **A witness could doubt an honest request for plain rounds.** Cached shift factors had been rounded
+   with fine parts or without, as earlier reports had asked. So a witness cleared a market that its leader
+   could not, which costs the leader its turn. That was two of 1,000 series of wild reports. The cache now
+   tells the two kinds apart.
+5. **One flag could stop a pool that had a region which had never signed.** That region's stand-in has no
+   buses. If any report said `Huge`, every slice had to have fine parts, so no update fitted, and the
+   leader's request to fall back was judged a lie. An empty slice now needs none.
+
+## What held
+
+There was no panic, hang or contradiction in 2,000 series of 20 valid but wild reports, under each
+method. Nor did 2,000 markets with wild curves and loads stop the pool. The fuzzers of the optimiser's
+messages now start from bids, a shortage, an overload and a central solve. They ran for a minute each.
+
+## What remains
+
+A region that makes huge angles without saying `Huge` still drives the pool to a central solve in every
+interval, as one that churns can. That costs time and privacy, but not the dispatch.
