@@ -28,7 +28,7 @@ race detector, with the seeds and limits that they had before.
 We ran each package that has real sockets under the race detector, on one to four cores that it shared with three or four busy loops.
 
 - A crowd could starve an honest client. That was a fault of the product: see [strangers.md](strangers.md).
-- A test of the console clicked on an element that the page had just replaced, in one run of 29. It now finds the element again.
+- A test of the console clicked on an element that the page had just replaced, in one run of 17. It now finds the element again.
 - With under half a core, a drill cannot keep a deadline of 4 s, and rightly refuses the interval.
 - With about a fifth of a core, the handshakes of 400 members share it evenly, and so nearly all run into their 10 s
   together (3 runs of 3). On two cores with three busy loops they never did (0 of 8). Taking handshakes in order would
