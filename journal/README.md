@@ -83,7 +83,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [model](model.md) | *Superseded by settling.* In the first design, safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
 | [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, and a clock that kept a region out. |
-| [test-time](test-time.md) | The simulator has no hot spot, so its costliest cases run only when asked for. Starved cores showed one fault of the product and one of a test. |
+| [test-time](test-time.md) | The simulator has no hot spot, so its costliest cases run only when asked for. Starved cores showed one fault of the product and two of tests. |
 
 ## Measuring it
 

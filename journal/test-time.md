@@ -29,7 +29,9 @@ We ran each package that has real sockets under the race detector, on one to fou
 
 - A crowd could starve an honest client. That was a fault of the product: see [strangers.md](strangers.md).
 - A test of the console clicked on an element that the page had just replaced, in one run of 17. It now finds the element again.
-- With under half a core, a drill cannot keep a deadline of 4 s, and rightly refuses the interval.
+- A test of the drill's count of rounds left out those that are sent again, which the report rightly includes (2 runs of 4 on
+  a very busy machine). It now counts them from the record too, and was exact in 25 runs, 13 of which had more than the usual 16 rounds.
+- With under half a core, a drill cannot keep a deadline of 4 s, and refuses the interval. At a load of 400 to 500, one missed a deadline of 60 s.
 - With about a fifth of a core, the handshakes of 400 members share it evenly, and so nearly all run into their 10 s
   together (3 runs of 3). On two cores with three busy loops they never did (0 of 8). Taking handshakes in order would
   lose less, and we have not built that.

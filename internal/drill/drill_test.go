@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -24,18 +25,32 @@ func TestCountsAreThoseOfTheLinksAndDelaysAreApplied(t *testing.T) {
 	w.Scenario.MinRounds, w.Scenario.Network = 15, workload.Network{AgentRTTMS: 20, ReplicaRTTMS: 10, JitterMS: 2}
 	r := play(t, w, Options{})
 	r.expectClean(1, 2)
-	rounds := map[string]bool{}
-	for _, l := range r.checkPromises() {
+	// A round counts once, and again each time that four of the seven agents are sent it
+	// again, as they are when a busy machine makes them late.
+	sent := map[string]map[string]int{} // by round, how often each agent was sent it
+	lines := r.checkPromises()
+	for _, l := range lines {
 		if l.Kind == "Round" && l.Header.Interval == 2 {
-			rounds[l.Header.Digest] = true
+			sent[l.Header.Digest] = map[string]int{}
+		}
+	}
+	for _, l := range lines {
+		if to := sent[l.Header.Digest]; to != nil && (l.Kind == "Update" || l.Kind == "Final") && strings.HasPrefix(l.To, "agent") {
+			to[l.To]++
 		}
 		if l.Fate == "delivered" && strings.Contains(l.From+l.To, "agent") && l.TimeUs-l.StartUs < 10_000-1 {
 			t.Fatalf("a frame crossed a 20 ms link too soon: %+v", l)
 		}
 	}
+	rounds := len(sent)
+	for _, to := range sent {
+		if times := slices.Sorted(maps.Values(to)); len(times) >= 4 {
+			rounds += times[len(times)-4] - 1
+		}
+	}
 	const perRound = 7 * (3 + 1 + 3 + 1) // reports, updates, shares and certificates
-	if e := r.Intervals[1]; e.Rounds != len(rounds) || e.Rounds <= 15 || e.Messages < int64(perRound*(e.Rounds-1)) || e.Bytes < 100*e.Messages {
-		t.Errorf("the links carried %d rounds, and the report says %+v", len(rounds), e)
+	if e := r.Intervals[1]; e.Rounds != rounds || e.Rounds <= 15 || e.Messages < int64(perRound*(e.Rounds-1)) || e.Bytes < 100*e.Messages {
+		t.Errorf("the links carried %d rounds, and the report says %+v", rounds, e)
 	}
 }
 
