@@ -7,6 +7,9 @@ import copy
 import importlib.machinery
 import importlib.util
 import math
+from functools import partial
+
+KEPT_MW = 1e4  # of a huge shortage or surplus, when the rest is set aside
 
 
 def without(workload, regions):
@@ -35,6 +38,30 @@ def held_grid(judge, workload, n, last, held):
     return grid
 
 
+def solve_finely(np, solve, grid):
+    """The judge stops within a share of the total cost. Beside a shortage of 1e8 MW that leaves its prices some cents out.
+
+    So the bulk of any such shortage or surplus is taken off its bus's load, and the rest is solved again. While some of
+    it remains, the optimum and its prices are those of the whole problem.
+    """
+    rough = solve(grid)
+    if not rough:
+        return rough
+    at_buses = rough.mw[~grid.is_gen]
+    bulk = np.where((abs(at_buses) > 10 * KEPT_MW) & (grid.bus_low < grid.bus_high), at_buses - np.sign(at_buses) * KEPT_MW, 0)
+    if not bulk.any():
+        return rough
+    rest = copy.copy(grid)
+    rest.load = grid.load - bulk.reshape(2, -1).sum(0)
+    rest.bus_low, rest.bus_high = grid.bus_low - bulk.clip(max=0), grid.bus_high - bulk.clip(min=0)
+    fine = solve(rest)
+    if not fine or (abs(fine.mw[~grid.is_gen])[bulk != 0] < 1).any():
+        return rough
+    fine.mw[~grid.is_gen] += bulk
+    fine.penalty = grid.penalty(fine.mw, fine.over)
+    return fine
+
+
 def load_judge(path):
     spec = importlib.util.spec_from_loader("judge", importlib.machinery.SourceFileLoader("judge", str(path)))
     judge = importlib.util.module_from_spec(spec)
@@ -52,5 +79,5 @@ def load_judge(path):
         if undispatched:
             past.p = in_force(judge, workload, dispatch)
 
-    judge.check_dispatch = check_with_ties_open
+    judge.check_dispatch, judge.solve = check_with_ties_open, partial(solve_finely, judge.np, judge.solve)
     return judge

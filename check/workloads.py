@@ -18,6 +18,7 @@ REPLICA_LIES = LEADER_LIES + ("censor", "usurp", "desert")
 IMPOSTURES = ("spoil", "churn", "inflate")
 AGENT_LIES = ("false_report", "double_sign", "bad_share") + IMPOSTURES
 OUTAGES = ("cut", "pause", "kill")
+METHODS = ("bids", "admm")
 
 
 class Faults:
@@ -171,7 +172,16 @@ def overload(rng, folder, n):
     set_load(folder, n, bus, supply[bus] + rng.choice([1, 50, 100000]))
 
 
-def make(tieline, seed, folder, grid=None):
+def choose_method(seed, method):
+    """Half of all seeds use plain ADMM, and some of the rest bid in a wider window. This has random numbers of its own,
+    so that a seed's grid and faults are the same under either method.
+    """
+    rng = random.Random(f"method {seed}")
+    drawn, window = rng.choice(METHODS), rng.choice([{}, {}, {"window_cents": 100}, {"window_cents": 2000}])
+    return {"method": "admm"} if (method or drawn) == "admm" else window
+
+
+def make(tieline, seed, folder, grid=None, method=None):
     """With `grid`, a workload folder, its case, regions, loads and offers take the place of synthetic ones."""
     rng, beyond = random.Random(seed), seed % 4 == 3
     regions, intervals = rng.choice([8, 10, 13, 16, 24, 40]), 8
@@ -184,6 +194,7 @@ def make(tieline, seed, folder, grid=None):
         regions = max(region for _, region in read_rows(folder / "regions.csv"))
     scenario = {"intervals": intervals, "seed": seed, "deadline_s": 20 if beyond else 60, "replicas": rng.choice([3, 5]),
                 "agents_per_process": rng.choice([1, 1, 2, max(2, regions // 4)]), "undispatched": True}
+    scenario |= choose_method(seed, method)
     if rng.random() < 0.6:
         scenario["network"] = {"agent_rtt_ms": rng.choice([10, 40, 40]), "replica_rtt_ms": rng.choice([2, 20, 40]), "jitter_ms": 5}
     if rng.random() < 0.3:
