@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Plays one region's control system: it sends its agent loads, and follows its set points.
+"""Plays one region's control system: it sends its agent loads and telemetry, and follows its set points.
 
     control.py URL FOLDER [COUNT]
 
 URL is the agent's API, and FOLDER its folder, from which this takes the token and the
-region's usual loads. With COUNT it stops after so many new dispatches. It uses the API
+region's usual loads and names. With COUNT it stops after so many new dispatches. It uses the API
 of docs/agent-openapi.yaml and no library.
 """
 
@@ -40,26 +40,39 @@ def dispatches():
         time.sleep(1)
 
 
-def send_loads(interval):
+def send_inputs(interval, outputs):
     """Sends a forecast: here the usual loads, swinging by 2%. It states every load, so it
-    holds even if the agent has lost its earlier inputs."""
+    holds even if the agent has lost its earlier inputs.
+
+    With it goes each generator's output, from which that one interval ramps. A real control
+    system would send both again just before the interval opens, with fresh measurements."""
     swing = 1 + 0.02 * math.sin(interval / 4)
     loads = [{"bus": bus["bus"], "mw": round(bus["load_mw"] * swing, 3)} for bus in region["buses"]]
+    telemetry = [{"gen": gen, "mw": mw} for gen, mw in outputs.items()]
     try:
-        call("PUT", f"inputs/{interval}", {"loads": loads}).close()
+        call("PUT", f"inputs/{interval}", {"loads": loads, "telemetry": telemetry}).close()
     except urllib.error.HTTPError as error:
-        print(f"the loads for interval {interval} were turned away: {error.read().decode().strip()}", flush=True)
+        print(f"the inputs for interval {interval} were turned away: {error.read().decode().strip()}", flush=True)
     except (OSError, http.client.HTTPException) as error:
-        print(f"the loads for interval {interval} may not have arrived: {error}", flush=True)
+        print(f"the inputs for interval {interval} may not have arrived: {error}", flush=True)
+
+
+def called(kind, noun, number):
+    """Equipment goes by its name in the case, if it has one, and keeps its number."""
+    names = [entry["name"] for entry in region.get("names", {}).get(kind, []) if entry["id"] == number]
+    return f"{names[0]} ({noun} {number})" if names else f"{noun} {number}"
 
 
 def follow(in_force):
-    """A real control system would hand these to its generators."""
+    """Moves the generators to their set points, and returns their outputs. These generators
+    obey exactly; a real control system would measure them."""
     held = f", held since interval {in_force['covered']}" if in_force["absent"] else ""
-    points = ", ".join(f"generator {g['gen']} to {g['mw']:.1f} MW" for g in in_force["generators"])
+    points = ", ".join(f"{called('generators', 'generator', g['gen'])} to {g['mw']:.1f} MW" for g in in_force["generators"])
     print(f"interval {in_force['interval']}{held}: {points}", flush=True)
     for v in in_force["violations"]:  # and would call the control room for these
-        print(f"  {v['kind']} of {v['mw']} MW at", f"branch {v['branch']}" if "branch" in v else f"bus {v['bus']}", flush=True)
+        place = called("branches", "branch", v["branch"]) if "branch" in v else called("buses", "bus", v["bus"])
+        print(f"  {v['kind']} of {v['mw']} MW at {place}", flush=True)
+    return {g["gen"]: g["mw"] for g in in_force["generators"]}
 
 
 if len(sys.argv) not in (3, 4):
@@ -68,13 +81,13 @@ url, folder = sys.argv[1].rstrip("/"), pathlib.Path(sys.argv[2])
 left = int(sys.argv[3]) if len(sys.argv) == 4 else math.inf
 token, region = (folder / "token").read_text().strip(), json.loads((folder / "region.json").read_text())
 
-followed = 0
+followed, outputs = 0, {}
 for now in dispatches():
     if not now["caught_up"]:
         continue  # after a start the agent's disk may be old, and its set points with it
     if now["in_force"] and now["in_force"]["interval"] > followed:
-        follow(now["in_force"])
+        outputs = follow(now["in_force"])
         followed, left = now["in_force"]["interval"], left - 1
-    send_loads(max(now["latest"]["interval"] if now["latest"] else 0, now["inputs"]["opened"]) + 1)
+    send_inputs(max(now["latest"]["interval"] if now["latest"] else 0, now["inputs"]["opened"]) + 1, outputs)
     if left <= 0:
         break

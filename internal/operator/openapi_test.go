@@ -203,6 +203,9 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 		t.Fatalf("%v:\n%s", err, &out)
 	}
 	s.expectLoads(2, true, 10.096, 20.192)
+	if mw := s.Used(2).Gens[0].TelemetryMW; mw == nil || *mw != 10 {
+		t.Error("the telemetry for interval 2 is not the set point of interval 1")
+	}
 	s.show(saved(2))
 	if err := <-ended; err != nil || out.String() != "interval 1: generator 1 to 10.0 MW\ninterval 2: generator 1 to 20.0 MW\n" {
 		t.Fatalf("%v:\n%s", err, &out)
