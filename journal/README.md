@@ -28,6 +28,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
 | [breakers](breakers.md) | A closed breaker's flow lies past the last digit of its ends' angles, so regions that have one get 16 digits more. No tolerance grows. |
 | [synth](synth.md) | Synthetic grids are feasible and yet congested because their lines are rated last. |
+| [load-bounds](load-bounds.md) | Penalty prices take any load at its word, so an operator's own agent bounds its loads. The jump allowed grows while none is accepted. `synth --market` makes a day that runs short. |
 | [real-grids](real-grids.md) | On 119 published grids, six feasible intervals never converged. Now none fails, and four take over 30 rounds. |
 
 ## The protocol
