@@ -74,3 +74,10 @@ They were taken at 40 and 400 regions, with a replica and some agents' machines 
 - The demo's victims were blank on the incident's map. Its lie had come to fall in the final round, and an agent gives no share for a
   dispatch that fails its check. The demo now lies in the first round, and a few blank regions are labelled.
 - Generators at their maximum were orange, like a binding tie, and so most of the table looked like an alarm.
+
+They were taken again in the tight hour of `tieline synth --market`, with a replica killed.
+
+- Columns for telemetry and offer curves left "Generator 1…" of a unit's name. The last set point is now only a tick and a change.
+- A unit that had tripped was called "Fixed". It is now "Unavailable".
+- "How interval 10 converged" stood over an imbalance of 199 MW, for a dispatch that balanced. The chart has the reports behind
+  each update, and not what the last one achieved. Its caption now says so.

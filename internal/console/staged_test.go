@@ -153,8 +153,9 @@ func TestScarcityIsOnEveryPageUntilItEnds(t *testing.T) {
 	s.pool.Refuse(1, "late")
 	s.show(2)
 	b.open(s.url)
-	b.shows("#banner", "Shortage of 8.10 MW in region 1, at $5,000/MWh", "Surplus of 0.25 MW in region 2, at $1,000", "Overload of 3.06 MW in region 3, at $7,000")
-	b.shows("#binding", "penalty $62,170/h", "Shortage1 · Bus 498.10$5,000")
+	b.shows("#banner", "Shortage of 8.10 MW at $5,000/MWh in Region 1 · "+hostile+" (Bus 49).",
+		"Surplus of 0.25 MW at $1,000/MWh in Region 2", "Overload of 3.06 MW at $7,000/MWh in Region 3")
+	b.shows("#binding", "penalty $62,170/h", "ShortageRegion 1 · "+hostile+" · Bus 498.10$5,000")
 	b.counts(`[data-layer="violations"] .violated`, 3)
 	b.do(chromedp.SendKeys(chromedp.CSS(".map input[type=search]"), "3"))
 	b.shows(".card", "Overload3.06 MW at $7,000")
@@ -166,6 +167,11 @@ func TestScarcityIsOnEveryPageUntilItEnds(t *testing.T) {
 	s.pool.Save()
 	s.show(3)
 	b.counts("#banner *", 0)
+
+	// The scarce dispatch stayed in force through the refusal, so both intervals are marked.
+	b.open(s.url + "/#/history?region=1")
+	b.shows("#span", "3 intervals", "Violations2")
+	b.counts(".plot .band.violated", 3)
 }
 
 func TestHostileTextIsOnlyEverText(t *testing.T) {

@@ -3,8 +3,10 @@ package operator
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pooltest"
 )
 
 func newBounded(t *testing.T) *fixture {
@@ -32,6 +34,18 @@ func TestALoadBeyondItsBoundLeavesTheLastGoodInputsAsOld(t *testing.T) {
 	f.expect(c.PutInputs(t.Context(), 900, load(1, 101)), ErrBeyondBound)
 	f.expect(c.PutInputs(t.Context(), 5, load(1, 68)), nil)
 	f.expect(c.PutInputs(t.Context(), 4, load(1, 54)), nil) // the future does not keep out the present
+}
+
+func TestALoadThatIsTurnedAwayGoesByItsName(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.serve(State{}).PutInputs(t.Context(), 1, load(1, 101)), ErrBeyondBound)
+	roster := pooltest.New(4, 3).Pool.Current()
+	roster.Agents[0].Names.Buses = grid.NameList{{ID: 1, Name: "Harbour"}}
+	for range 2 { // showing a reason must not change the one that is kept
+		if r := detail(f.Inputs, &State{Roster: roster}, time.Now()).TurnedAway; !strings.Contains(r[0].Reason, "bus 1 “Harbour” is 101 MW") {
+			t.Errorf("the operator is shown %+v", r)
+		}
+	}
 }
 
 func TestFilesAreHeldToTheBounds(t *testing.T) {

@@ -101,6 +101,11 @@ func detail(in *Inputs, s *State, now time.Time) *Detail {
 		Dispatch: describe(in.base.ID, s, in.Status(), now), Intake: in.Intake(), Majority: s.Majority,
 		Links: append([]Link{}, s.Replicas...), Generators: []GeneratorDetail{}, Buses: []BusDetail{}, Ties: []TieDetail{},
 	}
+	if s.Roster != nil {
+		for i, r := range d.TurnedAway {
+			d.TurnedAway[i].Reason = s.Roster.WithNames(r.Reason)
+		}
+	}
 	mw, lmp, totals := figures(dispatched(s.Notice))
 	previousMW, previousLMP, previousTotals := figures(dispatched(s.Previous))
 	if d.Totals, d.PreviousTotals = totals, previousTotals; previousTotals != nil {

@@ -4,7 +4,7 @@ import { now, ownRegion } from './api.js';
 import { foreign, h } from './dom.js';
 import { clock, duration } from './format.js';
 import { sourceName, wrongs } from './panels/replicas.js';
-import { phrases, violationsIn } from './panels/violations.js';
+import { sentences, sums, violationsIn } from './panels/violations.js';
 import { known, trust, verified } from './watch.js';
 
 // A replica that has mended its ways stays in the banner for this long, and in
@@ -40,9 +40,9 @@ let scarce = {}; // a dispatch may have thousands of violations, and the banner 
 
 function scarcity() {
   const { market } = known;
-  if (scarce.market !== market) scarce = { market, phrases: market && phrases(violationsIn(market)) };
-  return scarce.phrases?.length > 0 && h('div.bad.scarcity',
-    h('p', h('strong', 'Limits give way in the dispatch in force.'), ` ${scarce.phrases.join('. ')}.`),
+  if (scarce.market !== market) scarce = { market, sums: sums(violationsIn(market)) };
+  return scarce.sums?.length > 0 && h('div.bad.scarcity',
+    h('p', h('strong', 'Limits give way in the dispatch in force.'), sentences(scarce.sums)),
     h('a', { href: `#/intervals/${market.summary.interval}` }, 'List them'));
 }
 

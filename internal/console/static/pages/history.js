@@ -2,7 +2,7 @@
 
 import { ownRegion } from '../api.js';
 import { empty, h, heading, loading, patch, tag } from '../dom.js';
-import { count, dollars, duration, moment, number, signed, span } from '../format.js';
+import { count, dollars, duration, moment, number, scarcities, signed, span } from '../format.js';
 import { deed } from '../panels/ledger.js';
 import { Frame, plot } from '../panels/plot.js';
 import { figure } from '../panels/standing.js';
@@ -23,7 +23,7 @@ function pictures(bus, generates) {
     bus ? { title: 'Price, $/MWh', note: 'the dotted line is its region’s mean', show: dollars, lines: [{ value: (p) => p.bus?.lmp }, { value: total('mean_lmp'), kind: 'beside' }] }
       : { title: 'Price, $/MWh', note: 'weighted by load', show: dollars, lines: [{ value: total('mean_lmp') }] },
     generates && { title: 'Generation at the bus, MW', show: mw, lines: [{ value: (p) => p.bus?.generation_mw }] },
-    { title: `Load${whose}, MW`, show: mw, lines: [{ value: total('load_mw') }] },
+    { title: `Load${whose}, MW`, note: 'served or not', show: mw, lines: [{ value: total('load_mw') }] },
     { title: `Net export${whose}, MW`, show: (x) => `${signed(x, 1)} MW`, lines: [{ value: total('net_export_mw') }] },
   ].filter(Boolean);
 }
@@ -34,11 +34,12 @@ function summary(points, incidents, shown, pending) {
   const marked = (name, kind, n, note) => figure([h(`span.swatch.${kind}`), name], number(n), note);
   const state = shown.refused ? tag('bad', 'Refused') : shown.absent ? tag('warn', 'Absent') : shown.stale && tag('warn', 'Stale inputs');
   return [
-    figure('Reading', [h('a', { href: `#/intervals/${shown.interval}` }, `Interval ${span(shown)}`), state], `${moment(shown.fromMs)} UTC; point at a picture for another`),
+    figure('Reading', [h('a', { href: `#/intervals/${shown.interval}` }, `Interval ${span(shown)}`), state], [`${moment(shown.fromMs)} UTC`, ...shown.violated ? scarcities(shown.totals) : ['point for another']].join('; ')),
     figure('Shown', duration(points.at(-1).toMs - points[0].fromMs), pending ?? `${count(intervals(), 'interval')}${points.length >= mostPoints ? ', the most at once' : ''}`),
     marked('Refused', 'refused', intervals('refused'), 'the last dispatch held'),
     marked('Region absent', 'absent', intervals('absent'), 'held at its last outputs'),
     marked('Stale inputs', 'stale', intervals('stale'), 'dispatched on older ones'),
+    marked('Violations', 'violated', intervals('violated'), 'a limit gave way here'),
     known.proofs ? marked('Incidents', 'lie', incidents.length, 'lies proven in the pool') : figure('Incidents', '–'),
   ];
 }
@@ -69,7 +70,7 @@ function within(points, windowMs) {
   const startMs = points.at(-1).toMs - windowMs;
   return points.filter((p) => p.toMs > startMs).map((p) => {
     const fromMs = Math.max(p.fromMs, startMs);
-    return { ...p, fromMs, intervals: Math.ceil(((p.interval - p.first_interval + 1) * (p.toMs - fromMs)) / (p.toMs - p.fromMs) || 1) };
+    return { ...p, fromMs, violated: scarcities(p.totals).length > 0, intervals: Math.ceil(((p.interval - p.first_interval + 1) * (p.toMs - fromMs)) / (p.toMs - p.fromMs) || 1) };
   });
 }
 

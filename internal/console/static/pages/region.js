@@ -39,7 +39,7 @@ function strip(d, answers) {
   const capacityMW = d.generators.filter((g) => g.in_service).reduce((sum, g) => sum + g.pmax, 0);
   return [
     standing,
-    figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered`),
+    figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered${t.surplus_mw > 0 ? `; ${megawatts(t.surplus_mw)} MW is surplus` : ''}`),
     figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served` : change('load_mw', 1)),
     figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
     figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),
@@ -52,9 +52,9 @@ export function region(main) {
   boxes.own.classList.add('strip');
   const tables = {
     violations: sortable(boxes.violations, violationColumns.filter((c) => c.name !== 'Region'), { by: 2, most: 5 }),
-    generators: sortable(boxes.generators, generatorColumns, { by: 3, most: 10 }),
+    generators: sortable(boxes.generators, generatorColumns, { by: 2, most: 10 }),
     ties: sortable(boxes.ties, tieColumns, { by: 3, most: 8 }),
-    buses: sortable(boxes.buses, busColumns, { by: 2, most: 8 }),
+    buses: sortable(boxes.buses, busColumns, { by: 4, most: 8 }),
   };
   main.className = 'columns';
   main.append(title, boxes.own);
@@ -73,11 +73,11 @@ export function region(main) {
     const violated = d.in_force?.violations ?? [];
     boxes.violations.hidden = violated.length === 0;
     tables.violations(heading('Violations', 'the set points take these for granted, and only you can act on them'), violated);
-    draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), since && ` · ${since}`]);
+    draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), ' · in MW and $/MWh', since && ` · ${since}`]);
     draw('ties', 'Ties', 'The region has no tie.', d.totals && d.ties.some((t) => t.in_service && t.export_mw === undefined)
       ? 'flows come with the next dispatch that this agent seals' : 'a positive flow is an export');
-    const shortMW = new Map(violated.filter((v) => v.kind === 'shortage').map((v) => [v.bus, v.mw]));
-    for (const b of d.buses) b.served_mw = b.load_mw - (shortMW.get(b.bus) ?? 0);
+    const buses = new Map(d.buses.map((b) => [b.bus, b]));
+    for (const v of violated.filter(({ bus }) => buses.has(bus))) buses.get(v.bus)[`${v.kind}_mw`] = v.mw;
     draw('buses', 'Prices and loads', '', `${number(d.buses.length)} ${d.buses.length === 1 ? 'bus' : 'buses'}`);
   }
 

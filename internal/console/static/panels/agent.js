@@ -43,8 +43,8 @@ export function links(d) {
 const sums = [
   ['Loads pay', (t) => t.load_payment],
   ['Generators earn', (t) => t.generator_revenue],
-  ['Net payment to the pool', (t) => t.load_payment - t.generator_revenue],
-  ['Generators’ cost, as offered', (t) => t.cost],
+  ['Their cost, as offered', (t) => t.cost],
+  ['Net, to the pool', (t) => t.load_payment - t.generator_revenue],
 ];
 
 export const payments = (d) => [

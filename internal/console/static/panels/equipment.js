@@ -1,11 +1,11 @@
 // The columns of an operator's own generators, ties and buses.
 
 import { h, svg, tag } from '../dom.js';
-import { number, signed } from '../format.js';
+import { dollars, megawatts, number, signed } from '../format.js';
 import { known } from '../watch.js';
 
 const nearMW = 0.005; // closer to a limit than this is at it
-const barWidth = 150;
+const [barWidth, curveWidth, curveHeight] = [90, 60, 18];
 
 // A figure that the agent lacks is undefined, and anything worked out from it is NaN.
 const numeric = (name, value, show, order = value) =>
@@ -13,6 +13,7 @@ const numeric = (name, value, show, order = value) =>
 const change = (name, value, digits) => numeric(name, value, (x) => signed(x, digits), (item) => Math.abs(value(item)));
 const price = (x) => number(x, 2);
 const power = (x) => number(x, 1);
+const violated = (mw) => h('strong.violated', mw < 100 ? megawatts(mw) : number(mw, 2));
 
 // bar shows a range, how much of it lies between two values, and a tick at a third. A frame
 // may mark a part of the range.
@@ -28,7 +29,7 @@ function bar(low, high, from, to, tick, full, frame) {
 function position(g) {
   if (!g.in_service) return tag('plain', 'Out of service');
   if (g.mw === undefined) return '';
-  if (g.pmax - g.pmin < nearMW) return 'Fixed';
+  if (g.pmax - g.pmin < nearMW) return Math.abs(g.pmax) < nearMW ? tag('plain', 'Unavailable') : 'Fixed';
   if (g.mw > g.pmax - nearMW) return 'At maximum';
   if (g.mw < g.pmin + nearMW) return 'At minimum';
   if (g.mw > g.high_mw - nearMW) return tag('warn', 'Ramping up');
@@ -47,20 +48,37 @@ function offer({ curve, mw, c1, c2 }) {
   return a.price + (b.price - a.price) * Math.min((mw - a.mw) / (b.mw - a.mw), 1);
 }
 
+// offerCurve draws a curve's price over its output, with a dot at the set point. It spans the
+// curve's own points, so that a unit which has been derated still shows all that it offers.
+function offerCurve(g) {
+  if (!g.curve) return h('span.quiet', g.c2 > 0 ? 'Quadratic' : 'Flat');
+  const [first, last] = [g.curve[0], g.curve.at(-1)];
+  const [lowMW, highMW] = [Math.min(first.mw, g.pmin), Math.max(last.mw, g.pmax)];
+  const share = (value, low, high) => (high > low ? (value - low) / (high - low) : 0.5);
+  const x = (mw) => (3 + (curveWidth - 6) * share(mw, lowMW, highMW)).toFixed(1);
+  const y = (at) => (curveHeight - 3 - (curveHeight - 6) * share(at, first.price, last.price)).toFixed(1);
+  const points = [{ ...first, mw: lowMW }, ...g.curve, { ...last, mw: highMW }];
+  return svg('svg.curve', { width: curveWidth, height: curveHeight, role: 'img' },
+    svg('title', g.curve.map((p) => `${number(p.mw, 2)} MW at ${dollars(p.price)}`).join('\n')),
+    svg('polyline', { points: points.map((p) => `${x(p.mw)},${y(p.price)}`).join(' ') }),
+    g.in_service && g.mw !== undefined && svg('circle', { cx: x(g.mw), cy: y(offer(g)), r: 2.5 }));
+}
+
 export const generatorColumns = [
   { name: 'Generator', value: (g) => -g.gen, kind: 'wide', cell: (g) => known.roster?.generator(g.gen, g.bus) ?? g.gen },
-  numeric('Set point, MW', (g) => g.mw, power),
-  numeric('Before', (g) => g.previous_mw, power),
+  numeric('Set point', (g) => g.mw, power),
   change('Change', (g) => g.mw - g.previous_mw, 1),
+  numeric('Telemetry', (g) => g.telemetry_mw, power),
   numeric('Min', (g) => g.pmin, power),
   {
-    name: 'Within limits', value: (g) => (g.mw - g.pmin) / (g.pmax - g.pmin),
+    name: 'In limits', value: (g) => (g.mw - g.pmin) / (g.pmax - g.pmin),
     cell: (g) => g.in_service && bar(g.pmin, g.pmax, g.pmin, g.mw, g.previous_mw, false, ramped(g) && [g.low_mw, g.high_mw]),
   },
   numeric('Max', (g) => g.pmax, power),
   { name: 'Ramp window', value: (g) => g.high_mw - g.low_mw, kind: 'figure', cell: (g) => (ramped(g) ? `${power(g.low_mw)} to ${power(g.high_mw)}` : '–') },
   { name: 'State', value: (g) => Number(position(g) === 'Marginal'), cell: position },
-  numeric('Offer, $/MWh', (g) => (g.in_service ? offer(g) : NaN), price),
+  { name: 'Curve', value: (g) => g.curve?.at(-1).price, cell: offerCurve },
+  numeric('Offer', (g) => (g.in_service ? offer(g) : NaN), price),
   numeric('Price', (g) => g.lmp, price),
 ];
 
@@ -82,9 +100,11 @@ export const tieColumns = [
 
 export const busColumns = [
   { name: 'Bus', value: (b) => -b.bus, kind: 'wide', cell: (b) => h('a', { href: `#/history?bus=${b.bus}` }, known.roster?.bus(b.bus) ?? b.bus) },
-  numeric('Load, MW', (b) => b.load_mw, power),
+  numeric('Load, MW', (b) => b.load_mw, (x) => number(x, 2)),
+  numeric('Shortage', (b) => b.shortage_mw, violated),
+  numeric('Surplus', (b) => b.surplus_mw, violated),
   numeric('Price, $/MWh', (b) => b.lmp, price),
   numeric('Before', (b) => b.previous_lmp, price),
   change('Change', (b) => b.lmp - b.previous_lmp, 2),
-  numeric('Load pays, $/h', (b) => b.lmp * b.served_mw, (x) => number(x)),
+  numeric('Load pays, $/h', (b) => b.lmp * (b.load_mw - (b.shortage_mw ?? 0)), (x) => number(x)),
 ];

@@ -75,6 +75,7 @@ export function plot({ points, lines, incidents, frame, heightPx, pointed, label
   const floor = heightPx - bottom;
   return svg('svg.plot', { width: frame.widthPx, height: heightPx, role: 'img', 'aria-label': label },
     bands(points, 'refused', frame, top, floor), bands(points, 'absent', frame, top, floor), bands(points, 'stale', frame, floor - 3, floor),
+    bands(points, 'violated', frame, top - 5, top),
     values.length > 0 && ticks.map((v) => [
       svg(`path.rule.${Math.abs(v) < 1e-9 ? 'zero' : ''}`, { d: `M${left} ${y(v).toFixed(1)}H${frame.widthPx - right}` }),
       svg('text', { x: left - 8, y: y(v) + 4, 'text-anchor': 'end' }, number(v, digits))]),

@@ -60,7 +60,8 @@ function timing(s) {
 export function running() {
   const s = known.status?.snapshot;
   if (!speaker()) return [heading('Next interval'), unheard()];
-  // Most of the time a pool is waiting, so the last interval's rounds stay up.
+  // Most of the time a pool is waiting, so the last interval's rounds stay up. What the last
+  // update itself achieved is not among them, so the caption must not call them a result.
   const past = s.phase === 'idle' && s.last_progress.length > 0;
   const progress = past ? s.last_progress : s.progress;
   const last = known.summaries.at(-1);
@@ -68,7 +69,7 @@ export function running() {
   return [
     heading(`${s.phase === 'idle' ? 'Next' : 'Running'}: interval ${s.interval}`, word(), timing(s)),
     h('div.body', phases(s),
-      h('p.caption', past ? `How interval ${s.interval - 1} converged` : 'Distance from the optimum'),
+      h('p.caption', past ? `How far off interval ${s.interval - 1} was before each update` : 'Distance from the optimum'),
       chart(progress, quick && `Interval ${last.interval} was cleared by its first update`),
       h('div.series', series.map(([key, name, unit]) => h('div',
         h('span.quiet', svg('svg', { width: 18, height: 8 }, svg(`polyline.${key}`, { points: '0,4 18,4' })), name),

@@ -10,10 +10,12 @@ export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r
 
 const place = (v) => (v.branch ? known.roster?.branch(v.branch) ?? `Branch ${v.branch}` : known.roster?.bus(v.bus) ?? `Bus ${v.bus}`);
 
+const regionOf = (v) => known.roster?.title(v.region) ?? `Region ${v.region}`;
+
 export const violationColumns = [
   { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kinds[v.kind]) },
-  { name: 'Where', value: (v) => -(v.bus ?? v.branch), kind: 'wide half', cell: place },
-  { name: 'Region', value: (v) => -v.region, kind: 'wide half', cell: (v) => known.roster?.title(v.region) ?? v.region },
+  { name: 'Where', value: (v) => -(v.bus ?? v.branch), kind: 'wide major', cell: place },
+  { name: 'Region', value: (v) => -v.region, kind: 'wide minor', cell: regionOf },
   { name: 'MW', value: (v) => v.mw, kind: 'figure', cell: (v) => megawatts(v.mw) },
   { name: 'Price, $/MWh', value: (v) => v.price, kind: 'figure', cell: (v) => dollars(v.price, 0) },
   { name: 'Penalty, $/h', value: (v) => v.mw * v.price, kind: 'figure', cell: (v) => dollars(v.mw * v.price, 0) },
@@ -23,11 +25,13 @@ export const violationColumns = [
 export const sums = (violations) => [...Map.groupBy(violations, (v) => `${v.kind} ${v.region}`).values()]
   .map((list) => ({ ...list[0], places: list.length, mw: list.reduce((mw, v) => mw + v.mw, 0) })).sort((a, b) => b.mw - a.mw);
 
-// phrases has one for each kind among some violations, with its regions, MW and price.
-export const phrases = (violations) => Object.keys(kinds).map((kind) => sums(violations.filter((v) => v.kind === kind))).filter((list) => list.length > 0)
+// sentences has one for each kind among some sums, with its MW, price and place.
+export const sentences = (all) => Object.keys(kinds).map((kind) => all.filter((s) => s.kind === kind)).filter((list) => list.length > 0)
   .map((list) => {
-    const where = list.length > 3 ? count(list.length, 'region') : `region${list.length > 1 ? 's' : ''} ${list.map((s) => s.region).join(', ')}`;
-    return `${kinds[list[0].kind]} of ${megawatts(list.reduce((mw, s) => mw + s.mw, 0))} MW in ${where}, at ${dollars(list[0].price, 0)}/MWh`;
+    const [first] = list;
+    const where = list.length > 1 ? count(list.length, 'region') : [regionOf(first), first.places === 1 && [' (', place(first), ')']];
+    const worst = list.length > 1 && [', most in ', regionOf(first)];
+    return [` ${kinds[first.kind]} of ${megawatts(list.reduce((mw, s) => mw + s.mw, 0))} MW at ${dollars(first.price, 0)}/MWh in `, where, worst, '.'];
   });
 
 // regionFacts are for one region's card.
@@ -42,7 +46,7 @@ export function worstViolations(market, most) {
     heading(h('a', { href: `#/intervals/${market.summary.interval}` }, 'Violations'), all.length > most && `the largest ${most} of ${all.length} · `, `penalty ${dollars(market.summary.penalty, 0)}/h`),
     table([
       { title: 'Kind', cell: (s) => tag('bad', kinds[s.kind]) },
-      { title: 'Region', kind: 'wide', cell: (s) => [`${s.region}`, h('span.quiet', ' · ', s.places > 1 ? several(s) : place(s))] },
+      { title: 'Region', kind: 'wide', cell: (s) => [regionOf(s), h('span.quiet', ' · ', s.places > 1 ? several(s) : place(s))] },
       { title: 'MW', kind: 'figure', cell: (s) => megawatts(s.mw) },
       { title: 'Price', kind: 'figure', cell: (s) => dollars(s.price, 0) },
     ], all.slice(0, most)),

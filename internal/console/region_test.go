@@ -1,0 +1,31 @@
+package console
+
+import (
+	"net/http/httptest"
+	"testing"
+)
+
+func TestAGeneratorIsShownWithItsOwnKindOfOffer(t *testing.T) {
+	b := newBrowser(t)
+	server := httptest.NewServer(Handler())
+	defer server.Close()
+	b.open(server.URL)
+	const stepped = `curve: [{mw: 50, price: 20}, {mw: 80, price: 20}, {mw: 80, price: 35}, {mw: 100, price: 45}]`
+	const points = "50.00 MW at $20.00\n80.00 MW at $20.00\n80.00 MW at $35.00\n100.00 MW at $45.00"
+	for generator, want := range map[string]string{
+		stepped + ", mw: 90, telemetry_mw: 88": "88.0|Marginal|" + points + "|40.00",
+		stepped + ", mw: 80":                   "–|At a step|" + points + "|20.00",
+		stepped:                                "–||" + points + "|–",
+		"curve: [{mw: 0, price: 7}], mw: 0, pmax: 0": "–|Unavailable|0.00 MW at $7.00|7.00",
+		"c1: 10, c2: 0.1, mw: 50":                    "–|Marginal|Quadratic|20.00",
+	} {
+		got := evaluate[string](b, `Promise.all([import('/panels/equipment.js'), import('/dom.js')]).then(([{generatorColumns}, {h}]) => {
+			const g = {gen: 1, in_service: true, pmin: 0, pmax: 100, c1: 0, c2: 0, %s};
+			const cells = ['Telemetry', 'State', 'Curve', 'Offer'].map((name) => h('td', generatorColumns.find((c) => c.name === name).cell(g)));
+			return cells.map((td) => (td.innerHTML.includes('NaN') ? td.innerHTML : td.textContent)).join('|');
+		})`, generator)
+		if got != want {
+			t.Errorf("{%s} is shown as %q, not %q", generator, got, want)
+		}
+	}
+}
