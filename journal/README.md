@@ -96,7 +96,6 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, and a clock that kept a region out. |
 | [both-methods](both-methods.md) | Every fault test runs under bids and under plain rounds. A fault that strikes is not yet an attack that bites. Rigged bids found nothing in the product. |
 | [test-time](test-time.md) | The simulator has no hot spot, so its costliest cases run only when asked for. Starved cores showed one fault of the product and one of a test. |
-| [test-time](test-time.md) | The simulator has no hot spot, so its costliest cases run only when asked for. Starved cores showed one fault of the product and two of tests. |
 
 ## Measuring it
 
