@@ -44,6 +44,10 @@ a good part of the tilt. So in a round that may be the last, a witness also solv
 countersign if they have drifted. What is left to a leader is about 0.02% of a generator's range when the highest price is
 $100/MWh, and more in proportion to that price. From $10,000/MWh it is a few per cent, and from $100,000 the drift is not checked.
 
+The simulator then found another. The tolerance on each bid followed the pool's highest price, and a leader may set a price that is not
+unique as high as it likes, as in an island whose only generator runs flat out. At $100,000 there, it moved 1.5 MW between equal offers
+elsewhere. That tolerance now follows the bid's own price. No more intervals fall back for it. The bound on drift still follows the highest price.
+
 We first tilted an offer about the middle of its range. A unit of 100,000 MW then had a slope of 5e10 MW for each $/MWh, and
 7 of 36,000 intervals on deliberately awkward grids fell back to plain rounds. Tilting from the minimum, and over at most
 3,000 MW, made that 3 (and 5 with the final solver).

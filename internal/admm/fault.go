@@ -134,20 +134,22 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 	return worst
 }
 
-// checkBids sees that each of a region's bids is taken as its price asks.
+// checkBids sees that each of a region's bids is taken as its price asks. A leader can raise
+// a price that is not unique as far as it likes. So the tolerance follows the terms of the bid's
+// own price, and allows the pool's peak only its last digits.
 func (m *market) checkBids(worst *fault, p *point, i int, peak float64) {
 	if m.in[i].bids().count() == 0 {
 		return
 	}
 	x := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i))
-	tolerance := priceError(peak, largest(x))
 	for k, mw := range m.taken(p.takenMW, i) {
-		b, length := m.in[i].bids().at(k), 0.0
-		for _, f := range b.Footprint {
-			length += math.Abs(f)
+		b, length, size := m.in[i].bids().at(k), 0.0, 0.0
+		for j, f := range b.Footprint {
+			length, size = length+math.Abs(f), size+math.Abs(f*x[j])
 		}
+		tolerance := relativeError/10*max(size, math.Abs(b.Price), ordinaryPrice) + lastDigits*max(1, length)*peak
 		worst.note(max(0, b.LowMW-mw, mw-b.HighMW), exactMW, "a bid is taken beyond its size", i)
-		worst.note(b.regret(dot(b.Footprint, x), mw), max(1, length)*tolerance+10*lastDigits*math.Abs(b.Price), "a bid is not taken as its price asks", i)
+		worst.note(b.regret(dot(b.Footprint, x), mw), tolerance, "a bid is not taken as its price asks", i)
 	}
 }
 
