@@ -27,10 +27,6 @@ type interval struct {
 	disclosed  bool         // they were asked to
 	declined   int          // how many checked dispatches some agent has declined
 	announce   bool         // an agent has gone without a witness's certificate
-	// withoutAbsent is why there is no dispatch without some regions, as this replica
-	// found when it led. It stays the reason in its later turns, and if the regions
-	// are taken back and fail again.
-	withoutAbsent string
 }
 
 // lasting is the part of an interval that outlasts an amendment.
@@ -46,6 +42,10 @@ type lasting struct {
 	trace       []Progress
 	// optimisingSince is when the first round that could have been the last was certified.
 	optimisingSince time.Duration
+	// withoutAbsent is why there is no dispatch without some regions, as this replica
+	// found when it led. It stays the reason in its later turns, and if the regions
+	// are taken back and fail again.
+	withoutAbsent string
 }
 
 func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Duration) *interval {
