@@ -154,7 +154,7 @@ func checkRevenue(r *grid.Region, p *protocol.Part) error {
 		earned := g.MW * lmp[r.Gens[k].Bus]
 		sum, size = sum+earned, size+math.Abs(earned)
 	}
-	if !(math.Abs(sum-p.Outputs.GenRevenuePerH) <= 0.5+1e-5*size) {
+	if !(math.Abs(publishable(sum)-p.Outputs.GenRevenuePerH) <= 0.5+1e-5*size) {
 		return fmt.Errorf("region %d publishes a revenue of %.2f $/h, and its outputs and prices make it %.2f", p.Region, p.Outputs.GenRevenuePerH, sum)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
@@ -56,6 +57,23 @@ type facts struct {
 	// could show an outcome. It can be ahead of what honest parties know.
 	decided uint64
 	held    ledgers
+
+	market   grid.Market   // of the newest roster that any party has adopted
+	version  int           // of that roster
+	marketAt time.Duration // when an amendment last changed the market
+}
+
+func (f *facts) noteMarket(roster hash) {
+	r := f.roster(roster)
+	if r.Version <= f.version {
+		return
+	}
+	if f.version == 0 {
+		f.market = f.Pool().Founding.Settings.Market
+	}
+	if f.version = r.Version; r.Settings.Market != f.market {
+		f.market, f.marketAt = r.Settings.Market, f.now
+	}
 }
 
 // news is what the latest observation added.
@@ -101,6 +119,9 @@ func (f *facts) take(at time.Duration, observation any) {
 	case Forged:
 		f.takeContent(o.Message)
 	case Logged:
+		if o.Event.Kind == protocol.Amended {
+			f.noteMarket(o.Event.Digest)
+		}
 		if o.Event.Kind == protocol.Proved && f.honest(o.Party) {
 			f.named[o.Event.Party] = true
 		}

@@ -128,7 +128,8 @@ func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]b
 		}
 	}
 	badTurns := time.Duration(f.count(roster.Replicas, faulty)) * timing.Turn
-	needed := max(c.settledAt-opened, 0) + solving + badTurns
+	// An interval may be infeasible until the market changes, so its time counts from then.
+	needed := max(max(c.settledAt, f.marketAt)-opened, 0) + solving + badTurns
 	for length := range maps.Values(episodes) {
 		needed += length + timing.Silence + aftermath + solving + badTurns
 	}
