@@ -42,3 +42,14 @@ messages now start from bids, a shortage, an overload and a central solve. They 
 
 A region that makes huge angles without saying `Huge` still drives the pool to a central solve in every
 interval, as one that churns can. That costs time and privacy, but not the dispatch.
+
+## A locked dispatch that no replica holds
+
+Two of about 100,000 simulated runs halted for ever (`MixedFaults` 518282 and 520757). In both, the agents had
+confirmed a dispatch, and then every replica that stored it lost its disk. Both also had amendments, which we
+suspected first, wrongly: a replica could get a dispatch only from another replica.
+
+Letting all the replicas refuse such an interval would be shorter, but is unsafe. They may have saved the dispatch,
+shown it to a client and forgotten. So each agent now keeps its piece of what it has sealed, and a replica rebuilds the
+dispatch from those (`coordinator/rebuild.go`). Both seeds pass. The pieces are kept in memory only, to keep a large
+write out of every final round, so SECURITY.md lists the cases that still halt.

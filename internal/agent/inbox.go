@@ -31,6 +31,9 @@ type inbox struct {
 	confirmed   protocol.Ballot
 	vote        *protocol.Confirmation // in that ballot
 
+	// pieces are of the dispatches that it has sealed. They outlast an amendment, as a lock does.
+	pieces []*protocol.Piece
+
 	lastShown    protocol.Hash
 	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see show
 	showingSince time.Duration

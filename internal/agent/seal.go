@@ -18,11 +18,12 @@ import (
 // again must first run another ordinary round. Offers are kept until the interval
 // ends, because a witness would accept a dispatch made of any of them.
 type offer struct {
-	round  protocol.Header // the one that the result answers
-	digest protocol.Hash   // of that header
-	nonce  *musig.SecretNonce
-	answer *protocol.Share // to the dispatch that took it up
-	audit  *audit          // of that dispatch, until the agent has sealed or declined it
+	round   protocol.Header // the one that the result answers
+	digest  protocol.Hash   // of that header
+	standIn *admm.StandIn   // of that result
+	nonce   *musig.SecretNonce
+	answer  *protocol.Share // to the dispatch that took it up
+	audit   *audit          // of that dispatch, until the agent has sealed or declined it
 }
 
 // offer returns the region's result for a round, if it has one, and remembers it.
@@ -36,7 +37,7 @@ func (a *Agent) offer(round *protocol.Header) *protocol.Result {
 		panic("agent: the source of randomness failed: " + err.Error())
 	}
 	it := a.interval
-	it.offers = append(it.offers, &offer{round: *round, digest: round.Digest(), nonce: nonce})
+	it.offers = append(it.offers, &offer{round: *round, digest: round.Digest(), standIn: standIn, nonce: nonce})
 	return &protocol.Result{Result: *result, StandIn: *standIn, Inputs: it.dated, Nonce: nonce.Public()}
 }
 
@@ -81,6 +82,8 @@ func (a *Agent) seal(f *protocol.Final, share *protocol.Share) {
 	e := protocol.Event{Kind: protocol.Sealed, Round: h.Round, Digest: h.Update}
 	if share.Sealed, share.Declined = err == nil, err != nil; err != nil {
 		e.Kind, e.Detail = protocol.Declined, err.Error()
+	} else {
+		a.inbox.pieces = append(a.inbox.pieces, &protocol.Piece{Final: *f, StandIn: *o.standIn})
 	}
 	o.nonce, o.audit, o.answer = nil, nil, new(*share)
 	a.event(e)

@@ -23,6 +23,7 @@ type replica struct {
 	resend timer.Backoff
 	resent protocol.Hash    // the last report that it asked for
 	lend   [2]timer.Backoff // for its equivalent and its lines
+	piece  timer.Backoff    // for its piece of a locked dispatch
 }
 
 func (a *Agent) position() protocol.Position {
@@ -92,8 +93,15 @@ func (a *Agent) onView(id int, v *protocol.View) {
 	}
 }
 
-// onNeed sends a replica the region's equivalent or its lines.
+// onNeed sends a replica the region's equivalent, its lines, or its piece of the dispatch
+// that the latest lock is on.
 func (a *Agent) onNeed(id int, m *protocol.Need) {
+	for _, piece := range a.inbox.pieces {
+		digest, lock := piece.Final.Header.Update, a.inbox.lock
+		if lock != nil && lock.Digest() == digest && slices.Contains(m.Digests, digest) && a.replicas[id].piece.Due(a.clock.Running, protocol.Retry) {
+			a.out.Post(pool.Replica(id), piece)
+		}
+	}
 	e := a.topology.Equivalent
 	if e == nil {
 		return

@@ -61,6 +61,8 @@ func Route(m Message) outbox.Route {
 		return outbox.Route{Lane: outbox.Bulk, Interval: m.Header.Interval}
 	case *Final:
 		return outbox.Route{Lane: outbox.Bulk, Interval: m.Header.Interval}
+	case *Piece:
+		return outbox.Route{Lane: outbox.Background, Interval: m.Final.Header.Interval}
 	case *Exhibit:
 		return outbox.Route{Lane: outbox.Bulk, Interval: m.Interval}
 	case *Round:

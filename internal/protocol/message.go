@@ -62,6 +62,7 @@ var kinds = []struct {
 	{reflect.TypeFor[Inquiry](), up},
 	{reflect.TypeFor[Exhibit](), down},
 	{reflect.TypeFor[Lines](), up | across},
+	{reflect.TypeFor[Piece](), up},
 }
 
 // Name is the name of a message's type, for logs and records.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/disk/disktest"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -67,3 +69,50 @@ func TestLeaderGoesAsAWitnessLosesItsDisk(t *testing.T) {
 		}
 	}
 }
+
+// This goes beyond the assumptions too. As the agents confirm a dispatch, every replica
+// goes back to the disk that it had when the interval opened. The agents will sign nothing
+// else, and only they still hold its content.
+func TestLockedDispatchThatEveryReplicaHasLostIsRebuilt(t *testing.T) {
+	t.Parallel()
+	opening, confirming := Moment{Interval: 2, Message: "Update"}, Moment{Interval: 2, Message: "Confirmation", Skip: 5}
+	for name, c := range map[string]struct {
+		also   []Fault
+		absent []int
+	}{
+		"alone":                 {},
+		"with an absent region": {[]Fault{{At: Moment{Interval: 2}, Whom: Agents(3), What: gone}}, []int{3}},
+		"before an amendment":   {[]Fault{{At: confirming, Whom: Replicas(2), What: NewKeys}}, nil},
+		"after a false piece":   {[]Fault{{At: confirming, Whom: Agents(0), What: falsePiece}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			backups := map[*node]*disktest.FS{}
+			backUp := Harm{"backup", func(_ *world, n *node) func() {
+				backups[n] = n.disk.Clone()
+				return func() {}
+			}}
+			restore := Harm{"restored from its backup", func(w *world, n *node) func() {
+				undo := w.trouble(n)
+				w.stop(n, true)
+				n.forgetful, n.disk = true, backups[n]
+				return func() { w.start(n); undo() }
+			}}
+			faults := []Fault{{At: opening, Whom: AllReplicas, What: backUp}, {At: confirming, Whom: AllReplicas, For: respawn, What: restore}}
+			play(t, outage(3, append(faults, c.also...)...), namesNobody, onlyAbsent(2, c.absent...), onlyAbsent(3, c.absent...))
+		})
+	}
+}
+
+// falsePiece is an agent that sends a piece with another stand-in ahead of its true one.
+var falsePiece = treachery("sends a false piece", pool.AgentRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		genuine, ok := p.Message.(*protocol.Piece)
+		if !ok || p.From != t.party {
+			return []packet{p}
+		}
+		forged := *genuine
+		forged.StandIn.InjectionsMW = slices.Clone(forged.StandIn.InjectionsMW)
+		forged.StandIn.InjectionsMW[0]++
+		return append(carrying(p, &forged), p)
+	}
+})

@@ -44,7 +44,7 @@ var blanks = []protocol.Message{
 	new(protocol.Proposal), new(protocol.Lock), new(protocol.Confirmation), new(protocol.Outcome), new(protocol.Notice),
 	new(protocol.Handover), new(protocol.Proof), new(protocol.Amendments), new(protocol.Status), new(protocol.Raft), new(protocol.Need),
 	new(protocol.Lack), new(protocol.Relay), new(protocol.Materials), new(protocol.Content), new(protocol.Fetch), new(protocol.Records),
-	new(protocol.Inquiry), new(protocol.Exhibit),
+	new(protocol.Inquiry), new(protocol.Exhibit), new(protocol.Piece),
 	new(protocol.Lines),
 }
 
