@@ -38,6 +38,16 @@ There was no panic, hang or contradiction in 2,000 series of 20 valid but wild r
 method. Nor did 2,000 markets with wild curves and loads stop the pool. The fuzzers of the optimiser's
 messages now start from bids, a shortage, an overload and a central solve. They ran for a minute each.
 
+## A stall that the simulator found afterwards
+
+In seed 513267 of the mixed faults, the pool stopped for good. Two replicas had fetched the dispatch in
+force as a record, and only the third, which had deserted, held its stand-ins. The agents were then locked
+on a dispatch that one of the two lacked. We guessed that it could not get that content. In fact it never
+asked: both searches shared one timer, and the hopeless one came first in every step. A replica now
+collects all that it lacks, and asks each peer in turn for the lot. A timer for each search would also
+have mended this seed, but the search for a locked dispatch and that for a settled one could have
+starved each other in the same way.
+
 ## What remains
 
 A region that makes huge angles without saying `Huge` still drives the pool to a central solve in every

@@ -27,6 +27,7 @@ type settler struct {
 	votes  [pool.MaxReplicas + 1]*protocol.Outcome
 	repeat timer.Timer
 
+	sought   []protocol.Hash // the dispatches and stand-ins that this step has found missing
 	seek     timer.Timer
 	seekFrom int
 	secured  *protocol.Outcome // the dispatch in force, once its stand-ins are on disk
@@ -70,6 +71,7 @@ func (s *settler) step() {
 		s.confirm()
 	}
 	s.count()
+	s.askForSought()
 }
 
 // confirm signs a receipt for the latest lock, if the voter's rule allows it. For a
@@ -215,10 +217,20 @@ func (s *settler) secure(digest protocol.Hash) bool {
 	return len(missing) == 0
 }
 
-func (s *settler) seekOut(digests ...protocol.Hash) {
+// seekOut notes dispatches or stand-ins to ask a peer for at the end of the step.
+// The step notes the least urgent first, so later ones go to the front: a peer
+// serves only so many at a time.
+func (s *settler) seekOut(digests ...protocol.Hash) { s.sought = slices.Concat(digests, s.sought) }
+
+// askForSought asks the next peer for all that is missing, in one request. Something
+// that no peer will lend, such as an old stand-in, may be missing for ever. If it had
+// a request to itself, it could take every turn, and keep the replica from ever asking
+// for the dispatch that the voters are locked on.
+func (s *settler) askForSought() {
 	up := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !s.hears(p) })
-	if len(digests) > 0 && len(up) > 0 && s.seek.Due(s.now(), protocol.Retry) {
+	if len(s.sought) > 0 && len(up) > 0 && s.seek.Due(s.now(), protocol.Retry) {
 		s.seekFrom++
-		up[s.seekFrom%len(up)].ask(digests...)
+		up[s.seekFrom%len(up)].ask(s.sought...)
 	}
+	s.sought = nil
 }
