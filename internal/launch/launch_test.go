@@ -143,6 +143,17 @@ func TestChildThatCannotStartStopsTheRestAndSaysWhy(t *testing.T) {
 	}
 }
 
+func TestPortsForOutgoingConnectionsAreTriedLast(t *testing.T) {
+	const low, high = 16384, 32767
+	ports := candidates(fmt.Sprintf("%d\t%d\n", low, high))
+	if last := ports[len(ports)-(high-low+1):]; last[0] != low || !slices.IsSorted(last) || last[len(last)-1] != high {
+		t.Errorf("the last ports to be tried run from %d to %d", last[0], last[len(last)-1])
+	}
+	if got := len(candidates("1024 65535")); got != len(ports) {
+		t.Errorf("a range that covers every port leaves %d to try", got)
+	}
+}
+
 func TestReservedPortsAreNotHandedOutTwice(t *testing.T) {
 	// Unreserved, this many draws would all but certainly meet.
 	var all []string

@@ -5,14 +5,38 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 )
 
-// Ports are drawn from below the range that the kernel uses for outgoing
+// Ports are drawn from outside the range that the kernel uses for outgoing
 // connections, which could otherwise take a port while its server restarts.
 const (
 	firstPort = 12000
-	portCount = 20000
+	lastPort  = 65535
+
+	outgoingRange = "/proc/sys/net/ipv4/ip_local_port_range"
 )
+
+// candidates lists the ports to try, in order, given the kernel's range for
+// outgoing connections as Linux writes it. The ports of that range come last, for
+// the machine on which it covers nearly all. The rest start at a random one.
+func candidates(outgoing string) []int {
+	var low, high int
+	if _, err := fmt.Sscan(outgoing, &low, &high); err != nil {
+		low, high = 32768, lastPort // this covers the defaults of the usual systems
+	}
+	var safe, risky []int
+	for port := firstPort; port <= lastPort; port++ {
+		if port < low || port > high {
+			safe = append(safe, port)
+		} else {
+			risky = append(risky, port)
+		}
+	}
+	start := rand.IntN(len(safe) + 1)
+	return slices.Concat(safe[start:], safe[:start], risky)
+}
 
 // Ports are free TCP ports on loopback, kept from other users of this package,
 // in any process, until Release or the end of this process.
@@ -25,9 +49,13 @@ type Ports struct {
 // FreePorts reserves n ports. The claim on each is the UDP port of the same
 // number, which leaves the TCP port for a child to bind as often as it starts.
 func FreePorts(n int) (*Ports, error) {
-	p, offset := new(Ports), rand.IntN(portCount)
-	for i := 0; i < portCount && len(p.Addresses) < n; i++ {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(offset+i)%portCount)
+	outgoing, _ := os.ReadFile(outgoingRange) // other systems have no such file
+	p := new(Ports)
+	for _, port := range candidates(string(outgoing)) {
+		if len(p.Addresses) == n {
+			break
+		}
+		address := fmt.Sprintf("127.0.0.1:%d", port)
 		claim, err := net.ListenPacket("udp", address)
 		if err != nil {
 			continue
