@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/longtest"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -159,7 +160,12 @@ func TestAnAgentThatAnswersAmissCostsOnlyItsOwnRegion(t *testing.T) {
 			} else {
 				r.expect(2, regions{7})
 			}
-			if !slices.ContainsFunc(r.checkPromises(), func(l line) bool { return l.Forged && l.Kind == "Report" && l.Round > 1 }) {
+			// With bids one round finds the dispatch, so nobody is asked for a second report.
+			first := 1
+			if pooltest.Method() == workload.ADMM {
+				first = 2
+			}
+			if !slices.ContainsFunc(r.checkPromises(), func(l line) bool { return l.Forged && l.Kind == "Report" && l.Round >= first }) {
 				t.Error("the attacker did not go on answering")
 			}
 		})
