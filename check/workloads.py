@@ -181,8 +181,10 @@ def choose_method(seed, method):
     return {"method": "admm"} if (method or drawn) == "admm" else window
 
 
-def make(tieline, seed, folder, grid=None, method=None):
-    """With `grid`, a workload folder, its case, regions, loads and offers take the place of synthetic ones."""
+def make(tieline, seed, folder, grid=None, method=None, thin=False):
+    """With `grid`, a workload folder, its case, regions, loads and offers take the place of synthetic ones.
+    With `thin`, each party's line is capped at what the design allows it.
+    """
     rng, beyond = random.Random(seed), seed % 4 == 3
     regions, intervals = rng.choice([8, 10, 13, 16, 24, 40]), 8
     subprocess.run([tieline, "synth", "--out", folder, "--seed", str(seed), "--buses", str(rng.choice([300, 600, 1000, 2000])),
@@ -197,6 +199,8 @@ def make(tieline, seed, folder, grid=None, method=None):
     scenario |= choose_method(seed, method)
     if rng.random() < 0.6:
         scenario["network"] = {"agent_rtt_ms": rng.choice([10, 40, 40]), "replica_rtt_ms": rng.choice([2, 20, 40]), "jitter_ms": 5}
+    if thin:
+        scenario["network"] = scenario.get("network", {}) | {"agent_mbit_s": 10, "replica_mbit_s": 100}
     if rng.random() < 0.3:
         scenario["min_rounds"] = 20 if beyond else rng.choice([20, 60] + [150] * (regions <= 16))
     if rng.random() < 0.3:
