@@ -31,7 +31,7 @@ def add_offers(rng, folder, intervals, gentle):
             if rng.random() < (0.7 if n == 1 else 0.03):
                 curves += [[n, gen, *point] for point in curve(rng, pmin, pmax, price)]
             if rng.random() < (0.03 if n > 1 else 0.2 if gentle else 0.9):
-                ramps.append([n, gen, *(round((pmax - pmin) * rng.choice([0, 0.002, 0.01, 0.05]), 2) for _ in range(2))])
+                ramps.append([n, gen, *(round(max(pmax - pmin, 0) * rng.choice([0, 0.002, 0.01, 0.05]), 2) for _ in range(2))])
             if not gentle and rng.random() < 0.05:
                 telemetry.append([n, gen, round(rng.uniform(pmin - 5, pmax + 5), 1)])
     for name, header, rows in (("curves", "mw,price", curves), ("ramps", "up,down", ramps), ("telemetry", "mw", telemetry)):
