@@ -63,3 +63,28 @@ Letting all the replicas refuse such an interval would be shorter, but is unsafe
 shown it to a client and forgotten. So each agent now keeps its piece of what it has sealed, and a replica rebuilds the
 dispatch from those (`coordinator/rebuild.go`). Both seeds pass. The pieces are kept in memory only, to keep a large
 write out of every final round, so SECURITY.md lists the cases that still halt.
+
+## Two bugs that are still open
+
+**A large proof holds up a replica that is catching up.** To replay it, run
+`go test ./internal/sim -run RiggedBids -seeds 503402`. An agent sends 8,192 bids, and the proof against it is that
+report, 321 kB. Replicas have lines of 100 kB/s. One restarts, and has not caught up after the 5 s that the referee allows.
+
+We first blamed the fetcher, which asks the next peer after 2 s, so that the answers share the line. That is only a part:
+
+| change | caught up in 5 s |
+| --- | --- |
+| The waits double once every peer has been asked. | no |
+| Only one request is ever sent. | no |
+| A peer that is behind is sent no proofs, since its records hold them. | no |
+| That, and a replica that convicts does not send the proof unasked. | no |
+
+The trace shows the rest. The two running replicas convict within 75 ms of each other, and each sends the other the
+proof, which takes about half of the line on which the record must leave. Each also owes the restarted replica the
+proof, in a lane ahead of the record, which holds the same proof again. So we kept none of these changes. The likely cure is
+for records and statuses to name a large proof by its digest, and for a replica to fetch it once, after its history.
+
+**An equivocation can go unproven if every replica crashes.** In `check/run --seeds 602`, when the timing falls so, the
+leader equivocates in the final round just as all five replicas are killed. The agents' shares, which show both
+headers, die with them. After the restart a new round reaches the agents before any replica asks for the old shares.
+Nothing is saved from the forged round. An agent could show its last header again to each replica that has restarted.
