@@ -189,9 +189,55 @@ excused more than that cause, and were narrowed. The records that had first fail
 The refusal with a churning agent and a 20 s deadline (seed 39) was played again at `f3ded3b`, and still happened.
 [The first fix](turns.md#what-we-got-wrong) did more harm, and [the second](time-budget.md) holds.
 
+### The last runs before bids
+
+At `ffb6aff`, three of seeds 401-448 failed. In 419, hurried leaders were each replaced before an audit could end. In 428, a right refusal
+did not name its absent regions. In 447, the judge knew nothing of undispatched regions. A fix that hurried sooner then left a slow region out
+(seed 451), and gave way to the [time budget](time-budget.md).
+
+## After bids and the market
+
+Someone who had written none of it repeated the check, on virtual machines of 8 cores, with one pool on each at a time.
+The checker had two gaps: **it had never played plain ADMM** since bids became the default, and it never capped a line.
+Half of the seeds now draw plain ADMM, and `--thin` caps the lines.
+
+| commit | what was played | failed |
+| --- | --- | --- |
+| `3ab7254` | 77 runs of `check/run` | 5 |
+| `3ab7254` | the simulator, stopped early | 123, of which 107 named an honest leader |
+| `66a176d` | 100,160 seeds of the simulator | 21 |
+| `295e294` | 76,000 more; 24 runs on public grids with capped lines | 3; 0 |
+| `c532cb0` | 100,160 more; 98 runs of `check/run` | 3; 6 |
+
+[docs/promises.md](../docs/promises.md#what-failed) lists what still failed at `c532cb0`. These had been mended by then, and their seeds passed:
+
+| seeds | what happened | whose fault |
+| --- | --- | --- |
+| 107 of `MixedFaults` | **An honest leader was named.** No update fitted an undispatched region beside an absurd load. The authors had just found this too. | the pool's |
+| `MixedFaults` 513267 | **The pool halted.** A replica's search for a stand-in that only a liar had used up the timer of its search for the locked dispatch. | the pool's |
+| `MixedFaults` 518282, 520757 | **The pool halted,** since every replica that held a locked dispatch had lost its disk. The agents now give it back. | the pool's |
+| `RiggedBids` 501714, 508645 | A lie widened its own tolerance by putting one price at $100,000, and moved 1.5 MW between equal offers. One was certified. | the pool's |
+| 419, 659, 661 | A process could not listen, because the drill drew ports from the kernel's range for outgoing connections. | the drill's |
+| 609, 644 | Beside a load of 1e8 MW, a price was up to 5 cents from the judge's. The judge stops within a share of the total cost. Solved again without the bulk of the shortage, it agrees with the pool to $0.0006, and still catches a forged $0.015. | the judge's |
+| 12 of three campaigns | The simulator drew loads that no unit could follow, and demanded a dispatch. | the simulator's |
+| `MixedFaults` 501201, 525841; `RiggedBids` 504480 | See the first three rows below. | the simulator's |
+
+### Tests that their authors changed
+
+| change | as strict as before? |
+| --- | --- |
+| The referee counts an interval's time from the last change of market. | Nearly. It also excuses a stall before that change, in an interval that was already feasible. |
+| The referee takes a region's cost and revenue as stopping at 9e10. | No. It is still exact, but above that it demands a figure that is false, as the format does. |
+| A leader no longer rigs a clearing where its own machine would only have made a request. | No check is weaker, but that attack is no longer played. |
+| The attack with too many bids sends 8,192, and not 1,000. | Yes, for the higher limit that curves need. No test sits just over that limit. |
+| Two tests of the agent no longer open a later interval early. | Together with the rest, yes. One now passes with the check of a header's interval removed, but another test then fails. |
+| A malformed guard is refused with another error. | Stricter: a second case reaches the check of who owns the line. |
+| With bids, the drill's lasting attacker need forge only one report. | No, but the pool's outcome is asserted as before, and plain rounds keep the old bound. |
+
 ## What it does not show
 
 - The liars are the drill's, who follow WORKLOADS.md. Cleverer ones are in the simulator only.
 - Frames are recorded by the drill's proxy, and `acted` and `rejoined` are a party's own word.
   A report's signature, and the arithmetic in a proof of miscomputation, are not checked here.
-- No pool had more than 40 agents.
+- The record does not open a `Relay`, a bid or a report that a replica passes on. It sees each share and report as it leaves its agent.
+- No pool had more than 40 agents, and none ran on separate machines since bids and the market.
