@@ -61,8 +61,13 @@ suspected first, wrongly: a replica could get a dispatch only from another repli
 
 Letting all the replicas refuse such an interval would be shorter, but is unsafe. They may have saved the dispatch,
 shown it to a client and forgotten. So each agent now keeps its piece of what it has sealed, and a replica rebuilds the
-dispatch from those (`coordinator/rebuild.go`). Both seeds pass. The pieces are kept in memory only, to keep a large
-write out of every final round, so SECURITY.md lists the cases that still halt.
+dispatch from those (`coordinator/rebuild.go`). Both seeds pass.
+
+At first the pieces were in memory only. `MixedFaults` 605540 then halted: everyone lost power just after the lock, and
+two replicas' disks were harmed afterwards. Now an agent stores its piece (`agent/pieces.go`). Storing it with the lock
+would be too late, since a quorum can lock without an agent whose piece is needed. So it goes into the write that
+precedes the agent's signature on the final round. That adds bytes, once for each dispatch, but no sync. SECURITY.md
+lists the cases that still halt.
 
 ## Two bugs that are still open
 

@@ -10,6 +10,7 @@
 //	numbers.go   and remembers the round numbers across a restart
 //	seal.go      it seals only a dispatch whose own part it has checked
 //	audit.go     and a few absent regions' parts, drawn at random
+//	pieces.go    it stores its piece of what it has sealed, in case the replicas lose that
 //	outcome.go   it puts a dispatch in force only once that is settled
 //	standing.go  it catches up after a start, and repeats what was lost
 package agent
@@ -99,6 +100,7 @@ func New(cfg Config) (*Agent, error) {
 	}
 	a.cfg.Stored = nil
 	a.nextInterval()
+	a.inbox.loadPieces(cfg.Stored)
 	return a, nil
 }
 
@@ -159,6 +161,7 @@ func (a *Agent) Step(now time.Time) protocol.Output {
 		a.confirm()
 	}
 	a.attest()
+	a.inbox.storePieces(&a.out)
 	a.sendStandings()
 	out := a.out
 	a.out = protocol.Output{}

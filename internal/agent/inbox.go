@@ -33,6 +33,7 @@ type inbox struct {
 
 	// pieces are of the dispatches that it has sealed. They outlast an amendment, as a lock does.
 	pieces []*protocol.Piece
+	stored [len(pieceKeys)]*protocol.Piece // those that are on disk
 
 	lastShown    protocol.Hash
 	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see show

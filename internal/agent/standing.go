@@ -96,11 +96,9 @@ func (a *Agent) onView(id int, v *protocol.View) {
 // onNeed sends a replica the region's equivalent, its lines, or its piece of the dispatch
 // that the latest lock is on.
 func (a *Agent) onNeed(id int, m *protocol.Need) {
-	for _, piece := range a.inbox.pieces {
-		digest, lock := piece.Final.Header.Update, a.inbox.lock
-		if lock != nil && lock.Digest() == digest && slices.Contains(m.Digests, digest) && a.replicas[id].piece.Due(a.clock.Running, protocol.Retry) {
-			a.out.Post(pool.Replica(id), piece)
-		}
+	piece := a.inbox.lockedPiece()
+	if piece != nil && slices.Contains(m.Digests, piece.Final.Header.Update) && a.replicas[id].piece.Due(a.clock.Running, protocol.Retry) {
+		a.out.Post(pool.Replica(id), piece)
 	}
 	e := a.topology.Equivalent
 	if e == nil {

@@ -83,6 +83,7 @@ func TestLockedDispatchThatEveryReplicaHasLostIsRebuilt(t *testing.T) {
 		"alone":                 {},
 		"with an absent region": {[]Fault{{At: Moment{Interval: 2}, Whom: Agents(3), What: gone}}, []int{3}},
 		"before an amendment":   {[]Fault{{At: confirming, Whom: Replicas(2), What: NewKeys}}, nil},
+		"after a power loss":    {[]Fault{{At: confirming, Whom: Everyone, For: respawn, What: Crash(PowerLost, KeptDisk)}}, nil},
 		"after a false piece":   {[]Fault{{At: confirming, Whom: Agents(0), What: falsePiece}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

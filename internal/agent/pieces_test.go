@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestAPieceOutlastsARestartBeforeTheLock(t *testing.T) {
+	b := ready(t).close()
+	final := b.final()
+	if !b.seals(final) {
+		t.Fatalf("the agent did not seal: %v", b.events)
+	}
+	if b.restart(); len(b.inbox.pieces) != 1 || b.inbox.pieces[0].Final.Header != final.Header {
+		t.Fatal("the piece is lost")
+	}
+	if _, _, err := b.inbox.pieces[0].Open(b.p.Pool.Current(), 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADamagedPieceDoesNotStopTheAgent(t *testing.T) {
+	b := ready(t).close()
+	b.seals(b.final())
+	whole := b.stored[pieceKeys[0]]
+	for _, damaged := range [][]byte{{}, {0xff}, whole[:len(whole)/2]} {
+		b.stored[pieceKeys[0]] = damaged
+		if b.restart(); len(b.inbox.pieces) != 0 {
+			t.Errorf("a piece was made of %d of its %d bytes", len(damaged), len(whole))
+		}
+	}
+}
+
+func TestAPieceIsWrittenOnceAndNeverAlone(t *testing.T) {
+	in := &inbox{pieces: []*protocol.Piece{{}}}
+	var idle protocol.Output
+	if in.storePieces(&idle); len(idle.Store) != 0 {
+		t.Error("the piece caused a write of its own")
+	}
+	for i, want := range []int{2, 1} {
+		out := protocol.Output{Store: map[string][]byte{numbersKey: {}}}
+		if in.storePieces(&out); len(out.Store) != want {
+			t.Errorf("write %d has %d keys, want %d", i, len(out.Store), want)
+		}
+	}
+}
+
+func TestLaterTriesDoNotDisplaceTheLockedPiece(t *testing.T) {
+	in := &inbox{number: 1, lock: new(protocol.Lock)}
+	in.lock.Certificate.Header.Update = protocol.Hash{1}
+	for try := range byte(5) {
+		piece := new(protocol.Piece)
+		piece.Final.Header.Update = protocol.Hash{try}
+		in.pieces = append(in.pieces, piece)
+		in.storePieces(&protocol.Output{Store: map[string][]byte{numbersKey: {}}})
+	}
+	if in.stored != [2]*protocol.Piece{in.pieces[4], in.pieces[1]} {
+		t.Error("the disk does not hold the newest piece and the locked one")
+	}
+}
