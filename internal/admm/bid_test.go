@@ -153,6 +153,25 @@ func TestPricesThatDriftAreNotCountersigned(t *testing.T) {
 	if verdict := NewSolver(hard).Check(iv.inputs[0], u); verdict != Doubtful {
 		t.Errorf("prices that drift by %g $/MWh: the update %v", rise, verdict)
 	}
+
+	// A leader holds its own update to the same tests, so that it is never doubted.
+	m, err := NewSolver(hard).market(iv.inputs[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range u.Slices { // half the drift, so that each bus's own equation is well within a leader's tolerance
+		u.Slices[i].Prices[0] = (u.Slices[i].Prices[0] + iv.updates[0].Slices[i].Prices[0]) / 2
+	}
+	if !m.issuable(iv.updates[0], issuedExcess) || !m.issuable(u, math.Inf(1)) {
+		t.Fatal("apart from the drift, both updates should be fit to issue")
+	}
+	if m.issuable(u, issuedExcess) {
+		t.Error("a leader would issue the prices that drift")
+	}
+	misfit := resend(t, iv.updates[0])
+	if misfit.Slices[1].Peak++; m.issuable(misfit, issuedExcess) {
+		t.Error("a leader would issue slices whose signals differ")
+	}
 }
 
 // grown plays an interval in which region 3 of the congested ring answers with one more offer.
