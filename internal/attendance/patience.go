@@ -71,7 +71,8 @@ func (r *Register) charge(position int, now, elapsed, budget time.Duration) {
 		lagging = mute - r.Transfer(position) // its heartbeats wait behind a large report
 	case oldest == nil:
 		return
-	case now-a.heardAt >= patience+protocol.IdleStanding: // it was gone before the opening
+	case a.gone || now-max(a.heardAt, r.deafAt) >= patience+protocol.IdleStanding:
+		// It was gone before the opening, and not merely unheard while this replica's own links were down.
 		patience, headStart = min(patience, goneWait), 0
 	}
 	a.late += min(elapsed-spared, max(a.silence-r.slackOf(position), 0))

@@ -40,7 +40,8 @@ type Register struct {
 // An agent is what the register holds of one.
 type agent struct {
 	heardAt   time.Duration
-	lives     int // how often it has opened the interval
+	gone      bool // it had its patience in the interval before, and has not been heard since
+	lives     int  // how often it has opened the interval
 	keepingUp bool
 	missed    bool          // it has failed to give an answer since it was last heard
 	awaited   time.Duration // by rolls, beyond their short grace
@@ -84,10 +85,13 @@ type Change struct {
 }
 
 // New starts the register of an interval. From the one before, if any, it takes
-// over only when each agent was last heard.
+// over only when each agent was last heard, and when this replica last heard no quorum.
 func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 	r := &Register{roster: roster, timing: protocol.TimingOf(roster), agents: make([]agent, len(roster.Agents)), tickedAt: now}
 	r.slack = r.timing.Slack
+	if before != nil {
+		r.deafAt = before.deafAt
+	}
 	for i := range r.agents {
 		r.agents[i] = agent{heardAt: now, keepingUp: true}
 		if before == nil {
@@ -95,9 +99,7 @@ func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 		}
 		if j, ok := before.roster.Position(roster.Region(i)); ok {
 			last := &before.agents[j]
-			if r.agents[i].heardAt = last.heardAt; last.out && now-last.heardAt >= r.timing.Patience/2 {
-				r.agents[i].heardAt = min(last.heardAt, now-r.timing.Patience-protocol.IdleStanding) // it has had its patience
-			}
+			r.agents[i].heardAt, r.agents[i].gone = last.heardAt, last.out && now-last.heardAt >= r.timing.Patience/2
 		}
 	}
 	return r
@@ -112,7 +114,7 @@ func (r *Register) Heard(position int, now time.Duration) {
 		a.returned = true
 		r.takeBack(position, now)
 	}
-	a.heardAt, a.missed = now, false
+	a.heardAt, a.missed, a.gone = now, false, false
 }
 
 // Recall takes back every region that has been heard since it was left out. The

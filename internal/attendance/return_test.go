@@ -50,6 +50,20 @@ func TestARegionThatWasNotGoneGetsItsFullPatienceInTheNextInterval(t *testing.T)
 	}
 }
 
+func TestARegionIsNotGoneBecauseTheReplicaHeardNobody(t *testing.T) {
+	before := New(roster, nil, 0)
+	now := 2 * timing.Patience
+	before.Tick(now, 0)
+	b := &bench{New(roster, before, now), now}
+	for i := range 3 {
+		b.Heard(i, b.now)
+		b.Reported(i, 0, true, b.now)
+	}
+	if b.wait(2 * goneWait).out("") {
+		t.Error("it is left out at once")
+	}
+}
+
 func TestRestartsAreLimitedFurtherOnlyNearTheDeadline(t *testing.T) {
 	for _, c := range []struct {
 		age      time.Duration
