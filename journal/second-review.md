@@ -69,7 +69,7 @@ would be too late, since a quorum can lock without an agent whose piece is neede
 precedes the agent's signature on the final round. That adds bytes, once for each dispatch, but no sync. SECURITY.md
 lists the cases that still halt.
 
-## Two bugs that are still open
+## Bugs that are still open
 
 **A large proof holds up a replica that is catching up.** To replay it, run
 `go test ./internal/sim -run RiggedBids -seeds 503402`. An agent sends 8,192 bids, and the proof against it is that
@@ -88,6 +88,12 @@ The trace shows the rest. The two running replicas convict within 75 ms of each 
 proof, which takes about half of the line on which the record must leave. Each also owes the restarted replica the
 proof, in a lane ahead of the record, which holds the same proof again. So we kept none of these changes. The likely cure is
 for records and statuses to name a large proof by its digest, and for a replica to fetch it once, after its history.
+
+**A runaway price widens the tolerance for bids.** In `RiggedBids` 612009 and 612038 the true update prices a pocket at $100,000,
+and the lie at $3,000,000. The last digits of that peak, which every bid is allowed, are then worth more than what separates
+two equal offers, and 0.7 to 0.9 MW move between them. One such round is certified, and in the other nobody is named. Neither
+is a final round. Tying the tolerance to the bid's own price mended the seeds in which the true prices were ordinary. The rest
+needs a fixed rule for prices that are not unique.
 
 **An equivocation can go unproven if every replica crashes.** In `check/run --seeds 602`, when the timing falls so, the
 leader equivocates in the final round just as all five replicas are killed. The agents' shares, which show both
