@@ -191,15 +191,15 @@ func (w *witness) checkEarlier(rd *rounds.Round) error {
 	return nil
 }
 
-// checkRefusal passes a refusal only for a reason that this replica sees for itself.
-// Otherwise a leader could refuse whatever it disliked.
+// checkRefusal passes a refusal only for a reason that this replica, or another honest one,
+// sees for itself. Otherwise a leader could refuse whatever it disliked.
 func (w *witness) checkRefusal(leader *peer, rd *rounds.Round) error {
 	it, m := w.it, rd.Proposal
 	if m.Refusal.Roster != it.roster.Hash || !w.chain.Accepts(w.pool, m.Outcome()) {
 		return errors.New("its refusal does not follow the ledger")
 	}
 	clockError := min(time.Second, it.timing.Deadline/10)
-	if m.Refusal.Last <= it.overdue(w.clock.Wall.Add(clockError)) {
+	if m.Refusal.Last <= it.overdue(w.clock.Wall.Add(clockError)) || w.majorityRefuses(rd) {
 		rd.Checked, w.checking = true, true
 		return nil
 	}
@@ -222,4 +222,13 @@ func (w *witness) checkRefusal(leader *peer, rd *rounds.Round) error {
 		}, func() {})
 	}
 	return err
+}
+
+// majorityRefuses reports whether a majority of the replicas have signed a refusal for
+// time, in a pool that runs on demand. A replica that has restarted there learns when the
+// interval opened only from the agents, and they may be gone or have restarted too. One of
+// the majority is honest, and has seen for itself that the time is up.
+func (w *witness) majorityRefuses(rd *rounds.Round) bool {
+	const leader = 1
+	return w.it.roster.Settings.OnDemand() && rd.Proposal.Cause == nil && leader+len(rd.Witnesses) >= w.it.roster.Majority()
 }

@@ -75,7 +75,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 		// Either this replica is about to learn of that turn, or the leader will stall.
 	case w.signed != nil:
 		if rd.Certificate == nil && !(w.certifiesFirst(rd) && w.certify(rd)) && w.repeat.Due(w.now(), protocol.Retry) {
-			w.out.Post(leader.party, w.signed)
+			w.repeatSignature(leader, rd)
 		}
 	default:
 		if !w.checking {
@@ -92,6 +92,16 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 		return err
 	}
 	return nil
+}
+
+// repeatSignature sends a countersignature again. That of a refusal may be waiting for
+// a witness that cannot see the reason, so all are shown it: see majorityRefuses.
+func (w *witness) repeatSignature(leader *peer, rd *rounds.Round) {
+	if rd.Header.Refuses && w.it.roster.Settings.OnDemand() {
+		w.toPeers(w.signed)
+	} else {
+		w.out.Post(leader.party, w.signed)
+	}
 }
 
 // countersign signs a round. For a final round that is a vote, which the voter's

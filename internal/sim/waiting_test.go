@@ -97,3 +97,17 @@ func TestLeaderKeepsItsTurnWhileEveryReplicaWaitsForASeal(t *testing.T) {
 		t.Errorf("%d leaders were replaced, and each time the wait for the seal began again", turns)
 	}
 }
+
+// On demand, only the agents can tell a restarted replica when the interval opened. Here too
+// few are left for that, and without them a refusal needs every replica.
+func TestRestartedReplicaThatCannotDateTheIntervalJoinsItsRefusal(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 2,
+			Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(0, 1, 2, 3, 4), What: gone},
+			Fault{At: Moment{Interval: 2, Age: 10 * time.Second}, Whom: Replicas(2), For: 8 * time.Second, What: gone})
+		s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Owed = 20_000, 0, false // there is no quorum
+		if it := play(t, s).Intervals[2]; it.Outcome.Saved() || it.Took() > 25*time.Second {
+			t.Errorf("saved: %v, after %v", it.Outcome.Saved(), it.Took())
+		}
+	})
+}
