@@ -69,6 +69,23 @@ would be too late, since a quorum can lock without an agent whose piece is neede
 precedes the agent's signature on the final round. That adds bytes, once for each dispatch, but no sync. SECURITY.md
 lists the cases that still halt.
 
+## A restarted replica that could not date the interval
+
+In `check/run --seeds 703` half of the agents were dead, so a refusal needed every replica, and one was down. When it came
+back it would not sign. On demand, a replica dates an interval from the word of a third of the agents. Of the four that were
+left, two had restarted and had only just opened it, so the replica took a 38 s old interval for new. Now a witness whose
+signature on a refusal brings no certificate shows it to all the replicas. One that sees a majority's signatures on a refusal for time
+adds its own, since one of those is honest. A pool with a schedule needs none of this. If too many replicas have
+restarted to leave such a majority, the refusal still waits for their own clocks.
+
+Two other seeds are not mended:
+
+- **723.** An interval with no dispatch was rightly refused, but every replica restarted just then, and two more agents were
+  paused. The new leader had solved nothing and, we infer, missed eight regions. It gave the reason "too few agents or replicas were up".
+  That names no region, and so the checker cannot excuse the refusal.
+- **715.** With a 20 s deadline, one agent's disk filled and the pool waited out its patience. Plain rounds had not ended
+  when the pool began to hurry, and an honest region whose link was 1 s slow was left out. The remedy is a longer deadline.
+
 ## Bugs that are still open
 
 **A large proof holds up a replica that is catching up.** To replay it, run
