@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -191,7 +192,8 @@ func TestTheDemoCatchesItsLiarOnTheWallClock(t *testing.T) {
 	demo := Demo{
 		Options: Options{Out: t.TempDir(), Binary: binary, Progress: t.Output()}, Name: "test", Period: 4 * time.Second, Intervals: 3,
 		Ready: func(*pool.Pool, func(int) string) error { events = append(events, "ready"); return nil },
-		Settled: func(n int, o *client.Outcome, _ int, _ time.Duration) {
+		Settled: func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
+			t.Logf("interval %d, after %d rounds and %v: %s", n, rounds, elapsed, cmp.Or(o.Reason, "saved"))
 			if o.Saved && n > 1 { // on a busy machine the first may open before the pool is up
 				events = append(events, "saved")
 			}
