@@ -208,17 +208,21 @@ Half of the seeds now draw plain ADMM, and `--thin` caps the lines.
 | `66a176d` | 100,160 seeds of the simulator | 21 |
 | `295e294` | 76,000 more; 24 runs on public grids with capped lines | 3; 0 |
 | `c532cb0` | 100,160 more; 98 runs of `check/run` | 3; 6 |
+| `d41907e` | 100,160 more; 57 runs, of which 40 were new seeds | 3; 8, of which 3 were new |
 
-[docs/promises.md](../docs/promises.md#what-failed) lists what still failed at `c532cb0`. These had been mended by then, and their seeds passed:
+[docs/promises.md](../docs/promises.md#what-failed) lists what still failed at `d41907e`. These had been mended by then, and their seeds passed:
 
 | seeds | what happened | whose fault |
 | --- | --- | --- |
 | 107 of `MixedFaults` | **An honest leader was named.** No update fitted an undispatched region beside an absurd load. The authors had just found this too. | the pool's |
 | `MixedFaults` 513267 | **The pool halted.** A replica's search for a stand-in that only a liar had used up the timer of its search for the locked dispatch. | the pool's |
 | `MixedFaults` 518282, 520757 | **The pool halted,** since every replica that held a locked dispatch had lost its disk. The agents now give it back. | the pool's |
+| `MixedFaults` 605540 | **The pool halted** in the same way after a power loss, since the agents kept their parts only in memory. | the pool's |
+| `MixedFaults` 710284 | After all replicas had been deaf for 9.5 s, a region that failed just after the opening was waited for 0.5 s, and not 5. | the pool's |
+| 703 | With half of the agents dead, a restarted replica could not date the interval, and did not sign its overdue refusal. | the pool's |
 | `RiggedBids` 501714, 508645 | A lie widened its own tolerance by putting one price at $100,000, and moved 1.5 MW between equal offers. One was certified. | the pool's |
 | 419, 659, 661 | A process could not listen, because the drill drew ports from the kernel's range for outgoing connections. | the drill's |
-| 609, 644 | Beside a load of 1e8 MW, a price was up to 5 cents from the judge's. The judge stops within a share of the total cost. Solved again without the bulk of the shortage, it agrees with the pool to $0.0006, and still catches a forged $0.015. | the judge's |
+| 609, 644 | Beside a load of 1e8 MW, a price was up to 5 cents from the judge's. The judge stops within a share of the total cost. Solved again without the bulk of the shortage, it agrees with the pool to $0.0006, and still catches a forged $0.015. Seed 827 shows that too much of the shortage is still kept. | the judge's |
 | 12 of three campaigns | The simulator drew loads that no unit could follow, and demanded a dispatch. | the simulator's |
 | `MixedFaults` 501201, 525841; `RiggedBids` 504480 | See the first three rows below. | the simulator's |
 
