@@ -321,22 +321,19 @@ func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 	}
 }
 
-// An island whose only generator runs flat out can be given any price above its offer.
-func TestAPriceThatIsNotUniqueGivesALeaderNoChoiceAmongBids(t *testing.T) {
+// But for the slack, an island whose only generator runs flat out could be given any price above its offer.
+func TestAnIslandThatRunsFlatOutHasThePriceOfItsLastMW(t *testing.T) {
 	data := equalOffers()
 	data[1].Buses = append(data[1].Buses, grid.Bus{ID: 9, LoadMW: 50})
 	data[1].Gens = []grid.Gen{{ID: 9, Bus: 9, InService: true, MaxMW: 50, C1: 10}}
 	iv := biddingPool(t).warmed(t, data)
 	in, u := iv.inputs[0], resend(t, iv.updates[0])
+	wantNear(t, "its price", u.Slices[1].Prices[2], 10, 1e-5)
 	u.Slices[1].Prices[2] = 9e4
 	for i := range u.Slices {
 		u.Slices[i].Peak = 9e4
 	}
-	if verdict := NewSolver(hard).Check(in, u); verdict != Follows {
-		t.Fatalf("the high price alone %v", verdict)
-	}
-	mw := u.Slices[0].TakenMW
-	if mw[0], mw[1] = mw[0]+1, mw[1]-1; NewSolver(hard).Check(in, u) != Contradicts {
-		t.Error("a megawatt could then be moved between equal offers")
+	if verdict := NewSolver(hard).Check(in, u); verdict != Contradicts {
+		t.Errorf("a higher price %v", verdict)
 	}
 }

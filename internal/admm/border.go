@@ -64,7 +64,7 @@ func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []L
 		}
 		exportMW := tie.MWPerRad*b.angles().At(bus).Minus(far.angles().At(farBus)).Coarse + outward*tie.ShiftMW
 		bound := boundMW(tie.LimitMW, b.giveMW(tie.ID))
-		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i], k*signedOverloadMW); err != nil {
+		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.TieShadows[i], k*signedTieMW); err != nil {
 			return err
 		}
 		surplusMW[bus] -= exportMW
@@ -80,7 +80,7 @@ func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []L
 		tolerance := k * t.strainAllowed(bus)
 		if b.Angles[bus] == 0 {
 			tolerance *= 1e4
-			allowedMW += max(idleIslandMW, islandShare*b.SlackMW)
+			allowedMW += islandSlackMW(b.SlackMW)
 		}
 		if !within(tolerance, pull.Coarse[bus]) {
 			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)

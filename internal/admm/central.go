@@ -3,6 +3,7 @@ package admm
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -55,9 +56,10 @@ func (s *Solver) solveCentrally(m *market) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.schedule != nil && m.fits(s.schedule) && m.optimal(c, s.schedule, issuedLeeway) == nil {
+	if s.schedule != nil && s.scheduled == m.Penalties && slices.EqualFunc(m.in, s.disclosed, sameData) {
 		return s.schedule, nil
 	}
+	s.scheduled, s.disclosed = m.Penalties, slices.Clone(m.in)
 	s.schedule, err = c.solve(m, centralBidRounds)
 	if _, failed := errors.AsType[*Failure](err); failed {
 		if c, err = m.copies(Method{}); err == nil {
@@ -68,6 +70,12 @@ func (s *Solver) solveCentrally(m *market) (*Update, error) {
 		return nil, m.explain(failure)
 	}
 	return s.schedule, err
+}
+
+// sameData reports whether two inputs to a central solve say the same.
+func sameData(a, b Input) bool {
+	return a.Interval == b.Interval && a.StandIn == b.StandIn && (a.StandIn != nil ||
+		slices.Equal(a.Equivalent.Buses, b.Equivalent.Buses) && a.Report.Disclosure.equal(b.Report.Disclosure))
 }
 
 func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
@@ -141,17 +149,30 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 }
 
 // checkSchedule judges an update that fits, when every region has disclosed.
-func (m *market) checkSchedule(u *Update) Verdict {
+// The optimality conditions leave equal offers open, so a witness also makes the solve itself. That
+// starts from nothing but the disclosures. Processors may round it differently, so a difference is no proof.
+func (s *Solver) checkSchedule(m *market, u *Update) Verdict {
 	c, err := m.copies(Method{})
 	switch {
 	case err != nil:
 		return Doubtful
 	case m.optimal(c, u, followsLeeway) == nil:
+		if own, err := s.solveCentrally(m); err == nil && !slices.EqualFunc(own.Slices, u.Slices, sameSchedule) {
+			return Doubtful
+		}
 		return Follows
 	case m.optimal(c, u, provenLeeway) == nil:
 		return Doubtful
 	}
 	return Contradicts
+}
+
+// sameSchedule compares two valid slices of a central solve, to 10 kW and a tenth of a cent.
+func sameSchedule(a, b Slice) bool {
+	near := func(bound float64) func(x, y float64) bool {
+		return func(x, y float64) bool { return within(bound+1e-9*math.Abs(x), x-y) }
+	}
+	return slices.EqualFunc(a.Prices, b.Prices, near(1e-3)) && (a.Schedule == nil || slices.EqualFunc(a.Schedule.OutputMW, b.Schedule.OutputMW, near(0.01)))
 }
 
 // optimal checks every region's part of the optimality conditions.

@@ -44,7 +44,7 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	}
 	switch {
 	case m.disclosed():
-		return m.checkSchedule(u)
+		return s.checkSchedule(m, u)
 	case len(u.Slices) > 0 && (u.Slices[0].Disclose || u.Slices[0].Plain):
 		return s.checkRequest(m, u)
 	case m.anyReport(discloses):

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	admitMW       = 1e-5 // a row that is breached by less stays out of the working set
+	admitMW       = 1e-8 // a row that is breached by less stays out of the working set
+	nearMW        = 1e-5 // an auction admits more rows once the active ones are this near their bounds
 	exactMW       = 1e-8 // refinement ends at this error, or when it stops paying
 	maxRefinement = 12   // passes in a row that admit nothing
 )
@@ -32,7 +33,7 @@ func (m *market) clear(warm map[rowKey]float64, factors *shiftFactors) *point {
 	var start []int
 	for j := range m.rows {
 		r := &m.rows[j]
-		if multiplier := warm[r.key]; (multiplier != 0 || j < len(m.roots) && r.highMW != idleIslandMW) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
+		if multiplier := warm[r.key]; (multiplier != 0 || j < len(m.roots)) && !math.IsInf(r.highMW, 1) && len(start) < maxWorkingSet {
 			start, c.point.multipliers[j] = append(start, j), min(max(multiplier, -r.ceiling), r.ceiling)
 		}
 	}

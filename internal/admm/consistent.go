@@ -29,7 +29,7 @@ const (
 	// A stand-in's guards hold at the signed angles to within guardedMW. That is
 	// less than slackStepMW, by which they give way when the region is absent, so
 	// those angles remain feasible whatever guards a region leaves behind.
-	guardedMW = 2 * settledOverloadMW
+	guardedMW = 2e-4
 	// pricedLoadPerH covers the arithmetic on loads that cancel, and so do not show in
 	// the region's total.
 	pricedLoadPerH = 1.0
@@ -50,7 +50,9 @@ func (r *Report) Consistent(e *Equivalent, o *grid.Outline, buses int) error {
 		if seen[l.Branch] {
 			return fmt.Errorf("it watches line %d twice", l.Branch)
 		}
-		seen[l.Branch] = true
+		if seen[l.Branch] = true; l.LowMW != -l.HighMW { // or else its rent could be negative
+			return fmt.Errorf("it gives line %d another limit each way", l.Branch)
+		}
 	}
 	return nil
 }

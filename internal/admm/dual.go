@@ -12,7 +12,7 @@ const (
 	relativeDamping = 1e-14
 	absoluteDamping = 1e-14
 
-	activateMW = 1e-7 // a smaller breach is left alone
+	activateMW = 2e-9 // a smaller breach is left alone
 )
 
 // A dual is a market cut down to a working set of rows: a small dense convex

@@ -36,6 +36,13 @@ type sizes struct {
 // no float64 can do without.
 const lastDigits = 2e-15
 
+// Whatever a bid's price may be out by, a leader can use to choose among equal offers. So these
+// shares of a price are only a few times what honest auctions need.
+const (
+	bidError   = 1e-14
+	driftError = 2e-14
+)
+
 // priceError is how far rounding may move a price, in $/MWh, if the largest price in
 // the pool is peak, and the largest that it is computed from is near.
 func priceError(peak, near float64) float64 {
@@ -117,7 +124,7 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 				near[r.start+t.Bus] = max(near[r.start+t.Bus], math.Abs(p.multipliers[j]))
 			}
 		}
-		tolerance := 2*admitMW + relativeError*(size.total+size.rows[j])
+		tolerance := 2*admitMW + relativeError/10*(size.total+size.rows[j])
 		worst.note(m.breachMW(p, j), tolerance, "a line is over its limit, or priced though under it", r.input)
 	}
 	strain := m.strain(p).Coarse
@@ -147,7 +154,7 @@ func (m *market) checkBids(worst *fault, p *point, i int, peak float64) {
 		for j, f := range b.Footprint {
 			length, size = length+math.Abs(f), size+math.Abs(f*x[j])
 		}
-		tolerance := relativeError/10*max(size, math.Abs(b.Price), ordinaryPrice) + lastDigits*max(1, length)*peak
+		tolerance := bidError*max(size, math.Abs(b.Price), ordinaryPrice) + lastDigits*max(1, length)*peak
 		worst.note(max(0, b.LowMW-mw, mw-b.HighMW), exactMW, "a bid is taken beyond its size", i)
 		worst.note(b.regret(dot(b.Footprint, x), mw), tolerance, "a bid is not taken as its price asks", i)
 	}
@@ -168,7 +175,7 @@ func (m *market) priceDrift(p *point) float64 {
 	x := m.strain(p)
 	x.Solve(m.factor, sparse.Vector{})
 	peak := max(1, largest(p.prices, p.multipliers))
-	return largest(x.Coarse) / priceError(peak, peak)
+	return largest(x.Coarse) / (driftError * peak)
 }
 
 // errorToleranceMW bounds the rounding in errorMW.

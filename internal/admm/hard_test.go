@@ -50,6 +50,9 @@ func TestSensitivePricesAreRightToTheCent(t *testing.T) {
 		p := newTestPool()
 		for dearMW := 10.0; dearMW < 400; dearMW *= 1.1 {
 			data, price := lever(stiff, dearMW)
+			// The price is that of the limit with its slack. Here the slack alone is worth up to $50.
+			data[0].Lines[1].LimitMW -= branchSlackMW(2, LeastSlackMW(0))
+			data[0].Buses[2].LoadMW += islandSlackMW(LeastSlackMW(0))
 			wantNear(t, fmt.Sprintf("at %g and %g, the price", stiff, dearMW), p.solve(t, data).dispatch.LMP[3], price, 0.002)
 		}
 	}

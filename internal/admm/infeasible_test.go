@@ -57,7 +57,7 @@ func TestAnIslandWithNoGeneratorIsRefused(t *testing.T) {
 		}
 	}
 	_, proof := newTestPool().refuse(t, data)
-	wantNear(t, "the miss", proof.MissMW, 30, 1e-6)
+	wantNear(t, "the miss", proof.MissMW, 30, slackMW)
 }
 
 // A bisection walks up to the edge of feasibility from both sides. Every step

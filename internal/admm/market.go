@@ -56,16 +56,16 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	for i := range in {
 		m.firstBid[i+1] = m.firstBid[i] + in[i].bids().count()
 		if s := in[i].StandIn; s != nil && len(s.InjectionsMW) > 0 {
-			m.slackMW = min(max(m.slackMW, s.SlackMW+slackStepMW), maxSlackMW)
+			m.slackMW = max(m.slackMW, s.SlackMW+slackStepMW)
 		}
+	}
+	if len(in) > 0 {
+		m.slackMW = min(m.slackMW+LeastSlackMW(in[0].Interval), maxSlackMW)
 	}
 	m.ceiling = min(max(probePrice, ceilingStep*m.echo(func(r *Report) float64 { return r.Peak })), maxMultiplier)
 	m.rows = make([]row, 0, len(n.roots)+len(n.ties)+8*len(in))
-	for island, movable := range m.movableIslands() {
-		root, bound := n.roots[island], islandShare*m.slackMW
-		if !movable { // no price could remove rounding here, so none is set for it
-			bound = max(bound, idleIslandMW)
-		}
+	for _, root := range n.roots {
+		bound := islandSlackMW(m.slackMW)
 		r := row{key: rowKey{root: n.busID(root)}, input: n.owner(root), lowMW: -bound, highMW: bound, ceiling: m.ceiling}
 		m.rows = append(m.rows, r)
 	}
@@ -75,14 +75,14 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	}
 	for i := range n.ties {
 		t := &n.ties[i]
-		bound := boundMW(t.LimitMW, m.slackMW)
+		bound := boundMW(t.LimitMW, branchSlackMW(t.ID, m.slackMW))
 		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0, ceiling})
 	}
 	for i := range in {
 		m.firstLine = append(m.firstLine, len(m.rows))
 		for _, l := range in[i].lines() {
-			key := rowKey{region: in[i].Region, branch: l.Branch}
-			m.rows = append(m.rows, row{key, i, l.LowMW - m.slackMW, l.HighMW + m.slackMW, 0, l.Terms, n.start[i], ceiling})
+			key, giveMW := rowKey{region: in[i].Region, branch: l.Branch}, branchSlackMW(l.Branch, m.slackMW)
+			m.rows = append(m.rows, row{key, i, l.LowMW - giveMW, l.HighMW + giveMW, 0, l.Terms, n.start[i], ceiling})
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))
@@ -101,28 +101,6 @@ func (in *Input) slopes() [][]float64 {
 		return nil
 	}
 	return in.Report.Slopes
-}
-
-// movableIslands reports for each island whether its supply answers to prices.
-func (m *market) movableIslands() []bool {
-	movable := make([]bool, len(m.roots))
-	for i := range m.in {
-		islands, lines := m.island[m.start[i]:m.start[i+1]], len(m.in[i].lines())
-		mark := func(v []float64) {
-			for k := lines; k < len(v); k++ { // counting from the end, past the lines
-				if v[len(v)-1-k] != 0 {
-					movable[islands[len(islands)-1-(k-lines)]] = true
-				}
-			}
-		}
-		for _, v := range m.in[i].slopes() {
-			mark(v)
-		}
-		for k := range m.in[i].bids().count() {
-			mark(m.in[i].bids().at(k).Footprint)
-		}
-	}
-	return movable
 }
 
 // buses returns region i's part of a list by bus.

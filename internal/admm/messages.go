@@ -110,7 +110,7 @@ type Signals struct {
 	ErrorMW float64 // what the coordinator's own solve left over, in the worst region
 	Peak    float64 // the largest multiplier; once it runs away, regions report their Reach
 	Closing bool    // this round may be the last, so settled regions may show their results
-	SlackMW float64 // by how much every limit gives way; 0 unless a region is absent
+	SlackMW float64 // by how much every limit gives way, at the least: see slack.go
 	LineCap float64 // the pool's cap on shadow prices; 0 if limits are hard
 	// Idle says that the round is no step towards disclosure. Either every report
 	// was settled on a Closing round, so that the rounds go on for some other reason
@@ -129,6 +129,7 @@ type Signals struct {
 // Validate, and are never modified. A list of inputs is ascending by Region.
 type Input struct {
 	Region     int
+	Interval   uint64 // the same in all of a list
 	Equivalent *Equivalent
 	Report     *Report
 	Round      uint64 // the one that Report answers

@@ -17,7 +17,8 @@ const (
 	// flows at the border, and once for each share (see sizeOf) between those
 	// injections and the region's outputs.
 	signedMismatchMW = 1.5 * settledMismatchMW
-	signedOverloadMW = 3 * settledOverloadMW
+	signedOverloadMW = 3e-4                  // a line's flow is worked out from rounded outputs,
+	signedTieMW      = 3 * settledOverloadMW // and a tie's from the angles
 	signedPrice      = 1.5 * maxPriceLeeway * settledPrice
 	// signedStrain is by how many times priceError a boundary price may differ from
 	// the one that its neighbours' prices imply. That is $1e-9/MWh at ordinary prices.

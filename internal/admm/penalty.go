@@ -59,8 +59,12 @@ func (list Overloads) of(branch int) float64 {
 }
 
 // giveMW is by how much a branch's limit gives way.
-func (s *Slice) giveMW(branch int) float64    { return s.SlackMW + s.Over.of(branch) }
-func (b *Boundary) giveMW(branch int) float64 { return b.SlackMW + b.Over.of(branch) }
+func (s *Slice) giveMW(branch int) float64 {
+	return branchSlackMW(branch, s.SlackMW) + s.Over.of(branch)
+}
+func (b *Boundary) giveMW(branch int) float64 {
+	return branchSlackMW(branch, b.SlackMW) + b.Over.of(branch)
+}
 
 // Overloads returns those that a dispatch lists under this region: of its lines, and of its
 // ties whose From end is here. b must be valid.

@@ -98,10 +98,11 @@ func TestViolationsAreListedAndPriced(t *testing.T) {
 	data[0].Buses[3].LoadMW, data[2].Buses[0].LoadMW = 20, 300
 	iv := newTestPool().solve(t, data)
 	first := iv.results[1]
-	if !slices.Equal(first.Outputs.Surpluses, []Unbalance{{7, 10}}) || !slices.Equal(first.Boundary.Overloads(), Overloads{{8, 5}}) {
+	dumped, over := first.Outputs.Surpluses, first.Boundary.Overloads()
+	if len(dumped) != 1 || dumped[0].Bus != 7 || len(over) != 1 || !within(2*slackMW+spreadMW, dumped[0].MW-10, over.of(8)-5) {
 		t.Errorf("region 1 lists %v and %v", first.Outputs.Surpluses, first.Boundary.Overloads())
 	}
-	wantNear(t, "its penalty", PenaltyPerH(data[0].Penalties, &first.Outputs, first.Boundary.Overloads()), 10*1000+5*100, 1e-6)
+	wantNear(t, "its penalty", PenaltyPerH(data[0].Penalties, &first.Outputs, first.Boundary.Overloads()), 10*1000+5*100, 0.01)
 	if from, to := iv.boundaries[2], iv.boundaries[3]; len(from.Overloads()) != 1 || len(to.Overloads()) != 0 || !slices.Equal(from.Over, to.Over) {
 		t.Errorf("both ends should know of the tie's overload, and one list it: %v, %v", from.Over, to.Over)
 	}

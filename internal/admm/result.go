@@ -30,7 +30,7 @@ type Boundary struct {
 	TieShadows []float64    // one for each
 	Binding    []Constraint // the region's own lines that have a shadow price, ascending
 	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch
-	// with nobody absent must insist that it is 0.
+	// with nobody absent must insist that it is the interval's LeastSlackMW.
 	SlackMW float64
 	LineCap float64   // as in the slice; whoever signs must insist that it is the pool's
 	Over    Overloads // of its lines and of all its ties

@@ -25,8 +25,10 @@ type Solver struct {
 	// last holds the multipliers of the last update solved or found to follow.
 	// They start the next solve, and may turn out to prove infeasibility.
 	last map[rowKey]float64
-	// schedule is the last central solve, which later rounds may repeat.
-	schedule *Update
+	// schedule is the last central solve, which later rounds repeat if their data is the same.
+	schedule  *Update
+	disclosed []Input
+	scheduled grid.Penalties
 }
 
 // A Failure says that some inputs could not be solved, and whose look wrong.

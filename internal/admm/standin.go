@@ -151,7 +151,7 @@ func (b *bundle) firstToBind(guards []Limit, way float64) []bool {
 		}
 	}
 	for i := range guards {
-		marked[i] = i == first || at(i, 0) < at(first, 0)
+		marked[i] = i == first || at(i, 0) < at(first, spreadMW) || at(i, maxSlackMW) < at(first, maxSlackMW+spreadMW)
 	}
 	return marked
 }

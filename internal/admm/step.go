@@ -88,7 +88,8 @@ func (r *Region) advance(from *state, slice *Slice) (*state, *Residuals, []float
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
 	residuals.OverloadMW = worstMW
 	next.setWatch(r.startWatching(r.keepWatching(from, shadows, loading), loading), shadows)
-	if residuals.settled() && pricesInDoubt(heldMW, slice.Signals) {
+	// A plain round shares equal offers by the path that led to it, so it is not the last if bids can follow.
+	if residuals.settled() && (!from.plain || pricesInDoubt(heldMW, slice.Signals)) {
 		residuals.Price, residuals.Energy = 2*settledPrice, 0
 	}
 	return next, residuals, prices
@@ -138,7 +139,7 @@ func pricesInDoubt(heldMW float64, s Signals) bool {
 // coordinator's solve.
 func (s *state) easeSlopes(from *state, noiseMW float64) {
 	s.steepest = min(2*from.steepest, steepest)
-	if mw := s.slice.ErrorMW; mw > settledMismatchMW/2 && mw < settledOverloadMW { // a larger error is not rounding
+	if mw := s.slice.ErrorMW; mw > settledMismatchMW/2 && mw < 100*settledMismatchMW { // a larger error is not rounding
 		s.steepest = max(from.steepest/4, steepest/1e3)
 	}
 	if excess := noiseMW / (settledMismatchMW / 4); excess > 1 {

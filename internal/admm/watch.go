@@ -39,11 +39,13 @@ func (r *Region) inspectLines(from *state, slice *Slice, angles sparse.Vector) (
 	for i, w := range from.watch {
 		shadows[w.line] = slice.LineShadows[i]
 	}
+	rounding := 1.0 // absurd flows leave no digits for a watt
 	for l, line := range n.lines {
 		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, slice.giveMW(line.ID))
 		worstMW, loading[l] = max(worstMW, breachMW(flow, -bound, bound, shadows[l])), math.Abs(flow)/bound
+		rounding = min(max(rounding, math.Abs(flow)/1e5), 100)
 	}
-	return worstMW, shadows, loading
+	return worstMW / rounding, shadows, loading
 }
 
 // setWatch gives a state its lines, and picks theirs from all lines' shadow prices.

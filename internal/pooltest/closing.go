@@ -34,7 +34,7 @@ func (p *Pool) Close() *Closing {
 		c.Topologies = append(c.Topologies, protocol.NewTopology(must(network, err), regions[i]))
 		c.Answers.Equivalents = append(c.Answers.Equivalents, c.Topologies[i].Equivalent)
 		c.Answers.Reports = append(c.Answers.Reports, sign(i, 0, values, nil))
-		inputs[i] = admm.Input{Region: data.ID, Equivalent: network, Report: values}
+		inputs[i] = admm.Input{Region: data.ID, Interval: h.Interval, Equivalent: network, Report: values}
 	}
 	for round := uint64(1); slices.ContainsFunc(c.Answers.Reports, func(rep *protocol.Report) bool { return rep.Result == nil }); round++ {
 		c.BasedOn, c.Update = slices.Clone(c.Answers.Reports), must(solver.Solve(inputs))

@@ -149,7 +149,7 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 			if err := s.Validate(); err != nil {
 				return nil, err
 			}
-			problem[i] = admm.Input{Region: region, StandIn: s}
+			problem[i] = admm.Input{Region: region, Interval: interval, StandIn: s}
 			standIns++
 		case !in.Absent && reports < len(m.Reports) && m.Reports[reports].Digest() == in.Digest:
 			rep, e := m.Reports[reports], m.Equivalents[reports]
@@ -162,7 +162,7 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 			if err := rep.Fits(r, e); err != nil {
 				return nil, err
 			}
-			problem[i] = admm.Input{Region: region, Equivalent: &e.Network, Report: &rep.Values, Round: rep.Round}
+			problem[i] = admm.Input{Region: region, Interval: interval, Equivalent: &e.Network, Report: &rep.Values, Round: rep.Round}
 			reports++
 		default:
 			return nil, fmt.Errorf("region %d's input is not the one that the header names", region)

@@ -36,6 +36,9 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 			missing = append(missing, in.Digest)
 		}
 	}
+	for i := 0; i < len(p.Inputs) && len(p.Materials.Reports) > 0; i++ {
+		p.Inputs[i].Interval = p.Materials.Reports[0].Interval
+	}
 	return p, missing
 }
 

@@ -223,10 +223,10 @@ var (
 
 func problem(m protocol.Materials) (inputs []admm.Input) {
 	for _, s := range m.StandIns { // a junta's absent regions come first
-		inputs = append(inputs, admm.Input{Region: s.Equivalent.Region, StandIn: s})
+		inputs = append(inputs, admm.Input{Region: s.Equivalent.Region, Interval: m.Reports[0].Interval, StandIn: s})
 	}
 	for i, rep := range m.Reports {
-		inputs = append(inputs, admm.Input{Region: rep.Region, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values, Round: rep.Round})
+		inputs = append(inputs, admm.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values, Round: rep.Round})
 	}
 	return inputs
 }

@@ -60,7 +60,7 @@ func (u *puppet) solve(reports []*protocol.Report) *protocol.Round {
 	var problem []admm.Input
 	for _, rep := range reports {
 		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
-		problem = append(problem, admm.Input{Region: rep.Region, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
+		problem = append(problem, admm.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
 	}
 	r.Update = must(admm.NewSolver(u.w.penalties()).Solve(problem))
 	u.round++

@@ -23,6 +23,7 @@ const spareRounds = 200
 type Pool struct {
 	regions map[int]*admm.Region
 	solver  *admm.Solver
+	played  uint64 // intervals so far
 }
 
 // Options steer one interval.
@@ -63,7 +64,9 @@ func (p *Pool) Interval(ctx context.Context, data []*grid.Region, opts Options) 
 	}
 	s := &session{Options: opts, solver: p.solver, data: data, inputs: make([]admm.Input, len(data))}
 	ids := make([]int, len(data))
+	p.played++
 	for i, d := range data {
+		s.inputs[i].Interval = p.played
 		if p.regions[d.ID] == nil {
 			p.regions[d.ID] = admm.NewRegion()
 		}
