@@ -81,7 +81,7 @@ func (b *Bids) at(k int) *Bid {
 // region to as many bids as it can have units.
 func (r *Report) validateBids() error {
 	n := r.Bids.count()
-	if len(r.Slopes) > 0 || r.Plain || r.Disclosure != nil || n > maxBids || n*len(r.BaseMW) > maxFootprints {
+	if len(r.Slopes) > 0 || r.Disclosure != nil || n > maxBids || n*len(r.BaseMW) > maxFootprints {
 		return errors.New("a report with bids may have no other model, and only so many bids")
 	}
 	for k := range n {

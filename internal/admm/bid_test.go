@@ -31,13 +31,9 @@ func (iv *interval) allBid() bool {
 	return !slices.ContainsFunc(slices.Concat(iv.inputs...), func(in Input) bool { return in.Report != nil && in.Report.Bids == nil })
 }
 
-func (iv *interval) fellBack() bool {
-	return slices.ContainsFunc(iv.updates, func(u *Update) bool { return u.Slices[0].Plain || u.Slices[0].Disclose })
-}
-
 func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 2000, 40, 8)
-	if iv := p.solve(t, w.Regions(1)); iv.round > coldSteps+4 || iv.fellBack() {
+	if iv := p.solve(t, w.Regions(1)); iv.round > coldSteps+4 || iv.disclosed() {
 		t.Errorf("the cold interval took %d rounds", iv.round)
 	}
 	for n := 2; n <= 8; n++ {
@@ -74,7 +70,7 @@ func TestBidsClearOnAwkwardGridsAsOffersChange(t *testing.T) {
 					}
 				}
 			}
-			if iv, err := p.play(data); err != nil || iv.fellBack() || n > 0 && (iv.round > 6 || !iv.allBid()) {
+			if iv, err := p.play(data); err != nil || iv.disclosed() || n > 0 && (iv.round > 6 || !iv.allBid()) {
 				t.Fatalf("seed %d, interval %d: %d rounds, %v", seed, n, iv.round, err)
 			}
 		}
@@ -200,7 +196,6 @@ func TestARegionThatContradictsItsBidsIsCaught(t *testing.T) {
 		"a limit":          func(r *Report) { r.Watched[0].HighMW-- },
 		"no lines":         func(r *Report) { r.Watched = nil },
 		"no offers":        func(r *Report) { r.Bids.Offers = nil },
-		"no bids":          func(r *Report) { r.Bids = nil },
 		"a price":          func(r *Report) { r.Bids.Offers[0].Price++ },
 		"a rise":           func(r *Report) { r.Bids.Offers[0].Rise++ },
 		"how far it falls": func(r *Report) { r.Bids.Offers[0].LowMW-- },
@@ -213,11 +208,6 @@ func TestARegionThatContradictsItsBidsIsCaught(t *testing.T) {
 			t.Errorf("it changed %s: %v", name, err)
 		}
 	}
-	plain, request := resend(t, basedOn), resend(t, slice)
-	plain.Plain, plain.Bids, request.Plain = true, nil, true
-	if CheckAnswer(plain, slice, honest) == nil || CheckAnswer(basedOn, request, honest) == nil {
-		t.Error("a region bid again after plain rounds, or after it was asked not to")
-	}
 }
 
 func TestMalformedBidsAreRejected(t *testing.T) {
@@ -225,7 +215,6 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 	bid := func(change func(*Bid)) func(*Report) { return func(r *Report) { change(&r.Bids.Offers[0]) } }
 	for name, change := range map[string]func(*Report){
 		"slopes too":        func(r *Report) { r.Slopes = [][]float64{{1}} },
-		"plain too":         func(r *Report) { r.Plain = true },
 		"a disclosure too":  func(r *Report) { r.Disclosure = &Disclosure{} },
 		"too many":          func(r *Report) { r.Movable, r.Bids.Blocks = maxEntries, slices.Repeat(r.Bids.Blocks[:1], maxBids) },
 		"a bad block":       func(r *Report) { r.Bids.Blocks[0].Rise = -1 },
@@ -256,10 +245,9 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 	}
 	lines, bids := len(slice.LineShadows), len(slice.TakenMW)
 	for name, change := range map[string]func(*Slice){
-		"too few amounts":      func(s *Slice) { s.TakenMW = s.TakenMW[1:] },
-		"a huge amount":        func(s *Slice) { s.TakenMW[0] = 1e9 },
-		"a closing request":    func(s *Slice) { s.Plain, s.Closing = true, true },
-		"two requests at once": func(s *Slice) { s.Plain, s.Disclose = true, true },
+		"too few amounts": func(s *Slice) { s.TakenMW = s.TakenMW[1:] },
+		"a huge amount":   func(s *Slice) { s.TakenMW[0] = 1e9 },
+		"a step too far":  func(s *Slice) { s.Step = centralStep + 1 },
 	} {
 		s := resend(t, slice)
 		if change(s); s.validate(e, lines, bids) == nil {
@@ -285,7 +273,7 @@ func TestARegionThatKnowsNoPricesJoinsThoseThatBid(t *testing.T) {
 		p, data := biddingPool(t), awkward(seed)
 		p.solve(t, data)
 		delete(p.regions, data[seed%len(data)].ID)
-		if iv := p.solve(t, data); iv.fellBack() || iv.round > coldSteps+4 {
+		if iv := p.solve(t, data); iv.disclosed() || iv.round > coldSteps+4 {
 			t.Errorf("seed %d: %d rounds", seed, iv.round)
 		}
 	}
@@ -309,7 +297,7 @@ func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 			from, n := reports[basedOn], len(e.Buses)
 			slice := &Slice{Prices: wild(n, 16*random.Float64()), Angles: wild(n, 18), TieShadows: wild(len(e.Ties), 11),
 				LineShadows: wild(len(from.Watched), 11), TakenMW: wild(from.Bids.count(), 7),
-				Signals: Signals{Eps: 1, Peak: wildly(random, 11), Closing: round%2 == 0, Plain: round%20 == 19}}
+				Signals: Signals{Eps: 1, Peak: wildly(random, 11), Closing: round%2 == 0, Step: bidStep}}
 			answer, err := r.Step(round, basedOn, slice)
 			if err == nil {
 				err = errors.Join(resend(t, answer).Validate(e), CheckAnswer(from, slice, resend(t, answer)))

@@ -81,9 +81,11 @@ func sameData(a, b Input) bool {
 func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
 	solver, work := NewSolver(m.Penalties), int64(0)
 	for round := uint64(1); round <= rounds && work < maxCentralWork; round++ {
-		for _, in := range c.in { // a schedule always has fine parts: see stiff.go
-			if in.Report != nil {
-				in.Report.Huge = true
+		for _, in := range c.in { // a schedule always has fine parts (see stiff.go), and plain copies stay plain
+			if r := in.Report; r != nil {
+				if r.Huge = true; r.Steps < bidStep-coldSteps {
+					r.Steps = 0
+				}
 			}
 		}
 		linear, err := solver.market(c.in)

@@ -51,7 +51,7 @@ func TestHonestRegionsAreNotAskedForTheirData(t *testing.T) {
 		case 1:
 			p.lateness = func(region int, _ uint64) int { return 12 * (1 / region) }
 		case 2:
-			p.minRounds = 3 * patientSteps
+			p.minRounds = 3 * bidStep
 		}
 		for interval := range 3 {
 			if iv := p.solve(t, Simulated(seed, interval)); iv.disclosed() {
@@ -142,8 +142,8 @@ func TestNoSliceMakesAnHonestAnswerFail(t *testing.T) {
 			basedOn := round - 1 - random.Uint64N(min(round, 3))
 			from, n := reports[basedOn], len(e.Buses)
 			slice := &Slice{Prices: wild(n, 16*random.Float64()), Angles: wild(n, 18), TieShadows: wild(len(e.Ties), 11),
-				LineShadows: wild(len(from.Watched), 11), Signals: Signals{Eps: math.Abs(wildly(random, 60)), Peak: wildly(random, 11),
-					ErrorMW: math.Abs(wildly(random, 60)), Closing: random.IntN(2) == 0, Idle: random.IntN(9) == 0}}
+				LineShadows: wild(len(from.Watched), 11), TakenMW: wild(from.Bids.count(), 7), Signals: Signals{Eps: math.Abs(wildly(random, 60)), Peak: wildly(random, 11),
+					ErrorMW: math.Abs(wildly(random, 60)), Closing: random.IntN(2) == 0, Step: min(int(round), bidStep+5)}}
 			if s := r.state(basedOn); round%40 == 0 && len(s.supplies) > 0 && r.units[0].movable() {
 				s.supplies[0].slope = 1e70 // no slice has been found that does so much harm
 			}

@@ -45,7 +45,7 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	switch {
 	case m.disclosed():
 		return s.checkSchedule(m, u)
-	case len(u.Slices) > 0 && (u.Slices[0].Disclose || u.Slices[0].Plain):
+	case len(u.Slices) > 0 && u.Slices[0].Disclose:
 		return s.checkRequest(m, u)
 	case m.anyReport(discloses):
 		return Contradicts

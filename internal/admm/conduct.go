@@ -18,7 +18,7 @@ import (
 
 // CheckOpening checks a valid report that answers no update.
 func CheckOpening(r *Report) error {
-	if r.Residuals != nil || r.Reach != nil || r.Disclosure != nil || r.Steps != 0 || r.Closing || r.Peak != 0 ||
+	if r.Residuals != nil || r.Reach != nil || r.Disclosure != nil || r.Steps != 0 && r.Steps != bidStep-coldSteps && r.Steps != bidStep || r.Closing || r.Peak != 0 ||
 		r.Eps != coldEps && r.Eps != warmEps {
 		return errors.New("its opening report has values that only the answer to an update can have")
 	}
@@ -47,9 +47,9 @@ func CheckAnswer(basedOn *Report, slice *Slice, answer *Report) error {
 		return errors.New("it disclosed its data unasked")
 	case answer.Disclosure == nil && slice.Disclose:
 		return errors.New("the rounds did not settle, and it would not disclose its data for a central solve")
-	case (basedOn.Plain || slice.Plain) && !answer.Plain && !slice.Disclose:
-		return errors.New("it would not keep to plain rounds")
-	case basedOn.Bids != nil && !answer.Plain && !slice.Disclose && (answer.Bids == nil || !answer.extends(basedOn)):
+	case !slice.Disclose && answer.Bids == nil && (basedOn.Bids != nil || want.Steps >= bidStep):
+		return errors.New("it would not bid, though the time for plain rounds was over")
+	case !slice.Disclose && basedOn.Bids != nil && !answer.extends(basedOn):
 		return errors.New("it changed or withdrew what it had bid")
 	case basedOn.Disclosure != nil && answer.Disclosure != nil && !answer.Disclosure.equal(basedOn.Disclosure):
 		return errors.New("it changed its data after disclosing it")
@@ -59,10 +59,7 @@ func CheckAnswer(basedOn *Report, slice *Slice, answer *Report) error {
 	return nil
 }
 
-// echo fills in what an answer copies from the update, and counts its step.
+// echo fills in what an answer copies from the update.
 func (r *Report) echo(basedOn *Report, slice *Slice) {
-	r.Eps, r.Peak, r.Closing, r.Steps = slice.Eps, slice.Peak, slice.Closing, basedOn.Steps
-	if !slice.Idle {
-		r.Steps = min(r.Steps+1, patientSteps)
-	}
+	r.Eps, r.Peak, r.Closing, r.Steps = slice.Eps, slice.Peak, slice.Closing, max(slice.Step, basedOn.Steps)
 }

@@ -21,8 +21,8 @@
 // Nor need anyone take a region's word for what its other figures can check:
 // see [Claim].
 //
-// Nobody has to trust a region either. Bids that lead nowhere give way to plain
-// rounds, and those to a central solve (fallback.go). [CheckAnswer] tells when a region
+// Nobody has to trust a region either. Plain rounds that lead nowhere give way to
+// bids, and those to a central solve (fallback.go). [CheckAnswer] tells when a region
 // stands in the way.
 //
 // Units are MW, $/MWh and radians. The stopping rule and the bounds on

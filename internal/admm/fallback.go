@@ -6,56 +6,49 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// The rounds have three stages, and each gives way to the next if it leads nowhere:
-// bids, plain rounds, and a central solve (disclose.go). Each shows the replicas more
-// than the last. So the leader gives way by an update that holds nothing but a
-// request, and a witness countersigns that only if it would have asked too.
+// An interval has one clock, which counts steps. Every update states the step, and every answer
+// echoes it. It moves on when all have answered the present step and some answer cannot end the
+// interval. So a step lasts for at most one slow answer, and neither a straggler, nor a leader
+// that uses old reports, nor a pool that only repeats rounds makes the clock run faster.
+//
+// The clock takes an interval through three stages, and never back: plain rounds, bids from
+// bidStep, and a central solve at centralStep (disclose.go). The leader asks for that by an update
+// that holds nothing but the request, and a witness countersigns it only if it would have asked too.
 
-// giveWay returns the request that is due without any try at clearing, if one is.
-// Counting the steps of the slowest region spares a pool that merely has a straggler.
-func (s *Solver) giveWay(m *market) *Update {
-	after := func(steps int) bool {
-		return !m.anyReport(func(r *Report) bool { return r.Steps < steps }) && !m.idle()
+// step returns the step of the update that follows from this market.
+func (m *market) step() int {
+	step := int(m.echo(func(r *Report) float64 { return float64(r.Steps) }))
+	behind := m.anyReport(func(r *Report) bool { return r.Steps < step })
+	if !behind && m.anyReport(func(r *Report) bool { return !r.Settled() || !r.Closing }) {
+		step++
 	}
-	switch {
-	case s.Overdue || m.anyReport(discloses) || after(patientSteps):
-		return m.request(true)
-	case m.anyReport(hasBids) && after(biddingSteps):
-		return m.request(false)
-	}
-	return nil
+	return min(step, centralStep)
 }
 
-// request asks the regions to disclose their data, or else to go back to plain rounds.
-func (m *market) request(disclose bool) *Update {
-	if disclose {
-		return m.cut(m.newPoint(), Signals{Eps: coldEps, Disclose: true})
-	}
-	return m.cut(m.newPoint(), Signals{Eps: warmEps, Plain: true})
+// givesWay reports whether the request is due without any try at clearing.
+func (s *Solver) givesWay(m *market) bool {
+	return s.Overdue || m.anyReport(discloses) || m.step() == centralStep
+}
+
+// request asks the regions to disclose their data.
+func (m *market) request() *Update {
+	return m.cut(m.newPoint(), Signals{Eps: coldEps, Disclose: true})
 }
 
 // checkRequest judges a request. Whether one is called for can depend on a clock or on
 // rounding, so one that seems not to be proves nothing.
 func (s *Solver) checkRequest(m *market, u *Update) Verdict {
-	disclose, bidding := u.Slices[0].Disclose, m.anyReport(hasBids)
-	if !bytes.Equal(wire.Encode(u), wire.Encode(m.request(disclose))) || !disclose && (!bidding || m.anyReport(discloses)) {
+	if !bytes.Equal(wire.Encode(u), wire.Encode(m.request())) {
 		return Contradicts
 	}
-	// A witness may be overdue a little before the leader is, so it allows the milder request too.
-	if due := s.giveWay(m); due != nil && (due.Slices[0].Disclose || !disclose) {
-		return Follows
-	}
-	if disclose && bidding {
-		return Doubtful // plain rounds come first
-	}
-	if m.factorise() != nil {
+	if s.givesWay(m) || m.factorise() != nil {
 		return Follows
 	}
 	// A leader also asks when it cannot clear the market. The witness tries with
 	// less work and more precision, so that it fails whenever an honest leader did. A
 	// leader may spend an auction's whole budget on its first try, from the last multipliers.
 	m.budget, m.auctionBudget = m.budget/2, m.auctionBudget/2
-	if bidding && s.last != nil && !s.clearsEasily(m, s.last) || !s.clearsEasily(m, nil) {
+	if m.anyReport(hasBids) && s.last != nil && !s.clearsEasily(m, s.last) || !s.clearsEasily(m, nil) {
 		return Follows
 	}
 	return Doubtful
@@ -68,3 +61,6 @@ func (s *Solver) clearsEasily(m *market, warm map[rowKey]float64) bool {
 	return m.fault(p).excess <= issuedExcess/10.0 && (m.anyReport(hasBids) || m.work < m.budget) &&
 		m.issuable(m.update(p), issuedExcess/2.0)
 }
+
+// MayBid reports whether a report may have bids in a pool that has chosen plain rounds.
+func (r *Report) MayBid() bool { return r.Residuals != nil && r.Steps >= bidStep }

@@ -1,8 +1,6 @@
 package admm
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/grid"
@@ -33,12 +31,7 @@ func (m meddler) altered(report *Report) *Report {
 	return &altered
 }
 
-func (iv *interval) requests() (plain, disclose int) {
-	return slices.IndexFunc(iv.updates, func(u *Update) bool { return u.Slices[0].Plain }) + 1,
-		slices.IndexFunc(iv.updates, func(u *Update) bool { return u.Slices[0].Disclose }) + 1
-}
-
-func TestBidsThatNeverSettleGiveWayToPlainRounds(t *testing.T) {
+func TestBidsThatNeverSettleGiveWayToACentralSolve(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
 	p.solve(t, w.Regions(1))
 	p.hostile = map[int]Optimiser{3: meddler{p.regions[3], func(r *Report) {
@@ -47,8 +40,8 @@ func TestBidsThatNeverSettleGiveWayToPlainRounds(t *testing.T) {
 		}
 	}}}
 	iv := p.solve(t, w.Regions(2))
-	if plain, disclose := iv.requests(); plain != biddingSteps+1 || disclose != 0 || len(iv.leftOut) > 0 {
-		t.Errorf("plain rounds were asked for in round %d, and the data in round %d", plain, disclose)
+	if !iv.disclosed() || iv.round != centralStep-bidStep+1 || len(iv.leftOut) > 0 {
+		t.Errorf("it took %d rounds", iv.round)
 	}
 	p.hostile = nil
 	if iv := p.solve(t, w.Regions(2)); !iv.allBid() {
@@ -56,76 +49,18 @@ func TestBidsThatNeverSettleGiveWayToPlainRounds(t *testing.T) {
 	}
 }
 
-func TestBidsThatCannotBeClearedGiveWayToPlainRounds(t *testing.T) {
-	fellBack := 0
-	for seed := range 40 {
-		p, data, random := biddingPool(t), awkward(5*seed+3), rand.New(rand.NewPCG(uint64(seed), 0))
-		p.solve(t, data)
-		id := data[0].ID
-		wild := Bid{LowMW: -1e7, HighMW: 1e7, Price: wildly(random, 9), Rise: tieRise / neutralMW}
-		for range maxWatched {
-			wild.Footprint = append(wild.Footprint, wildly(random, 7))
-		}
-		p.hostile = map[int]Optimiser{id: meddler{p.regions[id], func(r *Report) {
-			if r.Bids = resend(t, r.Bids); len(r.Bids.Blocks) > 0 {
-				r.Bids.Blocks[0] = wild
-				r.Bids.Blocks[0].Footprint = wild.Footprint[:len(r.BaseMW)]
-			}
-		}}}
-		iv := p.solve(t, data)
-		plain, disclose := iv.requests()
-		if disclose != 0 {
-			t.Errorf("seed %d: the data was asked for in round %d", seed, disclose)
-		}
-		if plain > 0 && plain <= biddingSteps {
-			fellBack++
-			if m, _ := NewSolver(hard).market(iv.inputs[plain-1]); NewSolver(hard).Check(m.in, m.request(true)) != Doubtful {
-				t.Errorf("seed %d: the leader could have asked for the data without trying plain rounds", seed)
-			}
+func TestPlainRoundsThatDoNotSettleGiveWayToBids(t *testing.T) {
+	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
+	p.method = Method{}
+	p.solve(t, w.Regions(1))
+	p.before = func(iv *interval) {
+		if r := iv.in[0].Report; r.Bids == nil && r.Residuals != nil {
+			r.Residuals = unmeasured()
+			r.Residuals.Energy = 1e50
 		}
 	}
-	if fellBack == 0 {
-		t.Error("every market cleared, so nothing was tested")
-	}
-}
-
-func TestALeaderCannotEndTheBidsWithoutCause(t *testing.T) {
-	iv := biddingPool(t).warmed(t, congested())
-	bids, plain := iv.inputs[0], newTestPool().solve(t, congested()).inputs[0]
-	disclosing := slices.Clone(bids)
-	disclosing[0].Report = &Report{BaseMW: make([]float64, 2), Eps: coldEps, Disclosure: &Disclosure{*congested()[0]}}
-	request := func(in []Input, disclose bool) *Update {
-		m, _ := NewSolver(hard).market(in)
-		return m.request(disclose)
-	}
-	priced := request(bids, false)
-	priced.Slices[0].Prices[0] = 1
-	for name, c := range map[string]struct {
-		in      []Input
-		u       *Update
-		overdue bool
-		want    Verdict
-	}{
-		"plain rounds":                 {bids, request(bids, false), false, Doubtful},
-		"the data":                     {bids, request(bids, true), false, Doubtful},
-		"plain rounds, when overdue":   {bids, request(bids, false), true, Follows},
-		"the data, when overdue":       {bids, request(bids, true), true, Follows},
-		"plain rounds, with a price":   {bids, priced, true, Contradicts},
-		"plain rounds, in plain ones":  {plain, request(plain, false), true, Contradicts},
-		"plain rounds, after the data": {disclosing, request(disclosing, false), true, Contradicts},
-	} {
-		if got := (&Solver{Overdue: c.overdue}).Check(c.in, c.u); got != c.want {
-			t.Errorf("a request for %s %v", name, got)
-		}
-	}
-	// Where only plain rounds are due, the regions' data stays their own.
-	stuck := slices.Clone(bids)
-	for i := range stuck {
-		stuck[i].Report = resend(t, stuck[i].Report)
-		stuck[i].Report.Steps = biddingSteps
-	}
-	if NewSolver(hard).Check(stuck, request(stuck, false)) != Follows || NewSolver(hard).Check(stuck, request(stuck, true)) != Doubtful {
-		t.Error("after many steps with bids, plain rounds and only those are due")
+	if iv := p.solve(t, w.Regions(2)); iv.round <= bidStep || iv.disclosed() {
+		t.Errorf("it took %d rounds; disclosed: %t", iv.round, iv.disclosed())
 	}
 }
 
@@ -190,7 +125,7 @@ func TestAWitnessLetsALeaderGiveWayIfEitherTryFails(t *testing.T) {
 		s := NewSolver(hard)
 		m, _ := s.market(in)
 		s.last, m.auctionBudget = c.last, c.budget
-		if got := s.checkRequest(m, m.request(false)); got != c.want {
+		if got := s.checkRequest(m, m.request()); got != c.want {
 			t.Errorf("with a budget of %d the request %v", c.budget, got)
 		}
 	}

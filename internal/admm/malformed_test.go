@@ -122,7 +122,7 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 		func(r R) { r.Slopes = [][]float64{{1}, {1}} },
 		func(r R) { r.Slopes = [][]float64{{2 * maxSlope}} },
 		func(r R) { r.Steps = -1 },
-		func(r R) { r.Steps = patientSteps + 1 },
+		func(r R) { r.Steps = centralStep + 1 },
 		func(r R) { r.Movable = -1 },
 		func(r R) { r.Movable = maxEntries + 1 },
 		func(r R) { r.Eps = 0 },

@@ -47,8 +47,6 @@ type Report struct {
 	// W does, and no factor can make W slope downwards.
 	Slopes [][]float64
 	Bids   *Bids // nil in a plain report
-	// Plain says that the region will not bid again in this interval.
-	Plain bool
 	// Huge says that the region has a load or an output that is far beyond any grid's: see stiff.go.
 	Huge    bool
 	Watched []Limit
@@ -56,8 +54,7 @@ type Report struct {
 	// Eps, Peak and Closing echo the update answered, so that a leader needs no memory.
 	Eps, Peak float64
 	Closing   bool
-	// Steps counts the answers that led from the opening report to this one,
-	// apart from those to Idle updates. It stops at patientSteps.
+	// Steps echoes the update's Step, and never falls. In an opening report it says where the clock starts.
 	Steps int
 	// Residuals are those of the update answered; nil in an opening report.
 	Residuals *Residuals
@@ -112,13 +109,7 @@ type Signals struct {
 	Closing bool    // this round may be the last, so settled regions may show their results
 	SlackMW float64 // by how much every limit gives way, at the least: see slack.go
 	LineCap float64 // the pool's cap on shadow prices; 0 if limits are hard
-	// Idle says that the round is no step towards disclosure. Either every report
-	// was settled on a Closing round, so that the rounds go on for some other reason
-	// than the optimisation, or the reports answer different rounds. A leader can
-	// hold the optimisation back by using old reports, and must gain nothing by it.
-	Idle bool
-	// Plain asks regions to start again without bids: see fallback.go.
-	Plain bool
+	Step    int     // the interval's clock: see fallback.go
 	// Disclose asks regions for their data. If the update is also Closing, all
 	// have given it, and the update is the optimum: see disclose.go.
 	Disclose bool
@@ -207,7 +198,6 @@ func (r *Report) Code(c *wire.Coder) {
 	c.Floats(&r.BaseMW)
 	wire.Each(c, &r.Slopes, maxBoundaryBuses+maxWatched, (*wire.Coder).Floats)
 	wire.Optional(c, &r.Bids)
-	c.Bool(&r.Plain)
 	c.Bool(&r.Huge)
 	wire.List(c, &r.Watched, maxWatched)
 	wire.Uint(c, &r.Movable)
@@ -254,8 +244,7 @@ func (s *Slice) Code(c *wire.Coder) {
 	c.Bool(&s.Closing)
 	codeMostlyZero(c, &s.SlackMW)
 	codeMostlyZero(c, &s.LineCap)
-	c.Bool(&s.Idle)
-	c.Bool(&s.Plain)
+	wire.Uint(c, &s.Step)
 	c.Bool(&s.Disclose)
 }
 

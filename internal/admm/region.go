@@ -31,7 +31,6 @@ type state struct {
 	supplies []supply
 	steepest float64 // see easeSlopes
 	book     *book   // nil unless the report has bids
-	plain    bool    // see Report.Plain
 	report   *Report
 	slice    *Slice     // the one answered; nil in an opening or cold state
 	watch    []*watched // the report's lines, which include all that the slice priced
@@ -94,6 +93,11 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 	r.released = make([]bool, len(r.interior.lines))
 
 	s := r.opening(r.method.Bids)
+	if s.book != nil {
+		s.report.Steps = bidStep
+	} else if r.method.Bids {
+		s.report.Steps = bidStep - coldSteps
+	}
 	if err := s.report.Validate(r.interior.equivalent); err != nil {
 		return nil, nil, fmt.Errorf("region %d: its figures are too large to dispatch: %w", data.ID, err)
 	}
@@ -105,9 +109,9 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 // so at once if it remembers its prices, and otherwise after a few plain rounds.
 func (r *Region) opening(mayBid bool) *state {
 	if r.kept == nil {
-		return r.coldState(!mayBid)
+		return r.coldState()
 	}
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.units)), plain: !mayBid}
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
 	for i := range r.units {
 		s.supplies[i] = r.units[i].warm(r.kept.recall(&r.units[i]))
 	}
@@ -131,7 +135,7 @@ func (r *Region) opening(mayBid bool) *state {
 		s.report = r.report(s, warmEps)
 	}
 	if s.report.Validate(r.interior.equivalent) != nil {
-		return r.coldState(true)
+		return r.coldState()
 	}
 	return s
 }
@@ -139,8 +143,8 @@ func (r *Region) opening(mayBid bool) *state {
 // coldState depends on the region's own data alone. A region falls back on it
 // when others have driven its model beyond what a report may hold, so
 // that nobody else can make it send a report that is not valid.
-func (r *Region) coldState(plain bool) *state {
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.units)), plain: plain}
+func (r *Region) coldState() *state {
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
 	for i := range r.units {
 		s.supplies[i] = r.units[i].cold()
 	}

@@ -10,7 +10,6 @@ import (
 func (r *Region) report(s *state, eps float64) *Report {
 	angles := r.injections(s, func(_ *unit, s supply) float64 { return s.scheduled(0) })
 	report := r.base(angles, s.watch, eps)
-	report.Plain = s.plain
 	slopes := make([]float64, len(r.idle))
 	for i := range r.units {
 		if r.units[i].movable() {

@@ -23,20 +23,9 @@ func (m *market) echo(value func(*Report) float64) float64 {
 	return echoes[len(echoes)/2]
 }
 
-// idle reports whether the optimisation could have ended with these reports.
-func (m *market) idle() bool {
-	return !m.anyReport(func(r *Report) bool { return !r.Settled() || !r.Closing })
-}
-
 // anyReport reports whether something is true of a region that is present.
 func (m *market) anyReport(is func(*Report) bool) bool {
 	return slices.ContainsFunc(m.in, func(in Input) bool { return in.Report != nil && is(in.Report) })
-}
-
-// uneven reports whether the reports answer different rounds.
-func (m *market) uneven() bool {
-	first := slices.IndexFunc(m.in, func(in Input) bool { return in.Report != nil })
-	return slices.ContainsFunc(m.in, func(in Input) bool { return in.Report != nil && in.Round != m.in[first].Round })
 }
 
 // signals derives what all slices share. Apart from ErrorMW, they come from
@@ -44,7 +33,7 @@ func (m *market) uneven() bool {
 // a witness can insist on the exact values.
 func (m *market) signals(p *point, mismatchMW []float64) Signals {
 	s := Signals{ErrorMW: m.errorMW(p, mismatchMW), Peak: largest(p.multipliers), SlackMW: m.slackMW, LineCap: m.LinePriceCap,
-		Idle: m.idle() || m.uneven()}
+		Step: m.step()}
 	s.Eps = max(m.echo(func(r *Report) float64 { return r.Eps }), leastEps)
 	energy, movable, answered := 0.0, 0, false
 	for _, in := range m.in {

@@ -65,7 +65,7 @@ func (s *Solver) market(in []Input) (*market, error) {
 
 // Solve returns the next update, which passes Check with a wide margin, on any
 // processor. Ordinarily it clears the market on the regions' reports. If those
-// lead nowhere, it asks the regions to stop bidding, or to disclose their data for
+// lead nowhere, it asks the regions to disclose their data for
 // a central solve: see fallback.go.
 //
 // The error is an *Infeasible if the reports prove that there is no dispatch,
@@ -82,12 +82,12 @@ func (s *Solver) Solve(in []Input) (*Update, error) {
 	if proof := s.refute(m); proof != nil {
 		return nil, proof
 	}
-	if request := s.giveWay(m); request != nil {
-		return request, nil
+	if s.givesWay(m) {
+		return m.request(), nil
 	}
 	u, err := s.clear(m)
 	if err != nil {
-		return m.request(!m.anyReport(hasBids)), nil
+		return m.request(), nil
 	}
 	return u, nil
 }

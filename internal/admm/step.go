@@ -29,9 +29,6 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 		next, err = r.disclose(from, slice)
 	case from.report.Disclosure != nil:
 		err = errors.New("an ordinary update cannot follow from a disclosure")
-	case slice.Plain:
-		next = r.opening(false)
-		next.report.Residuals = unmeasured()
 	default:
 		next = r.answer(from, slice)
 	}
@@ -53,7 +50,7 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 		step = r.take
 	}
 	next, residuals, prices := step(from, slice)
-	if next.plain = from.plain; next.book == nil && !next.plain && (next.steps >= coldSteps || slice.Closing) {
+	if next.book == nil && (max(slice.Step, from.report.Steps) >= bidStep || r.method.Bids && slice.Closing) {
 		next.book = r.startBidding(next.supplies, prices)
 	}
 	if next.book != nil {
@@ -65,11 +62,21 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 	if slice.Peak >= probePrice {
 		next.report.Reach = r.reach(next, prices)
 	}
-	// A region that bids never lets go of a line, so one that has run out of room stops bidding.
-	if next.report.Validate(r.interior.equivalent) != nil || next.book != nil && len(next.watch) == maxWatched {
-		next = r.coldState(true)
-		next.report.Residuals = unmeasured()
+	if next.report.Validate(r.interior.equivalent) == nil {
+		return next
 	}
+	// Its report has outgrown the limits. It says no more than before, and waits for the central solve.
+	switch {
+	case from.book != nil:
+		next = &state{supplies: from.supplies, book: from.book, watch: from.watch, report: new(*from.report)}
+	case next.book != nil:
+		next = &state{supplies: from.supplies, book: &book{fromMW: next.book.fromMW}}
+		next.report = r.bidReport(next, make([]float64, len(prices)), slice.Eps)
+		next.report.Bids.Blocks = nil
+	default:
+		next = r.coldState()
+	}
+	next.report.Residuals, next.report.Reach = unmeasured(), nil
 	return next
 }
 
@@ -89,7 +96,7 @@ func (r *Region) advance(from *state, slice *Slice) (*state, *Residuals, []float
 	residuals.OverloadMW = worstMW
 	next.setWatch(r.startWatching(r.keepWatching(from, shadows, loading), loading), shadows)
 	// A plain round shares equal offers by the path that led to it, so it is not the last if bids can follow.
-	if residuals.settled() && (!from.plain || pricesInDoubt(heldMW, slice.Signals)) {
+	if residuals.settled() && (r.method.Bids || pricesInDoubt(heldMW, slice.Signals)) {
 		residuals.Price, residuals.Energy = 2*settledPrice, 0
 	}
 	return next, residuals, prices

@@ -125,7 +125,7 @@ func (r *Report) Validate(e *Equivalent) error {
 		}
 		longest = len(row) - 1
 	}
-	if r.Steps < 0 || r.Steps > patientSteps || r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps, r.Peak) {
+	if r.Steps < 0 || r.Steps > centralStep || r.Movable < 0 || r.Movable > maxEntries || !(r.Eps > 0) || !within(maxMoney, r.Eps, r.Peak) {
 		return errors.New("a report's count of steps or generators, or its scale, is out of range")
 	}
 	if x := r.Residuals; x != nil && !(within(maxMoney, x.MismatchMW, x.Price, x.OverloadMW, x.Energy) &&
@@ -183,8 +183,8 @@ func (s *Slice) validate(e *Equivalent, lines, bids int) error {
 	if s.Schedule != nil && !(s.Disclose && s.Closing) {
 		return errors.New("only a central solve has a schedule")
 	}
-	if s.Plain && (s.Disclose || s.Closing) {
-		return errors.New("a request for plain rounds can be nothing else")
+	if s.Step < 0 || s.Step > centralStep {
+		return errors.New("the slice's step is out of range")
 	}
 	if !within(maxPrice, s.Prices...) || !within(maxUnitMW, s.TakenMW...) || !validCap(s.LineCap) || !within(maxAngle, s.Angles...) ||
 		!validFine(s.FinePrices, s.Prices) || !validFine(s.FineAngles, s.Angles) ||

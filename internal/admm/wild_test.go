@@ -174,7 +174,7 @@ func TestAnUpdateStatesTheErrorOfTheAnglesAsTheyAreSent(t *testing.T) {
 	p, worstMW := newTestPool(), 0.0
 	p.observe = func(iv *interval, u *Update) {
 		m, _ := NewSolver(hard).market(iv.in)
-		if sent, _ := m.measure(u); !u.Slices[0].Plain && !u.Slices[0].Disclose {
+		if sent, _ := m.measure(u); !u.Slices[0].Disclose {
 			mw := m.errorMW(sent, m.mismatchMW(sent))
 			wantNear(t, "the stated error", u.Slices[0].ErrorMW, mw, exactMW)
 			worstMW = max(worstMW, mw)
@@ -210,7 +210,7 @@ func TestAskingForFinePartsCannotStopAPoolWithAnEmptyStandIn(t *testing.T) {
 	p.absent, p.standIns[4], p.covered[4], p.published[4] = map[int]bool{4: true}, EmptyStandIn(4), data[3], &Outputs{}
 	p.regions[2] = NewRegion()
 	p.hostile = map[int]Optimiser{2: boaster{p.regions[2]}}
-	if iv := p.solve(t, data); iv.fellBack() {
+	if iv := p.solve(t, data); iv.disclosed() {
 		t.Error("the rounds could not be cleared")
 	}
 }

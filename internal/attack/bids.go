@@ -44,7 +44,7 @@ func atBoundary(r *admm.Report, mw, price float64) admm.Bid {
 // has generators to show for them, as if it were slowly finding its margin.
 var DripBids = WhileBidding(func(round uint64, r *admm.Report) {
 	r.Bids = &admm.Bids{}
-	for k := range min(r.Steps+1, r.Movable) {
+	for k := range min(int(round)+1, r.Movable) {
 		r.Bids.Offers = append(r.Bids.Offers, atBoundary(r, 1, float64(k)))
 	}
 	NeverSettled(round, r)
@@ -54,7 +54,7 @@ var DripBids = WhileBidding(func(round uint64, r *admm.Report) {
 // that it should. It says that nothing flows on them.
 func DripLines(lines []int) Misreport {
 	return WhileBidding(func(round uint64, r *admm.Report) {
-		buses, shown := len(r.BaseMW)-len(r.Watched), lines[:min(r.Steps+1, len(lines))]
+		buses, shown := len(r.BaseMW)-len(r.Watched), lines[:min(int(round)+1, len(lines))]
 		blank := func(list []float64) []float64 { return append(list[:buses], make([]float64, len(shown))...) }
 		r.Watched, r.BaseMW, r.Reach = nil, blank(r.BaseMW), nil
 		for _, line := range shown {
@@ -96,7 +96,7 @@ var Bait = WhileBidding(func(round uint64, r *admm.Report) {
 // plain report are free to change. It then churns.
 func Defect(round uint64, r *admm.Report) {
 	if round > 0 && r.Disclosure == nil {
-		r.Bids, r.Plain = nil, true
+		r.Bids = nil
 		Churn(round, r)
 	}
 }
@@ -104,7 +104,7 @@ func Defect(round uint64, r *admm.Report) {
 // BidRegardless sends bids whatever the pool has chosen, and whatever the leader has asked.
 func BidRegardless(_ uint64, r *admm.Report) {
 	if r.Bids == nil && r.Disclosure == nil {
-		r.Bids, r.Slopes, r.Plain = &admm.Bids{}, nil, false
+		r.Bids, r.Slopes = &admm.Bids{}, nil
 	}
 }
 

@@ -17,6 +17,7 @@ type Impostor struct {
 	party     pool.Party
 	loot      Loot
 	alter     func(*protocol.Report, *protocol.Equivalent)
+	reopened  bool
 	optimiser *admm.Region
 
 	last     protocol.Report // the newest, before it was altered
@@ -75,7 +76,10 @@ func (im *Impostor) Intercept(p Packet) []Packet {
 		return p.carrying(im.share(m))
 	case *protocol.Certificate:
 		if u := im.updates[m.Header.Digest()]; u != nil && u.Header.Round > im.last.Round && p.To == im.party {
-			basedOn := im.sent[u.BasedOn]
+			basedOn, known := im.sent[u.BasedOn]
+			if !known && im.reopened { // the update is for an earlier life
+				break
+			}
 			values, err := im.optimiser.Step(u.Header.Round, basedOn.round, fitted(&u.Slice, basedOn.sent, basedOn.own))
 			if err != nil {
 				values = &im.last.Values
@@ -152,4 +156,11 @@ func (im *Impostor) share(genuine *protocol.Share) *protocol.Share {
 		im.shares[digest] = s
 	}
 	return im.shares[digest]
+}
+
+// Reopen starts the interval over, in a new life.
+func (im *Impostor) Reopen() []Packet {
+	last := im.last
+	last.Result, im.reopened = nil, true
+	return im.open(&last)
 }

@@ -36,7 +36,7 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 			return err
 		}
 	}
-	if rep.Values.Bids != nil && r.Settings.Method == pool.ADMM {
+	if rep.Values.Bids != nil && r.Settings.Method == pool.ADMM && !rep.Values.MayBid() {
 		return errors.New("it bids, in a pool that has chosen plain rounds")
 	}
 	territory := &r.Member(pool.Agent(rep.Region)).Territory

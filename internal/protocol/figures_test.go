@@ -62,7 +62,7 @@ func TestNobodyMayBidInAPoolThatChosePlainRounds(t *testing.T) {
 	p := pooltest.New(4, 6)
 	run, roster := p.Open(), *p.Pool.Current()
 	rep := run.Alter(0, func(rep *protocol.Report) {
-		rep.Values.Bids, rep.Values.Slopes, rep.Values.Plain = &admm.Bids{}, nil, false
+		rep.Values.Bids, rep.Values.Slopes = &admm.Bids{}, nil
 	})
 	if roster.Settings.Method = ""; rep.Consistent(&roster, run.Equivalents[0]) != nil {
 		t.Error("a pool that bids should take the report")

@@ -89,7 +89,7 @@ func misclearing(name string, doctor func(own *admm.Report, all []admm.Input), s
 	return forgery(name, func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
 		materials, whole := f.w.wiretap.materials(genuine.Inputs)
 		// A request clears nothing, so there is no true clearing for a lie to depart from.
-		if !whole || genuine.Draft != nil || genuine.Update.Slices[0].Plain || genuine.Update.Slices[0].Disclose {
+		if !whole || genuine.Draft != nil || genuine.Update.Slices[0].Disclose {
 			return nil
 		}
 		for _, i := range f.w.rng.Perm(len(materials.Reports)) {
@@ -118,7 +118,7 @@ func favouring(name string, discount func(*admm.Bid) float64) Harm {
 			r.Bids.Offers[k].Price -= discount(&r.Bids.Offers[k])
 		}
 	}, func(lie, truth *admm.Slice) bool {
-		return !lie.Plain && !lie.Disclose && !slices.EqualFunc(lie.TakenMW, truth.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < 0.5 })
+		return !lie.Disclose && !slices.EqualFunc(lie.TakenMW, truth.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < 0.5 })
 	})
 }
 
@@ -131,12 +131,12 @@ var (
 	// Patronage takes one region's bids although they are dearer than others.
 	Patronage = favouring("takes a bid against its price", func(*admm.Bid) float64 { return 5 })
 
-	// Prying asks for plain rounds, which show more of each region, as if bids had led nowhere.
-	Prying = misclearing("asks for plain rounds without cause", func(_ *admm.Report, all []admm.Input) {
+	// Prying asks for the regions' data, as if bids had led nowhere.
+	Prying = misclearing("asks for the data without cause", func(_ *admm.Report, all []admm.Input) {
 		for _, in := range all {
-			in.Report.Steps, in.Report.Closing = 30, false
+			in.Report.Steps, in.Report.Closing = 60, false
 		}
-	}, func(lie, truth *admm.Slice) bool { return lie.Plain && !truth.Plain })
+	}, func(lie, truth *admm.Slice) bool { return lie.Disclose && !truth.Disclose })
 )
 
 // Rigged draws a pool in which one party rigs the bids. Either it does so amid the

@@ -85,10 +85,10 @@ func TestAgentWithMalformedBidsIsLeftOut(t *testing.T) {
 	})
 }
 
-func TestAgentThatWillNotKeepToPlainRoundsIsLeftOut(t *testing.T) {
+func TestAgentThatBidsOutOfTurnIsLeftOut(t *testing.T) {
 	eachHarm(t, []Harm{Diehard}, func(t *testing.T, replicas int, harm Harm) {
 		play(t, rigged(replicas, Agents(1), harm).Plain(), leftOutFor("proof of contradiction"), namesTheLiars)
-		play(t, rigged(replicas, Agents(1), harm), leftOutFor("would not keep to plain rounds"))
+		play(t, rigged(replicas, Agents(1), harm), onlyAbsent(2, 1), carriesOn)
 	})
 }
 
@@ -98,8 +98,8 @@ func TestAgentCannotKeepThePoolBidding(t *testing.T) {
 		s := rigged(replicas, Agents(1), harm)
 		sent := reports(&s, 2)
 		play(t, s, carriesOn, namesNobody)
-		if !slices.ContainsFunc(*sent, func(rep *protocol.Report) bool { return rep.Region == 1 && rep.Values.Plain }) {
-			t.Error("the honest regions were never asked for plain rounds")
+		if slices.ContainsFunc(*sent, func(rep *protocol.Report) bool { return rep.Round > 14 }) {
+			t.Error("the rounds went on for longer than the clock allows")
 		}
 	})
 }

@@ -56,7 +56,7 @@ func (c *truth) check(f *facts, observation any) error {
 	case Heard:
 		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
 			c.skewed[u.Header.Digest()], suspects = true, append(suspects, u.Header.Digest())
-			c.requests[u.Header.Digest()] = u.Slice.Plain && !slices.ContainsFunc(u.Slice.Prices, func(price float64) bool { return price != 0 })
+			c.requests[u.Header.Digest()] = u.Slice.Disclose && !slices.ContainsFunc(u.Slice.Prices, func(price float64) bool { return price != 0 })
 		}
 		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
 			// Only the present turn's leader has rounds. Witnesses throw others' away unchecked.
