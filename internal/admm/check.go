@@ -138,6 +138,7 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 			priced -= 2
 		}
 	}
+	ok = m.readSums(p, u) && ok
 	for island, root := range m.roots {
 		p.multipliers[island] = -p.prices[root]
 		ok = ok && p.angles[root] == 0

@@ -127,9 +127,10 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 		tolerance := 2*admitMW + relativeError/10*(size.total+size.rows[j])
 		worst.note(m.breachMW(p, j), tolerance, "a line is over its limit, or priced though under it", r.input)
 	}
-	strain := m.strain(p).Coarse
+	strain, net := m.strain(p).Coarse, m.net(p.multipliers)
+	m.checkOverloads(&worst, p, size.price)
 	for i := range m.in {
-		m.checkBids(&worst, p, i, size.price)
+		m.checkBids(&worst, p, net, i, size.price)
 		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
 			if m.roots[m.island[bus]] == bus { // its equations follow from the others'
 				continue
@@ -144,11 +145,11 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 // checkBids sees that each of a region's bids is taken as its price asks. A leader can raise
 // a price that is not unique as far as it likes. So the tolerance follows the terms of the bid's
 // own price, and allows the pool's peak only its last digits.
-func (m *market) checkBids(worst *fault, p *point, i int, peak float64) {
+func (m *market) checkBids(worst *fault, p *point, net []float64, i int, peak float64) {
 	if m.in[i].bids().count() == 0 {
 		return
 	}
-	x := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i))
+	x := offered(nil, m.buses(p.prices, i), m.lines(net, i))
 	for k, mw := range m.taken(p.takenMW, i) {
 		b, length, size := m.in[i].bids().at(k), 0.0, 0.0
 		for j, f := range b.Footprint {
@@ -166,7 +167,7 @@ func (m *market) checkBids(worst *fault, p *point, i int, peak float64) {
 // offers after all. Measuring it takes a solve, whose rounding depends on the grid. So a
 // drift keeps a witness from countersigning, but is no proof.
 func (m *market) priceDrift(p *point) float64 {
-	if len(p.takenMW) == 0 || m.blockTaken(p) || largest(p.multipliers) >= probePrice {
+	if m.firstBid[len(m.in)] == 0 || m.blockTaken(p) || largest(p.multipliers) >= probePrice {
 		return 0
 	}
 	if m.factorise() != nil {

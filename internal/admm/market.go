@@ -24,8 +24,9 @@ type market struct {
 	// A balance's multiplier is minus the price at the island's root, and any
 	// other is a shadow price.
 	rows      []row
-	firstLine []int // each region's first row, and one past the last
-	firstBid  []int // likewise among a point's takenMW
+	firstLine []int      // each region's first row, and one past the last
+	firstBid  []int      // likewise among a point's takenMW
+	overloads []overload // of the sums, whose rows come last; they follow the bids in takenMW
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	budget, work  int64
 	auctionBudget int64 // for all tries at an auction together
@@ -39,6 +40,7 @@ type row struct {
 	terms         []Term
 	start         int     // the bus that terms count from
 	ceiling       float64 // the market's, or the cap on a branch's shadow price if that is lower
+	sum           *sumRow // nil unless it is one
 }
 
 // A rowKey names a row from one round to the next. A balance has no branch,
@@ -76,13 +78,13 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	for i := range n.ties {
 		t := &n.ties[i]
 		bound := boundMW(t.LimitMW, branchSlackMW(t.ID, m.slackMW))
-		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0, ceiling})
+		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0, ceiling, nil})
 	}
 	for i := range in {
 		m.firstLine = append(m.firstLine, len(m.rows))
 		for _, l := range in[i].lines() {
 			key, giveMW := rowKey{region: in[i].Region, branch: l.Branch}, branchSlackMW(l.Branch, m.slackMW)
-			m.rows = append(m.rows, row{key, i, l.LowMW - giveMW, l.HighMW + giveMW, 0, l.Terms, n.start[i], ceiling})
+			m.rows = append(m.rows, row{key, i, l.LowMW - giveMW, l.HighMW + giveMW, 0, l.Terms, n.start[i], ceiling, nil})
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))

@@ -96,6 +96,8 @@ type Slice struct {
 	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
 	TakenMW                []float64 // of each of the report's offers, and then of its blocks
 	Over                   Overloads // of the ties and those lines
+	Pricing
+	Watch []int // lines that sums need it to watch
 	// Schedule is the region's part of a central solve, and nil in any other update.
 	Schedule *Schedule
 	Signals
@@ -237,6 +239,8 @@ func (s *Slice) Code(c *wire.Coder) {
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
 	wire.Each(c, &s.TakenMW, maxBids, codeMostlyZero)
 	s.Over.Code(c)
+	s.Pricing.Code(c)
+	wire.Each(c, &s.Watch, maxWatched, wire.Uint[int])
 	wire.Optional(c, &s.Schedule)
 	c.Float(&s.ErrorMW)
 	c.Float(&s.Eps)

@@ -111,8 +111,11 @@ func (n *interior) checkResult(data *grid.Region, own *Result, k leeway) (inject
 	injectionsMW = n.spread(angles, b.angles())
 	for l, line := range n.lines {
 		bound := boundMW(line.LimitMW, b.giveMW(line.ID))
-		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.shadow(line.ID), k*signedOverloadMW); err != nil {
+		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.rated(line.ID, b.shadow(line.ID)), k*signedOverloadMW); err != nil {
 			return nil, 0, err
+		}
+		if m := b.Meter(line.ID); m != nil && !within(k*signedOverloadMW, m.FlowMW-n.flowMW(l, angles)) {
+			return nil, 0, fmt.Errorf("the meter of branch %d is not its flow", line.ID)
 		}
 	}
 	return injectionsMW, k*signedMismatchMW*sizeOf(units) + roundingMW, nil
@@ -133,7 +136,7 @@ func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) e
 	}
 	for _, g := range s.Guards {
 		flowMW := flowOf(g.Terms, own.angles())
-		if err := checkLimit(g.Branch, flowMW, g.LowMW-own.giveMW(g.Branch), g.HighMW+own.giveMW(g.Branch), own.shadow(g.Branch), k*signedOverloadMW); err != nil {
+		if err := checkLimit(g.Branch, flowMW, g.LowMW-own.giveMW(g.Branch), g.HighMW+own.giveMW(g.Branch), own.rated(g.Branch, own.shadow(g.Branch)), k*signedOverloadMW); err != nil {
 			return err
 		}
 	}

@@ -87,15 +87,17 @@ func (b *Boundary) validateCap() error {
 	}
 	ok := validCap(b.LineCap) && (b.LineCap > 0 || len(b.Over) == 0)
 	if b.LineCap > 0 {
-		ok = ok && within(b.LineCap, b.TieShadows...) &&
-			!slices.ContainsFunc(b.Binding, func(l Constraint) bool { return !within(b.LineCap, l.Shadow) })
+		for i, t := range b.Ties {
+			ok = ok && within(b.LineCap, b.rated(t.ID, b.TieShadows[i]))
+		}
+		ok = ok && !slices.ContainsFunc(b.Binding, func(l Constraint) bool { return !within(b.LineCap, b.rated(l.Branch, l.Shadow)) })
 	}
 	for _, o := range b.Over {
 		shadow := b.shadow(o.Branch)
 		if i, isTie := findTie(b.Ties, o.Branch); isTie {
 			shadow = b.TieShadows[i]
 		}
-		ok = ok && math.Abs(shadow) == b.LineCap
+		ok = ok && math.Abs(b.rated(o.Branch, shadow)) == b.LineCap
 	}
 	if !ok {
 		return errors.New("no shadow price may be above the cap, and an overloaded branch must be priced at it")
@@ -127,7 +129,7 @@ func (m *market) eachBranch(do func(j, input int)) {
 		do(len(m.roots)+k, t.ends[0].input)
 		do(len(m.roots)+k, t.ends[1].input)
 	}
-	for j := m.firstLine[0]; j < len(m.rows); j++ {
+	for j := m.firstLine[0]; j < m.firstSum(); j++ {
 		do(j, m.rows[j].input)
 	}
 }

@@ -22,7 +22,7 @@ func (m *market) newPoint() *point {
 	buses, rows := len(m.island), len(m.rows)
 	prices, angles := m.newVector(), m.newVector()
 	return &point{multipliers: make([]float64, rows), prices: prices.Coarse, angles: angles.Coarse,
-		finePrices: prices.Fine, fineAngles: angles.Fine, takenMW: make([]float64, m.firstBid[len(m.in)]),
+		finePrices: prices.Fine, fineAngles: angles.Fine, takenMW: make([]float64, m.firstBid[len(m.in)]+len(m.overloads)),
 		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
 }
 
@@ -36,15 +36,17 @@ func (p *point) wideAngles() sparse.Vector {
 // supply evaluates every region's model at the point's prices.
 func (m *market) supply(p *point) {
 	var x, mw []float64
+	net := m.net(p.multipliers)
 	for i, in := range m.in {
 		if in.StandIn != nil {
 			copy(m.buses(p.supplyMW, i), in.StandIn.InjectionsMW)
 			continue
 		}
-		x = offered(x[:0], m.buses(p.prices, i), m.lines(p.multipliers, i))
+		x = offered(x[:0], m.buses(p.prices, i), m.lines(net, i))
 		mw = in.Report.at(x, m.taken(p.takenMW, i), mw)
 		copy(m.lines(p.localMW, i), mw[copy(m.buses(p.supplyMW, i), mw):])
 	}
+	m.supplySums(p)
 	clear(p.localMW[:len(m.roots)])
 	for bus, shiftMW := range m.shiftMW {
 		p.supplyMW[bus] += shiftMW
@@ -178,18 +180,18 @@ func (m *market) update(p *point) *Update {
 
 // cut cuts a point into slices.
 func (m *market) cut(p *point, signals Signals) *Update {
-	u := &Update{make([]Slice, len(m.in))}
+	u, net, pricing := &Update{make([]Slice, len(m.in))}, m.net(p.multipliers), m.pricing(p)
 	for i, e := range m.equivalents {
 		u.Slices[i] = Slice{Prices: own(m.buses(p.prices, i)), Angles: own(m.buses(p.angles, i)),
-			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(p.multipliers, i)),
-			TakenMW: own(m.taken(p.takenMW, i)), Signals: signals}
+			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(net, i)),
+			TakenMW: own(m.taken(p.takenMW, i)), Pricing: pricing[i], Signals: signals}
 		if m.stiff[i] {
 			u.Slices[i].FinePrices, u.Slices[i].FineAngles = own(m.buses(p.finePrices, i)), own(m.buses(p.fineAngles, i))
 		}
 	}
 	for k := range m.ties {
 		for _, end := range m.ties[k].ends {
-			u.Slices[end.input].TieShadows[end.position] = p.multipliers[len(m.roots)+k]
+			u.Slices[end.input].TieShadows[end.position] = net[len(m.roots)+k]
 		}
 	}
 	m.listOverloads(p, u)

@@ -12,6 +12,9 @@ import (
 // A Region is one operator's side of the optimisation. One goroutine at a time
 // may use it. What it returns is never modified afterwards.
 type Region struct {
+	Screen Screen // may be nil
+
+	wanted   []int // by the screen and the slice, for the newest report
 	data     *grid.Region
 	interior *interior
 	units    []unit
@@ -47,6 +50,8 @@ type memory struct {
 	supplies   map[unitKey]supply // none after a restart
 	prices     map[int]float64
 	loaded     []int
+	wanted     []int
+	angles     map[int]float64
 }
 
 // recall returns a unit's last supply line. A piece that was out of reach then is held
@@ -130,8 +135,10 @@ func (r *Region) opening(mayBid bool) *state {
 			s.supplies[i].mw = r.units[i].start(r.kept.injectedMW[r.units[i].source])
 		}
 		s.book = r.startBidding(s.supplies, prices)
+		r.trial(s)
 		s.report = r.bidReport(s, prices, warmEps)
 	} else {
+		r.trial(s)
 		s.report = r.report(s, warmEps)
 	}
 	if s.report.Validate(r.interior.equivalent) != nil {
@@ -148,6 +155,7 @@ func (r *Region) coldState() *state {
 	for i := range r.units {
 		s.supplies[i] = r.units[i].cold()
 	}
+	r.trial(s)
 	s.report = r.report(s, coldEps)
 	return s
 }
@@ -168,6 +176,12 @@ func (r *Region) Keep(round uint64) {
 		r.kept.prices[r.interior.buses[bus]] = price
 	}
 	angles, _ := r.powerFlow(s)
+	if r.kept.wanted = r.wanted; r.Screen != nil {
+		r.kept.angles = make(map[int]float64, len(r.idle))
+		for bus, id := range r.interior.buses {
+			r.kept.angles[id] = angles.Coarse[bus]
+		}
+	}
 	for l, line := range r.interior.lines {
 		if line.LimitMW > 0 && math.Abs(r.interior.flowMW(l, angles)) > watchLoading*line.LimitMW {
 			r.kept.loaded = append(r.kept.loaded, line.ID)

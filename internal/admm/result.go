@@ -34,6 +34,7 @@ type Boundary struct {
 	SlackMW float64
 	LineCap float64   // as in the slice; whoever signs must insist that it is the pool's
 	Over    Overloads // of its lines and of all its ties
+	Pricing
 	// RoundingMW is how far the rounding of the region's own outputs moved its
 	// injections at the boundary. Only that region's check uses it.
 	RoundingMW float64
@@ -64,6 +65,7 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	codeMostlyZero(c, &b.SlackMW)
 	codeMostlyZero(c, &b.LineCap)
 	b.Over.Code(c)
+	b.Pricing.Code(c)
 	codeMostlyZero(c, &b.RoundingMW)
 }
 
@@ -87,7 +89,7 @@ func (b *Boundary) Validate() error {
 	if !ok {
 		return errors.New("boundary values must be sane, one for each bus and tie, with binding lines ascending")
 	}
-	return b.validateCap()
+	return errors.Join(b.validateCap(), b.checkNet())
 }
 
 // Validate checks the shape of a result from a sender who may be hostile.
@@ -126,7 +128,7 @@ func (b *Boundary) Repeats(s *Slice) bool {
 func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
-		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over}
+		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over, Pricing: s.Pricing}
 	for i, shadow := range shadows {
 		if shadow != 0 {
 			b.Binding = append(b.Binding, Constraint{branch(i), shadow})
@@ -144,7 +146,7 @@ func byBranch(a, b Constraint) int { return a.Branch - b.Branch }
 func (b *Boundary) Constraints() []Constraint {
 	var list []Constraint
 	add := func(branch int, shadow float64) {
-		if shadow = rounded(shadow, stepsPerUnit); shadow != 0 {
+		if shadow = rounded(b.rated(branch, shadow), stepsPerUnit); shadow != 0 {
 			list = append(list, Constraint{branch, shadow})
 		}
 	}

@@ -19,6 +19,8 @@ type Solver struct {
 	Overdue bool
 	// Penalties are the pool's. The caller sets them before each use.
 	Penalties grid.Penalties
+	// Sums are the limits beyond the branches' own ratings. The caller sets them before each use.
+	Sums []Sum
 
 	network *network
 	factors *shiftFactors
@@ -60,7 +62,9 @@ func (s *Solver) market(in []Input) (*market, error) {
 		}
 		s.network, s.factors = n, &shiftFactors{rows: map[rowKey]*shiftFactor{}}
 	}
-	return newMarket(s.network, in, s.Penalties), nil
+	m := newMarket(s.network, in, s.Penalties)
+	m.addSums(s.Sums)
+	return m, nil
 }
 
 // Solve returns the next update, which passes Check with a wide margin, on any
@@ -106,7 +110,7 @@ func (s *Solver) refute(m *market) *Infeasible {
 
 // solve returns a point that clears the market, unless it runs out of work.
 func (m *market) solve(warm map[rowKey]float64, factors *shiftFactors) *point {
-	if m.anyReport(hasBids) {
+	if m.anyReport(hasBids) || m.firstSum() < len(m.rows) {
 		return m.auction(warm, factors)
 	}
 	return m.clear(warm, factors)

@@ -93,8 +93,9 @@ func (r *Region) advance(from *state, slice *Slice) (*state, *Residuals, []float
 	_, boundaryMW := r.powerFlow(next)
 	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/r.size + slice.ErrorMW
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
-	residuals.OverloadMW = worstMW
-	next.setWatch(r.startWatching(r.keepWatching(from, shadows, loading), loading), shadows)
+	watch, breachMW := r.screen(r.startWatching(r.keepWatching(from, shadows, loading), loading), angles, slice)
+	residuals.OverloadMW = max(worstMW, breachMW)
+	next.setWatch(watch, shadows)
 	// A plain round shares equal offers by the path that led to it, so it is not the last if bids can follow.
 	if residuals.settled() && (r.method.Bids || pricesInDoubt(heldMW, slice.Signals)) {
 		residuals.Price, residuals.Energy = 2*settledPrice, 0

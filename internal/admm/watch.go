@@ -28,7 +28,8 @@ type watched struct {
 
 func (r *Region) newWatched(l int) *watched {
 	line := r.interior.lines[l]
-	return &watched{l, Limit{line.ID, -line.LimitMW, line.LimitMW, r.interior.terms(l)}, r.interior.sensitivity(l)}
+	limitMW := cmp.Or(line.LimitMW, maxUnitMW) // a sum may need a line that has no rating
+	return &watched{l, Limit{line.ID, -limitMW, limitMW, r.interior.terms(l)}, r.interior.sensitivity(l)}
 }
 
 // inspectLines returns the worst breach of a limit at the angles that a slice scheduled
@@ -42,7 +43,7 @@ func (r *Region) inspectLines(from *state, slice *Slice, angles sparse.Vector) (
 	rounding := 1.0 // absurd flows leave no digits for a watt
 	for l, line := range n.lines {
 		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, slice.giveMW(line.ID))
-		worstMW, loading[l] = max(worstMW, breachMW(flow, -bound, bound, shadows[l])), math.Abs(flow)/bound
+		worstMW, loading[l] = max(worstMW, breachMW(flow, -bound, bound, slice.rated(line.ID, shadows[l]))), math.Abs(flow)/bound
 		rounding = min(max(rounding, math.Abs(flow)/1e5), 100)
 	}
 	return worstMW / rounding, shadows, loading

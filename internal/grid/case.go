@@ -35,6 +35,7 @@ type CaseBranch struct {
 	Tap          float64 // 0 means 1
 	ShiftDeg     float64
 	LimitMW      float64 // 0 means no limit
+	EmergencyMW  float64 // RATE_C; 0 means no limit
 	// AngleMinDeg and AngleMaxDeg bound the angle at From less that at To, unless
 	// both are 0. The optimisation does not keep them: they serve only for a warning.
 	AngleMinDeg, AngleMaxDeg float64

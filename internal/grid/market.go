@@ -26,8 +26,8 @@ type Penalties struct {
 	ShortagePrice float64 `json:"shortage_price,omitempty"` // for load that is not served
 	SurplusPrice  float64 `json:"surplus_price,omitempty"`  // for output that has nowhere to go
 	LinePriceCap  float64 `json:"line_price_cap,omitempty"` // for flow beyond a branch's limit
-	// ContingencyPriceCap is for flow beyond an emergency rating after an outage. No pool
-	// lists contingencies yet, so it prices nothing.
+	// ContingencyPriceCap is for flow beyond an emergency rating after an outage. Only
+	// solve heeds contingencies so far.
 	ContingencyPriceCap float64 `json:"contingency_price_cap,omitempty"`
 }
 

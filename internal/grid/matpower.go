@@ -133,7 +133,7 @@ func (c *caseBuilder) addBranch(v []float64) error {
 		return about("branch", id, err)
 	}
 	row := CaseBranch{ID: id, From: int(v[brFrom]), To: int(v[brTo]), InService: v[brStatus] > 0,
-		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA]}
+		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA], EmergencyMW: v[brRateA+2]}
 	if row.LimitMW > MaxMW {
 		row.LimitMW = 0
 	}

@@ -31,7 +31,7 @@ func (c *Case) Format() []byte {
 		if !b.HasAngleLimit() {
 			b.AngleMinDeg, b.AngleMaxDeg = -fullTurnDeg, fullTurnDeg
 		}
-		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, 0, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
+		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, b.EmergencyMW, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
 	})
 	width := 0 // MATLAB wants rows of one length
 	for _, g := range c.Gens {

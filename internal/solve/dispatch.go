@@ -26,6 +26,7 @@ type Dispatch struct {
 	Buses       []Bus        `json:"buses"`
 	Constraints []Constraint `json:"constraints"`
 	Violations  []Violation  `json:"violations,omitempty"`
+	Skipped     int          `json:"skipped_contingencies,omitempty"`
 	Absent      []int        `json:"absent"`
 	Certificate struct{}     `json:"certificate"`
 }
@@ -44,16 +45,18 @@ type Bus struct {
 
 // A Constraint is a binding branch. Its price is positive if it binds from→to.
 type Constraint struct {
-	Branch int     `json:"branch"`
-	Shadow float64 `json:"shadow_price"`
+	Branch      int     `json:"branch"`
+	Contingency int     `json:"contingency,omitempty"`
+	Shadow      float64 `json:"shadow_price"`
 }
 
 // A Violation is a limit that gave way: a bus's shortage or surplus, or a branch's overload.
 type Violation struct {
-	Kind   string  `json:"kind"`
-	Bus    int     `json:"bus,omitempty"`
-	Branch int     `json:"branch,omitempty"`
-	MW     float64 `json:"mw"`
+	Kind        string  `json:"kind"`
+	Bus         int     `json:"bus,omitempty"`
+	Branch      int     `json:"branch,omitempty"`
+	Contingency int     `json:"contingency,omitempty"`
+	MW          float64 `json:"mw"`
 }
 
 // digestLabel keeps an unsigned digest from ever equalling one that a pool signs.
@@ -68,7 +71,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 		preimage = wire.Append(wire.Append(preimage, &r.Outputs), &overloads)
 		d.add(&r.Outputs)
 		d.addViolations(&r.Outputs, overloads)
-		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads)
+		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads) + penalties.ContingencyPriceCap*d.addPairs(&r.Boundary)
 	}
 	digest := sha256.Sum256(preimage)
 	d.Digest = hex.EncodeToString(digest[:])
@@ -90,7 +93,7 @@ func (d *Dispatch) add(o *admm.Outputs) {
 		d.Buses = append(d.Buses, Bus(p))
 	}
 	for _, c := range o.Constraints {
-		d.Constraints = append(d.Constraints, Constraint(c))
+		d.Constraints = append(d.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow})
 	}
 }
 

@@ -30,6 +30,8 @@ type Pool struct {
 type Options struct {
 	// MinRounds keeps the optimisation going even after it has converged.
 	MinRounds int
+	// Guard secures the dispatch against every outage. It may be nil.
+	Guard *Guard
 	// Method is how regions describe their supply.
 	Method admm.Method
 	// Alter may change an update before it is sent, as a lying coordinator
@@ -96,8 +98,16 @@ type session struct {
 }
 
 func (s *session) run(ctx context.Context) error {
+	if s.Guard != nil {
+		s.Guard.begin(s)
+	}
 	if err := s.eachRegion(s.open); err != nil {
 		return err
+	}
+	if s.Guard != nil {
+		if err := s.Guard.opened(s); err != nil {
+			return err
+		}
 	}
 	for int(s.round) < s.MinRounds+spareRounds {
 		if ctx.Err() != nil {
@@ -106,7 +116,11 @@ func (s *session) run(ctx context.Context) error {
 		if err := s.playRound(); err != nil {
 			return err
 		}
-		if final, ok := s.progress.Converged(s.mayEndWith); ok {
+		final, ok := s.progress.Converged(s.mayEndWith)
+		if s.Guard != nil {
+			ok = s.Guard.answered(ok) && ok
+		}
+		if ok {
 			return s.finish(final)
 		}
 	}
@@ -138,12 +152,17 @@ func (s *session) report(i int, report *admm.Report) (err error) {
 	if in.Report, err = send(&s.link, report); err != nil {
 		return err
 	}
+	if s.Guard != nil {
+		if err := s.Guard.report(s, i); err != nil {
+			return err
+		}
+	}
 	return in.Report.Validate(in.Equivalent)
 }
 
 // playRound has no stragglers, so each update rests on the round before's reports.
 func (s *session) playRound() error {
-	update, err := s.solver.Solve(s.inputs)
+	update, err := s.solve()
 	if err != nil {
 		return err
 	}
@@ -166,6 +185,13 @@ func (s *session) playRound() error {
 		s.Progress(int(s.round), s.progress.Residuals())
 	}
 	return nil
+}
+
+func (s *session) solve() (*admm.Update, error) {
+	if s.Guard != nil {
+		return s.Guard.solve(s)
+	}
+	return s.solver.Solve(s.inputs)
 }
 
 func (s *session) step(i int, slice *admm.Slice) error {
@@ -211,6 +237,11 @@ func (s *session) finish(final uint64) error {
 	}
 	if err := s.eachRegion(func(i int) error { return s.check(s.data[i], own[i], boundaries) }); err != nil {
 		return err
+	}
+	if s.Guard != nil {
+		if err := s.Guard.seal(s, own, boundaries); err != nil {
+			return err
+		}
 	}
 	for _, r := range s.regions {
 		r.Keep(final)

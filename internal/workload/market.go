@@ -43,13 +43,22 @@ func setMarketKey(m *grid.Market, key string, value json.RawMessage) error {
 		"line_price_cap": &m.LinePriceCap, "contingency_price_cap": &m.ContingencyPriceCap}[key]
 	switch {
 	case key == "contingencies":
-		return errors.New("contingencies (N-1 security) are not supported yet, and the dispatch without them would be another; remove the key to ask for that one")
+		if string(value) != `"all"` {
+			return errors.New(`a list of contingencies is not supported yet, but only "all"`)
+		}
+		return nil
 	case setting == nil:
 		return fmt.Errorf("there is no key called %.40q", key)
 	case json.Unmarshal(value, setting) != nil || *setting <= 0:
 		return fmt.Errorf("%s is %.40s, but must be a number above 0, or be left out", key, value)
 	}
 	return m.Validate()
+}
+
+// listsContingencies reports whether a valid market.json asks for N-1 security.
+func listsContingencies(dir string) bool {
+	data, _ := os.ReadFile(filepath.Join(dir, marketFile))
+	return bytes.Contains(data, []byte(`"contingencies"`))
 }
 
 func writeMarket(dir string, m grid.Market) error {

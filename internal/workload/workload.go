@@ -23,6 +23,7 @@ type Workload struct {
 	RegionOf    map[int]int // by bus number
 	Schedule    *Schedule
 	Market      grid.Market
+	Secure      bool // against every outage; only solve heeds it
 	Scenario    Scenario
 	Coordinates map[int]Point // by bus number; nil if the workload has no map
 
@@ -68,6 +69,7 @@ func Load(path string, opts Options) (*Workload, error) {
 	if w.Market, err = readMarket(path); err != nil {
 		return nil, err
 	}
+	w.Secure = listsContingencies(path)
 	known := equipmentOfCase(w.Case)
 	if w.Schedule, err = readSchedule(path, known); err != nil {
 		return nil, err

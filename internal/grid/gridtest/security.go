@@ -1,0 +1,81 @@
+package gridtest
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/grid"
+)
+
+// Security is what a dispatch adds under N-1, with the ratings and the cap that it is held to.
+type Security struct {
+	RatesMW map[int]float64
+	Cap     float64
+	Shadow  map[[2]int]float64 // by branch and contingency
+	OverMW  map[int]float64
+	Skipped int
+}
+
+// CheckSecure is CheckOptimal under N-1. It takes each branch out in turn and solves the flows afresh.
+func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
+	whole, pulls := assemble(regions), map[int]float64{}
+	worstMW, sums, skipped, priced := map[int]float64{}, map[int]float64{}, 0, 0
+	for _, k := range whole.branches {
+		n := assemble(without(regions, k.ID))
+		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
+			skipped++
+			continue
+		}
+		flowMW, _ := n.flows(d.injections())
+		for _, b := range n.branches {
+			worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
+			if shadow, ok := s.Shadow[[2]int{b.ID, k.ID}]; ok {
+				if shadow != 0 && exceeds(math.Abs(flowMW[b.ID]-math.Copysign(s.RatesMW[b.ID]+s.OverMW[b.ID], shadow)), ToleranceMW) {
+					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
+				}
+				shares := n.shares(b)
+				pulls[b.ID], sums[b.ID], priced = pulls[b.ID]+shadow, sums[b.ID]+math.Abs(shadow), priced+1
+				pulls[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
+			}
+		}
+	}
+	if skipped != s.Skipped || priced != len(s.Shadow) {
+		return fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
+	}
+	for _, b := range whole.branches {
+		if rateMW := s.RatesMW[b.ID]; rateMW > 0 && exceeds(worstMW[b.ID]-rateMW-s.OverMW[b.ID], ToleranceMW) {
+			return fmt.Errorf("branch %d would carry %g MW of %g after an outage", b.ID, worstMW[b.ID], rateMW)
+		}
+		if gap := sums[b.ID] - cmp.Or(s.Cap, math.Inf(1)); gap > TolerancePrice+1e-9*s.OverMW[b.ID] || s.OverMW[b.ID] > 0 && gap < -TolerancePrice {
+			return fmt.Errorf("branch %d's pairs are priced at %g, with an overload of %g MW", b.ID, sums[b.ID], s.OverMW[b.ID])
+		}
+	}
+	return CheckPulled(regions, d, pulls)
+}
+
+// CheckPulled is CheckOptimal where other limits add to the branches' shadow prices.
+func CheckPulled(regions []*grid.Region, d Dispatch, pulls map[int]float64) error {
+	n, net := assemble(regions), d
+	flowMW, err := n.feasible(d)
+	if err != nil {
+		return err
+	}
+	net.Shadow = maps.Clone(d.Shadow)
+	for branch, pull := range pulls {
+		net.Shadow[branch] += pull
+	}
+	return cmp.Or(n.pricesFollowShadows(net), n.shadowsFitFlows(d, flowMW, func(int) bool { return false }), n.bestResponses(d))
+}
+
+func without(regions []*grid.Region, branch int) (rest []*grid.Region) {
+	for _, r := range regions {
+		r = r.Clone()
+		r.Lines = slices.DeleteFunc(r.Lines, func(b grid.Branch) bool { return b.ID == branch })
+		r.Ties = slices.DeleteFunc(r.Ties, func(t grid.Tie) bool { return t.ID == branch })
+		rest = append(rest, r)
+	}
+	return rest
+}
