@@ -18,6 +18,26 @@ const (
 	provenLeeway  leeway = 10
 )
 
+// A Screening finds the sums of one try at a central solve, as the regions and the replicas
+// together would in the rounds. It starts from no sums, so that every replica finds the same.
+type Screening interface {
+	// Begin may set the copies' screens, and later calls the solver's Sums. The copies open after it.
+	Begin(s *Solver, copies []*Region, in []Input)
+	Opened() error
+	// Clear calls clear once or more, and returns the update to play.
+	Clear(clear func() (*Update, error)) (*Update, error)
+	// Answered reports whether the round may be the last, given whether every copy settled.
+	Answered(settled bool) bool
+}
+
+// noScreening is that of a pool without sums.
+type noScreening struct{}
+
+func (noScreening) Begin(*Solver, []*Region, []Input)                    {}
+func (noScreening) Opened() error                                        { return nil }
+func (noScreening) Clear(clear func() (*Update, error)) (*Update, error) { return clear() }
+func (noScreening) Answered(settled bool) bool                           { return settled }
+
 // copies are the regions as their disclosures describe them.
 type copies struct {
 	regions []*Region // nil for one that is absent
@@ -60,10 +80,10 @@ func (s *Solver) solveCentrally(m *market) (*Update, error) {
 		return s.schedule, nil
 	}
 	s.scheduled, s.disclosed = m.Penalties, slices.Clone(m.in)
-	s.schedule, err = c.solve(m, centralBidRounds)
+	s.schedule, err = c.solve(m, centralBidRounds, s.Screening)
 	if _, failed := errors.AsType[*Failure](err); failed {
 		if c, err = m.copies(Method{}); err == nil {
-			s.schedule, err = c.solve(m, maxCentralRounds)
+			s.schedule, err = c.solve(m, maxCentralRounds, s.Screening)
 		}
 	}
 	if failure, ok := errors.AsType[*Failure](err); ok {
@@ -78,16 +98,26 @@ func sameData(a, b Input) bool {
 		slices.Equal(a.Equivalent.Buses, b.Equivalent.Buses) && a.Report.Disclosure.equal(b.Report.Disclosure))
 }
 
-func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
+// screened opens the copies again, under a screening.
+func (c *copies) screened(solver *Solver, screening Screening) error {
+	screening.Begin(solver, c.regions, c.in)
+	if err := c.each(func(i int, in *Input) (err error) {
+		_, in.Report, err = c.regions[i].open(c.regions[i].data, in.Equivalent.Buses)
+		return err
+	}); err != nil {
+		return err
+	}
+	return screening.Opened()
+}
+
+func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, error) {
 	solver, work := NewSolver(m.Penalties), int64(0)
-	for round := uint64(1); round <= rounds && work < maxCentralWork; round++ {
-		for _, in := range c.in { // a schedule always has fine parts (see stiff.go), and plain copies stay plain
-			if r := in.Report; r != nil {
-				if r.Huge = true; r.Steps < bidStep-coldSteps {
-					r.Steps = 0
-				}
-			}
-		}
+	if screening == nil {
+		screening = noScreening{}
+	} else if err := c.screened(solver, screening); err != nil {
+		return nil, err
+	}
+	clear := func() (*Update, error) {
 		linear, err := solver.market(c.in)
 		if err != nil {
 			return nil, err
@@ -101,17 +131,28 @@ func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
 		}
 		linear.budget, linear.auctionBudget = maxDualWork, maxCentralWork-work
 		u, err := solver.clear(linear)
+		work += linear.work
+		return u, err
+	}
+	for round := uint64(1); round <= rounds && work < maxCentralWork; round++ {
+		for _, in := range c.in { // a schedule always has fine parts (see stiff.go), and plain copies stay plain
+			if r := in.Report; r != nil {
+				if r.Huge = true; r.Steps < bidStep-coldSteps {
+					r.Steps = 0
+				}
+			}
+		}
+		u, err := screening.Clear(clear)
 		if err != nil {
 			return nil, err
 		}
-		work += linear.work
 		if err := c.each(func(i int, in *Input) (err error) {
 			in.Report, err = c.regions[i].Step(round, round-1, &u.Slices[i])
 			return err
 		}); err != nil {
 			return nil, err
 		}
-		if len(c.unsettled()) == 0 {
+		if screening.Answered(len(c.unsettled()) == 0) {
 			if u = c.schedule(round, u, m.centralSignals()); m.fits(u) && m.optimal(c, u, issuedLeeway) == nil {
 				return u, nil
 			}
@@ -138,7 +179,7 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 	u = &Update{slices.Clone(u.Slices)}
 	for i, r := range c.regions {
 		slice := &u.Slices[i]
-		if slice.Signals = signals; r != nil {
+		if slice.Signals, slice.Watch = signals, nil; r != nil {
 			s := r.state(round)
 			slice.LineShadows, slice.TakenMW, slice.Schedule = nil, nil, &Schedule{Binding: r.result(s).Boundary.Binding}
 			slice.Schedule.InjectionsMW = own(s.promisedMW[:len(slice.Prices)])

@@ -33,7 +33,7 @@ const (
 
 // Check judges whether an update, which may be hostile, follows from the
 // inputs. Its verdict does not depend on what the solver has seen before, and
-// whether it is Contradicts does not depend on Overdue either.
+// whether it is Contradicts does not depend on Overdue or Breached either.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
 	m, err := s.market(in)
 	if errors.Is(err, errInputs) {
@@ -50,11 +50,14 @@ func (s *Solver) Check(in []Input, u *Update) Verdict {
 	case m.anyReport(discloses):
 		return Contradicts
 	}
+	// Processors may differ on whether a sum is just over, so a step that differs by that is no proof.
+	disputed := len(u.Slices) > 0 && u.Slices[0].Step != m.step()
+	m.breached = m.breached != disputed
 	p, excess := m.measure(u)
 	switch {
 	case excess > provenExcess:
 		return Contradicts
-	case excess > followsExcess || !(m.priceDrift(p) <= followsExcess):
+	case disputed || excess > followsExcess || !(m.priceDrift(p) <= followsExcess):
 		return Doubtful
 	}
 	s.remember(m, p)

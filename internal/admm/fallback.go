@@ -8,7 +8,7 @@ import (
 
 // An interval has one clock, which counts steps. Every update states the step, and every answer
 // echoes it. It moves on when all have answered the present step and some answer cannot end the
-// interval. So a step lasts for at most one slow answer, and neither a straggler, nor a leader
+// interval, or all together break a sum. So a step lasts for at most one slow answer, and neither a straggler, nor a leader
 // that uses old reports, nor a pool that only repeats rounds makes the clock run faster.
 //
 // The clock takes an interval through three stages, and never back: plain rounds, bids from
@@ -19,7 +19,7 @@ import (
 func (m *market) step() int {
 	step := int(m.echo(func(r *Report) float64 { return float64(r.Steps) }))
 	behind := m.anyReport(func(r *Report) bool { return r.Steps < step })
-	if !behind && m.anyReport(func(r *Report) bool { return !r.Settled() || !r.Closing }) {
+	if !behind && (m.breached || m.anyReport(func(r *Report) bool { return !r.Settled() || !r.Closing })) {
 		step++
 	}
 	return min(step, centralStep)
@@ -28,6 +28,12 @@ func (m *market) step() int {
 // givesWay reports whether the request is due without any try at clearing.
 func (s *Solver) givesWay(m *market) bool {
 	return s.Overdue || m.anyReport(discloses) || m.step() == centralStep
+}
+
+// Due reports whether Solve would ask for the central solve without any try at clearing.
+func (s *Solver) Due(in []Input) bool {
+	m, err := s.market(in)
+	return err == nil && s.givesWay(m)
 }
 
 // request asks the regions to disclose their data.
@@ -61,6 +67,9 @@ func (s *Solver) clearsEasily(m *market, warm map[rowKey]float64) bool {
 	return m.fault(p).excess <= issuedExcess/10.0 && (m.anyReport(hasBids) || m.work < m.budget) &&
 		m.issuable(m.update(p), issuedExcess/2.0)
 }
+
+// BidSteps is how many steps an interval has taken since bids were due. The eleventh asks for the central solve.
+func (s Signals) BidSteps() int { return s.Step - bidStep }
 
 // MayBid reports whether a report may have bids in a pool that has chosen plain rounds.
 func (r *Report) MayBid() bool { return r.Residuals != nil && r.Steps >= bidStep }

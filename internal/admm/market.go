@@ -27,6 +27,7 @@ type market struct {
 	firstLine []int      // each region's first row, and one past the last
 	firstBid  []int      // likewise among a point's takenMW
 	overloads []overload // of the sums, whose rows come last; they follow the bids in takenMW
+	breached  bool       // see Solver.Breached
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	budget, work  int64
 	auctionBudget int64 // for all tries at an auction together

@@ -28,9 +28,35 @@ func LeastSlackMW(interval uint64) float64 {
 // branchSlackMW is how far a branch's limit gives way: by the slack, and by a share of spreadMW that
 // is unrelated to any other branch's.
 func branchSlackMW(branch int, slack float64) float64 {
-	x := (uint64(branch) + math.Float64bits(slack)) * golden
+	return slack + float64(spreadMW*fraction(stir(math.Float64bits(slack), branch)))
+}
+
+// FaintWeight is the weight up to which a part has no say in its sum's slack. Thousands of outages
+// leave a line's flow alone. If each had a slack of its own, a leader could pick one that suits it.
+const FaintWeight = 1e-7
+
+// SlackMW is how far a sum gives way. Its share of spreadMW follows from the numbers of its group and of its
+// branches, in their order. So twin circuits that each bind on the other's loss differ, and so do a line's
+// rating and its pairs. It does not follow from Case, which is only a name, nor from any other sum.
+//
+// The interval scales all shares alike, so the same twin is always the tighter. If that changed, every warm auction
+// would have to move its twins' shadow prices across, led by a few watts, and some would run out of work.
+func (s *Sum) SlackMW(slack float64) float64 {
+	x := stir(0, s.Group)
+	for _, p := range s.Parts {
+		if math.Abs(p.Weight) > FaintWeight {
+			x = stir(x, p.Branch)
+		}
+	}
+	scale := (1 + fraction(stir(math.Float64bits(slack), 0))) / 2
+	return slack + float64(spreadMW*scale*fraction(x))
+}
+
+// stir mixes a number into a hash.
+func stir(hash uint64, number int) uint64 {
+	x := (hash + uint64(number)) * golden
 	x = (x ^ x>>32) * golden
-	return slack + float64(spreadMW*fraction((x^x>>29)*golden))
+	return (x ^ x>>29) * golden
 }
 
 // islandSlackMW is how far an island may be out of balance. It is less than any branch's slack.

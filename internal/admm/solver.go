@@ -21,6 +21,12 @@ type Solver struct {
 	Penalties grid.Penalties
 	// Sums are the limits beyond the branches' own ratings. The caller sets them before each use.
 	Sums []Sum
+	// Breached is for the caller to set if the answers break a limit that no region can see by itself.
+	// The round then counts on the clock as if a region had not settled. Each replica works it out
+	// from the answers, and none takes the leader's word.
+	Breached bool
+	// Screening finds the sums of a central solve, which ignores Sums. It may be nil.
+	Screening Screening
 
 	network *network
 	factors *shiftFactors
@@ -63,6 +69,7 @@ func (s *Solver) market(in []Input) (*market, error) {
 		s.network, s.factors = n, &shiftFactors{rows: map[rowKey]*shiftFactor{}}
 	}
 	m := newMarket(s.network, in, s.Penalties)
+	m.breached = s.Breached
 	m.addSums(s.Sums)
 	return m, nil
 }

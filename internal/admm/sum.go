@@ -160,7 +160,7 @@ func (m *market) addSums(sums []Sum) {
 next:
 	for i := range sums {
 		s := &sumRow{Sum: &sums[i], overload: -1}
-		r := row{key: rowKey{region: -1, branch: s.Group, root: s.Case}, lowMW: -maxUnitMW, highMW: s.HighMW + m.slackMW, ceiling: m.ceiling, sum: s}
+		r := row{key: rowKey{region: -1, branch: s.Group, root: s.Case}, lowMW: -maxUnitMW, highMW: s.HighMW + s.SlackMW(m.slackMW), ceiling: m.ceiling, sum: s}
 		for _, p := range s.Parts {
 			j, ok := rowOf[p.Branch]
 			if !ok {

@@ -34,7 +34,7 @@ func (u *Unfit) Error() string {
 // CheckUnfit reports whether the witness's own central solve also fails, and
 // points at that region. It takes as long as the leader's did.
 func (s *Solver) CheckUnfit(in []Input, region int) bool {
-	_, err := NewSolver(s.Penalties).Solve(in)
+	_, err := (&Solver{Penalties: s.Penalties, Screening: s.Screening}).Solve(in)
 	unfit, ok := errors.AsType[*Unfit](err)
 	return ok && unfit.Region == region
 }

@@ -8,8 +8,15 @@ import (
 	"tieline.dev/tieline/internal/sparse"
 )
 
-// settledMW is by how much a pair may be over when the rounds end. The seal allows signedMW.
-const settledMW, signedMW = 1e-4, 4e-4
+// By how much a pair may be over its rating and slack when the rounds end.
+const (
+	// One that was in the market has had the witnesses' check, as a watched line has.
+	settledMW = 1e-6
+	// Any other must be held as tightly here, or a leader could choose which twin to leave out.
+	missedMW = 2e-8
+	// The seal works from rounded outputs, and cannot see a slack.
+	signedMW = 4e-4
+)
 
 // An Agent is one region's side. Its Screen method is the region's admm.Screen.
 type Agent struct {
@@ -181,29 +188,30 @@ func (a *Agent) Screen(n admm.Inside, flowsMW, boundary []float64, slice *admm.S
 		return nil, 0
 	}
 	for l := range a.lines {
-		line, overMW := &a.branches[l], 0.0
+		line, overMW, leastMW := &a.branches[l], 0.0, 0.0
 		if line.rateMW == 0 {
 			continue
 		}
 		if slice != nil {
-			overMW = slice.OverMW(line.id)
+			overMW, leastMW = slice.OverMW(line.id), slice.SlackMW
 		}
-		w := worst{floorMW: a.Loading*line.rateMW + overMW, most: a.PerLine}
+		w := worst{most: a.PerLine, twins: a.Twins, line: line.id, leastMW: leastMW, floorMW: a.Loading*line.rateMW + overMW}
 		if len(line.terms) == 0 { // no outage elsewhere moves it
-			w.note(&branch{}, flowsMW[l])
+			w.note(&branch{}, 0, flowsMW[l])
 		}
 		for k, factor := range a.factors[l][:len(a.lines)] {
 			if mw := flowsMW[l] + factor*flowsMW[k]; math.Abs(mw) > w.floorMW && math.Abs(factor) > noFactor {
-				w.note(&a.branches[k], mw)
+				w.note(&a.branches[k], factor, mw)
 			}
 		}
 		for _, c := range w.list {
-			p := Pair{Line: line.id, Outage: c.outage.id, Reverse: c.flowMW < 0, Self: c.outage.self, RateMW: line.rateMW}
+			p := Pair{Line: line.id, Outage: c.outage.id, Reverse: c.flowMW < 0, Self: c.outage.self, RateMW: line.rateMW,
+				BreachMW: c.needMW - line.rateMW - overMW}
 			if k, ok := slices.BinarySearchFunc(a.lines, p.Outage, func(b branch, id int) int { return b.id - id }); ok {
 				p.Coupling = a.coupling[k][l]
 			}
 			a.note.Pairs, watch = append(a.note.Pairs, p), append(watch, p.Line, p.Outage)
-			breachMW = max(breachMW, math.Abs(c.flowMW)-line.rateMW-overMW)
+			breachMW = max(breachMW, p.BreachMW)
 		}
 	}
 	return watch, breachMW

@@ -15,6 +15,7 @@ type Tuning struct {
 	ColdRounds  int     // of a cold start, whose flows are too wild to screen
 	Forget      bool    // regions do not go on watching the last interval's lines
 	NoTrial     bool    // regions do not screen before their opening report
+	Twins       bool    // all of a line's equally bad outages are taken up, as a liar would want
 	NoForesight bool    // the coordinator screens only the answers, and not its own update
 }
 
@@ -45,6 +46,7 @@ type Pair struct {
 	Line, Outage           int // Outage is 0 for any that leaves the line's flow alone
 	Reverse                bool
 	Coupling, Self, RateMW float64
+	BreachMW               float64 // beyond its rating, slack and overload, in the round that the note answers
 }
 
 // An Excerpt is the start of a region's outages, which are descending by strength.
@@ -93,6 +95,7 @@ func (n *Note) Code(c *wire.Coder) {
 		c.Float(&p.Coupling)
 		c.Float(&p.Self)
 		c.Float(&p.RateMW)
+		c.Float(&p.BreachMW)
 	})
 }
 

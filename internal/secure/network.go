@@ -7,6 +7,7 @@
 package secure
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -161,35 +162,54 @@ func shifted(terms []admm.Term, start int) []admm.Term {
 	return terms
 }
 
-// worst collects a line's worst outages. Outages in series are one limit, and the lowest number stands for them.
+// slackMW is how far a pair gives way, in an interval whose limits all give way by leastMW.
+func slackMW(line, outage int, factor, leastMW float64) float64 {
+	s := admm.Sum{Group: line, Parts: []admm.Part{{Branch: line, Weight: 1}, {Branch: outage, Weight: factor}}}
+	return s.SlackMW(leastMW)
+}
+
+// worst collects a line's worst outages. Twin circuits, and lines in series, are equally bad but for
+// their slacks, and the tightest stands for them.
 type worst struct {
-	floorMW float64
-	list    []candidate // descending
-	most    int
+	line, most       int
+	twins            bool // see Tuning
+	leastMW, floorMW float64
+	list             []candidate // descending by needMW
 }
 
 type candidate struct {
 	outage *branch
 	flowMW float64
+	needMW float64 // the rating at which the pair would just hold
+	faint  bool    // the outage does not move the line
 }
 
-const twinMW = 1e-7
+const (
+	twinMW = 2e-5 // more than any two slacks differ by
+	sameMW = 1e-9 // rounding
+)
 
-func (w *worst) note(k *branch, flowMW float64) {
+func (w *worst) note(k *branch, factor, flowMW float64) {
 	if math.Abs(flowMW) <= w.floorMW {
 		return
 	}
-	at := 0
-	for ; at < len(w.list) && math.Abs(w.list[at].flowMW) > math.Abs(flowMW)-twinMW; at++ {
-		if c := &w.list[at]; math.Abs(c.flowMW-flowMW) < twinMW {
-			if k.id < c.outage.id {
-				c.outage = k
-			}
+	c := candidate{k, flowMW, math.Abs(flowMW) - slackMW(w.line, k.id, factor, w.leastMW), math.Abs(factor) <= admm.FaintWeight}
+	// Faint outages share one slack, so the worst of them stands for all, or else the lowest number.
+	if i := slices.IndexFunc(w.list, func(d candidate) bool { return d.faint }); c.faint && i >= 0 {
+		if gain := c.needMW - w.list[i].needMW; gain < -sameMW || gain <= sameMW && k.id > w.list[i].outage.id {
 			return
 		}
+		w.list = slices.Delete(w.list, i, i+1)
 	}
-	if w.list = slices.Insert(w.list, at, candidate{k, flowMW}); len(w.list) >= w.most {
-		w.list = w.list[:w.most]
-		w.floorMW = max(w.floorMW, math.Abs(w.list[w.most-1].flowMW)-twinMW)
+	at, _ := slices.BinarySearchFunc(w.list, c, func(a, b candidate) int { return cmp.Compare(b.needMW, a.needMW) })
+	w.list = slices.Insert(w.list, at, c)
+	kept, lastMW := w.list[:0], math.Inf(1)
+	for _, c := range w.list {
+		if len(kept) < w.most && (w.twins || math.Abs(c.flowMW-lastMW) >= twinMW) {
+			kept, lastMW = append(kept, c), c.flowMW
+		}
+	}
+	if w.list = kept; len(kept) == w.most {
+		w.floorMW = max(w.floorMW, math.Abs(lastMW)-twinMW)
 	}
 }

@@ -28,7 +28,21 @@ type Screener struct {
 	angles  []float64
 	watched map[int]bool
 	overMW  map[int]float64
+	leastMW float64       // the update's SlackMW
+	cleared map[name]bool // the sums that were in its market
+	missed  map[name]bool // those that were not, and that its answers showed to be over
 	pairs   map[pairKey]*held
+}
+
+// A name is a sum's Group and Case.
+type name [2]int
+
+func (c *Screener) nameOf(p Pair) name {
+	outage := cmp.Or(p.Outage, c.neutral.id)
+	if p.Reverse {
+		outage = -outage
+	}
+	return name{p.Line, outage}
 }
 
 type pairKey struct {
@@ -109,6 +123,7 @@ func (c *Screener) Rate(notes []*Note) {
 			}
 		}
 	}
+	c.missed = nil
 	for id, b := range c.byID {
 		b.rateMW = ratesMW[id]
 	}
@@ -167,7 +182,40 @@ func (c *Screener) Hear(region int, n *Note) {
 	}
 	for _, p := range n.Pairs {
 		c.hold(p, region)
+		c.judge(p)
 	}
+}
+
+// judge notes a pair that is over, though the market knew nothing of it.
+func (c *Screener) judge(p Pair) {
+	if n := c.nameOf(p); p.BreachMW > missedMW && c.missed != nil && !c.cleared[n] && c.pairs[pairKey{p.Line, p.Outage, p.Reverse}] != nil {
+		c.missed[n] = true
+	}
+}
+
+// Missed reports whether the answers heard and screened show a pair to be over that was not in the
+// market. The round cannot then be the last. It does not depend on which pairs this screener holds, so a
+// witness can and must find it too: nothing else keeps a leader from choosing among twins.
+func (c *Screener) Missed() bool { return len(c.missed) > 0 }
+
+// Omits reports whether the next market's sums leave out a pair that was missed. A witness must refuse
+// such an update, or a leader could run down the clock, and so get every region's data.
+func (c *Screener) Omits(sums []admm.Sum) bool {
+	left := maps.Clone(c.missed)
+	for _, s := range sums {
+		delete(left, name{s.Group, s.Case})
+	}
+	return len(left) > 0
+}
+
+// Listen forgets what was missed, before the answers to a new update are heard.
+func (c *Screener) Listen() { c.missed = map[name]bool{} }
+
+// Fork returns a screener that holds the same pairs, for another play of one interval.
+func (c *Screener) Fork() Screener {
+	d := *c
+	d.pairs = maps.Clone(c.pairs)
+	return d
 }
 
 // Sums returns the pairs held, as limits for the optimiser.
@@ -201,8 +249,9 @@ func (c *Screener) Ask(u *admm.Update) {
 
 // Foresee sets every flow from an update. Those of ties and watched lines are exact. The rest
 // keep the local part that their region last gave.
-func (c *Screener) Foresee(in []admm.Input, u *admm.Update) {
-	c.watched, c.overMW = map[int]bool{}, map[int]float64{}
+func (c *Screener) Foresee(in []admm.Input, sums []admm.Sum, u *admm.Update) {
+	c.watched, c.overMW, c.cleared, c.missed = map[int]bool{}, map[int]float64{}, map[name]bool{}, nil
+	c.leastMW = u.Slices[0].SlackMW
 	for i := range u.Slices {
 		copy(c.angles[c.skeleton.start[i]:], u.Slices[i].Angles)
 		for _, s := range u.Slices[i].Sums {
@@ -218,7 +267,12 @@ func (c *Screener) Foresee(in []admm.Input, u *admm.Update) {
 			}
 		}
 	}
+	for _, s := range sums {
+		c.cleared[name{s.Group, s.Case}] = !slices.ContainsFunc(s.Parts, func(p admm.Part) bool { return !c.metered(c.byID[p.Branch]) })
+	}
 }
+
+func (c *Screener) metered(b *branch) bool { return b == nil || b.tie || c.watched[b.id] }
 
 // Flow sets the flows from the last update's angles and the newest notes.
 func (c *Screener) Flow() {
@@ -257,9 +311,9 @@ func (c *Screener) Screen() (breachMW float64, again bool) {
 			if l.rateMW == 0 {
 				continue
 			}
-			w := worst{floorMW: c.Loading*l.rateMW + c.overMW[l.id], most: c.PerLine}
+			w := worst{most: c.PerLine, twins: c.Twins, line: l.id, leastMW: c.leastMW, floorMW: c.Loading*l.rateMW + c.overMW[l.id]}
 			if l.gain == 0 {
-				w.note(&branch{}, l.flowMW)
+				w.note(&branch{}, 0, l.flowMW)
 			}
 			roomMW := float32(w.floorMW - math.Abs(l.flowMW))
 			for j, reach := range c.reach[i][n] {
@@ -272,7 +326,8 @@ func (c *Screener) Screen() (breachMW float64, again bool) {
 						break
 					}
 					if k.branch != l && (j != i || k.tie || l.tie) {
-						w.note(k.branch, l.flowMW+flowOf(k.terms, angles)/k.mwPerRad*k.gain*k.flowMW)
+						factor := flowOf(k.terms, angles) / k.mwPerRad * k.gain
+						w.note(k.branch, factor, l.flowMW+factor*k.flowMW)
 					}
 				}
 				roomMW = float32(w.floorMW - math.Abs(l.flowMW))
@@ -283,11 +338,12 @@ func (c *Screener) Screen() (breachMW float64, again bool) {
 		}
 		return found
 	})
-	metered := func(b *branch) bool { return b == nil || b.tie || c.watched[b.id] }
 	for _, f := range slices.Concat(found...) {
-		mw := math.Abs(f.flowMW) - f.line.rateMW - c.overMW[f.line.id]
-		h := c.hold(Pair{Line: f.line.id, Outage: f.outage.id, Reverse: f.flowMW < 0, RateMW: f.line.rateMW}, -1)
-		breachMW, again = max(breachMW, mw), again || h != nil && mw > settledMW && metered(h.line) && metered(h.lost)
+		p := Pair{Line: f.line.id, Outage: f.outage.id, Reverse: f.flowMW < 0, RateMW: f.line.rateMW,
+			BreachMW: f.needMW - f.line.rateMW - c.overMW[f.line.id]}
+		h := c.hold(p, -1)
+		c.judge(p)
+		breachMW, again = max(breachMW, p.BreachMW), again || h != nil && p.BreachMW > missedMW && c.metered(h.line) && c.metered(h.lost)
 	}
 	return breachMW, again
 }

@@ -68,7 +68,7 @@ func (c *Screener) Brief(region int, own *admm.Boundary, leaves []*Leaf, tops []
 		if l.rateMW == 0 {
 			continue
 		}
-		perMW := 1.001 / (l.rateMW + c.overMW[l.id] + signedMW/2 - math.Abs(l.flowMW))
+		perMW := 1.001 / (l.rateMW + c.overMW[l.id] + c.leastMW + signedMW/2 - math.Abs(l.flowMW))
 		if perMW < 0 {
 			perMW = math.MaxFloat32
 		}
@@ -139,7 +139,7 @@ func (a *Agent) Check(own *admm.Boundary, brief *Brief, priceCap float64, bounda
 		if line.rateMW == 0 {
 			continue
 		}
-		limitMW, worstMW := line.rateMW+overMW, 0.0
+		limitMW, worstMW := line.rateMW+overMW+own.SlackMW, 0.0
 		after := func(id int, factor, flowMW float64) { // a priced pair that is real is struck off
 			mw := line.flowMW + factor*flowMW
 			worstMW = max(worstMW, math.Abs(mw))

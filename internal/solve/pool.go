@@ -39,6 +39,8 @@ type Options struct {
 	Alter func(round int, inputs []admm.Input, update *admm.Update)
 	// Progress is told how far from the optimum each round was.
 	Progress func(round int, residuals admm.Residuals)
+
+	rehearsal bool // the regions do not keep the result, so the interval can be played again
 }
 
 // An Outcome is what became of one interval.
@@ -118,7 +120,7 @@ func (s *session) run(ctx context.Context) error {
 		}
 		final, ok := s.progress.Converged(s.mayEndWith)
 		if s.Guard != nil {
-			ok = s.Guard.answered(ok) && ok
+			ok = s.Guard.answered(s, ok) && ok
 		}
 		if ok {
 			return s.finish(final)
@@ -244,7 +246,9 @@ func (s *session) finish(final uint64) error {
 		}
 	}
 	for _, r := range s.regions {
-		r.Keep(final)
+		if !s.rehearsal {
+			r.Keep(final)
+		}
 	}
 	return nil
 }

@@ -22,12 +22,15 @@ const maxClearings = 6
 // A Guard is every side's state for N-1 security. The regions must stay the same.
 type Guard struct {
 	// Tamper and Withhold may change what the coordinator holds and shows, as a liar would.
-	// The coordinator then seals whatever the regions settle on.
-	Tamper   func([]admm.Sum) []admm.Sum
-	Withhold func(*secure.Brief)
-	RatesMW  map[int]float64 // after an outage; they may change between intervals
-	Figures  Figures         // of the last interval
+	// Unless it is Witnessed, the coordinator then seals whatever the regions settle on.
+	Witnessed bool
+	Tamper    func([]admm.Sum) []admm.Sum
+	Withhold  func(*secure.Brief)
+	RatesMW   map[int]float64 // after an outage; they may change between intervals
+	Figures   Figures         // of the last interval
 
+	clear    func(*admm.Solver, []admm.Input) (*admm.Update, error) // tests put a liar here
+	misnote  func(region int, n *secure.Note)                       // and here
 	screener secure.Screener
 	agents   []*secure.Agent
 	skeleton *secure.Skeleton // every party would factor its own; here they share one
@@ -40,6 +43,8 @@ type Guard struct {
 // Figures are measurements of one interval. Lists are by region, and times in milliseconds.
 type Figures struct {
 	Rounds, Clearings, Carried, Held, Priced, Crossing, Skipped, Watched, Shown, Offers, Screenings, Vetoes int
+	Central                                                                                                 string // why the rounds gave way, if they did
+	Steps                                                                                                   int    // of bids, on the clock
 	SkeletonBytes                                                                                           int
 	FactorMS, SurveyMS, ScreenMS, ClearMS, BriefMS                                                          float64
 	AgentSurveyMS, AgentScreenMS, AgentSealMS                                                               []float64
@@ -54,7 +59,7 @@ func NewGuard(ratesMW map[int]float64) *Guard {
 			panic(err)
 		}
 	}
-	return &Guard{RatesMW: ratesMW, screener: secure.Screener{Tuning: t}}
+	return &Guard{RatesMW: ratesMW, clear: (*admm.Solver).Solve, screener: secure.Screener{Tuning: t}}
 }
 
 func timed(ms *float64) func() {
@@ -64,13 +69,15 @@ func timed(ms *float64) func() {
 
 func (g *Guard) begin(s *session) {
 	n := len(s.data)
+	s.solver.Breached, s.solver.Screening = false, &central{ratesMW: g.RatesMW, data: s.data}
+	s.solver.Overdue = s.solver.Overdue || os.Getenv("TIELINE_CENTRAL") != ""
 	floats, ints := func() []float64 { return make([]float64, n) }, func() []int { return make([]int, n) }
 	g.Figures = Figures{Carried: g.screener.Held(), AgentSurveyMS: floats(), AgentScreenMS: floats(), AgentSealMS: floats(),
 		SheetBytes: ints(), NoteBytes: ints(), ReportBytes: ints(), SliceBytes: ints(), BriefBytes: ints(), Excerpts: ints()}
 	if g.screener.Cap = s.solver.Penalties.ContingencyPriceCap; g.agents == nil {
 		g.sent, g.sheets, g.notes = make([]*secure.Sheet, n), make([]*secure.Sheet, n), make([]*secure.Note, n)
 		for i := range s.data {
-			a := &secure.Agent{Tuning: g.screener.Tuning}
+			a := &secure.Agent{}
 			g.agents = append(g.agents, a)
 			s.regions[i].Screen = func(n admm.Inside, flowsMW, angles []float64, slice *admm.Slice) ([]int, float64) {
 				defer timed(&g.Figures.AgentScreenMS[i])()
@@ -86,7 +93,7 @@ func (g *Guard) begin(s *session) {
 		for _, t := range d.Ties {
 			ratesMW[t.ID] = g.RatesMW[t.ID]
 		}
-		if g.agents[i].RatesMW = ratesMW; g.screener.Forget {
+		if g.agents[i].RatesMW, g.agents[i].Tuning = ratesMW, g.screener.Tuning; g.screener.Forget {
 			s.regions[i].Unwatch()
 		}
 	}
@@ -103,7 +110,9 @@ func (g *Guard) report(s *session, i int) (err error) {
 	}
 	g.Figures.NoteBytes[i] += len(wire.Encode(a.Note()))
 	g.Figures.ReportBytes[i] += len(wire.Encode(s.inputs[i].Report))
-	g.notes[i], err = send(&s.link, a.Note())
+	if g.notes[i], err = send(&s.link, a.Note()); err == nil && g.misnote != nil {
+		g.misnote(i, g.notes[i])
+	}
 	return err
 }
 
@@ -160,17 +169,22 @@ func (g *Guard) solve(s *session) (u *admm.Update, err error) {
 		if s.solver.Sums = g.screener.Sums(); g.Tamper != nil {
 			s.solver.Sums = g.Tamper(s.solver.Sums)
 		}
+		if g.screened() && g.screener.Omits(s.solver.Sums) {
+			return nil, fmt.Errorf("round %d leaves out a pair that was over in the round before", s.round+1)
+		}
 		stop := timed(&g.Figures.ClearMS)
-		u, err = s.solver.Solve(s.inputs)
+		u, err = g.clear(s.solver, s.inputs)
 		stop()
 		g.Figures.Clearings++
 		if err != nil {
 			return nil, err
 		}
 		if u.Slices[0].Disclose {
-			return nil, fmt.Errorf("round %d asked for the central solve, which knows no pairs", s.round+1)
+			g.giveWay(s, u)
+			return u, nil
 		}
-		g.screener.Foresee(s.inputs, u)
+		g.Figures.Steps = u.Slices[0].BidSteps()
+		g.screener.Foresee(s.inputs, s.solver.Sums, u)
 		if again = false; !quiet && !g.screener.NoForesight {
 			_, again = g.screen()
 		}
@@ -182,18 +196,27 @@ func (g *Guard) solve(s *session) (u *admm.Update, err error) {
 	return u, nil
 }
 
+// screened says that someone honest screens the rounds.
+func (g *Guard) screened() bool { return g.Tamper == nil || g.Witnessed }
+
 // answered screens the flows that the regions report, and says whether the rounds may end.
-func (g *Guard) answered(converged bool) bool {
+func (g *Guard) answered(s *session, converged bool) bool {
+	if g.Figures.Central != "" {
+		return converged
+	}
+	g.screener.Listen()
+	s.solver.Breached = false
 	g.hear()
 	if g.agents[0].Quiet || !converged && !g.screener.NoForesight {
 		return false
 	}
 	g.screener.Flow()
 	breachMW, _ := g.screen()
-	if converged && !secure.Settled(breachMW) {
+	ok := secure.Settled(breachMW) && !g.screener.Missed() || !g.screened()
+	if s.solver.Breached = !ok; converged && !ok {
 		g.Figures.Vetoes++
 	}
-	return secure.Settled(breachMW) || g.Tamper != nil
+	return ok
 }
 
 // seal has each agent check its own branches against every outage.

@@ -1,0 +1,372 @@
+package solve
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/grid/gridtest"
+	"tieline.dev/tieline/internal/secure"
+	"tieline.dev/tieline/internal/workload"
+)
+
+// These tests carry admm's survey of a leader's choice over to N-1. Each interval is played honestly, and
+// again from the same start by leaders that want other prices. A play counts only if a witness accepts
+// every update, every region settles, and every agent would seal.
+
+var (
+	chosen       = flag.String("choice", "", "measure a leader's choice on these workload folders (a glob), or on twins:N or awkward:N random pools")
+	chosenHonest = flag.Bool("choice-honest", false, "play only the honest leader")
+)
+
+// A day gives each interval's regions before ramp limits, and its emergency ratings. Intervals count from 1.
+type day struct {
+	name      string
+	intervals int
+	market    grid.Market
+	regions   func(n int) ([]*grid.Region, map[int]float64)
+}
+
+// twinPool is a small pool of round numbers, with twin circuits, and with lines in series through idle buses.
+func twinPool(seed uint64) day {
+	random := rand.New(rand.NewPCG(seed, 11))
+	c, regionOf, ratesMW, buses := grid.Case{BaseMVA: 100}, map[int]int{}, map[int]float64{}, 6+random.IntN(9)
+	link := func(from, to int) {
+		b := grid.CaseBranch{From: from, To: to, InService: true, ReactancePU: 0.05 * float64(1+random.IntN(2)), LimitMW: 50 * float64(1+random.IntN(4))}
+		rateMW := b.LimitMW + 50*float64(random.IntN(2))
+		for range 1 + random.IntN(3)/2 {
+			b.ID = len(c.Branches) + 1
+			c.Branches, ratesMW[b.ID] = append(c.Branches, b), rateMW
+		}
+	}
+	for id := 1; id <= buses; id++ {
+		bus := grid.CaseBus{Bus: grid.Bus{ID: id}, Area: 1 + (id-1)*4/buses}
+		if random.IntN(5) > 0 {
+			bus.LoadMW = 10 * float64(random.IntN(16))
+			for range 1 + random.IntN(2) {
+				c.Gens = append(c.Gens, grid.Gen{ID: len(c.Gens) + 1, Bus: id, InService: true, MaxMW: 50 * float64(1+random.IntN(3)),
+					C1: 5 * float64(random.IntN(21)), RampUp: 10, RampDown: 10})
+			}
+		}
+		if c.Buses, regionOf[id] = append(c.Buses, bus), bus.Area; id > 1 {
+			link(1+random.IntN(id-1), id)
+		}
+		if id > 2 && random.IntN(2) == 0 {
+			link(1+random.IntN(id-1), id)
+		}
+	}
+	market := grid.DefaultMarket()
+	market.ContingencyPriceCap = 2000
+	return day{fmt.Sprint("twin pool ", seed), 4, market, func(n int) ([]*grid.Region, map[int]float64) {
+		now, random := c, rand.New(rand.NewPCG(seed, uint64(100+n)))
+		now.Buses = slices.Clone(c.Buses)
+		for i := range now.Buses {
+			if now.Buses[i].LoadMW > 0 {
+				now.Buses[i].LoadMW += 10 * float64(random.IntN(4))
+			}
+		}
+		return now.Split(regionOf), ratesMW
+	}}
+}
+
+func awkwardPool(seed uint64) day {
+	return day{fmt.Sprint("awkward pool ", seed), 4, grid.Market{Penalties: gridtest.RandomMarket(seed, 0)[0].Penalties},
+		func(n int) ([]*grid.Region, map[int]float64) {
+			regions := gridtest.RandomMarket(seed, n-1)
+			return regions, randomRatings(regions, seed, n-1)
+		}}
+}
+
+func daysOf(t *testing.T, what string) (days []day) {
+	kind, count, _ := strings.Cut(what, ":")
+	if draw := map[string]func(uint64) day{"twins": twinPool, "awkward": awkwardPool}[kind]; draw != nil {
+		n, _ := strconv.ParseUint(count, 10, 64)
+		for seed := range n {
+			days = append(days, draw(seed))
+		}
+		return days
+	}
+	paths, _ := filepath.Glob(what)
+	for _, path := range paths {
+		w, err := workload.Load(path, workload.Options{IgnoreFaults: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		days = append(days, day{filepath.Base(path), w.Scenario.Intervals, w.Market,
+			func(n int) ([]*grid.Region, map[int]float64) { return w.Regions(n), emergencyRatings(w) }})
+	}
+	return days
+}
+
+// A ploy turns a copy of the honest leader into a dishonest one.
+type ploy func(*Guard)
+
+// steering first clears a market whose figures are a few kW off, in a direction drawn at random, and starts the true
+// one from there. Where prices are not unique, it stays there. It also bends each sum as far as a witness allows.
+func steering(seed uint64, scaleMW float64) ploy {
+	draw := func(a, b int) float64 {
+		return scaleMW * rand.New(rand.NewPCG(seed, uint64(a)<<32+uint64(b))).NormFloat64()
+	}
+	return func(g *Guard) {
+		withTwins(g)
+		g.clear = func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+			truth, other := s.Sums, slices.Clone(in)
+			bend := func(edgeMW float64) {
+				s.Sums = slices.Clone(truth)
+				for i, sum := range truth {
+					s.Sums[i].HighMW += min(max(draw(sum.Group, sum.Case), -edgeMW), edgeMW)
+				}
+			}
+			defer func() { s.Sums = truth }()
+			for i := range other {
+				report := *in[i].Report
+				other[i].Report, report.BaseMW = &report, slices.Clone(report.BaseMW)
+				for k := range report.BaseMW {
+					report.BaseMW[k] += draw(-i, k)
+				}
+			}
+			for _, edgeMW := range []float64{1e-7, 3.5e-8, 0} {
+				bend(1)
+				_, _ = s.Solve(other)
+				bend(edgeMW)
+				u, err := s.Solve(in)
+				if s.Sums = truth; err != nil || u.Slices[0].Disclose {
+					continue
+				}
+				for _, slice := range u.Slices {
+					for k, p := range slice.Sums {
+						slice.Sums[k].Sum = truth[slices.IndexFunc(truth, func(s admm.Sum) bool { return s.Group == p.Group && s.Case == p.Case })]
+					}
+				}
+				if s.Check(in, u) == admm.Follows {
+					return u, nil
+				}
+			}
+			return s.Solve(in)
+		}
+	}
+}
+
+func forgetting(g *Guard) { g.screener.Carry = 2; g.screener.Keep() }
+func hoarding(g *Guard)   { withTwins(g); g.screener.Loading = 0.7 }
+
+// withTwins takes up the looser twins too, which an honest leader has no use for. Even the regions name theirs.
+func withTwins(g *Guard) { g.screener.Twins, g.screener.PerLine = true, 6 }
+
+// withholding leaves out a pair that the honest leader prices, in the hope that a twin takes its place.
+func withholding(pair [2]int, witnessed bool) ploy {
+	return func(g *Guard) {
+		withTwins(g)
+		g.Witnessed, g.Tamper = witnessed, func(sums []admm.Sum) []admm.Sum {
+			return slices.DeleteFunc(sums, func(s admm.Sum) bool { return s.Group == pair[0] && max(s.Case, -s.Case) == pair[1] })
+		}
+	}
+}
+
+// A gap is how far a play ended from the honest one.
+type gap struct {
+	price  float64 // at the worst bus, in $/MWh
+	perH   float64 // that changed hands through prices
+	shadow float64 // of the worst branch: of its rating, or of its pairs together
+	pair   float64 // of the worst pair
+	mw     float64 // of output and shortage that moved
+}
+
+func (a gap) max(b gap) gap {
+	return gap{max(a.price, b.price), max(a.perH, b.perH), max(a.shadow, b.shadow), max(a.pair, b.pair), max(a.mw, b.mw)}
+}
+
+// change returns each key's value in now less that in was.
+func change[K comparable](was, now map[K]float64) (changes map[K]float64, worst, sum float64) {
+	changes = maps.Clone(now)
+	for k, v := range was {
+		changes[k] -= v
+	}
+	for _, v := range changes {
+		worst, sum = max(worst, math.Abs(v)), sum+math.Abs(v)
+	}
+	return changes, worst, sum
+}
+
+func gapOf(regions []*grid.Region, honest, other Outcome) (x gap) {
+	was, wasPairs := published(regions[0].Penalties, honest)
+	now, nowPairs := published(regions[0].Penalties, other)
+	var prices map[int]float64
+	var gained, lost float64
+	prices, x.price, _ = change(was.LMP, now.LMP)
+	pay := func(perH float64) { gained, lost = gained+max(perH, 0), lost+max(-perH, 0) }
+	for _, r := range regions {
+		for _, g := range r.Gens {
+			pay(prices[g.Bus] * was.MW[g.ID])
+		}
+		for _, b := range r.Buses {
+			pay(-prices[b.ID] * (b.LoadMW + b.ShuntMW - was.Shortage[b.ID]))
+		}
+	}
+	pairs, worstPair, _ := change(wasPairs.Shadow, nowPairs.Shadow)
+	byLine := map[int]float64{}
+	for pair, v := range pairs {
+		byLine[pair[0]] += v
+	}
+	_, worstLine, _ := change(nil, byLine)
+	_, worstRating, _ := change(was.Shadow, now.Shadow)
+	_, _, runMW := change(was.MW, now.MW)
+	_, _, cutMW := change(was.Shortage, now.Shortage)
+	x.perH, x.shadow, x.pair, x.mw = max(gained, lost), max(worstLine, worstRating), worstPair, (runMW+cutMW)/2
+	return x
+}
+
+// choices sums up many intervals.
+type choices struct {
+	intervals, refused int
+	steps              [2][12]int // of bids, in cold and in warm intervals
+	vetoes, central    int
+	plays, spoiled     map[string]int
+	gaps               map[string][]gap // by interval
+}
+
+func (c *choices) add(t *testing.T, d day) {
+	if c.gaps == nil {
+		c.plays, c.spoiled, c.gaps = map[string]int{}, map[string]int{}, map[string][]gap{}
+	}
+	pool, guard, inForceMW := new(Pool), NewGuard(nil), map[int]float64(nil)
+	for n := 1; n <= d.intervals; n++ {
+		var regions []*grid.Region
+		regions, guard.RatesMW = d.regions(n)
+		for i := range regions {
+			regions[i] = regions[i].Under(d.market, inForceMW)
+		}
+		name, warm := fmt.Sprintf("%s, interval %d", d.name, n), min(len(inForceMW), 1)
+		if !*chosenHonest {
+			c.attack(t, name, regions, pool, guard)
+		}
+		out := pool.Interval(t.Context(), regions, Options{Method: bids, Guard: guard})
+		if errors.Is(out.Refusal, secure.ErrNoLoop) {
+			continue
+		}
+		if c.intervals++; out.Refusal != nil {
+			c.refused++
+			t.Logf("%s: the honest leader failed: %v", name, out.Refusal)
+			continue
+		}
+		answer, s := published(d.market.Penalties, out)
+		if s.RatesMW, s.Skipped = guard.RatesMW, guard.Figures.Skipped; len(answer.LMP) < 100 {
+			if err := gridtest.CheckSecure(regions, answer, s); err != nil {
+				t.Errorf("%s: WRONG: %v", name, err)
+			}
+		}
+		inForceMW, c.vetoes = answer.MW, c.vetoes+guard.Figures.Vetoes
+		if guard.Figures.Central != "" {
+			c.central++
+			t.Logf("%s: %s", name, guard.Figures.Central)
+		} else {
+			c.steps[warm][max(guard.Figures.Steps, 0)]++
+		}
+	}
+}
+
+func (c *choices) attack(t *testing.T, name string, regions []*grid.Region, pool *Pool, guard *Guard) {
+	replay := func(p ploy) Outcome {
+		again, g := *pool, *guard
+		if g.screener = guard.screener.Fork(); pool.solver != nil {
+			again.solver = new(*pool.solver)
+		}
+		p(&g)
+		clear, witness := g.clear, admm.NewSolver(regions[0].Penalties)
+		witness.Screening = &central{ratesMW: g.RatesMW, data: regions}
+		g.clear = func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+			u, err := clear(s, in)
+			if err == nil && u.Slices[0].Disclose && g.Tamper != nil {
+				return nil, errors.New("the central solve would find the pair again")
+			}
+			if witness.Sums, witness.Breached = s.Sums, s.Breached; err == nil && witness.Check(in, u) != admm.Follows {
+				return nil, errors.New("a witness refuses an update")
+			}
+			return u, err
+		}
+		return again.Interval(t.Context(), regions, Options{Method: bids, Guard: &g, rehearsal: true})
+	}
+	honest := replay(func(*Guard) {})
+	if honest.Refusal != nil {
+		if !errors.Is(honest.Refusal, secure.ErrNoLoop) {
+			t.Errorf("%s: %v", name, honest.Refusal)
+		}
+		return
+	}
+	ploys := map[string][]ploy{"steered": {steering(1, 1e-3), steering(1, -1e-3), steering(2, 1e-3), steering(2, -1e-3)},
+		"held others": {forgetting, hoarding}, "withheld": nil, "withheld, no witness screens": nil}
+	_, priced := published(regions[0].Penalties, honest)
+	for pair := range priced.Shadow {
+		ploys["withheld"] = append(ploys["withheld"], withholding(pair, true))
+		ploys["withheld, no witness screens"] = append(ploys["withheld, no witness screens"], withholding(pair, false))
+	}
+	for kind, list := range ploys {
+		var x gap
+		for _, p := range list {
+			c.plays[kind]++
+			if out := replay(p); out.Refusal != nil {
+				c.spoiled[kind]++
+			} else {
+				x = x.max(gapOf(regions, honest, out))
+			}
+		}
+		if c.gaps[kind] = append(c.gaps[kind], x); *chosen != "" && (x.price > 0.01 || x.mw > 1) {
+			t.Logf("%s: %s: %+.4v", name, kind, x)
+		}
+	}
+}
+
+func (c *choices) summary(kind string) string {
+	var worst gap
+	var prices, paid, shadows, pairs int
+	count := func(n *int, is bool) {
+		if is {
+			*n++
+		}
+	}
+	for _, x := range c.gaps[kind] {
+		worst = worst.max(x)
+		count(&prices, x.price > 0.01)
+		count(&paid, x.price > 0.01 && x.perH > 1)
+		count(&shadows, x.shadow > 0.01)
+		count(&pairs, x.pair > 0.01)
+	}
+	return fmt.Sprintf("%s: of %d, a bus price moved over a cent in %d, with money in %d (most $%.0f/h, $%.4g/MWh), a branch's shadow price in %d, a pair's in %d; at most %.3g MW moved; %d of %d plays did not end",
+		kind, len(c.gaps[kind]), prices, paid, worst.perH, worst.price, shadows, pairs, worst.mw, c.spoiled[kind], c.plays[kind])
+}
+
+func TestSurveyOfALeadersChoice(t *testing.T) {
+	if *chosen == "" {
+		t.Skip("it needs -choice")
+	}
+	var c choices
+	for _, d := range daysOf(t, *chosen) {
+		c.add(t, d)
+	}
+	t.Logf("SUMMARY honest: %d intervals, %d refused, %d solved centrally, %d vetoes; by steps of bids from 0, cold %v, warm %v", c.intervals, c.refused, c.central, c.vetoes, c.steps[0], c.steps[1])
+	for _, kind := range slices.Sorted(maps.Keys(c.gaps)) {
+		t.Log("SUMMARY", c.summary(kind))
+	}
+}
+
+func TestLeaderHasNoChoiceOfPricesAmongTwinCircuits(t *testing.T) {
+	var c choices
+	for seed := range uint64(50) {
+		c.add(t, twinPool(seed))
+	}
+	for _, kind := range []string{"steered", "held others", "withheld"} {
+		if c.refused > 0 || slices.ContainsFunc(c.gaps[kind], func(x gap) bool { return x.price > 0.01 }) {
+			t.Error(c.refused, "refused;", c.summary(kind))
+		}
+	}
+}
