@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -235,5 +236,30 @@ func TestAnAuditAsksOneReplicaAtATimeAndNoProvenLiar(t *testing.T) {
 	}
 	if !slices.Equal(asked, []int{1, 0, 3, 0}) {
 		t.Errorf("in two steps, each ending in 0, it asked replicas %v", asked)
+	}
+}
+
+// If the dispatch decided the draw, a leader could try dispatches until nobody drew its lie.
+func TestTheDispatchDoesNotDecideWhatIsAudited(t *testing.T) {
+	b := startedIn(t, pooltest.New(40, 3))
+	b.admit()
+	b.open()
+	b.settle(b.run.Save())
+	b.open(5, 10, 15, 20, 25, 30, 35, 40)
+	f, draws := b.close().final(), map[string]bool{}
+	for range 20 {
+		b.interval.draws = 0
+		au, err := b.beginAudit(b.pool.Current(), f)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var regions []int
+		for _, s := range au.open {
+			regions = append(regions, s.Region)
+		}
+		draws[fmt.Sprint(regions)] = true
+	}
+	if len(draws) == 1 {
+		t.Errorf("every audit of one dispatch drew %v", draws)
 	}
 }

@@ -263,3 +263,39 @@ func TestNoProofIsAnAnswerOnlyFromAMajority(t *testing.T) {
 		t.Errorf("with only replica 1's word for it: %s", resp.Status)
 	}
 }
+
+func TestAnAnswerOnItsWayVouchesForNoLaterRead(t *testing.T) {
+	answered, release := make(chan struct{}, 16), make(chan struct{})
+	p, sites := apitest.NewSites(t, 4, func(id int, r *apitest.Replica) http.Handler {
+		honest := replicaAPI(id, r)
+		return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			if honest.ServeHTTP(w, req); req.URL.Path == "/v1/dispatch" {
+				answered <- struct{}{}
+				<-release
+			}
+		})
+	})
+	p.Save()
+	sites.Show(p)
+	m, err := New(t.Context(), Config{Pool: p.Pool})
+	if err != nil {
+		t.Fatal(err)
+	}
+	go m.Sync(t.Context())
+	for range sites {
+		<-answered
+	}
+	p.Save()
+	sites.Show(p)
+	go func() { // the old answers arrive once the second read has begun
+		for waiting := true; waiting; time.Sleep(time.Millisecond) {
+			m.mu.Lock()
+			waiting = m.tickets < 2
+			m.mu.Unlock()
+		}
+		close(release)
+	}()
+	if latest, err := m.Sync(t.Context()); latest != 2 {
+		t.Errorf("after interval 2 was settled, Sync gave %d and %v", latest, err)
+	}
+}

@@ -186,3 +186,22 @@ func TestBackupsBringBackAPoolThatLostEveryDisk(t *testing.T) {
 		t.Fatal("the restored pool has another history")
 	}
 }
+
+// With its inputs at hand, an agent stores one outcome and opens the next interval in one step.
+func TestRoundsAreReservedOnDiskBesideAnotherWrite(t *testing.T) {
+	p := newPool(t, onDemand())
+	for region := 1; region <= testRegions; region++ {
+		p.start(pool.Agent(region))
+	}
+	p.give(1)
+	p.give(2)
+	for id := 1; id <= testReplicas; id++ {
+		p.start(pool.Replica(id))
+	}
+	p.await(2)
+	store := p.agents[1].nodes[0].store
+	p.stop(pool.Agent(1))
+	if stored := store.All()["rounds"]; len(stored) == 0 || stored[0] != 2 {
+		t.Errorf("the agent signed rounds of interval 2, but its disk has the interval and round %v", stored)
+	}
+}

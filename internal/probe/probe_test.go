@@ -105,3 +105,12 @@ func TestAFloodOfReadsDoesNotFloodTheAgents(t *testing.T) {
 		t.Errorf("they were asked %d times, want %d", asked, want)
 	}
 }
+
+func TestAnEchoOnItsWayAnswersNoLaterRead(t *testing.T) {
+	p := New(0)
+	first := p.Newest()
+	p.Start()
+	if hear(p, first, here, peers...); passes(p, here) || p.Passed() != first {
+		t.Errorf("the peers echoed probe %d, and probe %d has passed", first, p.Passed())
+	}
+}
