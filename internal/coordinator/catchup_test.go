@@ -9,6 +9,9 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 )
 
+// raftAppend is an empty MsgApp, in the library's encoding.
+var raftAppend = []byte{8, 3}
+
 // asked reports whether the replica has asked a peer for something by digest.
 func (b *bench) asked(peer pool.Party, digest protocol.Hash) bool {
 	return slices.ContainsFunc(b.sent, func(e protocol.Envelope) bool {
@@ -24,7 +27,7 @@ func TestAStandInThatNobodyLendsDoesNotStopTheSearchForALockedDispatch(t *testin
 	ahead.Settled = 1
 	b.now = b.now.Add(protocol.Retry)
 	b.send(peer2, ahead)
-	if b.send(peer2, &protocol.Records{Records: b.p.Records}); b.ledger.Last() != 1 {
+	if b.send(peer2, &protocol.Records{Raft: raftAppend, Records: b.p.Records}); b.ledger.Last() != 1 {
 		t.Fatalf("the replica has not caught up: %v", b.events)
 	}
 	lock := b.p.Lock(b.p.NextDispatch(), ballot(1, 9))

@@ -16,8 +16,9 @@ import (
 // voters have confirmed it too. catchup.go has its search for outcomes that it missed.
 type settler struct {
 	*state
-	fetcher history.Fetcher
-	serving [pool.MaxReplicas + 1]bool // a job is reading history for that peer
+	feed     feed
+	repairer history.Repairer
+	serving  [pool.MaxReplicas + 1]bool // a job is reading history for that peer
 
 	confirmations map[int]*protocol.Confirmation // each region's newest
 	tally         *vote.Tally                    // of those that are for the latest lock
