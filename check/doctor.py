@@ -17,7 +17,7 @@ INFEASIBLE = 4
 
 def sound_record(tieline, folder, judge):
     workload = folder / "workload"
-    subprocess.run([tieline, "synth", "--out", workload, "--buses", "300", "--regions", "8", "--intervals", "7"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([tieline, "synth", "--force", "--out", workload, "--buses", "300", "--regions", "8", "--intervals", "7"], check=True, stdout=subprocess.DEVNULL)
     workloads.overload(random.Random(1), workload, INFEASIBLE)
     # A pool that bids may be done after one round, and the lies must fall on ordinary rounds for the forgeries to use them.
     (workload / "scenario.json").write_text(json.dumps({"intervals": 6, "min_rounds": 5, "agents_per_process": 1, "faults": FAULTS,

@@ -101,7 +101,7 @@ func loadOrSynthesise(from string, load workload.Options) (*workload.Workload, e
 func poolCutCommand() *cobra.Command {
 	var load workload.Options
 	var id int
-	var out string
+	var out outFile
 	cmd := &cobra.Command{
 		Use:   "cut CASE --region N --out FILE",
 		Short: "Cut one region's own data out of a case",
@@ -112,7 +112,7 @@ nothing of any other region's.`,
 		Example: `  tieline pool cut planning-case.m --region 7 --out region.json`,
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := needFlags(cmd, "region", "out"); err != nil {
+			if err := cmp.Or(needFlags(cmd, "region", "out"), out.check()); err != nil {
 				return err
 			}
 			w, err := loadWorkload(args[0], load)
@@ -125,15 +125,15 @@ nothing of any other region's.`,
 			if i < 0 {
 				return fmt.Errorf("%s has no region %d: its regions run from %d to %d", args[0], id, regions[0].ID, regions[len(regions)-1].ID)
 			}
-			if err := folder.WriteRegion(out, regions[i]); err != nil {
+			if err := folder.WriteRegion(out.path, regions[i]); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s holds region %d, with its loads and offers. Keep it private.\n", out, id)
+			fmt.Fprintf(cmd.OutOrStdout(), "%s holds region %d, with its loads and offers. Keep it private.\n", out.path, id)
 			return nil
 		},
 	}
 	cmd.Flags().IntVar(&id, "region", 0, "the `number` of the region")
-	cmd.Flags().StringVar(&out, "out", "", "the `file` to write")
+	out.addFlags(cmd.Flags())
 	addRegionFlags(cmd, &load)
 	addIgnoreFlag(cmd, &load)
 	return cmd

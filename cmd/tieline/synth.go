@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 func synthCommand() *cobra.Command {
 	var opts synth.Options
 	var out string
+	var force bool
 	cmd := &cobra.Command{
 		Use:   "synth --out DIR",
 		Short: "Make a synthetic workload",
@@ -34,6 +36,9 @@ hour in its middle.`,
 			if min(opts.Buses, opts.Regions, opts.Intervals, opts.Replicas, opts.AgentsPerProcess) < 1 {
 				return errors.New("--buses, --regions, --intervals, --replicas and --agents-per-process must each be 1 or more")
 			}
+			if !force && workload.HoldsWorkload(out) {
+				return fmt.Errorf("%s holds a case or its inputs: name a new folder, or add --force to replace them", out)
+			}
 			if opts.Market && !cmd.Flags().Changed("intervals") {
 				opts.Intervals = synth.IntervalsPerDay
 			}
@@ -51,6 +56,7 @@ hour in its middle.`,
 	defaults, f := workload.DefaultScenario(synth.DefaultIntervals), cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&out, "out", "", "the `folder` to write")
+	f.BoolVar(&force, "force", false, "replace the workload that is in that folder")
 	f.IntVar(&opts.Buses, "buses", synth.DefaultBuses, "how many buses")
 	f.IntVar(&opts.Regions, "regions", synth.DefaultRegions, "how many regions, at most half the buses")
 	f.IntVar(&opts.Intervals, "intervals", defaults.Intervals, "how many 5-minute intervals; with --market the default is a day")

@@ -6,16 +6,25 @@ import (
 	"strings"
 )
 
-// UnmodelledTables are the tables of a case that carry power or join buses, but
-// that the DC model has no place for: HVDC links in MATPOWER's form, HVDC grids
-// under both their usual pairs of names, and PowerModels' switches.
-var UnmodelledTables = []string{"dcline", "branchdc", "convdc", "dcbranch", "dcconv", "switch"}
+// UnmodelledTables are the tables of a case that would change the answer of MATPOWER or
+// PowerModels, but that the DC model has no place for. Both pass over any other table, as we do.
+var UnmodelledTables = []string{
+	"dcline", "branchdc", "convdc", "dcbranch", "dcconv", // HVDC links, and HVDC grids under both their usual names
+	"switch", "storage", "Storage", "branch_limit", // PowerModels' and MOST's equipment and limits
+	"buslink",                               // joins a three-phase network to the case
+	"A", "N", "user_constraints", "userfcn", // a user's own constraints, costs and code
+	"reserves", "softlims", // MATPOWER's extensions
+}
 
 // An UnmodelledError says that a case has one of the UnmodelledTables.
 type UnmodelledError struct{ Table string }
 
 func (e *UnmodelledError) Error() string {
-	return fmt.Sprintf("the case has a %s table, which is not modelled, so the answer would be for another grid", e.Table)
+	article := "a"
+	if e.Table == "A" || e.Table == "N" {
+		article = "an"
+	}
+	return fmt.Sprintf("the case has %s %s table, which is not modelled, so the answer would be for another grid", article, e.Table)
 }
 
 // unmodelled returns an error if t names such a table, unless it is to be ignored.

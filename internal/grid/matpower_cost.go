@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // slopeRounding is how far, in $/MWh, a slope of a piecewise linear cost may be below an
@@ -17,16 +18,32 @@ func (p *parser) readCosts(gens []Gen) error {
 	if n := len(costs.rows); n != len(gens) && n != 2*len(gens) {
 		return p.errorAt(costs.line, "%s.gencost has %d rows, but there are %d generators", p.result, n, len(gens))
 	}
+	columns := usualLength(costs.rows)
 	for i := range gens {
 		r := costs.rows[i]
-		if err := cmp.Or(about("generator", i+1, gens[i].setCost(r.values)), gens[i].validate()); err != nil {
+		if err := cmp.Or(about("generator", i+1, gens[i].setCost(r.values, columns)), gens[i].validate()); err != nil {
 			return p.errorAt(r.line, "%w", err)
 		}
 	}
 	return nil
 }
 
-func (g *Gen) setCost(v []float64) error {
+// usualLength is the length that most rows have, and the shortest of those that tie.
+func usualLength(rows []row) (usual int) {
+	count := map[int]int{}
+	for _, r := range rows {
+		n := len(r.values)
+		count[n]++
+		if count[n] > count[usual] || count[n] == count[usual] && n < usual {
+			usual = n
+		}
+	}
+	return usual
+}
+
+// setCost lets a row be longer than its cost only by the zeros that pad it to the table's
+// columns. Any other value there, such as a decimal comma makes, has shifted the rest.
+func (g *Gen) setCost(v []float64, columns int) error {
 	set, width, what := g.setPolynomial, 1, "coefficients"
 	switch v[costModel] {
 	case polynomialModel:
@@ -38,7 +55,11 @@ func (g *Gen) setCost(v []float64) error {
 	if len(v) < costFirst || !isWhole(v[costCount], 0, float64((len(v)-costFirst)/width)) {
 		return fmt.Errorf("the cost's row does not hold as many %s as its fourth column says", what)
 	}
-	return set(v[costFirst : costFirst+width*int(v[costCount])])
+	end := costFirst + width*int(v[costCount])
+	if len(v) > end && len(v) != columns || slices.ContainsFunc(v[end:], func(x float64) bool { return x != 0 }) {
+		return fmt.Errorf("the cost's row has %d values, but its %g %s end at value %d: is there a comma for a decimal point?", len(v), v[costCount], what, end)
+	}
+	return set(v[costFirst:end])
 }
 
 func (g *Gen) setPolynomial(coefficients []float64) error {

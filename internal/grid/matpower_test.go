@@ -53,7 +53,7 @@ s.version = "2"; s.baseMVA=1e2
 s.bus_name = {
 	'50% ] of ''it'''; "a ; b";
 };
-s.areas = [1 30]'; s.reserves.zones = [1 1 ...
+s.areas = [1 30]'; s.notes.zones = [1 1 ...
 	1];
 s.bus = [30, 3, 1e1, NaN, 1., 0, 1, 1.05 ; 10,1,+90,0,0,0,1,1 % a note ]
 	20 1 5d1... the row goes on

@@ -26,13 +26,19 @@ type files struct {
 }
 
 // stamps tell whether the files have changed, without reading them.
-type stamps [workload.ScheduleFileCount]struct{ sizeBytes, modifiedNs int64 }
+type stamps struct {
+	files    [workload.ScheduleFileCount]struct{ sizeBytes, modifiedNs int64 }
+	misnamed string // what workload.CheckFileNames says, if anything
+}
 
 func stampsOf(dir string) (s stamps) {
 	for i, name := range workload.ScheduleFiles() {
 		if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
-			s[i].sizeBytes, s[i].modifiedNs = info.Size(), info.ModTime().UnixNano()
+			s.files[i].sizeBytes, s.files[i].modifiedNs = info.Size(), info.ModTime().UnixNano()
 		}
+	}
+	if err := workload.CheckFileNames(dir, workload.ScheduleFiles()); err != nil {
+		s.misnamed = err.Error()
 	}
 	return s
 }
@@ -107,6 +113,9 @@ func (in *Inputs) keepCopy(contents map[string][]byte) error {
 }
 
 func readAll(dir string) (map[string][]byte, error) {
+	if err := workload.CheckFileNames(dir, workload.ScheduleFiles()); err != nil {
+		return nil, err
+	}
 	contents, roomBytes := map[string][]byte{}, maxInputBytes
 	for _, name := range workload.ScheduleFiles() {
 		f, err := os.Open(filepath.Join(dir, name))

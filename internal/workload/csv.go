@@ -24,16 +24,19 @@ type format struct {
 	blank  int // this many last columns may all be empty, and then read as NaN
 	// Other tools' partition files have another header, or none.
 	anyHeader bool
+	// repeats lets rows have the same whole numbers. In other files those say what a row
+	// is about, and nobody can tell which of two such rows was meant, or if both were.
+	repeats bool
 }
 
 var (
 	loadsCSV       = format{name: "loads.csv", header: "interval,bus,mw", whole: 2}
 	offersCSV      = format{name: "offers.csv", header: "interval,gen,pmin,pmax,c2,c1", whole: 2, blank: 2}
-	curvesCSV      = format{name: "curves.csv", header: "interval,gen,mw,price", whole: 2}
+	curvesCSV      = format{name: "curves.csv", header: "interval,gen,mw,price", whole: 2, repeats: true}
 	rampsCSV       = format{name: "ramps.csv", header: "interval,gen,up,down", whole: 2}
 	telemetryCSV   = format{name: "telemetry.csv", header: "interval,gen,mw", whole: 2}
 	outagesCSV     = format{name: "outages.csv", header: "interval,branch,status", whole: 2}
-	regionsCSV     = format{name: "regions.csv", header: "bus,region", whole: 2, anyHeader: true}
+	regionsCSV     = format{name: "regions.csv", header: "bus,region", whole: 2, anyHeader: true, repeats: true}
 	coordinatesCSV = format{name: "coordinates.csv", header: "bus,x,y", whole: 1}
 )
 
@@ -66,6 +69,19 @@ func (f format) parse(path string, data []byte, add func(row []float64) error) e
 	r.ReuseRecord, r.TrimLeadingSpace, r.FieldsPerRecord = true, true, -1
 	columns := strings.Split(f.header, ",")
 	row := make([]float64, len(columns))
+	lineOf := map[[2]float64]int{} // by a row's whole numbers
+	take := func(line int) error {
+		if f.repeats {
+			return add(row)
+		}
+		var about [2]float64
+		copy(about[:], row[:f.whole])
+		if earlier, twice := lineOf[about]; twice {
+			return fmt.Errorf("%s %.0f is given twice, here and on line %d", columns[f.whole-1], row[f.whole-1], earlier)
+		}
+		lineOf[about] = line
+		return add(row)
+	}
 	for first := true; ; first = false {
 		fields, err := r.Read()
 		if err == io.EOF {
@@ -74,6 +90,7 @@ func (f format) parse(path string, data []byte, add func(row []float64) error) e
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			return fmt.Errorf("%s:%d: %w", path, syntax.Line, syntax.Err)
 		}
+		line, _ := r.FieldPos(0)
 		switch {
 		case len(fields) == 1 && fields[0] == "":
 		case first && !f.anyHeader:
@@ -81,11 +98,10 @@ func (f format) parse(path string, data []byte, add func(row []float64) error) e
 		case first && !strings.ContainsAny(fields[0], "0123456789"):
 		default:
 			if err = f.parseRow(columns, fields, row); err == nil {
-				err = add(row)
+				err = take(line)
 			}
 		}
 		if err != nil {
-			line, _ := r.FieldPos(0)
 			return fmt.Errorf("%s:%d: %w", path, line, err)
 		}
 	}

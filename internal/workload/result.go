@@ -75,8 +75,12 @@ type ResultFolder struct {
 var numberedFile = regexp.MustCompile(`^[0-9]+(-[a-z0-9-]+)?\.json$`)
 
 // NewResultFolder creates dir, or removes an earlier run's dispatches and
-// proofs from it, since they would pass for this run's.
+// proofs from it, since they would pass for this run's. It refuses the folder of a pool or of
+// one of its parties: with another pool.json those would never start again.
 func NewResultFolder(dir string) (*ResultFolder, error) {
+	if exists(filepath.Join(dir, poolFile)) && !exists(filepath.Join(dir, reportFile)) {
+		return nil, fmt.Errorf("%s holds a %s but is not a result folder: choose another folder", dir, poolFile)
+	}
 	if err := os.MkdirAll(filepath.Join(dir, dispatchesDir), 0o777); err != nil {
 		return nil, err
 	}

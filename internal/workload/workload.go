@@ -59,6 +59,9 @@ func Load(path string, opts Options) (*Workload, error) {
 	if !info.IsDir() {
 		return loadCase(path, opts)
 	}
+	if err := CheckFileNames(path, optionalFiles()); err != nil {
+		return nil, err
+	}
 	if own := filepath.Join(path, regionsCSV.name); opts.Regions == 0 && opts.RegionsFile == "" && exists(own) {
 		opts.RegionsFile = own
 	}

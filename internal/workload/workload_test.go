@@ -20,7 +20,7 @@ mpc.gen = [1 0 0 0 0 1 100 1 200 0];
 mpc.branch = [1 2 0 .1 0 0 0 0 0 0 1; 2 3 0 .1 0 0 0 0 0 0 1; 1 3 0 0 0 0 0 0 0 5 0];
 mpc.gencost = [2 0 0 3 0 20 5];`,
 	"regions.csv":     "bus,region\n1,2\n2,2\n3,7\n4,2\n",
-	"loads.csv":       "\ufeffinterval, bus, mw\r\n3,1,13\r\n2,1,99\r\n\r\n2,1,12\r\n2.0,\"3\", 32\r\n2,4,1\r\n",
+	"loads.csv":       "\ufeffinterval, bus, mw\r\n3,1,13\r\n\r\n2,1,12\r\n2.0,\"3\", 32\r\n2,4,1\r\n",
 	"offers.csv":      "interval,gen,pmin,pmax,c2,c1\n3,1,5,100,0.5,-2\n",
 	"outages.csv":     "interval,branch,status\n2,2,0\n4,2,1\n",
 	"coordinates.csv": "bus,x,y\n1,0.5,-2\n",
