@@ -63,7 +63,13 @@ def encode_settings(s):
     numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms", "begin_together")
     market = (s.get("market", {}).get(k, 0) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap"))
     return (uint(*(int(s.get(k, 0)) for k in numbers)) + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
-            + struct.pack(">5d", *market))
+            + struct.pack(">5d", *market) + encode_security(s.get("market", {})))
+
+
+def encode_security(market):
+    contingencies = market.get("contingencies", [])
+    return ((uint(1) + listed([]) if contingencies == "all" else uint(0) + listed(contingencies))
+            + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
 
 
 def encode_member(m):

@@ -80,12 +80,14 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 }
 
 // marketFor lets a workload folder mean to a pool what it means to solve and drill. A case
-// says nothing of the market, so its pool gets the default one.
+// says nothing of the market but its interfaces, so its pool gets the default one.
 func marketFor(from string, w *workload.Workload) grid.Market {
 	if info, err := os.Stat(from); err == nil && info.IsDir() {
 		return w.Market
 	}
-	return grid.DefaultMarket()
+	market := grid.DefaultMarket()
+	market.Interfaces = w.Market.Interfaces
+	return market
 }
 
 func loadOrSynthesise(from string, load workload.Options) (*workload.Workload, error) {

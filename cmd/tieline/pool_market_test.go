@@ -32,7 +32,7 @@ func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
 
 func TestAWorkloadFolderKeepsItsOwnMarket(t *testing.T) {
 	hard := new(workload.Workload)
-	if marketFor(t.TempDir(), hard) != hard.Market || marketFor("../../deploy/rehearsal.m", hard) != grid.DefaultMarket() {
+	if !marketFor(t.TempDir(), hard).Equal(hard.Market) || !marketFor("../../deploy/rehearsal.m", hard).Equal(grid.DefaultMarket()) {
 		t.Error("a folder without market.json must keep hard limits, and a bare case get the default prices")
 	}
 }

@@ -165,6 +165,12 @@ func codeTie(c *wire.Coder, t *grid.Tie) {
 	wire.Uint(c, &t.Neighbour)
 }
 
+// CodeInterface codes an interface's number and its branches.
+func CodeInterface(c *wire.Coder, f *grid.Interface) {
+	wire.Uint(c, &f.ID)
+	wire.Each(c, &f.Branches, grid.MaxInterfaceBranches, wire.Int[int])
+}
+
 // codeMostlyZero codes a float in one byte if it is zero.
 func codeMostlyZero(c *wire.Coder, v *float64) {
 	set := *v != 0

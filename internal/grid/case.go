@@ -18,6 +18,8 @@ type Case struct {
 	Gens     []Gen
 	Branches []CaseBranch
 	Names    Names
+	// Interfaces are ascending by ID.
+	Interfaces []LimitedInterface
 }
 
 // A CaseBus is a row of mpc.bus.
@@ -57,7 +59,8 @@ const BreakerMWPerRad = 1e18
 
 // Branch restates b in MW and radians.
 func (b CaseBranch) Branch(baseMVA float64) Branch {
-	out := Branch{ID: b.ID, From: b.From, To: b.To, InService: b.InService, MWPerRad: BreakerMWPerRad, LimitMW: b.LimitMW}
+	out := Branch{ID: b.ID, From: b.From, To: b.To, InService: b.InService, MWPerRad: BreakerMWPerRad,
+		LimitMW: b.LimitMW, EmergencyMW: b.EmergencyMW}
 	if x := b.ReactancePU * cmp.Or(b.Tap, 1); math.Abs(x) > baseMVA/BreakerMWPerRad {
 		out.MWPerRad = min(max(baseMVA/x, -BreakerMWPerRad), BreakerMWPerRad)
 	}
@@ -103,5 +106,7 @@ func (c *Case) Split(regionOf map[int]int) []*Region {
 		slices.SortFunc(r.Buses, func(a, b Bus) int { return a.ID - b.ID })
 		r.Names = c.Names.namesFor(r)
 	}
-	return slices.SortedFunc(maps.Values(regions), func(a, b *Region) int { return a.ID - b.ID })
+	sorted := slices.SortedFunc(maps.Values(regions), func(a, b *Region) int { return a.ID - b.ID })
+	c.dealInterfaces(sorted)
+	return sorted
 }

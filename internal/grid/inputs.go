@@ -12,12 +12,14 @@ import (
 // stays as it is, except for telemetry. Of two entries for one thing, the later wins, and a
 // curve wins over the polynomial of an offer.
 type Inputs struct {
-	Loads     []Load       `json:"loads,omitempty"`
-	Offers    []Offer      `json:"offers,omitempty"`
-	Curves    []OfferCurve `json:"curves,omitempty"`
-	Ramps     []Ramp       `json:"ramps,omitempty"`
-	Telemetry []Telemetry  `json:"telemetry,omitempty"`
-	Outages   []Outage     `json:"outages,omitempty"`
+	Loads      []Load           `json:"loads,omitempty"`
+	Offers     []Offer          `json:"offers,omitempty"`
+	Curves     []OfferCurve     `json:"curves,omitempty"`
+	Ramps      []Ramp           `json:"ramps,omitempty"`
+	Telemetry  []Telemetry      `json:"telemetry,omitempty"`
+	Outages    []Outage         `json:"outages,omitempty"`
+	Ratings    []Rating         `json:"ratings,omitempty"`
+	Interfaces []InterfaceLimit `json:"interfaces,omitempty"`
 }
 
 // A Load replaces a bus's LoadMW.
@@ -65,6 +67,30 @@ type Telemetry struct {
 type Outage struct {
 	Branch    int  `json:"branch"`
 	InService bool `json:"status"`
+}
+
+// A Rating replaces a branch's normal and emergency ratings, in MW. One that is nil stays
+// as it is, and 0 means no limit.
+type Rating struct {
+	Branch int      `json:"branch"`
+	RateA  *float64 `json:"rate_a,omitempty"`
+	RateC  *float64 `json:"rate_c,omitempty"`
+}
+
+// Validate checks the rating's values, though not that its branch exists.
+func (r Rating) Validate() error {
+	var b Branch
+	r.apply(&b)
+	return about("branch", r.Branch, cmp.Or(checkRating("rate_a", b.LimitMW), checkRating("rate_c", b.EmergencyMW)))
+}
+
+func (r Rating) apply(b *Branch) {
+	if r.RateA != nil {
+		b.LimitMW = *r.RateA
+	}
+	if r.RateC != nil {
+		b.EmergencyMW = *r.RateC
+	}
 }
 
 // UnmarshalJSON takes the status as a boolean or, as in outages.csv, as 0 or 1.
@@ -148,10 +174,13 @@ func applyAll[T GenInput](r *Region, inputs []T) error {
 	return nil
 }
 
-// Clone returns a copy that shares no memory with r but its names, curves and
-// telemetry, which never change.
+// Clone returns a copy that shares no memory with r but its names, curves, telemetry
+// and lists of branches' numbers, which never change.
 func (r *Region) Clone() *Region {
-	return &Region{r.ID, slices.Clone(r.Buses), slices.Clone(r.Gens), slices.Clone(r.Lines), slices.Clone(r.Ties), r.Names, r.Penalties}
+	next := *r
+	next.Buses, next.Gens = slices.Clone(r.Buses), slices.Clone(r.Gens)
+	next.Lines, next.Ties, next.Interfaces = slices.Clone(r.Lines), slices.Clone(r.Ties), slices.Clone(r.Interfaces)
+	return &next
 }
 
 // With returns a valid copy of r with the inputs applied, or else the reason
@@ -173,18 +202,47 @@ func (r *Region) With(in Inputs) (*Region, error) {
 		return nil, err
 	}
 	for _, o := range in.Outages {
-		if b := find(next.Lines, o.Branch); b != nil {
-			b.InService = o.InService
-		} else if t := find(next.Ties, o.Branch); t != nil {
-			t.InService = o.InService
-		} else {
+		b := next.Branch(o.Branch)
+		if b == nil {
 			return nil, fmt.Errorf("region %d has no branch %d", r.ID, o.Branch)
 		}
+		b.InService = o.InService
+	}
+	if err := cmp.Or(next.rate(in.Ratings), next.limitInterfaces(in.Interfaces)); err != nil {
+		return nil, err
 	}
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
 	return next, nil
+}
+
+func (r *Region) rate(ratings []Rating) error {
+	for _, rating := range ratings {
+		b := r.Branch(rating.Branch)
+		if b == nil {
+			return fmt.Errorf("region %d has no branch %d", r.ID, rating.Branch)
+		}
+		if err := rating.Validate(); err != nil {
+			return fmt.Errorf("region %d: %w", r.ID, err)
+		}
+		rating.apply(b)
+	}
+	return nil
+}
+
+func (r *Region) limitInterfaces(limits []InterfaceLimit) error {
+	for _, l := range limits {
+		f := find(r.Interfaces, l.Interface)
+		if f == nil {
+			return fmt.Errorf("region %d has no interface %d", r.ID, l.Interface)
+		}
+		if err := l.Validate(); err != nil {
+			return fmt.Errorf("region %d: %w", r.ID, err)
+		}
+		*f = f.With(l)
+	}
+	return nil
 }
 
 // Restated returns inputs that give any copy of the region r's loads, offers, ramp rates and

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // A Market holds the rules of a pool's market, in the form of a workload's market.json.
@@ -13,12 +14,21 @@ type Market struct {
 	// rates are ignored.
 	RampMinutes float64 `json:"ramp_minutes,omitempty"`
 	Penalties
+	Contingencies Contingencies `json:"contingencies,omitzero"`
+	// Interfaces is the public map, ascending by ID. A workload has it in its case.
+	Interfaces []Interface `json:"interfaces,omitempty"`
+}
+
+// Equal reports whether two markets have the same rules.
+func (m Market) Equal(other Market) bool {
+	return m.RampMinutes == other.RampMinutes && m.Penalties == other.Penalties &&
+		m.Contingencies.Equal(other.Contingencies) && slices.EqualFunc(m.Interfaces, other.Interfaces, Interface.Equal)
 }
 
 // DefaultMarket is that of a new pool. The cap on a line is above the other two prices
 // together, so that load is cut or output dumped before a line is overloaded to avoid it.
 func DefaultMarket() Market {
-	return Market{5, Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000, ContingencyPriceCap: 2000}}
+	return Market{RampMinutes: 5, Penalties: Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000, ContingencyPriceCap: 2000}}
 }
 
 // Penalties are the prices, in $/MWh, at which limits give way. At 0 a limit is hard.
@@ -26,8 +36,7 @@ type Penalties struct {
 	ShortagePrice float64 `json:"shortage_price,omitempty"` // for load that is not served
 	SurplusPrice  float64 `json:"surplus_price,omitempty"`  // for output that has nowhere to go
 	LinePriceCap  float64 `json:"line_price_cap,omitempty"` // for flow beyond a branch's limit
-	// ContingencyPriceCap is for flow beyond an emergency rating after an outage. Only
-	// solve heeds contingencies so far.
+	// ContingencyPriceCap is for flow beyond an emergency rating after an outage.
 	ContingencyPriceCap float64 `json:"contingency_price_cap,omitempty"`
 }
 
@@ -44,16 +53,25 @@ func (m Market) Validate() error {
 	}
 	return cmp.Or(check("ramp_minutes", m.RampMinutes, 24*60), check("shortage_price", m.ShortagePrice, MaxPenalty),
 		check("surplus_price", m.SurplusPrice, MaxPenalty), check("line_price_cap", m.LinePriceCap, MaxPenalty),
-		check("contingency_price_cap", m.ContingencyPriceCap, MaxPenalty))
+		check("contingency_price_cap", m.ContingencyPriceCap, MaxPenalty),
+		m.Contingencies.validate(), checkInterfaces(m.Interfaces, Interface.validate))
 }
 
-// Under returns a copy of r as the optimiser takes it: with the market's penalties, and each
+// Under returns a copy of r as the optimiser takes it: with the market's rules, and each
 // generator's limits narrowed to what it can reach. A generator starts from its telemetry,
 // or else from inForceMW, which has the outputs of the dispatch in force by generator.
 // With neither it has no ramp limit. Its own limits always win, so a trip takes effect at once.
 func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
-	next := r.Clone()
-	next.Penalties = m.Penalties
+	next := r.WithInterfaces(m.Interfaces)
+	next.Penalties, next.Contingencies = m.Penalties, m.Contingencies
+	if !m.Contingencies.On() { // emergency ratings are then of no use, and are never sent
+		for i := range next.Lines {
+			next.Lines[i].EmergencyMW = 0
+		}
+		for i := range next.Ties {
+			next.Ties[i].EmergencyMW = 0
+		}
+	}
 	reachMW := func(perMinute float64) float64 {
 		if perMinute == 0 {
 			return math.Inf(1)

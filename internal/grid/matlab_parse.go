@@ -35,6 +35,11 @@ type parser struct {
 
 var neededFields = []string{"baseMVA", "bus", "gen", "branch", "gencost"}
 
+// isRead reports whether a field, or a part of it, bears on the grid that is read.
+func isRead(field string) bool {
+	return slices.Contains(neededFields, field) || field == "if" || field == interfaceMapField || field == interfaceLimitsField
+}
+
 func (p *parser) errorAt(line int, format string, args ...any) error {
 	return fmt.Errorf("%s:%d: %w", p.file, line, fmt.Errorf(format, args...))
 }
@@ -73,7 +78,7 @@ func (p *parser) statement(first token) error {
 			return p.errorAt(first.line, "only MATPOWER version 2 cases can be read: %s", resave)
 		}
 		return nil
-	case "baseMVA", "bus", "gen", "branch", "gencost":
+	case "baseMVA", "bus", "gen", "branch", "gencost", interfaceMapField, interfaceLimitsField:
 		return p.assignment(first, field)
 	case "bus_name", "gen_name", "branch_name":
 		p.readNames(field)
@@ -116,7 +121,7 @@ func (p *parser) skip(first token) error {
 	depth, target := 0, token{}
 	var unmodelled error
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
-		if field, ok := strings.CutPrefix(t.text, p.result+"."); ok && slices.Contains(neededFields, field) {
+		if field, ok := strings.CutPrefix(t.text, p.result+"."); ok && isRead(field) {
 			target = t
 		}
 		unmodelled = cmp.Or(unmodelled, p.unmodelled(t))

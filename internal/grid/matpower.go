@@ -11,7 +11,7 @@ const (
 	busID, busType, busPD, busGS, busArea                = 0, 1, 2, 4, 6
 	genBus, genStatus, genPMax, genPMin, genRampAGC      = 0, 7, 8, 9, 16
 	brFrom, brTo, brX, brRateA, brTap, brShift, brStatus = 0, 1, 3, 5, 8, 9, 10
-	brAngleMin, brAngleMax                               = 11, 12
+	brRateC, brAngleMin, brAngleMax                      = 7, 11, 12
 	costModel, costCount, costFirst                      = 0, 3, 4
 	isolatedBus, piecewiseLinearModel, polynomialModel   = 4, 1, 2
 )
@@ -42,6 +42,9 @@ func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
 		return nil, err
 	}
 	if err := p.readCosts(b.Gens); err != nil {
+		return nil, err
+	}
+	if err := p.readInterfaces(&b.Case); err != nil {
 		return nil, err
 	}
 	b.Names = p.namesOf(&b.Case)
@@ -133,9 +136,12 @@ func (c *caseBuilder) addBranch(v []float64) error {
 		return about("branch", id, err)
 	}
 	row := CaseBranch{ID: id, From: int(v[brFrom]), To: int(v[brTo]), InService: v[brStatus] > 0,
-		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA], EmergencyMW: v[brRateA+2]}
+		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA], EmergencyMW: v[brRateC]}
 	if row.LimitMW > MaxMW {
 		row.LimitMW = 0
+	}
+	if row.EmergencyMW > MaxMW {
+		row.EmergencyMW = 0
 	}
 	if len(v) > brAngleMax && (math.Abs(v[brAngleMin]) < fullTurnDeg || math.Abs(v[brAngleMax]) < fullTurnDeg) {
 		row.AngleMinDeg, row.AngleMaxDeg = angleLimit(v[brAngleMin], -fullTurnDeg), angleLimit(v[brAngleMax], fullTurnDeg)

@@ -41,7 +41,7 @@ func (c *Case) Format() []byte {
 		row := g.costRow()
 		return append(row, make([]float64, width-len(row))...)
 	})
-	return c.appendNames(out)
+	return c.appendNames(c.appendInterfaces(out))
 }
 
 // busTypes gives MATPOWER the one reference bus that it needs.

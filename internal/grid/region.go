@@ -11,9 +11,23 @@ type Region struct {
 	Lines []Branch `json:"lines"`
 	Ties  []Tie    `json:"ties"`
 	Names Names    `json:"names,omitzero"` // which its enrolment makes public
-	// Penalties are the pool's and not the operator's: see Under.
-	Penalties `json:"-"`
+	// Interfaces are those that have a branch with an end here, with the operator's limits.
+	Interfaces []LimitedInterface `json:"interfaces,omitempty"`
+	// Penalties and Contingencies are the pool's and not the operator's: see Under.
+	Penalties     `json:"-"`
+	Contingencies Contingencies `json:"-"`
 }
+
+// Branch returns one of the region's lines or ties, or nil.
+func (r *Region) Branch(id int) *Branch {
+	if t := find(r.Ties, id); t != nil {
+		return &t.Branch
+	}
+	return find(r.Lines, id)
+}
+
+// HasBranch reports whether a branch has an end in the region.
+func (r *Region) HasBranch(id int) bool { return r.Branch(id) != nil }
 
 // A Bus is a node of the grid, named by the case's own bus number.
 type Bus struct {
@@ -52,7 +66,9 @@ type Branch struct {
 	InService bool    `json:"in_service"`
 	MWPerRad  float64 `json:"mw_per_rad"`
 	ShiftMW   float64 `json:"shift_mw,omitempty"`
-	LimitMW   float64 `json:"limit_mw,omitempty"` // 0 means no limit
+	LimitMW   float64 `json:"limit_mw,omitempty"` // RATE_A; 0 means no limit
+	// EmergencyMW is RATE_C, the limit after the loss of another branch; 0 means none.
+	EmergencyMW float64 `json:"emergency_mw,omitempty"`
 }
 
 // A Tie is a branch with one end in this region and the other in Neighbour.

@@ -42,6 +42,7 @@ func (r *Region) Validate() error {
 		checkList("generator", r.Gens, r.checkGen),
 		checkList("branch", r.Lines, r.checkLine),
 		checkList("branch", r.Ties, r.checkTie),
+		checkInterfaces(r.Interfaces, r.checkInterface),
 		r.checkTotal(), Market{Penalties: r.Penalties}.Validate())
 	if err != nil {
 		return fmt.Errorf("region %d: %w", r.ID, err)
@@ -142,19 +143,25 @@ func (g Gen) validate() error {
 
 func (b Branch) validate() error {
 	err := cmp.Or(within("the susceptance in MW/rad", b.MWPerRad, maxMWPerRad),
-		within("the phase shift in MW", b.ShiftMW, 2*math.Pi*maxMWPerRad), within("the limit", b.LimitMW, MaxMW))
+		within("the phase shift in MW", b.ShiftMW, 2*math.Pi*maxMWPerRad),
+		checkRating("the limit", b.LimitMW), checkRating("the emergency rating", b.EmergencyMW))
 	switch {
 	case err != nil:
 	case b.From == b.To:
 		err = fmt.Errorf("both its ends are at bus %d", b.From)
-	case b.LimitMW < 0:
-		err = fmt.Errorf("the limit is %g MW, but must be positive, or 0 for none", b.LimitMW)
 	case b.InService && math.Abs(b.ShiftMW) > maxShiftMW:
 		err = errors.New("it shifts the phase but has next to no reactance: give it the transformer's own")
 	case b.InService && math.Abs(b.MWPerRad) < minMWPerRad:
 		err = errors.New("its reactance is too large to carry power: take it out of service")
 	}
 	return about("branch", b.ID, err)
+}
+
+func checkRating(name string, mw float64) error {
+	if mw < 0 {
+		return fmt.Errorf("%s is %g MW, but must be positive, or 0 for none", name, mw)
+	}
+	return within(name, mw, MaxMW)
 }
 
 // within also rejects NaN, for which every comparison is false.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -52,7 +53,8 @@ type Settings struct {
 	Method string `json:"method,omitempty"`
 	// WindowCents is how close to that price an offer must be, in cents for each MWh; 0 means 1.
 	WindowCents int `json:"window_cents,omitempty"`
-	// Market has the ramp time and the penalty prices. Without them, every limit is hard.
+	// Market has the ramp time, the contingencies, the map of interfaces and the penalty prices.
+	// Without those prices, every limit is hard.
 	Market grid.Market `json:"market,omitzero"`
 }
 
@@ -134,4 +136,12 @@ func (s *Settings) Code(c *wire.Coder) {
 	for _, v := range []*float64{&m.RampMinutes, &m.ShortagePrice, &m.SurplusPrice, &m.LinePriceCap, &m.ContingencyPriceCap} {
 		c.Float(v)
 	}
+	c.Bool(&m.Contingencies.All)
+	wire.Each(c, &m.Contingencies.Branches, grid.MaxContingencies, wire.Uint[int])
+	wire.Each(c, &m.Interfaces, grid.MaxInterfaces, admm.CodeInterface)
+}
+
+// Equal reports whether two settings are the same.
+func (s Settings) Equal(other Settings) bool {
+	return bytes.Equal(wire.Encode(&s), wire.Encode(&other))
 }

@@ -27,7 +27,7 @@ func Run(ctx context.Context, w *workload.Workload, dir string, observer Observe
 		return err
 	}
 	r := runner{workload: w, observer: observer, inForce: new(Dispatch)}
-	if w.Secure {
+	if w.Market.Contingencies.On() {
 		r.guard = NewGuard(emergencyRatings(w))
 	}
 	for n := 1; n <= w.Scenario.Intervals; n++ {

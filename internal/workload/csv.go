@@ -22,6 +22,9 @@ type format struct {
 	header string
 	whole  int // this many leading columns hold whole numbers from 1
 	blank  int // this many last columns may all be empty, and then read as NaN
+	// sparse says that any of the other columns may be empty by itself, and infinite that
+	// they may be -Inf or Inf.
+	sparse, infinite bool
 	// Other tools' partition files have another header, or none.
 	anyHeader bool
 	// repeats lets rows have the same whole numbers. In other files those say what a row
@@ -36,6 +39,8 @@ var (
 	rampsCSV       = format{name: "ramps.csv", header: "interval,gen,up,down", whole: 2}
 	telemetryCSV   = format{name: "telemetry.csv", header: "interval,gen,mw", whole: 2}
 	outagesCSV     = format{name: "outages.csv", header: "interval,branch,status", whole: 2}
+	ratingsCSV     = format{name: "ratings.csv", header: "interval,branch,rate_a,rate_c", whole: 2, sparse: true}
+	interfacesCSV  = format{name: "interfaces.csv", header: "interval,interface,min_mw,max_mw", whole: 2, sparse: true, infinite: true}
 	regionsCSV     = format{name: "regions.csv", header: "bus,region", whole: 2, anyHeader: true, repeats: true}
 	coordinatesCSV = format{name: "coordinates.csv", header: "bus,x,y", whole: 1}
 )
@@ -126,8 +131,12 @@ func (f format) parseRow(columns, fields []string, row []float64) error {
 		fields = fields[:stated]
 	}
 	for i, text := range fields {
+		if f.sparse && i >= f.whole && strings.TrimSpace(text) == "" {
+			row[i] = math.NaN()
+			continue
+		}
 		v, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
-		if err != nil || math.IsNaN(v) || math.IsInf(v, 0) {
+		if err != nil || math.IsNaN(v) || math.IsInf(v, 0) && !f.infinite {
 			return fmt.Errorf("%s is %.40q, but must be a finite number", columns[i], text)
 		}
 		if i < f.whole && (v < 1 || v > grid.MaxID || v != math.Trunc(v)) {

@@ -3,7 +3,6 @@ package workload
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -15,8 +14,9 @@ import (
 
 const marketFile = "market.json"
 
-// readMarket reads a folder's market.json. Without one, every limit is hard.
-func readMarket(dir string) (m grid.Market, err error) {
+// readMarket reads the market.json that goes with a case. Without one, every limit is hard.
+func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
+	m.Interfaces = c.InterfaceMap()
 	path := filepath.Join(dir, marketFile)
 	if !exists(path) {
 		return m, nil
@@ -31,22 +31,24 @@ func readMarket(dir string) (m grid.Market, err error) {
 		return m, errorAt(path, data, offset, err)
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
-		if err := setMarketKey(&m, key, keys[key]); err != nil {
+		if err := setMarketKey(&m, key, keys[key], len(c.Branches)); err != nil {
 			return grid.Market{}, errorAt(path, data, int64(bytes.Index(data, []byte(`"`+key+`"`))), err)
 		}
 	}
 	return m, nil
 }
 
-func setMarketKey(m *grid.Market, key string, value json.RawMessage) error {
+func setMarketKey(m *grid.Market, key string, value json.RawMessage, branches int) error {
 	setting := map[string]*float64{"ramp_minutes": &m.RampMinutes, "shortage_price": &m.ShortagePrice, "surplus_price": &m.SurplusPrice,
 		"line_price_cap": &m.LinePriceCap, "contingency_price_cap": &m.ContingencyPriceCap}[key]
 	switch {
 	case key == "contingencies":
-		if string(value) != `"all"` {
-			return errors.New(`a list of contingencies is not supported yet, but only "all"`)
+		if err := m.Contingencies.UnmarshalJSON(value); err != nil {
+			return err
 		}
-		return nil
+		if list := m.Contingencies.Branches; len(list) > 0 && slices.Max(list) > branches {
+			return fmt.Errorf("contingencies: the case has no branch %d", slices.Max(list))
+		}
 	case setting == nil:
 		return fmt.Errorf("there is no key called %.40q", key)
 	case json.Unmarshal(value, setting) != nil || *setting <= 0:
@@ -55,15 +57,11 @@ func setMarketKey(m *grid.Market, key string, value json.RawMessage) error {
 	return m.Validate()
 }
 
-// listsContingencies reports whether a valid market.json asks for N-1 security.
-func listsContingencies(dir string) bool {
-	data, _ := os.ReadFile(filepath.Join(dir, marketFile))
-	return bytes.Contains(data, []byte(`"contingencies"`))
-}
-
+// writeMarket leaves out the map of interfaces, which a workload has in its case.
 func writeMarket(dir string, m grid.Market) error {
 	path := filepath.Join(dir, marketFile)
-	if m == (grid.Market{}) {
+	m.Interfaces = nil
+	if m.Equal(grid.Market{}) {
 		return removeFile(path)
 	}
 	return writeJSON(path, m)

@@ -56,7 +56,6 @@ func TestBadMarketFilesNameTheirLine(t *testing.T) {
 		"market.json:1: surplus_price is null":                             `{"surplus_price": null}`,
 		"market.json:1: line_price_cap is 1e+09":                           `{"line_price_cap": 1e9}`,
 		"market.json:2: invalid character":                                 "{\n\"ramp_minutes\": NaN}",
-		"market.json:1: a list of contingencies is not supported":          `{"contingencies": [1]}`,
 	} {
 		file, _, _ := strings.Cut(want, ":")
 		if _, err := Load(folder(t, map[string]string{file: text}), Options{}); err == nil || !strings.Contains(err.Error(), want) {

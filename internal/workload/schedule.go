@@ -14,11 +14,13 @@ import (
 type Schedule struct {
 	loads timeline[grid.Load]
 	// An offer's limits and its cost change apart, so limits has no polynomials.
-	limits    timeline[grid.Offer]
-	costs     timeline[cost]
-	ramps     timeline[grid.Ramp]
-	telemetry timeline[grid.Telemetry]
-	outages   timeline[grid.Outage]
+	limits     timeline[grid.Offer]
+	costs      timeline[cost]
+	ramps      timeline[grid.Ramp]
+	telemetry  timeline[grid.Telemetry]
+	outages    timeline[grid.Outage]
+	ratings    twoSided[float64]    // rate_a and rate_c
+	interfaces twoSided[grid.Bound] // min_mw and max_mw
 
 	intervals []int // ascending
 }
@@ -54,6 +56,12 @@ func (s *Schedule) Add(interval int, in grid.Inputs) {
 	for _, o := range in.Outages {
 		s.outages.add(o.Branch, interval, o)
 	}
+	for _, r := range in.Ratings {
+		s.ratings.add(r.Branch, interval, r.RateA, r.RateC)
+	}
+	for _, l := range in.Interfaces {
+		s.interfaces.add(l.Interface, interval, l.MinMW, l.MaxMW)
+	}
 }
 
 func (s *Schedule) note(interval int) {
@@ -84,11 +92,22 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 			in.Telemetry = append(in.Telemetry, t.value)
 		}
 	}
+	addBranch := func(id int) {
+		in.Outages = s.outages.appendInForce(in.Outages, id, interval)
+		if rateA, rateC := s.ratings.inForce(id, interval); rateA != nil || rateC != nil {
+			in.Ratings = append(in.Ratings, grid.Rating{Branch: id, RateA: rateA, RateC: rateC})
+		}
+	}
 	for _, b := range r.Lines {
-		in.Outages = s.outages.appendInForce(in.Outages, b.ID, interval)
+		addBranch(b.ID)
 	}
 	for _, t := range r.Ties {
-		in.Outages = s.outages.appendInForce(in.Outages, t.ID, interval)
+		addBranch(t.ID)
+	}
+	for _, f := range r.Interfaces {
+		if minMW, maxMW := s.interfaces.inForce(f.ID, interval); minMW != nil || maxMW != nil {
+			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
+		}
 	}
 	return in
 }
@@ -109,7 +128,8 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 
 // Clone returns a schedule that can be added to without changing s.
 func (s *Schedule) Clone() *Schedule {
-	return &Schedule{s.loads.clone(), s.limits.clone(), s.costs.clone(), s.ramps.clone(), s.telemetry.clone(), s.outages.clone(), s.Intervals()}
+	return &Schedule{s.loads.clone(), s.limits.clone(), s.costs.clone(), s.ramps.clone(), s.telemetry.clone(), s.outages.clone(),
+		s.ratings.clone(), s.interfaces.clone(), s.Intervals()}
 }
 
 // Only returns the part of the schedule that r's operator may know.
@@ -118,6 +138,10 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own.loads, own.outages = only(s.loads, e.buses, own.note), only(s.outages, e.branches, own.note)
 	own.limits, own.costs = only(s.limits, e.gens, own.note), only(s.costs, e.gens, own.note)
 	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
+	for side := range 2 {
+		own.ratings[side] = only(s.ratings[side], e.branches, own.note)
+		own.interfaces[side] = only(s.interfaces[side], e.interfaces, own.note)
+	}
 	return own
 }
 
@@ -129,6 +153,8 @@ func (s *Schedule) Write(dir string) error {
 		curvesCSV.write(dir, s.costs.rows(curveRows)),
 		rampsCSV.write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
 		telemetryCSV.write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
+		ratingsCSV.write(dir, s.ratings.rows()),
+		interfacesCSV.write(dir, s.interfaces.rows()),
 		outagesCSV.write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 {
 			if o.InService {
 				return [][]float64{{1}}

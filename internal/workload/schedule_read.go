@@ -8,7 +8,7 @@ import (
 )
 
 // ScheduleFileCount is how many ScheduleFiles there are.
-const ScheduleFileCount = 6
+const ScheduleFileCount = 8
 
 // scheduleFormats pairs each file with what takes its rows.
 var scheduleFormats = [ScheduleFileCount]struct {
@@ -21,6 +21,8 @@ var scheduleFormats = [ScheduleFileCount]struct {
 	{rampsCSV, (*scheduleReader).addRamp},
 	{telemetryCSV, (*scheduleReader).addTelemetry},
 	{outagesCSV, (*scheduleReader).addOutage},
+	{ratingsCSV, (*scheduleReader).addRating},
+	{interfacesCSV, (*scheduleReader).addInterfaceLimit},
 }
 
 // ScheduleFiles names the files that make up a schedule.
@@ -49,6 +51,10 @@ func newSchedule(e *equipment, read func(f format, add func([]float64) error) er
 			return nil, err
 		}
 	}
+	// Rows may come in any order, so only now is it known which limits are in force together.
+	if err := read(interfacesCSV, r.checkUncrossed); err != nil {
+		return nil, err
+	}
 	// Curves come last, because one wins over a polynomial of the same interval.
 	for key, points := range r.curves {
 		r.Add(key.interval, grid.Inputs{Curves: []grid.OfferCurve{{Gen: key.gen, Points: points}}})
@@ -61,10 +67,19 @@ type equipment struct {
 	owner       string
 	buses, gens map[int]bool
 	branches    map[int]error // why the branch may not be switched in, or nil
+	interfaces  map[int]grid.LimitedInterface
+}
+
+func newEquipment(owner string, interfaces []grid.LimitedInterface) *equipment {
+	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}}
+	for _, f := range interfaces {
+		e.interfaces[f.ID] = f
+	}
+	return e
 }
 
 func equipmentOf(r *grid.Region) *equipment {
-	e := &equipment{fmt.Sprintf("region %d", r.ID), map[int]bool{}, map[int]bool{}, map[int]error{}}
+	e := newEquipment(fmt.Sprintf("region %d", r.ID), r.Interfaces)
 	for _, b := range r.Buses {
 		e.buses[b.ID] = true
 	}
@@ -81,7 +96,7 @@ func equipmentOf(r *grid.Region) *equipment {
 }
 
 func equipmentOfCase(c *grid.Case) *equipment {
-	e := &equipment{"the case", map[int]bool{}, map[int]bool{}, map[int]error{}}
+	e := newEquipment("the case", c.Interfaces)
 	for _, b := range c.Buses {
 		e.buses[b.ID] = true
 	}
@@ -159,4 +174,37 @@ func (r *scheduleReader) addOutage(row []float64) error {
 	}
 	r.Add(int(row[0]), grid.Inputs{Outages: []grid.Outage{o}})
 	return nil
+}
+
+// stated returns a field's value, or nil if the field was empty.
+func stated[T ~float64](field float64) *T {
+	if math.IsNaN(field) {
+		return nil
+	}
+	return new(T(field))
+}
+
+func (r *scheduleReader) addRating(row []float64) error {
+	rating := grid.Rating{Branch: int(row[1]), RateA: stated[float64](row[2]), RateC: stated[float64](row[3])}
+	if _, known := r.branches[rating.Branch]; !known {
+		return fmt.Errorf("%s has no branch %d", r.owner, rating.Branch)
+	}
+	r.Add(int(row[0]), grid.Inputs{Ratings: []grid.Rating{rating}})
+	return rating.Validate()
+}
+
+func (r *scheduleReader) addInterfaceLimit(row []float64) error {
+	l := grid.InterfaceLimit{Interface: int(row[1]), MinMW: stated[grid.Bound](row[2]), MaxMW: stated[grid.Bound](row[3])}
+	if _, known := r.equipment.interfaces[l.Interface]; !known {
+		return fmt.Errorf("%s has no interface %d", r.owner, l.Interface)
+	}
+	r.Add(int(row[0]), grid.Inputs{Interfaces: []grid.InterfaceLimit{l}})
+	return l.Validate()
+}
+
+// checkUncrossed checks the limits that are in force from a row's interval on.
+func (r *scheduleReader) checkUncrossed(row []float64) error {
+	l := grid.InterfaceLimit{Interface: int(row[1])}
+	l.MinMW, l.MaxMW = r.Schedule.interfaces.inForce(l.Interface, int(row[0]))
+	return r.equipment.interfaces[l.Interface].With(l).Validate()
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math"
 	"slices"
 	"sort"
 )
@@ -78,3 +79,44 @@ func only[T, V any](t timeline[T], ids map[int]V, note func(interval int)) (part
 	}
 	return part
 }
+
+// A twoSided timeline is that of a file whose rows have two values, either of which may be
+// left as it is.
+type twoSided[T ~float64] [2]timeline[T]
+
+func (t *twoSided[T]) add(id, interval int, first, second *T) {
+	for side, value := range []*T{first, second} {
+		if value != nil {
+			t[side].add(id, interval, *value)
+		}
+	}
+}
+
+// inForce returns each newest value as of an interval, or nil if it has never changed.
+func (t twoSided[T]) inForce(id, interval int) (first, second *T) {
+	var values [2]*T
+	for side := range t {
+		if c := t[side].newest(id, interval); c.interval > 0 {
+			values[side] = new(c.value)
+		}
+	}
+	return values[0], values[1]
+}
+
+// rows has one row for each ID and interval in which either value changes.
+func (t twoSided[T]) rows() [][]float64 {
+	var both timeline[[]float64]
+	for side := range t {
+		for id, changes := range t[side] {
+			for _, c := range changes {
+				if both.newest(id, c.interval).interval != c.interval {
+					both.add(id, c.interval, []float64{math.NaN(), math.NaN()})
+				}
+				both.newest(id, c.interval).value[side] = float64(c.value)
+			}
+		}
+	}
+	return both.rows(func(_ int, row []float64) [][]float64 { return [][]float64{row} })
+}
+
+func (t twoSided[T]) clone() twoSided[T] { return twoSided[T]{t[0].clone(), t[1].clone()} }

@@ -23,7 +23,6 @@ type Workload struct {
 	RegionOf    map[int]int // by bus number
 	Schedule    *Schedule
 	Market      grid.Market
-	Secure      bool // against every outage; only solve heeds it
 	Scenario    Scenario
 	Coordinates map[int]Point // by bus number; nil if the workload has no map
 
@@ -35,7 +34,8 @@ type Point struct{ X, Y float64 }
 
 // New returns a workload of one interval in which nothing changes.
 func New(c *grid.Case, regionOf map[int]int) *Workload {
-	return &Workload{Case: c, RegionOf: regionOf, Schedule: new(Schedule), Scenario: DefaultScenario(1), base: c.Split(regionOf)}
+	return &Workload{Case: c, RegionOf: regionOf, Schedule: new(Schedule), Market: grid.Market{Interfaces: c.InterfaceMap()},
+		Scenario: DefaultScenario(1), base: c.Split(regionOf)}
 }
 
 // Options say how to read a workload. With neither Regions nor RegionsFile,
@@ -69,10 +69,9 @@ func Load(path string, opts Options) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.Market, err = readMarket(path); err != nil {
+	if w.Market, err = readMarket(path, w.Case); err != nil {
 		return nil, err
 	}
-	w.Secure = listsContingencies(path)
 	known := equipmentOfCase(w.Case)
 	if w.Schedule, err = readSchedule(path, known); err != nil {
 		return nil, err
@@ -156,7 +155,7 @@ func (w *Workload) Regions(interval int) []*grid.Region {
 }
 
 // Inputs returns what turns a region of Base into that region as of an
-// interval. A tie's outage goes to both its ends.
+// interval. A tie's outage or rating goes to both its ends.
 func (w *Workload) Inputs(region, interval int) grid.Inputs {
 	r := w.region(region)
 	if r == nil {

@@ -71,7 +71,7 @@ func (f *facts) noteMarket(roster hash) {
 	if f.version == 0 {
 		f.market = f.Pool().Founding.Settings.Market
 	}
-	if f.version = r.Version; r.Settings.Market != f.market {
+	if f.version = r.Version; !r.Settings.Market.Equal(f.market) {
 		f.market, f.marketAt = r.Settings.Market, f.now
 	}
 }

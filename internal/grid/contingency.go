@@ -1,0 +1,73 @@
+package grid
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// MaxContingencies bounds the length of a list of contingencies. "all" has no such bound.
+const MaxContingencies = 1 << 17
+
+// Contingencies are the branches whose loss, one at a time, a dispatch must survive. The zero
+// value is none. In JSON they are "all", or a list of branch numbers.
+type Contingencies struct {
+	All      bool
+	Branches []int // ascending, and empty if All
+}
+
+// On reports whether there is any contingency.
+func (c Contingencies) On() bool { return c.All || len(c.Branches) > 0 }
+
+// IsZero lets JSON leave out an empty list.
+func (c Contingencies) IsZero() bool { return !c.On() }
+
+// Has reports whether a branch's loss is a contingency. Whether the branch is in
+// service, or its loss would split an island, is for the caller to find out.
+func (c Contingencies) Has(branch int) bool {
+	_, listed := slices.BinarySearch(c.Branches, branch)
+	return c.All || listed
+}
+
+// Equal reports whether two sets of contingencies are the same.
+func (c Contingencies) Equal(other Contingencies) bool {
+	return c.All == other.All && slices.Equal(c.Branches, other.Branches)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (c Contingencies) MarshalJSON() ([]byte, error) {
+	if c.All {
+		return json.Marshal("all")
+	}
+	return json.Marshal(append([]int{}, c.Branches...))
+}
+
+// UnmarshalJSON takes a list in any order. A branch that is listed twice counts once.
+func (c *Contingencies) UnmarshalJSON(text []byte) error {
+	if string(text) == `"all"` {
+		*c = Contingencies{All: true}
+		return nil
+	}
+	var list []int
+	if json.Unmarshal(text, &list) != nil || list == nil {
+		return fmt.Errorf(`contingencies is %.40s, but must be "all" or a list of branch numbers`, text)
+	}
+	slices.Sort(list)
+	*c = Contingencies{Branches: append([]int(nil), slices.Compact(list)...)}
+	return c.validate()
+}
+
+func (c Contingencies) validate() error {
+	if c.All && len(c.Branches) > 0 || len(c.Branches) > MaxContingencies {
+		return fmt.Errorf(`contingencies must be either "all" or a list of at most %d branches`, MaxContingencies)
+	}
+	last := 0
+	for _, branch := range c.Branches {
+		if branch <= last || branch > MaxID {
+			return errors.New("contingencies must be branch numbers from 1, in rising order")
+		}
+		last = branch
+	}
+	return nil
+}
