@@ -121,7 +121,17 @@ func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
 	if a.pool.Current().Member(pool.Replica(replica)) == nil {
 		return
 	}
-	var err error
+	if err := a.receive(replica, m); err != nil {
+		a.event(protocol.Event{Kind: protocol.Rejected, Party: pool.Replica(replica), Detail: err.Error()})
+	}
+}
+
+// receive is the one way in. Nothing else in the agent sees a message that is out of bounds.
+func (a *Agent) receive(replica int, m protocol.Message) error {
+	err := protocol.CheckBounds(a.pool, m)
+	if err != nil {
+		return err
+	}
 	switch m := m.(type) {
 	case *protocol.View:
 		a.onView(replica, m)
@@ -146,9 +156,7 @@ func (a *Agent) Receive(now time.Time, replica int, m protocol.Message) {
 	case *protocol.Amendments:
 		err = a.onAmendments(m)
 	}
-	if err != nil {
-		a.event(protocol.Event{Kind: protocol.Rejected, Party: pool.Replica(replica), Detail: err.Error()})
-	}
+	return err
 }
 
 // Step does whatever has become possible. Call it after each message, and at

@@ -112,6 +112,7 @@ func (p *Pool) Preview(a *Amendment) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
+	next.Extents = now.Extents.including(next)
 	return next, next.checkDistinct()
 }
 

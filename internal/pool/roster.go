@@ -19,6 +19,7 @@ type Roster struct {
 	Settings Settings
 	Replicas []*Member // replica N is Replicas[N-1]
 	Agents   []*Member // sorted by region; an agent's index here is its position
+	Extents  Extents
 
 	position    map[int]int // by region
 	byLink      map[Key]*Member
@@ -58,6 +59,7 @@ func newRoster(version int, hash Hash, settings Settings, members []*Member) (*R
 	if len(r.Agents) == 0 || len(r.Agents) > MaxAgents {
 		return nil, fmt.Errorf("a pool needs from 1 to %d agents", MaxAgents)
 	}
+	r.Extents = Extents{}.including(r)
 	r.rounds = sync.OnceValues(func() (*bls.Group, error) {
 		keys := make([]bls.PublicKey, len(r.Agents))
 		for i, m := range r.Agents {

@@ -13,7 +13,7 @@ import (
 // Proofs go into the ledger, and a record that did not fit would stop the pool.
 func TestLiarCannotMakeItsProofTooLargeToKeep(t *testing.T) {
 	p := pooltest.New(4, 3)
-	for floats, valid := range map[int]bool{100: true, protocol.MaxProofBytes / 8: false} {
+	for floats, valid := range map[int]bool{3: true, 100: false, protocol.MaxProofBytes / 8: false} {
 		proof := p.Miscomputation()
 		proof.Round.Update.Slices[0].Prices = make([]float64, floats)
 		proof.Round.Sign(p.Secret(pool.Replica(1)))

@@ -212,6 +212,9 @@ func (o *Outcome) VerifySignatures(p *pool.Pool) error {
 	if voters.Version < r.Version {
 		return errors.New("it is confirmed under an older roster than its own, whose keys may be retired")
 	}
+	if err := checkBounds(p, voters, o); err != nil {
+		return err
+	}
 	return r.Once(pool.Digest("check/outcome", o.Summary()), func() error {
 		return errors.Join(o.verifyContent(r), o.verifyConfirmations(voters))
 	})

@@ -65,7 +65,7 @@ func TestEveryPartOfASavedDispatchIsChecked(t *testing.T) {
 		"one receipt twice":     {"receipt of replica-1", func(o *protocol.Outcome) { o.Receipts[1] = o.Receipts[0] }},
 		"receipts out of order": {"receipt of replica-1", func(o *protocol.Outcome) { slices.Reverse(o.Receipts) }},
 		"another's receipt":     {"receipt of replica-3", func(o *protocol.Outcome) { o.Receipts[1].Replica = 3 }},
-		"a stranger's receipt":  {"receipt of replica-4", func(o *protocol.Outcome) { o.Receipts[1].Replica = 4 }},
+		"a stranger's receipt":  {"Replica is 4", func(o *protocol.Outcome) { o.Receipts[1].Replica = 4 }},
 		"a signer too many":     {"agents' confirmation", func(o *protocol.Outcome) { o.Confirmed.Signers.Set(3) }},
 		"the final round's aggregate": {"agents' confirmation", func(o *protocol.Outcome) {
 			o.Confirmed = p.Lock(o, early).Certificate.Agents

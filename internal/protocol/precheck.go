@@ -12,6 +12,13 @@ import (
 // rely on it: they make the same checks, and find the successes remembered.
 // A message that fails is of no use to them, and may be dropped.
 func Precheck(p *pool.Pool, m Message) error {
+	if err := CheckBounds(p, m); err != nil {
+		return unlessEarly(err)
+	}
+	return precheck(p, m)
+}
+
+func precheck(p *pool.Pool, m Message) error {
 	under := func(hash Hash, verify func(*pool.Roster) error) error {
 		r, err := p.Roster(hash)
 		if err != nil {
@@ -39,23 +46,23 @@ func Precheck(p *pool.Pool, m Message) error {
 		return under(m.Header.Roster, m.Header.Verify)
 	case *Round:
 		if m.Parent != nil {
-			return Precheck(p, m.Parent)
+			return precheck(p, m.Parent)
 		}
 	case *Proof:
 		return unlessEarly(m.Verify(p))
 	case *Outcome:
 		return unlessEarly(m.VerifySignatures(p))
 	case *Notice:
-		if err := Precheck(p, m.Latest); err != nil || m.InForce == nil {
+		if err := precheck(p, m.Latest); err != nil || m.InForce == nil {
 			return err
 		}
-		return Precheck(p, m.InForce)
+		return precheck(p, m.InForce)
 	case *Amendments:
 		_, err := p.Amend(m.List...)
 		return err
 	case *Materials:
 		for _, rep := range m.Reports {
-			if err := Precheck(p, rep); err != nil {
+			if err := precheck(p, rep); err != nil {
 				return err
 			}
 		}
@@ -81,6 +88,9 @@ func PrecheckFrame(p *pool.Pool, frame []byte, m Message) error {
 		return Precheck(p, m)
 	}
 	r, err := p.Roster(rep.Roster)
+	if err == nil {
+		err = CheckBounds(p, rep)
+	}
 	if err != nil {
 		return unlessEarly(err)
 	}

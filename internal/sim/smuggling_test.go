@@ -78,8 +78,9 @@ func TestReplicaCannotSlipFalseOutputsToOneThatRejoins(t *testing.T) {
 func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 	const ballast = 4000
 	loader := treachery("ballast", pool.ReplicaRole, func(t traitor) plot {
+		loaded := map[pool.Party]uint64{} // the newest interval that the liar has told each agent of
 		t.w.hatch(func(p packet) []packet {
-			if _, notice := p.Message.(*protocol.Notice); notice && p.From != t.party {
+			if n, ok := p.Message.(*protocol.Notice); ok && p.From != t.party && loaded[p.To] < n.Latest.Last() {
 				return nil // the liar's comes first
 			}
 			return []packet{p}
@@ -87,7 +88,7 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 		return func(p packet) []packet {
 			if genuine, ok := p.Message.(*protocol.Notice); ok {
 				n := *genuine
-				n.Latest = withFalseParts(n.Latest, ballast)
+				n.Latest, loaded[p.To] = withFalseParts(n.Latest, ballast), n.Latest.Last()
 				return carrying(p, &n)
 			}
 			return []packet{p}

@@ -1,0 +1,245 @@
+package protocol
+
+import (
+	"math"
+	"reflect"
+
+	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/sparse"
+)
+
+// This file gives every number and length in every message its bound. CheckBounds applies
+// them before anything else reads a message, and a test fails on a field that has none.
+//
+// A bound is never reached by rounding or by bad luck: no honest party can exceed one, whatever
+// it has been sent. It makes a message safe to hold and to count with. Whether the figures are
+// right is for the checks that follow.
+
+// A bound is the most that a number, or the length of a list or a text, may be. It is given the
+// pool's extents, and that of the region to which the field belongs: see owners.
+type bound func(all *pool.Extents, own pool.Extent) uint64
+
+func atMost(most uint64) bound { return func(*pool.Extents, pool.Extent) uint64 { return most } }
+
+func ofPool(count func(*pool.Extents) int) bound {
+	return func(all *pool.Extents, _ pool.Extent) uint64 { return uint64(count(all)) }
+}
+
+func ofRegion(count func(pool.Extent) int) bound {
+	return func(_ *pool.Extents, own pool.Extent) uint64 { return uint64(count(own)) }
+}
+
+// maxFigure bounds every float, so that no product of three can overflow. Package admm holds
+// each kind of figure to a range of its own as well.
+const maxFigure = 1e100
+
+// Bounds that are the same in every pool.
+var (
+	// aToken is only ever compared or echoed, and never counted on from.
+	aToken = atMost(math.MaxUint64)
+	// aCount is exact in JSON, and no sum of a thousand can overflow.
+	aCount = atMost(1<<53 - 1)
+	// anID names a region, a bus, a generator or a branch.
+	anID  = atMost(math.MaxInt32)
+	aTurn = atMost(maxTurn)
+	// aRound leaves room for the numbers that an agent reserves beyond the last turn's.
+	aRound = atMost(LastRound(maxTurn + 1))
+	// aTime is in milliseconds. It ends in the year 2248, and fits a time.Duration.
+	aTime = atMost(1 << 43)
+	// enrolled is for what an amendment brings, which no roster so far can know of.
+	enrolled = atMost(1 << 20)
+)
+
+// Bounds that follow from the roster.
+var (
+	agents   = ofPool(func(x *pool.Extents) int { return x.Agents })
+	replicas = ofPool(func(x *pool.Extents) int { return x.Replicas })
+	members  = ofPool(func(x *pool.Extents) int { return x.Agents + x.Replicas })
+	// requested is how many things one request may name: a round needs two for each region.
+	requested   = ofPool(func(x *pool.Extents) int { return MaxRequested(x.Agents) })
+	allBranches = ofPool(func(x *pool.Extents) int { return x.Total.Lines + x.Total.Ties })
+	// allLimits has each branch in each direction, after the loss of any other or of none, and
+	// each island's balance.
+	allLimits = ofPool(func(x *pool.Extents) int {
+		n := x.Total.Lines + x.Total.Ties
+		return 2*n*n + x.Total.Buses
+	})
+)
+
+// Bounds that follow from a region's territory. Outages can make an island, and so a boundary
+// bus, of every bus.
+var (
+	buses    = ofRegion(func(e pool.Extent) int { return e.Buses })
+	busPairs = ofRegion(func(e pool.Extent) int { return e.Buses * e.Buses / 2 })
+	gens     = ofRegion(func(e pool.Extent) int { return e.Gens })
+	lines    = ofRegion(func(e pool.Extent) int { return e.Lines })
+	ties     = ofRegion(func(e pool.Extent) int { return e.Ties })
+	branches = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties })
+	// columns are those of a report's model: its boundary buses, and the lines that it watches.
+	columns = ofRegion(func(e pool.Extent) int { return e.Buses + e.Lines })
+	// units are the pieces of the generators' offers, and a shortage and a surplus at each bus.
+	units = ofRegion(unitsIn)
+	// bids are those units, and as many blocks.
+	bids = ofRegion(func(e pool.Extent) int { return 2 * unitsIn(e) })
+)
+
+func unitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1) + 2*e.Buses }
+
+// MaxRequested is how many digests a Need may hold, in a pool of so many agents.
+func MaxRequested(agents int) int { return 2*agents + RoundWindow }
+
+// owners says which field names the region that a whole value belongs to. The outermost
+// counts, so a report cannot borrow another region's room. What has no owner is held to the
+// widest territory.
+var owners = map[reflect.Type]string{
+	reflect.TypeFor[Report]():          "Region",
+	reflect.TypeFor[Lines]():           "Region",
+	reflect.TypeFor[Part]():            "Region",
+	reflect.TypeFor[admm.Equivalent](): "Region",
+	reflect.TypeFor[admm.Boundary]():   "Region",
+	reflect.TypeFor[admm.StandIn]():    "Equivalent.Region",
+}
+
+// fields gives some fields of a struct, named with spaces between, their bounds: one for each
+// level of list or text, and then one for an integer. So a []int takes two, and a []float64 or
+// a []Part one. Floats, booleans, arrays of bytes and structs take none.
+type fields map[string][]bound
+
+var bounds = map[reflect.Type]fields{
+	// Where a party stands.
+	reflect.TypeFor[Position](): {"Version": {anID}, "Turn": {aTurn}, "Settled": {aCount}},
+	reflect.TypeFor[Ballot]():   {"Turn": {aTurn}, "Round": {aRound}},
+	reflect.TypeFor[Standing](): {
+		"Challenge Echo":         {aToken},
+		"Signed Certified Acted": {aRound},
+		"Interval":               {aCount},
+		"AgeMs":                  {aTime},
+		"ReportBytes":            {atMost(math.MaxInt32)},
+	},
+	reflect.TypeFor[View]():     {"Challenge Probe": {aToken}},
+	reflect.TypeFor[Status]():   {"Certified": {aRound}, "Barred": {members}, "Probe Echo": {aToken}, "MyMs": {aTime}, "YourMs": {aCount}},
+	reflect.TypeFor[Handover](): {"Done": {replicas}},
+	reflect.TypeFor[Done]():     {"Turn": {aTurn}, "Replica": {replicas}},
+
+	// Rounds. Two headers for one round are proof of a lie whatever its number. But one whose
+	// number is beyond its turn's is never filed, signed or certified: see Header.InTurn.
+	reflect.TypeFor[Header]():           {"Interval": {aCount}, "Turn": {aTurn}, "Round": {aToken}, "Leader": {replicas}},
+	reflect.TypeFor[Round]():            {"Inputs": {agents}},
+	reflect.TypeFor[Update]():           {"Path": {atMost(maxPathLength)}},
+	reflect.TypeFor[Countersignature](): {"Witness": {replicas}},
+	reflect.TypeFor[Certificate]():      {"Witnesses": {replicas}},
+	reflect.TypeFor[Aggregate]():        {"Signers": {ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })}},
+	reflect.TypeFor[Report]():           {"Interval": {aCount}, "Region": {anID}, "Life": {aToken}, "Round After": {aRound}},
+	reflect.TypeFor[Result]():           {"Overloads": {branches}, "Inputs": {aCount}},
+	reflect.TypeFor[Lines]():            {"Region": {anID}, "List": {lines}},
+
+	// Outcomes.
+	reflect.TypeFor[Head]():     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
+	reflect.TypeFor[Part]():     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}},
+	reflect.TypeFor[Leaf]():     {"Region": {anID}, "Covered Inputs": {aCount}},
+	reflect.TypeFor[Draft]():    {"Parts Boundaries Endorsements": {agents}},
+	reflect.TypeFor[Final]():    {"Openings": {agents}},
+	reflect.TypeFor[Opening]():  {"Path": {atMost(maxPathLength)}},
+	reflect.TypeFor[Inquiry]():  {"Region": {anID}, "Show": {agents, anID}},
+	reflect.TypeFor[Exhibit]():  {"Region": {anID}, "Interval": {aCount}, "Openings": {agents}},
+	reflect.TypeFor[Held]():     {"Path": {atMost(maxPathLength)}},
+	reflect.TypeFor[Proposal](): {"Inputs": {agents}},
+	reflect.TypeFor[Refusal]():  {"First Last InForce": {aCount}, "Reason": {atMost(MaxReasonBytes)}},
+	reflect.TypeFor[Outcome]():  {"Parts": {agents}, "Receipts": {replicas}},
+	reflect.TypeFor[Receipt]():  {"Replica": {replicas}},
+	reflect.TypeFor[Notice]():   {"Path": {atMost(maxPathLength)}},
+
+	// What replicas ask of each other.
+	reflect.TypeFor[Need]():      {"Digests": {requested}},
+	reflect.TypeFor[Materials](): {"Reports Equivalents StandIns": {requested}},
+	reflect.TypeFor[Content]():   {"Parts": {agents}},
+	reflect.TypeFor[Lack]():      {"Interval": {aCount}, "Round": {aRound}, "Regions": {agents, anID}},
+	reflect.TypeFor[Relay]():     {"Seals": {agents}},
+	reflect.TypeFor[SealShare](): {"Region": {anID}},
+
+	// History and proofs.
+	reflect.TypeFor[Fetch]():       {"From": {aCount}, "Raft": {atMost(maxRaftBytes)}},
+	reflect.TypeFor[Records]():     {"Raft": {atMost(maxRaftBytes)}, "Records": {atMost(FetchRecords)}},
+	reflect.TypeFor[Record]():      {"Incidents": {atMost(pool.MaxAgents)}, "Rounds ElapsedMs": {aToken}},
+	reflect.TypeFor[Incident]():    {"DetectedRound": {aToken}, "DetectedMs": {aTime}},
+	reflect.TypeFor[Recipients]():  {"Shares": {agents}},
+	reflect.TypeFor[SingleShare](): {"Position": {agents}},
+	reflect.TypeFor[Proof]():       {"Offence": {atMost(math.MaxUint8)}},
+
+	// A region's network.
+	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {busPairs}, "Ties": {ties}},
+	reflect.TypeFor[sparse.Edge]():     {"From To": {buses}},
+	reflect.TypeFor[admm.Line]():       {"Branch": {anID}, "Terms": {buses}},
+	reflect.TypeFor[admm.Limit]():      {"Branch": {anID}, "Terms": {buses}},
+	reflect.TypeFor[admm.Term]():       {"Bus": {buses}},
+	reflect.TypeFor[admm.StandIn]():    {"InjectionsMW": {buses}, "Guards": {lines}},
+	reflect.TypeFor[grid.Region]():     {"ID": {anID}, "Buses": {buses}, "Gens": {gens}, "Lines": {lines}, "Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
+	reflect.TypeFor[grid.Bus]():        {"ID": {anID}},
+	reflect.TypeFor[grid.Gen]():        {"ID Bus": {anID}, "Curve": {atMost(grid.MaxCurvePoints)}},
+	reflect.TypeFor[grid.Branch]():     {"ID From To": {anID}},
+	reflect.TypeFor[grid.Tie]():        {"Neighbour": {anID}},
+
+	// Its reports.
+	reflect.TypeFor[admm.Report](): {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Movable": {units}, "Steps": {anID}},
+	reflect.TypeFor[admm.Bids]():   {"Offers Blocks": {units}},
+	reflect.TypeFor[admm.Bid]():    {"Footprint": {columns}},
+	reflect.TypeFor[admm.Reach]():  {"Prices": {columns}, "LeastMW MostMW": {buses}},
+
+	// The leader's answers.
+	reflect.TypeFor[admm.Update](): {"Slices": {agents}},
+	reflect.TypeFor[admm.Slice](): {
+		"Prices Angles FinePrices FineAngles": {buses},
+		"TieShadows":                          {ties},
+		"LineShadows":                         {lines},
+		"TakenMW":                             {bids},
+		"Over":                                {branches},
+		"Watch":                               {branches, anID},
+	},
+	reflect.TypeFor[admm.Signals]():    {"Step": {anID}},
+	reflect.TypeFor[admm.Schedule]():   {"OutputMW": {units}, "InjectionsMW": {buses}, "Binding": {lines}},
+	reflect.TypeFor[admm.Pricing]():    {"Sums": {allLimits}, "Meters": {branches}},
+	reflect.TypeFor[admm.Sum]():        {"Group Case": {aCount}, "Parts": {allBranches}},
+	reflect.TypeFor[admm.Part]():       {"Region Branch": {anID}},
+	reflect.TypeFor[admm.Meter]():      {"Branch": {anID}},
+	reflect.TypeFor[admm.Infeasible](): {"Cause": {atMost(MaxReasonBytes)}, "Regions": {agents, anID}, "Weights": {allLimits}},
+	reflect.TypeFor[admm.Weight]():     {"Region Branch Bus": {aCount}},
+
+	// A region's result.
+	reflect.TypeFor[admm.Result]():     {"Priced": {lines}},
+	reflect.TypeFor[admm.Outputs]():    {"Gens": {gens}, "Prices Shortages Surpluses": {buses}, "Constraints": {branches}},
+	reflect.TypeFor[admm.Output]():     {"Gen": {anID}},
+	reflect.TypeFor[admm.Price]():      {"Bus": {anID}},
+	reflect.TypeFor[admm.Constraint](): {"Branch": {anID}},
+	reflect.TypeFor[admm.Unbalance]():  {"Bus": {anID}},
+	reflect.TypeFor[admm.Overload]():   {"Branch": {anID}},
+	reflect.TypeFor[admm.Boundary](): {
+		"Region":                              {anID},
+		"Buses":                               {buses, anID},
+		"Angles Prices FineAngles FinePrices": {buses},
+		"Ties TieShadows":                     {ties},
+		"Binding":                             {lines},
+		"Over":                                {branches},
+	},
+
+	// Amendments. Package pool holds them to more, once a quorum's consents have been checked.
+	reflect.TypeFor[Amendments]():         {"List": {atMost(maxAmendments)}},
+	reflect.TypeFor[pool.Amendment]():     {"Version": {anID}, "Reason Enrol Consents": {enrolled}, "Remove": {enrolled, anID}},
+	reflect.TypeFor[pool.Consent]():       {"Region": {anID}},
+	reflect.TypeFor[pool.Member]():        {"Name Address API": {enrolled}},
+	reflect.TypeFor[pool.Party]():         {"Role": {atMost(math.MaxUint8)}, "ID": {anID}},
+	reflect.TypeFor[pool.Territory]():     {"Buses Gens Lines": {enrolled, anID}, "Ties": {enrolled}},
+	reflect.TypeFor[pool.Tie]():           {"Branch From To Neighbour": {anID}},
+	reflect.TypeFor[grid.Outline]():       {"GenBuses": {enrolled, anID}},
+	reflect.TypeFor[grid.Names]():         {"Buses Gens Branches": {enrolled}},
+	reflect.TypeFor[grid.Name]():          {"ID": {anID}, "Name": {enrolled}},
+	reflect.TypeFor[grid.Market]():        {"Interfaces": {atMost(grid.MaxInterfaces)}},
+	reflect.TypeFor[grid.Interface]():     {"ID": {anID}, "Branches": {atMost(grid.MaxInterfaceBranches), anID}},
+	reflect.TypeFor[grid.Contingencies](): {"Branches": {atMost(grid.MaxContingencies), anID}},
+	reflect.TypeFor[pool.Settings](): {
+		"StartMs PeriodMs DeadlineMs PatienceMs": {aTime},
+		"MaxAbsent MinRounds Quorum WindowCents": {aCount},
+		"Method":                                 {enrolled},
+	},
+}
