@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -133,7 +132,7 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 	if problem := n.inputs.Status().Problem; problem != "" {
 		n.log.event(protocol.Event{Kind: protocol.Trouble, Detail: problem})
 	}
-	if err := n.build(time.Now()); err != nil {
+	if err := n.build(n.now()); err != nil {
 		return nil, fmt.Errorf("%s: %w", party.Dir, err)
 	}
 	return n, nil

@@ -84,6 +84,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *pr
 	s.counter("window_waits", "Times that a member had to wait, because the loop had not taken its earlier frames.", h.inbox.waits.Load())
 	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load())
 	s.flag("disk_failing", "1 if the last write failed.", h.problem() != "")
+	s.gauge("clock_leap_seconds", "How far the system clock has leapt ahead of the time that this party goes by.", h.leap().Seconds())
 	s.gauge("replica_links", "Links to replicas that are up.", float64(h.replicaCount.Load()))
 	roster := h.pool.Load().Current()
 	s.gauge("roster_version", "The version of pool.json in force.", float64(roster.Version))
@@ -93,7 +94,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *pr
 	s.gauge("settled_interval", "The newest interval whose outcome is known here.", float64(settled))
 	if inForce != nil {
 		s.gauge("dispatch_interval", "The interval of the dispatch in force.", float64(inForce.Interval))
-		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", time.Since(time.UnixMilli(inForce.OpenedMs)).Seconds())
+		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", h.now().Sub(time.UnixMilli(inForce.OpenedMs)).Seconds())
 		s.gauge("dispatch_absent_regions", "Regions that the dispatch in force does not cover.", float64(len(inForce.Absent)))
 	}
 	return s

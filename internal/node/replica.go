@@ -97,7 +97,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 		return fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
 	r.settled, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
-	if err := r.build(time.Now()); err != nil {
+	if err := r.build(r.now()); err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)
 	}
 	r.look()
