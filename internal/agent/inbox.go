@@ -20,8 +20,11 @@ type inbox struct {
 	// Deliveries are kept by sender, so that a leader which floods the agent
 	// cannot displace the round that a witness has passed on.
 	deliveries [pool.MaxReplicas + 1][]*delivery
+	// spoilt has the last header that came from each with content that the agent turned away.
+	// The header may be half of a proof, so it is shown again like any other.
+	spoilt [pool.MaxReplicas + 1]*protocol.Share
 
-	// So are the certificates of updates that it has not acted on. The newest of all
+	// The certificates of updates that it has not acted on are kept by sender too. The newest of all
 	// may be for a round that the agent cannot answer.
 	updates [pool.MaxReplicas + 1]*protocol.Certificate
 
@@ -118,7 +121,8 @@ func (a *Agent) take(from int, d *delivery) error {
 		a.repeatAnswer(from, d)
 	} else if err := a.checkContent(roster, d); err != nil {
 		if first {
-			a.show(&protocol.Share{Header: d.header})
+			in.spoilt[from] = &protocol.Share{Header: d.header}
+			a.show(in.spoilt[from])
 		}
 		return err
 	}

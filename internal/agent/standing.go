@@ -130,13 +130,18 @@ func (a *Agent) repeatVotes(to pool.Party) {
 }
 
 // uncertified lists the agent's answers to all but certified updates. Any of their
-// headers may be a lie told while the agent was cut off.
+// headers may be a lie told while the agent was cut off, or while the replicas crashed.
 func (in *inbox) uncertified() (shares []*protocol.Share) {
 	for _, list := range in.deliveries {
 		for _, d := range list {
 			if d.share != nil && !d.certified {
 				shares = append(shares, d.share)
 			}
+		}
+	}
+	for _, s := range in.spoilt {
+		if s != nil {
+			shares = append(shares, s)
 		}
 	}
 	return shares
@@ -182,7 +187,7 @@ func (a *Agent) sendStanding(id int) {
 
 func (a *Agent) standing(id int) protocol.Standing {
 	s := protocol.Standing{
-		Position: a.position(), Challenge: a.challenge, Echo: a.replicas[id].probe,
+		Position: a.position(), Challenge: a.challenge, Echo: a.replicas[id].probe, ClockMs: max(a.clock.Wall.UnixMilli(), 0),
 		Signed: max(a.numbers.signed, a.numbers.acted), Acted: a.numbers.acted, Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
 	}
 	if it := a.interval; it != nil {

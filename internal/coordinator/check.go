@@ -199,7 +199,8 @@ func (w *witness) checkRefusal(leader *peer, rd *rounds.Round) error {
 		return errors.New("its refusal does not follow the ledger")
 	}
 	clockError := min(time.Second, it.timing.Deadline/10)
-	if m.Refusal.Last <= it.overdue(w.clock.Wall.Add(clockError)) || w.majorityRefuses(rd) {
+	timeIsUp := m.Refusal.Last <= it.overdue(w.clock.Wall.Add(clockError)) && w.agentsAllowRefusal(m.Refusal.Last)
+	if timeIsUp || w.majorityRefuses(rd) {
 		rd.Checked, w.checking = true, true
 		return nil
 	}

@@ -71,6 +71,7 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 		l.announcedAt = c.now()
 	}
 	l.connected, l.standing = true, *m
+	c.agentClocks[region] = agentClock{time.UnixMilli(m.ClockMs), c.now()}
 	c.past.Saw(pool.Agent(region), m.Position)
 	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval == c.it.number {

@@ -15,7 +15,8 @@ func TestAnIntervalIsRefusedForTimeOnlyWhenItsTimeIsUp(t *testing.T) {
 	b := ready(t)
 	b.objects(b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil), "for no reason")
 	b = ready(t)
-	b.now = b.now.Add(56 * time.Second)
+	b.now = b.now.Add(55 * time.Second)
+	b.wait(time.Second) // for any agents to show their clocks
 	if b.countersigns(b.p.Propose(b.p.NextRefusal(2, "late"), ballot(1, 1), nil)) {
 		t.Error("the witness signed away the next interval too")
 	}

@@ -205,6 +205,9 @@ func (s *state) awaitsReturn(inputs protocol.Inputs) bool {
 // refuseForTime refuses every interval whose time is up.
 func (l *leader) refuseForTime() {
 	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.it.withoutAbsent)
+	if !l.agentsAllowRefusal(last) {
+		return
+	}
 	if _, err := l.absentees(); err != nil && reason == "" {
 		reason = err.Error() // its turn began too late for it to have tried
 	}

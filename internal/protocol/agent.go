@@ -33,6 +33,7 @@ type Standing struct {
 	Position
 	Challenge uint64 // drawn at each start; zero once the agent has caught up
 	Echo      uint64 // the newest Probe of the replica that this is sent to
+	ClockMs   int64  // what the agent's clock shows, since 1970
 
 	// These are of the oldest interval that is not settled.
 	Signed    uint64 // the agent signs only later rounds than this
@@ -104,6 +105,7 @@ func (s *Standing) Code(c *wire.Coder) {
 	s.Position.Code(c)
 	wire.Uint(c, &s.Challenge)
 	wire.Uint(c, &s.Echo)
+	wire.Uint(c, &s.ClockMs)
 	wire.Uint(c, &s.Signed)
 	wire.Uint(c, &s.Certified)
 	s.Shown.Code(c)

@@ -233,6 +233,25 @@ func (b *Book) Latest(turn uint64) (latest *Round) {
 	return latest
 }
 
+// Next is the round that a witness must deal with. That is the Latest, unless the turn's leader
+// has signed an update or a dispatch since the newest certified round, and dropped it before the
+// witness found it right. Earlier rounds were an honest witness's to judge, since one of them signed
+// that certificate.
+func (b *Book) Next(turn uint64) *Round {
+	next := b.Latest(turn)
+	for _, rd := range b.rounds {
+		h := &rd.Header
+		proposal := h.Final && !h.AsksForSeal() // computes nothing, and so can prove no lie
+		if h.Turn != turn || !h.InTurn(b.roster) || proposal || rd.Checked || b.newest != nil && h.Round <= b.newest.Header.Round {
+			continue
+		}
+		if h.Round < next.Header.Round {
+			next = rd
+		}
+	}
+	return next
+}
+
 // Highest is the highest round number that is known to have been used, by a
 // leader in its own turn, up to the given turn.
 func (b *Book) Highest(turn uint64) (highest uint64) {

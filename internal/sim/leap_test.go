@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// leap sets a node's clock forward. Unlike ClockJump it does not tell the referee, which so excuses nothing.
+func leap(by time.Duration) Harm {
+	return Harm{"clock leap", func(_ *world, n *node) func() {
+		n.skew += by
+		return func() { n.skew -= by }
+	}}
+}
+
+// onTheTimetable demands that no interval was settled before it had opened.
+func onTheTimetable(_ Scenario, r *Result) error {
+	for n, interval := range r.Intervals {
+		if interval.Outcome != nil && interval.Took() < 0 {
+			return fmt.Errorf("interval %d was settled %v before it opened", n, -interval.Took())
+		}
+	}
+	return nil
+}
+
+func periodic(s Scenario) Scenario {
+	s.Settings.DeadlineMs, s.Settings.PeriodMs = 20_000, 20_000
+	return s
+}
+
+func TestLeapOfTheClocksUsesUpNoFuture(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for _, f := range []Fault{
+			{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: AllReplicas, For: 3 * time.Second, What: leap(24 * time.Hour)},
+			{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: Everyone, For: 3 * time.Second, What: leap(24*time.Hour + time.Second)},
+			{At: Moment{Interval: 2, Message: "Update"}, Whom: Everyone, What: leap(time.Minute)}, // this one lasts
+		} {
+			play(t, periodic(audited(replicas, 3, f)), allSaved, onTheTimetable)
+		}
+	})
+}
+
+// Replicas that start on a wrong clock cannot tell it from a long outage. But the agents can.
+func TestReplicasThatStartTomorrowRefuseNoFuture(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		at := Moment{Interval: 1, Message: "Notice", Delay: time.Second}
+		play(t, periodic(audited(replicas, 3,
+			Fault{At: at, Whom: AllReplicas, For: 10 * time.Second, What: leap(24 * time.Hour)},
+			Fault{At: at, Whom: AllReplicas, For: time.Second, What: gone})), allSaved, onTheTimetable)
+	})
+}
