@@ -233,14 +233,17 @@ def leaf(d, r, roster):
         own = [e for e in d[name] if e["region"] == region]
         need(name == "constraints" or region in d["absent"] or [e[key] for e in own] == land.get(name, []), f"region {region}'s {name} are not its own")
         outputs += series(own, key, field, name == "buses")
-    short, dumped, over = ([v for v in d["violations"] if (v["region"], v["kind"]) == (region, kind)] for kind in PRICES)
+    short, dumped, over = ([v for v in d["violations"] if (v["region"], v["kind"]) == (region, kind) and not v.get("held")] for kind in PRICES)
+    held = sorted(({"bus": v["bus"], "mw": v["mw"] if v["kind"] == "shortage" else -v["mw"]}
+                   for v in d["violations"] if v["region"] == region and v.get("held")), key=lambda v: v["bus"])
+    need(not held or region in d["absent"], f"region {region} is present, and has no held exchange")
     branches = land.get("lines", []) + [t["branch"] for t in land.get("ties", []) if t["from"] in land["buses"]]
-    need(all(v["bus"] in land["buses"] for v in short + dumped) and all(v["branch"] in branches for v in over),
+    need(all(v["bus"] in land["buses"] for v in short + dumped + held) and all(v["branch"] in branches for v in over),
          f"region {region}'s violations are not its own")
     outputs += series(short, "bus", "mw") + series(dumped, "bus", "mw")
     sums = [signed_int(steps(r[k], n)) for k, n in (("cost", 4), ("load_mw", 6), ("load_payment", 4), ("generator_revenue", 4))]
     return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), raw(digest("outputs", outputs, *sums)),
-                      raw(digest("overloads", series(over, "branch", "mw"))), raw(r["boundary"]), raw(r["stand_in"])))
+                      raw(digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"))), raw(r["boundary"]), raw(r["stand_in"])))
 
 
 def merkle_root(entries):

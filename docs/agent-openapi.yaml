@@ -249,7 +249,7 @@ components:
             required: [kind, mw, price, region]
             properties:
               {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
-               mw: {type: number}, price: {type: number}, region: {type: integer}}
+               mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean}}
         penalty: {type: number, description: "Of those, in $/h."}
 
     Totals:

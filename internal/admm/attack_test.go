@@ -72,7 +72,7 @@ func attackers() map[string]attacker {
 
 func falseProof(_ uint64, r *admm.Report) {
 	if r.Reach != nil {
-		r.Reach.LeastMW[0], r.Reach.MostMW[0] = -1e6, -1e6
+		r.Exports[0] = admm.Span{-1e6, -1e6}
 	}
 }
 

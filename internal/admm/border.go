@@ -46,6 +46,9 @@ func (b *Boundary) inside(e *Equivalent, injectionsMW []float64, priced []Limit)
 // checkBorder checks the ties, and that both power and prices balance at each
 // boundary bus. It allows allowedMW of imbalance on top of its own tolerance.
 func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []Limit, allowedMW float64, k leeway, neighbours map[int]*Boundary) error {
+	if err := b.checkCurtailShares(e); err != nil {
+		return err
+	}
 	t := b.inside(e, injectionsMW, priced)
 	surplusMW, pull, stiffness := t.surplusMW, t.pull, t.stiffness
 	allowedMW += k * signedMismatchMW
@@ -58,6 +61,9 @@ func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []L
 			continue
 		}
 		bus, isFrom := ownEnd(b.Buses, &b.Ties[i])
+		if shareAt(b.Curtail, bus) != shareAt(far.Curtail, farBus) {
+			return fmt.Errorf("held exchanges give way by different shares at the two ends of tie %d", tie.ID)
+		}
 		outward := -1.0
 		if isFrom {
 			outward = 1

@@ -237,7 +237,7 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 		if err != nil {
 			return err
 		}
-		s.report = &Report{Residuals: &Residuals{}}
+		s.report = &Report{Residuals: &Residuals{}, Exports: c.regions[i].statedExports()}
 		claims[i] = c.regions[i].claim(s)
 		if err := claims[i].Result.Validate(); err != nil {
 			return err
@@ -285,7 +285,7 @@ func (m *market) probe(weights []Weight) *market {
 		if r != nil {
 			s := r.states[0]
 			s.slice = &Slice{Prices: probed.buses(p.prices, i)}
-			c.in[i].Report.Reach = r.reach(s, r.prices(s, s.slice.Prices, s.shadows))
+			c.in[i].Report.Reach, c.in[i].Report.Exports = r.reach(s, r.prices(s, s.slice.Prices, s.shadows)), r.exports
 		}
 	}
 	return probed

@@ -3,6 +3,7 @@ package admm
 import (
 	"errors"
 	"math"
+	"slices"
 )
 
 // A Verdict is what a witness makes of an update.
@@ -114,7 +115,8 @@ func (m *market) fits(u *Update) bool {
 }
 
 // read is the inverse of update. It fails if the slices disagree on a tie,
-// price an open one, exceed the ceiling, or measure angles from anywhere but the roots.
+// price an open one, exceed the ceiling, measure angles from anywhere but the roots, or
+// curtail held exchanges by any other share than the market's.
 func (m *market) read(u *Update) (p *point, ok bool) {
 	p, ok = m.newPoint(), true
 	priced := 0
@@ -127,6 +129,7 @@ func (m *market) read(u *Update) (p *point, ok bool) {
 		}
 		copy(m.lines(p.multipliers, i), s.LineShadows)
 		copy(m.taken(p.takenMW, i), s.TakenMW)
+		ok = ok && slices.Equal(s.Curtail, m.sharesOf(i))
 		for _, shadow := range s.TieShadows {
 			if shadow != 0 {
 				priced++

@@ -23,7 +23,7 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 	}
 	const ordinary, request, schedule = 0, 1, 2
 	reach := func(x *exchange) {
-		x.answer.Reach = &Reach{Prices: []float64{1, 2}, LeastMW: []float64{0}, MostMW: []float64{0}}
+		x.answer.Reach, x.answer.Exports = &Reach{Prices: []float64{1, 2}}, []Span{{}}
 	}
 	for _, c := range []struct {
 		round int

@@ -106,7 +106,7 @@ func (r *Region) disclose(from *state, slice *Slice) (next *state, err error) {
 		residuals = &Residuals{}
 	}
 	next.report = &Report{BaseMW: make([]float64, len(slice.Prices)), Movable: from.report.Movable, Huge: from.report.Huge,
-		Residuals: residuals, Disclosure: &Disclosure{*r.data}}
+		Residuals: residuals, Exports: r.statedExports(), Disclosure: &Disclosure{*r.data}}
 	return next, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"tieline.dev/tieline/internal/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -110,20 +109,20 @@ func (m *market) probed() bool {
 	return !m.anyReport(func(r *Report) bool { return r.Reach == nil })
 }
 
-// exports calls do with the least and the most that each piece of each region
-// can export to its island.
-func (m *market) exports(do func(region, island int, leastMW, mostMW float64)) {
-	for i, in := range m.in {
-		islands := m.island[m.start[i]:]
+// exports calls do with what each piece of each region can export to its island. Every
+// report must have its Exports.
+func (m *market) exports(do func(in *Input, island int, s Span)) {
+	for i := range m.in {
+		in := &m.in[i]
+		var spans []Span
 		if in.StandIn != nil {
-			for bus, mw := range in.StandIn.InjectionsMW {
-				do(in.Region, islands[bus], mw, mw)
-			}
-			continue
+			spans = in.equivalent().exchanges(m.heldMW(i))
+		} else {
+			spans = in.Report.Exports
 		}
-		_, first := sparse.Pieces(in.Equivalent.Links, len(in.Equivalent.Buses))
+		_, first := in.equivalent().pieces()
 		for piece, bus := range first {
-			do(in.Region, islands[bus], in.Report.Reach.LeastMW[piece], in.Report.Reach.MostMW[piece])
+			do(in, m.island[m.start[i]+bus], spans[piece])
 		}
 	}
 }
@@ -131,9 +130,9 @@ func (m *market) exports(do func(region, island int, leastMW, mostMW float64)) {
 // unbalancedIsland finds the island that is furthest from being able to balance.
 func (m *market) unbalancedIsland() (worst finding) {
 	surplusMW, shortMW := make([]float64, len(m.roots)), make([]float64, len(m.roots))
-	m.exports(func(_, island int, leastMW, mostMW float64) {
-		surplusMW[island] += leastMW
-		shortMW[island] -= mostMW
+	m.exports(func(_ *Input, island int, s Span) {
+		surplusMW[island] += s.LeastMW
+		shortMW[island] -= s.MostMW
 	})
 	at := -1
 	for island := range m.roots {
@@ -162,11 +161,22 @@ func (m *market) unbalancedIsland() (worst finding) {
 			p.prices[bus] = price
 		}
 	}
-	m.exports(func(region, island int, leastMW, mostMW float64) {
-		if island == at {
-			worst.needMW[region] -= max(price*leastMW, price*mostMW)
+	held, heldMW := map[int]float64{}, 0.0
+	m.exports(func(in *Input, island int, s Span) {
+		if needMW := -max(price*s.LeastMW, price*s.MostMW); island == at {
+			worst.needMW[in.Region] += needMW
+			if in.StandIn != nil && needMW > 0 {
+				held[in.Region] += needMW
+				heldMW += needMW
+			}
 		}
 	})
+	// If the island could balance but for the held exchanges, they are the cause. A neighbour
+	// that has opened its ties to a region in a blackout has only told the truth.
+	if heldMW > worst.missMW {
+		worst.needMW = held
+		return worst
+	}
 	m.measureFromSaved(&worst, p, 1)
 	return worst
 }
@@ -201,7 +211,7 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 	for i, in := range m.in {
 		perH := allowedPerH(m.firstLine[i], m.firstLine[i+1])
 		if in.StandIn != nil {
-			perH += dot(m.buses(p.prices, i), in.StandIn.InjectionsMW)
+			perH += dot(m.buses(p.prices, i), m.heldMW(i))
 		} else {
 			x, reach := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i)), in.Report.Reach
 			if addScaled(x, -1, reach.Prices); !within(tolerance*largest(p.multipliers), x...) {

@@ -108,7 +108,7 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 	c := honest(t)
 	valid := func(r R) error { return r.Validate(&c.StandIn.Equivalent) }
 	watch := func(r R, lines []Limit) { r.Watched, r.BaseMW, r.Slopes = lines, make([]float64, 2+len(lines)), nil }
-	c.Report.Reach = &Reach{Prices: []float64{1, 2}, LeastMW: []float64{0}, MostMW: []float64{1}}
+	c.Report.Reach, c.Report.Exports = &Reach{Prices: []float64{1, 2}}, []Span{{0, 1}}
 	eachFails(t, c.Report, valid,
 		func(r R) {
 			watch(r, counted(maxWatched+1, func(id int) Limit { return Limit{Branch: 100 + id, HighMW: 1} }))
@@ -133,10 +133,10 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 		func(r R) { r.Reach.Prices = make([]float64, 9) },
 		func(r R) { r.Reach.Prices[0] = nan },
 		func(r R) { r.Reach.PerH = nan },
-		func(r R) { r.Reach.LeastMW = nil },
-		func(r R) { r.Reach.MostMW = nil },
-		func(r R) { r.Reach.LeastMW[0] = nan },
-		func(r R) { r.Reach.MostMW[0] = nan },
+		func(r R) { r.Exports = nil },
+		func(r R) { r.Exports = append(r.Exports, Span{}) },
+		func(r R) { r.Exports[0].LeastMW = nan },
+		func(r R) { r.Exports[0].MostMW = nan },
 	)
 	_, fresh := newTestPool().centrally().close(t, congested(), 1)
 	eachFails(t, fresh().basedOn, valid,

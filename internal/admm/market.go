@@ -28,6 +28,8 @@ type market struct {
 	firstBid  []int      // likewise among a point's takenMW
 	overloads []overload // of the sums, whose rows come last; they follow the bids in takenMW
 	breached  bool       // see Solver.Breached
+	// curtailShares and curtailedMW are by bus, and nil unless a held exchange gives way: see curtail.go.
+	curtailShares, curtailedMW []float64
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	budget, work  int64
 	auctionBudget int64 // for all tries at an auction together
@@ -89,6 +91,7 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))
+	m.curtail()
 	return m
 }
 

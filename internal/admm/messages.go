@@ -58,6 +58,9 @@ type Report struct {
 	Steps int
 	// Residuals are those of the update answered; nil in an opening report.
 	Residuals *Residuals
+	// Exports has a span for each piece of the equivalent. It comes with a Reach, and with every
+	// report in a pool that prices shortages or surpluses: see curtail.go.
+	Exports []Span
 	// Reach answers an update whose prices are running away.
 	Reach *Reach
 	// Disclosure answers an update that says Disclose. The model is then blank.
@@ -80,8 +83,6 @@ type Reach struct {
 	// SparePerH is how much of PerH its generators leave unearned. It only
 	// tells how close the proven miss is to the real one.
 	SparePerH float64
-	// LeastMW and MostMW bound what each piece of the equivalent can export.
-	LeastMW, MostMW []float64
 }
 
 // A Slice is one region's part of an update. Shadow prices are positive where
@@ -96,6 +97,9 @@ type Slice struct {
 	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
 	TakenMW                []float64 // of each of the report's offers, and then of its blocks
 	Over                   Overloads // of the ties and those lines
+	// Curtail has, for each boundary bus, the share by which the held exchanges of its island
+	// give way. It is empty if none does: see curtail.go.
+	Curtail []float64
 	Pricing
 	Watch []int // lines that sums need it to watch
 	// Schedule is the region's part of a central solve, and nil in any other update.
@@ -214,6 +218,7 @@ func (r *Report) Code(c *wire.Coder) {
 	c.Bool(&r.Closing)
 	wire.Uint(c, &r.Steps)
 	wire.Optional(c, &r.Residuals)
+	wire.List(c, &r.Exports, maxBoundaryBuses)
 	wire.Optional(c, &r.Reach)
 	wire.Optional(c, &r.Disclosure)
 }
@@ -231,8 +236,6 @@ func (r *Reach) Code(c *wire.Coder) {
 	c.Floats(&r.Prices)
 	c.Float(&r.PerH)
 	c.Float(&r.SparePerH)
-	c.Floats(&r.LeastMW)
-	c.Floats(&r.MostMW)
 }
 
 // Code implements wire.Value.
@@ -245,6 +248,7 @@ func (s *Slice) Code(c *wire.Coder) {
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
 	wire.Each(c, &s.TakenMW, maxBids, codeMostlyZero)
 	s.Over.Code(c)
+	c.Floats(&s.Curtail)
 	s.Pricing.Code(c)
 	wire.Each(c, &s.Watch, maxWatched, wire.Uint[int])
 	wire.Optional(c, &s.Schedule)

@@ -144,7 +144,10 @@ func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) e
 	if len(priced) != len(own.Binding) {
 		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
 	}
-	return own.checkBorder(&s.Equivalent, slices.Clone(s.InjectionsMW), priced, 0, k, neighbours)
+	if !slices.Equal(own.Curtailed, s.curtailments(own.Curtail)) {
+		return errors.New("the held exchange does not give way by the share that its island was told")
+	}
+	return own.checkBorder(&s.Equivalent, s.curtailed(own.Curtail), priced, 0, k, neighbours)
 }
 
 // priced picks out the lines that have a shadow price, in order of their IDs.

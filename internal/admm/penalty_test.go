@@ -52,7 +52,6 @@ func TestHugeFlowsSettle(t *testing.T) {
 	}
 }
 
-// Only an island that cannot make up for its absent regions may be refused.
 func TestAbsentRegionsKeepTheirShortagesAndTheirLinesGiveWay(t *testing.T) {
 	t.Parallel()
 	overloaded := 0
@@ -68,9 +67,6 @@ func TestAbsentRegionsKeepTheirShortagesAndTheirLinesGiveWay(t *testing.T) {
 		}
 		p.absent = map[int]bool{data[i].ID: true}
 		iv, err := p.play(next)
-		if proof, refused := errors.AsType[*Infeasible](err); refused && len(proof.Weights) == 0 {
-			continue
-		}
 		if err != nil {
 			t.Fatalf("seed %d, round %d: %v", seed, iv.round, err)
 		}

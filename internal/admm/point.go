@@ -39,7 +39,7 @@ func (m *market) supply(p *point) {
 	net := m.net(p.multipliers)
 	for i, in := range m.in {
 		if in.StandIn != nil {
-			copy(m.buses(p.supplyMW, i), in.StandIn.InjectionsMW)
+			copy(m.buses(p.supplyMW, i), m.heldMW(i))
 			continue
 		}
 		x = offered(x[:0], m.buses(p.prices, i), m.lines(net, i))
@@ -184,7 +184,7 @@ func (m *market) cut(p *point, signals Signals) *Update {
 	for i, e := range m.equivalents {
 		u.Slices[i] = Slice{Prices: own(m.buses(p.prices, i)), Angles: own(m.buses(p.angles, i)),
 			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(net, i)),
-			TakenMW: own(m.taken(p.takenMW, i)), Pricing: pricing[i], Signals: signals}
+			TakenMW: own(m.taken(p.takenMW, i)), Curtail: m.sharesOf(i), Pricing: pricing[i], Signals: signals}
 		if m.stiff[i] {
 			u.Slices[i].FinePrices, u.Slices[i].FineAngles = own(m.buses(p.finePrices, i)), own(m.buses(p.fineAngles, i))
 		}

@@ -183,7 +183,7 @@ func (iv *interval) open(i int) error {
 		return err
 	}
 	iv.in[i] = Input{Region: id, Equivalent: e, Saved: iv.standIns[id]}
-	return iv.hear(letter{i, 0, report, errors.Join(report.Validate(e), CheckOpening(report))})
+	return iv.hear(letter{i, 0, report, errors.Join(report.Validate(e), CheckOpening(report), report.CheckExports(e, iv.data[i].Penalties))})
 }
 
 func (iv *interval) hear(l letter) error {
@@ -289,6 +289,9 @@ func (iv *interval) finish() (err error) {
 			if iv.boundaries[id], err = in.StandIn.Boundary(&iv.updates[iv.final-1].Slices[i]); err != nil {
 				return err
 			}
+			for _, v := range iv.boundaries[id].Curtailed {
+				judged[i].Buses[slices.IndexFunc(judged[i].Buses, func(b grid.Bus) bool { return b.ID == v.Bus })].LoadMW -= v.MW
+			}
 			continue
 		}
 		result, standIn, ok := iv.regions[id].Result(iv.final)
@@ -310,6 +313,7 @@ func (iv *interval) finish() (err error) {
 				iv.published[in.Region].CheckPenalties(iv.data[i].Penalties))
 		}
 		balance.Add(iv.published[in.Region])
+		balance.AddCurtailed(iv.boundaries[in.Region].Curtailed)
 	}
 	if err := errors.Join(err, balance.Check(len(iv.absent) > 0)); err != nil {
 		return err

@@ -20,6 +20,7 @@ type Region struct {
 	units    []unit
 	size     float64   // see sizeOf
 	idle     []float64 // each bus's injection with every unit at zero
+	exports  []Span    // see spans
 	released []bool    // by line: it was watched and let go in this interval
 	states   []*state  // ascending by round
 	kept     *memory
@@ -95,6 +96,7 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 	}
 	r.data, r.units = data, unitsOf(data, r.interior)
 	r.idle, r.size = idleOf(data, r.interior, r.units), sizeOf(r.units)
+	r.exports = r.spans()
 	r.released = make([]bool, len(r.interior.lines))
 
 	s := r.opening(r.method.Bids)

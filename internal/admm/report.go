@@ -28,6 +28,7 @@ func (r *Region) report(s *state, eps float64) *Report {
 // turns those into angles.
 func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *Report {
 	report := &Report{BaseMW: r.interior.spread(injections, sparse.Vector{}), Eps: eps}
+	report.Exports = r.statedExports()
 	for _, w := range watch {
 		report.BaseMW = append(report.BaseMW, r.interior.flowMW(w.line, injections))
 		report.Watched = append(report.Watched, w.limit)
@@ -111,15 +112,5 @@ func (r *Region) reach(s *state, prices []float64) *Reach {
 		reach.PerH += best
 		reach.SparePerH += best - prices[u.bus]*s.supplies[i].mw
 	}
-	piece, first := sparse.Pieces(n.equivalent.Links, len(n.equivalent.Buses))
-	exports := func(outputMW func(*unit, supply) float64) []float64 {
-		sums := make([]float64, len(first))
-		for i, mw := range n.spread(r.injections(s, outputMW), sparse.Vector{}) {
-			sums[piece[i]] += mw
-		}
-		return sums
-	}
-	reach.LeastMW = exports(func(u *unit, _ supply) float64 { return u.MinMW })
-	reach.MostMW = exports(func(u *unit, _ supply) float64 { return u.MaxMW })
 	return reach
 }

@@ -34,6 +34,9 @@ type Boundary struct {
 	SlackMW float64
 	LineCap float64   // as in the slice; whoever signs must insist that it is the pool's
 	Over    Overloads // of its lines and of all its ties
+	Curtail []float64 // as in the slice
+	// Curtailed is what those shares take from an absent region's held exchange.
+	Curtailed Curtailments
 	Pricing
 	// RoundingMW is how far the rounding of the region's own outputs moved its
 	// injections at the boundary. Only that region's check uses it.
@@ -65,6 +68,8 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	codeMostlyZero(c, &b.SlackMW)
 	codeMostlyZero(c, &b.LineCap)
 	b.Over.Code(c)
+	c.Floats(&b.Curtail)
+	b.Curtailed.Code(c)
 	b.Pricing.Code(c)
 	codeMostlyZero(c, &b.RoundingMW)
 }
@@ -81,7 +86,7 @@ func (b *Boundary) Validate() error {
 	}
 	ok := len(b.Angles) == len(b.Buses) && len(b.Prices) == len(b.Buses) && len(b.TieShadows) == len(b.Ties) &&
 		within(maxAngle, b.Angles...) && within(maxPrice, b.Prices...) && within(maxMultiplier, b.TieShadows...) &&
-		validFine(b.FineAngles, b.Angles) && validFine(b.FinePrices, b.Prices) &&
+		validFine(b.FineAngles, b.Angles) && validFine(b.FinePrices, b.Prices) && validShares(b.Curtail, len(b.Buses)) &&
 		validSlack(b.SlackMW) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
 	for _, l := range b.Binding {
 		ok = ok && l.Shadow != 0 && within(maxMultiplier, l.Shadow)
@@ -89,7 +94,7 @@ func (b *Boundary) Validate() error {
 	if !ok {
 		return errors.New("boundary values must be sane, one for each bus and tie, with binding lines ascending")
 	}
-	return errors.Join(b.validateCap(), b.checkNet())
+	return errors.Join(b.validateCap(), b.Curtailed.Validate(), b.checkNet())
 }
 
 // Validate checks the shape of a result from a sender who may be hostile.
@@ -119,7 +124,7 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 // Repeats reports whether b has the slice's values for its buses and ties.
 func (b *Boundary) Repeats(s *Slice) bool {
 	return slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
-		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) &&
+		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) && slices.Equal(b.Curtail, s.Curtail) &&
 		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap && slices.Equal(b.Over, s.Over)
 }
 
@@ -128,7 +133,7 @@ func (b *Boundary) Repeats(s *Slice) bool {
 func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
-		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over, Pricing: s.Pricing}
+		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over, Curtail: s.Curtail, Pricing: s.Pricing}
 	for i, shadow := range shadows {
 		if shadow != 0 {
 			b.Binding = append(b.Binding, Constraint{branch(i), shadow})

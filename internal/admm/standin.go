@@ -38,7 +38,9 @@ func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
 	if err := slice.validate(&s.Equivalent, len(s.Guards), 0); err != nil {
 		return nil, err
 	}
-	return newBoundary(&s.Equivalent, slice, slice.LineShadows, func(i int) int { return s.Guards[i].Branch }), nil
+	b := newBoundary(&s.Equivalent, slice, slice.LineShadows, func(i int) int { return s.Guards[i].Branch })
+	b.Curtailed = s.curtailments(slice.Curtail)
+	return b, nil
 }
 
 // guard finds a line's guard, or returns nil.

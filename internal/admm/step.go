@@ -60,7 +60,7 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 	}
 	next.report.Residuals = residuals
 	if slice.Peak >= probePrice {
-		next.report.Reach = r.reach(next, prices)
+		next.report.Reach, next.report.Exports = r.reach(next, prices), r.exports
 	}
 	if next.report.Validate(r.interior.equivalent) == nil {
 		return next

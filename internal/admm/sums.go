@@ -52,6 +52,13 @@ func (b *Balance) Add(o *Outputs) {
 	b.surplusMW, b.gens, b.prices = b.surplusMW+o.surplusMW(), b.gens+len(o.Gens), b.prices+len(o.Prices)
 }
 
+// AddCurtailed counts what an absent region's held exchange has given way by.
+func (b *Balance) AddCurtailed(list Curtailments) {
+	for _, v := range list {
+		b.surplusMW += v.MW
+	}
+}
+
 // Check sees that generation meets load, to within 10 W for each generator and
 // bus. If limits gave way for an absent region, each island may be out by more.
 // A reader cannot count the islands, so each bus counts as one.

@@ -132,6 +132,9 @@ func (r *Report) Validate(e *Equivalent) error {
 		min(x.MismatchMW, x.Price, x.OverloadMW, x.Energy) >= 0) {
 		return errors.New("a report's residuals are out of range")
 	}
+	if !r.validExports(e) {
+		return errors.New("a report's exports are out of range, or do not fit its equivalent")
+	}
 	if r.Reach != nil && !r.Reach.valid(e, size) {
 		return errors.New("a report's reach is out of range, or does not fit its equivalent")
 	}
@@ -154,10 +157,15 @@ func (r *Report) Validate(e *Equivalent) error {
 }
 
 func (r *Reach) valid(e *Equivalent, size int) bool {
-	_, pieces := sparse.Pieces(e.Links, len(e.Buses))
-	return len(r.Prices) >= len(e.Buses) && len(r.Prices) <= size && within(maxPrice, r.Prices...) &&
-		within(maxMoney, r.PerH, r.SparePerH) && len(r.LeastMW) == len(pieces) && len(r.MostMW) == len(pieces) &&
-		within(maxBaseMW, r.LeastMW...) && within(maxBaseMW, r.MostMW...)
+	return len(r.Prices) >= len(e.Buses) && len(r.Prices) <= size && within(maxPrice, r.Prices...) && within(maxMoney, r.PerH, r.SparePerH)
+}
+
+func (r *Report) validExports(e *Equivalent) bool {
+	if len(r.Exports) == 0 && r.Reach == nil {
+		return true
+	}
+	_, pieces := e.pieces()
+	return len(r.Exports) == len(pieces) && !slices.ContainsFunc(r.Exports, func(s Span) bool { return !within(maxBaseMW, s.LeastMW, s.MostMW) })
 }
 
 // Validate checks a stand-in from a sender who may be hostile.
@@ -177,7 +185,7 @@ func (s *StandIn) Validate() error {
 // validate checks a slice for a region with that equivalent and so many lines and bids.
 func (s *Slice) validate(e *Equivalent, lines, bids int) error {
 	if len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
-		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines || len(s.TakenMW) != bids {
+		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines || len(s.TakenMW) != bids || !validShares(s.Curtail, len(e.Buses)) {
 		return errors.New("the slice does not fit the report that it answers")
 	}
 	if s.Schedule != nil && !(s.Disclose && s.Closing) {

@@ -179,8 +179,8 @@ func Unwatch(_ uint64, r *admm.Report) {
 func SpoilProofs(_ uint64, r *admm.Report) {
 	if r.Reach != nil {
 		r.Reach.PerH = 1e50
-		for i := range r.Reach.MostMW {
-			r.Reach.LeastMW[i], r.Reach.MostMW[i] = -1e12, 1e12
+		for i := range r.Exports {
+			r.Exports[i] = admm.Span{LeastMW: -1e12, MostMW: 1e12}
 		}
 	}
 }

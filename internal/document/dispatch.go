@@ -2,6 +2,7 @@ package document
 
 import (
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
@@ -182,6 +183,10 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 	for _, v := range d.Violations {
 		switch p := parts[v.Region]; {
 		case p == nil:
+		case v.Held && v.Kind == protocol.Shortage:
+			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: v.MW})
+		case v.Held:
+			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: -v.MW})
 		case v.Kind == protocol.Shortage:
 			p.Outputs.Shortages = append(p.Outputs.Shortages, admm.Unbalance{Bus: v.Bus, MW: v.MW})
 		case v.Kind == protocol.Surplus:
@@ -189,6 +194,9 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 		default:
 			p.Overloads = append(p.Overloads, admm.Overload{Branch: v.Branch, MW: v.MW})
 		}
+	}
+	for i := range o.Parts { // the document lists its shortages before its surpluses
+		slices.SortFunc(o.Parts[i].Curtailed, func(a, b admm.Curtailment) int { return a.Bus - b.Bus })
 	}
 	return o, c.rebuild(o)
 }

@@ -28,3 +28,22 @@ func TestNoViolationCanBeChangedOrDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeldExchangeThatGaveWayIsListedUnderItsRegion(t *testing.T) {
+	p := pooltest.NewStrained()
+	p.Regions[3].Buses[0].LoadMW += 20 // so that it imports
+	p.Open().Save()
+	for _, r := range p.Regions {
+		for i := range r.Ties {
+			r.Ties[i].InService = r.Ties[i].Neighbour != 4
+		}
+	}
+	genuine, _ := document.WriteOutcome(p.Pool, p.Open(4).Save())
+	const mark = `"region":4,"held":true`
+	if _, err := document.ReadOutcome(p.Pool, genuine); err != nil || !bytes.Contains(genuine, []byte(mark)) {
+		t.Fatalf("%v: %s", err, genuine)
+	}
+	if _, err := document.ReadOutcome(p.Pool, bytes.Replace(genuine, []byte(mark), []byte(`"region":4`), 1)); err == nil {
+		t.Error("it verifies without the mark")
+	}
+}

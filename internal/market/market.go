@@ -98,6 +98,10 @@ func (t *Totals) add(part *protocol.Part) {
 	for _, v := range out.Surpluses {
 		t.SurplusMW += v.MW
 	}
+	for _, v := range part.Curtailed {
+		t.ShortageMW += max(v.MW, 0)
+		t.SurplusMW += max(-v.MW, 0)
+	}
 	for _, v := range part.Overloads {
 		t.OverloadMW += v.MW
 	}

@@ -137,7 +137,7 @@ var bounds = map[reflect.Type]fields{
 
 	// Outcomes.
 	reflect.TypeFor[Head]():     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
-	reflect.TypeFor[Part]():     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}},
+	reflect.TypeFor[Part]():     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}},
 	reflect.TypeFor[Leaf]():     {"Region": {anID}, "Covered Inputs": {aCount}},
 	reflect.TypeFor[Draft]():    {"Parts Boundaries Endorsements": {agents}},
 	reflect.TypeFor[Final]():    {"Openings": {agents}},
@@ -182,16 +182,17 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.Tie]():        {"Neighbour": {anID}},
 
 	// Its reports.
-	reflect.TypeFor[admm.Report](): {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Movable": {units}, "Steps": {anID}},
+	reflect.TypeFor[admm.Report](): {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
 	reflect.TypeFor[admm.Bids]():   {"Offers Blocks": {units}},
 	reflect.TypeFor[admm.Bid]():    {"Footprint": {columns}},
-	reflect.TypeFor[admm.Reach]():  {"Prices": {columns}, "LeastMW MostMW": {buses}},
+	reflect.TypeFor[admm.Reach]():  {"Prices": {columns}},
 
 	// The leader's answers.
 	reflect.TypeFor[admm.Update](): {"Slices": {agents}},
 	reflect.TypeFor[admm.Slice](): {
 		"Prices Angles FinePrices FineAngles": {buses},
 		"TieShadows":                          {ties},
+		"Curtail":                             {buses},
 		"LineShadows":                         {lines},
 		"TakenMW":                             {bids},
 		"Over":                                {branches},
@@ -207,18 +208,20 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[admm.Weight]():     {"Region Branch Bus": {aCount}},
 
 	// A region's result.
-	reflect.TypeFor[admm.Result]():     {"Priced": {lines}},
-	reflect.TypeFor[admm.Outputs]():    {"Gens": {gens}, "Prices Shortages Surpluses": {buses}, "Constraints": {branches}},
-	reflect.TypeFor[admm.Output]():     {"Gen": {anID}},
-	reflect.TypeFor[admm.Price]():      {"Bus": {anID}},
-	reflect.TypeFor[admm.Constraint](): {"Branch": {anID}},
-	reflect.TypeFor[admm.Unbalance]():  {"Bus": {anID}},
-	reflect.TypeFor[admm.Overload]():   {"Branch": {anID}},
+	reflect.TypeFor[admm.Result]():      {"Priced": {lines}},
+	reflect.TypeFor[admm.Outputs]():     {"Gens": {gens}, "Prices Shortages Surpluses": {buses}, "Constraints": {branches}},
+	reflect.TypeFor[admm.Output]():      {"Gen": {anID}},
+	reflect.TypeFor[admm.Price]():       {"Bus": {anID}},
+	reflect.TypeFor[admm.Constraint]():  {"Branch": {anID}},
+	reflect.TypeFor[admm.Unbalance]():   {"Bus": {anID}},
+	reflect.TypeFor[admm.Overload]():    {"Branch": {anID}},
+	reflect.TypeFor[admm.Curtailment](): {"Bus": {anID}},
 	reflect.TypeFor[admm.Boundary](): {
 		"Region":                              {anID},
 		"Buses":                               {buses, anID},
 		"Angles Prices FineAngles FinePrices": {buses},
 		"Ties TieShadows":                     {ties},
+		"Curtail Curtailed":                   {buses},
 		"Binding":                             {lines},
 		"Over":                                {branches},
 	},

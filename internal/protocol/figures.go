@@ -39,6 +39,9 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if rep.Values.Bids != nil && r.Settings.Method == pool.ADMM && !rep.Values.MayBid() {
 		return errors.New("it bids, in a pool that has chosen plain rounds")
 	}
+	if err := rep.Values.CheckExports(&e.Network, r.Settings.Market.Penalties); err != nil {
+		return err
+	}
 	territory := &r.Member(pool.Agent(rep.Region)).Territory
 	if err := rep.Values.Consistent(&e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {
 		return err

@@ -104,6 +104,7 @@ func (g *Holding) Keeps(region int) bool {
 // Hold returns an absent region's part with this dispatch's boundary values, and their overloads.
 func (p Part) Hold(b *admm.Boundary) Part {
 	p.Boundary, p.Overloads = BoundaryDigest(b), b.Overloads()
+	p.Curtailed = b.Curtailed
 	return p
 }
 

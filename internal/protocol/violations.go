@@ -10,12 +10,15 @@ import (
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // Shortages and surpluses are among a region's outputs, and are held with them while it is
 // absent. Overloads are not: its neighbours' power still flows through an absent region, so
 // every part lists them as they are in this dispatch. They are a copy of those in the
 // region's boundary values, which are checked against the flows but are not published.
+// The same goes for the curtailments of a held exchange, which are listed as shortages and
+// surpluses at the absent region's boundary buses, and marked as held.
 
 // The kinds of Violation.
 const (
@@ -32,6 +35,8 @@ type Violation struct {
 	MW     float64 `json:"mw"`
 	Price  float64 `json:"price"` // the pool's for this kind, in $/MWh
 	Region int     `json:"region"`
+	// Held marks the part of an absent region's held exchange that its island could not balance.
+	Held bool `json:"held,omitempty"`
 }
 
 // Violations lists those of some parts by kind, then by bus or branch, and then in the
@@ -41,13 +46,20 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 	for i := range parts {
 		p := &parts[i]
 		for _, v := range p.Outputs.Shortages {
-			shortages = append(shortages, Violation{Shortage, v.Bus, 0, v.MW, prices.ShortagePrice, p.Region})
+			shortages = append(shortages, Violation{Shortage, v.Bus, 0, v.MW, prices.ShortagePrice, p.Region, false})
 		}
 		for _, v := range p.Outputs.Surpluses {
-			surpluses = append(surpluses, Violation{Surplus, v.Bus, 0, v.MW, prices.SurplusPrice, p.Region})
+			surpluses = append(surpluses, Violation{Surplus, v.Bus, 0, v.MW, prices.SurplusPrice, p.Region, false})
+		}
+		for _, v := range p.Curtailed {
+			if v.MW > 0 {
+				shortages = append(shortages, Violation{Kind: Shortage, Bus: v.Bus, MW: v.MW, Price: prices.ShortagePrice, Region: p.Region, Held: true})
+			} else {
+				surpluses = append(surpluses, Violation{Kind: Surplus, Bus: v.Bus, MW: -v.MW, Price: prices.SurplusPrice, Region: p.Region, Held: true})
+			}
 		}
 		for _, v := range p.Overloads {
-			overloads = append(overloads, Violation{Overload, 0, v.Branch, v.MW, prices.LinePriceCap, p.Region})
+			overloads = append(overloads, Violation{Overload, 0, v.Branch, v.MW, prices.LinePriceCap, p.Region, false})
 		}
 	}
 	all := []Violation{}
@@ -76,8 +88,14 @@ func PenaltyPerH(list []Violation) float64 {
 	return math.Floor(float64(sum*1e4)+0.5) / 1e4
 }
 
-// OverloadsDigest names a region's overloads in its leaf.
-func OverloadsDigest(list admm.Overloads) Hash { return pool.Digest("overloads", &list) }
+// OverloadsDigest names a region's overloads in its leaf, and with them its curtailments. Those
+// are the violations that are not held with its outputs.
+func OverloadsDigest(list admm.Overloads, curtailed admm.Curtailments) Hash {
+	return pool.Digest("overloads", pool.Fields(func(c *wire.Coder) {
+		list.Code(c)
+		curtailed.Code(c)
+	}))
+}
 
 // checkViolations makes the checks of a part's violations that need only what is published.
 // An absent region's prices are those of an earlier dispatch, perhaps under other penalty
@@ -115,7 +133,7 @@ func (o *Opening) CheckOverloads(r *pool.Roster) error {
 	if o.Boundary.LineCap != r.Settings.Market.LinePriceCap {
 		return errors.New("its boundary values are for another cap on shadow prices than the pool's")
 	}
-	if o.Leaf.Overloads != OverloadsDigest(o.Boundary.Overloads()) {
+	if o.Leaf.Overloads != OverloadsDigest(o.Boundary.Overloads(), o.Boundary.Curtailed) {
 		return errors.New("its published overloads are not those of its boundary values")
 	}
 	return nil

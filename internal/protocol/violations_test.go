@@ -36,6 +36,9 @@ func TestAReaderChecksEveryViolation(t *testing.T) {
 		{"not priced at the pool's cap", func(o outcome) { o.Parts[2].Outputs.Constraints[0].Shadow = -6999.99 }},
 		{"not priced at the pool's cap", func(o outcome) { o.Parts[2].Outputs.Constraints = nil }},
 		{"above the pool's cap", func(o outcome) { o.Parts[0].Outputs.Constraints[0].Shadow = 7000.01 }},
+		{"is not held", func(o outcome) { o.Parts[0].Curtailed = admm.Curtailments{{Bus: 1, MW: 1}} }},
+		{"curtailments must be", func(o outcome) { o.Parts[3].Curtailed = admm.Curtailments{{Bus: 4}} }},
+		{"generation less its load", func(o outcome) { o.Parts[3].Curtailed = admm.Curtailments{{Bus: 4, MW: 1}} }},
 		// An absent region's prices and revenue were checked in their own dispatch. Its overloads are new.
 		{"", func(o outcome) { o.Parts[3].Outputs.GenRevenuePerH = 1 }},
 		{"", func(o outcome) { o.Parts[3].Overloads = admm.Overloads{{Branch: 4, MW: 1}} }},

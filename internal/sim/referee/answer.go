@@ -91,7 +91,7 @@ func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, part
 				regions[i] = nil // the rest must be right as if it were not in the pool
 				continue
 			}
-			regions[i], whole = hold(f, roster, p), false
+			regions[i], whole = curtailed(hold(f, roster, p), p), false
 			for _, branch := range pricedBy(regions[i]) {
 				unpriced[branch] = true
 			}
@@ -167,6 +167,9 @@ func checkBalance(parts []protocol.Part) error {
 	shortMW := total(d.Surplus) - total(d.Shortage) - total(d.MW)
 	for _, p := range parts {
 		shortMW += p.Outputs.LoadMW
+		for _, v := range p.Curtailed {
+			shortMW -= v.MW
+		}
 	}
 	if !(math.Abs(shortMW) <= gridtest.ToleranceMW*float64(len(parts))) {
 		return fmt.Errorf("by its own figures the dispatch is %.3f MW short", shortMW)

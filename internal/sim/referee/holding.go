@@ -101,6 +101,16 @@ func hold(f *facts, roster *pool.Roster, p *protocol.Part) *grid.Region {
 	return published(*p).Hold(gridtest.InMarket(f.region(p.Covered, p.Region), prices, nil))
 }
 
+// curtailed changes a held region's loads by what its part says that its exchange gave way.
+func curtailed(held *grid.Region, p *protocol.Part) *grid.Region {
+	for _, v := range p.Curtailed {
+		if i := slices.IndexFunc(held.Buses, func(b grid.Bus) bool { return b.ID == v.Bus }); i >= 0 {
+			held.Buses[i].LoadMW -= v.MW
+		}
+	}
+	return held
+}
+
 // connected drops the regions that are nil, and every tie whose far end is missing.
 func connected(regions []*grid.Region) (list []*grid.Region) {
 	ends := map[int]int{}

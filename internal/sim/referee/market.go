@@ -66,6 +66,11 @@ func checkAccounts(r *grid.Region, p *protocol.Part, d gridtest.Dispatch) error 
 func checkPenalty(prices grid.Penalties, parts []protocol.Part) error {
 	d := published(parts...)
 	want := prices.ShortagePrice*total(d.Shortage) + prices.SurplusPrice*total(d.Surplus) + prices.LinePriceCap*total(d.Overload)
+	for _, p := range parts {
+		for _, v := range p.Curtailed {
+			want += max(prices.ShortagePrice*v.MW, -prices.SurplusPrice*v.MW)
+		}
+	}
 	if got := protocol.PenaltyPerH(protocol.Violations(prices, parts...)); !sameDollars(got, want, want) {
 		return fmt.Errorf("the penalty is published as %.2f $/h, and the violations make it %.2f", got, want)
 	}

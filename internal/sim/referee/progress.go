@@ -99,6 +99,9 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 		return len(absent) < roster.Settings.MaxAbsent && (inForce > 0 || !roster.Settings.BeginTogether) &&
 			c.feasible(f, roster, interval, append(slices.Clone(absent), doubtful[0]), doubtful[1:]) && c.feasible(f, roster, interval, absent, doubtful[1:])
 	}
+	if hardLimits(roster) == [3]bool{} { // even a held exchange gives way
+		return true
+	}
 	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
 	for _, region := range absent {
 		position, _ := roster.Position(region)

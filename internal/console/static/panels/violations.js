@@ -13,7 +13,7 @@ const place = (v) => (v.branch ? known.roster?.branch(v.branch) ?? `Branch ${v.b
 const regionOf = (v) => known.roster?.title(v.region) ?? `Region ${v.region}`;
 
 export const violationColumns = [
-  { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kinds[v.kind]) },
+  { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kinds[v.kind] + (v.held ? ' of held exchange' : '')) },
   { name: 'Where', value: (v) => -(v.bus ?? v.branch), kind: 'wide major', cell: place },
   { name: 'Region', value: (v) => -v.region, kind: 'wide minor', cell: regionOf },
   { name: 'MW', value: (v) => v.mw, kind: 'figure', cell: (v) => megawatts(v.mw) },
