@@ -256,6 +256,7 @@ func (w *world) finish() {
 	switch {
 	case len(behind) == 0:
 		w.observe(referee.Ended{Ledgers: ledgers})
+		w.checkAfterwards()
 		w.over = true
 	case w.now > max(w.mended, w.interval(w.fresh).Settled)+convalescence:
 		w.fail("liveness", errors.New(strings.Join(behind, ", ")+" never caught up"))

@@ -88,8 +88,7 @@ func outlandish(name string, count int, spoil func(k int, b *admm.Bid)) Harm {
 func misclearing(name string, doctor func(own *admm.Report, all []admm.Input), serves func(lie, truth *admm.Slice) bool) Harm {
 	return forgery(name, func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
 		materials, whole := f.w.wiretap.materials(genuine.Inputs)
-		// A request clears nothing, so there is no true clearing for a lie to depart from.
-		if !whole || genuine.Draft != nil || genuine.Update.Slices[0].Disclose {
+		if !whole || genuine.Draft != nil {
 			return nil
 		}
 		for _, i := range f.w.rng.Perm(len(materials.Reports)) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
@@ -58,22 +57,23 @@ type facts struct {
 	decided uint64
 	held    ledgers
 
-	market   grid.Market   // of the newest roster that any party has adopted
-	version  int           // of that roster
-	marketAt time.Duration // when an amendment last changed the market
+	adopted      *pool.Roster  // the newest that any party has
+	marketAt     time.Duration // when an amendment last changed the market
+	beforeMarket *pool.Roster  // the roster until then
 }
 
 func (f *facts) noteMarket(roster hash) {
 	r := f.roster(roster)
-	if r.Version <= f.version {
+	if f.adopted == nil {
+		f.adopted = f.roster(f.Pool().Fingerprint())
+	}
+	if r.Version <= f.adopted.Version {
 		return
 	}
-	if f.version == 0 {
-		f.market = f.Pool().Founding.Settings.Market
+	if !r.Settings.Market.Equal(f.adopted.Settings.Market) {
+		f.beforeMarket, f.marketAt = f.adopted, f.now
 	}
-	if f.version = r.Version; !r.Settings.Market.Equal(f.market) {
-		f.market, f.marketAt = r.Settings.Market, f.now
-	}
+	f.adopted = r
 }
 
 // news is what the latest observation added.

@@ -71,16 +71,16 @@ func (c *progress) checkMissed(f *facts, tried *pool.Roster, interval uint64, fa
 	for _, m := range f.Pool().Current().Replicas {
 		faulty[m.Party] = faulty[m.Party] || f.forgotSince(m.Party, opened-aftermath)
 	}
-	// A wrong clock excuses nothing, unless it makes the faulty parties more than is assumed.
-	unable := f.those(func(p pool.Party) bool { return faulty[p] || f.outOfTime(p, interval) })
-	if !f.Owed && (!f.canSave(unable) || c.timeNeeded(f, interval, faulty) > protocol.TimingOf(f.Pool().Current()).GiveUp) {
-		return nil
-	}
 	var doubtful []int
 	for _, m := range f.Pool().Current().Agents {
 		if faulty[m.Party] || !f.honest(m.Party) {
 			doubtful = append(doubtful, m.Party.ID)
 		}
+	}
+	// A wrong clock excuses nothing, unless it makes the faulty parties more than is assumed.
+	unable := f.those(func(p pool.Party) bool { return faulty[p] || f.outOfTime(p, interval) })
+	if !f.Owed && (!f.canSave(unable) || c.timeNeeded(f, interval, faulty, doubtful) > protocol.TimingOf(f.Pool().Current()).GiveUp) {
+		return nil
 	}
 	if !c.feasible(f, tried, interval, nil, doubtful) {
 		if !f.Owed || f.settled >= interval {
@@ -113,7 +113,7 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 }
 
 // timeNeeded is the most that an interval can take, given its faults.
-func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]bool) time.Duration {
+func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]bool, doubtful []int) time.Duration {
 	roster, opened := f.Pool().Current(), f.opened[interval]
 	timing := protocol.TimingOf(roster)
 	cold := new(solve.Pool).Interval(context.Background(), f.regions(roster, interval), solve.Options{Method: roster.Settings.Optimiser()})
@@ -131,8 +131,12 @@ func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]b
 		}
 	}
 	badTurns := time.Duration(f.count(roster.Replicas, faulty)) * timing.Turn
-	// An interval may be infeasible until the market changes, so its time counts from then.
-	needed := max(max(c.settledAt, f.marketAt)-opened, 0) + solving + badTurns
+	// An interval that had no dispatch until the market changed counts its time from then.
+	since := c.settledAt
+	if f.marketAt > opened && !c.feasible(f, f.beforeMarket, interval, nil, doubtful) {
+		since = max(since, f.marketAt)
+	}
+	needed := max(since-opened, 0) + solving + badTurns
 	for length := range maps.Values(episodes) {
 		needed += length + timing.Silence + aftermath + solving + badTurns
 	}
