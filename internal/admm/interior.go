@@ -13,7 +13,8 @@ import (
 // position among those in service.
 type interior struct {
 	buses      []int
-	lines      []grid.Branch
+	inService  []grid.Branch
+	lines      []grid.Branch // the same, but for any that are stranded: see cancel.go
 	edges      []sparse.Edge // one for each line
 	stiff      bool          // some line is; see stiff.go
 	factor     *sparse.Factor
@@ -26,7 +27,22 @@ type interior struct {
 // newInterior factors a valid region's lines. The ends of its ties, and any bus whose
 // ID is in promoted, become boundary buses.
 func newInterior(data *grid.Region, promoted []int) (*interior, error) {
-	n := &interior{buses: busIDs(data), lines: linesInService(data)}
+	inService := linesInService(data)
+	n, err := factorLines(data, inService, promoted)
+	if err != nil {
+		return nil, err
+	}
+	if live := n.withoutStranded(); len(live) < len(inService) {
+		if n, err = factorLines(data, live, promoted); err != nil {
+			return nil, err
+		}
+	}
+	n.inService, n.equivalent.Links = inService, n.rejoin(n.equivalent.Links)
+	return n, n.equivalent.Validate()
+}
+
+func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*interior, error) {
+	n := &interior{buses: busIDs(data), lines: lines}
 	for _, l := range n.lines {
 		n.edges = append(n.edges, sparse.Edge{From: n.position(l.From), To: n.position(l.To), Weight: l.MWPerRad})
 	}
@@ -56,7 +72,7 @@ func newInterior(data *grid.Region, promoted []int) (*interior, error) {
 		e.Links = append(e.Links, l)
 	}
 	n.equivalent = e
-	return n, e.Validate()
+	return n, nil
 }
 
 func busIDs(data *grid.Region) []int {
@@ -74,7 +90,7 @@ func linesInService(data *grid.Region) []grid.Branch {
 // describes reports whether n is still the network of data.
 func (n *interior) describes(data *grid.Region) bool {
 	return n.equivalent.Region == data.ID && slices.Equal(n.equivalent.Ties, data.Ties) &&
-		slices.Equal(n.buses, busIDs(data)) && slices.Equal(n.lines, linesInService(data))
+		slices.Equal(n.buses, busIDs(data)) && slices.Equal(n.inService, linesInService(data))
 }
 
 // position finds a bus by its ID, or returns -1.
