@@ -52,6 +52,8 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [undispatched](undispatched.md) | A region that no dispatch can hold gets an empty stand-in, which opens its ties. A silent founder is no different, unless the pool has chosen to begin together. |
 | [checking-figures](checking-figures.md) | A report states most things twice. Replicas compare them, and a region first checks itself more strictly, so it is never blamed. |
 | [waiting](waiting.md) | A witness sends the certificate, witnesses relay late answers, and rounds start before an absence is certain. |
+| [clock-leaps](clock-leaps.md) | A party follows its clock back at once, but forward only within the present period. The agents' clocks can hold up a refusal. |
+| [lies-taken-back](lies-taken-back.md) | A witness judges the rounds that a leader drops, and an agent keeps the header of a round that it turns away. |
 | [stakes](stakes.md) | Kept up, the demo's lie would move $30 an hour, and no check of the total cost would see it. |
 
 ## Running it
