@@ -134,6 +134,7 @@ FORGERIES = [
     ("genuine", "one receipt only", lambda r: served(r, "dispatch")["certificate"]["receipts"].__delitem__(slice(1, None))),
     ("genuine", "no agent confirmed it", lambda r: served(r, "dispatch")["certificate"].pop("confirmed")),
     ("genuine", "receipts from another ballot", lambda r: served(r, "dispatch")["certificate"]["ballot"].update(round=999)),
+    ("figures_agree", "settlement understated", lambda r: r.dispatches[0]["regions"][0].update(settlement=-1e7)),
     ("figures_agree", "revenue overstated", lambda r: r.dispatches[0]["regions"][0].update(generator_revenue=1e7)),
     ("figures_agree", "load understated", lambda r: r.dispatches[0]["regions"][0].update(load_mw=-1)),
     ("figures_agree", "a shortage invented", invented_shortage),

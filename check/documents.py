@@ -156,7 +156,8 @@ class Pool:
         need(key == c["seal_key"] and ed25519.verify(key, d["digest"], c["seal"]), "its seal is not by all who took part")
         if "regions" in d:
             need([r["region"] for r in d["regions"]] == roster.regions, "its regions are not the roster's")
-            need(steps(d["cost"], 4) == sum(steps(r["cost"], 4) for r in d["regions"]), "its cost is not the regions' sum")
+            costs = [float(r["cost"]) for r in d["regions"]]
+            need(abs(float(d["cost"]) - sum(costs)) <= 5e-5 + 1e-12 * sum(map(abs, costs)), "its cost is not the regions' sum")
             need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
             market, penalty = roster.settings.get("market", {}), 0.0
             for v in d["violations"]:
@@ -225,25 +226,32 @@ def series(entries, key, field, differences=False):
                                          for i in range(len(entries)))
 
 
+def doubles(*figures):
+    return b"".join(struct.pack(">d", float(x) + 0.0) for x in figures)
+
+
 def leaf(d, r, roster):
-    region, outputs = r["region"], b""
+    region, absent, lists = r["region"], r["region"] in d["absent"], {}
     land = roster.members[f"agent-{region}"]["territory"]
-    need(r["covered"] < d["interval"] if region in d["absent"] else r["covered"] == d["interval"], "it misstates who is absent")
+    need(r["covered"] < d["interval"] if absent else r["covered"] == d["interval"], "it misstates who is absent")
     for name, key, field in (("generators", "gen", "mw"), ("buses", "bus", "lmp"), ("constraints", "branch", "shadow_price")):
         own = [e for e in d[name] if e["region"] == region]
-        need(name == "constraints" or region in d["absent"] or [e[key] for e in own] == land.get(name, []), f"region {region}'s {name} are not its own")
-        outputs += series(own, key, field, name == "buses")
+        need(name == "constraints" or absent or [e[key] for e in own] == land.get(name, []), f"region {region}'s {name} are not its own")
+        need(name == "generators" or not absent or not own, f"region {region} is absent, but has prices")
+        lists[name] = series(own, key, field, name == "buses")
     short, dumped, over = ([v for v in d["violations"] if (v["region"], v["kind"]) == (region, kind) and not v.get("held")] for kind in PRICES)
     held = sorted(({"bus": v["bus"], "mw": v["mw"] if v["kind"] == "shortage" else -v["mw"]}
                    for v in d["violations"] if v["region"] == region and v.get("held")), key=lambda v: v["bus"])
-    need(not held or region in d["absent"], f"region {region} is present, and has no held exchange")
+    need(not held or absent, f"region {region} is present, and has no held exchange")
     branches = land.get("lines", []) + [t["branch"] for t in land.get("ties", []) if t["from"] in land["buses"]]
     need(all(v["bus"] in land["buses"] for v in short + dumped + held) and all(v["branch"] in branches for v in over),
          f"region {region}'s violations are not its own")
-    outputs += series(short, "bus", "mw") + series(dumped, "bus", "mw")
-    sums = [signed_int(steps(r[k], n)) for k, n in (("cost", 4), ("load_mw", 6), ("load_payment", 4), ("generator_revenue", 4))]
-    return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), raw(digest("outputs", outputs, *sums)),
-                      raw(digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"))), raw(r["boundary"]), raw(r["stand_in"])))
+    exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) for x in d["exchanges"] if x["region"] == region]
+    digests = (digest("outputs", lists["generators"], series(short, "bus", "mw"), series(dumped, "bus", "mw"),
+                      signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
+               digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0))),
+               digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw")), digest("exchanges", uint(len(exchanges)), *exchanges))
+    return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))
 
 
 def merkle_root(entries):

@@ -211,17 +211,26 @@ components:
       description: The region's part of the last saved dispatch that the agent knows of.
       additionalProperties: false
       required: [interval, digest, opened, age_seconds, carried_over, absent, covered, inputs, stale, cost, load_mw, generators, buses, constraints,
-                 violations, penalty]
+                 violations, penalty, settlement, exchanges]
       properties:
         interval: {type: integer}
         digest: {$ref: "#/components/schemas/Hash"}
         opened: {$ref: "#/components/schemas/Time"}
         age_seconds: {type: number}
         carried_over: {type: boolean, description: A later interval has been refused.}
-        absent: {type: boolean, description: "The region was left out, and is held at the set points of `covered`."}
+        absent: {type: boolean, description: "The region was left out, and is held at the set points of `covered`. It has no prices."}
         covered: {type: integer, description: "The interval in which the region computed these, or 0 if it has never been dispatched."}
         inputs: {type: integer, description: "The interval that its loads, offers and outages dated from."}
         stale: {type: boolean, description: "It took part, but on older inputs."}
+        settlement: {type: number, description: "What the region owes its neighbours in $/h, present or absent: the sum of `exchanges`, and the figure to settle on."}
+        exchanges:
+          type: array
+          description: The flows on its ties to each neighbour, and what they are worth at this dispatch's boundary prices.
+          items:
+            type: object
+            additionalProperties: false
+            required: [neighbour, import_mw, payment]
+            properties: {neighbour: {type: integer}, import_mw: {type: number}, payment: {type: number}}
         cost: {type: number}
         load_mw: {type: number}
         generators:
@@ -255,8 +264,7 @@ components:
     Totals:
       type: object
       description: The region's sums, as in the public API.
-      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints,
-                 shortage_mw, surplus_mw, overload_mw]
+      required: [generation_mw, load_mw, net_export_mw, settlement, cost, constraints, shortage_mw, surplus_mw, overload_mw]
       additionalProperties: {type: number}
 
     Detail:

@@ -203,7 +203,7 @@ paths:
                         absent: {type: boolean}
                         stale: {type: boolean}
                         totals: {$ref: "#/components/schemas/Totals"}
-                        bus: {type: object, required: [lmp, generation_mw], properties: {lmp: {type: number}, generation_mw: {type: number}}}
+                        bus: {type: object, required: [generation_mw], properties: {lmp: {type: number}, generation_mw: {type: number}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/market/{table}:
@@ -224,21 +224,22 @@ paths:
         Between them:
 
         - `prices`: `Market`, `Location` (the bus), `Location Type`, `LMP`,
-          `Energy` (the pool's load-weighted mean price), `Congestion` (`LMP` less
-          `Energy`) and `Loss` (0).
+          `Energy` (the load-weighted mean price of the regions present), `Congestion` (`LMP` less
+          `Energy`) and `Loss` (0). An absent region has no rows.
         - `setpoints`: `Generator` and `MW`.
         - `constraints`: `Branch`, `Direction` and `Shadow Price`.
         - `violations`: `Kind`, `Bus` or `Branch`, `MW`, the penalty `Price`, and `Penalty` in $/h.
         - `regions`: `Generation MW`, `Load MW`, `Net Interchange MW` (positive if
-          it exports), `Mean LMP`, and in $/h `Cost`, `Load Payment`,
-          `Generator Revenue` and `Net Payment` (the first less the second).
-          Then `Shortage MW` and `Surplus MW`.
+          it exports), `Mean LMP`, and in $/h `Settlement`, which is what it owes its neighbours and the figure
+          to settle on. Then its operator's `Own Cost`, `Own Load Payment` and `Own Generator Revenue`,
+          `Shortage MW` and `Surplus MW`. An absent region's price, payment and revenue are empty.
+        - `exchanges`: `Neighbour`, `Import MW` and the `Payment` that the region owes it, in $/h.
 
         After all those come the roster's names, where it has any: `Region Name`, and
         then `Location Name`, `Generator Name`, `Branch Name` or `Name`. One that a spreadsheet
         would take for a formula has `'` before it.
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions]}}
+        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
       responses:
@@ -509,7 +510,7 @@ components:
     Dispatch:
       type: object
       additionalProperties: false
-      required: [kind, interval, digest, previous, opened_ms, cost, penalty, absent, generators, buses, constraints, regions, violations, certificate]
+      required: [kind, interval, digest, previous, opened_ms, cost, penalty, absent, generators, buses, constraints, regions, violations, exchanges, certificate]
       properties:
         kind: {type: string, enum: [dispatch]}
         interval: {$ref: "#/components/schemas/Interval"}
@@ -529,6 +530,7 @@ components:
             properties: {gen: {type: integer}, mw: {type: number}, region: {type: integer}}
         buses:
           type: array
+          description: An absent region has none. A price away from a region's ties is its operator's own figure.
           items:
             type: object
             additionalProperties: false
@@ -542,20 +544,31 @@ components:
             additionalProperties: false
             required: [branch, shadow_price, region]
             properties: {branch: {type: integer}, shadow_price: {type: number}, region: {type: integer}}
+        exchanges:
+          type: array
+          description: |
+            What each region, present or absent, takes from each neighbour, and owes it in $/h: the flows on their ties at this
+            dispatch's boundary prices. Both regions and the witnesses check it, and the neighbour lists the same with the signs reversed.
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, neighbour, import_mw, payment]
+            properties: {region: {type: integer}, neighbour: {type: integer}, import_mw: {type: number}, payment: {type: number}}
         regions:
           type: array
           items:
             type: object
             additionalProperties: false
-            required: [region, covered, inputs, cost, load_mw, load_payment, generator_revenue, boundary, stand_in]
+            required: [region, covered, inputs, settlement, cost, load_mw, boundary, stand_in]
             properties:
               region: {type: integer}
               covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is held, and 0 if it is undispatched."}
               inputs: {type: integer, description: "The interval that its loads, offers and outages dated from; 0 if it had only its base case."}
-              cost: {type: number}
+              settlement: {type: number, description: "The figure to settle on: the sum of its exchanges' payments. Positive if it owes."}
+              cost: {type: number, description: "The operator's own figure."}
               load_mw: {type: number}
-              load_payment: {type: number}
-              generator_revenue: {type: number}
+              load_payment: {type: number, description: "The operator's own figure. Left out if the region is absent."}
+              generator_revenue: {type: number, description: "Likewise."}
               boundary: {$ref: "#/components/schemas/Hash"}
               stand_in: {$ref: "#/components/schemas/Hash"}
         certificate:
@@ -742,12 +755,13 @@ components:
 
     Totals:
       type: object
-      required: [generation_mw, load_mw, net_export_mw, cost, load_payment, generator_revenue, min_lmp, mean_lmp, max_lmp, constraints,
-                 shortage_mw, surplus_mw, overload_mw]
+      description: Prices, payment and revenue are the operators' own figures, over the regions that are present. An absent region has none.
+      required: [generation_mw, load_mw, net_export_mw, settlement, cost, constraints, shortage_mw, surplus_mw, overload_mw]
       properties:
         generation_mw: {type: number}
         load_mw: {type: number, description: Served or not.}
         net_export_mw: {type: number}
+        settlement: {type: number, description: "What is owed to other regions, in $/h: the figure to settle on."}
         cost: {type: number}
         load_payment: {type: number}
         generator_revenue: {type: number}

@@ -89,9 +89,13 @@ func steps() string {
 	show("Settings", wire.Encode(&p.Founding.Settings))
 	hash("fingerprint", p.Fingerprint())
 	hash("roster 2", p.Amendments[0].Digest())
-	show("Outputs", wire.Encode(&o.Parts[0].Outputs))
+	show("Quantities", wire.Encode(pool.Fields(o.Parts[0].Outputs.CodeQuantities)))
 	hash("its digest", leaf.Outputs)
+	show("Prices", wire.Encode(pool.Fields(o.Parts[0].Outputs.CodePrices)))
+	hash("its digest", leaf.Prices)
 	hash("no overloads", leaf.Overloads)
+	show("Exchange*", wire.Encode(&o.Parts[0].Exchanges))
+	hash("its digest", leaf.Exchanges)
 	show("Leaf", wire.Encode(&leaf))
 	hash("its digest", pool.Digest("leaf", &leaf))
 	hash("parts", o.Head.Parts)
@@ -236,8 +240,9 @@ func TestThePythonExampleAgrees(t *testing.T) {
 		}
 	}
 	for complaint, alter := range map[string]func([]protocol.Part){
-		"revenue is wrong":   func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
-		"does not meet load": func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
+		"differ on their exchange": func(parts []protocol.Part) { parts[0].Exchanges[0].PaymentPerH++ },
+		"revenue is wrong":         func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
+		"does not meet load":       func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
 	} {
 		p := pooltest.New(4, 2)
 		signed := must(document.WriteOutcome(p.Pool, p.SaveAltered(alter)))

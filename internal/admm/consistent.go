@@ -188,7 +188,7 @@ func (c Claim) checkPayment(o *grid.Outline, k leeway) error {
 		tolerance += step * math.Abs(g.MW)
 	}
 	tolerance += dearest*out.imbalanceMW() + 1e-9*sizePerH
-	if !within(k*tolerance, out.LoadPaymentPerH-capped(wantPerH)) {
+	if !within(k*tolerance, out.LoadPaymentPerH-wantPerH) {
 		return fmt.Errorf("it says that its loads pay %.2f $/h, but its other figures give %.2f $/h", out.LoadPaymentPerH, wantPerH)
 	}
 	return nil

@@ -179,11 +179,11 @@ func (o *Outputs) agree(want Outputs) bool {
 	for _, g := range o.Gens {
 		sumMW += math.Abs(g.MW)
 	}
-	paymentPerH := 2/stepsPerDollar + 2*step*(sumMW+math.Abs(o.servedMW()))
+	paymentPerH := 2/stepsPerDollar + 2*step*(sumMW+math.Abs(o.servedMW())) + relativeError*largest([]float64{o.LoadPaymentPerH, o.GenRevenuePerH})
 	return slices.Equal(o.Gens, want.Gens) && slices.Equal(o.Constraints, want.Constraints) &&
 		slices.Equal(o.Shortages, want.Shortages) && slices.Equal(o.Surpluses, want.Surpluses) &&
 		slices.EqualFunc(o.Prices, want.Prices, func(a, b Price) bool { return a.Bus == b.Bus && within(1.5*step, a.LMP-b.LMP) }) &&
-		within(1.5/stepsPerDollar, o.CostPerH-want.CostPerH) && within(1.5*step, o.LoadMW-want.LoadMW) &&
+		within(1.5/stepsPerDollar+relativeError*math.Abs(o.CostPerH), o.CostPerH-want.CostPerH) && within(1.5*step, o.LoadMW-want.LoadMW) &&
 		within(paymentPerH, o.LoadPaymentPerH-want.LoadPaymentPerH, o.GenRevenuePerH-want.GenRevenuePerH)
 }
 

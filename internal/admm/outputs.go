@@ -14,11 +14,6 @@ const (
 	stepsPerUnit   = 1e6  // MW and $/MWh
 	stepsPerDollar = 1e4  // $/h
 	maxSteps       = 1e15 // 15 digits, which a float64 always carries
-
-	// At the very edge of feasibility prices reach millions, and with penalty prices even an
-	// absurd output is dispatched. Costs and payments, which only summarise those, stop here
-	// rather than cost the pool its dispatch.
-	maxPaymentPerH = 9e10
 )
 
 // Outputs are a region's public part of a dispatch. Each list is ascending by
@@ -34,6 +29,13 @@ type Outputs struct {
 	LoadMW          float64 // served or not
 	LoadPaymentPerH float64 // for what is served
 	GenRevenuePerH  float64
+}
+
+// Unpriced returns what is held of o while its region is absent. That has no prices, and so no payment or
+// revenue: otherwise a region could keep a price that it likes by falling silent.
+func (o Outputs) Unpriced() Outputs {
+	o.Prices, o.Constraints, o.LoadPaymentPerH, o.GenRevenuePerH = nil, nil, 0, 0
+	return o
 }
 
 // Equal reports whether two regions' outputs are the same in every figure.
@@ -79,24 +81,47 @@ func rounded(x, steps float64) float64 { return float64(int64(math.Round(x*steps
 
 func onStep(x, steps float64) bool { return math.Abs(x*steps) < maxSteps && rounded(x, steps) == x }
 
+// roundedSum is rounded for a figure that may have any size. With penalty prices even an absurd load is
+// dispatched, and its payment must be published as it is. Beyond 15 digits a float64 has no decimal to spare.
+func roundedSum(x, steps float64) float64 {
+	if math.Abs(x*steps) < maxSteps {
+		return rounded(x, steps)
+	}
+	return x
+}
+
+func validSum(x, steps float64) bool { return within(maxMoney, x) && roundedSum(x, steps) == x }
+
+// RoundedPerH rounds a sum in $/h as a dispatch publishes it.
+func RoundedPerH(x float64) float64 { return roundedSum(x, stepsPerDollar) }
+
 func (o *Output) fields() (*int, *float64)     { return &o.Gen, &o.MW }
 func (p *Price) fields() (*int, *float64)      { return &p.Bus, &p.LMP }
 func (c *Constraint) fields() (*int, *float64) { return &c.Branch, &c.Shadow }
 
 // Code implements wire.Value. Each list is a count and then, for each entry,
 // its ID less the previous ID (unsigned) and its value in millionths (signed);
-// a price is coded less the previous price. The four sums follow, signed, in
-// their own steps.
+// a price is coded less the previous price.
 func (o *Outputs) Code(c *wire.Coder) {
+	o.CodeQuantities(c)
+	o.CodePrices(c)
+}
+
+// CodeQuantities codes what Unpriced keeps.
+func (o *Outputs) CodeQuantities(c *wire.Coder) {
 	codeSeries(c, &o.Gens, (*Output).fields, false)
-	codeSeries(c, &o.Prices, (*Price).fields, true)
-	codeSeries(c, &o.Constraints, (*Constraint).fields, false)
 	codeSeries(c, &o.Shortages, (*Unbalance).fields, false)
 	codeSeries(c, &o.Surpluses, (*Unbalance).fields, false)
-	codeSteps(c, &o.CostPerH, stepsPerDollar, 0)
 	codeSteps(c, &o.LoadMW, stepsPerUnit, 0)
-	codeSteps(c, &o.LoadPaymentPerH, stepsPerDollar, 0)
-	codeSteps(c, &o.GenRevenuePerH, stepsPerDollar, 0)
+	c.Float(&o.CostPerH)
+}
+
+// CodePrices codes the rest.
+func (o *Outputs) CodePrices(c *wire.Coder) {
+	codeSeries(c, &o.Prices, (*Price).fields, true)
+	codeSeries(c, &o.Constraints, (*Constraint).fields, false)
+	c.Float(&o.LoadPaymentPerH)
+	c.Float(&o.GenRevenuePerH)
 }
 
 func codeSeries[T any](c *wire.Coder, list *[]T, fields func(*T) (*int, *float64), differences bool) {
@@ -137,9 +162,9 @@ func (o *Outputs) Validate() error {
 		!validAmounts(o.Shortages, (*Unbalance).fields) || !validAmounts(o.Surpluses, (*Unbalance).fields) {
 		return errors.New("outputs must be ascending by ID, with at most six decimals and 15 digits")
 	}
-	if !onStep(o.CostPerH, stepsPerDollar) || !onStep(o.LoadMW, stepsPerUnit) ||
-		!onStep(o.LoadPaymentPerH, stepsPerDollar) || !onStep(o.GenRevenuePerH, stepsPerDollar) {
-		return errors.New("sums must have at most 15 digits, with four decimals for $/h and six for MW")
+	if !validSum(o.CostPerH, stepsPerDollar) || !onStep(o.LoadMW, stepsPerUnit) ||
+		!validSum(o.LoadPaymentPerH, stepsPerDollar) || !validSum(o.GenRevenuePerH, stepsPerDollar) {
+		return errors.New("sums in $/h must have at most four decimals, and the load at most six and 15 digits")
 	}
 	return nil
 }

@@ -312,7 +312,7 @@ func (iv *interval) finish() (err error) {
 			err = errors.Join(err, iv.published[in.Region].CheckRevenue(iv.data[i].Outline().GenBuses),
 				iv.published[in.Region].CheckPenalties(iv.data[i].Penalties))
 		}
-		balance.Add(iv.published[in.Region])
+		balance.Add(iv.published[in.Region], len(iv.published[in.Region].Prices))
 		balance.AddCurtailed(iv.boundaries[in.Region].Curtailed)
 	}
 	if err := errors.Join(err, balance.Check(len(iv.absent) > 0)); err != nil {

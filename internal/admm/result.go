@@ -261,7 +261,7 @@ func publish(data *grid.Region, n *interior, injectedMW map[source]float64, pric
 	}
 	o.LoadMW = rounded(o.LoadMW, stepsPerUnit)
 	for _, sum := range []*float64{&o.CostPerH, &o.LoadPaymentPerH, &o.GenRevenuePerH} {
-		*sum = rounded(capped(*sum), stepsPerDollar)
+		*sum = RoundedPerH(*sum)
 	}
 	return o
 }

@@ -16,7 +16,7 @@ func (o *Outputs) CheckRevenue(genBuses []int) error { return o.checkRevenue(gen
 
 func (o *Outputs) checkRevenue(genBuses []int, k leeway) error {
 	wantPerH, sizePerH := o.revenuePerH(genBuses)
-	if !within(k*(1/stepsPerDollar+1e-9*sizePerH), o.GenRevenuePerH-capped(wantPerH)) {
+	if !within(k*(1/stepsPerDollar+1e-9*sizePerH), o.GenRevenuePerH-wantPerH) {
 		return fmt.Errorf("it says that its generators earn %.4f $/h, but its outputs and prices give %.4f $/h", o.GenRevenuePerH, wantPerH)
 	}
 	return nil
@@ -38,18 +38,15 @@ func (o *Outputs) price(bus int) (lmp float64, ok bool) {
 	return 0, false
 }
 
-// capped keeps a payment within what a dispatch has digits for.
-func capped(perH float64) float64 { return min(max(perH, -maxPaymentPerH), maxPaymentPerH) }
-
 // A Balance adds up the generation and load of a whole pool.
 type Balance struct {
-	surplusMW    float64
-	gens, prices int
+	surplusMW   float64
+	gens, buses int
 }
 
-// Add counts one region, whether it is absent or not.
-func (b *Balance) Add(o *Outputs) {
-	b.surplusMW, b.gens, b.prices = b.surplusMW+o.surplusMW(), b.gens+len(o.Gens), b.prices+len(o.Prices)
+// Add counts one region, whether it is absent or not, which has so many buses.
+func (b *Balance) Add(o *Outputs, buses int) {
+	b.surplusMW, b.gens, b.buses = b.surplusMW+o.surplusMW(), b.gens+len(o.Gens), b.buses+buses
 }
 
 // AddCurtailed counts what an absent region's held exchange has given way by.
@@ -63,9 +60,9 @@ func (b *Balance) AddCurtailed(list Curtailments) {
 // bus. If limits gave way for an absent region, each island may be out by more.
 // A reader cannot count the islands, so each bus counts as one.
 func (b *Balance) Check(anyAbsent bool) error {
-	toleranceMW := 10 * step * float64(b.gens+b.prices)
+	toleranceMW := 10 * step * float64(b.gens+b.buses)
 	if anyAbsent {
-		toleranceMW += islandShare * maxSlackMW * float64(b.prices)
+		toleranceMW += islandShare * maxSlackMW * float64(b.buses)
 	}
 	if !within(toleranceMW, b.surplusMW) {
 		return fmt.Errorf("the pool's generation less its load is %.6f MW", b.surplusMW)

@@ -113,7 +113,7 @@ func firstBatch(due []*subject, most int) (batch []*subject, transfer time.Durat
 // check checks the regions, once all their exhibits are in.
 func (au *audit) check(roster *pool.Roster) error {
 	for _, e := range au.seen {
-		if err := au.opened.CheckHeld(roster, e.Region, &e.Held.StandIn); err != nil {
+		if err := au.opened.CheckHeld(roster, &au.final.Head, e.Region, &e.Held.StandIn); err != nil {
 			return fmt.Errorf("at absent region %d: %w", e.Region, err)
 		}
 	}

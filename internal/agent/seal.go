@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -118,7 +119,7 @@ func (a *Agent) checkFinal(roster *pool.Roster, f *protocol.Final) error {
 	if err := admm.CheckResult(a.interval.data, own, opened.Around(roster, a.self.ID)); err != nil {
 		return err
 	}
-	return opened[a.self.ID].CheckOverloads(roster)
+	return cmp.Or(opened[a.self.ID].CheckOverloads(roster), opened.CheckExchanges(roster, &f.Head, a.self.ID))
 }
 
 // repeatAnswer is for a replica that sends a round again, and so lacks the answer.

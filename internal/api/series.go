@@ -100,8 +100,8 @@ type point struct {
 
 // A busPoint has no load, which only the bus's own operator knows.
 type busPoint struct {
-	LMP          float64 `json:"lmp"`
-	GenerationMW float64 `json:"generation_mw"`
+	LMP          *float64 `json:"lmp,omitempty"` // missing while its region is absent
+	GenerationMW float64  `json:"generation_mw"`
 }
 
 // series is for people to look at, so it answers without a majority too.
@@ -153,13 +153,18 @@ func pointOf(of *pool.Pool, e *document.Excerpt, bus int) point {
 		return p
 	}
 	p.Totals = new(market.Sum(*part))
-	i := slices.IndexFunc(part.Outputs.Prices, func(price admm.Price) bool { return price.Bus == bus })
 	roster, err := e.Outcome.Roster(of)
-	if i < 0 || err != nil {
+	if err != nil {
 		return p
 	}
-	p.Bus = &busPoint{LMP: part.Outputs.Prices[i].LMP}
 	t := &roster.Member(pool.Agent(part.Region)).Territory
+	if !t.HasBus(bus) {
+		return p
+	}
+	p.Bus = new(busPoint)
+	if i := slices.IndexFunc(part.Outputs.Prices, func(price admm.Price) bool { return price.Bus == bus }); i >= 0 {
+		p.Bus.LMP = new(part.Outputs.Prices[i].LMP)
+	}
 	for _, g := range part.Outputs.Gens {
 		if k, found := slices.BinarySearch(t.Gens, g.Gen); found && t.GenBuses[k] == bus {
 			p.Bus.GenerationMW += g.MW

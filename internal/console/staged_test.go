@@ -171,7 +171,7 @@ func TestScarcityIsOnEveryPageUntilItEnds(t *testing.T) {
 	// The scarce dispatch stayed in force through the refusal, so both intervals are marked.
 	b.open(s.url + "/#/history?region=1")
 	b.shows("#span", "3 intervals", "Violations2")
-	b.counts(".plot .band.violated", 3)
+	b.counts(".plot .band.violated", 4)
 }
 
 func TestHostileTextIsOnlyEverText(t *testing.T) {

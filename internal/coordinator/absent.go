@@ -18,8 +18,8 @@ func (s *state) holding(absent []int) *protocol.Holding {
 	return g
 }
 
-// heldPart is an absent region's part of the next dispatch, but for its boundary
-// values and its overloads.
+// heldPart is an absent region's part as the last dispatch left it. protocol.Part.Hold
+// makes that into its part of the next.
 func (s *state) heldPart(g *protocol.Holding, region int) protocol.Part {
 	part := protocol.Undispatched(region)
 	if g.Keeps(region) {

@@ -80,7 +80,7 @@ func (l *leader) draft(closing *rounds.Round) {
 	l.finalAfter = closing.Header.Round // whatever comes of this try
 	l.whileLeading(func(*admm.Solver) func() {
 		if err == nil {
-			d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+			d.Commit(it.roster)
 			body.Header.Nonces, err = musig.SumNonces(nonces(p))
 			err = errors.Join(err, d.Check(whole, it.roster, last, held, p.Materials))
 		}

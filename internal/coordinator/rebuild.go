@@ -61,7 +61,9 @@ func (b *rebuilder) onPiece(region int, m *protocol.Piece) error {
 	b.shelf.PutStandIn(part.StandIn, &m.StandIn)
 	for _, absent := range head.Absent {
 		if o := opened[absent]; o != nil {
-			b.parts[absent] = b.heldPart(holding, absent).Hold(&o.Boundary)
+			held := b.heldPart(holding, absent).Hold(&o.Boundary)
+			held.Exchanges = o.Exchanges
+			b.parts[absent] = held
 		}
 	}
 	if len(b.parts) < len(roster.Agents) {

@@ -1,7 +1,6 @@
 package document
 
 import (
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
@@ -24,6 +23,7 @@ type Dispatch struct {
 	Constraints []Constraint         `json:"constraints"`
 	Regions     []Region             `json:"regions"`
 	Violations  []protocol.Violation `json:"violations"`
+	Exchanges   []Exchange           `json:"exchanges"`
 	Certificate Seal                 `json:"certificate"`
 }
 
@@ -48,15 +48,25 @@ type Constraint struct {
 	Region      int     `json:"region"`
 }
 
-// A Region is the rest of one region's part.
+// An Exchange is what a region takes from one neighbour, and owes it in $/h.
+type Exchange struct {
+	Region      int     `json:"region"`
+	Neighbour   int     `json:"neighbour"`
+	ImportMW    float64 `json:"import_mw"`
+	PaymentPerH float64 `json:"payment"`
+}
+
+// A Region is the rest of one region's part. SettlementPerH is the sum of its exchanges, and the figure
+// to settle on. Its cost, payment and revenue are its operator's own, and an absent region has only the first.
 type Region struct {
 	Region          int       `json:"region"`
 	Covered         uint64    `json:"covered"`
 	Inputs          uint64    `json:"inputs"`
+	SettlementPerH  float64   `json:"settlement"`
 	CostPerH        float64   `json:"cost"`
 	LoadMW          float64   `json:"load_mw"`
-	LoadPaymentPerH float64   `json:"load_payment"`
-	GenRevenuePerH  float64   `json:"generator_revenue"`
+	LoadPaymentPerH *float64  `json:"load_payment,omitempty"`
+	GenRevenuePerH  *float64  `json:"generator_revenue,omitempty"`
 	Boundary        pool.Hash `json:"boundary"`
 	StandIn         pool.Hash `json:"stand_in"`
 }
@@ -89,15 +99,13 @@ func convert[A, B any](list []A, f func(A) B) []B {
 	return out
 }
 
-// CostPerH adds up the regions' costs. It adds whole steps of $0.0001/h, so
-// that the sum is exact and the same in every language.
+// CostPerH adds up the regions' costs, in order, so that the sum is the same in every language.
 func CostPerH(parts []protocol.Part) float64 {
-	const stepsPerDollar = 1e4
-	var steps int64
+	sum := 0.0
 	for i := range parts {
-		steps += int64(math.Round(parts[i].Outputs.CostPerH * stepsPerDollar))
+		sum += parts[i].Outputs.CostPerH
 	}
-	return float64(steps) / stepsPerDollar
+	return admm.RoundedPerH(sum)
 }
 
 // NewDispatch lays out a saved outcome.
@@ -113,7 +121,7 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 	}
 	d := &Dispatch{
 		Kind: KindDispatch, Interval: h.Interval, Digest: h.Digest(), Previous: h.Previous, OpenedMs: h.OpenedMs,
-		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...),
+		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...), Exchanges: []Exchange{},
 		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, pool.Key(group.Key()), o.Seal, showVotes(o)},
 	}
 	d.Violations = protocol.Violations(r.Settings.Market.Penalties, o.Parts...)
@@ -145,9 +153,17 @@ func (d *Dispatch) add(part *protocol.Part) {
 	for _, c := range out.Constraints {
 		d.Constraints = append(d.Constraints, Constraint{c.Branch, c.Shadow, part.Region})
 	}
-	d.Regions = append(d.Regions, Region{
-		part.Region, part.Covered, part.Inputs, out.CostPerH, out.LoadMW, out.LoadPaymentPerH, out.GenRevenuePerH, part.Boundary, part.StandIn,
-	})
+	for _, x := range part.Exchanges {
+		d.Exchanges = append(d.Exchanges, Exchange{part.Region, x.Neighbour, x.ImportMW, x.PaymentPerH})
+	}
+	region := Region{
+		Region: part.Region, Covered: part.Covered, Inputs: part.Inputs, SettlementPerH: part.Exchanges.SettlementPerH(),
+		CostPerH: out.CostPerH, LoadMW: out.LoadMW, Boundary: part.Boundary, StandIn: part.StandIn,
+	}
+	if part.Covered == d.Interval {
+		region.LoadPaymentPerH, region.GenRevenuePerH = new(out.LoadPaymentPerH), new(out.GenRevenuePerH)
+	}
+	d.Regions = append(d.Regions, region)
 }
 
 func (d *Dispatch) outcome() (*protocol.Outcome, error) {
@@ -198,12 +214,18 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 	for i := range o.Parts { // the document lists its shortages before its surpluses
 		slices.SortFunc(o.Parts[i].Curtailed, func(a, b admm.Curtailment) int { return a.Bus - b.Bus })
 	}
+	for _, x := range d.Exchanges {
+		if p := parts[x.Region]; p != nil {
+			p.Exchanges = append(p.Exchanges, admm.Exchange{Neighbour: x.Neighbour, ImportMW: x.ImportMW, PaymentPerH: x.PaymentPerH})
+		}
+	}
 	return o, c.rebuild(o)
 }
 
 func (r Region) part() protocol.Part {
-	return protocol.Part{
-		Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Boundary: r.Boundary, StandIn: r.StandIn,
-		Outputs: admm.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW, LoadPaymentPerH: r.LoadPaymentPerH, GenRevenuePerH: r.GenRevenuePerH},
+	out := admm.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW}
+	if r.LoadPaymentPerH != nil && r.GenRevenuePerH != nil {
+		out.LoadPaymentPerH, out.GenRevenuePerH = *r.LoadPaymentPerH, *r.GenRevenuePerH
 	}
+	return protocol.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out, Boundary: r.Boundary, StandIn: r.StandIn}
 }

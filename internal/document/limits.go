@@ -25,13 +25,13 @@ const (
 
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
-	const perEntry, perViolation, perRegion = 3, 5, 10
+	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 11
 	total := maxOtherValues
 	count := func(members []*pool.Member) {
 		for _, m := range members {
 			t := &m.Territory
 			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
-			total += perViolation * (2*len(t.Buses) + len(t.Lines) + len(t.Ties))
+			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
 		}
 	}
 	count(p.Founding.Members)

@@ -1,13 +1,14 @@
 // Package market turns outcomes into the tables that market users expect.
 //
 // The model is lossless, so a price is Energy + Congestion. Energy is the
-// pool's load-weighted mean price, and Congestion is positive where a bus is
+// load-weighted mean price of the regions that are present, and Congestion is positive where a bus is
 // dearer than that.
 package market
 
 import (
 	"math"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -40,50 +41,70 @@ func StateAfter(o *protocol.Outcome) State {
 
 // Totals sum up one region, or the whole pool.
 type Totals struct {
-	GenerationMW    float64 `json:"generation_mw"`
-	LoadMW          float64 `json:"load_mw"` // served or not
-	NetExportMW     float64 `json:"net_export_mw"`
-	CostPerH        float64 `json:"cost"`
+	GenerationMW float64 `json:"generation_mw"`
+	LoadMW       float64 `json:"load_mw"` // served or not
+	NetExportMW  float64 `json:"net_export_mw"`
+	// SettlementPerH is what is owed to other regions, and so is 0 for a whole pool.
+	SettlementPerH float64 `json:"settlement"`
+	CostPerH       float64 `json:"cost"`
+	Constraints    int     `json:"constraints"`
+	ShortageMW     float64 `json:"shortage_mw"`
+	SurplusMW      float64 `json:"surplus_mw"`
+	OverloadMW     float64 `json:"overload_mw"`
+	*Prices                // nil if all the regions are absent
+}
+
+// Prices sum up the regions that are present. An absent one has no price, which is not a price of zero.
+type Prices struct {
 	LoadPaymentPerH float64 `json:"load_payment"`
 	GenRevenuePerH  float64 `json:"generator_revenue"`
 	MinLMP          float64 `json:"min_lmp"`
 	MeanLMP         float64 `json:"mean_lmp"` // weighted by the load that is served, if there is any
 	MaxLMP          float64 `json:"max_lmp"`
-	Constraints     int     `json:"constraints"`
-	ShortageMW      float64 `json:"shortage_mw"`
-	SurplusMW       float64 `json:"surplus_mw"`
-	OverloadMW      float64 `json:"overload_mw"`
 }
 
 // Sum adds up some parts of a dispatch.
 func Sum(parts ...protocol.Part) Totals {
-	var t Totals
-	buses, priceSum := 0, 0.0
+	t := Totals{Prices: sumPrices(parts)}
+	for i := range parts {
+		t.add(&parts[i])
+	}
+	t.NetExportMW = t.GenerationMW - t.SurplusMW - (t.LoadMW - t.ShortageMW)
+	for _, v := range []*float64{&t.GenerationMW, &t.LoadMW, &t.NetExportMW, &t.ShortageMW, &t.SurplusMW, &t.OverloadMW} {
+		*v = round(*v, 1e6)
+	}
+	t.CostPerH, t.SettlementPerH = admm.RoundedPerH(t.CostPerH), admm.RoundedPerH(t.SettlementPerH)
+	return t
+}
+
+func sumPrices(parts []protocol.Part) *Prices {
+	t := &Prices{MinLMP: math.Inf(1), MaxLMP: math.Inf(-1)}
+	buses, priceSum, servedMW := 0, 0.0, 0.0
 	for i := range parts {
 		out := &parts[i].Outputs
-		t.add(&parts[i])
+		if len(out.Prices) == 0 {
+			continue
+		}
+		t.LoadPaymentPerH += out.LoadPaymentPerH
+		t.GenRevenuePerH += out.GenRevenuePerH
+		servedMW += out.LoadMW
+		for _, v := range out.Shortages {
+			servedMW -= v.MW
+		}
 		for _, p := range out.Prices {
-			if buses == 0 {
-				t.MinLMP, t.MaxLMP = p.LMP, p.LMP
-			}
 			t.MinLMP, t.MaxLMP = min(t.MinLMP, p.LMP), max(t.MaxLMP, p.LMP)
 			buses, priceSum = buses+1, priceSum+p.LMP
 		}
 	}
+	if buses == 0 {
+		return nil
+	}
 	// Under a megawatt, the rounding of the payment would show in the price.
-	servedMW := t.LoadMW - t.ShortageMW
+	t.MeanLMP = round(priceSum/float64(buses), 1e6)
 	if servedMW >= 1 {
-		t.MeanLMP = t.LoadPaymentPerH / servedMW
-	} else if buses > 0 {
-		t.MeanLMP = priceSum / float64(buses)
+		t.MeanLMP = round(t.LoadPaymentPerH/servedMW, 1e6)
 	}
-	t.NetExportMW = t.GenerationMW - t.SurplusMW - servedMW
-	for _, v := range []*float64{&t.GenerationMW, &t.LoadMW, &t.NetExportMW, &t.MeanLMP, &t.ShortageMW, &t.SurplusMW, &t.OverloadMW} {
-		*v = round(*v, 1e6)
-	}
-	for _, v := range []*float64{&t.CostPerH, &t.LoadPaymentPerH, &t.GenRevenuePerH} {
-		*v = round(*v, 1e4)
-	}
+	t.LoadPaymentPerH, t.GenRevenuePerH = admm.RoundedPerH(t.LoadPaymentPerH), admm.RoundedPerH(t.GenRevenuePerH)
 	return t
 }
 
@@ -107,8 +128,7 @@ func (t *Totals) add(part *protocol.Part) {
 	}
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH
-	t.LoadPaymentPerH += out.LoadPaymentPerH
-	t.GenRevenuePerH += out.GenRevenuePerH
+	t.SettlementPerH += part.Exchanges.SettlementPerH()
 	t.Constraints += len(out.Constraints)
 }
 

@@ -19,11 +19,15 @@ func history(n uint64) (*protocol.Outcome, error) {
 		{Region: 1, Covered: n, Inputs: n, Outputs: admm.Outputs{
 			Gens: []admm.Output{{Gen: 1, MW: 150}}, Prices: []admm.Price{{Bus: 7, LMP: 20}}, Constraints: []admm.Constraint{{Branch: 3, Shadow: -10}},
 			CostPerH: 2500, LoadMW: 100, LoadPaymentPerH: 2000, GenRevenuePerH: 3000,
-		}},
+		}, Exchanges: admm.Exchanges{{Neighbour: 2, ImportMW: -50, PaymentPerH: -1250}}},
 		{Region: 2, Covered: 2, Inputs: 2, Outputs: admm.Outputs{
 			Gens: []admm.Output{{Gen: 2, MW: 250}, {Gen: 3, MW: 0}}, Prices: []admm.Price{{Bus: 9, LMP: 30}},
 			CostPerH: 6000, LoadMW: 300, LoadPaymentPerH: 9000, GenRevenuePerH: 7500,
-		}},
+		}, Exchanges: admm.Exchanges{{Neighbour: 1, ImportMW: 50, PaymentPerH: 1250}}},
+	}
+	if n == 3 {
+		parts[1].Outputs = parts[1].Outputs.Unpriced()
+		parts[0].Exchanges[0].PaymentPerH, parts[1].Exchanges[0].PaymentPerH = -1000, 1000
 	}
 	return []*protocol.Outcome{
 		{Refusal: &protocol.Refusal{First: 1, Last: 1}},
@@ -90,9 +94,13 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2,,\n",
 		}},
 		{"regions", 2, 2, []string{
-			second + "150,100,50,20,2500,2000,3000,-1000,0,0,1,2,fresh,2,2,North",
-			second + "250,300,-50,30,6000,9000,7500,1500,0,0,2,2,fresh,2,2,\n",
+			second + "150,100,50,20,-1250,2500,2000,3000,0,0,1,2,fresh,2,2,North",
+			second + "250,300,-50,30,1250,6000,9000,7500,0,0,2,2,fresh,2,2,\n",
 		}},
+		// The absent region has no price, and so no weight in the pool's, but it still pays for its imports.
+		{"prices", 3, 3, []string{",7,Node,20,20,0,0,1,3,partial,3,3,North,Harbour\n"}},
+		{"regions", 3, 3, []string{",250,300,-50,,1000,6000,,,0,0,2,3,partial,2,2,\n"}},
+		{"exchanges", 4, 4, []string{fourth + "2,-50,-1000,1,4,carried_over,3,3,North", fourth + "1,50,1000,2,4,carried_over,2,2,\n"}},
 		{"constraints", 3, 3, []string{",3,to-from,-10,1,3,partial,3,3,North,Cable\n"}},
 		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3,North,'=cmd() 1", fourth + "2,250,2,4,carried_over,2,2,,", fourth + "3,0,2,4,carried_over,2,2,,\n"}},
 	} {
@@ -134,7 +142,7 @@ func TestViolationsAreListedAtThePricesOfTheirOwnRoster(t *testing.T) {
 
 func TestTheMeanPriceIsThatOfTheLoadThatIsServed(t *testing.T) {
 	short := []admm.Unbalance{{Bus: 1, MW: 60}, {Bus: 2, MW: 30}}
-	part := protocol.Part{Region: 4, Outputs: admm.Outputs{LoadMW: 100, Shortages: short, LoadPaymentPerH: 50000}}
+	part := protocol.Part{Region: 4, Outputs: admm.Outputs{LoadMW: 100, Shortages: short, Prices: []admm.Price{{Bus: 1}}, LoadPaymentPerH: 50000}}
 	if got := Sum(part); got.MeanLMP != 5000 || got.NetExportMW != -10 {
 		t.Errorf("got %+v", got)
 	}

@@ -67,16 +67,22 @@ var Tables = []Table{
 			}
 			return n.Branches.Of(row[2].(int))
 		}},
-	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Cost", "Load Payment", "Generator Revenue",
-		"Net Payment", "Shortage MW", "Surplus MW"},
+	// Settlement is the sum of a region's exchanges. The Own columns are its operator's word.
+	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Settlement", "Own Cost", "Own Load Payment",
+		"Own Generator Revenue", "Shortage MW", "Surplus MW"},
 		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
 			t := Sum(*part)
-			var meanLMP any = t.MeanLMP
-			if part.Covered == 0 {
-				meanLMP = nil // it has no price, which is not a price of zero
+			var meanLMP, payment, revenue any
+			if t.Prices != nil {
+				meanLMP, payment, revenue = t.MeanLMP, t.LoadPaymentPerH, t.GenRevenuePerH
 			}
-			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.CostPerH,
-				t.LoadPaymentPerH, t.GenRevenuePerH, round(t.LoadPaymentPerH-t.GenRevenuePerH, 1e4), t.ShortageMW, t.SurplusMW)
+			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.SettlementPerH, t.CostPerH, payment, revenue, t.ShortageMW, t.SurplusMW)
+		}, "", nil},
+	{"exchanges", []string{"Neighbour", "Import MW", "Payment"},
+		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
+			for _, x := range part.Exchanges {
+				emit(x.Neighbour, x.ImportMW, x.PaymentPerH)
+			}
 		}, "", nil},
 }
 
@@ -94,7 +100,8 @@ func Lookup(name string) (*Table, error) {
 
 // Columns are the table's headings. Source Interval is the interval in which
 // the row's region computed its values: an earlier one if the region is absent
-// or the interval was refused. Inputs Interval is the one from which the loads and
+// or the interval was refused. An absent region has no prices, and its exchanges are
+// always those of the dispatch in force. Inputs Interval is the one from which the loads and
 // offers behind those values date. An undispatched region has a row only among the
 // regions, with the State "undispatched".
 //

@@ -64,7 +64,7 @@ type InForce struct {
 	// CarriedOver says that a later interval has been refused.
 	CarriedOver bool `json:"carried_over"`
 	// Absent says that the dispatch does not cover this region, which is held at
-	// the set points and prices of the interval Covered. That is 0 for a region
+	// the set points of the interval Covered, and has no prices. That is 0 for a region
 	// that has never been dispatched as it is now enrolled, and so has none.
 	Absent  bool   `json:"absent"`
 	Covered uint64 `json:"covered"`
@@ -72,6 +72,10 @@ type InForce struct {
 	// Stale says that the dispatch covers the region, but on inputs older than itself.
 	Inputs uint64 `json:"inputs"`
 	Stale  bool   `json:"stale"`
+
+	// SettlementPerH is what the region owes its neighbours, present or absent: the sum of its Exchanges.
+	SettlementPerH float64    `json:"settlement"`
+	Exchanges      []Exchange `json:"exchanges"`
 
 	CostPerH    float64      `json:"cost"`
 	LoadMW      float64      `json:"load_mw"`
@@ -82,6 +86,13 @@ type InForce struct {
 	// a shortage is not served, and that a surplus is got rid of.
 	Violations  []protocol.Violation `json:"violations"`
 	PenaltyPerH float64              `json:"penalty"`
+}
+
+// An Exchange is what the region takes from one neighbour, and owes it in $/h.
+type Exchange struct {
+	Neighbour   int     `json:"neighbour"`
+	ImportMW    float64 `json:"import_mw"`
+	PaymentPerH float64 `json:"payment"`
 }
 
 // A SetPoint is what a generator is to produce.
@@ -130,7 +141,7 @@ func describeInForce(n *protocol.Notice, prices grid.Penalties, now time.Time) *
 	f := &InForce{
 		Interval: head.Interval, Digest: head.Digest(), Opened: opened, AgeSeconds: now.Sub(opened).Seconds(),
 		CarriedOver: !n.Latest.Saved(), Absent: n.Part == nil || !head.Covers(n.Part.Region),
-		Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{}, Violations: []protocol.Violation{},
+		Exchanges: []Exchange{}, Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{}, Violations: []protocol.Violation{},
 	}
 	if n.Part == nil {
 		return f
@@ -140,6 +151,10 @@ func describeInForce(n *protocol.Notice, prices grid.Penalties, now time.Time) *
 	f.Inputs, f.Stale = n.Part.Inputs, !f.Absent && n.Part.Inputs < head.Interval
 	f.Violations = protocol.Violations(prices, *n.Part)
 	f.PenaltyPerH = protocol.PenaltyPerH(f.Violations)
+	f.SettlementPerH = n.Part.Exchanges.SettlementPerH()
+	for _, x := range n.Part.Exchanges {
+		f.Exchanges = append(f.Exchanges, Exchange(x))
+	}
 	for _, g := range outputs.Gens {
 		f.Generators = append(f.Generators, SetPoint(g))
 	}

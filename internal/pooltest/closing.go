@@ -58,6 +58,6 @@ func (c *Closing) Draft(r *pool.Roster) *protocol.Draft {
 		d.Parts, d.Boundaries = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary)
 		d.Endorsements = append(d.Endorsements, rep.Result.Endorsement)
 	}
-	d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+	d.Commit(r)
 	return d
 }

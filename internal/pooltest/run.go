@@ -212,6 +212,7 @@ func (r *Run) Final() *protocol.Round {
 		b := must(standIn.Boundary(&r.Last.Update.Slices[i]))
 		d.Parts[i], d.Boundaries[i] = parts[i].Hold(b), *b
 	}
+	d.Commit(r.p.Pool.Current())
 	rd.Draft, h.Nonces = Copy(d), must(musig.SumNonces(nonces))
 	return r.Sign(rd)
 }

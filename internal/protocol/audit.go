@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"io"
 	"math"
 	"slices"
@@ -107,15 +108,16 @@ func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Ex
 }
 
 // CheckHeld sees that an absent region's stand-in is in balance and within its limits,
-// but for the overloads that it lists, and that the prices around it agree. v must have taken an answer to every inquiry.
-func (v Vicinity) CheckHeld(r *pool.Roster, region int, s *admm.StandIn) error {
+// but for the overloads that it lists, that the prices around it agree, and that its exchanges are right.
+// v must have taken an answer to every inquiry.
+func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *admm.StandIn) error {
 	if err := s.Validate(); err != nil {
 		return err
 	}
 	if err := admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {
 		return err
 	}
-	return v[region].CheckOverloads(r)
+	return cmp.Or(v[region].CheckOverloads(r), v.CheckExchanges(r, head, region))
 }
 
 func (q *Inquiry) Code(c *wire.Coder) {

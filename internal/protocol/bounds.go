@@ -137,11 +137,11 @@ var bounds = map[reflect.Type]fields{
 
 	// Outcomes.
 	reflect.TypeFor[Head]():     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
-	reflect.TypeFor[Part]():     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}},
+	reflect.TypeFor[Part]():     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
 	reflect.TypeFor[Leaf]():     {"Region": {anID}, "Covered Inputs": {aCount}},
 	reflect.TypeFor[Draft]():    {"Parts Boundaries Endorsements": {agents}},
 	reflect.TypeFor[Final]():    {"Openings": {agents}},
-	reflect.TypeFor[Opening]():  {"Path": {atMost(maxPathLength)}},
+	reflect.TypeFor[Opening]():  {"Exchanges": {ties}, "Path": {atMost(maxPathLength)}},
 	reflect.TypeFor[Inquiry]():  {"Region": {anID}, "Show": {agents, anID}},
 	reflect.TypeFor[Exhibit]():  {"Region": {anID}, "Interval": {aCount}, "Openings": {agents}},
 	reflect.TypeFor[Held]():     {"Path": {atMost(maxPathLength)}},
@@ -169,6 +169,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[Proof]():       {"Offence": {atMost(math.MaxUint8)}},
 
 	// A region's network.
+	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},
 	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {busPairs}, "Ties": {ties}},
 	reflect.TypeFor[sparse.Edge]():     {"From To": {buses}},
 	reflect.TypeFor[admm.Line]():       {"Branch": {anID}, "Terms": {buses}},

@@ -60,7 +60,7 @@ func TestAPartSpeaksForItsOwnTerritoryAndInterval(t *testing.T) {
 		{"out of place", func(o outcome) { o.Parts[0].Covered, o.Parts[0].Inputs = 1, 1 }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Gens = o.Parts[1].Outputs.Gens }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Prices = o.Parts[1].Outputs.Prices }},
-		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Constraints = o.Parts[2].Outputs.Constraints }},
+		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Constraints = o.Parts[1].Outputs.Constraints }},
 	}...)
 	o := p.NextDispatch()
 	o.Parts[0].Outputs.CostPerH = math.Pi // which no encoding carries
@@ -145,7 +145,7 @@ func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 		if err := opened.Take(r, &final.Draft.Head, holding, about3, e); err != nil {
 			return err
 		}
-		return opened.CheckHeld(r, 3, &e.Held.StandIn)
+		return opened.CheckHeld(r, &final.Draft.Head, 3, &e.Held.StandIn)
 	}
 	// recommitted is the exhibit of a dispatch that the leader has changed and signed.
 	honest, good := final, run.Exhibit(final, about3)
@@ -162,12 +162,16 @@ func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 			e.Held.Before.Outputs = d.Parts[2].Leaf().Outputs
 		})},
 		{"not held", func(e exhibit) { e.Held.StandIn.InjectionsMW[0]++ }},
+		{"not held", recommitted(func(d *protocol.Draft, _ exhibit) { d.Parts[2].Outputs = p.Latest().Parts[2].Outputs })},
+		{"not its tie flows", recommitted(func(d *protocol.Draft, _ exhibit) { d.Parts[2].Exchanges[0].PaymentPerH = 0 })},
+		{"signs reversed", recommitted(func(d *protocol.Draft, _ exhibit) { d.Parts[1].Exchanges[1].PaymentPerH = 0 })},
+		{"not those of the dispatch", func(e exhibit) { e.Openings[0].Exchanges = nil }},
 		{"not those of the dispatch", func(e exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 }},
 		{"must be sane", recommitted(func(d *protocol.Draft, _ exhibit) { d.Boundaries[1].Angles = nil })},
 		{"out of balance", recommitted(func(d *protocol.Draft, _ exhibit) { d.Boundaries[2].Angles[0] += 0.01 })},
 	}...)
 	malformed := changed(good, func(e exhibit) { e.Held.StandIn.InjectionsMW = nil })
-	expect(t, "a malformed stand-in", protocol.Vicinity{}.CheckHeld(r, 3, &malformed.Held.StandIn), "needs one sane injection")
+	expect(t, "a malformed stand-in", protocol.Vicinity{}.CheckHeld(r, &final.Draft.Head, 3, &malformed.Held.StandIn), "needs one sane injection")
 	expect(t, "in the first interval", check(good, nil), "not held")
 	expect(t, "under an unknown roster", check(good, new(protocol.Head)), pool.ErrUnknownRoster.Error())
 }

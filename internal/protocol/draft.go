@@ -30,11 +30,12 @@ type Final struct {
 	Openings    []Opening // of the agent's region and its neighbours
 }
 
-// An Opening shows one region's boundary values under a dispatch's digest.
+// An Opening shows one region's boundary values and exchanges under a dispatch's digest.
 type Opening struct {
-	Leaf     Leaf
-	Boundary admm.Boundary
-	Path     Path
+	Leaf      Leaf
+	Boundary  admm.Boundary
+	Exchanges admm.Exchanges
+	Path      Path
 }
 
 func (d *Draft) verifyShape(r *pool.Roster) error {
@@ -70,7 +71,9 @@ func (d *Draft) CheckEndorsements(r *pool.Roster) error {
 // Openings returns a function that opens a region of the draft, and its neighbours.
 func (d *Draft) Openings(roster *pool.Roster) func(region int) []Opening {
 	tree := PartsTree(d.Parts)
-	all := parallel.Map(len(d.Parts), func(i int) Opening { return Opening{d.Parts[i].Leaf(), d.Boundaries[i], tree.Path(i)} })
+	all := parallel.Map(len(d.Parts), func(i int) Opening {
+		return Opening{d.Parts[i].Leaf(), d.Boundaries[i], d.Parts[i].Exchanges, tree.Path(i)}
+	})
 	return func(region int) (openings []Opening) {
 		for _, near := range surroundings(roster, region) {
 			i, _ := roster.Position(near)
@@ -121,7 +124,8 @@ func (v Vicinity) add(r *pool.Roster, head *Head, regions []int, openings []Open
 	}
 	for k, region := range regions {
 		o := &openings[k]
-		if o.Leaf.Region != region || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || !o.Leaf.In(r, head, o.Path) {
+		if o.Leaf.Region != region || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || o.Leaf.Exchanges != ExchangesDigest(o.Exchanges) ||
+			!o.Leaf.In(r, head, o.Path) {
 			return fmt.Errorf("region %d's boundary values are not those of the dispatch", region)
 		}
 		v[region] = o
@@ -145,7 +149,7 @@ func (f *Final) Open(r *pool.Roster, region int) (Vicinity, error) {
 		return nil, err
 	}
 	own := opened[region].Leaf
-	if !head.Covers(region) || own.Covered != head.Interval || own.Outputs != OutputsDigest(&f.Outputs) {
+	if !head.Covers(region) || own.Covered != head.Interval || own.Outputs != quantitiesDigest(&f.Outputs) || own.Prices != pricesDigest(&f.Outputs) {
 		return nil, errors.New("the region's outputs are not those of the dispatch")
 	}
 	return opened, own.Endorsed(r, f.Endorsement)
@@ -180,5 +184,6 @@ func (f *Final) Code(c *wire.Coder) {
 func (o *Opening) Code(c *wire.Coder) {
 	o.Leaf.Code(c)
 	o.Boundary.Code(c)
+	o.Exchanges.Code(c)
 	o.Path.Code(c)
 }

@@ -139,12 +139,16 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m M
 		return err
 	}
 	if err := each(func(i, k int, absent bool) error {
-		near := Neighbours(r, r.Region(i), func(j int) *admm.Boundary { return &d.Boundaries[j] })
+		near := d.around(r, i)
+		var owed error
+		if !slices.Equal(d.Parts[i].Exchanges, d.Boundaries[i].Exchanges(near, head.Covers)) {
+			owed = errExchanges
+		}
 		if absent {
 			shown := Opening{Leaf: d.Parts[i].Leaf(), Boundary: d.Boundaries[i]}
-			return cmp.Or(shown.CheckOverloads(r), held[k].StandIn.CheckBorder(&d.Boundaries[i], near))
+			return cmp.Or(shown.CheckOverloads(r), held[k].StandIn.CheckBorder(&d.Boundaries[i], near), owed)
 		}
-		return m.Reports[i-k].claim(r).CheckBorder(near)
+		return cmp.Or(m.Reports[i-k].claim(r).CheckBorder(near), owed)
 	}); err != nil {
 		return err
 	}

@@ -162,7 +162,7 @@ func TestALeaderCannotMakeOldInputsLookNew(t *testing.T) {
 	last.Parts[1].StandIn = protocol.StandInDigest(&held.StandIn)
 	tree := protocol.PartsTree(last.Parts)
 	last.Head.Parts, held.Before, held.Path = tree.Root(), last.Parts[1].Leaf(), tree.Path(1)
-	now := &protocol.Opening{Leaf: held.Before}
+	now := &protocol.Opening{Leaf: new(last.Parts[1].Hold(&c.Answers.Reports[1].Result.Boundary)).Leaf()}
 	holding, _ := protocol.NewHolding(p.Pool, r, last.Head, []int{2})
 	if err := held.Opens(holding, now); err != nil {
 		t.Fatal(err)

@@ -102,7 +102,9 @@ func (g *Holding) Keeps(region int) bool {
 }
 
 // Hold returns an absent region's part with this dispatch's boundary values, and their overloads.
+// It has no prices, and its exchanges are yet to be given.
 func (p Part) Hold(b *admm.Boundary) Part {
+	p.Outputs, p.Exchanges = p.Outputs.Unpriced(), nil
 	p.Boundary, p.Overloads = BoundaryDigest(b), b.Overloads()
 	p.Curtailed = b.Curtailed
 	return p
@@ -117,14 +119,16 @@ type Held struct {
 
 // Opens sees that an absent region's leaf repeats what it last signed, as the
 // last saved dispatch has it, and that the stand-in is that leaf's. Only its
-// boundary values and its overloads are new.
+// boundary values, its overloads and its exchanges are new, and it has no prices.
 func (h *Held) Opens(g *Holding, now *Opening) error {
 	region, kept := now.Leaf.Region, h.Before
 	shown := g.Keeps(region) && h.Before.In(g.then, g.last, h.Path)
 	if !g.Keeps(region) {
 		kept, shown = new(Undispatched(region)).Leaf(), h.Before == Leaf{} && len(h.Path) == 0
 	}
-	if kept.Boundary, kept.Overloads = now.Leaf.Boundary, now.Leaf.Overloads; !shown || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
+	kept.Prices = pricesDigest(new(admm.Outputs))
+	kept.Boundary, kept.Overloads, kept.Exchanges = now.Leaf.Boundary, now.Leaf.Overloads, now.Leaf.Exchanges
+	if !shown || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
 		return fmt.Errorf("absent region %d is not held as it last signed", region)
 	}
 	return nil

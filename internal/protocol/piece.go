@@ -26,8 +26,11 @@ func (p *Piece) Open(r *pool.Roster, region int) (Part, Vicinity, error) {
 		return Part{}, nil, err
 	}
 	own := opened[region]
-	part := Part{Region: region, Covered: own.Leaf.Covered, Inputs: own.Leaf.Inputs, Outputs: p.Final.Outputs, StandIn: StandInDigest(&p.StandIn)}
-	if part = part.Hold(&own.Boundary); part.Leaf() != own.Leaf {
+	part := Part{
+		Region: region, Covered: own.Leaf.Covered, Inputs: own.Leaf.Inputs, Outputs: p.Final.Outputs,
+		Overloads: own.Boundary.Overloads(), Exchanges: own.Exchanges, Boundary: own.Leaf.Boundary, StandIn: StandInDigest(&p.StandIn),
+	}
+	if part.Leaf() != own.Leaf {
 		return Part{}, nil, errors.New("the stand-in is not that of the dispatch")
 	}
 	return part, opened, p.StandIn.Validate()

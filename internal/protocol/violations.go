@@ -98,8 +98,7 @@ func OverloadsDigest(list admm.Overloads, curtailed admm.Curtailments) Hash {
 }
 
 // checkViolations makes the checks of a part's violations that need only what is published.
-// An absent region's prices are those of an earlier dispatch, perhaps under other penalty
-// prices, so they are compared with the violations only if the part is fresh.
+// An absent region has no prices, so only a fresh part's are compared with its violations.
 func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 	t, prices := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market.Penalties
 	for _, v := range Violations(prices, *p) {

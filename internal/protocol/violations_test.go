@@ -39,8 +39,8 @@ func TestAReaderChecksEveryViolation(t *testing.T) {
 		{"is not held", func(o outcome) { o.Parts[0].Curtailed = admm.Curtailments{{Bus: 1, MW: 1}} }},
 		{"curtailments must be", func(o outcome) { o.Parts[3].Curtailed = admm.Curtailments{{Bus: 4}} }},
 		{"generation less its load", func(o outcome) { o.Parts[3].Curtailed = admm.Curtailments{{Bus: 4, MW: 1}} }},
-		// An absent region's prices and revenue were checked in their own dispatch. Its overloads are new.
-		{"", func(o outcome) { o.Parts[3].Outputs.GenRevenuePerH = 1 }},
+		// An absent region has no prices or revenue. Its overloads are new.
+		{"yet has prices", func(o outcome) { o.Parts[3].Outputs.GenRevenuePerH = 1 }},
 		{"", func(o outcome) { o.Parts[3].Overloads = admm.Overloads{{Branch: 4, MW: 1}} }},
 	}...)
 	roster.Settings.Market.LinePriceCap = 0
@@ -64,7 +64,7 @@ func TestAnAbsentRegionKeepsItsShortagesAndListsItsOverloadsAsTheyAre(t *testing
 	p.SetMarket(m)
 	o := p.Open(3).Save()
 	now := o.Parts[2]
-	if len(before.Outputs.Shortages) != 2 || !now.Outputs.Equal(&before.Outputs) {
+	if len(before.Outputs.Shortages) != 2 || !now.Outputs.Equal(new(before.Outputs.Unpriced())) {
 		t.Errorf("its outputs were %+v, and are %+v", before.Outputs, now.Outputs)
 	}
 	if len(now.Overloads) != 2 || now.Overloads[1].MW < before.Overloads[1].MW+0.9 {

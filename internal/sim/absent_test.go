@@ -79,3 +79,19 @@ func TestSlowAgentAuditsManyAbsentRegionsInOneRoundTrip(t *testing.T) {
 	s.Regions, s.Data = 43, meshed(43)
 	t.Log(play(t, s, onlyAbsent(2, absent...), savedWithin(8*time.Second)).Intervals[2].Took())
 }
+
+// Over these seeds the junta's victim is absent, or present with an absent neighbour, or neither.
+func TestAllReplicasTogetherCannotShiftAPayment(t *testing.T) {
+	t.Parallel()
+	campaign(t, 7, func(seed uint64) Scenario {
+		s := Calm(seed)
+		s.Regions, s.Intervals, s.Data = 7, 2, meshed(7)
+		s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(ShiftedPayment)}}
+		return s
+	}, func(_ Scenario, r *Result) error {
+		if r.Counts[string(protocol.Declined)] == 0 {
+			return errors.New("no agent was shown the shifted payment")
+		}
+		return nil
+	})
+}

@@ -29,6 +29,8 @@ const (
 
 	// LoweredCap solves as if lines gave way at a lower price.
 	LoweredCap Scheme = "lowered cap"
+	// ShiftedPayment calls some regions absent, and makes one region pay a neighbour too much.
+	ShiftedPayment Scheme = "shifted payment"
 	// UnderstatedOverloads tells every region of half its overloads.
 	UnderstatedOverloads Scheme = "understated overloads"
 	// HiddenShortage publishes none of one region's shortages.
@@ -49,7 +51,7 @@ const (
 
 // wrongsTheAbsent reports whether a scheme's dispatch is wrong at an absent region.
 func (s Scheme) wrongsTheAbsent() bool {
-	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, UnlistedOverloads, ChangedShortage}, s)
+	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, ShiftedPayment, UnlistedOverloads, ChangedShortage}, s)
 }
 
 // nothingToForge counts the solves that proved the junta's market to have no dispatch.
@@ -223,6 +225,20 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 	return nil
 }
 
+// shiftPayment has a region pay its first neighbour a dollar more. Both list that, so the books still balance.
+func shiftPayment(d *protocol.Draft, position int) {
+	payer := &d.Parts[position]
+	for i := range d.Parts {
+		for k, x := range d.Parts[i].Exchanges {
+			if x.Neighbour == payer.Region && d.Parts[i].Region == payer.Exchanges[0].Neighbour {
+				owed := admm.RoundedPerH(1 - x.PaymentPerH)
+				payer.Exchanges[0].PaymentPerH, d.Parts[i].Exchanges[k].PaymentPerH = owed, -owed
+			}
+		}
+	}
+	d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+}
+
 // halveOverloads reports whether the update had any.
 func halveOverloads(u *admm.Update) (had bool) {
 	for _, s := range u.Slices {
@@ -246,7 +262,10 @@ func (j *junta) issue(r *protocol.Round) {
 		r.Header.Parent = j.closing.Header.Digest()
 	}
 	if d := r.Draft; d != nil {
-		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent, Parts: protocol.PartsTree(d.Parts).Root()}
+		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent}
+		if d.Commit(j.roster); j.scheme == ShiftedPayment {
+			shiftPayment(d, int(j.w.Seed)%j.w.Regions)
+		}
 	} else {
 		j.closing = r
 	}

@@ -31,8 +31,9 @@ func (t traitor) dispatchOf(closing *protocol.Round, number uint64) *protocol.Ro
 	}
 	d.Head = protocol.Head{
 		Roster: h.Roster, Interval: h.Interval, OpenedMs: roster.Settings.Opening(h.Interval).UnixMilli(),
-		Previous: h.Previous, Rounds: answered, Parts: protocol.PartsTree(d.Parts).Root(),
+		Previous: h.Previous, Rounds: answered,
 	}
+	d.Commit(roster)
 	h.Round, h.Parent, h.Nonces = number, protocol.Hash{}, must(musig.SumNonces(nonces))
 	r.Header, r.Draft = h, d
 	r.Sign(t.secret(h.Roster))

@@ -62,6 +62,12 @@ func (d Dispatch) CheckFeasible(regions []*grid.Region) error {
 	return err
 }
 
+// Flows returns each branch's flow under a full power flow, from its From end.
+func (d Dispatch) Flows(regions []*grid.Region) map[int]float64 {
+	flowMW, _ := assemble(regions).flows(d.injections())
+	return flowMW
+}
+
 // CheckOptimal checks the Karush-Kuhn-Tucker conditions. The problem is convex,
 // so they prove that d has the least cost plus penalty, and that its prices are valid duals.
 func CheckOptimal(regions []*grid.Region, d Dispatch) error {

@@ -29,7 +29,7 @@ func newRightAnswer() *rightAnswer {
 func (c *rightAnswer) check(f *facts, observation any) error {
 	if said, ok := observation.(Said); ok {
 		if rep, ok := said.Message.(*protocol.Report); ok && rep.Result != nil {
-			c.own[protocol.OutputsDigest(&rep.Result.Outputs)] = true
+			c.own[pool.Digest("outputs", &rep.Result.Outputs)] = true
 		}
 	}
 	headers := f.news.headers()
@@ -74,7 +74,7 @@ func (c *rightAnswer) check(f *facts, observation any) error {
 func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, parts []protocol.Part) error {
 	d, regions := published(parts...), f.regions(roster, interval)
 	unpriced, unseen, whole := map[int]bool{}, map[int]bool{}, true
-	var absent []int
+	var absent, liars []int
 	for i := range parts {
 		if parts[i].Covered != interval {
 			absent = append(absent, parts[i].Region)
@@ -100,8 +100,9 @@ func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, part
 		if err := checkRevenue(regions[i], p); err != nil {
 			return err
 		}
-		trusted := f.honest(pool.Agent(p.Region)) || c.own[protocol.OutputsDigest(&p.Outputs)]
+		trusted := f.honest(pool.Agent(p.Region)) || c.own[pool.Digest("outputs", &p.Outputs)]
 		if !trusted {
+			liars = append(liars, p.Region)
 			regions[i], whole = hold(f, roster, p), false
 			for k, line := range regions[i].Lines {
 				regions[i].Lines[k].LimitMW, unseen[line.ID] = 0, true
@@ -125,7 +126,13 @@ func (c *rightAnswer) judge(f *facts, roster *pool.Roster, interval uint64, part
 	if err := errors.Join(checkBalance(parts), checkPenalty(roster.Settings.Market.Penalties, parts)); err != nil {
 		return err
 	}
-	if regions = connected(regions); whole {
+	regions = connected(regions)
+	if len(liars) == 0 { // a liar's network is its own word, and so are the flows through it
+		if err := checkExchanges(regions, parts, d); err != nil {
+			return err
+		}
+	}
+	if whole {
 		return gridtest.CheckOptimal(regions, d)
 	}
 	return gridtest.CheckOptimalInPart(regions, d, unpriced, unseen)
@@ -154,7 +161,7 @@ func checkRevenue(r *grid.Region, p *protocol.Part) error {
 		earned := g.MW * lmp[r.Gens[k].Bus]
 		sum, size = sum+earned, size+math.Abs(earned)
 	}
-	if !(math.Abs(publishable(sum)-p.Outputs.GenRevenuePerH) <= 0.5+1e-5*size) {
+	if !(math.Abs(sum-p.Outputs.GenRevenuePerH) <= 0.5+1e-5*size) {
 		return fmt.Errorf("region %d publishes a revenue of %.2f $/h, and its outputs and prices make it %.2f", p.Region, p.Outputs.GenRevenuePerH, sum)
 	}
 	return nil

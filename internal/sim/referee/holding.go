@@ -82,14 +82,14 @@ func lost[T comparable](had, has []T) bool {
 	return slices.ContainsFunc(had, func(x T) bool { return !slices.Contains(has, x) })
 }
 
-// checkHeld sees that an absent region's part repeats the one that it is held at,
-// or is empty if that is nil.
+// checkHeld sees that an absent region's part repeats the one that it is held at, without
+// its prices, or is empty if that is nil.
 func checkHeld(p, before *protocol.Part) error {
 	switch {
-	case before == nil && (p.Covered != 0 || !p.Outputs.Equal(&admm.Outputs{}) || len(p.Overloads) > 0):
+	case before == nil && (p.Covered != 0 || !p.Outputs.Equal(&admm.Outputs{}) || len(p.Overloads)+len(p.Exchanges) > 0):
 		return fmt.Errorf("absent region %d has nothing to be held at, and yet its part is not empty", p.Region)
-	case before != nil && (before.Covered != p.Covered || !before.Outputs.Equal(&p.Outputs)):
-		return fmt.Errorf("absent region %d is not held at its last saved outputs", p.Region)
+	case before != nil && (before.Covered != p.Covered || !p.Outputs.Equal(new(before.Outputs.Unpriced()))):
+		return fmt.Errorf("absent region %d is not held at its last saved outputs, or has prices", p.Region)
 	}
 	return nil
 }
@@ -111,14 +111,16 @@ func curtailed(held *grid.Region, p *protocol.Part) *grid.Region {
 	return held
 }
 
-// connected drops the regions that are nil, and every tie whose far end is missing.
+// connected drops the regions that are nil, and every tie that is open or missing at either end.
 func connected(regions []*grid.Region) (list []*grid.Region) {
 	ends := map[int]int{}
 	for _, r := range regions {
 		if r != nil {
 			list = append(list, r.Clone())
 			for _, tie := range r.Ties {
-				ends[tie.ID]++
+				if tie.InService {
+					ends[tie.ID]++
+				}
 			}
 		}
 	}

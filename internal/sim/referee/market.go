@@ -3,6 +3,7 @@ package referee
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
@@ -40,9 +41,6 @@ func published(parts ...protocol.Part) gridtest.Dispatch {
 // sameDollars allows for the rounding of the figures that go into a sum of that size.
 func sameDollars(a, b, size float64) bool { return math.Abs(a-b) <= 0.5+1e-6*math.Abs(size) }
 
-// publishable stops a sum where docs/protocol.md says that a region's do.
-func publishable(perH float64) float64 { return min(max(perH, -9e10), 9e10) }
-
 // checkAccounts sees that an honest region publishes its true load and cost, and that
 // its loads pay for what is served.
 func checkAccounts(r *grid.Region, p *protocol.Part, d gridtest.Dispatch) error {
@@ -51,13 +49,58 @@ func checkAccounts(r *grid.Region, p *protocol.Part, d gridtest.Dispatch) error 
 		paid := (b.LoadMW + b.ShuntMW - d.Shortage[b.ID]) * d.LMP[b.ID]
 		loadMW, payment, size = loadMW+b.LoadMW+b.ShuntMW, payment+paid, size+math.Abs(paid)
 	}
-	switch cost, payment := publishable(gridtest.Cost([]*grid.Region{r}, d.MW)), publishable(payment); {
+	switch cost := gridtest.Cost([]*grid.Region{r}, d.MW); {
 	case !(math.Abs(loadMW-p.Outputs.LoadMW) <= gridtest.ToleranceMW):
 		return fmt.Errorf("region %d publishes a load of %.3f MW, and has %.3f", p.Region, p.Outputs.LoadMW, loadMW)
 	case !sameDollars(cost, p.Outputs.CostPerH, cost):
 		return fmt.Errorf("region %d publishes a cost of %.2f $/h, and its offers make it %.2f", p.Region, p.Outputs.CostPerH, cost)
 	case !sameDollars(payment, p.Outputs.LoadPaymentPerH, size):
 		return fmt.Errorf("region %d's loads pay %.2f $/h, and what is served makes it %.2f", p.Region, p.Outputs.LoadPaymentPerH, payment)
+	}
+	return nil
+}
+
+// checkExchanges sees that what regions owe each other is the true flows on their ties at the published
+// prices: the mean over those ends of a tie that have one. Between two absent regions it checks only the flow.
+func checkExchanges(regions []*grid.Region, parts []protocol.Part, d gridtest.Dispatch) error {
+	type pair struct{ region, neighbour int }
+	type owed struct {
+		importMW, perH, ties, sizePerH float64
+		unpriced                       bool
+	}
+	flowMW, want := d.Flows(regions), map[pair]owed{}
+	for _, r := range regions {
+		for _, tie := range r.Ties {
+			mw, inService := flowMW[tie.ID]
+			if !inService {
+				continue
+			}
+			if slices.ContainsFunc(r.Buses, func(b grid.Bus) bool { return b.ID == tie.From }) {
+				mw = -mw
+			}
+			sum, ends := 0.0, 0.0
+			for _, bus := range []int{tie.From, tie.To} {
+				if lmp, priced := d.LMP[bus]; priced {
+					sum, ends = sum+lmp, ends+1
+				}
+			}
+			x, price := want[pair{r.ID, tie.Neighbour}], sum/max(ends, 1)
+			want[pair{r.ID, tie.Neighbour}] = owed{
+				x.importMW + mw, x.perH + mw*price, x.ties + 1, x.sizePerH + math.Abs(price)*gridtest.ToleranceMW + 1e-6*math.Abs(mw), ends == 0,
+			}
+		}
+	}
+	for _, p := range parts {
+		for _, got := range p.Exchanges {
+			x, tied := want[pair{p.Region, got.Neighbour}]
+			if !tied || !(math.Abs(got.ImportMW-x.importMW) <= gridtest.ToleranceMW*x.ties) || !x.unpriced && !(math.Abs(got.PaymentPerH-x.perH) <= 0.01+x.sizePerH) {
+				return fmt.Errorf("region %d's exchange is published as %v, and its ties make it %.3f MW for %.2f $/h", p.Region, got, x.importMW, x.perH)
+			}
+			delete(want, pair{p.Region, got.Neighbour})
+		}
+	}
+	if len(want) > 0 {
+		return fmt.Errorf("these exchanges are not published: %v", want)
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 // A region's figures, as they appear over the map.
 
 import { facts, h, tag } from '../dom.js';
-import { count, dollars, number, signed, staleInputs } from '../format.js';
+import { count, dollars, number, priced, signed, staleInputs } from '../format.js';
 import { regionFacts } from '../panels/violations.js';
 
 export function card(roster, id, figures, trouble, pinned) {
@@ -12,12 +12,12 @@ export function card(roster, id, figures, trouble, pinned) {
     h('p.quiet', `${number(buses)} ${buses === 1 ? 'bus' : 'buses'} · ${count(ties.length, 'tie')} to ${count(neighbours, 'region')}`),
     figures?.covered > 0 ? facts(
       ...regionFacts(figures.violations),
-      ['Mean price', `${dollars(figures.mean_lmp)}/MWh`],
-      ['Bus prices', `${dollars(figures.min_lmp)} to ${dollars(figures.max_lmp)}`],
+      ['Mean price', priced(figures) ? `${dollars(figures.mean_lmp)}/MWh` : 'None while absent'],
+      priced(figures) && ['Bus prices', `${dollars(figures.min_lmp)} to ${dollars(figures.max_lmp)}`],
       ['Load', `${number(figures.load_mw, 1)} MW`],
       ['Generation', `${number(figures.generation_mw, 1)} MW`],
       ['Net export', `${signed(figures.net_export_mw, 1)} MW`],
-      ['Net payment', `${dollars(figures.load_payment - figures.generator_revenue, 0)}/h`],
+      [figures.settlement < 0 ? 'Is owed' : 'Owes', `${dollars(Math.abs(figures.settlement), 0)}/h`],
       figures.absent && ['Held since', `interval ${figures.covered}`],
       staleInputs(figures) && ['Stale', staleInputs(figures)],
     ) : h('p.quiet', figures ? 'Never dispatched as now enrolled. Its ties count as open.' : 'No dispatch covers this region.'),

@@ -1,7 +1,7 @@
 // The map of a dispatch: regions by price, their ties, the lines that bind, and the limits that give way.
 
 import { empty, h, patch, svg } from '../dom.js';
-import { number } from '../format.js';
+import { number, priced } from '../format.js';
 import { violationsIn } from '../panels/violations.js';
 import { atlas } from './atlas.js';
 import { card } from './card.js';
@@ -88,10 +88,10 @@ export class MapPanel {
 
   #colour() {
     const { roster, market, figures } = this.#shown;
-    const scale = market && priceScale(market.regions.filter((r) => r.covered > 0).map((r) => r.mean_lmp));
+    const scale = market && priceScale(market.regions.filter(priced).map((r) => r.mean_lmp));
     [...this.#layers.cells.children].forEach((path, i) => {
       const region = figures.get(roster.regions[i].id);
-      path.setAttribute('class', region?.covered > 0 ? scale.classOf(region.mean_lmp) : '');
+      path.setAttribute('class', priced(region) ? scale.classOf(region.mean_lmp) : '');
     });
     patch(this.#title, market && `Interval ${market.summary.interval} · load-weighted, $/MWh · `, 'placed by ties, not by geography');
     patch(this.#legend, scale?.legend(), h('div.keys', violationKeys(new Set(violationsIn(market).map((v) => v.kind))), keys()));
@@ -132,7 +132,7 @@ export class MapPanel {
     this.#layers.labels.setAttribute('font-size', 11 * px);
     this.#layers.labels.setAttribute('stroke-width', 3 * px);
     patch(this.#layers.labels, roster.regions.map(({ id, name }, i) =>
-      marks.label(cells[i], { id, name }, figures.get(id)?.covered > 0 ? number(figures.get(id).mean_lmp, Math.abs(figures.get(id).mean_lmp) < 1000 ? 2 : 0) : undefined, this.#layers.cells.children[i].getAttribute('class'))));
+      marks.label(cells[i], { id, name }, priced(figures.get(id)) ? number(figures.get(id).mean_lmp, Math.abs(figures.get(id).mean_lmp) < 1000 ? 2 : 0) : undefined, this.#layers.cells.children[i].getAttribute('class'))));
     this.#focus(this.#hovered, this.#selected);
   }
 

@@ -25,6 +25,7 @@ function pictures(bus, generates) {
     generates && { title: 'Generation at the bus, MW', show: mw, lines: [{ value: (p) => p.bus?.generation_mw }] },
     { title: `Load${whose}, MW`, note: 'served or not', show: mw, lines: [{ value: total('load_mw') }] },
     { title: `Net export${whose}, MW`, show: (x) => `${signed(x, 1)} MW`, lines: [{ value: total('net_export_mw') }] },
+    !bus && { title: 'Owed to its neighbours, $/h', note: 'the figure to settle on', show: (x) => `${dollars(x, 0)}/h`, lines: [{ value: total('settlement') }] },
   ].filter(Boolean);
 }
 

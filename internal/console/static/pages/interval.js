@@ -14,7 +14,7 @@ import { historyOf } from './history.js';
 
 const rowsAtOnce = 100;
 
-const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => (r.covered > 0 ? show(value(r)) : '–') });
+const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => (r.covered > 0 && value(r) !== undefined ? show(value(r)) : '–') });
 const price = (x) => number(x, 2);
 const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
 const violatedIn = (r) => scarcities(r).map((text) => [' ', tag('bad', text)]);
@@ -26,7 +26,7 @@ const columns = [
   numeric('Load, MW', (r) => r.load_mw, (x) => number(x, 1)),
   numeric('Generation, MW', (r) => r.generation_mw, (x) => number(x, 1)),
   numeric('Net export, MW', (r) => r.net_export_mw, (x) => signed(x, 1)),
-  numeric('Net payment, $/h', (r) => r.load_payment - r.generator_revenue, signed),
+  numeric('Owes, $/h', (r) => r.settlement, signed),
 ];
 
 function record(s) {
@@ -83,7 +83,7 @@ export function interval(main, n) {
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
     drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);
     patch(binding, bindingLines(market, rowsAtOnce));
-    drawRegions(heading('Regions', count(market?.regions.length ?? 0, 'region')), market?.regions ?? []);
+    drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions ?? []);
     map.show(known.roster, market, new Map(), 'No dispatch was in force.');
   };
 }

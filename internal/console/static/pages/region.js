@@ -3,7 +3,7 @@
 
 import { get, now, ownRegion } from '../api.js';
 import { empty, foreign, h, heading, loading, patch, tag } from '../dom.js';
-import { count, dollars, duration, megawatts, number, signed } from '../format.js';
+import { count, dollars, duration, megawatts, number, priced, signed } from '../format.js';
 import { inputs, links, payments } from '../panels/agent.js';
 import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
 import { sortable } from '../panels/sortable.js';
@@ -42,7 +42,8 @@ function strip(d, answers) {
     figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered${t.surplus_mw > 0 ? `; ${megawatts(t.surplus_mw)} MW is surplus` : ''}`),
     figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served` : change('load_mw', 1)),
     figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
-    figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),
+    priced(t) ? figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`)
+      : figure('Mean price', '–', 'none while absent'),
   ];
 }
 

@@ -40,18 +40,22 @@ export function links(d) {
   ];
 }
 
+const own = (name) => [name, h('span.quiet', ' own figure')];
 const sums = [
-  ['Loads pay', (t) => t.load_payment],
-  ['Generators earn', (t) => t.generator_revenue],
-  ['Their cost, as offered', (t) => t.cost],
-  ['Net, to the pool', (t) => t.load_payment - t.generator_revenue],
+  [() => h('b', 'Owed to neighbours'), (t) => t.settlement],
+  [() => own('Loads pay'), (t) => t.load_payment],
+  [() => own('Generators earn'), (t) => t.generator_revenue],
+  [() => own('Their cost, as offered'), (t) => t.cost],
 ];
 
+// An absent region still owes for its ties, but has no prices at which its loads pay or its generators earn.
+const shown = (x, show) => (Number.isFinite(x) ? show(x) : '–');
+
 export const payments = (d) => [
-  heading('Payments', 'at the prices in force'),
+  heading('Payments', 'settle on the first line'),
   d.totals ? table([
-    { title: '', kind: 'wide', cell: ([name]) => name },
-    { title: '$/h', kind: 'figure', cell: ([, of]) => dollars(of(d.totals), 0) },
-    { title: 'Change', kind: 'figure', cell: ([, of]) => (d.previous_totals ? signed(of(d.totals) - of(d.previous_totals)) : '–') },
+    { title: '', kind: 'wide', cell: ([name]) => name() },
+    { title: '$/h', kind: 'figure', cell: ([, of]) => shown(of(d.totals), (x) => dollars(x, 0)) },
+    { title: 'Change', kind: 'figure', cell: ([, of]) => shown(of(d.totals) - of(d.previous_totals ?? {}), signed) },
   ], sums) : empty('No dispatch covers this region.'),
 ];

@@ -74,7 +74,7 @@ export function bindingLines(market, most) {
   ];
 }
 
-const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding lines', violations: 'Violations', regions: 'Regions' };
+const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding lines', violations: 'Violations', regions: 'Regions', exchanges: 'Exchanges' };
 
 export const downloads = (from, to) => h('span.downloads', 'CSV', Object.entries(tables).map(([name, title]) =>
   h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}`, download: '' }, title)));

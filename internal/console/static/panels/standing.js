@@ -22,7 +22,7 @@ export function marketFigures(market, roster) {
     figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served` : `in ${count(market.regions.length, 'region')}`),
     figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`),
     figure('Cost', [dollars(t.cost, 0), unit('/h')], market.summary.penalty > 0 ? `and a penalty of ${dollars(market.summary.penalty, 0)}/h`
-      : `congestion rent ${dollars(t.load_payment - t.generator_revenue, 0)}/h`),
+      : market.summary.absent.length === 0 && `congestion rent ${dollars(t.load_payment - t.generator_revenue, 0)}/h`),
     figure('Binding lines', number(t.constraints), roster && `${count(ties, 'tie')}, ${number(t.constraints - ties)} inside regions`),
   ];
 }
