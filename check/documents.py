@@ -186,7 +186,7 @@ class Pool:
         """The arithmetic of a miscomputation or a contradiction is left to `tieline verify`, as docs/protocol.md leaves it to the code."""
         if d["offence"] == "double-report":
             a, b = (self.report(base64.b64decode(r["encoding"]), d) for r in d["reports"])
-            need(a["digest"] < b["digest"] and (a["life"] == b["life"] or a["answers"] == b["answers"]), "its reports do not conflict")
+            need(a["digest"] < b["digest"] and (a["life"] == b["life"] or d["round"] and a["answers"] == b["answers"]), "its reports do not conflict")
             return
         if d["offence"] == "contradiction":
             (only,) = d["reports"]
@@ -202,7 +202,7 @@ class Pool:
         start, name = raw(proof["roster"]) + uint(proof["interval"], number(proof["party"])), digest("report", data[:-64])
         life_end = next(i for i in range(len(start), len(data)) if data[i] < 128) + 1
         rest, round_ = data[life_end:], uint(proof["round"])
-        need(data.startswith(start) and proof["round"] and rest.startswith(round_), "a report is of another round")
+        need(data.startswith(start) and rest.startswith(round_), "a report is of another round")
         need(self.rosters[proof["roster"]].signed(proof["party"], name, data[-64:].hex()), "a report is not genuine")
         return {"digest": name, "life": data[len(start):life_end], "answers": rest[len(round_):][:32]}
 

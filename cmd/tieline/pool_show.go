@@ -11,6 +11,7 @@ import (
 
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 func poolShowCommand() *cobra.Command {
@@ -96,7 +97,7 @@ func (r *poolReport) pool(p *pool.Pool) {
 
 func rulesOf(r *pool.Roster) string {
 	rules := fmt.Sprintf("a deadline of %s, a quorum of %d, at most %s absent after %s of silence, %d to consent to a change",
-		r.Settings.Deadline(), r.Quorum(), plural(r.MaxAbsent(), "region", "regions"), r.Settings.Patience().Round(time.Millisecond), r.ConsentsNeeded())
+		r.Settings.Deadline(), r.Quorum(), plural(r.MaxAbsent(), "region", "regions"), protocol.PatienceOf(r.Settings).Round(time.Millisecond), r.ConsentsNeeded())
 	if method := r.Settings.Optimiser(); method.Bids {
 		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
 	} else {

@@ -23,6 +23,7 @@ type interval struct {
 
 	// The agent's present life in this interval: see protocol.Report.
 	life, after  uint64
+	bornMs       uint64
 	lives        int
 	report       *protocol.Report // the newest
 	reportDigest protocol.Hash
@@ -77,8 +78,7 @@ func (a *Agent) begin() bool {
 		return false
 	}
 	a.describe(equivalent)
-	const randomBits = 16
-	it.life = max(it.life+1, uint64(a.clock.Wall.UnixMilli())<<randomBits|protocol.RandomNumber(a.cfg.Random)%(1<<randomBits))
+	it.life, it.bornMs = protocol.RandomNumber(a.cfg.Random), max(it.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
 	it.lives, it.after, it.answered, it.sent, it.offers = it.lives+1, 0, nil, nil, nil
 	if it.number == a.numbers.interval {
 		it.after = a.numbers.acted
@@ -125,7 +125,7 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Report, result *protocol.Result) {
 	it := a.interval
 	it.report = &protocol.Report{
-		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, After: it.after,
+		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, BornMs: it.bornMs, After: it.after,
 		Round: round, Answers: answers, Equivalent: a.topology.Equivalent.Digest(), Values: *values, Result: result,
 	}
 	it.report.Sign(a.secret())

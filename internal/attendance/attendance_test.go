@@ -52,29 +52,23 @@ func (b *bench) answer(round uint64, after time.Duration) {
 }
 
 func TestNobodyIsLateUntilAQuorumHasAnswered(t *testing.T) {
-	if b := opened(2).wait(30 * time.Second); b.out("") || b.Agrees(slow, false) {
+	if b := opened(2).wait(30 * time.Second); b.out("") || b.Agrees(slow) {
 		t.Error("a slow network made a region absent")
 	}
 }
 
 func TestAWitnessAgreesBeforeTheLeaderAsksAndDoesNotTakeItBack(t *testing.T) {
 	b := opened(3)
-	if b.wait(2 * time.Second); b.Agrees(slow, false) || b.Missing(slow) {
+	if b.wait(3500 * time.Millisecond); b.Agrees(slow) {
 		t.Fatal("a machine that restarts has lost its place")
 	}
-	if b.wait(500 * time.Millisecond); !b.Agrees(slow, false) || b.Missing(slow) {
-		t.Error("a witness must let the rounds begin before the leader would")
-	}
-	if b.wait(time.Second); !b.Missing(slow) || b.Agrees(slow, true) {
-		t.Error("the rounds may begin, but not end, without the region")
-	}
-	if b.wait(time.Second); !b.Agrees(slow, true) || b.out("") {
+	if b.wait(time.Second); !b.Agrees(slow) || b.out("") {
 		t.Error("a witness must agree to the dispatch before the leader would issue it")
 	}
 	if b.wait(500 * time.Millisecond); !b.out("has not opened") {
 		t.Error("the region is not left out after the patience")
 	}
-	if b.Reported(slow, 0, true, b.now); b.out("") || !b.Agrees(slow, true) {
+	if b.Reported(slow, 0, true, b.now); b.out("") || !b.Agrees(slow) {
 		t.Error("the region must be taken back, and a dispatch already issued must still pass")
 	}
 }
@@ -84,48 +78,18 @@ func TestAnswersWithinTheSlackCostNothing(t *testing.T) {
 	for round := uint64(1); b.now < timing.Hurry-timing.Slack; round++ {
 		b.answer(round, timing.Slack)
 	}
-	if b.Agrees(slow, true) {
+	if b.Agrees(slow) {
 		t.Error("a region on a slow link may be left out")
 	}
 }
 
 func TestAnAgentThatIsAlwaysNearlyTooLateIsLeftOut(t *testing.T) {
 	b := opened(4)
-	for round := uint64(1); !b.out("keep coming") && b.now < timing.Deadline; round++ {
+	for round := uint64(1); !b.out("not answered") && b.now < timing.Deadline; round++ {
 		b.answer(round, timing.Patience*3/4)
 	}
 	if b.now > timing.Hurry+timing.Patience {
 		t.Errorf("it held the interval up for %v", b.now)
-	}
-}
-
-// The slack shrinks as the deadline nears, so an agent cannot use all of it for ever. The
-// bench sees that it is out only once its last answer has come.
-func TestAnAgentThatAlwaysUsesTheWholeSlackIsLeftOut(t *testing.T) {
-	b := opened(4)
-	for round := uint64(1); !b.out("keep coming") && b.now < timing.Deadline; round++ {
-		b.answer(round, timing.Slack)
-	}
-	if b.now > timing.GiveUp-timing.Patience+timing.Slack {
-		t.Errorf("it held the interval up for %v", b.now)
-	}
-}
-
-// Once the pool hurries, an agent is asked four more things at most, and as many again
-// if it starts over. A slow one must be able to answer, and a hostile one must leave time.
-func TestTheLastAnswersOfAHurriedIntervalFitBeforeTheDeadline(t *testing.T) {
-	b := opened(4).wait(timing.Hurry)
-	for round := range uint64(8) {
-		b.answer(round+1, timing.SlackAt(b.now+timing.Slack))
-	}
-	if b.Agrees(slow, true) {
-		t.Error("a region on a slow link may be left out")
-	}
-	for b.Owe(slow, 9, b.now); !b.out(""); {
-		b.wait(time.Millisecond)
-	}
-	if left := timing.GiveUp - b.now; left < timing.Patience {
-		t.Errorf("only %v is left for a dispatch without the region", left)
 	}
 }
 
@@ -190,19 +154,19 @@ func TestARegionAtFaultStaysOut(t *testing.T) {
 	b := opened(4)
 	b.Fault(slow, "it lied", 0)
 	b.wait(timing.Patience).Heard(slow, b.now)
-	if b.Recall(b.now); !b.out("it lied") || !b.Agrees(slow, true) {
+	if b.Recall(b.now); !b.out("it lied") || !b.Agrees(slow) {
 		t.Error("it is back")
 	}
 }
 
 func TestARegionThatStaysAwayCostsThePatienceOnlyOnce(t *testing.T) {
-	b := opened(3).wait(timing.Patience)
+	b := opened(3).hearing(timing.Patience)
 	b.Register = New(roster, b.Register, b.now)
 	for i := range 3 {
 		b.Reported(i, 0, true, b.now)
 	}
-	if b.wait(goneWait/2).out("") || !b.Missing(slow) || !b.wait(goneWait/2).out("") {
-		t.Error("the next interval must begin without it, and wait only a moment")
+	if b.wait(b.goneWait()/2).out("") || !b.wait(b.goneWait()/2).out("") {
+		t.Error("the next interval must wait for it only a moment")
 	}
 }
 
@@ -258,40 +222,17 @@ func (b *bench) hearing(d time.Duration) *bench {
 
 func TestThePatienceRunsFromAnAgentsLastWord(t *testing.T) {
 	b := opened(4).hearing(timing.Patience * 3 / 5)
-	if b.Missing(slow) || b.Agrees(slow, false) {
-		t.Fatal("an agent that owes nothing is missed")
+	if b.OweSeal(slow, 1, true, b.now); b.hearing(b.goneWait()).Agrees(slow) {
+		t.Fatal("the agent has not had its patience")
 	}
-	if b.OweSeal(slow, 1, true, b.now); !b.hearing(goneWait).Missing(slow) || b.out("") {
-		t.Fatal("the rounds must go on without the agent, but not end")
-	}
-	if b.OweSeal(slow, 0, false, b.now); !b.hearing(timing.Patience*2/5 - goneWait).out("seal in round 1") {
-		t.Error("giving up the dispatch has renewed the agent's patience")
+	if !b.hearing(timing.Patience*2/5 - b.goneWait()).out("seal in round 1") {
+		t.Error("the patience runs from the debt, and not from the last word")
 	}
 }
 
 func TestAReplicaThatWasCutOffGivesTheLastToReconnectItsPatience(t *testing.T) {
 	b := opened(4).wait(2 * timing.Patience)
-	if b.Owe(slow, 1, b.now); b.hearing(timing.Patience/3).Agrees(slow, false) {
+	if b.Owe(slow, 1, b.now); b.hearing(timing.Patience / 3).Agrees(slow) {
 		t.Error("the agent is charged for the replica's own outage")
-	}
-}
-
-func TestAWitnessThatAgreedToLeaveOutAWithholderDoesNotWaitForItAgain(t *testing.T) {
-	for round, want := range map[uint64]bool{0: true, 1: false} { // the dispatch is given up, or the share comes
-		b := opened(4)
-		b.OweSeal(slow, 1, true, 0)
-		if b.wait(timing.Patience*9/10).OweSeal(slow, round, false, b.now); b.out("seal") != want {
-			t.Errorf("the region is left out: %t", !want)
-		}
-	}
-}
-
-func TestTheRoundsGetAMomentWithoutARegionUnlessThePoolHurries(t *testing.T) {
-	b := opened(4)
-	if b.Fault(slow, "it lied", b.now); !b.Adjusting(b.now) || b.wait(timing.Patience).Adjusting(b.now) {
-		t.Error("they must get some time, but less than the patience")
-	}
-	if b.wait(timing.Hurry).Fault(0, "it lied", b.now); b.Adjusting(b.now) {
-		t.Error("one liar after another can put off the central solve until the deadline")
 	}
 }

@@ -27,12 +27,10 @@ type Register struct {
 
 	opening   Roll
 	hurried   bool
-	slack     time.Duration
 	tickedAt  time.Duration
 	deafAt    time.Duration // when the replica last heard less than a quorum
 	heldUp    bool          // at the last Tick
 	heldUpFor time.Duration
-	settledBy time.Duration // see Adjusting
 	graceLost time.Duration // in rolls that ended with someone still missing
 	changes   []Change
 }
@@ -40,30 +38,23 @@ type Register struct {
 // An agent is what the register holds of one.
 type agent struct {
 	heardAt   time.Duration
-	gone      bool // it had its patience in the interval before, and has not been heard since
-	lives     int  // how often it has opened the interval
+	lives     int // how often it has opened the interval
 	keepingUp bool
-	missed    bool          // it has failed to give an answer since it was last heard
 	awaited   time.Duration // by rolls, beyond their short grace
 
-	debts     []debt        // the reports that it owes, oldest first
-	seal      *debt         // a share of the seal that it owes
-	silence   time.Duration // the age of the oldest of those, with what it inherited
-	owing     uint64        // the round of the oldest, which is kept when that is cancelled
-	owingSeal bool
-	// An unpaid debt that is cancelled shortens the patience for the next one, or an
-	// agent could start its clock afresh by restarting, or with each new dispatch.
-	unanswered, unsealed time.Duration
-	late                 time.Duration // all the time that it has owed something for more than the slack
+	debts   []debt        // the reports that it owes, oldest first
+	seal    *debt         // a share of the seal that it owes
+	silence time.Duration // the age of the oldest of those
+	late    time.Duration // how much of its allowance it has used
+	repeats int           // how many of its next answers only repeat those that it has itself made useless
 
 	largeBytes int // the size of its newest report, if that is large: see Transfer
 	// While its answer waits for its topology to arrive, its clock stands: see Excuse.
-	allowance, excused time.Duration
+	excusable, excused time.Duration
 
-	// The leader goes by the first two. A witness goes by the others, which come
-	// sooner and are never taken back, so that it has made up its mind when asked.
-	out, missing     bool
-	mayBeOut, mayLag bool
+	// The leader goes by out. A witness goes by mayBeOut, which comes sooner and is
+	// never taken back, so that it has made up its mind when asked.
+	out, mayBeOut bool
 
 	reason   string
 	outAt    time.Duration
@@ -88,7 +79,6 @@ type Change struct {
 // over only when each agent was last heard, and when this replica last heard no quorum.
 func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 	r := &Register{roster: roster, timing: protocol.TimingOf(roster), agents: make([]agent, len(roster.Agents)), tickedAt: now}
-	r.slack = r.timing.Slack
 	if before != nil {
 		r.deafAt = before.deafAt
 	}
@@ -98,23 +88,22 @@ func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 			continue
 		}
 		if j, ok := before.roster.Position(roster.Region(i)); ok {
-			last := &before.agents[j]
-			r.agents[i].heardAt, r.agents[i].gone = last.heardAt, last.out && now-last.heardAt >= r.timing.Patience/2
+			r.agents[i].heardAt = before.agents[j].heardAt
 		}
 	}
 	return r
 }
 
 // Heard notes any message from an agent. One that was left out while it was
-// silent is taken back, but only once, and not once the deadline is near, so that
-// it cannot come and go until then.
+// silent is taken back, but only once, and not once the pool hurries. Its allowance is not
+// refilled, but for enough to restart, so it cannot buy time by coming and going.
 func (r *Register) Heard(position int, now time.Duration) {
 	a := &r.agents[position]
 	if a.out && !a.atFault && !a.returned && !r.hurried && now-a.heardAt >= r.timing.Patience/2 {
-		a.returned = true
+		a.returned, a.late = true, min(a.late, r.timing.Allowance()*4/5)
 		r.takeBack(position, now)
 	}
-	a.heardAt, a.missed, a.gone = now, false, false
+	a.heardAt = now
 }
 
 // Recall takes back every region that has been heard since it was left out. The
@@ -122,6 +111,7 @@ func (r *Register) Heard(position int, now time.Duration) {
 func (r *Register) Recall(now time.Duration) {
 	for i := range r.agents {
 		if a := &r.agents[i]; a.out && !a.atFault && a.heardAt > a.outAt {
+			a.late = 0
 			r.takeBack(i, now)
 		}
 	}
@@ -129,8 +119,7 @@ func (r *Register) Recall(now time.Duration) {
 
 func (r *Register) takeBack(position int, now time.Duration) {
 	a := &r.agents[position]
-	a.out, a.missing, a.missed, a.debts, a.seal = false, false, false, nil, nil
-	a.silence, a.unanswered, a.unsealed, a.late = 0, 0, 0, 0
+	a.out, a.debts, a.seal, a.silence = false, nil, nil, 0
 	if a.lives == 0 && r.opening.quorate {
 		a.debts = []debt{{0, now}}
 	}
@@ -139,16 +128,14 @@ func (r *Register) takeBack(position int, now time.Duration) {
 
 // Reported notes a good report on a round, which pays for all rounds up to it.
 // A report of a new life cancels every debt, since the agent has forgotten what
-// it was asked. It also sets the optimisation back, so lives are limited.
+// it was asked. It also sets the interval back, which the agent pays for.
 func (r *Register) Reported(position int, round uint64, newLife bool, now time.Duration) {
 	r.Heard(position, now)
 	a := &r.agents[position]
-	before := a.unanswered
-	if a.unanswered = 0; newLife && a.lives > 0 {
-		a.unanswered = max(a.silence, before)
-	}
 	a.debts = slices.DeleteFunc(a.debts, func(d debt) bool { return newLife || d.round <= round })
-	if a.silence, a.missing = 0, false; !newLife {
+	a.silence = 0
+	if !newLife {
+		a.repeats = max(a.repeats-1, 0)
 		return
 	}
 	a.seal, a.lives = nil, a.lives+1
@@ -159,7 +146,19 @@ func (r *Register) Reported(position int, round uint64, newLife bool, now time.D
 		r.Fault(position, fmt.Sprintf("it has started the interval over %d times", a.lives-1), now)
 	case a.lives > 2 && r.hurried:
 		r.leaveOut(position, "it keeps starting the interval over, and the deadline is near", now)
+	default:
+		a.repeats = protocol.AnswersToRestart
+		a.late += r.timing.Allowance() / 10 // for the rounds themselves, which take time too
 	}
+}
+
+// Declined notes that an agent has declined a dispatch which any honest agent would approve,
+// unless rounding has misled it. The wait for that was in vain, so it was not free, and the
+// agent will have to give its result again.
+func (r *Register) Declined(position int) {
+	a := &r.agents[position]
+	a.late += min(a.silence, r.slackOf(position))
+	a.repeats = max(a.repeats, 1)
 }
 
 // noteOpening enters an agent's first report. The pool has had to wait for that in any case.
@@ -195,17 +194,10 @@ func (r *Register) Forgive(position int) {
 // OweSeal says whether an agent owes a share of the seal of the final round with
 // this number, which is 0 if no dispatch is being sealed. The debt dates from the
 // first call that says so.
-//
-// A dispatch may be given up when this replica, as a witness, already agrees that the agent
-// has had its time. The region is then out here too, or the replica would wait for it all over
-// again if it came to lead.
 func (r *Register) OweSeal(position int, round uint64, owes bool, now time.Duration) {
 	a := &r.agents[position]
-	if a.seal != nil && a.seal.round != round && a.silence >= r.timing.Patience*witnessPercent/100 {
-		r.leaveOut(position, a.owed(), now)
-	}
 	if a.seal != nil && (!owes || a.seal.round != round) {
-		a.seal, a.unsealed = nil, a.unsealed+max(now-a.seal.since-r.slack, 0)
+		a.seal = nil
 	}
 	if owes && a.seal == nil {
 		a.seal = &debt{round, now}
@@ -223,7 +215,7 @@ func (r *Register) Fault(position int, reason string, now time.Duration) {
 func (r *Register) leaveOut(position int, reason string, now time.Duration) {
 	if a := &r.agents[position]; !a.out {
 		a.out, a.mayBeOut, a.reason, a.outAt = true, true, reason, now
-		r.settledBy = now + r.timing.Patience/2
+		a.keepingUp = false // so no round gives it a grace
 		r.changes = append(r.changes, Change{r.roster.Region(position), true, reason})
 	}
 }
@@ -240,16 +232,9 @@ func (r *Register) Out(position int) (out bool, reason string) {
 	return r.agents[position].out, r.agents[position].reason
 }
 
-// Missing reports whether the leader should run the rounds without a region
-// that has not opened the interval, or has fallen silent. The dispatch is then ready if the region does
-// turn out to be absent, but must not be issued until then.
-func (r *Register) Missing(position int) bool { return r.agents[position].missing }
-
 // Agrees reports whether this replica, as a witness, lets a round leave a region
-// out. It is stricter about a final round.
-func (r *Register) Agrees(position int, final bool) bool {
-	return r.agents[position].mayBeOut || r.agents[position].mayLag && !final
-}
+// out.
+func (r *Register) Agrees(position int) bool { return r.agents[position].mayBeOut }
 
 // HearsQuorum reports whether a quorum of the agents has been heard lately.
 func (r *Register) HearsQuorum(now time.Duration) bool {
@@ -274,21 +259,12 @@ func (r *Register) Owes(position int) bool {
 // opened the interval, or because one that is not left out owes an answer.
 func (r *Register) Awaits() bool {
 	for i := range r.agents {
-		if !r.agents[i].out && (r.Owes(i) || r.agents[i].missed) {
+		if !r.agents[i].out && r.Owes(i) {
 			return true
 		}
 	}
 	return !r.opening.quorate
 }
-
-// AwaitsSeal reports whether an agent that is not left out owes a share of the seal.
-func (r *Register) AwaitsSeal() bool {
-	return slices.ContainsFunc(r.agents, func(a agent) bool { return !a.out && a.seal != nil })
-}
-
-// Adjusting reports whether a region has been left out so lately that the rounds have not
-// had a fair chance to do without it. There is no time for that once the pool hurries.
-func (r *Register) Adjusting(now time.Duration) bool { return now < r.settledBy && !r.hurried }
 
 // Hurried reports whether the deadline is near.
 func (r *Register) Hurried() bool { return r.hurried }

@@ -7,8 +7,8 @@ import (
 )
 
 // This file has the time that an agent is given to send what is large: see
-// protocol.Large. Once the deadline is near it gets no more than any other agent, so
-// one that only pretends to be sending cannot use up the interval.
+// protocol.Large. Once the pool hurries it gets no more than any other agent, so one
+// that only pretends to be sending cannot use up the reserve.
 
 // Sending notes the size of an agent's newest report, whether or not that has come.
 func (r *Register) Sending(position, bytes int) {
@@ -21,16 +21,16 @@ func (r *Register) Sending(position, bytes int) {
 // Transfer is how long a witness waits for one copy of an agent's report, or 0 if the report
 // is not large. The copies that faulty replicas could swallow, one after another, take
 // at most two fifths of the patience. That leaves as much again for the copy that gets
-// through, before any witness would agree to leave the region out. Near the deadline
+// through, before any witness would agree to leave the region out. Once the pool hurries,
 // all those copies must fit within the slack.
 func (r *Register) Transfer(position int) time.Duration {
 	bytes := r.agents[position].largeBytes
 	if bytes == 0 {
 		return 0
 	}
-	most := min(r.slack, r.timing.Patience*2/5/time.Duration(r.faulty()))
+	most := min(r.timing.Slack, r.timing.Patience*2/5/time.Duration(r.faulty()))
 	if r.hurried {
-		most = r.slack / time.Duration(r.faulty()+1)
+		most = r.timing.Slack / time.Duration(r.faulty()+1)
 	}
 	return min(protocol.TransferTime(bytes)+protocol.LongGrace, most)
 }
@@ -38,13 +38,13 @@ func (r *Register) Transfer(position int) time.Duration {
 // faulty is how many replicas may keep to themselves what they should pass on.
 func (r *Register) faulty() int { return max(len(r.roster.Replicas)-r.roster.Majority(), 1) }
 
-// slackOf is how late each of an agent's answers may be. It includes all the time
-// that faulty replicas could add, so they cannot make the agent look late.
-func (r *Register) slackOf(position int) time.Duration {
+// sendingTime is what a large report adds to an agent's slack. It is all the time that
+// faulty replicas could add, so they cannot make the agent look late.
+func (r *Register) sendingTime(position int) time.Duration {
 	if r.hurried {
-		return r.slack
+		return 0
 	}
-	return r.slack + time.Duration(r.faulty())*r.Transfer(position)
+	return time.Duration(r.faulty()) * r.Transfer(position)
 }
 
 // InTransit reports whether a roll should stay open for a large report, as it does until
@@ -54,17 +54,6 @@ func (r *Register) slackOf(position int) time.Duration {
 func (r *Register) InTransit(l *Roll, expected func(position int) bool, now time.Duration) bool {
 	for i := 0; l.quorate && !l.closed && i < len(r.agents); i++ {
 		if a := &r.agents[i]; a.largeBytes > 0 && !a.out && expected(i) && now-l.quorumAt < r.slackOf(i) {
-			return true
-		}
-	}
-	return false
-}
-
-// MayBeSending reports whether a large report on a round that was certified so long ago
-// may still be on its way. Until it has come, the pool only looks idle.
-func (r *Register) MayBeSending(l *Roll, since time.Duration) bool {
-	for i := range r.agents {
-		if a := &r.agents[i]; a.largeBytes > 0 && !a.out && !l.Has(i) && since < r.slackOf(i) {
 			return true
 		}
 	}
@@ -95,7 +84,7 @@ func (r *Register) MayAskForLines(position, turnsAway int, waited time.Duration)
 // once in an interval. The time goes by the roster, so a small region cannot claim a
 // large one's.
 func (r *Register) Excuse(position int) {
-	r.agents[position].allowance = min(time.Duration(len(r.roster.Replicas))*r.linesTime(position), r.mostExcused())
+	r.agents[position].excusable = min(time.Duration(len(r.roster.Replicas))*r.linesTime(position), r.mostExcused())
 }
 
 func (r *Register) linesTime(position int) time.Duration {
@@ -111,8 +100,8 @@ func (r *Register) mostExcused() time.Duration {
 
 // spare makes the agent's debts younger by as much of elapsed as is excused.
 func (a *agent) spare(elapsed time.Duration) time.Duration {
-	spared := min(elapsed, a.allowance-a.excused)
-	if a.allowance = 0; spared <= 0 || len(a.debts) == 0 {
+	spared := min(elapsed, a.excusable-a.excused)
+	if a.excusable = 0; spared <= 0 || len(a.debts) == 0 {
 		return 0
 	}
 	a.excused += spared

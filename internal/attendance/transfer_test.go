@@ -42,13 +42,13 @@ func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *te
 	for ; b.now < timing.Hurry-delay; round++ {
 		b.answer(round, delay)
 	}
-	if b.Agrees(slow, true) {
+	if b.Agrees(slow) {
 		t.Fatal("a leader can make the region look late")
 	}
 	// From here on it must fare no better than a small region that is just as late.
 	small := opened(4).wait(b.now)
 	for _, b := range []*bench{b, small} {
-		for round := round; !b.out("keep coming") && b.now < timing.Deadline; round++ {
+		for round := round; !b.out("not answered") && b.now < timing.Deadline; round++ {
 			b.answer(round, delay)
 		}
 	}
@@ -96,7 +96,7 @@ func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
 		if b.MayAskForLines(slow, 2, want/4) || !b.MayAskForLines(slow, 2, want/2) {
 			t.Errorf("a witness must wait for one copy of %d lines, and leave time for its own", lines)
 		}
-		if sending(want).Agrees(slow, true) {
+		if sending(want).Agrees(slow) {
 			t.Errorf("a region that has %d lines to send is charged for them", lines)
 		}
 		b.Reported(slow, 1, false, b.now)
@@ -104,19 +104,5 @@ func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
 		if !sending(timing.Patience).out("has not answered") {
 			t.Errorf("one that claims to be sending %d lines gets more than %v", lines, want)
 		}
-	}
-}
-
-func TestALargeReportIsOnItsWayUntilItComesOrIsLate(t *testing.T) {
-	b := large(1000)
-	var roll Roll
-	if b.MayBeSending(&roll, 0) {
-		t.Error("small reports take no time")
-	}
-	if b.Sending(slow, reportBytes); !b.MayBeSending(&roll, timing.Slack) || b.MayBeSending(&roll, timing.Patience) {
-		t.Error("it should be awaited for the agent's slack, and no longer")
-	}
-	if b.Answer(&roll, slow, b.now); b.MayBeSending(&roll, 0) {
-		t.Error("it has come")
 	}
 }

@@ -69,7 +69,7 @@ func (s *state) noteCertificate(rd *rounds.Round, c *protocol.Certificate) {
 	}
 	if h.Round > it.certified() {
 		it.certificate, s.jobs = c, 0
-		if it.watch.Progress(); it.optimisingSince == 0 && h.Round >= it.roster.Settings.MinRounds {
+		if it.optimisingSince == 0 && h.Round >= it.roster.Settings.MinRounds {
 			it.optimisingSince = s.now()
 		}
 		s.event(protocol.Event{Kind: protocol.Certified, Round: h.Round, Party: s.roster().Replicas[h.Leader-1].Party, Digest: h.Digest()})

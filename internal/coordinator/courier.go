@@ -181,11 +181,8 @@ func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool
 // If that holds up a whole round, it is quicker to change the leader than to carry each
 // round for it, so the witnesses try that first.
 func (c *courier) helpAge() time.Duration {
-	switch {
-	case c.leads():
+	if c.leads() {
 		return protocol.InFlight
-	case c.it.watch.Lenient():
-		return c.it.timing.Silence
 	}
 	return c.it.timing.Idle + protocol.Retry
 }

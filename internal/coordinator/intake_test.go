@@ -53,7 +53,7 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(peer2, &protocol.Materials{Reports: []*protocol.Report{forged}}, "signature is not")
 	b.rejects(peer2, b.changed(rd, func(rd *protocol.Round) { rd.Header.Leader = 2 }), "not its own to lead")
 	b.rejects(agent, with(b.run.Reports[0], func(rep *protocol.Report) { rep.Equivalent[0]++ }), "signature is not")
-	b.rejects(agent, b.p.Open().Alter(0, func(rep *protocol.Report) { rep.Values.BaseMW = nil }), "one sane base value")
+	b.rejects(agent, b.p.Open().Alter(0, func(rep *protocol.Report) { rep.Life, rep.Values.BaseMW = 2, nil }), "one sane base value")
 	unknown := with(b.run.Certify(rd.Header), func(c *protocol.Certificate) { c.Header.Roster[0]++ })
 	b.send(agent, unknown, &protocol.Share{Header: unknown.Header}, &protocol.Confirmation{})
 	if !b.countersigns(rd) || b.ledger.Last() != 0 {

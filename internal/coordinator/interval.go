@@ -58,7 +58,7 @@ func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Dur
 		book: rounds.NewBook(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
 	}
 	if l.watch == nil {
-		l.watch = turn.NewWatch(it.timing, len(roster.Replicas))
+		l.watch = turn.NewWatch(it.timing)
 	}
 	return it
 }

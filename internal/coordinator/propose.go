@@ -140,7 +140,7 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 			continue
 		}
 		out, _ := l.it.register.Out(position)
-		if l.barred(position) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.it.register.Missing(position) || l.restarted(position, rd)) {
+		if l.barred(position) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.restarted(position, rd)) {
 			return true
 		}
 	}

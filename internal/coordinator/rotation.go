@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/timer"
+	"tieline.dev/tieline/internal/turn"
 )
 
 // A rotation signs that this replica is done with a turn. The replica goes on
@@ -38,23 +39,24 @@ func (r *rotation) activity() activity {
 	return a
 }
 
-// leadersMove reports whether this replica knows of nobody that the pool is waiting for,
-// and has no check of its own to make. A leader that hears too few agents blames itself.
-//
-// It takes a peer's word for being at work. That only keeps the pool from counting as
-// idle, so a liar still loses its turn when the interval has stalled.
-func (r *rotation) leadersMove() bool {
-	it := r.it
-	rd := it.book.Latest(r.turns.Turn())
+// wait says why the pool is standing still, if it is. trial says that the witness is timing
+// the leader's solve. Whatever a liar can make of these reasons, its turn ends with its share.
+func (r *rotation) wait(trial bool) turn.Wait {
+	register, rd := r.it.register, r.it.book.Latest(r.turns.Turn())
+	// No leader can get anywhere while too few agents are up. A leader that hears too few
+	// still blames itself, since the fault may be in its own links.
+	deaf := !register.HearsQuorum(r.now())
 	switch {
+	case trial || r.longJob() || r.awaitsCheck() || deaf && !r.leads() || register.HeldUp():
+		return turn.Explained
 	case r.busy || r.peerAtWork():
-		return false
-	case !it.register.HearsQuorum(r.now()):
-		return r.leads()
-	case rd != nil && rd.Certificate != nil && it.register.MayBeSending(&rd.Answered, r.clock.Since(rd.CertifiedAt)):
-		return false
+		return turn.Unexplained
+	case deaf:
+		return turn.ForLeader
+	case register.Awaits() || rd != nil && (!rd.Checked || rd.AwaitsAudit()):
+		return turn.Unexplained
 	}
-	return !it.register.Awaits() && (rd == nil || rd.Checked && !rd.AwaitsAudit())
+	return turn.ForLeader
 }
 
 // peerAtWork reports whether another replica says that it is making a long solve or check.
@@ -71,19 +73,12 @@ func (r *rotation) awaitsCheck() bool {
 
 // step times the leader. trial says that the witness is timing the leader's solve.
 func (r *rotation) step(trial bool) {
-	it := r.it
-	if it.opening.open {
-		// No leader can get anywhere while too few agents are up. A leader that hears too
-		// few still times itself, since the fault may be in its own links.
-		hopeless := !r.leads() && !it.register.HearsQuorum(r.now())
-		elapsed, excused := min(r.clock.Since(r.steppedAt), protocol.Retry), trial || hopeless || r.longJob() || r.awaitsCheck()
-		waiting := it.register.HeldUp() || it.register.AwaitsSeal() && it.watch.Sealing(elapsed)
-		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), excused || waiting)
+	if it := r.it; it.opening.open {
+		elapsed := min(r.clock.Since(r.steppedAt), protocol.Retry)
+		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), r.wait(trial))
 		if seen := r.activity(); seen != r.seen {
 			r.seen = seen
-			it.watch.Stir()
-		} else if !excused && r.leadersMove() {
-			it.watch.Idle(elapsed)
+			it.watch.Progress()
 		}
 	}
 	r.steppedAt = r.now()
@@ -103,7 +98,7 @@ func (r *rotation) step(trial bool) {
 
 // longJob reports whether the replica's own solve or check is taking long enough to
 // be held in the leader's favour. Only the first after each certified round is, or a
-// liar could stop the watch by giving the witnesses one round after another to check.
+// liar could keep its whole share by giving the witnesses one round after another to check.
 func (r *rotation) longJob() bool { return r.longBusy() && r.jobs <= 1 }
 
 // objection says why the present leader should go, or returns nil.
@@ -118,13 +113,13 @@ func (r *rotation) objection() error {
 		return r.it.watch.Expired()
 	case r.docket.Bars(leader.party):
 		return errors.New("it is barred")
-	case leader.down || r.clock.Since(leader.heardAt) >= r.it.watch.Silence():
+	case leader.down || r.clock.Since(leader.heardAt) >= r.it.watch.Scale(r.it.timing.Silence):
 		return errors.New("it is silent")
 	case leader.status.HeldBack:
 		return errors.New("it has restarted")
 	case r.turns.IsDone(leader.party.ID):
 		return errors.New("it has resigned")
-	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number && !r.it.watch.Starved():
+	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number:
 		r.lagged = r.it.number // only once, in case every leader looks slow from here
 		return errors.New("its link is far slower than the other replicas'")
 	}

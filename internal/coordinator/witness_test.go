@@ -73,7 +73,7 @@ func TestAWitnessWaitsForTheAgentsHeadersAndSoCatchesASplit(t *testing.T) {
 
 func TestAHeaderThatTheWitnessesAreNotShownIsAnObjection(t *testing.T) {
 	b := ready(t)
-	if b.show(b.run.Round().Header); !b.wait(3*time.Second).says(protocol.Deposed, "does not show the witnesses") {
+	if b.show(b.run.Round().Header); !b.wait(5*time.Second).says(protocol.Deposed, "does not show the witnesses") {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -114,11 +114,8 @@ func TestARegionThatAnswersCannotBeCalledAbsent(t *testing.T) {
 func TestASilentRegionIsLeftOutOfTheDispatchOnlyAfterThePatience(t *testing.T) {
 	b := readyWithout(t, 3)
 	rd := b.run.Round()
-	if b.countersigns(rd) || b.wait(2*time.Second).says(protocol.Deposed, "") || !b.wait(time.Second).signed(rd) {
-		t.Fatalf("the rounds must begin without the region after a while, and not before: %v", b.events)
-	}
-	if final := b.answer(rd).close().run.Final(); b.countersigns(final) || !b.wait(1500*time.Millisecond).signed(final) {
-		t.Errorf("the dispatch must be signed when the patience is nearly up, and not before: %v", b.events)
+	if b.countersigns(rd) || b.wait(3*time.Second).signed(rd) || b.says(protocol.Deposed, "") || !b.wait(1500*time.Millisecond).signed(rd) {
+		t.Fatalf("the round must be signed when the patience is nearly up, and not before: %v", b.events)
 	}
 }
 
@@ -144,7 +141,7 @@ func TestALeaderCannotGoOnIgnoringARegionsReports(t *testing.T) {
 	for _, turn := range []uint64{1, 4, 7} {
 		b.forget()
 		b.send(peer2, b.statusOfPeer(turn))
-		for i := range 8 {
+		for i := 0; i < 32 && (i <= 3 || !b.says(protocol.Deposed, "")); i++ { // each later leader has twice as long
 			if i == 3 && b.says(protocol.Deposed, "") || round == 1 && sent[protocol.Materials](b) != nil {
 				t.Fatalf("the leader had no time to use the report: %v", b.events)
 			}

@@ -185,7 +185,7 @@ func (r *Replica) awaitBoundary(ctx context.Context) {
 		if s.Round != last.Round {
 			movedAt = time.Now()
 		}
-		if time.Since(movedAt) > protocol.TimingOf(r.Pool().Current()).Stall || r.now().Sub(s.Opened) > r.Pool().Current().Settings.Deadline() {
+		if time.Since(movedAt) > protocol.TimingOf(r.Pool().Current()).Stall() || r.now().Sub(s.Opened) > r.Pool().Current().Settings.Deadline() {
 			return
 		}
 		select {

@@ -21,8 +21,6 @@ const (
 	maxMinRounds   = 1000
 	maxWindowCents = 1_000_000
 	maxTimeMs      = 1 << 43 // the year 2248, well within a time.Duration
-
-	defaultPatience = 5 * time.Second
 )
 
 // Settings are the rules that all parties must share.
@@ -43,7 +41,8 @@ type Settings struct {
 	// thirds. With a quorum of q among n, the pool runs with n-q agents away
 	// and is safe against 2q-n-1 dishonest ones, so q must be over half of n.
 	Quorum int `json:"quorum,omitempty"`
-	// PatienceMs sets Patience; 0 means the default.
+	// PatienceMs is how long a silent agent is waited for, once a quorum of the others
+	// has answered; 0 means the default: see protocol.PatienceOf.
 	PatienceMs int64 `json:"patience_ms,omitempty"`
 	// BeginTogether makes the pool's first dispatch cover every region, so that any
 	// founder can keep the pool from beginning. Without it, a founder that fails to
@@ -71,16 +70,6 @@ func (s Settings) OnDemand() bool { return s.PeriodMs == 0 }
 
 // Deadline is DeadlineMs as a duration.
 func (s Settings) Deadline() time.Duration { return time.Duration(s.DeadlineMs) * time.Millisecond }
-
-// Patience is how long a leader waits for a silent agent, once a quorum of the
-// others has answered, before it calls the region absent. The default leaves
-// room for a machine that is gone for two seconds and then has to restart.
-func (s Settings) Patience() time.Duration {
-	if s.PatienceMs == 0 {
-		return min(defaultPatience, s.Deadline()/3)
-	}
-	return time.Duration(s.PatienceMs) * time.Millisecond
-}
 
 // Opening is when the clock opens an interval.
 func (s Settings) Opening(interval uint64) time.Time {

@@ -3,7 +3,6 @@ package pool
 import (
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestQuorumIsOverHalfAndAtMostAll(t *testing.T) {
@@ -40,13 +39,12 @@ func TestLowQuorumNeitherAmendsNorOutlivesThePoolsSize(t *testing.T) {
 func TestPatienceLeavesTimeForADispatch(t *testing.T) {
 	for _, tc := range []struct {
 		deadlineMs, patienceMs int64
-		want                   time.Duration // 0 if the settings are refused
+		allowed                bool
 	}{
-		{60_000, 0, 5 * time.Second}, {6000, 0, 2 * time.Second}, {60_000, 30_000, 30 * time.Second}, {60_000, 30_001, 0}, {60_000, -1, 0},
+		{60_000, 0, true}, {6000, 0, true}, {60_000, 30_000, true}, {60_000, 30_001, false}, {60_000, -1, false},
 	} {
-		s := Settings{DeadlineMs: tc.deadlineMs, PatienceMs: tc.patienceMs}
-		if err := s.check(4); (err == nil) != (tc.want > 0) || err == nil && s.Patience() != tc.want {
-			t.Errorf("%+v: a patience of %v, and %v", tc, s.Patience(), err)
+		if err := (Settings{DeadlineMs: tc.deadlineMs, PatienceMs: tc.patienceMs}).check(4); (err == nil) != tc.allowed {
+			t.Errorf("%+v: %v", tc, err)
 		}
 	}
 }

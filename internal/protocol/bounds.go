@@ -131,7 +131,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[Countersignature](): {"Witness": {replicas}},
 	reflect.TypeFor[Certificate]():      {"Witnesses": {replicas}},
 	reflect.TypeFor[Aggregate]():        {"Signers": {ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })}},
-	reflect.TypeFor[Report]():           {"Interval": {aCount}, "Region": {anID}, "Life": {aToken}, "Round After": {aRound}},
+	reflect.TypeFor[Report]():           {"Interval": {aCount}, "Region": {anID}, "Life BornMs": {aToken}, "Round After": {aRound}},
 	reflect.TypeFor[Result]():           {"Overloads": {branches}, "Inputs": {aCount}},
 	reflect.TypeFor[Lines]():            {"Region": {anID}, "List": {lines}},
 

@@ -28,7 +28,9 @@ func TestAnHonestAgentsTwoReportsAreNoProof(t *testing.T) {
 		{"", func(b report) { b.Answers[0]++ }},
 	}...)
 	opening := func(rep report) { rep.Round = 0 }
-	expect(t, "two openings", verify(changed(first, opening), changed(lie.Reports[1], opening)), innocent)
+	reopening := func(rep report) { rep.Round, rep.Life = 0, rep.Life+1 }
+	expect(t, "two openings of one life", verify(changed(first, opening), changed(lie.Reports[1], opening)), "")
+	expect(t, "openings of two lives", verify(changed(first, opening), changed(lie.Reports[1], reopening)), innocent)
 	if first.Contradicts(first) {
 		t.Error("a report that is sent twice contradicts itself")
 	}

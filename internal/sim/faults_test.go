@@ -124,7 +124,7 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
-	patience := s.Settings.Patience()
+	patience := protocol.PatienceOf(s.Settings)
 	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+400*time.Millisecond {
 		t.Errorf("it took %v of simulated time; only the final round should follow the patience of %v", took, patience)
 	}
@@ -134,7 +134,7 @@ func TestRegionThatWasGoneBeforeTheOpeningCostsNoWait(t *testing.T) {
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), What: Cut(Both)})
 	s.Settings.PeriodMs = s.Settings.DeadlineMs
-	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took > s.Settings.Patience()/2 {
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took > protocol.PatienceOf(s.Settings)/2 {
 		t.Errorf("it took %v of simulated time", took)
 	}
 }

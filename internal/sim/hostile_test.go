@@ -145,7 +145,7 @@ var timekeeper = treachery("leads last", pool.ReplicaRole, func(t traitor) plot 
 			chosen = h.Round
 		}
 		if h.Round == chosen && !h.Final {
-			t.later(protocol.TimingOf(t.w.pool.Current()).Stall*9/10, p)
+			t.later(protocol.TimingOf(t.w.pool.Current()).Stall()*9/10, p)
 		}
 		return nil
 	}
@@ -181,9 +181,6 @@ var quibbler = treachery("declines until each leader's time is up", pool.AgentRo
 	})
 	return func(p packet) (packets []packet) {
 		delay := timing.Slack * 4 / 5
-		if t.age() > timing.Hurry-timing.Slack {
-			delay = 190 * time.Millisecond
-		}
 		for _, q := range im.Intercept(p) {
 			_, report := q.Message.(*protocol.Report)
 			if share, ok := q.Message.(*protocol.Share); ok && share.Header.Final {

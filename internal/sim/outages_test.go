@@ -209,9 +209,14 @@ func TestLiarThatLeadsBadlyLosesItsTurnAndCannotTakeItBack(t *testing.T) {
 func TestHonestLeadersLongSolveIsNotAStall(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, at := range []Moment{{Interval: 2}, {Interval: 2, Message: "Certificate"}} {
-			s := audited(replicas, 2, Fault{At: at, Whom: AllReplicas, For: 15 * time.Second, What: LongJobs(20 * time.Second)})
-			if took := play(t, s, allSaved, keepsItsLeader).Intervals[2].Took(); took < 20*time.Second {
+			s := audited(replicas, 2, Fault{At: at, Whom: AllReplicas, For: 8 * time.Second, What: LongJobs(9 * time.Second)})
+			if took := play(t, s, allSaved, keepsItsLeader).Intervals[2].Took(); took < 9*time.Second {
 				t.Errorf("the interval took %v, so no job was long", took)
+			}
+			// Not even a solve lets a turn outlast its share, but the interval is still saved.
+			s = audited(replicas, 2, Fault{At: at, Whom: AllReplicas, For: 15 * time.Second, What: LongJobs(20 * time.Second)})
+			if it := play(t, s, allSaved).Intervals[2]; it.Turns == 0 {
+				t.Errorf("the leader kept its turn for %v", it.Took())
 			}
 		}
 	})

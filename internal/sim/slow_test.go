@@ -43,10 +43,16 @@ func TestLeaderKeepsItsTurnHoweverItsLongSolveIsTimed(t *testing.T) {
 
 func TestLeaderKeepsItsTurnWhileWitnessesMakeLongChecks(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 2, longJobAt(Moment{Interval: 2}, AllReplicas, 29*time.Second, 5*time.Second))
+		s := audited(replicas, 2, longJobAt(Moment{Interval: 2}, AllReplicas, 8*time.Second, 4500*time.Millisecond))
 		s.Settings.MinRounds = 3
-		if took := play(t, s, allSaved, keepsItsLeader).Intervals[2].Took(); took < 30*time.Second {
-			t.Errorf("the interval took %v, so three solves and their checks were not all long", took)
+		if took := play(t, s, allSaved, keepsItsLeader).Intervals[2].Took(); took < 9*time.Second {
+			t.Errorf("the interval took %v, so a solve and its check were not both long", took)
+		}
+		// Three such rounds outlast a turn's share. Each leader then has the whole of its own.
+		s.Faults = []Fault{longJobAt(Moment{Interval: 2}, AllReplicas, 29*time.Second, 5*time.Second)}
+		r := play(t, s, allSaved)
+		if it := r.Intervals[2]; it.Took() < 25*time.Second || it.Turns > int(it.Took()/protocol.TimingOf(r.Pool.Current()).Turn) {
+			t.Errorf("the leader changed %d times in %v", it.Turns, it.Took())
 		}
 	})
 }

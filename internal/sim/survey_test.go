@@ -49,7 +49,7 @@ func (a staller) harm() Harm {
 				}
 			}
 			if a.slow {
-				delay = timing.SlackAt(t.age()+timing.Slack) * 9 / 10
+				delay = timing.Slack * 9 / 10
 			}
 			for _, q := range out {
 				if share, ok := q.Message.(*protocol.Share); ok && share.Header.Final && a.declines {

@@ -19,6 +19,11 @@ func hasty(seed uint64, faults ...Fault) Scenario {
 	return s
 }
 
+// shortestDeadline is the least at which the time limits leave room for a slow region.
+func shortestDeadline(s Scenario) time.Duration {
+	return protocol.ShortestDeadline(&pool.Roster{Settings: s.Settings, Agents: make([]*pool.Member, s.Regions), Replicas: make([]*pool.Member, s.Replicas)})
+}
+
 func churn(position int) Fault {
 	return Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Churn, 2, 1, position)}
 }
@@ -35,7 +40,9 @@ func TestRoundsThatLeadNowhereEndBeforeASlowRegionIsHurried(t *testing.T) {
 	t.Parallel()
 	campaign(t, 4, func(seed uint64) Scenario {
 		s := hasty(seed, churn(6), from2(0, Slow(Outbound, time.Second)))
-		if s.Regions, s.Data = 7, meshed(7); seed%4 >= 2 {
+		s.Regions, s.Data = 7, meshed(7)
+		s.Settings.DeadlineMs = shortestDeadline(s).Milliseconds()
+		if seed%4 >= 2 {
 			// This one also falls silent when it is asked for its data.
 			s.Faults[0], s.Settings.DeadlineMs = from2(6, Churner), 60_000
 		}
@@ -53,10 +60,7 @@ var laggard = treachery("uses every allowance", pool.AgentRole, func(t traitor) 
 		}
 	})
 	return func(p packet) (packets []packet) {
-		delay := timing.SlackAt(t.age()+timing.Slack) * 9 / 10
-		if t.age() < timing.Hurry/4 {
-			delay = timing.Patience * 3 / 4
-		}
+		delay := timing.Slack * 9 / 10
 		for _, q := range im.Intercept(p) {
 			if share, ok := q.Message.(*protocol.Share); ok && share.Header.Final {
 				t.later(delay, carrying(q, &protocol.Share{Header: share.Header, Declined: true})...)

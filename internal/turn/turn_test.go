@@ -69,10 +69,7 @@ func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
 	}
 }
 
-var timing = protocol.Timing{
-	Deadline: time.Minute, GiveUp: 56 * time.Second, Hurry: 36 * time.Second,
-	Objection: 2 * time.Second, Stall: 8 * time.Second, Turn: 15 * time.Second,
-}
+var timing = protocol.TimingOf(&pool.Roster{Settings: pool.Settings{DeadlineMs: 60_000}, Replicas: make([]*pool.Member, 3)})
 
 // lasts is how many seconds a leader gets, if each second goes as given.
 func lasts(w *Watch, second func()) (seconds int) {
@@ -84,18 +81,23 @@ func lasts(w *Watch, second func()) (seconds int) {
 
 func TestNoLeaderKeepsAnIntervalForLong(t *testing.T) {
 	for name, c := range map[string]struct {
-		age            time.Duration
-		progress, busy bool
-		want           int
+		age      time.Duration
+		wait     Wait
+		progress bool
+		want     int
 	}{
-		"stalls":                               {0, false, false, 9},
-		"makes endless progress":               {0, true, false, 16},
-		"does not refuse when the time is up":  {time.Minute, true, true, 3},
-		"has a solve as long as the witness's": {0, false, true, 1000},
+		"leaves the pool idle":                {0, ForLeader, false, 2},
+		"claims to be at work":                {0, Unexplained, false, 8},
+		"makes endless progress":              {0, ForLeader, true, 15},
+		"always has a good excuse":            {0, Explained, true, 15},
+		"comes once the pool hurries":         {timing.Hurry, Explained, true, 11},
+		"does not refuse when the time is up": {time.Minute, Explained, true, 3},
 	} {
-		w := NewWatch(timing, 3)
+		w, age := NewWatch(timing), c.age
 		if got := lasts(w, func() {
-			if w.Run(time.Second, c.age, c.busy); c.progress {
+			w.Run(time.Second, age, c.wait)
+			age += time.Second
+			if c.progress {
 				w.Progress()
 			}
 		}); got != c.want {
@@ -104,29 +106,22 @@ func TestNoLeaderKeepsAnIntervalForLong(t *testing.T) {
 	}
 }
 
-func TestTimeoutsGrowOnlyOnceEveryReplicaHasRunOut(t *testing.T) {
-	w := NewWatch(timing, 3)
+func TestTimeoutsDoubleWithEachTurnAndStartShortAgainForTheRefusal(t *testing.T) {
+	w := NewWatch(timing)
 	for range 10 {
-		w.Begin() // leaders that crash say nothing about the network
+		w.Begin() // turns that end between intervals say nothing about the network
 	}
-	for range 10 {
-		if got := lasts(w, func() { w.Run(time.Second, 0, false) }); got != 9 {
-			t.Errorf("before the refusal is due, a leader gets %d s, want 9", got)
+	for i, want := range []int{2, 4, 6, 6} {
+		if got := lasts(w, func() { w.Run(time.Second, 0, ForLeader) }); got != want {
+			t.Errorf("idle leader %d gets %d s, want %d", i+1, got, want)
 		}
 	}
-	for i, want := range []int{3, 3, 3, 5, 5, 5, 9, 9, 9, 17, 17, 17, 33, 33, 33, 33} {
-		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, false) }); got != want {
-			t.Errorf("leader %d gets %d s, want %d", i+1, got, want)
-		}
+	if got := lasts(w, func() { w.Run(time.Second, 0, Unexplained) }); got != 15 {
+		t.Errorf("after many turns a share is %d s, and it must not grow", got)
 	}
-}
-
-func TestALateLeaderGetsOnlyAShareOfTheTimeLeft(t *testing.T) {
-	w := NewWatch(timing, 3)
-	if got := lasts(w, func() {
-		w.Run(time.Second, timing.GiveUp-12*time.Second, false)
-		w.Progress()
-	}); got != 4 {
-		t.Errorf("with 12 s left, a leader gets %d s, want 4", got)
+	for i, want := range []int{3, 5, 9, 17, 33, 33} {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, Explained) }); got != want {
+			t.Errorf("leader %d gets %d s to refuse, want %d", i+1, got, want)
+		}
 	}
 }

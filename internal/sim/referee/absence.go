@@ -39,12 +39,11 @@ func (*absence) check(f *facts, observation any) error {
 	return nil
 }
 
-// mayBeAbsent allows for brief trouble in two cases only. A region that was long
-// gone at the opening costs no wait, and near the deadline there is none to give.
+// mayBeAbsent allows for brief trouble in one case only: a region that was long gone at
+// the opening costs no wait. How late in the interval the trouble came is no excuse.
 func mayBeAbsent(f *facts, agent pool.Party, interval uint64) bool {
 	opened := f.opened[interval]
-	hurry := opened + protocol.TimingOf(f.Pool().Current()).Hurry
 	return !f.honest(agent) || f.faulty(interval)[agent] || slices.ContainsFunc(f.spells[agent], func(s spell) bool {
-		return s.from < opened && opened < s.to+aftermath && s.to-s.from > f.brief() || hurry < f.now && hurry < s.to+aftermath
+		return s.from < opened && opened < s.to+aftermath && s.to-s.from > f.brief()
 	})
 }

@@ -60,7 +60,7 @@ func (c *blame) checkSaid(f *facts, said Said) error {
 		}
 		c.headers[f.slot(h)] = h.Digest()
 	}
-	if _, rep, ok := saidHonestly[*protocol.Report](f, said); ok && rep.Round > 0 {
+	if _, rep, ok := saidHonestly[*protocol.Report](f, said); ok {
 		at := place{rep.Interval, rep.Round}
 		for _, key := range []answer{{rep.Roster, at, said.From, rep.Life, hash{}}, {rep.Roster, at, said.From, 0, rep.Answers}} {
 			if other, ok := c.reports[key]; ok && other.Digest() != rep.Digest() {

@@ -104,7 +104,7 @@ func (f *facts) hinderedSince(since time.Duration) map[pool.Party]bool {
 // brief is the longest trouble that must cost a region nothing but time: a
 // machine that is gone for two seconds, at the usual patience.
 func (f *facts) brief() time.Duration {
-	return min(2*time.Second, f.Pool().Current().Settings.Patience()*2/5)
+	return min(2*time.Second, protocol.TimingOf(f.Pool().Current()).Patience*2/5)
 }
 
 // faulty returns the parties whose trouble in an interval has been more than brief.
