@@ -69,6 +69,24 @@ With 80 of 1,000 agents absent and no caps, an interval took 6.2 s and 49 MB, be
 one before it. We tried 4,000 agents on 8 cores that were shared with other work. The first interval, with nobody
 absent, never settled, so that run says nothing about audits.
 
+## A large absent region
+
+Rounding each agent's share up to one region meant that a lone absent region went to every agent. No public workload has very uneven
+regions, so we had not seen what that costs: with 400 agents on 10 Mbit/s, cutting off one region of about 900 buses took 12.9 s,
+134 MB, and 730 MB in each replica. The odds need only 5% of the agents to look at it.
+
+So a region whose exhibit would pass 16 kB is drawn with exactly the chance that the odds need. The large regions are taken at even steps
+through their order of size, which bounds an agent's bytes as well as its count. Small regions stay as they were, since a run of them shares
+its openings, and rounding up costs little there and keeps the check certain in a small pool.
+
+`bench/run uneven --seed 1 --samples 1`, on a busy machine, cut off a region of 1,011 to 1,376 buses on each of three grids. That took 6.2 to
+6.7 s, and 228 MB in a replica. The bytes were up to 4.4 times a clean interval's, and 3.1 at the median, where we had aimed at 3. The worst run's 30 MB had
+23 exhibits of 600 kB, and its other bytes were those of six rounds in place of two. Those 23 copies are what one chance in a million costs.
+
+We also traced why a third of the regions absent costs 2.6 to 2.8 times a clean interval on `goc10000-400-thin`. Each of the 267 agents audits
+14 regions at 3.6 kB, which is 14.5 MB beside a clean interval's 8. Nothing is sent twice. Joining the Merkle paths would by our count save a
+quarter of that, which is not enough for the aim of twice. We did not buy it with worse odds.
+
 ## What else we looked at
 
 - **The interval in which 133 regions return counts about twice the messages.** Some 28,600 of them, 7.5 MB, are

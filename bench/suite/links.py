@@ -3,7 +3,7 @@ import json
 import statistics
 
 from . import changes
-from .harness import SHARED, warm
+from .harness import SHARED, WAN, warm
 from .table import MISS, slowest_percent
 
 LINEAR = 1.25  # how many more bytes an agent's round may take in a pool ten times the size
@@ -33,6 +33,21 @@ def thin(bench):
         add("thin 40, any interval s", run.column("seconds"), 12)
         add("  replica, peak MB", [peak_mb(run, "replica")], 500)
         add("  one agent, peak MB", [peak_mb(run, "agent")], 60)
+
+
+def uneven(bench):
+    """One region has about a tenth of the buses, and is cut off in every third interval."""
+    count, network = 3 * bench.samples(2, 1) + 1, WAN | {"agent_mbit_s": 10, "replica_mbit_s": 100}
+    cut, clean = range(3, count, 3), range(2, count, 3)
+    faults = [{"kind": "cut", "agents": [1], "interval": n, "round": 2} for n in cut]
+    grids = [bench.synth(count, bench.agents * 10 // 9, network=network, faults=faults) for _ in range(3)]
+    runs = bench.play("uneven", [changes.merge_regions(grid, bench.agents) for grid in grids])
+    yield
+    add = bench.table.add
+    add("a large region, buses", [list(changes.regions_of(run.workload).values()).count(1) for run in runs])
+    add("  cut off, s", [s for run in runs for s in pick(run, "seconds", cut)], 7.5)
+    add("  bytes over clean", [ratio(b, pick(run, "bytes", clean)[0]) for run in runs for b in pick(run, "bytes", cut)], 3)
+    add("  replica, peak MB", [peak_mb(run, "replica") for run in runs], 300)
 
 
 def large(bench):

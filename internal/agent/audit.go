@@ -12,7 +12,7 @@ import (
 )
 
 // An audit is the agent's check of the absent regions that it has drawn for one
-// dispatch: see protocol.AuditSize. It shares them out among the replicas and asks for
+// dispatch: see protocol.DrawAudit. It shares them out among the replicas and asks for
 // them together, so small regions take one round trip in all. A replica that is down or
 // withholds holds up only its own part, until another is asked for that.
 type audit struct {
@@ -51,18 +51,10 @@ func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) (*audit, erro
 	}
 	it.draws++
 	for _, q := range au.opened.Inquiries(roster, f.Header.Digest(), protocol.DrawAudit(roster, f.Head.Absent, it.draws, a.cfg.Random)) {
-		au.open = append(au.open, &subject{Inquiry: q, transfer: exhibitTransfer(roster, q.Region)})
+		au.open = append(au.open, &subject{Inquiry: q, transfer: time.Duration(protocol.ExhibitBytes(roster, q.Region)) * protocol.AuditByteTime})
 	}
 	slices.SortStableFunc(au.open, func(x, y *subject) int { return cmp.Compare(y.transfer, x.transfer) })
 	return au, nil
-}
-
-// exhibitTransfer guesses how long a region's exhibit takes on a thin link. A stand-in
-// has about a number for each pair of a line and a tie.
-func exhibitTransfer(roster *pool.Roster, region int) time.Duration {
-	const bytesPerNumber = 8
-	t := &roster.Member(pool.Agent(region)).Territory
-	return time.Duration(bytesPerNumber*len(t.Lines)*len(t.Ties)) * protocol.AuditByteTime
 }
 
 // audited reports whether an audit is over, and what it found. Until then it asks for what is missing.

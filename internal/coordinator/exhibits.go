@@ -69,7 +69,7 @@ func (x *exhibitor) answer(region int, a *auditor, q *protocol.Inquiry) bool {
 	if d == nil || d.Head.Covers(q.Region) || d.Head.Check(roster) != nil {
 		return true
 	}
-	if rd.Exhibited[region] < protocol.AuditSize(roster, len(d.Head.Absent), protocol.MaxRounds) {
+	if rd.Exhibited[region] < protocol.MostAudited(roster, len(d.Head.Absent), protocol.MaxRounds) {
 		a.excess = timer.Backoff{}
 	} else if !a.excess.Due(x.now(), protocol.Retry) {
 		return false

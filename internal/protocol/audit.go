@@ -18,29 +18,71 @@ import (
 // it holds the dispatch. The digest has by then fixed every figure and who must
 // seal, so nothing that the leader chooses has any bearing on who checks what.
 
-// AuditSize is how many of the absent regions an agent audits. try counts the
-// dispatches that it has drawn for in this interval, from 1.
+// auditShare is the chance with which an agent must audit each absent region. try counts
+// the dispatches that it has drawn for in this interval, from 1.
 //
 // Suppose that as many of the agents who are present are dishonest as the pool
-// allows. The size is the least at which all the others miss a given region with a
+// allows. The share is the least at which all the others miss a given region with a
 // chance below AuditMiss/try². That shrinks so that a leader gains little by trying
-// again and again. There are always more such agents than absent regions, so the
-// size has a bound that is the same for every pool: 14 at the first try.
-func AuditSize(r *pool.Roster, absent, try int) int {
+// again and again.
+func auditShare(r *pool.Roster, absent, try int) float64 {
 	n := len(r.Agents)
 	honest := max(n-absent-(2*r.Quorum()-n-1), 1)
-	share := 1 - math.Pow(AuditMiss/float64(try*try), 1/float64(honest))
-	return min(int(math.Ceil(share*float64(absent))), absent)
+	return 1 - math.Pow(AuditMiss/float64(try*try), 1/float64(honest))
+}
+
+// AuditSize is an agent's share of the absent regions, rounded up. There are always more honest
+// agents than absent regions, so it has a bound that is the same for every pool: 14 at the first try.
+func AuditSize(r *pool.Roster, absent, try int) int {
+	return int(math.Ceil(auditShare(r, absent, try) * float64(absent)))
+}
+
+// MostAudited bounds a draw, which rounds the small regions and the large ones separately.
+func MostAudited(r *pool.Roster, absent, try int) int {
+	return min(AuditSize(r, absent, try)+1, absent)
+}
+
+// ExhibitBytes guesses the size of a region's exhibit from its enrolment. A stand-in has
+// about a number for each pair of a line and a tie.
+func ExhibitBytes(r *pool.Roster, region int) int {
+	const bytesPerNumber = 8
+	t := &r.Member(pool.Agent(region)).Territory
+	return bytesPerNumber * len(t.Lines) * len(t.Ties)
 }
 
 // DrawAudit picks the regions that an agent audits. random must be secure.
 //
-// They are consecutive in the list of the absent, from a random start and round the
-// end. That makes each as likely to be drawn as any other way would. And regions with
-// close numbers tend to be neighbours, so they need many of the same openings.
+// Of the small regions it takes its share, rounded up, in one run from a random start and round
+// the end. Regions with close numbers tend to be neighbours, so they need many of the same openings.
+//
+// Of the large ones it takes no more than its share on average, or one large region would be
+// sent to every agent. It takes them at even steps through their order of size, so their
+// bytes come to at most its share of them all, and one region's more.
 func DrawAudit(r *pool.Roster, absent []int, try int, random io.Reader) []int {
-	start := RandomNumber(random) % uint64(len(absent))
-	return slices.Concat(absent[start:], absent[:start])[:AuditSize(r, len(absent), try)]
+	share := auditShare(r, len(absent), try)
+	var small, large []int
+	for _, region := range absent {
+		if ExhibitBytes(r, region) > LargeExhibitBytes {
+			large = append(large, region)
+		} else {
+			small = append(small, region)
+		}
+	}
+	var drawn []int
+	if len(small) > 0 {
+		start := RandomNumber(random) % uint64(len(small))
+		drawn = slices.Concat(small[start:], small[:start])[:int(math.Ceil(share*float64(len(small))))]
+	}
+	slices.SortStableFunc(large, func(x, y int) int { return ExhibitBytes(r, x) - ExhibitBytes(r, y) })
+	owed := float64(RandomNumber(random)>>11) / (1 << 53) // from 0 up to 1
+	for _, region := range large {
+		owed += share
+		if owed >= 1 {
+			drawn = append(drawn, region)
+			owed--
+		}
+	}
+	return drawn
 }
 
 // AuditTime is how much longer than the others an agent may take over its share of
@@ -52,7 +94,7 @@ func AuditTime(r *pool.Roster, standIns []*admm.StandIn) time.Duration {
 	}
 	slices.Sort(sizes)
 	var total time.Duration
-	for _, bytes := range sizes[len(sizes)-AuditSize(r, len(sizes), 1):] {
+	for _, bytes := range sizes[len(sizes)-MostAudited(r, len(sizes), 1):] {
 		total += time.Duration(bytes) * AuditByteTime
 	}
 	return min(total, TimingOf(r).Objection)

@@ -37,7 +37,7 @@ func TestAuditsAreSmallAndSeldomMissARegion(t *testing.T) {
 
 func TestEveryAbsentRegionIsAsLikelyToBeDrawn(t *testing.T) {
 	const draws = 4000
-	r, absent, drawn := rosterOf(100, 0), []int{2, 3, 5, 7, 11, 13, 17, 19, 23, 29}, map[int]float64{}
+	r, absent, drawn := pooltest.New(100, 2).Pool.Current(), []int{2, 3, 5, 7, 11, 13, 17, 19, 23, 29}, map[int]float64{}
 	size := protocol.AuditSize(r, len(absent), 1)
 	for range draws {
 		regions := protocol.DrawAudit(r, absent, 1, rand.Reader)
@@ -48,6 +48,33 @@ func TestEveryAbsentRegionIsAsLikelyToBeDrawn(t *testing.T) {
 	want := float64(draws*size) / float64(len(absent))
 	for _, region := range absent {
 		if math.Abs(drawn[region]-want) > 7*math.Sqrt(want) {
+			t.Errorf("region %d is drawn %v times, and should be about %v", region, drawn[region], want)
+		}
+	}
+}
+
+func TestLargeRegionsAreAuditedOftenEnoughAndNoMore(t *testing.T) {
+	const draws, agents = 4000, 100
+	r, absent, drawn := pooltest.New(agents, 2).Pool.Current(), []int{2, 3, 5, 7, 11, 13, 17, 19, 23, 29}, map[int]float64{}
+	total := 0
+	for i, region := range absent {
+		r.Member(pool.Agent(region)).Territory.Lines = make([]int, 3000<<(i%5))
+		total += protocol.ExhibitBytes(r, region)
+	}
+	honest := agents - len(absent) - (2*r.Quorum() - agents - 1)
+	share := 1 - math.Pow(1e-6, 1/float64(honest))
+	for range draws {
+		bytes := 0
+		for _, region := range protocol.DrawAudit(r, absent, 1, rand.Reader) {
+			drawn[region]++
+			bytes += protocol.ExhibitBytes(r, region)
+		}
+		if most := int(share*float64(total)) + protocol.ExhibitBytes(r, 11); bytes > most {
+			t.Fatalf("an audit draws %d bytes, and should draw at most %d", bytes, most)
+		}
+	}
+	for _, region := range absent {
+		if want := share * draws; math.Abs(drawn[region]-want) > 7*math.Sqrt(want) {
 			t.Errorf("region %d is drawn %v times, and should be about %v", region, drawn[region], want)
 		}
 	}
