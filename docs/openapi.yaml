@@ -286,7 +286,7 @@ paths:
       parameters: *proofParameters
       responses:
         "200":
-          description: For a miscomputation, what the leader signed beside what its own reports give.
+          description: For a miscomputation, the condition that the update breaks, and the prices that the leader signed beside those that its other figures imply.
           content: {application/json: {schema: {$ref: "#/components/schemas/Contrast"}}}
         default: {$ref: "#/components/responses/Error"}
 

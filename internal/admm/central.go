@@ -191,23 +191,26 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 	return u
 }
 
-// checkSchedule judges an update that fits, when every region has disclosed.
+// examineSchedule judges an update that fits, when every region has disclosed.
 // The optimality conditions leave equal offers open, so a witness also makes the solve itself. That
 // starts from nothing but the disclosures. Processors may round it differently, so a difference is no proof.
-func (s *Solver) checkSchedule(m *market, u *Update) Verdict {
+func (s *Solver) examineSchedule(m *market, u *Update) (flaw *Flaw, rest func() Verdict) {
 	c, err := m.copies(Method{})
-	switch {
-	case err != nil:
-		return Doubtful
-	case m.optimal(c, u, followsLeeway) == nil:
+	if err != nil {
+		return nil, nil
+	}
+	if m.optimal(c, u, followsLeeway) != nil {
+		if err := m.optimal(c, u, provenLeeway); err != nil {
+			return &Flaw{What: err.Error()}, nil
+		}
+		return nil, nil
+	}
+	return nil, func() Verdict {
 		if own, err := s.solveCentrally(m); err == nil && !slices.EqualFunc(own.Slices, u.Slices, sameSchedule) {
 			return Doubtful
 		}
 		return Follows
-	case m.optimal(c, u, provenLeeway) == nil:
-		return Doubtful
 	}
-	return Contradicts
 }
 
 // sameSchedule compares two valid slices of a central solve, to 10 kW and a tenth of a cent.

@@ -1,9 +1,12 @@
 package admm
 
 import (
+	"bytes"
 	"errors"
 	"math"
+
 	"slices"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // A Verdict is what a witness makes of an update.
@@ -36,54 +39,80 @@ const (
 // inputs. Its verdict does not depend on what the solver has seen before, and
 // whether it is Contradicts does not depend on Overdue or Breached either.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
-	m, err := s.market(in)
-	if errors.Is(err, errInputs) {
+	switch flaw, rest := s.examine(in, u); {
+	case flaw != nil:
+		return Contradicts
+	case rest == nil:
 		return Doubtful
+	default:
+		return rest()
 	}
-	if err != nil || !m.fits(u) { // an honest leader issues no update if ties do not match
-		return Contradicts
-	}
+}
+
+// Disprove returns what makes Check's verdict Contradicts, or nil if it is another. It is all
+// that judging a proof takes, and it solves nothing.
+func (s *Solver) Disprove(in []Input, u *Update) *Flaw {
+	flaw, _ := s.examine(in, u)
+	return flaw
+}
+
+// examine is the part of a check that can convict. Anyone can make anyone run it, by sending a
+// proof, so it must never clear the market. Whatever takes a solve belongs in rest, which only a
+// witness runs, and which tells Follows from Doubtful. rest is nil if the update cannot follow.
+func (s *Solver) examine(in []Input, u *Update) (flaw *Flaw, rest func() Verdict) {
+	m, err := s.market(in)
 	switch {
+	case errors.Is(err, errInputs):
+		return nil, nil
+	case err != nil: // an honest leader issues no update if ties do not match
+		return &Flaw{What: err.Error()}, nil
+	case !m.fits(u):
+		return &Flaw{What: "a slice does not fit its region's report"}, nil
 	case m.disclosed():
-		return s.checkSchedule(m, u)
+		return s.examineSchedule(m, u)
 	case len(u.Slices) > 0 && u.Slices[0].Disclose:
-		return s.checkRequest(m, u)
+		if !bytes.Equal(wire.Encode(u), wire.Encode(m.request())) {
+			return &Flaw{What: "a request for the regions' data holds more than that request"}, nil
+		}
+		return nil, func() Verdict { return s.checkRequest(m) }
 	case m.anyReport(discloses):
-		return Contradicts
+		return &Flaw{What: "it clears the market on a report that has no model"}, nil
 	}
 	// Processors may differ on whether a sum is just over, so a step that differs by that is no proof.
 	disputed := len(u.Slices) > 0 && u.Slices[0].Step != m.step()
 	m.breached = m.breached != disputed
-	p, excess := m.measure(u)
-	switch {
-	case excess > provenExcess:
-		return Contradicts
-	case disputed || excess > followsExcess || !(m.priceDrift(p) <= followsExcess):
-		return Doubtful
+	p, worst := m.measure(u)
+	if worst.excess > provenExcess {
+		return m.flaw(p, worst), nil
 	}
-	s.remember(m, p)
-	return Follows
+	return nil, func() Verdict {
+		if disputed || worst.excess > followsExcess || !(m.priceDrift(p) <= followsExcess) {
+			return Doubtful
+		}
+		s.remember(m, p)
+		return Follows
+	}
 }
 
-// measure returns the point that an update describes, and by how many tolerances it misses
-// the market's equations. The update must fit. The point is of no use if the excess is infinite.
-func (m *market) measure(u *Update) (*point, float64) {
+// measure returns the point that an update describes, and the equation of the market that it
+// misses most. The update must fit. The point is nil if the update describes none.
+func (m *market) measure(u *Update) (*point, fault) {
 	p, ok := m.read(u)
 	if !ok {
-		return nil, math.Inf(1)
+		return nil, fault{excess: math.Inf(1), what: "its slices contradict one another, or a price is beyond its cap"}
 	}
 	m.supply(p)
 	mismatchMW, sizeMW := m.mismatchMW(p), m.sizesMW(p)
 	worst := m.faultOf(p, mismatchMW, sizeMW)
-	worst.note(m.overloadExcess(p, u, sizeMW), 1, "", 0)
+	worst.note(m.overloadExcess(p, u, sizeMW), 1, "an overload is not that of the flows", 0)
 	if len(u.Slices) > 0 {
 		got, want := u.Slices[0].Signals, m.signals(p, mismatchMW)
-		worst.note(got.ErrorMW-want.ErrorMW, m.errorToleranceMW(sizeMW), "", 0)
+		worst.note(got.ErrorMW-want.ErrorMW, m.errorToleranceMW(sizeMW), "it misstates its own error", 0)
 		if got.ErrorMW = want.ErrorMW; got != want {
-			return nil, math.Inf(1)
+			worst.note(math.Inf(1), 1, "its signals are not those of its reports", worst.input)
 		}
 	}
-	return p, worst.excess
+	return p, worst
 }
 
 // issuable reports whether an honest leader may issue an update. It measures the update as a
@@ -93,8 +122,8 @@ func (m *market) issuable(u *Update, drift float64) bool {
 	if !m.fits(u) {
 		return false
 	}
-	p, excess := m.measure(u)
-	return excess <= issuedExcess && m.priceDrift(p) <= drift
+	p, worst := m.measure(u)
+	return worst.excess <= issuedExcess && m.priceDrift(p) <= drift
 }
 
 // fits reports whether every region would accept the shape of its slice.

@@ -1,11 +1,5 @@
 package admm
 
-import (
-	"bytes"
-
-	"tieline.dev/tieline/internal/wire"
-)
-
 // An interval has one clock, which counts steps. Every update states the step, and every answer
 // echoes it. It moves on when all have answered the present step and some answer cannot end the
 // interval, or all together break a sum. So a step lasts for at most one slow answer, and neither a straggler, nor a leader
@@ -43,10 +37,7 @@ func (m *market) request() *Update {
 
 // checkRequest judges a request. Whether one is called for can depend on a clock or on
 // rounding, so one that seems not to be proves nothing.
-func (s *Solver) checkRequest(m *market, u *Update) Verdict {
-	if !bytes.Equal(wire.Encode(u), wire.Encode(m.request())) {
-		return Contradicts
-	}
+func (s *Solver) checkRequest(m *market) Verdict {
 	if s.givesWay(m) || m.factorise() != nil {
 		return Follows
 	}

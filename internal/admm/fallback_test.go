@@ -125,7 +125,7 @@ func TestAWitnessLetsALeaderGiveWayIfEitherTryFails(t *testing.T) {
 		s := NewSolver(hard)
 		m, _ := s.market(in)
 		s.last, m.auctionBudget = c.last, c.budget
-		if got := s.checkRequest(m, m.request()); got != c.want {
+		if got := s.checkRequest(m); got != c.want {
 			t.Errorf("with a budget of %d the request %v", c.budget, got)
 		}
 	}

@@ -92,10 +92,12 @@ func (w *witness) gather(leader *peer, inputs protocol.Inputs) (p rounds.Problem
 	return p, len(missing) == 0, nil
 }
 
+// request asks the leader for the reports that its round names, and again if they do not come.
+// A stand-in may be among the digests, but that is the settler's to fetch.
 func (w *witness) request(leader *peer, digests ...protocol.Hash) {
-	if len(digests) > 0 && (!leader.wanted[digests[0]] || w.ask.Due(w.now(), protocol.Retry)) {
+	if len(digests) > 0 && (!leader.requests.wants(reportKind, digests[0]) || w.ask.Due(w.now(), protocol.Retry)) {
 		w.ask.Set(w.now() + protocol.Retry)
-		leader.ask(digests...)
+		leader.requests.ask(reportKind, digests...)
 	}
 }
 
@@ -134,7 +136,9 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 	}
 	closing := it.book.Find(body.Draft.Head.Rounds)
 	if closing == nil || closing.Content() == nil {
-		w.request(leader, body.Draft.Head.Rounds)
+		if w.askClosing.Due(w.now(), protocol.Retry) {
+			leader.requests.remind(body.Draft.Head.Rounds)
+		}
 		return nil
 	}
 	if c := &closing.Header; c.Final || c.Turn != h.Turn || c.Round >= h.Round {

@@ -98,9 +98,10 @@ func (c *courier) probeAgents() {
 }
 
 // step answers the agents' standings, and helps those who are late without being
-// asked. pending says whether an agent's report is waiting for a certificate, and
-// hasVote whether its confirmation of the latest lock is in.
-func (c *courier) step(pending, hasVote func(position int) bool) {
+// asked. holds says whether an agent's report is here but cannot be filed yet, uncertified
+// whether one is waiting for a certificate, and hasVote whether its confirmation of the latest lock is in.
+func (c *courier) step(holds func(position int, report protocol.Hash) bool, uncertified, hasVote func(position int) bool) {
+	pending := func(position int) bool { return holds(position, c.standing(position).Report) }
 	it, still := c.it, c.waiting[:0]
 	for _, region := range c.waiting {
 		position, member := it.roster.Position(region)
@@ -119,7 +120,7 @@ func (c *courier) step(pending, hasVote func(position int) bool) {
 		if !it.register.NeedsHelp(position) || it.reports.Newest(position) == nil {
 			continue
 		}
-		if l := c.link(agent.Party.ID); l.connected && c.sendRounds(l, position, 0) && pending(position) {
+		if l := c.link(agent.Party.ID); l.connected && c.sendRounds(l, position, 0) && uncertified(position) {
 			c.out.Post(agent.Party, &protocol.View{Position: c.position(), Probe: c.prober.ForAgents(), LacksVotes: true})
 		}
 	}

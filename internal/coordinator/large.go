@@ -84,7 +84,7 @@ func (in *intake) mayAskForLines(region int, digest protocol.Hash) bool {
 		w.needed, w.since = true, in.now()
 	}
 	if w.borrow.Due(in.now(), protocol.Retry) {
-		in.peers.find(w.from).ask(digest)
+		in.peers.find(w.from).requests.remind(digest)
 	}
 	position, _ := it.roster.Position(region)
 	return it.register.MayAskForLines(position, in.turnsAfter(w.from), in.clock.Since(w.since))

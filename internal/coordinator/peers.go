@@ -19,8 +19,7 @@ type peer struct {
 	roundTrip time.Duration
 	promptAt  time.Duration // when that was last in line with the other peers'
 
-	wanted map[protocol.Hash]bool // what this replica has asked it for
-	asking []protocol.Hash        // what it will ask for at the end of this step
+	requests requests // what this replica has asked it for
 
 	needs  []protocol.Hash // what the peer has asked for, and not been sent yet
 	echoed uint64          // its newest probe that has been answered
@@ -35,7 +34,7 @@ type peers []*peer
 func newPeers(roster *pool.Roster, self pool.Party) (list peers) {
 	for _, m := range roster.Replicas {
 		if m.Party != self {
-			list = append(list, &peer{party: m.Party, wanted: map[protocol.Hash]bool{}})
+			list = append(list, &peer{party: m.Party})
 		}
 	}
 	return list
@@ -47,17 +46,6 @@ func (list peers) find(party pool.Party) *peer {
 		return list[i]
 	}
 	return nil
-}
-
-// ask requests things by digest. Only what was asked for is kept when it comes.
-func (p *peer) ask(digests ...protocol.Hash) {
-	if len(p.wanted) > 4*pool.MaxAgents {
-		clear(p.wanted)
-	}
-	for _, digest := range digests {
-		p.wanted[digest] = true
-	}
-	p.asking = append(p.asking, digests...)
 }
 
 // lags reports whether every status of a peer has been slow for a while. One that

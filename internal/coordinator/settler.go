@@ -28,7 +28,7 @@ type settler struct {
 	votes  [pool.MaxReplicas + 1]*protocol.Outcome
 	repeat timer.Timer
 
-	sought   []protocol.Hash // the dispatches and stand-ins that this step has found missing
+	sought   [kinds][]protocol.Hash // the dispatches and stand-ins that this step has found missing
 	seek     timer.Timer
 	seekFrom int
 	secured  *protocol.Outcome // the dispatch in force, once its stand-ins are on disk
@@ -208,20 +208,22 @@ func (s *settler) secure(digest protocol.Hash) bool {
 		all := s.it.book.All()
 		i := slices.IndexFunc(all, func(rd *rounds.Round) bool { return rd.Draft() != nil && rd.Header.Update == digest })
 		if i < 0 {
-			s.seekOut(digest)
+			s.seekOut(dispatchKind, digest)
 			return false
 		}
 		s.shelf.Put(&protocol.Content{Head: all[i].Draft().Head, Parts: all[i].Draft().Parts})
 	}
 	missing := s.shelf.Gather(s.shelf.Dispatch(digest).Parts, s.it.reports.Result)
-	s.seekOut(missing...)
+	s.seekOut(standInKind, missing...)
 	return len(missing) == 0
 }
 
 // seekOut notes dispatches or stand-ins to ask a peer for at the end of the step.
 // The step notes the least urgent first, so later ones go to the front: a peer
 // serves only so many at a time.
-func (s *settler) seekOut(digests ...protocol.Hash) { s.sought = slices.Concat(digests, s.sought) }
+func (s *settler) seekOut(k kind, digests ...protocol.Hash) {
+	s.sought[k] = slices.Concat(digests, s.sought[k])
+}
 
 // askForSought asks the next peer for all that is missing, in one request. Something
 // that no peer will lend, such as an old stand-in, may be missing for ever. If it had
@@ -229,9 +231,12 @@ func (s *settler) seekOut(digests ...protocol.Hash) { s.sought = slices.Concat(d
 // for the dispatch that the voters are locked on.
 func (s *settler) askForSought() {
 	up := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !s.hears(p) })
-	if len(s.sought) > 0 && len(up) > 0 && s.seek.Due(s.now(), protocol.Retry) {
+	dispatches, standIns := s.sought[dispatchKind], s.sought[standInKind]
+	if len(dispatches)+len(standIns) > 0 && len(up) > 0 && s.seek.Due(s.now(), protocol.Retry) {
 		s.seekFrom++
-		up[s.seekFrom%len(up)].ask(s.sought...)
+		p := up[s.seekFrom%len(up)]
+		p.requests.ask(dispatchKind, dispatches...)
+		p.requests.ask(standInKind, standIns...)
 	}
-	s.sought = nil
+	clear(s.sought[:])
 }

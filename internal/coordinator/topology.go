@@ -38,7 +38,7 @@ func (in *intake) askForTopologies() {
 	in.topologies.Ask(in.now(), func(from pool.Party, digest protocol.Hash, lines bool) bool {
 		switch p := in.peers.find(from); {
 		case p != nil:
-			p.ask(digest)
+			p.requests.remind(digest)
 		case lines && !in.mayAskForLines(from.ID, digest):
 			return false
 		default:

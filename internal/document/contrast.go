@@ -7,14 +7,13 @@ import (
 	"slices"
 	"strconv"
 
-	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
 
 // A Contrast sets a proof's two statements side by side, for people. It is no
-// part of the proof: a recomputed update differs in its last digits from one
-// processor to another.
+// part of the proof: its figures may differ in their last digits from one
+// processor to another. Making one solves nothing.
 type Contrast struct {
 	Finding string `json:"finding"`
 	Left    string `json:"left"`
@@ -112,41 +111,20 @@ func (c *Contrast) draft(r *pool.Roster, d *protocol.Draft) {
 	}
 }
 
+// update shows which of the market's conditions the update breaks.
 func (c *Contrast) update(r *pool.Roster, proof *protocol.Proof) error {
-	c.Left, c.Right = "the leader signed", "its own reports give"
-	problem, err := proof.Materials.Problem(r, proof.Round.Header.Interval, proof.Round.Inputs)
+	c.Left, c.Right = "the leader signed", "its other figures give"
+	flaw, err := proof.Flaw(r)
 	if err != nil {
 		return err
 	}
-	right, err := admm.NewSolver(r.Settings.Market.Penalties).Solve(problem)
-	if err != nil {
-		c.add("update", proof.Round.Header.Update, "none: "+err.Error())
-		return nil
+	var prices []gap
+	for _, p := range flaw.Prices {
+		field := func(int) string { return fmt.Sprintf("region %d, bus %d, $/MWh", p.Region, p.Bus) }
+		prices = append(prices, gaps([]float64{p.Signed}, []float64{p.Implied}, field)...)
 	}
-	var prices, others []gap
-	for i, in := range problem {
-		network, signed, due := in.Equivalent, &proof.Round.Update.Slices[i], &right.Slices[i]
-		if in.StandIn != nil {
-			network = &in.StandIn.Equivalent
-		}
-		at := func(format string) func(int) string {
-			return func(k int) string { return fmt.Sprintf(format, in.Region, network.Buses[k]) }
-		}
-		nth := func(format string) func(int) string {
-			return func(k int) string { return fmt.Sprintf(format, in.Region, k+1) }
-		}
-		prices = append(prices, gaps(signed.Prices, due.Prices, at("region %d, bus %d, $/MWh"))...)
-		others = append(others, gaps(signed.TakenMW, due.TakenMW, nth("region %d, its bid no. %d, MW"))...)
-		others = append(others, gaps(signed.Angles, due.Angles, at("region %d, bus %d, radians"))...)
-		others = append(others, gaps(signed.TieShadows, due.TieShadows, nth("region %d, its tie no. %d, $/MWh"))...)
-		others = append(others, gaps(signed.LineShadows, due.LineShadows, nth("region %d, its limit no. %d, $/MWh"))...)
-	}
-	if c.addWidest(prices); len(c.Rows) == 0 {
-		c.addWidest(others)
-	}
-	if len(c.Rows) == 0 {
-		c.add("update", proof.Round.Header.Update, "other signals, or another shape")
-	}
+	c.addWidest(prices)
+	c.add("the market's conditions", flaw.What, "all of them hold")
 	return nil
 }
 

@@ -17,6 +17,7 @@ type eventLog struct {
 
 	mu         sync.Mutex
 	counts     map[protocol.EventKind]uint64
+	rejections map[pool.Party]uint64 // by sender, which is always a member or a former one
 	complaints map[subject]complaint // a few for each member, so bounded by the roster
 }
 
@@ -41,12 +42,15 @@ var levels = map[protocol.EventKind]slog.Level{
 func newEventLog(log *slog.Logger, self pool.Party) *eventLog {
 	// Alerts on an increase need a counter that starts at 0, not at its first event.
 	counts := map[protocol.EventKind]uint64{protocol.Saved: 0, protocol.Refused: 0, protocol.Rejected: 0, protocol.Proved: 0, protocol.Trouble: 0}
-	return &eventLog{Logger: log.With("self", self.String()), counts: counts, complaints: map[subject]complaint{}}
+	return &eventLog{Logger: log.With("self", self.String()), counts: counts, rejections: map[pool.Party]uint64{}, complaints: map[subject]complaint{}}
 }
 
 func (l *eventLog) event(e protocol.Event) {
 	l.mu.Lock()
 	l.counts[e.Kind]++
+	if e.Kind == protocol.Rejected {
+		l.rejections[e.Party]++
+	}
 	l.mu.Unlock()
 	if !l.Enabled(context.Background(), levels[e.Kind]) {
 		return
@@ -96,4 +100,11 @@ func (l *eventLog) totals() map[protocol.EventKind]uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return maps.Clone(l.counts)
+}
+
+// rejected counts the bad messages of each party that has sent any.
+func (l *eventLog) rejected() map[pool.Party]uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.rejections)
 }

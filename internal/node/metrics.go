@@ -80,6 +80,9 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *pr
 	for kind, count := range h.log.totals() {
 		s.counter("events", "Events since the start: saved and refused intervals, rejected messages, proofs and so on.", count, "event", string(kind))
 	}
+	for party, count := range h.log.rejected() {
+		s.counter("rejected", "Bad messages, by the member that sent them.", count, "party", party.String())
+	}
 	h.traffic.collect(s)
 	s.counter("window_waits", "Times that a member had to wait, because the loop had not taken its earlier frames.", h.inbox.waits.Load())
 	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load())

@@ -68,6 +68,14 @@ func (t *Territory) HasTies(ties []grid.Tie) bool {
 	return slices.EqualFunc(t.Ties, ties, func(a Tie, b grid.Tie) bool { return a == outline(b) })
 }
 
+// HasAllOf reports whether each of these is one of the territory's ties.
+func (t *Territory) HasAllOf(ties []grid.Tie) bool {
+	return !slices.ContainsFunc(ties, func(other grid.Tie) bool {
+		own, found := t.tie(other.ID)
+		return !found || own != outline(other)
+	})
+}
+
 // Equal reports whether two territories are the same.
 func (t *Territory) Equal(u *Territory) bool {
 	return slices.Equal(t.Buses, u.Buses) && slices.Equal(t.Gens, u.Gens) &&

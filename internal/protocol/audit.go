@@ -153,7 +153,7 @@ func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Ex
 // but for the overloads that it lists, that the prices around it agree, and that its exchanges are right.
 // v must have taken an answer to every inquiry.
 func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *admm.StandIn) error {
-	if err := s.Validate(); err != nil {
+	if err := standsIn(r, region, s); err != nil {
 		return err
 	}
 	if err := admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {

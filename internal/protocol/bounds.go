@@ -114,7 +114,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[Standing](): {
 		"Challenge Echo":         {aToken},
 		"Signed Certified Acted": {aRound},
-		"Interval":               {aCount},
+		"Interval ClockMs":       {aCount},
 		"AgeMs":                  {aTime},
 		"ReportBytes":            {atMost(math.MaxInt32)},
 	},

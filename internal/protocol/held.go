@@ -110,6 +110,19 @@ func (p Part) Hold(b *admm.Boundary) Part {
 	return p
 }
 
+// standsIn sees that a stand-in is one that a region could have left. It may be from before an
+// amendment, and so have less than the region's territory, but never anything else: see restsOnLess.
+func standsIn(r *pool.Roster, region int, s *admm.StandIn) error {
+	t, e := &r.Member(pool.Agent(region)).Territory, &s.Equivalent
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	if e.Region != region || !subset(e.Buses, t.Buses) || !t.HasAllOf(e.Ties) || !ownLines(t, s.Guards) {
+		return fmt.Errorf("the stand-in in region %d's place has buses, ties or lines that are not its own", region)
+	}
+	return nil
+}
+
 // Held shows that an absent region is kept as the last dispatch left it.
 type Held struct {
 	StandIn admm.StandIn

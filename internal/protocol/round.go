@@ -146,7 +146,7 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 		switch {
 		case in.Absent && standIns < len(m.StandIns) && StandInDigest(m.StandIns[standIns]) == in.Digest:
 			s := m.StandIns[standIns]
-			if err := s.Validate(); err != nil {
+			if err := standsIn(r, region, s); err != nil {
 				return nil, err
 			}
 			problem[i] = admm.Input{Region: region, Interval: interval, StandIn: s}

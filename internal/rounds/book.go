@@ -263,15 +263,30 @@ func (b *Book) Highest(turn uint64) (highest uint64) {
 	return highest
 }
 
-// Trim is called when a round has been given its content. It drops the oldest round
-// with content and no certificate, if there are many. Only certified content is known
-// to be of an honest size.
-func (b *Book) Trim() {
+// Trim is called when a round has been given its content. If its leader now has many with
+// content and no certificate, the oldest goes. Only certified content is known to be of an
+// honest size, and each leader displaces only its own.
+func (b *Book) Trim(leader int) {
 	const uncertifiedKept = 4
-	loose := slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd.Content() == nil || rd.Certificate != nil })
+	loose := slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd.Header.Leader != leader || !rd.loose() })
 	if len(loose) > uncertifiedKept {
 		lowest := slices.MinFunc(loose, func(x, y *Round) int { return cmp.Compare(x.Seen, y.Seen) })
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
+	}
+}
+
+// loose reports whether the round has content that only its leader answers for.
+func (rd *Round) loose() bool { return rd.Content() != nil && rd.Certificate == nil }
+
+// Forget lets go of the content of the uncertified rounds that are over. Their headers and
+// signatures stay, since those are evidence, and show which round numbers have been used.
+func (b *Book) Forget(over func(*Round) bool) {
+	for i, rd := range b.rounds {
+		if rd.loose() && over(rd) {
+			bare := *rd // a copy, because a job may still be reading the content
+			bare.Body, bare.Proposal, bare.Checked, bare.Seal, bare.cut, bare.openings = nil, nil, false, Seal{}, nil, nil
+			b.rounds[i] = &bare
+		}
 	}
 }
 

@@ -131,3 +131,16 @@ func TestAWitnessCannotFrameAnAgentWithARelayedShare(t *testing.T) {
 		t.Error("a relayed share must be taken only if it is good")
 	}
 }
+
+func TestALeadersUncertifiedRoundsDisplaceOnlyItsOwn(t *testing.T) {
+	b := NewBook(roster)
+	honest := b.Add(header(2, 2, 1), 0)
+	honest.Proposal = new(protocol.Proposal)
+	for round := range uint64(20) {
+		b.Add(header(1, 1, 1+round), 1).Proposal = new(protocol.Proposal)
+		b.Trim(1)
+	}
+	if b.Find(honest.Digest) == nil || len(b.All()) != 5 {
+		t.Errorf("the book holds %d rounds, or has lost the other leader's", len(b.All()))
+	}
+}

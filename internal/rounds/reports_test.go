@@ -91,8 +91,8 @@ func TestNoFloodOfReportsOutgrowsTheStore(t *testing.T) {
 		b.File(b.admit(func(rep *protocol.Report) { rep.Round = 2 + round }), true)
 		b.Borrow(b.admit(func(rep *protocol.Report) { rep.Round = 1000 + round }))
 	}
-	if s := b.agents[0]; len(b.byDigest) > 2*protocol.RoundWindow || len(s.byRound) > protocol.RoundWindow || b.Find(b.Newest(0).Digest()) == nil {
-		t.Errorf("it holds %d and %d reports, or has lost the newest", len(b.byDigest), len(s.byRound))
+	if s := b.agents[0]; len(b.byDigest) > 2*protocol.RoundWindow || len(s.loose) > looseKept || b.Find(b.Newest(0).Digest()) == nil {
+		t.Errorf("it holds %d and %d reports, or has lost the newest", len(b.byDigest), len(s.loose))
 	}
 }
 
