@@ -95,6 +95,9 @@ func printAudit(out io.Writer, r *audit.Report, last uint64) {
 	if r.Proofs > 0 {
 		fmt.Fprintf(out, "  proofs    %d\n", r.Proofs)
 	}
+	if r.LostProofs > 0 {
+		fmt.Fprintf(out, "  lost      %d proofs that the ledger names; another replica may hold them\n", r.LostProofs)
+	}
 	if r.InForce > 0 {
 		fmt.Fprintf(out, "  ends on   the dispatch of interval %d, %s\n", r.InForce, r.Digest)
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // TestReadingScripts runs testdata/reading/*.txtar on a history that has every
-// kind of outcome and proof: as files, as the folder data, and at $API. The
+// kind of outcome and proof: as files, as the folder data, and at $API and $API2. The
 // replica at $ALONE has no majority, the one at $FRAMING has forged a proof, and
 // the one at $REMOTE is behind TLS and takes nobody for a local user. The one at $SCARCE
 // is of another history, whose dispatch has violations.
@@ -32,7 +32,7 @@ func TestReadingScripts(t *testing.T) {
 	for i, proof := range []*protocol.Proof{p.Equivocation(), p.Miscomputation(), p.DoubleReport()} {
 		files[proof.Offence.String()+".json"], errs[1+i] = document.WriteProof(p.Pool, proof)
 	}
-	p.Records[0].Incidents = []protocol.Incident{{Proof: p.DoubleReport()}}
+	p.File(1, p.DoubleReport())
 	p.Rotate(pool.Agent(2))
 	files["2.json"], errs[4] = document.WriteOutcome(p.Pool, p.Save(3))
 	files["3.json"], errs[5] = document.WriteOutcome(p.Pool, p.Refuse(2, "infeasible"))
@@ -47,10 +47,10 @@ func TestReadingScripts(t *testing.T) {
 		return server.URL
 	}
 	framing := func(s *apitest.State) {
-		record, forged := *s.History.Records[0], p.Equivocation()
+		forged := p.Equivocation()
 		forged.Headers[0].Leader, forged.Headers[1].Leader = 2, 2
-		record.Incidents = []protocol.Incident{{Proof: forged}}
-		s.History.Records = append([]*protocol.Record{&record}, s.History.Records[1:]...)
+		s.History.File(1, forged)
+		s.Incidents = s.History.Incidents[1:]
 	}
 	guarded := api.New(api.Config{Replica: apitest.NewReplica(p), ID: 1, ReadTokens: []string{"sesame"}})
 	remote := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -68,10 +68,12 @@ func TestReadingScripts(t *testing.T) {
 	}
 	short := httptest.NewServer(api.New(api.Config{Replica: apitest.NewReplica(scarce), ID: 1}))
 	t.Cleanup(short.Close)
+	short2 := httptest.NewServer(short.Config.Handler)
+	t.Cleanup(short2.Close)
 	urls := []string{
 		"SCARCE=" + short.URL,
 		"API=" + serve(func(*apitest.State) {}), "ALONE=" + serve(func(s *apitest.State) { s.Alone = true }),
-		"FRAMING=" + serve(framing), "REMOTE=" + remote.URL,
+		"API2=" + serve(func(*apitest.State) {}), "SCARCE2=" + short2.URL, "FRAMING=" + serve(framing), "REMOTE=" + remote.URL,
 	}
 	testscript.Run(t, testscript.Params{Dir: "testdata/reading", RequireExplicitExec: true, Setup: func(env *testscript.Env) (err error) {
 		env.Vars = append(env.Vars, urls...)

@@ -193,10 +193,12 @@ func TestProofsAreServedFromMemoryAndFromTheLedger(t *testing.T) {
 	p := pooltest.New(4, 2)
 	filed := p.Forgery()
 	p.Save()
-	p.Records[0].Incidents = []protocol.Incident{{Proof: filed}}
+	p.File(1, filed)
 	replica, _, c := staged(t, p)
 	for _, proof := range []*protocol.Proof{p.Equivocation(), p.DoubleReport(), p.Miscomputation()} {
-		replica.Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: proof, DetectedRound: 5}} })
+		replica.Change(func(s *apitest.State) {
+			s.Incidents = []protocol.Incident{{Proof: proof, DetectedRound: 5}, {Proof: filed}}
+		})
 		path := "/v1/proofs/" + proof.Digest().String()
 		c.expect(200, "/v1/proofs", proof.Digest().String(), `"round":4,"detected_round":5`)
 		c.expect(200, path+"/contrast", `"differs":true`)
@@ -204,7 +206,7 @@ func TestProofsAreServedFromMemoryAndFromTheLedger(t *testing.T) {
 		must(document.ReadProof(p.Pool, c.get(path)))
 	}
 	c.expect(200, "/v1/summaries", filed.Digest().String())
-	c.expect(404, "/v1/proofs/"+filed.Digest().String())
+	c.expect(404, "/v1/proofs/"+replica.Incidents()[0].Digest().String()+"?to=1")
 	must(document.ReadProof(p.Pool, c.get("/v1/proofs/"+filed.Digest().String()+"?to=1")))
 }
 

@@ -49,7 +49,7 @@ func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
 	w.Header().Set("Tieline-State", string(market.StateAfter(&o.Outcome)))
 	w.Header().Set("Tieline-Rounds", strconv.Itoa(int(o.Rounds)))
 	w.Header().Set("Tieline-Elapsed-Ms", strconv.FormatInt(o.ElapsedMs, 10))
-	w.Header().Set("Tieline-Proofs", strconv.Itoa(len(o.Incidents)))
+	w.Header().Set("Tieline-Proofs", strconv.Itoa(len(o.Proofs)))
 	writeBody(w, http.StatusOK, "application/json", o.document)
 	return nil
 }

@@ -25,7 +25,15 @@ type proofNote struct {
 
 func noteOf(in protocol.Incident) proofNote {
 	_, interval, round := in.Proof.When()
-	return proofNote{in.Proof.Digest(), in.Proof.Offence.String(), in.Proof.Accused(), interval, round, in.DetectedRound, in.DetectedMs}
+	return proofNote{in.Digest(), in.Proof.Offence.String(), in.Proof.Accused(), interval, round, in.DetectedRound, in.DetectedMs}
+}
+
+// filedWith returns the proofs that a record names, as far as the replica holds them.
+func (s *Server) filedWith(record *protocol.Record) []protocol.Incident {
+	if len(record.Proofs) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.replica.Incidents()), func(in protocol.Incident) bool { return !slices.Contains(record.Proofs, in.Digest()) })
 }
 
 // eachIncident visits the first proof against each key ever convicted or, if
@@ -56,7 +64,7 @@ func (s *Server) eachIncident(req *http.Request, visit func(protocol.Incident) (
 	} else if !r.confirmed {
 		return errNoMajority
 	}
-	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool { return visitAll(record.Incidents) })
+	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool { return visitAll(s.filedWith(record)) })
 	return cmp.Or(err, req.Context().Err())
 }
 
@@ -78,13 +86,13 @@ func (s *Server) incidentParam(req *http.Request) (found *protocol.Incident, err
 		return nil, badRequest("the proof's digest: %v", err)
 	}
 	err = s.eachIncident(req, func(in protocol.Incident) bool {
-		if in.Proof.Digest() == digest {
+		if in.Digest() == digest {
 			found = &in
 		}
 		return found == nil
 	})
 	if err == nil && found == nil {
-		err = &failure{http.StatusNotFound, "not_found", "this replica holds no such proof; for one in the ledger, give the from and to under which it is listed"}
+		err = &failure{http.StatusNotFound, "not_found", "this replica holds no such proof; another may"}
 	}
 	return found, err
 }

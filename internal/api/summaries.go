@@ -44,7 +44,7 @@ func (s *Server) summarise(r *protocol.Record) summary {
 	} else {
 		sum.Reason = s.replica.Pool().Current().WithNames(o.Refusal.Reason)
 	}
-	for _, in := range r.Incidents {
+	for _, in := range s.filedWith(r) {
 		sum.Proofs = append(sum.Proofs, noteOf(in))
 	}
 	return sum

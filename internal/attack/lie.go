@@ -168,16 +168,11 @@ func (l *lie) exposed() bool {
 }
 
 func (l *lie) incriminates(m protocol.Message) bool {
-	accuses := func(p *protocol.Proof) bool { return p.Accused() == l.strike.Party && l.exposed() }
 	switch m := m.(type) {
 	case *protocol.Proof:
-		return accuses(m)
+		return m.Accused() == l.strike.Party && l.exposed()
 	case *protocol.Certificate, *protocol.Lock:
 		return l.twin(certificateIn(m).Header.Digest()) != nil
-	case *protocol.Records:
-		return slices.ContainsFunc(m.Records, func(r *protocol.Record) bool {
-			return slices.ContainsFunc(r.Incidents, func(in protocol.Incident) bool { return accuses(in.Proof) })
-		})
 	}
 	return false
 }

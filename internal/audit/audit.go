@@ -22,15 +22,17 @@ const (
 
 // A Report is what an audit found. The ledger is sound if Problems is empty.
 type Report struct {
-	Last      uint64    `json:"last"`      // the newest interval checked
-	Confirmed bool      `json:"confirmed"` // a majority of replicas knew of none newer
-	Saved     uint64    `json:"saved"`
-	Partial   uint64    `json:"partial"` // of those saved, with regions absent
-	Refused   uint64    `json:"refused"`
-	Proofs    int       `json:"proofs"`
-	InForce   uint64    `json:"in_force"`
-	Digest    pool.Hash `json:"digest"` // of that dispatch, which commits to all before it
-	Problems  []Problem `json:"problems"`
+	Last      uint64 `json:"last"`      // the newest interval checked
+	Confirmed bool   `json:"confirmed"` // a majority of replicas knew of none newer
+	Saved     uint64 `json:"saved"`
+	Partial   uint64 `json:"partial"` // of those saved, with regions absent
+	Refused   uint64 `json:"refused"`
+	Proofs    int    `json:"proofs"`
+	// LostProofs are named by the ledger, but gone from the replica's store. That changes no outcome.
+	LostProofs int       `json:"lost_proofs,omitempty"`
+	InForce    uint64    `json:"in_force"`
+	Digest     pool.Hash `json:"digest"` // of that dispatch, which commits to all before it
+	Problems   []Problem `json:"problems"`
 }
 
 // A Problem is an interval that is missing, forged, damaged or out of line.
@@ -44,6 +46,7 @@ type link struct {
 	outcome *protocol.Outcome // a summary
 	version int
 	proofs  int
+	lost    int
 	err     error
 }
 
@@ -92,7 +95,7 @@ func (s *Source) link(ctx context.Context, interval uint64) link {
 	if err != nil {
 		return link{err: err}
 	}
-	return link{record.Outcome.Summary(), roster.Version, record.Proofs, nil}
+	return link{record.Outcome.Summary(), roster.Version, record.Proofs, record.Lost, nil}
 }
 
 // add takes the link of the interval after r.Last.
@@ -109,7 +112,7 @@ func (r *Report) add(before, l link) {
 		return
 	}
 	o := l.outcome
-	r.Last, r.Proofs = o.Last(), r.Proofs+l.proofs
+	r.Last, r.Proofs, r.LostProofs = o.Last(), r.Proofs+l.proofs, r.LostProofs+l.lost
 	r.InForce, r.Digest = o.InForce()
 	if !o.Saved() {
 		r.Refused += o.Last() - interval + 1

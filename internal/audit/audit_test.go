@@ -7,7 +7,6 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
-	"tieline.dev/tieline/internal/protocol"
 )
 
 func must[T any](value T, err error) T {
@@ -51,7 +50,7 @@ func TestEveryRewritingOfHistoryIsFound(t *testing.T) {
 		"a framed party": {func(p *pooltest.Pool) {
 			proof := p.Equivocation()
 			proof.Headers[0].Leader, proof.Headers[1].Leader = 2, 2
-			p.Records[1].Incidents = []protocol.Incident{{Proof: proof}}
+			p.File(2, proof)
 		}, 2, ""},
 		"a dispatch turned into a refusal": {func(p *pooltest.Pool) {
 			fork := *p
@@ -77,5 +76,17 @@ func TestEveryRewritingOfHistoryIsFound(t *testing.T) {
 		if got := run(t, p).Problems; len(got) != 1 || got[0].Interval != c.at || !strings.Contains(got[0].Error, c.want) {
 			t.Errorf("%s: %+v", name, got)
 		}
+	}
+}
+
+// A store can be lost while the ledger is kept. The outcomes are no less genuine for that.
+func TestAProofThatIsGoneIsCountedApart(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	p.File(1, p.Equivocation())
+	p.File(1, p.DoubleReport())
+	p.Incidents = p.Incidents[:1]
+	if r := run(t, p); len(r.Problems) > 0 || r.Proofs != 1 || r.LostProofs != 1 {
+		t.Errorf("got %+v", r)
 	}
 }

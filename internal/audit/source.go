@@ -8,6 +8,8 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/evidence"
+	"tieline.dev/tieline/internal/history"
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -31,6 +33,8 @@ type Source struct {
 type Record struct {
 	Outcome protocol.Outcome
 	Proofs  int
+	// Lost counts the proofs that the record names, and that the replica no longer holds.
+	Lost int
 }
 
 // Pool is the source's pool, with the amendments met so far.
@@ -62,16 +66,29 @@ func Folder(p *pool.Pool, dir string) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
+	// The store is read after the ledger, as it is written.
+	store, err := disk.OpenStore(files)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	proofs := evidence.Stored(store.All())
 	return &Source{Last: l.Last(), pool: p, read: func(_ context.Context, interval uint64) (*Record, error) {
-		stored, err := l.Get(interval)
+		stored, err := history.Get(l, interval)
 		if err != nil {
 			return nil, err
 		}
-		record := new(protocol.Record)
-		if err := wire.Decode(stored.Data, record); err != nil {
-			return nil, fmt.Errorf("the record is malformed: %w", err)
+		record := &Record{Outcome: stored.Outcome}
+		for _, digest := range stored.Proofs {
+			if proofs[digest] == nil {
+				record.Lost++
+				continue
+			}
+			if err := proofs[digest].Verify(p); err != nil {
+				return nil, fmt.Errorf("its proof %s: %w", digest.Short(), err)
+			}
+			record.Proofs++
 		}
-		return &Record{record.Outcome, len(record.Incidents)}, record.Verify(p)
+		return record, record.Outcome.Verify(p)
 	}}, nil
 }
 
@@ -96,7 +113,7 @@ func API(ctx context.Context, p *pool.Pool, c *client.Client) (*Source, error) {
 			if err != nil {
 				return nil, fmt.Errorf("its proofs: %w", err)
 			}
-			record.Proofs = len(proofs)
+			record.Proofs, record.Lost = len(proofs), max(o.Notes.Proofs-len(proofs), 0)
 		}
 		return record, errors.Join(s.follow(c, o.Version), wire.Decode(o.Encoding(), &record.Outcome))
 	}

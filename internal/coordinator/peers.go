@@ -26,6 +26,7 @@ type peer struct {
 	// A peer's requests are a few bytes, and their answers may be megabytes, so a
 	// liar could keep a replica busy if these did not pace them.
 	lend, help, relay, borrow timer.Timer
+	proofs                    map[pool.Key]timer.Timer // when it may next be sent the proof against each key
 }
 
 // peers are the other replicas, in order.
@@ -34,7 +35,7 @@ type peers []*peer
 func newPeers(roster *pool.Roster, self pool.Party) (list peers) {
 	for _, m := range roster.Replicas {
 		if m.Party != self {
-			list = append(list, &peer{party: m.Party})
+			list = append(list, &peer{party: m.Party, proofs: map[pool.Key]timer.Timer{}})
 		}
 	}
 	return list

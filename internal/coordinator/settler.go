@@ -16,9 +16,7 @@ import (
 // voters have confirmed it too. catchup.go has its search for outcomes that it missed.
 type settler struct {
 	*state
-	feed     feed
-	repairer history.Repairer
-	serving  [pool.MaxReplicas + 1]bool // a job is reading history for that peer
+	mesh *history.Mesh
 
 	confirmations map[int]*protocol.Confirmation // each region's newest
 	tally         *vote.Tally                    // of those that are for the latest lock
@@ -35,7 +33,7 @@ type settler struct {
 }
 
 func newSettler(s *state) *settler {
-	return &settler{state: s, confirmations: map[int]*protocol.Confirmation{}}
+	return &settler{state: s, mesh: history.NewMesh(s.self.ID, s.ledger, s.chain), confirmations: map[int]*protocol.Confirmation{}}
 }
 
 func (s *settler) onConfirmation(region int, m *protocol.Confirmation) {
@@ -167,7 +165,8 @@ func (s *settler) settleHere(o protocol.Outcome) {
 		}
 		o.Parts = s.shelf.Dispatch(o.Digest()).Parts
 	}
-	s.settle(&protocol.Record{Outcome: o, Rounds: uint64(s.it.book.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
+	e := s.settle(&protocol.Record{Outcome: o, Rounds: uint64(s.it.book.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
+	s.event(e)
 	if !s.active() {
 		return
 	}
@@ -177,14 +176,13 @@ func (s *settler) settleHere(o protocol.Outcome) {
 	}
 }
 
-// settle appends an outcome that follows the ledger. Nothing ever removes it.
-func (s *settler) settle(record *protocol.Record) {
+// settle appends an outcome that follows the ledger, and returns the event that says so.
+// Nothing ever removes it.
+func (s *settler) settle(record *protocol.Record) protocol.Event {
 	o := &record.Outcome
-	for _, incident := range record.Incidents {
-		s.docket.File(s.pool, incident, &s.out.Output)
-	}
 	s.docket.NoteRecipients(s.it.book.Recipients)
-	record.Incidents = s.docket.Record(o.Last(), &s.out.Output)
+	behind := s.chain.Ahead().Last() > o.Last()
+	record.Proofs = s.docket.Record(o.Last(), behind, &s.out.Output)
 	s.out.Append = append(s.out.Append, s.chain.Append(s.pool, record))
 	s.turns.Reach(o.Ballot.Turn, &s.out.Output)
 	s.shelf.Gather(o.Parts, s.it.reports.Result)
@@ -198,7 +196,7 @@ func (s *settler) settle(record *protocol.Record) {
 	if !o.Saved() {
 		e.Kind, e.Detail = protocol.Refused, o.Refusal.Reason
 	}
-	s.event(e)
+	return e
 }
 
 // secure reports whether the shelf holds a dispatch and all its stand-ins. If not,

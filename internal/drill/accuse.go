@@ -94,11 +94,11 @@ func (r *run) accuse(ctx context.Context, interval int) (barred []pool.Party, er
 
 // file writes a proof to the result folder, and adds it to the report.
 func (r *run) file(party pool.Party, p *client.Proof) (err error) {
-	a := workload.Accusation{Party: p.Party, Round: p.Round, DetectedRound: p.DetectedRound}
+	a := workload.Accusation{Party: p.Party, Round: int(p.Round), DetectedRound: int(p.DetectedRound)}
 	if d, ok := r.stage.detections(p.Interval)[party]; ok {
 		a.DetectedRound = int(d.round)
 	}
-	if a.Proof, err = r.results.WriteProof(int(p.Interval), p.Round, p.Party, p.Raw); err != nil {
+	if a.Proof, err = r.results.WriteProof(int(p.Interval), int(p.Round), p.Party, p.Raw); err != nil {
 		return err
 	}
 	r.record.write("proof", fields{"party": party, "interval": p.Interval, "round": p.Round, "offence": p.Offence, "digest": p.Digest, "file": a.Proof})

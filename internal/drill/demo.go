@@ -140,7 +140,7 @@ func (r *demoRun) readmitLiars(ctx context.Context, n int) error {
 		} else if !barred {
 			continue
 		}
-		file, err := r.results.WriteProof(int(p.Interval), p.Round, p.Party, p.Raw)
+		file, err := r.results.WriteProof(int(p.Interval), int(p.Round), p.Party, p.Raw)
 		if err != nil {
 			return err
 		}
@@ -159,7 +159,7 @@ func (s *stage) story(liar pool.Party, p *client.Proof, file string) Story {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seen := s.sight(p.Interval)
-	story := Story{Liar: liar, Interval: int(p.Interval), Round: p.Round, DetectedRound: int(seen.proofs[liar].round), ProofFile: file}
+	story := Story{Liar: liar, Interval: int(p.Interval), Round: int(p.Round), DetectedRound: int(seen.proofs[liar].round), ProofFile: file}
 	for _, f := range s.faults {
 		if f.Interval == story.Interval && slices.Contains(f.targets, liar) {
 			story.Victims, story.ToProof, story.ToRecovery = f.Agents, max(0, seen.proofs[liar].at.Sub(f.began)), max(0, seen.resumed.Sub(f.began))

@@ -1,16 +1,18 @@
-package evidence
+package evidence_test
 
 import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/evidence"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
-func reload(t *testing.T, out *protocol.Output, p *pooltest.Pool) *Docket {
-	d, err := Load(out.Store, p.Pool.Current())
+func reload(t *testing.T, out *protocol.Output, p *pooltest.Pool) *evidence.Docket {
+	d, err := evidence.Load(out.Store, p.Pool)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,7 +22,7 @@ func reload(t *testing.T, out *protocol.Output, p *pooltest.Pool) *Docket {
 func TestALiarCannotFillTheDocket(t *testing.T) {
 	p, out := pooltest.New(4, 2), new(protocol.Output)
 	d := reload(t, out, p)
-	if !d.File(p.Pool, protocol.Incident{Proof: p.Equivocation()}, out) || d.File(p.Pool, protocol.Incident{Proof: p.Miscomputation()}, out) || len(out.Store) != 1 {
+	if !d.File(p.Pool, protocol.Incident{Proof: p.Equivocation()}, out) || d.File(p.Pool, protocol.Incident{Proof: p.Miscomputation()}, out) || len(evidence.Stored(out.Store)) != 1 {
 		t.Error("one key must have one proof")
 	}
 }
@@ -55,8 +57,9 @@ func TestOnlyTheLiarsOwnNewKeyReadmitsIt(t *testing.T) {
 func TestAProofAgainstOneThatHasLeftBarsNobody(t *testing.T) {
 	p, out := pooltest.New(4, 2), new(protocol.Output)
 	reload(t, out, p).File(p.Pool, protocol.Incident{Proof: p.DoubleReport()}, out)
-	if d, err := Load(out.Store, new(pool.Roster)); err != nil || len(d.Barred()) != 0 {
-		t.Error(d.Barred(), err)
+	d := reload(t, out, p)
+	if d.Review(new(pool.Roster)); len(d.Barred()) != 0 {
+		t.Error(d.Barred())
 	}
 }
 
@@ -66,9 +69,42 @@ func TestEachProofGoesIntoOneRecordAndNotBeforeItsInterval(t *testing.T) {
 	reload(t, out, p).File(p.Pool, protocol.Incident{Proof: p.Equivocation()}, out)
 	var counts []int
 	for interval := uint64(1); interval <= 3; interval++ {
-		counts = append(counts, len(reload(t, out, p).Record(interval, out)))
+		counts = append(counts, len(reload(t, out, p).Record(interval, true, out)))
 	}
 	if !slices.Equal(counts, []int{0, 1, 0}) {
 		t.Errorf("a lie in interval 2 is in the first three records %v times", counts)
+	}
+}
+
+func TestAReplicaThatIsLevelRecordsAProofAtOnce(t *testing.T) {
+	p, out := pooltest.New(4, 2), new(protocol.Output)
+	p.Save()
+	proof := p.Equivocation()
+	reload(t, out, p).File(p.Pool, protocol.NewIncident(proof), out)
+	want := []protocol.Hash{proof.Digest()}
+	if got := reload(t, out, p).Record(1, false, out); !slices.Equal(got, want) || !slices.Equal(reload(t, out, p).RecordedIn(1), want) {
+		t.Errorf("the record names %v", got)
+	}
+}
+
+func TestAProofThatCannotBeReadLosesNoOther(t *testing.T) {
+	p := pooltest.New(4, 2)
+	framed := p.Equivocation()
+	framed.Headers[0].Signature[0]++
+	for name, spoilt := range map[string][]byte{"garbage": []byte("garbage"), "a forgery": wire.Encode(framed)} {
+		out := new(protocol.Output)
+		d := reload(t, out, p)
+		d.File(p.Pool, protocol.NewIncident(p.Equivocation()), out)
+		for key := range out.Store {
+			out.Store[key] = spoilt
+		}
+		d.File(p.Pool, protocol.NewIncident(p.DoubleReport()), out)
+		d, unreadable := evidence.Load(out.Store, p.Pool)
+		if len(unreadable) != 1 || !slices.Equal(d.Barred(), []pool.Party{pool.Agent(2)}) {
+			t.Errorf("with %s in the store it bars %v: %v", name, d.Barred(), unreadable)
+		}
+		if !d.File(p.Pool, protocol.NewIncident(p.Equivocation()), out) || len(reload(t, out, p).Barred()) != 2 {
+			t.Errorf("a peer's proof does not replace %s", name)
+		}
 	}
 }

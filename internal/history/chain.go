@@ -1,9 +1,11 @@
 // Package history is a replica's hold on what has been settled: the end of its
-// ledger, the dispatches and stand-ins that it keeps on disk, and its search for
-// the records that it lacks.
+// ledger, the dispatches and stand-ins that it keeps on disk, and the mesh in
+// which the replicas send each other the outcomes that they lack.
 package history
 
 import (
+	"fmt"
+
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/merkle"
 	"tieline.dev/tieline/internal/pool"
@@ -16,6 +18,25 @@ import (
 type Ledger interface {
 	Last() uint64
 	Get(interval uint64) (ledger.Record, error)
+}
+
+// Get returns the record that covers an interval.
+func Get(l Ledger, interval uint64) (*protocol.Record, error) {
+	stored, err := l.Get(interval)
+	if err != nil {
+		return nil, err
+	}
+	record, err := protocol.ReadRecord(stored.Data)
+	if err != nil {
+		return nil, fmt.Errorf("the record of interval %d was not written by this version of tieline: %w", interval, err)
+	}
+	return record, nil
+}
+
+// Encode returns a record as the ledger stores it.
+func Encode(record *protocol.Record) ledger.Record {
+	first, last := record.Outcome.Span()
+	return ledger.Record{First: first, Last: last, Data: wire.Encode(record)}
 }
 
 // A Chain is the end of the ledger. It only ever grows.
@@ -36,9 +57,8 @@ func (c *Chain) Load(l Ledger, p *pool.Pool) {
 		if interval == 0 {
 			return nil
 		}
-		var record protocol.Record
-		stored, err := l.Get(interval)
-		if err != nil || wire.Decode(stored.Data, &record) != nil || record.Outcome.VerifySummary(p) != nil {
+		record, err := Get(l, interval)
+		if err != nil || record.Outcome.VerifySummary(p) != nil {
 			c.unread = interval
 			return nil
 		}
@@ -88,8 +108,7 @@ func (c *Chain) Append(p *pool.Pool, record *protocol.Record) ledger.Record {
 	if c.latest = &record.Outcome; c.latest.Saved() {
 		c.putInForce(p, c.latest)
 	}
-	first, last := c.latest.Span()
-	return ledger.Record{First: first, Last: last, Data: wire.Encode(record)}
+	return Encode(record)
 }
 
 // Show notes an outcome that has been checked to be settled. It is kept, since

@@ -97,8 +97,9 @@ func (m *Mirror) readProofs(c *client.Client, source client.Source, cases []*inc
 		if err != nil {
 			return cases, err
 		}
-		in := &incident{digest: shown.Digest, lie: lie{proof.Key(p), shown.Interval, uint64(shown.Round)}}
-		in.Proof, in.DetectedRound, in.DetectedMs = proof, uint64(max(shown.DetectedRound, 0)), shown.DetectedMs
+		in := &incident{digest: shown.Digest, lie: lie{proof.Key(p), shown.Interval, shown.Round}}
+		in.Incident = protocol.NewIncident(proof)
+		in.DetectedRound, in.DetectedMs = shown.DetectedRound, shown.DetectedMs
 		// A replica that has lost its disk may come to hold another proof against a key.
 		if i := slices.IndexFunc(cases, func(old *incident) bool { return old.lie.key == in.lie.key }); i >= 0 {
 			cases[i] = in

@@ -19,10 +19,11 @@ func (m *Mirror) Record(interval uint64) (*protocol.Record, error) {
 		return nil, err
 	}
 	record = new(*record)
-	record.Incidents = slices.DeleteFunc(m.Incidents(), func(in protocol.Incident) bool {
-		_, when, _ := in.Proof.When()
-		return !covers(record, when)
-	})
+	for _, in := range m.Incidents() {
+		if _, when, _ := in.Proof.When(); covers(record, when) {
+			record.Proofs = append(record.Proofs, in.Digest())
+		}
+	}
 	return record, nil
 }
 

@@ -184,7 +184,7 @@ func (p *testPool) read(replica, interval int) *protocol.Outcome {
 		record, _ = p.replicas[replica].Record(uint64(interval))
 		return record != nil
 	})
-	check(record.Verify(p.replicas[replica].Pool()))
+	check(record.Outcome.Verify(p.replicas[replica].Pool()))
 	return &record.Outcome
 }
 

@@ -15,12 +15,12 @@ import (
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/history"
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/transport"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // A Replica is a running replica. Its exported methods are safe for concurrent
@@ -124,15 +124,7 @@ func (r *Replica) Metrics() prometheus.Gatherer { return r.metrics.registry }
 // Record returns the ledger's record that covers an interval. It fails with
 // ledger.ErrNotFound, or with ledger.ErrDamaged, which the scrub takes up.
 func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
-	stored, err := r.ledger.Get(interval)
-	if err != nil {
-		return nil, err
-	}
-	record := new(protocol.Record)
-	if err := wire.Decode(stored.Data, record); err != nil {
-		return nil, fmt.Errorf("the record of interval %d was not written by this version of tieline: %w", interval, err)
-	}
-	return record, nil
+	return history.Get(r.ledger, interval)
 }
 
 // Settled is the newest interval in this replica's ledger, which may be behind

@@ -46,7 +46,7 @@ func newReplicaMetrics(r *Replica) *replicaMetrics {
 // There are more only when history is fetched, and that is not news.
 func (m *replicaMetrics) observe(appended []ledger.Record) {
 	var record protocol.Record
-	if len(appended) > 0 && wire.Decode(appended[len(appended)-1].Data, &record) == nil && record.Outcome.Saved() {
+	if len(appended) > 0 && wire.DecodeOwn(appended[len(appended)-1].Data, &record) == nil && record.Outcome.Saved() {
 		m.seconds.Observe(float64(record.ElapsedMs) / 1000)
 		m.rounds.Observe(float64(record.Rounds))
 	}

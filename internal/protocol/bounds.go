@@ -119,7 +119,7 @@ var bounds = map[reflect.Type]fields{
 		"ReportBytes":            {atMost(math.MaxInt32)},
 	},
 	reflect.TypeFor[View]():     {"Challenge Probe": {aToken}},
-	reflect.TypeFor[Status]():   {"Certified": {aRound}, "Barred": {members}, "Probe Echo": {aToken}, "MyMs": {aTime}, "YourMs": {aCount}},
+	reflect.TypeFor[Status]():   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(MaxRetiredKeys)}, "Probe Echo": {aToken}, "MyMs": {aTime}, "YourMs": {aCount}},
 	reflect.TypeFor[Handover](): {"Done": {replicas}},
 	reflect.TypeFor[Done]():     {"Turn": {aTurn}, "Replica": {replicas}},
 
@@ -159,14 +159,11 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[Relay]():     {"Seals": {agents}},
 	reflect.TypeFor[SealShare](): {"Region": {anID}},
 
-	// History and proofs.
-	reflect.TypeFor[Fetch]():       {"From": {aCount}, "Raft": {atMost(maxRaftBytes)}},
-	reflect.TypeFor[Records]():     {"Raft": {atMost(maxRaftBytes)}, "Records": {atMost(FetchRecords)}},
-	reflect.TypeFor[Record]():      {"Incidents": {atMost(pool.MaxAgents)}, "Rounds ElapsedMs": {aToken}},
-	reflect.TypeFor[Incident]():    {"DetectedRound": {aToken}, "DetectedMs": {aTime}},
-	reflect.TypeFor[Recipients]():  {"Shares": {agents}},
-	reflect.TypeFor[SingleShare](): {"Position": {agents}},
-	reflect.TypeFor[Proof]():       {"Offence": {atMost(math.MaxUint8)}},
+	// History and proofs. Package raftlog holds an index to the length of its own log.
+	reflect.TypeFor[Records](): {"After": {aToken}, "Outcomes": {atMost(FetchRecords)}},
+	reflect.TypeFor[Learned](): {"Index Last": {aToken}},
+	reflect.TypeFor[Fetch]():   {"Interval": {aCount}},
+	reflect.TypeFor[Proof]():   {"Offence": {atMost(math.MaxUint8)}},
 
 	// A region's network.
 	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},

@@ -63,7 +63,7 @@ func StoredPool(p *pool.Pool, stored map[string][]byte) (*pool.Pool, error) {
 // Load decodes what was stored under key, and leaves v zero if nothing was.
 func Load(stored map[string][]byte, key string, v wire.Value) error {
 	if data, ok := stored[key]; ok {
-		if err := wire.Decode(data, v); err != nil {
+		if err := wire.DecodeOwn(data, v); err != nil {
 			return fmt.Errorf("the stored %s cannot be read: %w", key, err)
 		}
 	}

@@ -52,6 +52,11 @@ func precheck(p *pool.Pool, m Message) error {
 		return unlessEarly(m.Verify(p))
 	case *Outcome:
 		return unlessEarly(m.VerifySignatures(p))
+	case *Records:
+		// Only a lone outcome can be larger than a batch, and no forgery of that size may wait for its check.
+		if len(m.Outcomes) == 1 && Size(m) > FetchBytes {
+			return unlessEarly(m.Outcomes[0].Verify(p))
+		}
 	case *Notice:
 		if err := precheck(p, m.Latest); err != nil || m.InForce == nil {
 			return err

@@ -4,8 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 // feed runs source 1 and learner 2 until the learner is level, and counts the records sent.
@@ -24,10 +23,9 @@ func feed(t *testing.T, s *Source, held, settled uint64) (sent uint64) {
 				if m.First <= held+1 && m.Last > held {
 					verified, sent = m.Last, sent+m.Last-m.First+1
 				}
-				appended, answer, err := Learn(2, 1, held, verified, m.Data)
-				if held = appended; err != nil || s.Receive(2, answer) != nil {
-					t.Fatal(err)
-				}
+				appended, answer := Learn(2, 1, held, verified, &m.Message)
+				held = appended
+				s.Receive(2, answer)
 			}
 		}
 	}
@@ -47,19 +45,16 @@ func TestSevenYearsReachAnEmptyDiskTwice(t *testing.T) {
 
 func TestALiarNeitherPanicsTheLibraryNorStopsAnotherLearner(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	number := func() *uint64 {
-		return new([]uint64{0, 1, random.Uint64N(1100), random.Uint64(), 1<<64 - 1}[random.IntN(5)])
+	number := func() uint64 {
+		return []uint64{0, 1, random.Uint64N(1100), random.Uint64(), 1<<64 - 1}[random.IntN(5)]
 	}
+	flag := func() bool { return random.IntN(2) == 0 }
 	s := NewSource(1, 3, 1000)
 	s.Extend(1000, 40)
 	for range 200_000 {
-		data, _ := proto.Marshal(&raftpb.Message{
-			Type: new(raftpb.MessageType(random.IntN(12))), Term: number(), LogTerm: number(), Commit: number(),
-			Index: number(), RejectHint: number(), Reject: new(random.IntN(2) == 0),
-		})
-		_ = s.Receive(3, data)
+		s.Receive(3, &protocol.Learned{Heartbeat: flag(), Rejects: flag(), Index: number(), Last: number()})
 		s.Drain()
-		if appended, _, _ := Learn(2, 1, 500, 500, data); appended != 500 {
+		if appended, _ := Learn(2, 1, 500, 500, &protocol.Records{Heartbeat: flag(), After: number()}); appended != 500 {
 			t.Fatal("a message with no records lengthened the ledger")
 		}
 	}

@@ -95,7 +95,7 @@ func (w *world) dropSettled(n *node) {
 // drain writes for as long as the link has something to say and room to say it.
 func (w *world) drain(l *link) {
 	for l.inTransit < chunksInTransit && l.from.up() && l.from.links[l.to.party] == l {
-		chunk, some := l.outbox.Next(chunkBytes, outbox.Background)
+		chunk, some := l.outbox.Next(chunkBytes, outbox.Evidence)
 		wr := write{l.received, chunk, l.outbox.Ask()}
 		if !some && !wr.asks && !l.asked {
 			return

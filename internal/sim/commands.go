@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strconv"
@@ -108,19 +109,36 @@ var surges = map[string]float64{
 
 // mishaps are what may befall an honest party in a script.
 var mishaps = map[string]Harm{
-	"is killed":                         Crash(Killed, KeptDisk),
-	"loses power":                       Crash(PowerLost, KeptDisk),
-	"is cut off":                        Cut(Both),
-	"is heard only by agents 1 and 2":   {"heard by two", heardByTwo},
-	"loses its link to the leader":      Cut(WithLeader),
-	"cannot be heard by the leader":     Cut(ToLeader),
-	"is killed, and gets an older disk": {"older disk", olderDisk},
+	"is killed":                             Crash(Killed, KeptDisk),
+	"loses power":                           Crash(PowerLost, KeptDisk),
+	"is cut off":                            Cut(Both),
+	"is heard only by agents 1 and 2":       {"heard by two", heardByTwo},
+	"loses its link to the leader":          Cut(WithLeader),
+	"cannot be heard by the leader":         Cut(ToLeader),
+	"is killed, and gets an older disk":     {"older disk", olderDisk},
+	"is killed, and its newest record rots": {"rotten record", rottenRecord},
 }
 
 // olderDisk leaves a node with the disk that it had after the first interval.
 func olderDisk(w *world, n *node) func() {
 	n.backups = n.backups[:1]
 	return Crash(Killed, OldDisk).begin(w, n)
+}
+
+// rottenRecord kills a replica, and flips a bit in the newest record of its ledger.
+func rottenRecord(w *world, n *node) func() {
+	data := must(n.ledger.Get(n.ledger.Last())).Data
+	restart := Crash(Killed, KeptDisk).begin(w, n)
+	n.forgetful = true
+	for _, name := range must(n.disk.List()) {
+		file := must(n.disk.Open(name))
+		content := make([]byte, must(file.Size()))
+		_, _ = file.ReadAt(content, 0) // a short read only finds less
+		if at := bytes.Index(content, data); at >= 0 {
+			must(file.WriteAt([]byte{content[at] ^ 1}, int64(at)))
+		}
+	}
+	return restart
 }
 
 func heardByTwo(w *world, n *node) func() {

@@ -57,8 +57,8 @@ func TestReplicaCannotSlipFalseOutputsToOneThatRejoins(t *testing.T) {
 				return carrying(p, &protocol.Content{Head: m.Head, Parts: withFalseParts(&protocol.Outcome{Head: &m.Head}, t.w.Regions).Parts})
 			case *protocol.Records:
 				records := clone(m)
-				for _, r := range records.Records {
-					r.Outcome = *withFalseParts(&r.Outcome, t.w.Regions)
+				for i, o := range records.Outcomes {
+					records.Outcomes[i] = withFalseParts(o, t.w.Regions)
 				}
 				return carrying(p, records)
 			}

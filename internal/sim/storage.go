@@ -10,7 +10,6 @@ import (
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/sim/referee"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // write makes an output durable. If that fails, the process starts afresh.
@@ -79,9 +78,14 @@ func (n *node) holdsDurably(data []byte) bool {
 }
 
 func (w *world) serve(n *node, stored ledger.Record, reread bool) *protocol.Record {
-	record := new(protocol.Record)
-	check(wire.Decode(stored.Data, record))
-	w.observe(referee.Served{Replica: n.party, Record: record, Reread: reread})
+	record := must(protocol.ReadRecord(stored.Data))
+	served := referee.Served{Replica: n.party, Record: record, Reread: reread}
+	for _, in := range n.replica.Incidents() {
+		if slices.Contains(record.Proofs, in.Digest()) {
+			served.Proofs = append(served.Proofs, in.Proof)
+		}
+	}
+	w.observe(served)
 	return record
 }
 

@@ -169,7 +169,7 @@ func appendHeader(batch []byte, kind byte, number uint32) []byte {
 
 // nextChunk takes a chunk that the uplink has room for. Urgent ones never wait for that.
 func (l *Link) nextChunk() (outbox.Chunk, bool) {
-	uplink, last := l.limits.Uplink, outbox.Background
+	uplink, last := l.limits.Uplink, outbox.Evidence
 	if l.outbox.Unacknowledged() >= backgroundWindowBytes && uplink.Busy() {
 		last = outbox.Bulk
 	}

@@ -36,7 +36,7 @@ type State struct {
 
 // NewReplica shows the history that p has signed up to now.
 func NewReplica(p *pooltest.Pool) *Replica {
-	return &Replica{state: State{History: *p}, changed: make(chan struct{})}
+	return &Replica{state: State{History: *p, Incidents: p.Incidents}, changed: make(chan struct{})}
 }
 
 // Change alters what the replica shows, and wakes those who wait on it.

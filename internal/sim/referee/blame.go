@@ -37,8 +37,8 @@ func (c *blame) check(f *facts, observation any) error {
 			return checkProof(f, proof)
 		}
 	case Served:
-		for _, incident := range o.Record.Incidents {
-			if accused := incident.Proof.Accused(); f.honest(o.Replica) && f.honest(accused) {
+		for _, proof := range o.Proofs {
+			if accused := proof.Accused(); f.honest(o.Replica) && f.honest(accused) {
 				return fmt.Errorf("the ledger of %s names %s", o.Replica, accused)
 			}
 		}
