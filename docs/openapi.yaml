@@ -901,3 +901,12 @@ components:
                 properties: {region: {type: integer}, reason: {type: string}}
             disconnected: {$ref: "#/components/schemas/Regions"}
             barred: {type: array, items: {$ref: "#/components/schemas/Party"}}
+            clocks:
+              type: array
+              nullable: true
+              description: How far the clock of each party that this replica hears is ahead of its own, less the time that a message takes.
+              items:
+                type: object
+                required: [party, ahead_ms]
+                properties: {party: {$ref: "#/components/schemas/Party"}, ahead_ms: {type: integer}}
+            sync_ms: {type: number, description: The median time of the last nine syncs of its disk.}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -171,14 +172,15 @@ func (s *poolStatus) print(out io.Writer) {
 	}
 	if now := s.bestInformed(); now != nil {
 		printRunning(out, now)
+		printClocks(out, now)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nAPI\treplica\tsettled\tturn\troster\tstate")
+	fmt.Fprintln(table, "\nAPI\treplica\tsettled\tturn\troster\tsync\tstate")
 	for _, r := range s.Replicas {
 		if now := r.Snapshot; now != nil {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\n", r.URL, now.Replica, now.Settled, now.Turn, now.Version, roleOf(now))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%.0f ms\t%s\n", r.URL, now.Replica, now.Settled, now.Turn, now.Version, now.SyncMs, roleOf(now))
 		} else {
-			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
 		}
 	}
 	table.Flush()
@@ -210,6 +212,36 @@ func printRunning(out io.Writer, now *coordinator.Snapshot) {
 	if len(now.Barred) > 0 {
 		fmt.Fprintf(out, "barred      %s\n", strings.Trim(fmt.Sprint(now.Barred), "[]"))
 	}
+}
+
+// printClocks names the parties whose clocks are far from the pool's, which is the median of all
+// that the replica hears. Measured against its own, a wrong replica would blame everyone else.
+func printClocks(out io.Writer, now *coordinator.Snapshot) {
+	const closeEnoughMs, mostNamed = 1000, 10
+	clocks := append([]coordinator.ClockOffset{{Party: pool.Replica(now.Replica)}}, now.Clocks...)
+	var aheadMs []float64
+	for _, c := range clocks {
+		aheadMs = append(aheadMs, float64(c.AheadMs))
+	}
+	medianMs := slices.Sorted(slices.Values(aheadMs))[len(aheadMs)/2]
+	wrong, widestMs := 0, 0.0
+	for i, c := range clocks {
+		offMs, way := math.Abs(aheadMs[i]-medianMs), "ahead of"
+		if offMs < closeEnoughMs {
+			widestMs = max(widestMs, offMs)
+			continue
+		}
+		if aheadMs[i] < medianMs {
+			way = "behind"
+		}
+		if wrong++; wrong <= mostNamed {
+			fmt.Fprintf(out, "clock       %s is %.1f s %s the pool\n", c.Party, offMs/1000, way)
+		}
+	}
+	if wrong > mostNamed {
+		fmt.Fprintf(out, "clock       %d more are wrong: --json lists all\n", wrong-mostNamed)
+	}
+	fmt.Fprintf(out, "clocks      %d of %d agree to within %.0f ms\n", len(clocks)-wrong, len(clocks), widestMs)
 }
 
 // printReasons says why regions are left out. A reason is one replica's word, so

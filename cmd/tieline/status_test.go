@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/coordinator"
+	"tieline.dev/tieline/internal/pool"
 )
 
 func TestStatusSaysWhyRegionsAreLeftOutAndQuotesTheReplicasWords(t *testing.T) {
@@ -13,6 +14,19 @@ func TestStatusSaysWhyRegionsAreLeftOutAndQuotesTheReplicasWords(t *testing.T) {
 		{Region: 2, Reason: "it is silent"}, {Region: 3, Reason: "x\x1b[2J"}, {Region: 5, Reason: "it is silent"},
 	}})
 	if want := "left out    2, 5: \"it is silent\"\nleft out    3: \"x\\x1b[2J\"\n"; !strings.Contains(out.String(), want) {
+		t.Errorf("got %q, want %q", &out, want)
+	}
+}
+
+func TestStatusBlamesTheClocksThatDifferFromMostEvenIfOneIsTheLeaders(t *testing.T) {
+	const dayMs = 86_400_000
+	var out strings.Builder
+	printClocks(&out, &coordinator.Snapshot{Replica: 1, Clocks: []coordinator.ClockOffset{
+		{Party: pool.Replica(2), AheadMs: dayMs}, {Party: pool.Replica(3), AheadMs: dayMs - 20},
+		{Party: pool.Agent(1), AheadMs: dayMs}, {Party: pool.Agent(2), AheadMs: dayMs + 70_000},
+	}})
+	want := "clock       replica-1 is 86400.0 s behind the pool\nclock       agent-2 is 70.0 s ahead of the pool\nclocks      3 of 5 agree to within 20 ms\n"
+	if out.String() != want {
 		t.Errorf("got %q, want %q", &out, want)
 	}
 }

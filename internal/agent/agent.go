@@ -71,6 +71,7 @@ type Agent struct {
 	optimiser  *admm.Region
 	network    *admm.Equivalent // the optimiser's, which is the same until a branch changes
 	topology   protocol.Topology
+	bornMs     uint64 // of its newest life, which is the latest even if the clock was put back
 	complained uint64 // the last interval whose inputs it could not use
 }
 

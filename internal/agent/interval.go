@@ -20,10 +20,10 @@ type interval struct {
 	dated  uint64       // the interval that they date from
 	data   *grid.Region // the inputs under the market's rules: see grid.Region.Under
 	opened time.Time
+	begun  time.Duration // when the agent took it up, by its running time
 
 	// The agent's present life in this interval: see protocol.Report.
 	life, after  uint64
-	bornMs       uint64
 	lives        int
 	report       *protocol.Report // the newest
 	reportDigest protocol.Hash
@@ -46,11 +46,21 @@ type sentReport struct {
 // whatever the clock says. It could act on none of that interval's rounds anyway. That
 // outcome cannot change, and the next one closes the interval. Hence every report and
 // every seal starts from the dispatch that the new one will follow.
+//
+// It leaves the interval again if its clock says that this is not due after all. Past the
+// deadline it would decline every dispatch, which costs the pool more than its silence. And if
+// the clock was ahead and has been put back, it must bid the inputs of the true opening. But once
+// it has acted on a certified round, that shows the interval to be open, and it stays.
 func (a *Agent) open() {
 	settings, now := a.pool.Current().Settings, a.clock.Wall
 	number, opened := a.inbox.number, now
 	if !settings.OnDemand() {
-		if opened = settings.Opening(number); settings.IntervalAt(now) != number || !now.Before(opened.Add(settings.Deadline())) {
+		opened = settings.Opening(number)
+		early, over := now.Before(opened), !now.Before(opened.Add(settings.Deadline()))
+		if over || early && a.interval != nil && a.interval.answered == nil {
+			a.interval = nil
+		}
+		if early || over {
 			return
 		}
 	}
@@ -58,7 +68,7 @@ func (a *Agent) open() {
 		return
 	}
 	if inputs, dated := a.cfg.Inputs(number); inputs != nil {
-		if a.interval = (&interval{number: number, inputs: inputs, dated: min(dated, number), opened: opened}); a.begin() {
+		if a.interval = (&interval{number: number, inputs: inputs, dated: min(dated, number), opened: opened, begun: a.clock.Running}); a.begin() {
 			a.event(protocol.Event{Kind: protocol.Opened})
 		}
 	}
@@ -78,7 +88,7 @@ func (a *Agent) begin() bool {
 		return false
 	}
 	a.describe(equivalent)
-	it.life, it.bornMs = protocol.RandomNumber(a.cfg.Random), max(it.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
+	it.life, a.bornMs = protocol.RandomNumber(a.cfg.Random), max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
 	it.lives, it.after, it.answered, it.sent, it.offers = it.lives+1, 0, nil, nil, nil
 	if it.number == a.numbers.interval {
 		it.after = a.numbers.acted
@@ -125,7 +135,7 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Report, result *protocol.Result) {
 	it := a.interval
 	it.report = &protocol.Report{
-		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, BornMs: it.bornMs, After: it.after,
+		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, BornMs: a.bornMs, After: it.after,
 		Round: round, Answers: answers, Equivalent: a.topology.Equivalent.Digest(), Values: *values, Result: result,
 	}
 	it.report.Sign(a.secret())

@@ -3,6 +3,8 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -66,6 +68,9 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 		e.Kind, e.Detail = protocol.Refused, n.Latest.Refusal.Reason
 	}
 	a.event(e)
+	if n.Latest.Saved() && slices.Contains(n.Latest.Head.Absent, a.self.ID) {
+		a.event(protocol.Event{Kind: protocol.LeftOut, Interval: n.Latest.Last(), Detail: a.whyLeftOut(n.Latest.Last())})
+	}
 	if a.interval != nil {
 		if head := a.inForce(); head != nil && a.offerFor(head) != nil {
 			a.optimiser.Keep(a.offerFor(head).round.Round) // the next interval starts from there
@@ -81,6 +86,30 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	}
 	a.nextInterval()
 	return nil
+}
+
+// whyLeftOut is what the agent knows of why an interval, whose outcome has just come, went on
+// without it. The replicas know whether its answers were late, but not why it gave none.
+func (a *Agent) whyLeftOut(number uint64) string {
+	settings := a.pool.Current().Settings
+	var age time.Duration
+	if !settings.OnDemand() {
+		age = a.clock.Wall.Sub(settings.Opening(number)).Round(time.Millisecond)
+	}
+	switch {
+	case age < 0:
+		return fmt.Sprintf("this machine's clock is behind: by it the interval opens only in %v", -age)
+	case !a.rejoined() || number != a.inbox.number:
+		return "the agent was not running, or could not reach the replicas"
+	case age >= settings.Deadline():
+		return fmt.Sprintf("this machine's clock is ahead, or the agent was cut off: by that clock the interval opened %v ago", age)
+	case a.complained == number:
+		return "the agent could not take part, as it has logged"
+	case a.interval == nil:
+		return "the agent had no inputs that it could use for the interval"
+	}
+	return fmt.Sprintf("its answers came late, were lost or were turned down, and it opened the interval %v ago; 'tieline status' has the replicas' reason",
+		a.clock.Since(a.interval.begun).Round(time.Millisecond))
 }
 
 // checkNotice sees that the outcome is settled, and that the part is the

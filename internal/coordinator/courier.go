@@ -28,6 +28,8 @@ type link struct {
 	waiting   bool
 	answer    timer.Timer
 
+	clockAheadMs int64 // see ClockOffset
+
 	// These are of its large reports: see large.go.
 	announcedAt time.Duration // when a standing first named the report that this one does
 	asked       bool          // a copy may be on its way
@@ -72,6 +74,7 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 	}
 	l.connected, l.standing = true, *m
 	c.agentClocks[region] = agentClock{time.UnixMilli(m.ClockMs), c.now()}
+	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
 	c.past.Saw(pool.Agent(region), m.Position)
 	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval == c.it.number {

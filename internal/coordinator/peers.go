@@ -11,10 +11,11 @@ import (
 
 // A peer is what a replica holds of another.
 type peer struct {
-	party   pool.Party
-	down    bool
-	status  protocol.Status
-	heardAt time.Duration
+	party        pool.Party
+	down         bool
+	status       protocol.Status
+	heardAt      time.Duration
+	clockAheadMs int64 // see ClockOffset
 
 	roundTrip time.Duration
 	promptAt  time.Duration // when that was last in line with the other peers'

@@ -33,6 +33,17 @@ type Snapshot struct {
 	LeftOut      []LeftOut    `json:"left_out"` // why; between intervals, for the one just settled
 	Disconnected []int        `json:"disconnected"`
 	Barred       []pool.Party `json:"barred"`
+
+	Clocks []ClockOffset `json:"clocks"` // of the parties that it hears
+	// SyncMs is how long its disk has lately taken to sync. The node fills that in.
+	SyncMs float64 `json:"sync_ms"`
+}
+
+// A ClockOffset is how far another party's clock is ahead of this replica's, by that party's
+// own word. It is too low by the time that the word took to come.
+type ClockOffset struct {
+	Party   pool.Party `json:"party"`
+	AheadMs int64      `json:"ahead_ms"`
 }
 
 // LeftOut says why a replica would leave a region out of the open interval.
@@ -102,7 +113,7 @@ func (r *Replica) Snapshot() Snapshot {
 		Replica: s.self.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Turn: s.turns.Turn(),
 		Settled: s.chain.Latest().Last(), Interval: it.number, Phase: r.phase(), Opened: it.opening.at, Round: it.certified(),
 		Progress: append([]Progress{}, it.trace...), LastProgress: append([]Progress{}, r.lastTrace...),
-		Peers: []Peer{}, Late: []int{}, Absent: []int{}, LeftOut: it.leftOut(), Disconnected: []int{},
+		Peers: []Peer{}, Late: []int{}, Absent: []int{}, LeftOut: it.leftOut(), Disconnected: []int{}, Clocks: []ClockOffset{},
 		Barred: append([]pool.Party{}, s.docket.Barred()...),
 	}
 	if !it.opening.open {
@@ -114,6 +125,9 @@ func (r *Replica) Snapshot() Snapshot {
 	}
 	for _, p := range s.peers {
 		snap.Peers = append(snap.Peers, Peer{p.party.ID, s.hears(p) && p.status.Version > 0, p.status.HeldBack, p.status.Settled})
+		if s.hears(p) && p.status.ClockMs != 0 {
+			snap.Clocks = append(snap.Clocks, ClockOffset{p.party, p.clockAheadMs})
+		}
 	}
 	for position, agent := range it.roster.Agents {
 		region := agent.Party.ID
@@ -125,8 +139,10 @@ func (r *Replica) Snapshot() Snapshot {
 		} else if it.register.Late(position) {
 			snap.Late = append(snap.Late, region)
 		}
-		if !r.courier.link(region).connected {
+		if l := r.courier.link(region); !l.connected {
 			snap.Disconnected = append(snap.Disconnected, region)
+		} else if l.standing.ClockMs != 0 {
+			snap.Clocks = append(snap.Clocks, ClockOffset{agent.Party, l.clockAheadMs})
 		}
 	}
 	return snap

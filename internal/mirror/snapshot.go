@@ -38,6 +38,7 @@ func (m *Mirror) Snapshot() coordinator.Snapshot {
 	}
 	s.Peers, s.Progress, s.LastProgress, s.LeftOut = list(s.Peers), list(s.Progress), list(s.LastProgress), list(s.LeftOut)
 	s.Late, s.Absent, s.Disconnected = list(s.Late), list(s.Absent), list(s.Disconnected)
+	s.Clocks = list(s.Clocks)
 	return s
 }
 

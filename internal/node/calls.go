@@ -129,7 +129,11 @@ func (r *Replica) freshView() *view {
 
 // Snapshot is the replica's own account of the pool. Its slices are shared, and
 // must not be changed.
-func (r *Replica) Snapshot() coordinator.Snapshot { return r.freshView().snapshot }
+func (r *Replica) Snapshot() coordinator.Snapshot {
+	s := r.freshView().snapshot
+	s.SyncMs = float64(r.syncs.usual().Microseconds()) / 1000
+	return s
+}
 
 // HeldBack is that field of the snapshot. The loop keeps it current, so that a
 // read of the ledger need not wait its turn there.

@@ -88,6 +88,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *pr
 	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load())
 	s.flag("disk_failing", "1 if the last write failed.", h.problem() != "")
 	s.gauge("clock_leap_seconds", "How far the system clock has leapt ahead of the time that this party goes by.", h.leap().Seconds())
+	s.gauge("sync_seconds", "The median time of the last nine syncs of the disk.", h.syncs.usual().Seconds())
 	s.gauge("replica_links", "Links to replicas that are up.", float64(h.replicaCount.Load()))
 	roster := h.pool.Load().Current()
 	s.gauge("roster_version", "The version of pool.json in force.", float64(roster.Version))

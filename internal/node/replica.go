@@ -93,7 +93,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	if r.host, err = newHost(party, p, data, log, r.running.Go); err != nil {
 		return err
 	}
-	if r.ledger, err = ledger.Open(data); err != nil {
+	if r.ledger, err = ledger.Open(r.data); err != nil {
 		return fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
 	r.settled, r.metrics = r.ledger.Last(), newReplicaMetrics(r)

@@ -87,6 +87,10 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 		s.gauge("left_out", "1 for each region that is left out of the open interval, or was of the last, with the reason.", 1,
 			"region", strconv.Itoa(out.Region), "reason", out.Reason)
 	}
+	for _, c := range v.Clocks {
+		s.gauge("clock_offset_seconds", "How far a peer's clock is ahead of this replica's, less the time that a message takes.",
+			float64(c.AheadMs)/1000, "peer", c.Party.String())
+	}
 	s.gauge("barred_parties", "Parties that are proven to have lied, and not yet readmitted.", float64(len(v.Barred)))
 	s.gauge("ledger_damaged_intervals", "Intervals whose records await repair.", float64(len(r.ledger.Damaged())))
 }

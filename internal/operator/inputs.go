@@ -114,6 +114,16 @@ func (in *Inputs) Open(interval uint64, exact bool) (data *grid.Region, dated ui
 	return in.data, in.dated
 }
 
+// Release undoes Open, for an agent whose clock had it open an interval early. Otherwise its
+// operator's inputs for that interval would be turned away as too late.
+func (in *Inputs) Release(interval uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.opened == interval {
+		in.opened, in.data = interval-1, nil
+	}
+}
+
 // dateOf ignores inputs for later intervals. An outage that is planned for next
 // month says nothing of whether today's loads are still being sent.
 func (in *Inputs) dateOf(interval uint64) uint64 {

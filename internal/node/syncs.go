@@ -1,0 +1,61 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tieline.dev/tieline/internal/disk"
+)
+
+// syncsKept is how many syncs a syncTimer remembers: about an interval's worth.
+const syncsKept = 9
+
+// A syncTimer times a party's syncs. The party sends nothing while one lasts, so to everyone
+// else a slow disk looks like a slow link. It is safe for concurrent use.
+type syncTimer struct {
+	mu     sync.Mutex
+	recent []time.Duration
+}
+
+func (t *syncTimer) time(sync func() error) error {
+	start := time.Now()
+	err := sync()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.recent = append(t.recent[max(0, len(t.recent)+1-syncsKept):], time.Since(start))
+	return err
+}
+
+// usual is the median of the last few syncs, or 0 before the first.
+func (t *syncTimer) usual() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.recent) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(t.recent))[len(t.recent)/2]
+}
+
+// A timedFS is a folder whose files' syncs are timed.
+type timedFS struct {
+	disk.FS
+	syncs *syncTimer
+}
+
+func (d timedFS) Create(name string) (disk.File, error) { return d.timed(d.FS.Create(name)) }
+func (d timedFS) Open(name string) (disk.File, error)   { return d.timed(d.FS.Open(name)) }
+
+func (d timedFS) timed(f disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{f, d.syncs}, nil
+}
+
+type timedFile struct {
+	disk.File
+	syncs *syncTimer
+}
+
+func (f timedFile) Sync() error { return f.syncs.time(f.File.Sync) }
