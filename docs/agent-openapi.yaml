@@ -4,7 +4,7 @@ info:
   version: "1"
   description: |
     An agent serves this API to the company that runs it. Loads, offers, ramp rates,
-    telemetry and outages go in, and the set points and prices in force come out. The agent has verified
+    telemetry, outages, ratings and interface limits go in, and the set points and prices in force come out. The agent has verified
     those itself, and needs no replica to answer. `examples/python/control.py` is a client.
 
     **Access.** Each region has its own token, the file `token` in its folder. Off
@@ -16,17 +16,42 @@ servers:
 security: [{bearer: []}]
 
 paths:
+  /v1/regions/{region}/inputs:
+    get:
+      operationId: listInputs
+      summary: All that the agent holds of what this API was given, by interval
+      description: Of intervals long past it keeps only what later ones have not overruled.
+      parameters: [{$ref: "#/components/parameters/region"}]
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [interval, inputs]
+                  properties: {interval: {type: integer}, inputs: {$ref: "#/components/schemas/Inputs"}}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+
   /v1/regions/{region}/inputs/{interval}:
     put:
       operationId: putInputs
-      summary: Change loads, offers, ramp rates or outages from an interval on, and give its telemetry
+      summary: Change loads, offers, ramp rates, outages, ratings or interface limits from an interval on, and give its telemetry
       description: |
-        What is not mentioned stays as it is, except for telemetry. A second request for an
-        interval replaces the first, so repeating one is harmless. A dispatch calls the region stale in any
+        What is not mentioned stays as it is, except for telemetry. Each list in the body replaces
+        that list of the interval, and leaves the others alone. So a feed of loads does not cancel a planned
+        outage, and repeating a request is harmless. A dispatch calls the region stale in any
         interval that has no inputs of its own, so put `{}` if nothing has changed.
+
+        An agent that has lost inputs which it signed for sits out, and says so under `inputs.problem`. It
+        returns with the first request that has `loads` and no `after`, so send all that is in force with that one.
       parameters:
         - {$ref: "#/components/parameters/region"}
-        - {name: interval, in: path, required: true, schema: {type: integer, minimum: 1}}
+        - {$ref: "#/components/parameters/interval"}
         - name: after
           in: query
           schema: {type: integer, minimum: 0}
@@ -39,9 +64,40 @@ paths:
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened with other data., content: *error}
         "412": {description: "The agent lacks the inputs of `after`. Send everything again, without it.", content: *error}
-        "422": {description: "A load is beyond `max_load_mw` or `max_jump_mw` in the agent's config.json, and the last good inputs stay.", content: *error}
+        "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: The disk failed. Try again., content: *error}
         "507": {description: The agent holds all the inputs that it has room for., content: *error}
+    get:
+      operationId: getInputs
+      summary: Read an interval's inputs back
+      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
+      responses:
+        "200": {description: As they now stand., content: {application/json: {schema: {$ref: "#/components/schemas/IntervalInputs"}}}}
+        "400": {description: That is no interval., content: *error}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+    delete:
+      operationId: deleteInputs
+      summary: Take back all that was put for an interval
+      description: What earlier intervals and the files say then holds.
+      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
+      responses: &deleted
+        "204": {description: "They are gone from the agent's disk, or never were there."}
+        "400": {description: "That is no interval or list, or an interface's limits would then cross.", content: *error}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+        "409": {description: The interval has already opened., content: *error}
+        "503": {description: The disk failed. Try again., content: *error}
+
+  /v1/regions/{region}/inputs/{interval}/{list}:
+    delete:
+      operationId: deleteList
+      summary: Take back one list, such as a planned outage
+      parameters:
+        - {$ref: "#/components/parameters/region"}
+        - {$ref: "#/components/parameters/interval"}
+        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces]}}
+      responses: *deleted
 
   /v1/regions/{region}/dispatch:
     get:
@@ -116,6 +172,7 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
+    interval: {name: interval, in: path, required: true, schema: {type: integer, minimum: 1}}
   responses:
     Token: {description: The token is not this region's., content: *error}
     Region: {description: This process does not serve that region., content: *error}
@@ -132,8 +189,25 @@ components:
       maxItems: 64
       items: {type: object, additionalProperties: false, required: [mw, price], properties: {mw: {type: number}, price: {type: number}}}
 
+    Bound:
+      description: In MW. Here 0 is a limit, and an infinity is none.
+      oneOf: [{type: number}, {type: string, enum: ["-Inf", "Inf"]}]
+
+    IntervalInputs:
+      type: object
+      additionalProperties: false
+      required: [interval, opened, given, in_force]
+      properties:
+        interval: {type: integer}
+        opened: {type: boolean, description: They can no longer change.}
+        given: {description: "What was put for this very interval, or null.", nullable: true, allOf: [{$ref: "#/components/schemas/Inputs"}]}
+        in_force:
+          description: "Every change to the region's file that holds in the interval: those of earlier intervals too, and of the files."
+          allOf: [{$ref: "#/components/schemas/Inputs"}]
+
     Inputs:
       type: object
+      description: No list may have two entries for one bus, generator, branch or interface.
       additionalProperties: false
       properties:
         loads:
@@ -170,6 +244,22 @@ components:
             additionalProperties: false
             required: [branch, status]
             properties: {branch: {type: integer}, status: {type: boolean, description: True puts it back in service.}}
+        ratings:
+          type: array
+          description: The normal and the emergency rating, in MW. One that is left out stays, and 0 means no limit. Of a tie's two ends, the lower holds.
+          items:
+            type: object
+            additionalProperties: false
+            required: [branch]
+            properties: {branch: {type: integer}, rate_a: {type: number, minimum: 0}, rate_c: {type: number, minimum: 0}}
+        interfaces:
+          type: array
+          description: Limits for interfaces that the region's file lists. One that is left out stays. The two may not cross, now or in a later interval.
+          items:
+            type: object
+            additionalProperties: false
+            required: [interface]
+            properties: {interface: {type: integer}, min_mw: {$ref: "#/components/schemas/Bound"}, max_mw: {$ref: "#/components/schemas/Bound"}}
 
     Dispatch:
       type: object

@@ -21,19 +21,21 @@ func agentCommand() *cobra.Command {
 
 Each takes its inputs from these files in its inputs folder:
 
-  loads.csv      interval,bus,mw
-  offers.csv     interval,gen,pmin,pmax,c2,c1   with c2 and c1 empty, the cost stays
-  curves.csv     interval,gen,mw,price          a row for each point of an offer curve
-  ramps.csv      interval,gen,up,down           in MW a minute; 0 is no limit
-  telemetry.csv  interval,gen,mw                for that interval alone
-  outages.csv    interval,branch,status         0 is out, and 1 is in
+  loads.csv       interval,bus,mw
+  offers.csv      interval,gen,pmin,pmax,c2,c1      with c2 and c1 empty, the cost stays
+  curves.csv      interval,gen,mw,price             a row for each point of an offer curve
+  ramps.csv       interval,gen,up,down              in MW a minute; 0 is no limit
+  telemetry.csv   interval,gen,mw                   for that interval alone
+  outages.csv     interval,branch,status            0 is out, and 1 is in
+  ratings.csv     interval,branch,rate_a,rate_c     empty stays, and 0 is no limit
+  interfaces.csv  interval,interface,min_mw,max_mw  empty stays, and ±Inf is no limit
 
 or from the operator API, which also tells the set points and prices in force.
 The API needs the region's token file:
 
-  PUT /v1/regions/{region}/inputs/{interval}
+  PUT /v1/regions/{region}/inputs/{interval}   replaces the lists that it has; also GET and DELETE
   GET /v1/regions/{region}/dispatch
-  GET /v1/regions/{region}/stream      the same, each time that it changes
+  GET /v1/regions/{region}/stream              the same, each time that it changes
 
 /v1/openapi.yaml describes it. In a browser, the API's address leads to a verified
 console with a page for the region. Give any name, and the token as the password.
@@ -42,8 +44,10 @@ Inputs hold until they are changed, but the dispatch calls a region stale in any
 interval that has none of its own. If nothing has changed, put {} for the
 interval before it opens, or repeat any one row under its number.
 
-"max_load_mw" and "max_jump_mw" in config.json bound the load at any one bus, and
-how far it moves in an interval. Inputs beyond them are turned away.
+"max_load_mw" and the other bounds in config.json say what is plausible, and inputs
+beyond them are turned away. 'tieline pool enrol --help' lists them.
+
+An agent that has lost inputs which it signed for sits out until they are sent again.
 
 One process has one API, at the address in the first folder's config.json.`,
 		Example: "  tieline agent westmark/agent-7",

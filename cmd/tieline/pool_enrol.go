@@ -23,7 +23,7 @@ func poolEnrolCommand() *cobra.Command {
 		poolName, regionFile string
 		replica              int
 		details              memberFlags
-		bounds               grid.LoadBounds
+		bounds               grid.InputBounds
 		report               poolReport
 	)
 	cmd := &cobra.Command{
@@ -39,13 +39,13 @@ a replica's addresses or a region's outline, and no load or offer.`,
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var m pool.Member
-			config := folder.Config{LoadBounds: bounds}
+			config := folder.Config{InputBounds: bounds}
 			var region *grid.Region
 			switch {
 			case (regionFile == "") == (replica < 1):
 				return errors.New("give either --region FILE for an agent, or --replica N (from 1) for a replica")
-			case regionFile == "" && bounds != grid.LoadBounds{}:
-				return errors.New("--max-load-mw and --max-jump-mw are for an agent: a replica has no loads")
+			case regionFile == "" && bounds != grid.InputBounds{}:
+				return errors.New("--max-load-mw and the other bounds are for an agent: a replica has no inputs")
 			case regionFile != "":
 				if region, err = folder.ReadRegion(regionFile); err != nil {
 					return err
@@ -71,6 +71,11 @@ a replica's addresses or a region's outline, and no load or offer.`,
 	f.IntVar(&replica, "replica", 0, "a replica's `number`, from 1")
 	f.Float64Var(&bounds.MaxLoadMW, "max-load-mw", 0, "have the agent turn away inputs with a larger load at any one bus")
 	f.Float64Var(&bounds.MaxJumpMW, "max-jump-mw", 0, "have it turn away inputs in which a bus's load moves by more in one interval")
+	f.Float64Var(&bounds.MaxBeyondUnitMW, "max-beyond-unit-mw", 0, "or in which a unit's limits or telemetry are further outside its range in the region's file")
+	f.Float64Var(&bounds.MaxCapacityJumpMW, "max-capacity-jump-mw", 0, "or in which the sum of pmax, or of pmin, moves by more in one interval")
+	f.Float64Var(&bounds.MaxOfferPrice, "max-offer-price", 0, "or with a larger price, either way, in $/MWh")
+	f.Float64Var(&bounds.MaxReratingPercent, "max-rerating-percent", 0, "or with a rating that is further from that in the region's file")
+	f.Float64Var(&bounds.MaxInterfaceChangeMW, "max-interface-change-mw", 0, "or with an interface's limit that is further from that in the region's file")
 	details.add(f)
 	report.addFlag(f)
 	return cmd

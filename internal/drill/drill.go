@@ -83,7 +83,11 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 func (r *run) play(ctx context.Context, n int) error {
 	inputs := map[int]grid.Inputs{}
 	for _, m := range r.roster().Agents {
-		inputs[m.Party.ID] = r.workload.Inputs(m.Party.ID, n)
+		all := r.workload.Inputs(m.Party.ID, n)
+		if all.Loads == nil {
+			all.Loads = []grid.Load{} // an agent that has lost its inputs waits for this list
+		}
+		inputs[m.Party.ID] = all
 	}
 	if err := r.stage.copyDisks(n); err != nil {
 		return err

@@ -56,8 +56,8 @@ type Config struct {
 	// WaitForInputs makes an agent on the clock sit out an interval for which it
 	// was given no inputs, rather than bid the newest earlier ones.
 	WaitForInputs bool `json:"wait_for_inputs,omitempty"`
-	// LoadBounds make an agent turn away loads that its operator thinks implausible.
-	grid.LoadBounds
+	// InputBounds make an agent turn away inputs that its operator thinks implausible.
+	grid.InputBounds
 	// Other machines may read a replica's API if PublicRead is set, or with one
 	// of the tokens, one a line, in the file that ReadTokens names.
 	PublicRead bool   `json:"public_read,omitempty"`
@@ -92,7 +92,7 @@ func Open(dir string) (*Party, error) {
 	case (p.Config.TLSCert == "") != (p.Config.TLSKey == ""):
 		return nil, fmt.Errorf(`%s must give both "tls_cert" and "tls_key", or neither`, p.Path(ConfigFile))
 	}
-	if err := p.Config.LoadBounds.Validate(); err != nil {
+	if err := p.Config.InputBounds.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", p.Path(ConfigFile), err)
 	}
 	for _, load := range []func() error{p.loadKeys, p.loadToken, p.loadRegion} {

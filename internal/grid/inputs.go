@@ -10,16 +10,16 @@ import (
 
 // Inputs are what an operator hands its agent for one interval. Whatever they do not mention
 // stays as it is, except for telemetry. Of two entries for one thing, the later wins, and a
-// curve wins over the polynomial of an offer.
+// curve wins over the polynomial of an offer. In JSON a nil list is left out, and an empty one is not.
 type Inputs struct {
-	Loads      []Load           `json:"loads,omitempty"`
-	Offers     []Offer          `json:"offers,omitempty"`
-	Curves     []OfferCurve     `json:"curves,omitempty"`
-	Ramps      []Ramp           `json:"ramps,omitempty"`
-	Telemetry  []Telemetry      `json:"telemetry,omitempty"`
-	Outages    []Outage         `json:"outages,omitempty"`
-	Ratings    []Rating         `json:"ratings,omitempty"`
-	Interfaces []InterfaceLimit `json:"interfaces,omitempty"`
+	Loads      []Load           `json:"loads,omitzero"`
+	Offers     []Offer          `json:"offers,omitzero"`
+	Curves     []OfferCurve     `json:"curves,omitzero"`
+	Ramps      []Ramp           `json:"ramps,omitzero"`
+	Telemetry  []Telemetry      `json:"telemetry,omitzero"`
+	Outages    []Outage         `json:"outages,omitzero"`
+	Ratings    []Rating         `json:"ratings,omitzero"`
+	Interfaces []InterfaceLimit `json:"interfaces,omitzero"`
 }
 
 // A Load replaces a bus's LoadMW.

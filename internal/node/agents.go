@@ -126,7 +126,7 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 	if err != nil {
 		return nil, err
 	}
-	if n.inputs, err = operator.OpenInputs(party.Region, party.Config.LoadBounds, party.InputsDir(), accepted); err != nil {
+	if n.inputs, err = operator.OpenInputs(party.Region, party.Config.InputBounds, party.InputsDir(), accepted); err != nil {
 		return nil, err
 	}
 	if problem := n.inputs.Status().Problem; problem != "" {

@@ -11,7 +11,7 @@ import (
 
 func newBounded(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.configured = grid.LoadBounds{MaxLoadMW: 100, MaxJumpMW: 5}
+	f.configured = grid.InputBounds{MaxLoadMW: 100, MaxJumpMW: 5}
 	f.restart()
 	return f
 }
@@ -56,7 +56,39 @@ func TestFilesAreHeldToTheBounds(t *testing.T) {
 	f.expect(f.writeLoads("1,1,90\n"), ErrBeyondBound) // a rewritten past takes effect next
 	f.expect(f.writeLoads("3,1,57\n40,2,1e6\n"), ErrBeyondBound)
 	f.restart()
-	f.Passed(2, 2)
+	f.Passed(2, 2, 2)
 	f.expect(f.writeLoads("2,1,90.00\n"), ErrBeyondBound)
 	f.expectLoads(3, false, 55, 20)
+}
+
+func TestEveryKindOfInputCanBeBounded(t *testing.T) {
+	f := newFixture(t)
+	f.configured = grid.InputBounds{MaxBeyondUnitMW: 10, MaxCapacityJumpMW: 30, MaxOfferPrice: 1000, MaxReratingPercent: 150, MaxInterfaceChangeMW: 20}
+	f.restart()
+	c := f.serve(State{})
+	f.expect(f.put(c, "9", `{"offers": [{"gen": 1, "pmin": 0, "pmax": 0}]}`), nil) // planned, before there is anything to jump from
+	f.expect(f.put(c, "1", `{}`), nil)
+	for want, list := range map[string]string{
+		"telemetry of generator 1 is 99999 MW": `"telemetry": [{"gen": 1, "mw": 99999}]`,
+		"telemetry of generator 1 is -11 MW":   `"telemetry": [{"gen": 1, "mw": -11}]`,
+		"pmin of generator 1 is 100000 MW":     `"offers": [{"gen": 1, "pmin": 1e5, "pmax": 1e5}]`,
+		"pmax of generator 1 is 111 MW":        `"offers": [{"gen": 1, "pmin": 0, "pmax": 111}]`,
+		"sum of pmax goes from 100 to 0 MW":    `"offers": [{"gen": 1, "pmin": 0, "pmax": 0}]`,
+		"sum of pmin goes from 0 to 90 MW":     `"offers": [{"gen": 1, "pmin": 90, "pmax": 100}]`,
+		"asks 2030 $/MWh":                      `"offers": [{"gen": 1, "pmin": 0, "pmax": 100, "c2": 10, "c1": 30}]`,
+		"asks -2000 $/MWh":                     `"curves": [{"gen": 1, "points": [{"mw": 0, "price": -2000}]}]`,
+		"rate_a of branch 1 is 500 MW":         `"ratings": [{"branch": 1, "rate_a": 500}]`,
+		"rate_a of branch 1 is 0 MW":           `"ratings": [{"branch": 1, "rate_a": 0}]`,
+		"min_mw of interface 5 is 20 MW":       `"interfaces": [{"interface": 5, "min_mw": 20}]`,
+		"max_mw of interface 5 is +Inf MW":     `"interfaces": [{"interface": 5, "max_mw": "Inf"}]`,
+	} {
+		err := f.put(c, "2", "{"+list+"}")
+		if f.expect(err, ErrBeyondBound); !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	f.expect(f.put(c, "2", `{"telemetry": [{"gen": 1, "mw": 105}], "offers": [{"gen": 1, "pmin": 30, "pmax": 70, "c2": 0, "c1": 999}],
+		"ratings": [{"branch": 1, "rate_a": 20, "rate_c": 900}], "interfaces": [{"interface": 5, "max_mw": 5}]}`), nil)
+	f.expect(f.put(c, "8", `{}`), nil)
+	f.expect(f.put(c, "9", `{"loads": [{"bus": 1, "mw": 11}]}`), nil) // what was planned does not keep out the loads
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 
 	"tieline.dev/tieline/internal/grid"
@@ -39,7 +40,8 @@ func (e *Error) Is(target error) bool {
 	return false
 }
 
-// PutInputs gives the agent changes that hold from an interval on.
+// PutInputs gives the agent changes that hold from an interval on. Each list that is not nil
+// replaces the one given for that interval before.
 func (c *Client) PutInputs(ctx context.Context, interval uint64, changes grid.Inputs) error {
 	return c.PutInputsAfter(ctx, interval, 0, changes)
 }
@@ -55,17 +57,32 @@ func (c *Client) PutInputsAfter(ctx context.Context, interval, after uint64, cha
 	return err
 }
 
+// Inputs reads an interval's inputs back.
+func (c *Client) Inputs(ctx context.Context, interval uint64) (*IntervalInputs, error) {
+	return get[IntervalInputs](ctx, c, fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval))
+}
+
+// DeleteInputs takes back one list of an interval's inputs or, with no name, all of them.
+func (c *Client) DeleteInputs(ctx context.Context, interval uint64, list string) error {
+	_, err := c.do(ctx, http.MethodDelete, path.Join(fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval), list), nil)
+	return err
+}
+
 // Dispatch asks what holds for the region now.
 func (c *Client) Dispatch(ctx context.Context) (*Dispatch, error) {
-	body, err := c.do(ctx, http.MethodGet, fmt.Sprintf("/v1/regions/%d/dispatch", c.Region), nil)
+	return get[Dispatch](ctx, c, fmt.Sprintf("/v1/regions/%d/dispatch", c.Region))
+}
+
+func get[T any](ctx context.Context, c *Client, path string) (*T, error) {
+	body, err := c.do(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}
-	d := new(Dispatch)
-	if err := json.Unmarshal(body, d); err != nil {
+	answer := new(T)
+	if err := json.Unmarshal(body, answer); err != nil {
 		return nil, fmt.Errorf("%s is not an agent's API: %w", c.URL, err)
 	}
-	return d, nil
+	return answer, nil
 }
 
 // Ready returns nil if every agent of the process can take part in an interval.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,6 +38,16 @@ type statedInputs struct {
 		Branch *int
 		Status *bool
 	}
+	Ratings []struct {
+		Branch *int
+		RateA  *float64 `json:"rate_a"`
+		RateC  *float64 `json:"rate_c"`
+	}
+	Interfaces []struct {
+		Interface *int
+		MinMW     *grid.Bound `json:"min_mw"`
+		MaxMW     *grid.Bound `json:"max_mw"`
+	}
 }
 
 type statedPoint struct{ MW, Price *float64 }
@@ -44,10 +55,14 @@ type statedPoint struct{ MW, Price *float64 }
 // decodeInputs is strict, because a misspelt or missing field would otherwise
 // read as a load of 0 MW, a free offer or a line out of service.
 func decodeInputs(body io.Reader) (grid.Inputs, error) {
+	text, err := io.ReadAll(body)
+	if err != nil {
+		return grid.Inputs{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
 	var stated *statedInputs
-	d := json.NewDecoder(body)
+	d := json.NewDecoder(bytes.NewReader(text))
 	d.DisallowUnknownFields()
-	err := d.Decode(&stated)
+	err = d.Decode(&stated)
 	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && e.Field != "" {
 		err = fmt.Errorf("%s cannot be the %s given here", strings.ToLower(e.Field), e.Value)
 	}
@@ -57,12 +72,58 @@ func decodeInputs(body io.Reader) (grid.Inputs, error) {
 	if _, err := d.Token(); err != io.EOF || stated == nil {
 		return grid.Inputs{}, fmt.Errorf("%w: the body must be one JSON object", ErrInvalid)
 	}
+	if name := repeatedField(text); name != "" {
+		return grid.Inputs{}, fmt.Errorf("%w: one object has the field %.40q twice", ErrInvalid, name)
+	}
 	return stated.complete()
+}
+
+// repeatedField returns a name that some object of valid JSON has twice, or "". Package json
+// would keep the last of the two values, and takes capitals for small letters.
+func repeatedField(text []byte) string {
+	var names [][]byte // of the objects that are open
+	var starts []int   // where each object's begin among those
+	var last []byte    // the last string
+	for i := 0; i < len(text); i++ {
+		switch text[i] {
+		case '"':
+			start := i
+			for i++; text[i] != '"'; i++ {
+				if text[i] == '\\' {
+					i++
+				}
+			}
+			last = text[start+1 : i]
+		case '{':
+			starts = append(starts, len(names))
+		case '}':
+			names, starts = names[:starts[len(starts)-1]], starts[:len(starts)-1]
+		case ':':
+			if slices.ContainsFunc(names[starts[len(starts)-1]:], func(name []byte) bool { return bytes.EqualFold(name, last) }) {
+				return string(last)
+			}
+			names = append(names, last)
+		}
+	}
+	return ""
+}
+
+// emptyAs returns an empty list if a request has the list, and nil if it does not.
+func emptyAs[T, S any](stated []S) []T {
+	if stated == nil {
+		return nil
+	}
+	return make([]T, 0, len(stated))
 }
 
 func (s *statedInputs) complete() (in grid.Inputs, err error) {
 	lacks := func(list string, i int, fields string) (grid.Inputs, error) {
 		return grid.Inputs{}, fmt.Errorf("%w: %s[%d] needs %s", ErrInvalid, list, i, fields)
+	}
+	in = grid.Inputs{
+		Loads: emptyAs[grid.Load](s.Loads), Offers: emptyAs[grid.Offer](s.Offers), Curves: emptyAs[grid.OfferCurve](s.Curves),
+		Ramps: emptyAs[grid.Ramp](s.Ramps), Telemetry: emptyAs[grid.Telemetry](s.Telemetry), Outages: emptyAs[grid.Outage](s.Outages),
+		Ratings: emptyAs[grid.Rating](s.Ratings), Interfaces: emptyAs[grid.InterfaceLimit](s.Interfaces),
 	}
 	for i, l := range s.Loads {
 		if l.Bus == nil || l.MW == nil {
@@ -107,6 +168,18 @@ func (s *statedInputs) complete() (in grid.Inputs, err error) {
 			return lacks("outages", i, "branch and status")
 		}
 		in.Outages = append(in.Outages, grid.Outage{Branch: *o.Branch, InService: *o.Status})
+	}
+	for i, r := range s.Ratings {
+		if r.Branch == nil || r.RateA == nil && r.RateC == nil {
+			return lacks("ratings", i, "branch, and rate_a or rate_c")
+		}
+		in.Ratings = append(in.Ratings, grid.Rating{Branch: *r.Branch, RateA: r.RateA, RateC: r.RateC})
+	}
+	for i, l := range s.Interfaces {
+		if l.Interface == nil || l.MinMW == nil && l.MaxMW == nil {
+			return lacks("interfaces", i, "interface, and min_mw or max_mw")
+		}
+		in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: *l.Interface, MinMW: l.MinMW, MaxMW: l.MaxMW})
 	}
 	return in, nil
 }

@@ -1,12 +1,13 @@
 // Package operator is the border between an agent and the company that runs it:
-// loads, offers, ramp rates, telemetry and outages go in, and the set points and
-// prices in force come out. Nothing in it talks to the pool.
+// loads, offers, ramp rates, telemetry, outages, ratings and interface limits go in, and
+// the set points and prices in force come out. Nothing in it talks to the pool.
 //
 // Inputs come from the workload.ScheduleFiles in the region's inputs
 // folder, or over HTTP with the region's bearer token:
 //
 //	PUT /v1/regions/{region}/inputs/{interval}[?after={interval}]
 //
+// A request replaces only the lists that it has. GET and DELETE read them and take them back.
 // docs/agent-openapi.yaml describes that and the rest of the API.
 //
 // Either way an input is a change that holds from its interval on. For each

@@ -89,6 +89,9 @@ func (in *Inputs) readFiles() {
 		schedule, err = workload.ParseSchedule(contents, in.base)
 	}
 	if err == nil {
+		err = in.checkUncrossed(schedule, in.given)
+	}
+	if err == nil {
 		err = in.checkFileBounds(schedule)
 	}
 	if err != nil {

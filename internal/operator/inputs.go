@@ -24,23 +24,25 @@ var (
 	ErrTooMany     = errors.New("the agent holds all the inputs that it has room for")
 )
 
-// lostKey is in the store from when it is found damaged until the next Put.
-const lostKey = "lost"
+// damagedKey is in the store from when it is found damaged until inputs are restated.
+const damagedKey = "lost"
 
 // Inputs holds one region's data for every interval. It is safe for concurrent
 // use. What it has accepted is durable, and lies apart from the agent's data
 // folder: that one can be emptied and refilled by the pool, and this cannot.
 type Inputs struct {
 	base    *grid.Region
-	bounds  grid.LoadBounds
+	bounds  grid.InputBounds
 	dir     string
 	changed chan struct{}
 
-	mu    sync.Mutex
-	store *disk.Store
-	lost  bool // the store has lost inputs that were confirmed
-	given map[uint64]given
-	files files
+	mu      sync.Mutex
+	store   *disk.Store
+	damaged bool // the store has lost inputs that were confirmed
+	given   map[uint64]given
+	files   files
+	// unusable is why the last Open failed. Only a change to the region's file can cause that.
+	unusable error
 
 	intake Intake
 
@@ -48,21 +50,22 @@ type Inputs struct {
 	data    *grid.Region // that data, unless it was fixed before this start
 	dated   uint64       // the interval that it dates from
 	settled uint64
+	signed  uint64 // the interval that the region's inputs date from in the dispatch in force
 }
 
 // OpenInputs reads the files in dir, and what was accepted earlier from kept.
-func OpenInputs(base *grid.Region, bounds grid.LoadBounds, dir string, kept disk.FS) (*Inputs, error) {
+func OpenInputs(base *grid.Region, bounds grid.InputBounds, dir string, kept disk.FS) (*Inputs, error) {
 	store, err := disk.OpenStore(kept)
 	if err != nil {
 		return nil, err
 	}
 	in := &Inputs{base: base, bounds: bounds, dir: dir, changed: make(chan struct{}, 1), store: store, given: map[uint64]given{}}
 	stored := store.All()
-	_, in.lost = stored[lostKey]
+	_, in.damaged = stored[damagedKey]
 	if store.Damaged() {
-		in.lost = true
+		in.damaged = true
 		// Should this fail, the damage is still there to be found next time.
-		_ = store.Write([]disk.Change{{Key: lostKey, Value: []byte{1}}})
+		_ = store.Write([]disk.Change{{Key: damagedKey, Value: []byte{1}}})
 	}
 	for key, value := range stored {
 		if strings.HasPrefix(key, givenPrefix) {
@@ -103,15 +106,40 @@ func (in *Inputs) Open(interval uint64, exact bool) (data *grid.Region, dated ui
 	if in.files.schedule == nil {
 		return nil, 0
 	}
-	if _, given := in.given[interval]; (exact || in.lost) && !given && uint64(in.files.schedule.Last()) < interval {
+	_, given := in.given[interval]
+	filed := uint64(in.files.schedule.Last()) >= interval
+	if exact && !given && !filed || in.damaged && !filed || in.forgotten(interval) {
 		return nil, 0
 	}
 	data, err := in.at(interval, in.given)
+	in.unusable = err
 	if err != nil {
-		return nil, 0 // not reached: each change was checked against the base case
+		return nil, 0
 	}
 	in.opened, in.data, in.dated = interval, data, in.dateOf(interval) // an earlier one only if the clock was put back
 	return in.data, in.dated
+}
+
+// forgotten reports whether the disk has lost inputs that the agent has signed for, and nothing up
+// to an interval has made that good. An empty or old disk looks whole, but the dispatch in force
+// says from which interval the region's inputs dated. The region then sits out, since being held
+// at the last dispatch is nearer the truth than the base case is, or last week's loads.
+//
+// To be as new is not enough: {} or a planned outage would pass the old loads off as fresh.
+// It takes a request that restates them, or files that reach as far, since those hold their own past.
+func (in *Inputs) forgotten(interval uint64) bool {
+	if _, held := in.given[in.signed]; held || in.signed == 0 {
+		return false
+	}
+	if files := in.files.schedule; files != nil && uint64(files.LastThrough(int(min(interval, grid.MaxID)))) >= in.signed {
+		return false
+	}
+	for n, g := range in.given {
+		if g.Restates && in.signed <= n && n <= interval {
+			return false
+		}
+	}
+	return true
 }
 
 // Release undoes Open, for an agent whose clock had it open an interval early. Otherwise its
@@ -136,12 +164,12 @@ func (in *Inputs) dateOf(interval uint64) uint64 {
 	return dated
 }
 
-// Passed notes what the pool has settled, and the last interval in which it
-// used this region's data. After a restart, that is how the past is known.
-func (in *Inputs) Passed(settled, covered uint64) {
+// Passed notes what the pool has settled, the last interval in which it used this region's
+// data, and the interval that those dated from. After a restart, that is how the past is known.
+func (in *Inputs) Passed(settled, covered, dated uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.settled = settled
+	in.settled, in.signed = settled, dated
 	if covered > in.opened {
 		in.opened, in.data = covered, nil
 	}
@@ -200,10 +228,16 @@ func (in *Inputs) Status() InputStatus {
 	for n := range in.given {
 		s.Newest = max(s.Newest, n)
 	}
-	if in.files.problem != nil {
+	const cure = "the region sits out until all are sent again, with a list of loads and without \"after\""
+	switch {
+	case in.files.problem != nil:
 		s.Problem = in.files.problem.Error()
-	} else if in.lost {
-		s.Problem = "the disk has lost inputs that were accepted; send all of them again"
+	case in.damaged:
+		s.Problem = "the disk has lost inputs that were accepted; " + cure
+	case in.forgotten(max(in.opened, in.settled) + 1):
+		s.Problem = fmt.Sprintf("the agent has signed for inputs of interval %d, which it no longer has; %s", in.signed, cure)
+	case in.unusable != nil:
+		s.Problem = "the inputs do not fit the region's file: " + in.unusable.Error()
 	}
 	return s
 }

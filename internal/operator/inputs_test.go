@@ -18,7 +18,9 @@ func testRegion() *grid.Region {
 		ID:    7,
 		Buses: []grid.Bus{{ID: 1, LoadMW: 10}, {ID: 2, LoadMW: 20}},
 		Gens:  []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 100, C1: 30}},
-		Lines: []grid.Branch{{ID: 1, From: 1, To: 2, InService: true, MWPerRad: 100}},
+		Lines: []grid.Branch{{ID: 1, From: 1, To: 2, InService: true, MWPerRad: 100, LimitMW: 50}},
+
+		Interfaces: []grid.LimitedInterface{{Interface: grid.Interface{ID: 5, Branches: []int{1}}, MinMW: -10, MaxMW: 25}},
 	}
 }
 
@@ -26,7 +28,7 @@ type fixture struct {
 	*testing.T
 	*Inputs
 	folder     string
-	configured grid.LoadBounds
+	configured grid.InputBounds
 	disk       *disktest.FS
 }
 
@@ -112,7 +114,7 @@ func TestAnOpenIntervalKeepsItsData(t *testing.T) {
 	f.expectLoads(3, false, 12, 21)
 
 	f.restart()
-	f.Passed(2, 2)
+	f.Passed(2, 2, 2)
 	f.expect(f.Put(2, 0, load(1, 13)), ErrOpened)
 }
 
@@ -202,4 +204,49 @@ func TestStorageIsBoundedAndForgetsNothingInForce(t *testing.T) {
 		f.given[1000+n] = given{}
 	}
 	f.expect(f.Put(301, 0, load(1, 1)), ErrTooMany)
+}
+
+func TestInputsOlderThanThoseLastSignedAreNeverBid(t *testing.T) {
+	for _, disk := range []string{"empty", "old"} {
+		f := newBounded(t)
+		f.expect(f.Put(1, 0, load(1, 50)), nil)
+		f.expect(f.Put(4, 0, grid.Inputs{Outages: []grid.Outage{{Branch: 1}}}), nil)
+		old := f.disk.Clone()
+		f.expect(f.Put(2, 0, load(1, 52)), nil)
+		f.disk = old
+		if disk == "empty" {
+			f.disk = disktest.New()
+		}
+		f.restart()
+		f.Passed(2, 2, 2)
+		f.expect(f.Put(2, 0, grid.Inputs{}), nil) // a late retry
+		f.expectLoads(3, false)
+		f.expectLoads(4, false) // a planned outage is no news of the loads
+		f.expect(f.Put(5, 0, grid.Inputs{}), nil)
+		f.expect(f.Put(6, 5, load(2, 21)), nil)
+		f.expect(f.Put(90, 0, load(2, 21)), nil)
+		f.expectLoads(6, false)
+		if problem := f.Status().Problem; !strings.Contains(problem, "signed for inputs of interval 2") {
+			t.Errorf("with an %s disk the problem is %q", disk, problem)
+		}
+		f.expect(f.Put(7, 0, load(1, 70)), nil) // no jump, though far from what the disk has
+		f.expectLoads(7, false, 70, 21)
+	}
+}
+
+func TestALongAbsenceIsNotTakenForALossOfInputs(t *testing.T) {
+	f := newFixture(t)
+	for n := uint64(1); n <= 20; n++ {
+		f.expect(f.Put(n, n-1, grid.Inputs{}), nil)
+		f.Passed(n, min(n, 2), min(n, 2))
+	}
+	f.expectLoads(21, false, 10, 20)
+}
+
+func TestAnIntervalThatWasOpenedEarlyTakesInputsAgain(t *testing.T) {
+	f := newFixture(t)
+	f.expectLoads(1, false, 10, 20)
+	f.Release(1)
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	f.expectLoads(1, false, 11, 20)
 }

@@ -20,7 +20,16 @@ func TestBadMarketInputsNameTheirFieldAndChangeNothing(t *testing.T) {
 		"needs at least one point":              `"curves": [{"gen": 1}]`,
 		"curves[0] needs":                       `"curves": [{"gen": 1, "points": [{"mw": 1}]}]`,
 		`unknown field "cost"`:                  `"curves": [{"gen": 1, "points": [{"mw": 1, "cost": 1}]}]`,
-		"a ramp rate is -1":                     `"ramps": [{"gen": 1, "up": -1, "down": 1}, {"gen": 1, "up": 1, "down": 1}]`,
+		"a ramp rate is -1":                     `"ramps": [{"gen": 1, "up": -1, "down": 1}]`,
+		"ramps[1] gives generator 1 again":      `"ramps": [{"gen": 1, "up": 2, "down": 1}, {"gen": 1, "up": 1, "down": 1}]`,
+		`has the field "Loads" twice`:           `"Loads": []`,
+		`has the field "mw" twice`:              `"telemetry": [{"gen": 1, "mw": 1, "mw": 2}]`,
+		"has no branch 2":                       `"ratings": [{"branch": 2, "rate_a": 1}]`,
+		"rate_c is -1":                          `"ratings": [{"branch": 1, "rate_c": -1}]`,
+		"ratings[0] needs":                      `"ratings": [{"branch": 1}]`,
+		"has no interface 2":                    `"interfaces": [{"interface": 2, "max_mw": 1}]`,
+		"min_mw 30 is above max_mw 25":          `"interfaces": [{"interface": 5, "min_mw": 30}]`,
+		"interfaces[0] needs":                   `"interfaces": [{"interface": 5}]`,
 		"ramps[0] needs":                        `"ramps": [{"gen": 1, "up": 1}]`,
 		"telemetry.mw cannot be the string":     `"telemetry": [{"gen": 1, "mw": "NaN"}]`,
 		"has no generator 2":                    `"telemetry": [{"gen": 2, "mw": 1}]`,
@@ -43,8 +52,8 @@ func TestEachPartOfAnOfferStaysUntilItIsReplaced(t *testing.T) {
 		if random.IntN(12) == 0 {
 			in.Offers = []grid.Offer{{Gen: 1, MaxMW: v, Polynomial: &grid.Polynomial{C1: v}}}
 		}
-		if random.IntN(2) == 0 {
-			in.Offers = append(in.Offers, grid.Offer{Gen: 1, MaxMW: v + 0.5})
+		if random.IntN(2) == 0 && in.Offers == nil {
+			in.Offers = []grid.Offer{{Gen: 1, MaxMW: v + 0.5}}
 		}
 		if random.IntN(12) == 0 {
 			in.Curves = []grid.OfferCurve{{Gen: 1, Points: grid.Curve{{Price: v}}}}

@@ -115,12 +115,25 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 	const inputs = "/v1/regions/7/inputs/"
 	s.call(http.StatusServiceUnavailable, "GET", "/readyz", "", "")
 	s.call(http.StatusNoContent, "PUT", inputs+"1", "ours", `{"loads": [{"bus": 1, "mw": 5}], "outages": [{"branch": 1, "status": true}],
-		"offers": [{"gen": 1, "pmin": 0, "pmax": 90, "c2": 0, "c1": 30}, {"gen": 1, "pmin": 0, "pmax": 80}],
+		"offers": [{"gen": 1, "pmin": 0, "pmax": 90, "c2": 0, "c1": 30}],
+		"ratings": [{"branch": 1, "rate_a": 40}], "interfaces": [{"interface": 5, "min_mw": "-Inf", "max_mw": 0}],
 		"curves": [{"gen": 1, "points": [{"mw": 0, "price": 30}]}], "ramps": [{"gen": 1, "up": 2, "down": 3}], "telemetry": [{"gen": 1, "mw": 9}]}`)
 	data, _ := s.Open(1, true)
 	s.bounds.MaxLoadMW = 100
 	s.call(http.StatusUnprocessableEntity, "PUT", inputs+"2", "ours", `{"loads": [{"bus": 1, "mw": 500}]}`)
-	s.call(http.StatusConflict, "PUT", inputs+"1", "ours", `{}`)
+	s.call(http.StatusConflict, "PUT", inputs+"1", "ours", `{"loads": []}`)
+	s.call(http.StatusNoContent, "PUT", inputs+"9", "ours", `{"offers": [{"gen": 1, "pmin": 0, "pmax": 80}]}`)
+	for _, path := range []string{inputs + "1", inputs + "2", "/v1/regions/7/inputs"} {
+		s.call(http.StatusUnauthorized, "GET", path, "theirs", "")
+		s.call(http.StatusOK, "GET", path, "ours", "")
+	}
+	s.call(http.StatusBadRequest, "GET", inputs+"0", "ours", "")
+	s.call(http.StatusConflict, "DELETE", inputs+"1", "ours", "")
+	s.call(http.StatusBadRequest, "DELETE", inputs+"9/offer", "ours", "")
+	for _, path := range []string{inputs + "9/offers", inputs + "9"} {
+		s.call(http.StatusUnauthorized, "DELETE", path, "theirs", "")
+		s.call(http.StatusNoContent, "DELETE", path, "ours", "")
+	}
 	s.call(http.StatusPreconditionFailed, "PUT", inputs+"3?after=2", "ours", `{}`)
 	s.call(http.StatusUnauthorized, "PUT", inputs+"2", "theirs", `{}`)
 	s.call(http.StatusNotFound, "GET", "/v1/regions/6/dispatch", "ours", "")

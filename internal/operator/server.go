@@ -47,10 +47,15 @@ type handler struct {
 // routes are the operations of docs/agent-openapi.yaml.
 func (s server) routes(metrics http.Handler) map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
-		"PUT /v1/regions/{region}/inputs/{interval}": s.guard(putInputs),
-		"GET /v1/regions/{region}/dispatch":          s.guard(getDispatch),
-		"GET /v1/regions/{region}/stream":            s.guard(getStream),
-		"GET /v1/regions/{region}/detail":            s.guard(getDetail),
+		"PUT /v1/regions/{region}/inputs/{interval}":           s.guard(putInputs),
+		"GET /v1/regions/{region}/inputs/{interval}":           s.guard(getInputs),
+		"DELETE /v1/regions/{region}/inputs/{interval}":        s.guard(deleteInputs),
+		"DELETE /v1/regions/{region}/inputs/{interval}/{list}": s.guard(deleteInputs),
+		"GET /v1/regions/{region}/inputs":                      s.guard(getHeld),
+
+		"GET /v1/regions/{region}/dispatch": s.guard(getDispatch),
+		"GET /v1/regions/{region}/stream":   s.guard(getStream),
+		"GET /v1/regions/{region}/detail":   s.guard(getDetail),
 
 		"GET /v1/openapi.yaml": getOpenAPI,
 		"GET /livez":           func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") },
@@ -138,6 +143,38 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 		return
 	}
 	region.Inputs.turnAway(interval, err)
+	replyRejected(w, err)
+}
+
+// intervalOf is the interval in a request's path, or 0, which is no valid one.
+func intervalOf(r *http.Request) uint64 {
+	interval, _ := strconv.ParseUint(r.PathValue("interval"), 10, 64)
+	return interval
+}
+
+func getInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	read, err := region.Inputs.Read(intervalOf(r))
+	if err != nil {
+		replyRejected(w, err)
+		return
+	}
+	reply(w, http.StatusOK, read)
+}
+
+func getHeld(w http.ResponseWriter, _ *http.Request, region Region) {
+	reply(w, http.StatusOK, region.Inputs.Held())
+}
+
+func deleteInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	if err := region.Inputs.Delete(intervalOf(r), r.PathValue("list")); err != nil {
+		region.Inputs.turnAway(intervalOf(r), err)
+		replyRejected(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func replyRejected(w http.ResponseWriter, err error) {
 	status := http.StatusServiceUnavailable // the disk failed: try again
 	for reason, its := range statuses {
 		if errors.Is(err, reason) {
