@@ -24,7 +24,7 @@ func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
 		if err := set.Parse(strings.Fields(args)); err != nil {
 			t.Fatal(err)
 		}
-		if s, err := flags.founding(time.Now(), marketFor("", nil)); err != nil || describeMarket(s.Market) != want {
+		if s, err := flags.founding(time.Now(), marketFor("", new(workload.Workload))); err != nil || describeMarket(s.Market) != want {
 			t.Errorf("%q gives %s, and %v", args, describeMarket(s.Market), err)
 		}
 	}

@@ -57,8 +57,12 @@ func (a *Agent) open() {
 	if !settings.OnDemand() {
 		opened = settings.Opening(number)
 		early, over := now.Before(opened), !now.Before(opened.Add(settings.Deadline()))
-		if over || early && a.interval != nil && a.interval.answered == nil {
-			a.interval = nil
+		switch {
+		case a.interval == nil:
+		case over:
+			a.withdraw("the interval's deadline has passed, by this machine's clock")
+		case early && a.interval.answered == nil:
+			a.withdraw("this machine's clock has been put back to before the opening")
 		}
 		if early || over {
 			return
@@ -72,6 +76,11 @@ func (a *Agent) open() {
 			a.event(protocol.Event{Kind: protocol.Opened})
 		}
 	}
+}
+
+func (a *Agent) withdraw(why string) {
+	a.event(protocol.Event{Kind: protocol.Withdrew, Detail: why})
+	a.interval = nil
 }
 
 // begin starts a life in the open interval, with an opening report. If the

@@ -35,7 +35,7 @@ type complaint struct {
 var levels = map[protocol.EventKind]slog.Level{
 	protocol.Acted: slog.LevelDebug, protocol.Certified: slog.LevelDebug,
 	protocol.Refused: slog.LevelWarn, protocol.Rejected: slog.LevelWarn, protocol.Declined: slog.LevelWarn,
-	protocol.Deposed: slog.LevelWarn, protocol.Absent: slog.LevelWarn, protocol.LeftOut: slog.LevelWarn,
+	protocol.Deposed: slog.LevelWarn, protocol.Absent: slog.LevelWarn, protocol.LeftOut: slog.LevelWarn, protocol.Withdrew: slog.LevelWarn,
 	protocol.Proved: slog.LevelError, protocol.Trouble: slog.LevelError,
 }
 

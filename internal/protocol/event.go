@@ -34,6 +34,7 @@ const (
 	Declined  EventKind = "declined" // its part of a dispatch failed its check
 	Sealed    EventKind = "sealed"   // it passed, and the agent gave its share of the seal
 	Confirmed EventKind = "confirmed"
+	Withdrew  EventKind = "withdrew" // from an interval that its clock says is not open
 	LeftOut   EventKind = "left_out" // of a saved dispatch; Detail has what the agent knows of the cause
 )
 
