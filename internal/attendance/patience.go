@@ -49,12 +49,16 @@ func (r *Register) charge(position int, now, elapsed time.Duration) {
 		r.heldUp = true
 	}
 	unheard := now - max(a.heardAt, r.deafAt) // not counting time in which this replica's own links were down
+	wrongClock := r.clockRulesOut(a, now)
 	spent := func(percent time.Duration) bool {
-		return a.late >= r.timing.Allowance()*percent/100 ||
-			unheard >= r.timing.Patience*percent/100 && r.opening.QuorateFor(r.goneWait()*percent/100, now)
+		gone := unheard >= r.timing.Patience*percent/100 || wrongClock
+		return a.late >= r.timing.Allowance()*percent/100 || gone && r.opening.QuorateFor(r.goneWait()*percent/100, now)
 	}
 	a.mayBeOut = a.mayBeOut || spent(witnessPercent)
-	if spent(100) {
+	switch {
+	case spent(100) && wrongClock:
+		r.leaveOut(position, "by its own clock the interval is not open", now)
+	case spent(100):
 		r.leaveOut(position, a.owed(oldest), now)
 	}
 }

@@ -38,7 +38,8 @@ type Register struct {
 // An agent is what the register holds of one.
 type agent struct {
 	heardAt   time.Duration
-	lives     int // how often it has opened the interval
+	lives     int     // how often it has opened the interval
+	window    *window // nil if it has reported since it last said what its clock shows
 	keepingUp bool
 	awaited   time.Duration // by rolls, beyond their short grace
 
@@ -133,7 +134,7 @@ func (r *Register) Reported(position int, round uint64, newLife bool, now time.D
 	r.Heard(position, now)
 	a := &r.agents[position]
 	a.debts = slices.DeleteFunc(a.debts, func(d debt) bool { return newLife || d.round <= round })
-	a.silence = 0
+	a.silence, a.window = 0, nil
 	if !newLife {
 		a.repeats = max(a.repeats-1, 0)
 		return

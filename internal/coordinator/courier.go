@@ -77,7 +77,9 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
 	c.past.Saw(pool.Agent(region), m.Position)
 	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
-	if m.Interval == c.it.number {
+	if m.Interval != c.it.number {
+		c.it.register.Clock(position, c.it.number, time.UnixMilli(m.ClockMs), c.now())
+	} else {
 		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
 		c.it.opening.note(region, c.clock.Wall.Add(-age))
 		c.it.register.Sending(position, m.ReportBytes)

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,6 +27,36 @@ func onTheClock(what Harm, lasts time.Duration) Scenario {
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: Agents(1), For: lasts, What: what})
 	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 60_000, 75_000, 4
 	return s
+}
+
+func TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	const twoIntervals = 170 * time.Second
+	silent := onTheClock(Cut(Both), twoIntervals)
+	silent.Faults[0].At, silent.Faults[0].For = Moment{Interval: 2, Message: "Update"}, 95*time.Second
+	cost := play(t, silent, savedWithin(time.Minute)).Intervals
+	for by, cause := range map[time.Duration]string{-30 * time.Second: "clock is behind", 70 * time.Second: "clock is ahead", time.Hour: "clock is ahead"} {
+		t.Run(by.String(), func(t *testing.T) {
+			t.Parallel()
+			s, said := onTheClock(startsWithClockOff(by), twoIntervals), ""
+			s.Events = func(_ pool.Party, e protocol.Event) {
+				if e.Kind == protocol.LeftOut {
+					said = e.Detail
+				}
+			}
+			r := play(t, s, savedWithin(time.Minute))
+			for n := uint64(2); n <= 3; n++ {
+				took := r.Intervals[n].Took()
+				t.Logf("interval %d took %v, and %v with a silent agent", n, took, cost[n].Took())
+				if took > cost[n].Took()+glance {
+					t.Errorf("interval %d took longer than with a silent agent", n)
+				}
+			}
+			if absent := r.Intervals[4].Outcome.Head.Absent; len(absent) > 0 || !strings.Contains(said, cause) {
+				t.Errorf("%v are absent once the clock is right; the agent said %q", absent, said)
+			}
+		})
+	}
 }
 
 func TestAgentThatOpenedEarlyOpensAgainOnceItsClockIsRight(t *testing.T) {
