@@ -21,7 +21,7 @@ No rival was built or measured; these are the rules and their reasons.
 | Files are checked for every interval to come in which they could change a load, and for the next one. | Whatever they say of the past takes effect in the next interval. |
 
 The first rule has a price: a wrong load that is sent again and again gets in at last, unless it is over `max_load_mw`.
-So [the guide](../docs/deployment.md#bounding-your-own-inputs) says to set both. The bounds cover loads alone, and stop no lie.
+So [the guide](../docs/deployment.md#bounding-your-own-inputs) says to set both. They stop no lie. [Other inputs](misread-inputs.md) now have bounds too.
 
 ## `tieline synth --market`
 
