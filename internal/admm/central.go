@@ -47,6 +47,7 @@ type copies struct {
 // copies opens every region cold, so that nothing that was sent in the rounds
 // before has any bearing on the central solve.
 func (m *market) copies(method Method) (*copies, error) {
+	m.meter.add(m.disclosedBuses(), copiedBusNs)
 	c := &copies{make([]*Region, len(m.in)), slices.Clone(m.in)}
 	return c, c.each(func(i int, in *Input) error {
 		r, err := in.Report.Disclosure.open(in.Equivalent, m.Penalties, method)
@@ -80,14 +81,18 @@ func (s *Solver) solveCentrally(m *market) (*Update, error) {
 		return s.schedule, nil
 	}
 	s.scheduled, s.disclosed = m.Penalties, slices.Clone(m.in)
+	unfit := c.strangest(m)
+	if unfit != nil { // the pool must be left the time to go on without that region
+		s.allow(unfitParts)
+	}
 	s.schedule, err = c.solve(m, centralBidRounds, s.Screening)
-	if _, failed := errors.AsType[*Failure](err); failed {
+	if _, failed := errors.AsType[*Failure](err); failed && !m.meter.exhausted() {
 		if c, err = m.copies(Method{}); err == nil {
 			s.schedule, err = c.solve(m, maxCentralRounds, s.Screening)
 		}
 	}
-	if failure, ok := errors.AsType[*Failure](err); ok {
-		return nil, m.explain(failure)
+	if _, failed := errors.AsType[*Failure](err); failed && unfit != nil {
+		return nil, unfit
 	}
 	return s.schedule, err
 }
@@ -111,7 +116,7 @@ func (c *copies) screened(solver *Solver, screening Screening) error {
 }
 
 func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, error) {
-	solver, work := NewSolver(m.Penalties), int64(0)
+	solver, work := &Solver{Penalties: m.Penalties, meter: m.meter}, int64(0)
 	if screening == nil {
 		screening = noScreening{}
 	} else if err := c.screened(solver, screening); err != nil {
@@ -134,7 +139,8 @@ func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, 
 		work += linear.work
 		return u, err
 	}
-	for round := uint64(1); round <= rounds && work < maxCentralWork; round++ {
+	for round := uint64(1); round <= rounds && work < maxCentralWork && !m.meter.exhausted(); round++ {
+		m.meter.add(m.disclosedBuses(), steppedBusNs)
 		for _, in := range c.in { // a schedule always has fine parts (see stiff.go), and plain copies stay plain
 			if r := in.Report; r != nil {
 				if r.Huge = true; r.Steps < bidStep-coldSteps {

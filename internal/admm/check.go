@@ -39,6 +39,7 @@ const (
 // inputs. Its verdict does not depend on what the solver has seen before, and
 // whether it is Contradicts does not depend on Overdue or Breached either.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
+	s.allow(1)
 	switch flaw, rest := s.examine(in, u); {
 	case flaw != nil:
 		return Contradicts

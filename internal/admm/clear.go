@@ -135,6 +135,9 @@ func (c *clearing) admit(rows []int, images []image) {
 	c.members = append(c.members, rows...)
 	c.images = append(c.images, images...)
 	d.response = extendResponse(d.response, c.images)
+	for _, im := range images {
+		c.meter.add(int64(len(c.images))*int64(im.end-im.start), blockedProductNs)
+	}
 	for k, j := range rows {
 		r, multiplier := &c.rows[j], c.point.multipliers[j]
 		c.member[j] = true

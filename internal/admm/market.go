@@ -30,6 +30,7 @@ type market struct {
 	breached  bool       // see Solver.Breached
 	// curtailShares and curtailedMW are by bus, and nil unless a held exchange gives way: see curtail.go.
 	curtailShares, curtailedMW []float64
+	meter                      *meter
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	budget, work  int64
 	auctionBudget int64 // for all tries at an auction together
@@ -51,7 +52,7 @@ type row struct {
 type rowKey struct{ region, branch, root int }
 
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
-	m := &market{network: n, Penalties: penalties, in: in, budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
+	m := &market{network: n, Penalties: penalties, in: in, meter: newMeter(), budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
 	m.auctionBudget = min(auctionBudgets*m.budget, maxAuctionWork)
 	if m.stiff = n.breakers; m.disclosed() || slices.ContainsFunc(in, Input.huge) {
 		m.stiff = slices.Repeat([]bool{true}, len(in))

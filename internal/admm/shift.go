@@ -45,6 +45,9 @@ func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
 		values[k] = x.Coarse
 	})
 	for k, j := range rows {
+		if f := s.rows[m.rows[j].key]; f == nil || &f.values[0] != &values[k][0] {
+			m.meterSolves(1)
+		}
 		s.rows[m.rows[j].key] = &shiftFactor{m.rows[j].terms, values[k], m.wide, s.solves}
 	}
 	return values

@@ -3,6 +3,7 @@ package admm
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tieline.dev/tieline/internal/grid"
 )
@@ -17,6 +18,9 @@ type Solver struct {
 	// it, a region that answers slowly and never settles could use up the interval.
 	// Time spent on rounds that the pool's minimum demands should not count.
 	Overdue bool
+	// TimeLeft is for the caller to set before each use. No call works for much longer than
+	// that, by the count of Worked. If it is 0, only the fixed bounds on work apply.
+	TimeLeft time.Duration
 	// Penalties are the pool's. The caller sets them before each use.
 	Penalties grid.Penalties
 	// Sums are the limits beyond the branches' own ratings. The caller sets them before each use.
@@ -28,6 +32,7 @@ type Solver struct {
 	// Screening finds the sums of a central solve, which ignores Sums. It may be nil.
 	Screening Screening
 
+	meter   *meter
 	network *network
 	factors *shiftFactors
 	// last holds the multipliers of the last update solved or found to follow.
@@ -71,6 +76,8 @@ func (s *Solver) market(in []Input) (*market, error) {
 	m := newMarket(s.network, in, s.Penalties)
 	m.breached = s.Breached
 	m.addSums(s.Sums)
+	m.meter = s.gauge()
+	m.meter.add(m.numbers(), reportNumberNs)
 	return m, nil
 }
 
@@ -83,6 +90,7 @@ func (s *Solver) market(in []Input) (*market, error) {
 // and an *Unfit if one region's disclosed figures are beyond the solver. It is
 // a *Failure if the inputs cannot be solved and no one region is to blame.
 func (s *Solver) Solve(in []Input) (*Update, error) {
+	s.allow(1)
 	m, err := s.market(in)
 	if err != nil {
 		return nil, err
@@ -118,9 +126,9 @@ func (s *Solver) refute(m *market) *Infeasible {
 // solve returns a point that clears the market, unless it runs out of work.
 func (m *market) solve(warm map[rowKey]float64, factors *shiftFactors) *point {
 	if m.anyReport(hasBids) || m.firstSum() < len(m.rows) {
-		return m.auction(warm, factors)
+		return m.metered(true, func() *point { return m.auction(warm, factors) })
 	}
-	return m.clear(warm, factors)
+	return m.metered(false, func() *point { return m.clear(warm, factors) })
 }
 
 // clear solves the market of the regions' models.

@@ -10,10 +10,11 @@ import (
 )
 
 // The range of figures that real grids have. A region may go beyond it, and
-// nothing comes of that unless a central solve fails.
+// nothing comes of that unless a central solve fails or takes too long.
 const (
 	ordinaryMW       = 1e5
 	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
+	ordinaryOutbidMW = 1e4 // see outbidMW
 	leastMWPerRad    = 1e-1
 	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
 	ordinaryLoopGain = 100 // MW of flow for each MW injected; over 1 only near series capacitors
@@ -28,44 +29,82 @@ type Unfit struct {
 }
 
 func (u *Unfit) Error() string {
-	return fmt.Sprintf("the central solve failed, and its %s is the most unusual figure in the pool", u.Figure)
+	return fmt.Sprintf("the central solve failed or took too long, and its %s is the most unusual figure in the pool", u.Figure)
 }
 
 // CheckUnfit reports whether the witness's own central solve also fails, and
 // points at that region. It takes as long as the leader's did.
 func (s *Solver) CheckUnfit(in []Input, region int) bool {
-	_, err := (&Solver{Penalties: s.Penalties, Screening: s.Screening}).Solve(in)
+	_, err := (&Solver{TimeLeft: s.TimeLeft, Penalties: s.Penalties, Screening: s.Screening}).Solve(in)
 	unfit, ok := errors.AsType[*Unfit](err)
 	return ok && unfit.Region == region
 }
 
-// explain turns the failure of a central solve into an *Unfit if it can. A region
+// strangest returns the region to leave out should the central solve fail, or nil. A region
 // whose figures are all ordinary is never blamed, whatever the others disclose.
-func (m *market) explain(failure *Failure) error {
-	c, err := m.copies(Method{})
-	if err != nil {
-		return failure
-	}
-	var blamed error = failure
+func (c *copies) strangest(m *market) (unfit *Unfit) {
 	worst := 1.0
 	for i, r := range c.regions {
 		if r == nil {
 			continue
 		}
-		if excess, figure := r.strangest(m.in[i].Saved); excess > worst {
-			worst, blamed = excess, &Unfit{r.data.ID, figure}
+		if o := r.strangest(m.in[i].Saved); o.excess > worst {
+			worst, unfit = o.excess, &Unfit{r.data.ID, o.figure}
 		}
 	}
-	return blamed
+	return unfit
 }
 
-// strangest returns the region's figure that is the largest multiple of the ordinary.
-func (r *Region) strangest(saved *StandIn) (excess float64, figure string) {
-	note := func(value, ordinary float64, format string, id int) {
-		if e := math.Abs(value) / ordinary; e > excess {
-			excess, figure = e, fmt.Sprintf(format, id)
+// Outlier names the figure for which the region could be left out of the interval that is
+// open, if it came to a central solve and that failed or took too long. It is empty if all
+// the region's loads and offers are ordinary. It is for the region's own operator.
+func (r *Region) Outlier() string {
+	if o := r.strangestAmount(); o.excess > 1 {
+		return o.figure
+	}
+	return ""
+}
+
+// outbidMW measures the offers that the penalty prices do not bound: supply that would pay more
+// to run than it costs to overload a line and dump another's output, and demand that would pay more
+// than it costs to overload a line and leave another's load unserved. Such an offer buys its way
+// through line after line, so each MW counts as many times as its price is beyond that bound.
+// It also returns the generator that adds most.
+func (r *Region) outbidMW() (totalMW float64, gen int) {
+	p, mostMW := r.data.Penalties, 0.0
+	for _, u := range r.units {
+		if u.kind != generator || p.LinePriceCap == 0 {
+			continue
+		}
+		mw := 0.0
+		if times := -u.offer(u.clip(0)) / (p.LinePriceCap + p.SurplusPrice); times > 1 {
+			mw += times * (u.MaxMW - u.clip(0))
+		}
+		if times := u.offer(u.clip(0)) / (p.LinePriceCap + p.ShortagePrice); times > 1 {
+			mw += times * (u.clip(0) - u.MinMW)
+		}
+		if totalMW += mw; mw > mostMW {
+			mostMW, gen = mw, u.ID
 		}
 	}
+	return totalMW, gen
+}
+
+// An oddity keeps the figure that is the largest multiple of the ordinary.
+type oddity struct {
+	excess float64
+	figure string
+}
+
+func (o *oddity) note(value, ordinary float64, format string, id int) {
+	if e := math.Abs(value) / ordinary; e > o.excess {
+		*o = oddity{e, fmt.Sprintf(format, id)}
+	}
+}
+
+// strangestAmount looks at the region's loads and offers.
+func (r *Region) strangestAmount() (o oddity) {
+	note := o.note
 	totalMW := 0.0
 	for _, b := range r.data.Buses {
 		totalMW += math.Abs(b.LoadMW + b.ShuntMW)
@@ -79,6 +118,15 @@ func (r *Region) strangest(saved *StandIn) (excess float64, figure string) {
 		note(largest([]float64{u.MinMW, u.MaxMW}), ordinaryMW, "limit on generator %d", u.ID)
 		note(largest([]float64{u.offer(u.MinMW), u.offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
 	}
+	outbidMW, gen := r.outbidMW()
+	note(outbidMW, ordinaryOutbidMW, "offer for generator %d, which outbids the penalty prices,", gen)
+	return o
+}
+
+// strangest looks at the region's network too.
+func (r *Region) strangest(saved *StandIn) oddity {
+	o := r.strangestAmount()
+	note := o.note
 	// A negative reactance can also cancel lines outside the region, which nothing
 	// here would show. But it did not in the last saved dispatch, so it is suspect
 	// only if the region's network has changed since.
@@ -101,5 +149,5 @@ func (r *Region) strangest(saved *StandIn) (excess float64, figure string) {
 			note(share.MWPerRad, ordinaryLoopGain, "series compensation around bus %d", id)
 		}
 	}
-	return excess, figure
+	return o
 }

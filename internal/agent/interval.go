@@ -97,6 +97,7 @@ func (a *Agent) begin() bool {
 		return false
 	}
 	a.describe(equivalent)
+	a.warnOfOutlier()
 	it.life, a.bornMs = protocol.RandomNumber(a.cfg.Random), max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
 	it.lives, it.after, it.answered, it.sent, it.offers = it.lives+1, 0, nil, nil, nil
 	if it.number == a.numbers.interval {
@@ -105,6 +106,17 @@ func (a *Agent) begin() bool {
 	}
 	a.sendReport(0, protocol.RandomHash(a.cfg.Random), values, nil)
 	return true
+}
+
+// warnOfOutlier tells the operator of a figure that may cost the region its place in an
+// interval. It speaks once for as long as that figure stays the worst.
+func (a *Agent) warnOfOutlier() {
+	figure := a.optimiser.Outlier()
+	if figure != "" && figure != a.outlier {
+		a.event(protocol.Event{Kind: protocol.Trouble, Detail: "the region's " + figure +
+			" is far beyond any real grid's; it is taken at its word, but the region will be left out if the pool cannot solve with it in time"})
+	}
+	a.outlier = figure
 }
 
 // describe sends the replicas the region's equivalent, if that has changed.
