@@ -166,6 +166,6 @@ class Pool:
         """One more interval with unchanged inputs: its seconds, and its outcome."""
         started = time.monotonic()
         for agent in self.agents:
-            self.until(agent, f"/v1/regions/{agent.removeprefix('agent-')}/inputs/{interval}", b"{}")
+            self.until(agent, f"/v1/regions/{agent.removeprefix('agent-')}/inputs/{interval}", b'{"loads": []}')
         body = self.until(self.replicas[0], f"/v1/intervals/{interval}")
         return time.monotonic() - started, json.loads(body)

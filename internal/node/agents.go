@@ -135,6 +135,7 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 	if err := n.build(n.now()); err != nil {
 		return nil, fmt.Errorf("%s: %w", party.Dir, err)
 	}
+	n.warnOfUnmappedInterfaces()
 	return n, nil
 }
 

@@ -191,10 +191,14 @@ func TestMetricsShowWhatOperatorsAlertOn(t *testing.T) {
 	for _, family := range must(p.replicas[1].Metrics().Gather()) {
 		have[family.GetName()] = true
 	}
-	for _, name := range []string{"dispatch_age_seconds", "events_total", "held_back", "leader", "barred_parties", "disk_errors_total", "agent_links"} {
+	for _, name := range []string{"dispatch_age_seconds", "events_total", "held_back", "leader", "barred_parties", "disk_errors_total", "agent_links",
+		"clock_offset_seconds", "sync_seconds"} {
 		if !have["tieline_"+name] {
 			t.Errorf("a replica has no metric %s", name)
 		}
+	}
+	if p.replicas[1].syncs.usual() == 0 {
+		t.Error("no sync was timed")
 	}
 	response := must(http.Get(p.operator(2).URL + "/metrics"))
 	defer response.Body.Close()
