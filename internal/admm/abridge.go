@@ -68,6 +68,7 @@ func (r Result) Restored(e *Equivalent) Result {
 func (s *StandIn) CodeAbridged(c *wire.Coder) {
 	c.Floats(&s.InjectionsMW)
 	wire.Each(c, &s.Guards, maxGuards, func(c *wire.Coder, l *Limit) { l.codeBounds(c) })
+	s.Ratings.Code(c)
 	codeMostlyZero(c, &s.SlackMW)
 }
 

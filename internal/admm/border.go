@@ -120,7 +120,7 @@ func (b *Boundary) acrossTie(i int, neighbours map[int]*Boundary) (tie grid.Bran
 	own, shadow := &b.Ties[i], 0.0
 	if far = neighbours[own.Neighbour]; far != nil {
 		if j, ok := findTie(far.Ties, own.ID); ok {
-			tie, err = joinTie(b.Region, own, far.Region, &far.Ties[j])
+			tie, err = joinTie(b.Region, new(b.RatedTie(i)), far.Region, new(far.RatedTie(j)))
 			farBus, _ = ownEnd(far.Buses, &far.Ties[j])
 			shadow = far.TieShadows[j]
 		}

@@ -246,7 +246,7 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 		if err != nil {
 			return err
 		}
-		s.report = &Report{Residuals: &Residuals{}, Exports: c.regions[i].statedExports()}
+		s.report = &Report{Ratings: c.regions[i].ratings, Residuals: &Residuals{}, Exports: c.regions[i].statedExports()}
 		claims[i] = c.regions[i].claim(s)
 		if err := claims[i].Result.Validate(); err != nil {
 			return err
@@ -262,7 +262,10 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 			errs[i] = fmt.Errorf("region %d: %w", in.Region, err)
 		}
 	})
-	return errors.Join(errs...)
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	return checkInterfaces(boundaries, k, everyInterface)
 }
 
 // probe returns the market in which the copies watch the lines that have

@@ -154,7 +154,7 @@ func TestARegionWillNotSignAWrongResult(t *testing.T) {
 		},
 		"a missing generator": func(r *Result, _ map[int]*Boundary) { r.Outputs.Gens = r.Outputs.Gens[1:] },
 		"a missing price":     func(r *Result, _ map[int]*Boundary) { r.Outputs.Prices = r.Outputs.Prices[1:] },
-		"a tie's limit":       func(r *Result, _ map[int]*Boundary) { r.Boundary.Ties[0].LimitMW++ },
+		"a tie's limit":       func(r *Result, _ map[int]*Boundary) { r.Boundary.Ratings.Ties[0].LimitMW++ },
 		"far angles":          func(_ *Result, far map[int]*Boundary) { shift(far[neighbour].Angles, 1e-6) },
 		"far prices":          func(_ *Result, far map[int]*Boundary) { shift(far[neighbour].Prices, 1e-4) },
 		"far shadow prices":   func(_ *Result, far map[int]*Boundary) { shift(far[neighbour].TieShadows, 1e-4) },

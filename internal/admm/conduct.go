@@ -39,6 +39,8 @@ func CheckAnswer(basedOn *Report, slice *Slice, answer *Report) error {
 		return errors.New("it miscounted the steps that it has taken")
 	case answer.Movable != basedOn.Movable:
 		return errors.New("its number of generators changed within the interval")
+	case !answer.Ratings.Equal(&basedOn.Ratings):
+		return errors.New("its ratings or interfaces changed within the interval")
 	case answer.Reach != nil && slice.Peak < probePrice:
 		return errors.New("it sent part of a proof of infeasibility, though prices were not running away")
 	case answer.Reach != nil && !slices.Equal(answer.Reach.Prices[:min(len(slice.Prices), len(answer.Reach.Prices))], slice.Prices):

@@ -43,7 +43,9 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 		{request, "would not disclose", func(x *exchange) { x.answer.Disclosure = nil }},
 		{request, "model blank", func(x *exchange) { x.answer.BaseMW[0] = 1 }},
 		{request, "not valid", func(x *exchange) { x.answer.Disclosure.Gens[0].MinMW = 1000 }},
-		{request, "other boundary buses or ties", func(x *exchange) { x.answer.Disclosure.Ties[0].LimitMW++ }},
+		{request, "other boundary buses or ties", func(x *exchange) { x.answer.Disclosure.Ties[0].MWPerRad++ }},
+		{request, "other ratings", func(x *exchange) { x.answer.Disclosure.Ties[0].LimitMW++ }},
+		{ordinary, "ratings or interfaces changed", func(x *exchange) { x.answer.Ratings.Ties[0].LimitMW++ }},
 		{schedule, "changed its data", func(x *exchange) { x.answer.Disclosure.Buses[0].LoadMW++ }},
 		{schedule, "would not settle", func(x *exchange) { x.answer.Residuals.Price = 1 }},
 	} {

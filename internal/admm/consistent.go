@@ -68,6 +68,9 @@ func (c Claim) consistent(o *grid.Outline, k leeway) error {
 	if err := cmp.Or(c.Result.checkPublished(), c.checkBinding()); err != nil {
 		return err
 	}
+	if !c.Result.Boundary.Ratings.Equal(&c.Report.Ratings) || !c.StandIn.Ratings.Equal(&c.Report.Ratings) {
+		return errors.New("its result or its stand-in has other ratings or interfaces than its report")
+	}
 	if c.Result.Boundary.LineCap != c.Penalties.LinePriceCap {
 		return errors.New("its result is for another cap on shadow prices than the pool's")
 	}
@@ -200,6 +203,9 @@ func (c Claim) checkGuards(o *grid.Outline, k leeway) error {
 	b, s := &c.Result.Boundary, c.StandIn
 	if s.SlackMW != b.SlackMW {
 		return errors.New("its stand-in and its boundary values differ on how far limits gave way")
+	}
+	if !b.statesLines(s.flowsMW(b.angles()), k*guardedMW) {
+		return errors.New("its stand-in and its boundary values differ on what its lines add to an interface")
 	}
 	drivenMW := make([]float64, len(b.Buses)) // by one radian at each
 	for _, l := range s.Equivalent.Links {

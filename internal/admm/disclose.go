@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -53,8 +54,19 @@ func (d *Disclosure) Code(c *wire.Coder) {
 			c.Float(&p.Price)
 		})
 	})
-	wire.Each(c, &d.Lines, maxEntries, codeBranch)
-	wire.Each(c, &d.Ties, maxTies, codeTie)
+	codeRatings := func(b *grid.Branch) {
+		codeRating(c, &b.LimitMW)
+		codeRating(c, &b.EmergencyMW)
+	}
+	wire.Each(c, &d.Lines, maxEntries, func(c *wire.Coder, b *grid.Branch) {
+		codeBranch(c, b)
+		codeRatings(b)
+	})
+	wire.Each(c, &d.Ties, maxTies, func(c *wire.Coder, t *grid.Tie) {
+		codeTie(c, t)
+		codeRatings(&t.Branch)
+	})
+	wire.Each(c, &d.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
 }
 
 // Code implements wire.Value.
@@ -66,7 +78,7 @@ func (s *Schedule) Code(c *wire.Coder) {
 
 func (d *Disclosure) equal(e *Disclosure) bool {
 	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
-		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties)
+		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)
 }
 
 // open starts a copy of the region, with the boundary of its equivalent. Its
@@ -88,7 +100,10 @@ func (r *Report) validateDisclosure(e *Equivalent) error {
 	if !within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil {
 		return errors.New("a report that discloses its data must leave its model blank")
 	}
-	_, err := r.Disclosure.open(e, grid.Penalties{}, Method{})
+	disclosed, err := r.Disclosure.open(e, grid.Penalties{}, Method{})
+	if err == nil && !disclosed.ratings.Equal(&r.Ratings) {
+		return errors.New("the disclosed data has other ratings or interfaces than the report")
+	}
 	return err
 }
 
@@ -106,7 +121,7 @@ func (r *Region) disclose(from *state, slice *Slice) (next *state, err error) {
 		residuals = &Residuals{}
 	}
 	next.report = &Report{BaseMW: make([]float64, len(slice.Prices)), Movable: from.report.Movable, Huge: from.report.Huge,
-		Residuals: residuals, Exports: r.statedExports(), Disclosure: &Disclosure{*r.data}}
+		Ratings: r.ratings, Residuals: residuals, Exports: r.statedExports(), Disclosure: &Disclosure{*r.data}}
 	return next, nil
 }
 
@@ -118,7 +133,7 @@ func (r *Region) adopt(slice *Slice) (*state, error) {
 		!ascending(plan.Binding, func(c Constraint) int { return c.Branch }) {
 		return nil, errors.New("a schedule needs one sane output for each unit and injection for each boundary bus, and its lines ascending")
 	}
-	s := &state{slice: slice, promisedMW: plan.InjectionsMW}
+	s := &state{slice: slice, promisedMW: slices.Clip(plan.InjectionsMW)}
 	for _, c := range plan.Binding {
 		l, ok := r.interior.line(c.Branch)
 		if !ok || c.Shadow == 0 || !within(maxMultiplier, c.Shadow) {
@@ -129,6 +144,13 @@ func (r *Region) adopt(slice *Slice) (*state, error) {
 	prices := r.prices(s, slice.Prices, s.shadows)
 	for i, u := range r.units { // the next interval starts from these
 		s.supplies = append(s.supplies, supply{mw: plan.OutputMW[i], price: prices[u.bus], slope: u.neutral})
+	}
+	if len(r.pinned) > 0 { // an ordinary round schedules their local flows too
+		angles := r.injections(s, func(_ *unit, s supply) float64 { return s.mw })
+		r.interior.spread(angles, sparse.Vector{})
+		for _, w := range r.pinned {
+			s.promisedMW = append(s.promisedMW, r.interior.flowMW(w.line, angles))
+		}
 	}
 	return s, nil
 }

@@ -87,12 +87,20 @@ func (m *market) sizesMW(p *point) *sizes {
 	}
 	for j := range m.rows {
 		s.rows[j] += m.weight(&m.rows[j])*s.angle + math.Abs(m.rows[j].shiftMW)
+		if sum := m.rows[j].sum; sum != nil {
+			for k, part := range sum.rows {
+				s.rows[j] += math.Abs(sum.Parts[k].Weight) * s.rows[part]
+			}
+		}
 	}
 	return s
 }
 
 // weight sums the sizes of a row's terms, as far as they magnify rounding.
 func (m *market) weight(r *row) (mwPerRad float64) {
+	if r.sum != nil { // its parts count for it
+		return 0
+	}
 	for _, t := range r.terms {
 		if m.stiff[r.input] {
 			mwPerRad += roundedWeight(t.MWPerRad)
@@ -111,23 +119,24 @@ func (m *market) faultOf(p *point, mismatchMW []float64, size *sizes) (worst fau
 		price := max(math.Abs(p.prices[e.From]), math.Abs(p.prices[e.To]))
 		near[e.From], near[e.To] = max(near[e.From], price), max(near[e.To], price)
 	}
+	net := m.net(p.multipliers)
 	for j := range m.rows {
 		r := &m.rows[j]
 		if j < len(m.roots) {
 			worst.note(m.breachMW(p, j), exactMW+relativeError*size.rows[j], "an island is out of balance", r.input)
 			continue
 		}
-		if p.multipliers[j] != 0 {
+		if r.sum == nil && net[j] != 0 {
 			weight := m.weight(r)
 			for _, t := range r.terms {
 				stiffness[r.start+t.Bus] += weight
-				near[r.start+t.Bus] = max(near[r.start+t.Bus], math.Abs(p.multipliers[j]))
+				near[r.start+t.Bus] = max(near[r.start+t.Bus], math.Abs(net[j]))
 			}
 		}
 		tolerance := 2*admitMW + relativeError/10*(size.total+size.rows[j])
 		worst.note(m.breachMW(p, j), tolerance, "a line is over its limit, or priced though under it", r.input)
 	}
-	strain, net := m.strain(p).Coarse, m.net(p.multipliers)
+	strain := m.strain(p).Coarse
 	m.checkOverloads(&worst, p, size.price)
 	for i := range m.in {
 		m.checkBids(&worst, p, net, i, size.price)

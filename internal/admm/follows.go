@@ -46,12 +46,17 @@ func (c Claim) follows(basedOn *Report, s *Slice, k leeway) error {
 		return fmt.Errorf("its injections are %.3g MW from those that its own report scheduled at these prices", mw)
 	}
 	// A guard is the line's limits less the flow that the region itself causes.
+	flowsMW := make(map[int]float64, len(basedOn.Watched))
 	for i, l := range basedOn.Watched {
 		localMW := promisedMW[len(e.Buses)+i]
+		flowsMW[l.Branch] = localMW + flowOf(l.Terms, s.angles())
 		if g := c.StandIn.guard(l.Branch); g != nil &&
 			(!slices.Equal(g.Terms, l.Terms) || !within(k*guardedMW, g.LowMW+localMW-l.LowMW, g.HighMW+localMW-l.HighMW)) {
 			return fmt.Errorf("its stand-in does not leave line %d the room that its own report scheduled", l.Branch)
 		}
+	}
+	if !b.statesLines(flowsMW, k*scheduledMW) {
+		return errors.New("its lines do not add to an interface what its own report scheduled")
 	}
 	return nil
 }
@@ -72,7 +77,7 @@ func (c Claim) followsSchedule(d *Disclosure, s *Slice, k leeway) error {
 	}
 	want := r.result(adopted)
 	if !b.Repeats(s) || !slices.Equal(b.Binding, want.Boundary.Binding) || !c.Result.Outputs.agree(want.Outputs) ||
-		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) {
+		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !b.statesLines(r.scheduledFlowsMW(adopted), k*scheduledMW) {
 		return errors.New("its result is not the schedule that it was sent")
 	}
 	const gap = 0.05 // half of what lies between followsLeeway and borderLeeway

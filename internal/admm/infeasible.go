@@ -31,7 +31,7 @@ type Weight struct {
 	Multiplier          float64
 }
 
-func (w Weight) key() rowKey { return rowKey{w.Region, w.Branch, w.Bus} }
+func (w Weight) key() rowKey { return rowKey{region: w.Region, branch: w.Branch, root: w.Bus} }
 
 // Error returns the cause.
 func (f *Infeasible) Error() string { return f.Cause }

@@ -62,7 +62,7 @@ func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*inter
 	if n.factor, err = sparse.Eliminate(n.edges, keep); err != nil {
 		return nil, err
 	}
-	e := &Equivalent{Region: data.ID, Ties: slices.Clone(data.Ties)}
+	e := &Equivalent{Region: data.ID, Ties: unratedTies(data.Ties)}
 	for _, bus := range n.factor.Kept {
 		e.Buses = append(e.Buses, n.buses[bus])
 	}
@@ -87,10 +87,19 @@ func linesInService(data *grid.Region) []grid.Branch {
 	return slices.DeleteFunc(slices.Clone(data.Lines), func(l grid.Branch) bool { return !l.InService })
 }
 
-// describes reports whether n is still the network of data.
+// describes reports whether n is still the network of data, whatever its ratings now are.
 func (n *interior) describes(data *grid.Region) bool {
-	return n.equivalent.Region == data.ID && slices.Equal(n.equivalent.Ties, data.Ties) &&
-		slices.Equal(n.buses, busIDs(data)) && slices.Equal(n.inService, linesInService(data))
+	return n.equivalent.Region == data.ID && slices.Equal(n.equivalent.Ties, unratedTies(data.Ties)) &&
+		slices.Equal(n.buses, busIDs(data)) &&
+		slices.EqualFunc(n.inService, linesInService(data), func(a, b grid.Branch) bool { return unrated(a) == unrated(b) })
+}
+
+// rerate takes the lines' ratings from data that n describes.
+func (n *interior) rerate(data *grid.Region) {
+	n.lines = slices.Clone(n.lines)
+	for l := range n.lines {
+		n.lines[l] = *data.Branch(n.lines[l].ID)
+	}
 }
 
 // position finds a bus by its ID, or returns -1.

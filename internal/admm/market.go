@@ -20,14 +20,16 @@ type market struct {
 	// It rises only as fast as prices do: far above them, the linear models
 	// would promise absurd outputs, and thousands of lines would bind.
 	ceiling float64
-	// rows are each island's balance, then the ties, then each region's lines.
+	// rows are each island's balance, then the ties, then each region's lines, and then the other sums.
 	// A balance's multiplier is minus the price at the island's root, and any
 	// other is a shadow price.
 	rows      []row
-	firstLine []int      // each region's first row, and one past the last
-	firstBid  []int      // likewise among a point's takenMW
-	overloads []overload // of the sums, whose rows come last; they follow the bids in takenMW
-	breached  bool       // see Solver.Breached
+	firstLine []int          // each region's first row, and one past the last
+	firstBid  []int          // likewise among a point's takenMW
+	overloads []overload     // of the sums, whose rows come last; they follow the bids in takenMW
+	groups    map[rowKey]int // each group's position in overloads
+	pairs     []Sum          // as given to addSums, even those that have no row
+	breached  bool           // see Solver.Breached
 	// curtailShares and curtailedMW are by bus, and nil unless a held exchange gives way: see curtail.go.
 	curtailShares, curtailedMW []float64
 	meter                      *meter
@@ -41,6 +43,7 @@ type row struct {
 	input         int // the region that it comes from
 	lowMW, highMW float64
 	shiftMW       float64
+	heldMW        float64 // the local flow that a guard's bounds leave out
 	terms         []Term
 	start         int     // the bus that terms count from
 	ceiling       float64 // the market's, or the cap on a branch's shadow price if that is lower
@@ -48,8 +51,11 @@ type row struct {
 }
 
 // A rowKey names a row from one round to the next. A balance has no branch,
-// and goes by the ID of its root bus.
-type rowKey struct{ region, branch, root int }
+// and goes by the ID of its root bus. A sum has its group for a branch.
+type rowKey struct {
+	kind                          SumKind
+	region, branch, root, sumCase int
+}
 
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	m := &market{network: n, Penalties: penalties, in: in, meter: newMeter(), budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
@@ -81,17 +87,20 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	}
 	for i := range n.ties {
 		t := &n.ties[i]
-		bound := boundMW(t.LimitMW, branchSlackMW(t.ID, m.slackMW))
-		m.rows = append(m.rows, row{rowKey{branch: t.ID}, t.ends[0].input, -bound, bound, t.ShiftMW, t.terms, 0, ceiling, nil})
+		bound := boundMW(tieRating(in, t).LimitMW, branchSlackMW(t.ID, m.slackMW))
+		m.rows = append(m.rows, row{key: rowKey{branch: t.ID}, input: t.ends[0].input, lowMW: -bound, highMW: bound,
+			shiftMW: t.ShiftMW, terms: t.terms, ceiling: ceiling})
 	}
 	for i := range in {
 		m.firstLine = append(m.firstLine, len(m.rows))
 		for _, l := range in[i].lines() {
 			key, giveMW := rowKey{region: in[i].Region, branch: l.Branch}, branchSlackMW(l.Branch, m.slackMW)
-			m.rows = append(m.rows, row{key, i, l.LowMW - giveMW, l.HighMW + giveMW, 0, l.Terms, n.start[i], ceiling, nil})
+			m.rows = append(m.rows, row{key: key, input: i, lowMW: l.LowMW - giveMW, highMW: l.HighMW + giveMW,
+				heldMW: l.heldMW(), terms: l.Terms, start: n.start[i], ceiling: ceiling})
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))
+	m.addInterfaces()
 	m.curtail()
 	return m
 }

@@ -18,7 +18,7 @@ type Equivalent struct {
 	// links rather than a matrix means that no equivalent, however hostile,
 	// can create or swallow power.
 	Links []sparse.Edge
-	Ties  []grid.Tie // ascending by ID
+	Ties  []grid.Tie // ascending by ID, and without their ratings: see Ratings
 }
 
 // A Limit keeps a line inside a region between LowMW and HighMW. The line's
@@ -50,7 +50,8 @@ type Report struct {
 	// Huge says that the region has a load or an output that is far beyond any grid's: see stiff.go.
 	Huge    bool
 	Watched []Limit
-	Movable int // how many pieces of generators' offers can move
+	Ratings Ratings // the same in all of an interval's reports
+	Movable int     // how many pieces of generators' offers can move
 	// Eps, Peak and Closing echo the update answered, so that a leader needs no memory.
 	Eps, Peak float64
 	Closing   bool
@@ -154,6 +155,7 @@ func (e *Equivalent) Code(c *wire.Coder) {
 	wire.Each(c, &e.Ties, maxTies, codeTie)
 }
 
+// codeBranch leaves out the ratings.
 func codeBranch(c *wire.Coder, b *grid.Branch) {
 	wire.Uint(c, &b.ID)
 	wire.Uint(c, &b.From)
@@ -161,18 +163,11 @@ func codeBranch(c *wire.Coder, b *grid.Branch) {
 	c.Bool(&b.InService)
 	c.Float(&b.MWPerRad)
 	codeMostlyZero(c, &b.ShiftMW)
-	c.Float(&b.LimitMW)
 }
 
 func codeTie(c *wire.Coder, t *grid.Tie) {
 	codeBranch(c, &t.Branch)
 	wire.Uint(c, &t.Neighbour)
-}
-
-// CodeInterface codes an interface's number and its branches.
-func CodeInterface(c *wire.Coder, f *grid.Interface) {
-	wire.Uint(c, &f.ID)
-	wire.Each(c, &f.Branches, grid.MaxInterfaceBranches, wire.Int[int])
 }
 
 // codeMostlyZero codes a float in one byte if it is zero.
@@ -212,6 +207,7 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.Optional(c, &r.Bids)
 	c.Bool(&r.Huge)
 	wire.List(c, &r.Watched, maxWatched)
+	r.Ratings.Code(c)
 	wire.Uint(c, &r.Movable)
 	c.Float(&r.Eps)
 	c.Float(&r.Peak)

@@ -42,13 +42,12 @@ func findTie(ties []grid.Tie, id int) (int, bool) {
 }
 
 // joinTie reconciles the two ends' accounts of a tie. Either end may open it or
-// lower its limit, as either could in the substation.
+// lower its ratings, as either could in the substation.
 func joinTie(regionA int, a *grid.Tie, regionB int, b *grid.Tie) (grid.Branch, error) {
 	joined := a.Branch
 	joined.InService = a.InService && b.InService
-	if a.LimitMW == 0 || b.LimitMW != 0 && b.LimitMW < a.LimitMW {
-		joined.LimitMW = b.LimitMW
-	}
+	rating := ratingOf(&a.Branch).lower(ratingOf(&b.Branch))
+	joined.LimitMW, joined.EmergencyMW = rating.LimitMW, rating.EmergencyMW
 	if a.Neighbour != regionB || b.Neighbour != regionA || a.From != b.From || a.To != b.To ||
 		joined.InService && (a.MWPerRad != b.MWPerRad || a.ShiftMW != b.ShiftMW) {
 		return joined, &Failure{fmt.Sprintf("the two ends describe tie %d differently", a.ID), []int{regionA, regionB}}

@@ -87,6 +87,9 @@ func (n *interior) checkResult(data *grid.Region, own *Result, k leeway) (inject
 	if !b.isOf(n.equivalent) {
 		return nil, 0, errors.New("the result does not list this region's boundary buses and ties")
 	}
+	if !b.Ratings.Equal(new(ratingsOf(data, n))) {
+		return nil, 0, errors.New("the result does not list this region's ratings and interfaces")
+	}
 	if b.LineCap != data.LinePriceCap {
 		return nil, 0, errors.New("the result is for another cap on shadow prices than the pool's")
 	}
@@ -118,6 +121,14 @@ func (n *interior) checkResult(data *grid.Region, own *Result, k leeway) (inject
 			return nil, 0, fmt.Errorf("the meter of branch %d is not its flow", line.ID)
 		}
 	}
+	flowsMW := map[int]float64{}
+	for _, id := range b.Ratings.lines(b.Ties) {
+		l, _ := n.line(id)
+		flowsMW[id] = n.flowMW(l, angles)
+	}
+	if !b.statesLines(flowsMW, k*signedOverloadMW) {
+		return nil, 0, errors.New("the result misstates what the region's lines add to an interface")
+	}
 	return injectionsMW, k*signedMismatchMW*sizeOf(units) + roundingMW, nil
 }
 
@@ -131,8 +142,11 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 }
 
 func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) error {
-	if !own.isOf(&s.Equivalent) {
-		return errors.New("the boundary values do not list the stand-in's buses and ties")
+	if !own.isOf(&s.Equivalent) || !own.Ratings.Equal(&s.Ratings) {
+		return errors.New("the boundary values do not list the stand-in's buses, ties and ratings")
+	}
+	if !own.statesLines(s.flowsMW(own.angles()), k*scheduledMW) {
+		return errors.New("the boundary values misstate what the stand-in's lines add to an interface")
 	}
 	for _, g := range s.Guards {
 		flowMW := flowOf(g.Terms, own.angles())

@@ -108,7 +108,9 @@ func (b *Boundary) validateCap() error {
 func validCap(price float64) bool { return price >= 0 && price <= grid.MaxPenalty }
 
 // soft reports whether row j gives way at a real price.
-func (m *market) soft(j int) bool { return j >= len(m.roots) && m.rows[j].ceiling == m.LinePriceCap }
+func (m *market) soft(j int) bool {
+	return j >= len(m.roots) && j < m.firstSum() && m.rows[j].ceiling == m.LinePriceCap
+}
 
 // overloadMW is how far row j gives way at a point.
 func (m *market) overloadMW(p *point, j int) float64 {

@@ -46,7 +46,6 @@ func (m *market) supply(p *point) {
 		mw = in.Report.at(x, m.taken(p.takenMW, i), mw)
 		copy(m.lines(p.localMW, i), mw[copy(m.buses(p.supplyMW, i), mw):])
 	}
-	m.supplySums(p)
 	clear(p.localMW[:len(m.roots)])
 	for bus, shiftMW := range m.shiftMW {
 		p.supplyMW[bus] += shiftMW
@@ -54,9 +53,12 @@ func (m *market) supply(p *point) {
 	}
 }
 
-// flowMW is the value of row j: an island's surplus, or a branch's flow.
+// flowMW is the value of row j: an island's surplus, a branch's flow, or a sum.
 func (m *market) flowMW(p *point, j int) float64 {
 	r := &m.rows[j]
+	if r.sum != nil {
+		return m.sumMW(p, r.sum)
+	}
 	return flowOf(r.terms, p.wideAngles().From(r.start)) + r.shiftMW + p.localMW[j]
 }
 
@@ -88,7 +90,7 @@ func (m *market) strain(p *point) sparse.Vector {
 // pull returns how hard the lines' multipliers pull on each bus's price.
 func (m *market) pull(multipliers []float64) sparse.Vector {
 	x := m.newVector()
-	for j, shadow := range multipliers {
+	for j, shadow := range m.net(multipliers) {
 		if r := &m.rows[j]; shadow != 0 {
 			pullOn(x.From(r.start), r.terms, shadow)
 		}

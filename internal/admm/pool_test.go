@@ -351,7 +351,8 @@ func (iv *interval) sign(in Input, data *grid.Region) error {
 		iv.dispatch.Shadow[c.Branch] = c.Shadow
 	}
 	claim := iv.regions[in.Region].state(iv.final).claim
-	return errors.Join(claim.CheckBorder(iv.boundaries), CheckResult(data, result, iv.boundaries))
+	return errors.Join(claim.CheckBorder(iv.boundaries), CheckResult(data, result, iv.boundaries),
+		CheckInterfaces(&result.Boundary, iv.boundaries), CheckAllInterfaces(iv.boundaries))
 }
 
 // record enters a region's amounts in the dispatch, whether they are fresh or held.
@@ -367,5 +368,13 @@ func (iv *interval) record(o *Outputs, b *Boundary) {
 	}
 	for _, v := range b.Overloads() {
 		iv.dispatch.Overload[v.Branch] = v.MW
+	}
+	for _, s := range b.Sums {
+		if s.Kind == InterfaceSum {
+			iv.dispatch.InterfaceShadow[s.Group] = float64(s.Case) * s.Shadow
+			if s.OverMW > 0 {
+				iv.dispatch.InterfaceOverload[s.Group] = s.OverMW
+			}
+		}
 	}
 }

@@ -18,11 +18,13 @@ type Region struct {
 	data     *grid.Region
 	interior *interior
 	units    []unit
-	size     float64   // see sizeOf
-	idle     []float64 // each bus's injection with every unit at zero
-	exports  []Span    // see spans
-	released []bool    // by line: it was watched and let go in this interval
-	states   []*state  // ascending by round
+	ratings  Ratings
+	pinned   []*watched // see pin
+	size     float64    // see sizeOf
+	idle     []float64  // each bus's injection with every unit at zero
+	exports  []Span     // see spans
+	released []bool     // by line: it was watched and let go in this interval
+	states   []*state   // ascending by round
 	kept     *memory
 	method   Method
 	minRound uint64 // see ClaimFrom
@@ -94,7 +96,10 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 		r.interior = nil
 		return nil, nil, fmt.Errorf("region %d: %w", data.ID, err)
 	}
+	r.interior.rerate(data)
 	r.data, r.units = data, unitsOf(data, r.interior)
+	r.ratings = ratingsOf(data, r.interior)
+	r.pinned = r.pin()
 	r.idle, r.size = idleOf(data, r.interior, r.units), sizeOf(r.units)
 	r.exports = r.spans()
 	r.released = make([]bool, len(r.interior.lines))
@@ -118,12 +123,12 @@ func (r *Region) opening(mayBid bool) *state {
 	if r.kept == nil {
 		return r.coldState()
 	}
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units)), watch: r.pinned}
 	for i := range r.units {
 		s.supplies[i] = r.units[i].warm(r.kept.recall(&r.units[i]))
 	}
 	for _, id := range r.kept.loaded {
-		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && len(s.watch) < maxWatched {
+		if l, ok := r.interior.line(id); ok && r.interior.lines[l].LimitMW > 0 && !r.isPinned(l) && len(s.watch) < maxWatched {
 			s.watch = append(s.watch, r.newWatched(l))
 		}
 	}
@@ -153,7 +158,7 @@ func (r *Region) opening(mayBid bool) *state {
 // when others have driven its model beyond what a report may hold, so
 // that nobody else can make it send a report that is not valid.
 func (r *Region) coldState() *state {
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.units))}
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.units)), watch: r.pinned}
 	for i := range r.units {
 		s.supplies[i] = r.units[i].cold()
 	}

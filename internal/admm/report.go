@@ -27,7 +27,7 @@ func (r *Region) report(s *state, eps float64) *Report {
 // base returns the report of a region that makes some injections, whatever the prices. It
 // turns those into angles.
 func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *Report {
-	report := &Report{BaseMW: r.interior.spread(injections, sparse.Vector{}), Eps: eps}
+	report := &Report{BaseMW: r.interior.spread(injections, sparse.Vector{}), Ratings: r.ratings, Eps: eps}
 	report.Exports = r.statedExports()
 	for _, w := range watch {
 		report.BaseMW = append(report.BaseMW, r.interior.flowMW(w.line, injections))

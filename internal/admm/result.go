@@ -26,9 +26,12 @@ type Boundary struct {
 	Prices     []float64
 	FineAngles []float64 // as in the slice
 	FinePrices []float64
-	Ties       []grid.Tie   // as this region lists them
+	Ties       []grid.Tie   // as in the equivalent
 	TieShadows []float64    // one for each
 	Binding    []Constraint // the region's own lines that have a shadow price, ascending
+	Ratings    Ratings      // as in the report or the stand-in
+	// InterfaceLinesMW has, for each interface of those, what the region's own lines add to its flow.
+	InterfaceLinesMW []float64
 	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch
 	// with nobody absent must insist that it is the interval's LeastSlackMW.
 	SlackMW float64
@@ -65,6 +68,8 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	ties()
 	wire.Each(c, &b.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &b.Binding, maxGuards, codeConstraint)
+	b.Ratings.Code(c)
+	c.Floats(&b.InterfaceLinesMW)
 	codeMostlyZero(c, &b.SlackMW)
 	codeMostlyZero(c, &b.LineCap)
 	b.Over.Code(c)
@@ -87,6 +92,7 @@ func (b *Boundary) Validate() error {
 	ok := len(b.Angles) == len(b.Buses) && len(b.Prices) == len(b.Buses) && len(b.TieShadows) == len(b.Ties) &&
 		within(maxAngle, b.Angles...) && within(maxPrice, b.Prices...) && within(maxMultiplier, b.TieShadows...) &&
 		validFine(b.FineAngles, b.Angles) && validFine(b.FinePrices, b.Prices) && validShares(b.Curtail, len(b.Buses)) &&
+		len(b.InterfaceLinesMW) == len(b.Ratings.Interfaces) && within(maxBaseMW, b.InterfaceLinesMW...) &&
 		validSlack(b.SlackMW) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
 	for _, l := range b.Binding {
 		ok = ok && l.Shadow != 0 && within(maxMultiplier, l.Shadow)
@@ -94,7 +100,7 @@ func (b *Boundary) Validate() error {
 	if !ok {
 		return errors.New("boundary values must be sane, one for each bus and tie, with binding lines ascending")
 	}
-	return errors.Join(b.validateCap(), b.Curtailed.Validate(), b.checkNet())
+	return errors.Join(b.Ratings.validate(b.Ties), b.validateCap(), b.Curtailed.Validate(), b.checkNet())
 }
 
 // Validate checks the shape of a result from a sender who may be hostile.
@@ -125,7 +131,8 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 func (b *Boundary) Repeats(s *Slice) bool {
 	return slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
 		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) && slices.Equal(b.Curtail, s.Curtail) &&
-		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap && slices.Equal(b.Over, s.Over)
+		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap && slices.Equal(b.Over, s.Over) &&
+		b.Pricing.equal(&s.Pricing)
 }
 
 // newBoundary reads a valid slice. Its lines have these shadow prices, and the
@@ -221,6 +228,7 @@ func (r *Region) checkClaim(c Claim, k leeway) error {
 
 func (r *Region) result(s *state) *Result {
 	b := newBoundary(r.interior.equivalent, s.slice, s.shadows, func(i int) int { return s.watch[i].limit.Branch })
+	b.Ratings, b.InterfaceLinesMW = r.ratings, r.ratings.linesMW(r.scheduledFlowsMW(s))
 	amounts, roundingMW := injectedMW(r.units, s.supplies), make([]float64, len(r.idle))
 	for _, units := range bySource(r.units) {
 		u, exactMW := &units[0], amounts[units[0].source]

@@ -100,8 +100,9 @@ func (m *market) measureFromSaved(f *finding, p *point, scale float64) {
 	}
 	// A tie's term goes to whichever end has switched it, or changed its limit.
 	for i, e := range m.equivalents {
-		for _, t := range e.Ties {
-			if old := then.equivalents[i].Ties; !slices.Contains(old, t) {
+		for k, t := range e.Ties {
+			old := slices.Index(then.equivalents[i].Ties, t)
+			if old < 0 || then.in[i].ratings().Ties[old].LimitMW != m.in[i].ratings().Ties[k].LimitMW {
 				f.needMW[e.Region] += max(0, tieMW[t.ID])
 			}
 		}

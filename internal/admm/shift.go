@@ -40,7 +40,13 @@ func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
 		if j < len(m.roots) {
 			atRoots[j] = 1
 		}
-		pullOn(x.From(r.start), r.terms, -1)
+		if r.sum == nil {
+			pullOn(x.From(r.start), r.terms, -1)
+		} else {
+			for n, part := range r.sum.rows {
+				pullOn(x.From(m.rows[part].start), m.rows[part].terms, -r.sum.Parts[n].Weight)
+			}
+		}
 		x.Solve(m.factor, plain(atRoots))
 		values[k] = x.Coarse
 	})

@@ -39,7 +39,8 @@ func TestASpoiledResultIsDeclinedForWhatIsWrongWithIt(t *testing.T) {
 			b.Buses, b.Angles, b.Prices = append(b.Buses, 99), append(b.Angles, 0), append(b.Prices, 0)
 		}},
 		{"not in service in this region", func(_ *grid.Region, r *Result) { r.Boundary.Binding[0].Branch = 99 }},
-		{"does not list", func(_ *grid.Region, r *Result) { r.Boundary.Ties[0].LimitMW = 9999 }},
+		{"does not list", func(_ *grid.Region, r *Result) { r.Boundary.Ratings.Ties[0].LimitMW = 9999 }},
+		{"does not list", func(_ *grid.Region, r *Result) { r.Boundary.Ties[0].MWPerRad++ }},
 		{"do not follow", func(_ *grid.Region, r *Result) { r.Outputs.Gens[0].Gen++ }},
 		{"do not follow", func(_ *grid.Region, r *Result) { r.Outputs.Constraints = nil }},
 		{"do not follow", func(_ *grid.Region, r *Result) { r.Outputs.LoadMW++ }},
@@ -53,7 +54,8 @@ func TestASpoiledResultIsDeclinedForWhatIsWrongWithIt(t *testing.T) {
 	s := fresh().StandIn
 	eachFails(t, &fresh().Result.Boundary, func(b *Boundary) error { return CheckStandIn(s, b, iv.boundaries) },
 		func(b *Boundary) { b.Angles = nil },
-		func(b *Boundary) { b.Ties[0].LimitMW = 9999 },
+		func(b *Boundary) { b.Ratings.Ties[0].LimitMW = 9999 },
+		func(b *Boundary) { b.Ties[0].ID-- },
 	)
 }
 
@@ -85,6 +87,8 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 	}{
 		{"needs sane bounds", func(c *closed) { c.Result.Priced[0].Terms[0].Bus = 9 }},
 		{"differently", func(c *closed) { scale(&c.StandIn.Guards[0]) }},
+		{"other ratings", func(c *closed) { c.StandIn.Ratings.Ties[0].LimitMW++ }},
+		{"other ratings", func(c *closed) { c.Result.Boundary.Ratings.Ties[0].EmergencyMW++ }},
 		{"published prices", func(c *closed) { c.Result.Outputs.Prices, c.Result.Boundary.Prices[0] = c.Result.Outputs.Prices[1:], 0 }},
 		{"price at bus 7", func(c *closed) {
 			c.Result.Outputs.Prices[2].LMP = -9000

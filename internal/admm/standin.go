@@ -1,9 +1,11 @@
 package admm
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -16,7 +18,9 @@ type StandIn struct {
 	// within its limit. They are ascending by Branch. A line is left out if
 	// those angles cannot move its flow, or if another would always bind first.
 	// Where limits give way, every line that is or could be overloaded has a guard.
+	// So has every line that counts in an interface.
 	Guards  []Limit
+	Ratings Ratings // as the region last gave them
 	SlackMW float64 // that of the dispatch that it was left by
 }
 
@@ -30,6 +34,7 @@ func (s *StandIn) Code(c *wire.Coder) {
 	s.Equivalent.Code(c)
 	c.Floats(&s.InjectionsMW)
 	wire.List(c, &s.Guards, maxGuards)
+	s.Ratings.Code(c)
 	codeMostlyZero(c, &s.SlackMW)
 }
 
@@ -39,8 +44,23 @@ func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
 		return nil, err
 	}
 	b := newBoundary(&s.Equivalent, slice, slice.LineShadows, func(i int) int { return s.Guards[i].Branch })
+	b.Ratings, b.InterfaceLinesMW = s.Ratings, s.Ratings.linesMW(s.flowsMW(slice.angles()))
 	b.Curtailed = s.curtailments(slice.Curtail)
 	return b, nil
+}
+
+// heldMW is the part of a guarded line's flow that the boundary's angles do not cause. A guard's
+// bounds are the line's rating either way, less that. For a line that a report watches it is 0.
+func (l *Limit) heldMW() float64 { return -(l.LowMW + l.HighMW) / 2 }
+
+// flowsMW returns the flows, by ID, of the lines that count in the region's interfaces.
+func (s *StandIn) flowsMW(angles sparse.Vector) map[int]float64 {
+	flowsMW := map[int]float64{}
+	for _, id := range s.Ratings.lines(s.Equivalent.Ties) {
+		g := s.guard(id)
+		flowsMW[id] = flowOf(g.Terms, angles) + g.heldMW()
+	}
+	return flowsMW
 }
 
 // guard finds a line's guard, or returns nil.
@@ -64,7 +84,7 @@ type bundled struct {
 	ratio float64 // of its flow's changes to the first line's
 }
 
-// bundles sorts the limited lines that the boundary's angles can move.
+// bundles sorts the lines that the boundary's angles can move, whether or not they have a rating now.
 func (n *interior) bundles() []*bundle {
 	if n.bundled != nil {
 		return n.bundled
@@ -72,9 +92,9 @@ func (n *interior) bundles() []*bundle {
 	type ends struct{ first, last, count int }
 	alike := map[ends][]*bundle{}
 nextLine:
-	for l, line := range n.lines {
+	for l := range n.lines {
 		terms := n.terms(l)
-		if line.LimitMW == 0 || terms == nil {
+		if terms == nil {
 			continue
 		}
 		key := ends{terms[0].Bus, terms[len(terms)-1].Bus, len(terms)}
@@ -115,25 +135,36 @@ func (r *Region) standIn(s *state) *StandIn {
 	n := r.interior
 	angles, _ := r.powerFlow(s)
 	injectionsMW := own(s.promisedMW[:len(n.equivalent.Buses)])
-	standIn := &StandIn{Equivalent: *n.equivalent, InjectionsMW: injectionsMW, SlackMW: s.slice.SlackMW}
+	standIn := &StandIn{Equivalent: *n.equivalent, InjectionsMW: injectionsMW, Ratings: r.ratings, SlackMW: s.slice.SlackMW}
+	guarded := make([]bool, len(n.lines))
+	guardOf := func(l int, terms []Term) Limit {
+		limitMW, localMW := cmp.Or(n.lines[l].LimitMW, maxUnitMW), n.flowMW(l, angles)-flowOf(terms, s.slice.angles())
+		return Limit{n.lines[l].ID, -limitMW - localMW, limitMW - localMW, terms}
+	}
+	add := func(l int, terms []Term) {
+		if !guarded[l] {
+			guarded[l], standIn.Guards = true, append(standIn.Guards, guardOf(l, terms))
+		}
+	}
 	for _, b := range n.bundles() {
 		guards := make([]Limit, len(b.lines))
 		for i, l := range b.lines {
-			line, localMW := n.lines[l.line], n.flowMW(l.line, angles)-flowOf(l.terms, s.slice.angles())
-			guards[i] = Limit{line.ID, -line.LimitMW - localMW, line.LimitMW - localMW, l.terms}
+			guards[i] = guardOf(l.line, l.terms)
 		}
 		up, down := b.firstToBind(guards, 1), b.firstToBind(guards, -1)
-		for i, guard := range guards {
-			if up[i] || down[i] || s.slice.LineCap > 0 {
-				standIn.Guards = append(standIn.Guards, guard)
+		for i, l := range b.lines {
+			if n.lines[l.line].LimitMW > 0 && (up[i] || down[i] || s.slice.LineCap > 0) {
+				add(l.line, l.terms)
 			}
 		}
 	}
 	for _, o := range s.slice.Over {
-		if l, isLine := n.line(o.Branch); isLine && n.terms(l) == nil {
-			flowMW, limitMW := n.flowMW(l, angles), n.lines[l].LimitMW
-			standIn.Guards = append(standIn.Guards, Limit{o.Branch, -limitMW - flowMW, limitMW - flowMW, nil})
+		if l, isLine := n.line(o.Branch); isLine {
+			add(l, n.terms(l))
 		}
+	}
+	for _, w := range r.pinned {
+		add(w.line, w.limit.Terms)
 	}
 	slices.SortFunc(standIn.Guards, func(a, b Limit) int { return a.Branch - b.Branch })
 	return standIn

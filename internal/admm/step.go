@@ -70,7 +70,7 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 	case from.book != nil:
 		next = &state{supplies: from.supplies, book: from.book, watch: from.watch, report: new(*from.report)}
 	case next.book != nil:
-		next = &state{supplies: from.supplies, book: &book{fromMW: next.book.fromMW}}
+		next = &state{supplies: from.supplies, book: &book{fromMW: next.book.fromMW}, watch: r.pinned}
 		next.report = r.bidReport(next, make([]float64, len(prices)), slice.Eps)
 		next.report.Bids.Blocks = nil
 	default:

@@ -49,7 +49,7 @@ func ownEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 func validSlack(mw float64) bool { return mw >= 0 && mw <= maxSlackMW }
 
 func validBranch(b *grid.Branch) bool {
-	return within(maxStiffMWPerRad, b.MWPerRad, b.ShiftMW) && within(maxMWPerRad, b.LimitMW) && b.LimitMW >= 0 &&
+	return within(maxStiffMWPerRad, b.MWPerRad, b.ShiftMW) && *b == unrated(*b) &&
 		(!b.InService || math.Abs(b.MWPerRad) >= 1/maxMWPerRad && within(maxMWPerRad, b.ShiftMW))
 }
 
@@ -63,7 +63,7 @@ func validateBorder(region int, buses []int, ties []grid.Tie) error {
 	for i := range ties {
 		t := &ties[i]
 		if at, _ := ownEnd(buses, t); at < 0 || t.Neighbour == region || !validBranch(&t.Branch) {
-			return fmt.Errorf("tie %d must join a boundary bus to another region, with a sane reactance and limit", t.ID)
+			return fmt.Errorf("tie %d must join a boundary bus to another region, with a sane reactance, and its ratings apart", t.ID)
 		}
 	}
 	return nil
@@ -153,7 +153,7 @@ func (r *Report) Validate(e *Equivalent) error {
 	if slices.Sort(branches); len(slices.Compact(branches)) < len(r.Watched) {
 		return errors.New("a report may watch each line only once")
 	}
-	return validateLimits(r.Watched, e)
+	return errors.Join(validateLimits(r.Watched, e), r.Ratings.validateWith(e.Ties, r.Watched))
 }
 
 func (r *Reach) valid(e *Equivalent, size int) bool {
@@ -179,7 +179,7 @@ func (s *StandIn) Validate() error {
 	if len(s.Guards) > maxGuards || !ascending(s.Guards, func(l Limit) int { return l.Branch }) {
 		return fmt.Errorf("a stand-in may have at most %d guards, in ascending order", maxGuards)
 	}
-	return validateLimits(s.Guards, &s.Equivalent)
+	return errors.Join(validateLimits(s.Guards, &s.Equivalent), s.Ratings.validateWith(s.Equivalent.Ties, s.Guards))
 }
 
 // validate checks a slice for a region with that equivalent and so many lines and bids.
@@ -200,5 +200,5 @@ func (s *Slice) validate(e *Equivalent, lines, bids int) error {
 		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {
 		return errors.New("a number in the slice is out of range")
 	}
-	return s.Over.Validate()
+	return errors.Join(s.Over.Validate(), s.Pricing.validate())
 }

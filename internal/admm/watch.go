@@ -57,11 +57,12 @@ func (s *state) setWatch(watch []*watched, shadows []float64) {
 	}
 }
 
-// keepWatching returns the lines that have a shadow price, and then those of the
+// keepWatching returns the pinned lines, those that have a shadow price, and then those of the
 // newest state, which may know more than the one answered. A line is let go only
 // once, so that it cannot come and go for ever, unless there is no room.
 func (r *Region) keepWatching(from *state, shadows, loading []float64) (watch []*watched) {
-	for _, w := range from.watch {
+	watch = r.pinned
+	for _, w := range from.watch[len(r.pinned):] {
 		if shadows[w.line] != 0 {
 			watch = append(watch, w)
 		}
@@ -69,7 +70,7 @@ func (r *Region) keepWatching(from *state, shadows, loading []float64) (watch []
 	newest := r.states[len(r.states)-1].watch
 	for _, w := range newest {
 		switch l := w.line; {
-		case shadows[l] != 0, len(watch) == maxWatched:
+		case r.isPinned(l), shadows[l] != 0, len(watch) == maxWatched:
 		case len(newest) == maxWatched && loading[l] < 1:
 		case len(newest) > manyWatched && loading[l] < releaseLoading && !r.released[l]:
 			r.released[l] = true

@@ -181,7 +181,7 @@ func endOf(branch int, b *admm.Boundary) (end tieEnd) {
 	if bus < 0 {
 		return end
 	}
-	end = tieEnd{Branch: b.Ties[i].Branch, outward: outward, angle: b.Angles[bus], price: b.Prices[bus], shadow: b.TieShadows[i]}
+	end = tieEnd{Branch: b.RatedTie(i).Branch, outward: outward, angle: b.Angles[bus], price: b.Prices[bus], shadow: b.TieShadows[i]}
 	if len(b.FineAngles) > 0 {
 		end.fineAngle = b.FineAngles[bus]
 	}

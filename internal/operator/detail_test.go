@@ -13,8 +13,11 @@ import (
 
 // border is the boundary values of a region with one tie, whose price is ten times its bus.
 func border(region, bus int, angle float64, tie grid.Tie) *admm.Boundary {
+	ratings := admm.Ratings{Ties: []admm.Rating{{LimitMW: tie.LimitMW}}}
+	tie.LimitMW = 0
 	return &admm.Boundary{
 		Region: region, Buses: []int{bus}, Angles: []float64{angle}, Prices: []float64{10 * float64(bus)}, Ties: []grid.Tie{tie}, TieShadows: []float64{0},
+		Ratings: ratings,
 	}
 }
 

@@ -60,11 +60,11 @@ var (
 	// requested is how many things one request may name: a round needs two for each region.
 	requested   = ofPool(func(x *pool.Extents) int { return MaxRequested(x.Agents) })
 	allBranches = ofPool(func(x *pool.Extents) int { return x.Total.Lines + x.Total.Ties })
-	// allLimits has each branch in each direction, after the loss of any other or of none, and
-	// each island's balance.
+	// allLimits has each branch in each direction, after the loss of any other or of none, each
+	// interface in each direction, and each island's balance.
 	allLimits = ofPool(func(x *pool.Extents) int {
 		n := x.Total.Lines + x.Total.Ties
-		return 2*n*n + x.Total.Buses
+		return 2*n*n + 2*grid.MaxInterfaces + x.Total.Buses
 	})
 )
 
@@ -180,10 +180,11 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.Tie]():        {"Neighbour": {anID}},
 
 	// Its reports.
-	reflect.TypeFor[admm.Report](): {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
-	reflect.TypeFor[admm.Bids]():   {"Offers Blocks": {units}},
-	reflect.TypeFor[admm.Bid]():    {"Footprint": {columns}},
-	reflect.TypeFor[admm.Reach]():  {"Prices": {columns}},
+	reflect.TypeFor[admm.Report]():  {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
+	reflect.TypeFor[admm.Ratings](): {"Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
+	reflect.TypeFor[admm.Bids]():    {"Offers Blocks": {units}},
+	reflect.TypeFor[admm.Bid]():     {"Footprint": {columns}},
+	reflect.TypeFor[admm.Reach]():   {"Prices": {columns}},
 
 	// The leader's answers.
 	reflect.TypeFor[admm.Update](): {"Slices": {agents}},
@@ -199,7 +200,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[admm.Signals]():    {"Step": {anID}},
 	reflect.TypeFor[admm.Schedule]():   {"OutputMW": {units}, "InjectionsMW": {buses}, "Binding": {lines}},
 	reflect.TypeFor[admm.Pricing]():    {"Sums": {allLimits}, "Meters": {branches}},
-	reflect.TypeFor[admm.Sum]():        {"Group Case": {aCount}, "Parts": {allBranches}},
+	reflect.TypeFor[admm.Sum]():        {"Kind": {atMost(math.MaxUint8)}, "Group Case": {aCount}, "Parts": {allBranches}},
 	reflect.TypeFor[admm.Part]():       {"Region Branch": {anID}},
 	reflect.TypeFor[admm.Meter]():      {"Branch": {anID}},
 	reflect.TypeFor[admm.Infeasible](): {"Cause": {atMost(MaxReasonBytes)}, "Regions": {agents, anID}, "Weights": {allLimits}},
@@ -221,6 +222,7 @@ var bounds = map[reflect.Type]fields{
 		"Ties TieShadows":                     {ties},
 		"Curtail Curtailed":                   {buses},
 		"Binding":                             {lines},
+		"InterfaceLinesMW":                    {atMost(grid.MaxInterfaces)},
 		"Over":                                {branches},
 	},
 

@@ -152,6 +152,15 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m M
 	}); err != nil {
 		return err
 	}
+	if len(r.Settings.Market.Interfaces) > 0 {
+		all := make(map[int]*admm.Boundary, len(d.Boundaries))
+		for i := range d.Boundaries {
+			all[r.Region(i)] = &d.Boundaries[i]
+		}
+		if err := admm.CheckAllInterfaces(all); err != nil {
+			return err
+		}
+	}
 	return head.CheckSums(r, d.Parts)
 }
 

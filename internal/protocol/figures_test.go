@@ -128,7 +128,7 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Outputs.LoadMW++ }), draft), "less its load")
 	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Boundary.Angles[0] += 1e-8 }), draft), "out of balance")
 	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Boundary.Prices[0] += 1e-7 }), draft), "does not follow")
-	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Boundary.Ties[0].LimitMW = 1e-3 }), draft), "over its limit")
+	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Boundary.Ratings.Ties[0].LimitMW = 1e-3 }), draft), "over its limit")
 }
 
 func TestAReaderRejectsWrongSumsThatEveryoneSigned(t *testing.T) {

@@ -103,7 +103,7 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"boundary", func(rep report) { rep.Result.Boundary.Angles = nil }},
 		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
 		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
-		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].LimitMW++ }},
+		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].MWPerRad++ }},
 		{"guards lines that are not", func(rep report) {
 			rep.Result.StandIn.Guards = []admm.Limit{{Branch: r.Agents[2].Territory.Lines[0], LowMW: -1, HighMW: 1}}
 		}},

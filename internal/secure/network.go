@@ -164,7 +164,7 @@ func shifted(terms []admm.Term, start int) []admm.Term {
 
 // slackMW is how far a pair gives way, in an interval whose limits all give way by leastMW.
 func slackMW(line, outage int, factor, leastMW float64) float64 {
-	s := admm.Sum{Group: line, Parts: []admm.Part{{Branch: line, Weight: 1}, {Branch: outage, Weight: factor}}}
+	s := admm.Sum{Kind: admm.PairSum, Group: line, Parts: []admm.Part{{Branch: line, Weight: 1}, {Branch: outage, Weight: factor}}}
 	return s.SlackMW(leastMW)
 }
 

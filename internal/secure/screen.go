@@ -224,7 +224,7 @@ func (c *Screener) Sums() (sums []admm.Sum) {
 		part := func(b *branch, weight float64) admm.Part {
 			return admm.Part{Region: c.skeleton.equivalents[b.region].Region, Branch: b.id, Weight: h.side() * weight}
 		}
-		s := admm.Sum{Group: h.Line, Case: int(h.side()) * cmp.Or(h.lost, c.neutral).id, HighMW: h.RateMW, Cap: c.Cap, Parts: []admm.Part{part(h.line, 1)}}
+		s := admm.Sum{Kind: admm.PairSum, Group: h.Line, Case: int(h.side()) * cmp.Or(h.lost, c.neutral).id, HighMW: h.RateMW, Cap: c.Cap, Parts: []admm.Part{part(h.line, 1)}}
 		if h.lost != nil {
 			s.Parts = append(s.Parts, part(h.lost, h.factor))
 		}
@@ -255,7 +255,9 @@ func (c *Screener) Foresee(in []admm.Input, sums []admm.Sum, u *admm.Update) {
 	for i := range u.Slices {
 		copy(c.angles[c.skeleton.start[i]:], u.Slices[i].Angles)
 		for _, s := range u.Slices[i].Sums {
-			c.overMW[s.Group] = s.OverMW
+			if s.Kind == admm.PairSum {
+				c.overMW[s.Group] = s.OverMW
+			}
 		}
 	}
 	c.Flow()

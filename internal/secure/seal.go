@@ -80,6 +80,9 @@ func (c *Screener) Brief(region int, own *admm.Boundary, leaves []*Leaf, tops []
 	}
 	b, priced := &Brief{Tops: tops}, map[int][]int{}
 	for _, s := range own.Sums {
+		if s.Kind != admm.PairSum {
+			continue
+		}
 		if k := c.byID[s.Parts[len(s.Parts)-1].Branch]; k != nil && s.Parts[0].Region == own.Region {
 			priced[k.region] = append(priced[k.region], k.id)
 		}
@@ -105,6 +108,9 @@ func (c *Screener) Brief(region int, own *admm.Boundary, leaves []*Leaf, tops []
 // limit, and that every sum on its branches is in the boundary of each other region that it names.
 func (a *Agent) Check(own *admm.Boundary, brief *Brief, priceCap float64, boundaryOf func(id int) *admm.Boundary) error {
 	for _, s := range own.Sums {
+		if s.Kind != admm.PairSum {
+			continue
+		}
 		for _, p := range s.Parts {
 			if b := boundaryOf(p.Region); b == nil || !slices.ContainsFunc(b.Sums, s.Equal) || s.Parts[0].Branch != s.Group {
 				return fmt.Errorf("region %d was not told the same of the pair on branch %d", p.Region, s.Group)
@@ -123,7 +129,7 @@ func (a *Agent) Check(own *admm.Boundary, brief *Brief, priceCap float64, bounda
 		line := &a.branches[l]
 		var priced []admm.PricedSum
 		for _, s := range own.Sums {
-			if s.Group == line.id {
+			if s.Kind == admm.PairSum && s.Group == line.id {
 				priced = append(priced, s)
 			}
 		}

@@ -192,9 +192,9 @@ func (j *junta) next(mayClose bool) *protocol.Round {
 }
 
 func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
-	for _, e := range m.Equivalents {
-		for i := range e.Network.Ties {
-			if tie := &e.Network.Ties[i]; j.scheme == DeratedTies {
+	for _, rep := range m.Reports {
+		for i := range rep.Values.Ratings.Ties {
+			if tie := &rep.Values.Ratings.Ties[i]; j.scheme == DeratedTies {
 				tie.LimitMW -= math.Min(tie.LimitMW/100, 0.25)
 			}
 		}

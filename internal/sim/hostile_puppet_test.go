@@ -153,7 +153,7 @@ func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 		rep := clone(reports[1])
 		rep.Round, rep.Values = 1, admm.Report{
 			BaseMW: make([]float64, len(rep.Values.BaseMW)), Eps: rep.Values.Eps, Residuals: &admm.Residuals{MismatchMW: 1},
-			Disclosure: &admm.Disclosure{Region: *u.w.market.region(rep.Interval, rep.Region)},
+			Ratings: rep.Values.Ratings, Disclosure: &admm.Disclosure{Region: *u.w.market.region(rep.Interval, rep.Region)},
 		}
 		rep.Sign(accomplice.secret(rep.Roster))
 		reports[1] = rep

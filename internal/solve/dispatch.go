@@ -45,7 +45,8 @@ type Bus struct {
 
 // A Constraint is a binding branch. Its price is positive if it binds from→to.
 type Constraint struct {
-	Branch      int     `json:"branch"`
+	Branch      int     `json:"branch,omitempty"`
+	Interface   int     `json:"interface,omitempty"`
 	Contingency int     `json:"contingency,omitempty"`
 	Shadow      float64 `json:"shadow_price"`
 }
@@ -55,6 +56,7 @@ type Violation struct {
 	Kind        string  `json:"kind"`
 	Bus         int     `json:"bus,omitempty"`
 	Branch      int     `json:"branch,omitempty"`
+	Interface   int     `json:"interface,omitempty"`
 	Contingency int     `json:"contingency,omitempty"`
 	MW          float64 `json:"mw"`
 }
@@ -73,6 +75,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 		d.addViolations(&r.Outputs, overloads)
 		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads) + penalties.ContingencyPriceCap*d.addPairs(&r.Boundary)
 	}
+	d.PenaltyPerH += penalties.LinePriceCap * d.addInterfaces(results)
 	digest := sha256.Sum256(preimage)
 	d.Digest = hex.EncodeToString(digest[:])
 	d.CostPerH, d.LoadMW = math.Round(d.CostPerH*1e4)/1e4, math.Round(d.LoadMW*1e6)/1e6
@@ -95,6 +98,24 @@ func (d *Dispatch) add(o *admm.Outputs) {
 	for _, c := range o.Constraints {
 		d.Constraints = append(d.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow})
 	}
+}
+
+// addInterfaces lists the interfaces that bind, and returns their overloads' sum.
+func (d *Dispatch) addInterfaces(results []*admm.Result) (overMW float64) {
+	listed := map[int]bool{}
+	for _, r := range results {
+		for _, s := range r.Boundary.Sums {
+			if s.Kind != admm.InterfaceSum || listed[s.Group] {
+				continue
+			}
+			listed[s.Group] = true
+			d.Constraints = append(d.Constraints, Constraint{Interface: s.Group, Shadow: sixDecimals(float64(s.Case) * s.Shadow)})
+			if mw := sixDecimals(s.OverMW); mw > 0 {
+				d.Violations, overMW = append(d.Violations, Violation{Kind: "overload", Interface: s.Group, MW: mw}), overMW+mw
+			}
+		}
+	}
+	return overMW
 }
 
 func (d *Dispatch) addViolations(o *admm.Outputs, overloads admm.Overloads) {

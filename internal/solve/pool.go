@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
@@ -262,7 +263,24 @@ func (s *session) check(data *grid.Region, own *admm.Result, boundaries map[int]
 			}
 		}
 	}
-	return admm.CheckResult(data, own, neighbours)
+	if err := admm.CheckResult(data, own, neighbours); err != nil || len(data.Interfaces) == 0 {
+		return err
+	}
+	sharing := map[int]*admm.Boundary{}
+	for _, other := range s.data {
+		if other != data && sharesAnInterface(data, other) {
+			if sharing[other.ID], err = send(&s.link, boundaries[other.ID]); err != nil {
+				return err
+			}
+		}
+	}
+	return admm.CheckInterfaces(&own.Boundary, sharing)
+}
+
+func sharesAnInterface(a, b *grid.Region) bool {
+	return slices.ContainsFunc(a.Interfaces, func(f grid.LimitedInterface) bool {
+		return slices.ContainsFunc(b.Interfaces, func(g grid.LimitedInterface) bool { return g.ID == f.ID })
+	})
 }
 
 // eachRegion does every region's work on all cores, and returns the error of

@@ -60,6 +60,15 @@ func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, 
 	for i, region := range regions {
 		regions[i] = region.Under(market, inForceMW)
 	}
+	if r.guard != nil {
+		for _, region := range regions {
+			for id := range r.guard.RatesMW {
+				if b := region.Branch(id); b != nil {
+					r.guard.RatesMW[id] = b.EmergencyMW
+				}
+			}
+		}
+	}
 	out := r.pool.Interval(ctx, regions, Options{MinRounds: scenario.MinRounds, Guard: r.guard,
 		Method:   pool.Settings{Method: scenario.Method, WindowCents: scenario.WindowCents}.Optimiser(),
 		Progress: func(round int, residuals admm.Residuals) { r.observer.Round(n, round, residuals) }})

@@ -247,7 +247,7 @@ func (g *Guard) seal(s *session, own []*admm.Result, boundaries map[int]*admm.Bo
 			}
 		}
 		for _, p := range own[i].Boundary.Sums {
-			if p.Parts[0].Region == s.data[i].ID {
+			if p.Kind == admm.PairSum && p.Parts[0].Region == s.data[i].ID {
 				if f.Priced++; p.Parts[len(p.Parts)-1].Region != s.data[i].ID {
 					f.Crossing++
 				}
@@ -276,11 +276,11 @@ func (g *Guard) seal(s *session, own []*admm.Result, boundaries map[int]*admm.Bo
 func (d *Dispatch) addPairs(b *admm.Boundary) (overMW float64) {
 	listed := map[int]bool{}
 	for _, s := range b.Sums {
-		if s.Parts[0].Region != b.Region {
+		if s.Kind != admm.PairSum || s.Parts[0].Region != b.Region {
 			continue
 		}
 		outage, mw := max(s.Case, -s.Case), sixDecimals(s.OverMW)
-		d.Constraints = append(d.Constraints, Constraint{s.Group, outage, sixDecimals(s.Parts[0].Weight * s.Shadow)})
+		d.Constraints = append(d.Constraints, Constraint{Branch: s.Group, Contingency: outage, Shadow: sixDecimals(s.Parts[0].Weight * s.Shadow)})
 		if mw > 0 && !listed[s.Group] {
 			listed[s.Group], overMW = true, overMW+mw
 			d.Violations = append(d.Violations, Violation{Kind: "overload", Branch: s.Group, Contingency: outage, MW: mw})

@@ -14,7 +14,6 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/grid/gridtest"
 	"tieline.dev/tieline/internal/secure"
-	"tieline.dev/tieline/internal/synth"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -94,49 +93,6 @@ func TestAwkwardMarketsAreSecureOrRefused(t *testing.T) {
 		}
 	}
 	t.Log("refused", refused, "; intervals by rounds", rounds)
-}
-
-// An interface needs nothing but a Sum, and that its regions watch its lines.
-func TestAnInterfaceAcrossRegionsBindsAndGivesWay(t *testing.T) {
-	w := generate(t, synth.Options{Buses: 1200, Regions: 24, Intervals: 4, Seed: 1})
-	free, _ := published(grid.Penalties{}, new(Pool).Interval(t.Context(), w.Regions(1), Options{Method: bids}))
-	freeMW := gridtest.Flows(w.Regions(1), free.MW)
-	for _, priceCap := range []float64{0, 0.5} {
-		pool, sum := &Pool{regions: map[int]*admm.Region{}, solver: admm.NewSolver(grid.Penalties{})}, admm.Sum{Group: 1 << 30, Cap: priceCap}
-		for i, r := range w.Regions(1) {
-			if pool.regions[r.ID] = admm.NewRegion(); i%6 != 0 || len(r.Lines) == 0 {
-				continue
-			}
-			b := slices.MaxFunc(r.Lines, func(a, b grid.Branch) int { return int(math.Abs(freeMW[a.ID]) - math.Abs(freeMW[b.ID])) })
-			if i == 0 {
-				b = r.Ties[0].Branch
-			}
-			weight := math.Copysign(1-float64(i)/40, freeMW[b.ID])
-			sum.Parts, sum.HighMW = append(sum.Parts, admm.Part{Region: r.ID, Branch: b.ID, Weight: weight}), sum.HighMW+0.8*weight*freeMW[b.ID]
-			pool.regions[r.ID].Screen = func(admm.Inside, []float64, []float64, *admm.Slice) ([]int, float64) { return []int{b.ID}, 0 }
-		}
-		pool.solver.Sums = []admm.Sum{sum}
-		for n := 1; n <= w.Scenario.Intervals; n++ {
-			out := pool.Interval(t.Context(), w.Regions(n), Options{Method: bids})
-			if out.Refusal != nil || n == 1 && len(out.Results[0].Boundary.Sums) != 1 {
-				t.Fatal("refused, or the interface does not bind:", out.Refusal)
-			}
-			priced, pulls := append(out.Results[0].Boundary.Sums, admm.PricedSum{})[0], map[int]float64{}
-			for _, r := range out.Results {
-				r.Boundary.Sums = nil // a dispatch has no form for an interface yet
-			}
-			answer, _ := published(grid.Penalties{}, out)
-			flowMW, gapMW := gridtest.Flows(w.Regions(n), answer.MW), -sum.HighMW-priced.OverMW
-			for _, p := range sum.Parts {
-				pulls[p.Branch], gapMW = p.Weight*priced.Shadow, gapMW+p.Weight*flowMW[p.Branch]
-			}
-			if err := gridtest.CheckPulled(w.Regions(n), answer, pulls); err != nil || gapMW > 1e-3 || priced.Shadow > 0 && gapMW < -1e-3 ||
-				priced.OverMW > 0 && math.Abs(priced.Shadow-priceCap) > 1e-3 {
-				t.Errorf("interval %d: %v, %g MW from its limit at $%g", n, err, gapMW, priced.Shadow)
-			}
-			t.Logf("cap %g: %d parts, %d rounds, $%.3f, %.3f MW over", priceCap, len(sum.Parts), out.Rounds, priced.Shadow, priced.OverMW)
-		}
-	}
 }
 
 // Each lie is told about each pair that binds, in a warm interval that then runs to its end.

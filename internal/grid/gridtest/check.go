@@ -25,12 +25,14 @@ type Dispatch struct {
 	Shadow            map[int]float64 // by branch; positive if the limit binds from→to
 	Shortage, Surplus map[int]float64 // in MW, by bus
 	Overload          map[int]float64 // in MW, by branch
+	// These are by interface. A shadow price is positive at the upper limit.
+	InterfaceShadow, InterfaceOverload map[int]float64
 }
 
 // NewDispatch returns an empty dispatch to fill in.
 func NewDispatch() Dispatch {
 	type figures = map[int]float64
-	return Dispatch{figures{}, figures{}, figures{}, figures{}, figures{}, figures{}}
+	return Dispatch{figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}}
 }
 
 // Hold is Dispatch.Hold for outputs with no shortage or surplus.
@@ -128,7 +130,7 @@ func (n *network) feasible(d Dispatch) (flowMW map[int]float64, _ error) {
 			return nil, fmt.Errorf("branch %d carries %g MW of %g, so its overload of %g is untrue", b.ID, flowMW[b.ID], b.LimitMW, listedMW)
 		}
 	}
-	return flowMW, nil
+	return flowMW, n.interfacesHold(d, flowMW)
 }
 
 // pricesFollowShadows checks that, within an island, prices differ only by
@@ -136,8 +138,9 @@ func (n *network) feasible(d Dispatch) (flowMW map[int]float64, _ error) {
 func (n *network) pricesFollowShadows(d Dispatch) error {
 	push := make([]float64, len(n.buses))
 	for _, b := range n.branches {
-		push[n.index[b.From]] -= b.MWPerRad * d.Shadow[b.ID]
-		push[n.index[b.To]] += b.MWPerRad * d.Shadow[b.ID]
+		shadow := d.Shadow[b.ID] + n.interfacePull(d, b.ID)
+		push[n.index[b.From]] -= b.MWPerRad * shadow
+		push[n.index[b.To]] += b.MWPerRad * shadow
 	}
 	congestion, _ := n.solve(push)
 	priced := map[int]bool{} // with nothing to dispatch, an island has no price
@@ -186,7 +189,7 @@ func (n *network) shadowsFitFlows(d Dispatch, flowMW map[int]float64, skip func(
 			return fmt.Errorf("branch %d has a shadow price, but is not in service", id)
 		}
 	}
-	return nil
+	return n.interfaceShadowsFit(d, flowMW)
 }
 
 func (n *network) bestResponses(d Dispatch) error {

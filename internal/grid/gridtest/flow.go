@@ -11,13 +11,14 @@ import (
 // A network is the whole grid, put together again from its regions, and
 // reduced bus by bus with the star-mesh transform of circuit theory.
 type network struct {
-	buses    []grid.Bus
-	gens     []grid.Gen      // with the shortages and surpluses
-	priceCap map[int]float64 // by branch, for those whose limit gives way
-	branches []grid.Branch   // those in service
-	index    map[int]int     // from a bus's ID to its place in buses
-	steps    []star
-	island   []int // for each bus, the last of its island to be removed
+	buses      []grid.Bus
+	gens       []grid.Gen      // with the shortages and surpluses
+	priceCap   map[int]float64 // by branch, for those whose limit gives way
+	branches   []grid.Branch   // those in service
+	interfaces map[int]*flowLimit
+	index      map[int]int // from a bus's ID to its place in buses
+	steps      []star
+	island     []int // for each bus, the last of its island to be removed
 }
 
 // A star is a bus at the moment of its removal.
@@ -29,7 +30,7 @@ type star struct {
 }
 
 func assemble(regions []*grid.Region) *network {
-	n := &network{index: map[int]int{}, priceCap: map[int]float64{}}
+	n := &network{index: map[int]int{}, priceCap: map[int]float64{}, interfaces: assembleInterfaces(regions)}
 	for _, r := range regions {
 		for _, b := range r.Buses {
 			n.index[b.ID] = len(n.buses)

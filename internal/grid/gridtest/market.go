@@ -70,6 +70,9 @@ func (d Dispatch) Penalty(regions []*grid.Region) (penalty float64) {
 	for _, b := range n.branches {
 		penalty += n.priceCap[b.ID] * d.Overload[b.ID]
 	}
+	for id, f := range n.interfaces {
+		penalty += f.priceCap * d.InterfaceOverload[id]
+	}
 	return penalty
 }
 
