@@ -89,7 +89,7 @@ func (b *bench) step() {
 		b.status = *status
 	}
 	for _, job := range out.Jobs {
-		job()()
+		job.RunNow()
 	}
 	if len(out.Jobs) > 0 {
 		b.step()

@@ -113,13 +113,14 @@ type check struct {
 
 func (c *check) start(p *pool.Pool) []protocol.Job {
 	c.running, c.good = min(len(c.outcomes), checkJobs), len(c.outcomes)
-	job := func() func() {
+	job := func() (done func(), work time.Duration) {
 		for i, ok := c.take(); ok; i, ok = c.take() {
+			work += protocol.SignatureWork(len(c.outcomes[i].Parts))
 			if err := c.outcomes[i].Verify(p); err != nil {
 				c.fail(i, err)
 			}
 		}
-		return func() { c.running-- }
+		return func() { c.running-- }, work
 	}
 	return slices.Repeat([]protocol.Job{job}, c.running)
 }

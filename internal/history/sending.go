@@ -127,9 +127,9 @@ func (m *Mesh) send(now time.Duration, peer Peer, out *protocol.Output) []protoc
 
 func (to *sending) start(now time.Duration, read func() reading) []protocol.Job {
 	to.reading, to.readAt = true, now
-	return []protocol.Job{func() func() {
+	return []protocol.Job{func() (func(), time.Duration) {
 		found := read()
-		return func() { to.read = &found }
+		return func() { to.read = &found }, time.Duration(found.bytes) * 10 * time.Nanosecond
 	}}
 }
 

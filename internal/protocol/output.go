@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -26,7 +27,22 @@ type Output struct {
 
 // A Job is slow work that touches nothing that its state machine does. Run it on
 // any goroutine, then call done where the machine runs, and then step the machine.
-type Job func() (done func())
+//
+// work is about how long the job takes on one core, worked out from what it did and not from a
+// clock. The simulator delays the job's result by that much, and a seed still replays.
+type Job func() (done func(), work time.Duration)
+
+// RunNow runs the job and takes its result, for a caller that steps the machine by hand.
+func (job Job) RunNow() {
+	done, _ := job()
+	done()
+}
+
+// SignatureWork is about what it takes to verify the signatures of so many regions' parts, and
+// the aggregates over them.
+func SignatureWork(regions int) time.Duration {
+	return 2*time.Millisecond + time.Duration(regions)*100*time.Microsecond
+}
 
 // Put asks for v to be stored under key, or for the key's removal if v is nil.
 func (o *Output) Put(key string, v wire.Value) {
