@@ -84,7 +84,7 @@ func (f finding) cause(missMW float64, regions []int) string {
 	return text
 }
 
-// blame names the branches that weigh most in a proof.
+// blame names the limits that weigh most in a proof.
 func (m *market) blame(weights []Weight, heaviest float64) string {
 	weights = slices.DeleteFunc(slices.Clone(weights), func(w Weight) bool {
 		return w.Branch == 0 || math.Abs(w.Multiplier) < heaviest/20
@@ -92,19 +92,37 @@ func (m *market) blame(weights []Weight, heaviest float64) string {
 	slices.SortStableFunc(weights, func(a, b Weight) int { return cmp.Compare(math.Abs(b.Multiplier), math.Abs(a.Multiplier)) })
 	var names []string
 	for _, w := range weights[:min(namedBranches, len(weights))] {
+		if w.Kind != RatingSum {
+			names = append(names, w.sumName())
+			continue
+		}
 		owner := fmt.Sprintf("region %d", w.Region)
 		if w.Region == 0 {
 			ends := m.ties[slices.IndexFunc(m.ties, func(t tie) bool { return t.ID == w.Branch })].ends
 			owner = fmt.Sprintf("a tie between regions %d and %d", m.in[ends[0].input].Region, m.in[ends[1].input].Region)
 		}
-		names = append(names, fmt.Sprintf("%d (%s)", w.Branch, owner))
+		names = append(names, fmt.Sprintf("branch %d (%s)", w.Branch, owner))
 	}
-	list := strings.Join(names, ", ")
+	kind := ""
+	if len(weights) > 1 && !slices.ContainsFunc(weights, func(w Weight) bool { return w.Kind != RatingSum }) {
+		kind = "branches "
+		for i := range names {
+			names[i] = strings.TrimPrefix(names[i], "branch ")
+		}
+	}
+	list := kind + strings.Join(names, ", ")
 	if len(weights) > namedBranches {
 		list += fmt.Sprintf(" and %d more", len(weights)-namedBranches)
 	}
 	if len(weights) == 1 {
-		return "branch " + list + " would be overloaded by at least"
+		return list + " would be overloaded by at least"
 	}
-	return "branches " + list + " would be overloaded by a total of at least"
+	return list + " would be overloaded by a total of at least"
+}
+
+func (w Weight) sumName() string {
+	if w.Kind == InterfaceSum {
+		return fmt.Sprintf("interface %d", w.Branch)
+	}
+	return fmt.Sprintf("branch %d after the loss of %d", w.Branch, max(w.Case, -w.Case))
 }

@@ -127,12 +127,8 @@ func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, 
 		if err != nil {
 			return nil, err
 		}
-		// Witnesses will not have the copies' reports, so the proof is worked out
-		// again as they will do it.
-		if proof := solver.refute(linear); proof != nil {
-			if f := m.find(proof.Weights, echoError); f.missMW > provenMissMW {
-				return nil, f.proof(proof.Weights)
-			}
+		if proof := solver.refuteCentrally(m, linear); proof != nil {
+			return nil, proof
 		}
 		linear.budget, linear.auctionBudget = maxDualWork, maxCentralWork-work
 		u, err := solver.clear(linear)
@@ -165,6 +161,24 @@ func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, 
 		}
 	}
 	return nil, &Failure{"the central solve did not converge", c.unsettled()}
+}
+
+// refuteCentrally looks for a proof in the copies' market, which it states for the disclosed one.
+// Witnesses will not have the copies' reports, so the proof is worked out again as they will do it.
+func (s *Solver) refuteCentrally(disclosed, linear *market) *Infeasible {
+	// The copies' reach is for prices that include those of limits that give way, so where hard and
+	// soft limits both bind it proves nothing. Once the hard ones' prices have run away, those alone may.
+	weights, heaviest := linear.weightsOf(s.last)
+	if proof := s.refute(linear); proof != nil {
+		weights = proof.Weights
+	} else if heaviest < maxMultiplier/100 {
+		return nil
+	}
+	disclosed.pairs = linear.pairs
+	if f := disclosed.find(weights, echoError); f.missMW > provenMissMW {
+		return f.proof(weights)
+	}
+	return nil
 }
 
 func (c *copies) unsettled() (regions []int) {
@@ -272,12 +286,17 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 // weights, and report their reach at the prices that those imply. It is nil if
 // the weights do not fit the disclosures.
 func (m *market) probe(weights []Weight) *market {
+	weighed := m.weighedLines(weights)
 	c, err := m.copies(Method{})
 	if err != nil || c.each(func(i int, in *Input) error {
 		r, s := c.regions[i], c.regions[i].states[0]
-		for _, w := range weights {
-			if l, ok := r.interior.line(w.Branch); ok && w.Region == in.Region && r.interior.lines[l].LimitMW > 0 {
-				s.watch, s.shadows = append(s.watch, r.newWatched(l)), append(s.shadows, w.Multiplier)
+		watching := map[int]bool{}
+		for _, w := range s.watch {
+			watching[w.line] = true
+		}
+		for _, id := range weighed[in.Region] {
+			if l, ok := r.interior.line(id); ok && !watching[l] {
+				watching[l], s.watch = true, append(s.watch, r.newWatched(l))
 			}
 		}
 		in.Report = r.report(s, coldEps)
@@ -289,16 +308,34 @@ func (m *market) probe(weights []Weight) *market {
 	if err != nil || probed.factorise() != nil {
 		return nil
 	}
+	probed.addSums(m.pairs)
 	p := probed.weigh(weights)
 	if p == nil {
 		return nil
 	}
+	net := probed.net(p.multipliers)
 	for i, r := range c.regions {
 		if r != nil {
 			s := r.states[0]
-			s.slice = &Slice{Prices: probed.buses(p.prices, i)}
+			s.slice, s.shadows = &Slice{Prices: probed.buses(p.prices, i)}, probed.lines(net, i)
 			c.in[i].Report.Reach, c.in[i].Report.Exports = r.reach(s, r.prices(s, s.slice.Prices, s.shadows)), r.exports
 		}
 	}
 	return probed
+}
+
+// weighedLines lists, by region, the lines that some weights bear on. Every report watches those of interfaces.
+func (m *market) weighedLines(weights []Weight) map[int][]int {
+	lines, weighed := map[int][]int{}, map[rowKey]bool{}
+	for _, w := range weights {
+		lines[w.Region], weighed[w.key()] = append(lines[w.Region], w.Branch), true
+	}
+	for i := range m.pairs {
+		if s := &m.pairs[i]; weighed[s.key()] {
+			for _, p := range s.Parts {
+				lines[p.Region] = append(lines[p.Region], p.Branch)
+			}
+		}
+	}
+	return lines
 }

@@ -25,13 +25,17 @@ type Infeasible struct {
 }
 
 // A Weight is the multiplier of one of a market's limits: a line (Region and
-// Branch), a tie (Branch alone), or the balance of an island (its first Bus).
+// Branch), a tie (Branch alone), the balance of an island (its first Bus), or another
+// kind of sum (its Case, and its group as Branch). A limit that gives way proves nothing,
+// and has no weight.
 type Weight struct {
+	Kind                SumKind
+	Case                int
 	Region, Branch, Bus int
 	Multiplier          float64
 }
 
-func (w Weight) key() rowKey { return rowKey{region: w.Region, branch: w.Branch, root: w.Bus} }
+func (w Weight) key() rowKey { return rowKey{w.Kind, w.Region, w.Branch, w.Bus, w.Case} }
 
 // Error returns the cause.
 func (f *Infeasible) Error() string { return f.Cause }
@@ -42,6 +46,8 @@ func (f *Infeasible) Code(c *wire.Coder) {
 	c.Float(&f.MissMW)
 	wire.Each(c, &f.Regions, namedRegions, wire.Uint[int])
 	wire.Each(c, &f.Weights, maxWorkingSet, func(c *wire.Coder, w *Weight) {
+		wire.Uint(c, &w.Kind)
+		wire.Int(c, &w.Case)
 		wire.Uint(c, &w.Region)
 		wire.Uint(c, &w.Branch)
 		wire.Uint(c, &w.Bus)
@@ -70,7 +76,7 @@ func (m *market) find(weights []Weight, tolerance float64) finding {
 	case m == nil || !m.probed():
 	case len(weights) == 0:
 		return m.unbalancedIsland()
-	case m.LinePriceCap == 0 && m.factorise() == nil: // lines that give way prove nothing
+	case m.factorise() == nil:
 		return m.overloadedLines(weights, tolerance)
 	}
 	return finding{}
@@ -84,17 +90,7 @@ func (m *market) infeasible(last map[rowKey]float64) *Infeasible {
 	if f := m.unbalancedIsland(); f.missMW > provenMissMW {
 		return f.proof(nil)
 	}
-	if m.LinePriceCap > 0 {
-		return nil
-	}
-	var weights []Weight
-	heaviest := 0.0
-	for j := range m.rows {
-		key := m.rows[j].key
-		if multiplier := last[key]; multiplier != 0 && len(weights) < maxWorkingSet {
-			weights, heaviest = append(weights, Weight{key.region, key.branch, key.root, multiplier}), max(heaviest, math.Abs(multiplier))
-		}
-	}
+	weights, heaviest := m.weightsOf(last)
 	// The first proof may show a sliver of the real miss. One more round then
 	// gives the operator a figure to act on.
 	f := m.overloadedLines(weights, echoError)
@@ -102,6 +98,26 @@ func (m *market) infeasible(last map[rowKey]float64) *Infeasible {
 		return f.proof(weights)
 	}
 	return nil
+}
+
+// weightsOf returns those multipliers that are of hard limits, and the size of the largest.
+func (m *market) weightsOf(multipliers map[rowKey]float64) (weights []Weight, heaviest float64) {
+	for j := range m.rows {
+		key := m.rows[j].key
+		if multiplier := multipliers[key]; multiplier != 0 && m.hard(j) && len(weights) < maxWorkingSet {
+			weights = append(weights, Weight{key.kind, key.sumCase, key.region, key.branch, key.root, multiplier})
+			heaviest = max(heaviest, math.Abs(multiplier))
+		}
+	}
+	return weights, heaviest
+}
+
+// hard reports whether no price lets row j give way.
+func (m *market) hard(j int) bool {
+	if sum := m.rows[j].sum; sum != nil {
+		return sum.Cap == 0
+	}
+	return j < len(m.roots) || m.LinePriceCap == 0
 }
 
 // probed reports whether every region that is present has reported its reach.
@@ -208,18 +224,22 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 	}
 	f := finding{words: m.blame(weights, heaviest), needMW: map[int]float64{},
 		missMW: -(allowedPerH(0, m.firstLine[0]) + dot(p.prices, m.shiftMW)) / heaviest}
+	for j := m.firstSum(); j < len(m.rows); j++ { // a sum's limit counts for the region that gave it
+		f.needMW[m.in[m.rows[j].input].Region] -= allowedPerH(j, j+1) / heaviest
+	}
+	net := m.net(p.multipliers)
 	for i, in := range m.in {
 		perH := allowedPerH(m.firstLine[i], m.firstLine[i+1])
 		if in.StandIn != nil {
 			perH += dot(m.buses(p.prices, i), m.heldMW(i))
 		} else {
-			x, reach := offered(nil, m.buses(p.prices, i), m.lines(p.multipliers, i)), in.Report.Reach
+			x, reach := offered(nil, m.buses(p.prices, i), m.lines(net, i)), in.Report.Reach
 			if addScaled(x, -1, reach.Prices); !within(tolerance*largest(p.multipliers), x...) {
 				return finding{}
 			}
 			perH, f.spareMW = perH+reach.PerH, f.spareMW+reach.SparePerH/heaviest
 		}
-		f.needMW[in.Region] = -perH / heaviest
+		f.needMW[in.Region] -= perH / heaviest
 		f.missMW += f.needMW[in.Region]
 	}
 	m.measureFromSaved(&f, p, heaviest)
@@ -227,7 +247,7 @@ func (m *market) overloadedLines(weights []Weight, tolerance float64) finding {
 }
 
 // weigh returns the point whose multipliers are the weights, with the prices
-// that they imply. It is nil unless each weight is sane, and has a row of its own.
+// that they imply. It is nil unless each weight is sane, and has a hard row of its own.
 func (m *market) weigh(weights []Weight) *point {
 	p, byKey := m.newPoint(), map[rowKey]float64{}
 	for _, w := range weights {
@@ -235,7 +255,7 @@ func (m *market) weigh(weights []Weight) *point {
 	}
 	used := 0
 	for j := range m.rows {
-		if p.multipliers[j] = byKey[m.rows[j].key]; p.multipliers[j] != 0 {
+		if p.multipliers[j] = byKey[m.rows[j].key]; p.multipliers[j] != 0 && m.hard(j) {
 			used++
 		}
 	}

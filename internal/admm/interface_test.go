@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/grid"
@@ -144,5 +145,40 @@ func TestALeaderThatIgnoresOrMismetersAnInterfaceIsProvenWrong(t *testing.T) {
 	mismetered.Slices[1].Meters[0].FlowMW += 1e-3
 	if err := errors.Join(err, holds(NewSolver(hard).Check(in, ignoring) == Contradicts), holds(NewSolver(hard).Check(in, mismetered) == Contradicts)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAHardInterfaceBeyondReachIsProvenAndItsRegionNamed(t *testing.T) {
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		p.solve(t, limited(t, hard, 5))
+		_, proof := p.refuse(t, limited(t, hard, 1000))
+		if !strings.Contains(proof.Cause, "interface 4") || !slices.Equal(proof.Regions, []int{2}) {
+			t.Error(proof)
+		}
+	}
+}
+
+// The simplex method of gridtest says which of these have a dispatch.
+func TestRandomHardInterfacesAreKeptOrProvenImpossible(t *testing.T) {
+	seeds, refused := longtest.Choose[uint64](60, 600), uint64(0)
+	for seed := range seeds {
+		p, data := newTestPool(), gridtest.Random(seed, 4+int(seed%20), 1+int(seed%4)).Regions()
+		if seed%3 == 0 {
+			p.centrally()
+		}
+		p.solve(t, data)
+		data = gridtest.Random(seed, 4+int(seed%20), 1+int(seed%4)).Regions()
+		gridtest.AddRandomInterfaces(data, seed, 0)
+		iv, err := p.play(data)
+		if err == nil {
+			continue
+		}
+		refused++
+		if proof, ok := errors.AsType[*Infeasible](err); !ok || !NewSolver(hard).CheckInfeasible(iv.in, resend(t, proof)) || gridtest.Feasible(data) {
+			t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
+		}
+	}
+	if refused < seeds/10 || refused > seeds*9/10 {
+		t.Errorf("%d of %d were refused, which is too lopsided for this test", refused, seeds)
 	}
 }

@@ -75,6 +75,7 @@ func (m *market) measureFromSaved(f *finding, p *point, scale float64) {
 		return
 	}
 	f.sinceSaved = true
+	net := m.net(p.multipliers)
 	tieMW := map[int]float64{} // each tie's own term
 	credit := func(t *tie, end tieEnd, perH float64) {
 		f.needMW[m.in[end.input].Region] += perH / scale
@@ -89,7 +90,7 @@ func (m *market) measureFromSaved(f *finding, p *point, scale float64) {
 	for k := range m.ties { // and the saved angles, which drive flows through the region's lines
 		t, j := &m.ties[k], len(m.roots)+k
 		prices, shadow := p.widePrices(), p.multipliers[j]
-		gap := prices.At(t.terms[0].Bus).Minus(prices.At(t.terms[1].Bus)).Plus(sparse.Wide{Coarse: shadow}).Coarse
+		gap := prices.At(t.terms[0].Bus).Minus(prices.At(t.terms[1].Bus)).Plus(sparse.Wide{Coarse: net[j]}).Coarse
 		for _, end := range then.endsOf(&t.Branch) {
 			credit(t, end, -then.point.angles[end.bus]*end.outward*t.MWPerRad*gap)
 		}
@@ -97,6 +98,25 @@ func (m *market) measureFromSaved(f *finding, p *point, scale float64) {
 			tieMW[t.ID] -= max(shadow*m.rows[j].lowMW, shadow*m.rows[j].highMW) / scale
 		}
 		tieMW[t.ID] += gap * t.ShiftMW / scale
+	}
+	// A sum's limit has counted for the region that gave it. That region now pays for the saved flows
+	// of the sum's branches, and their owners are credited with them.
+	savedRow := then.branchRows()
+	for j := m.firstSum(); j < len(m.rows); j++ {
+		r := &m.rows[j]
+		for k, part := range r.sum.rows {
+			branch, shadow := r.sum.Parts[k].Branch, p.multipliers[j]*r.sum.Parts[k].Weight/scale
+			mw := -m.rows[part].shiftMW - m.rows[part].heldMW // which counted with the limit
+			if saved, ok := savedRow[branch]; ok {
+				mw += then.branchMW(then.point, saved)
+			}
+			f.needMW[m.in[r.input].Region] += shadow * mw
+			if part < m.firstLine[0] {
+				tieMW[branch] -= shadow * (mw + m.rows[part].shiftMW)
+			} else {
+				f.needMW[m.in[m.rows[part].input].Region] -= shadow * mw
+			}
+		}
 	}
 	// A tie's term goes to whichever end has switched it, or changed its limit.
 	for i, e := range m.equivalents {

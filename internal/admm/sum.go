@@ -79,12 +79,15 @@ func (s *Sum) Code(c *wire.Coder) {
 }
 
 // Code implements wire.Value.
+func (s *PricedSum) Code(c *wire.Coder) {
+	s.Sum.Code(c)
+	c.Float(&s.Shadow)
+	codeMostlyZero(c, &s.OverMW)
+}
+
+// Code implements wire.Value.
 func (p *Pricing) Code(c *wire.Coder) {
-	wire.Each(c, &p.Sums, maxGuards, func(c *wire.Coder, s *PricedSum) {
-		s.Sum.Code(c)
-		c.Float(&s.Shadow)
-		codeMostlyZero(c, &s.OverMW)
-	})
+	wire.List(c, &p.Sums, maxGuards)
 	wire.Each(c, &p.Meters, maxGuards, func(c *wire.Coder, m *Meter) {
 		wire.Uint(c, &m.Branch)
 		codeMostlyZero(c, &m.Shadow)

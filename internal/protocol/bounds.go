@@ -204,7 +204,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[admm.Part]():       {"Region Branch": {anID}},
 	reflect.TypeFor[admm.Meter]():      {"Branch": {anID}},
 	reflect.TypeFor[admm.Infeasible](): {"Cause": {atMost(MaxReasonBytes)}, "Regions": {agents, anID}, "Weights": {allLimits}},
-	reflect.TypeFor[admm.Weight]():     {"Region Branch Bus": {aCount}},
+	reflect.TypeFor[admm.Weight]():     {"Kind": {atMost(math.MaxUint8)}, "Case Region Branch Bus": {aCount}},
 
 	// A region's result.
 	reflect.TypeFor[admm.Result]():      {"Priced": {lines}},

@@ -46,6 +46,17 @@ func (f *flowLimit) flowMW(branchMW map[int]float64) (mw float64) {
 	return mw
 }
 
+// interfaceShares says, for each bus, how much of a MW injected there flows on an interface.
+func (n *network) interfaceShares(f *flowLimit) []float64 {
+	push := make([]float64, len(n.buses))
+	for _, b := range n.branches {
+		push[n.index[b.From]] += f.weights[b.ID] * b.MWPerRad
+		push[n.index[b.To]] -= f.weights[b.ID] * b.MWPerRad
+	}
+	shares, _ := n.solve(push)
+	return shares
+}
+
 // interfacesHold checks that each interface keeps its limits, or passes one by just the overload that is listed.
 func (n *network) interfacesHold(d Dispatch, flowMW map[int]float64) error {
 	for id, overMW := range d.InterfaceOverload {

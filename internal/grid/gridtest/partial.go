@@ -37,16 +37,28 @@ func Feasible(regions []*grid.Region) bool {
 			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), around(-idleMW[b.ID], b.LimitMW+toleranceMW)})
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(n.interfaces)) {
+		if f := n.interfaces[id]; f.priceCap == 0 {
+			shares, mw := n.interfaceShares(f), f.flowMW(idleMW)
+			room := span{f.minMW - mw - toleranceMW, f.maxMW - mw + toleranceMW}
+			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), room})
+		}
+	}
 	x, found := satisfy(outputs, conditions)
 	mw := map[int]float64{}
 	for i := range x {
 		mw[n.gens[i].ID] = x[i]
 	}
-	d := Dispatch{MW: mw, Overload: map[int]float64{}}
+	d := Dispatch{MW: mw, Overload: map[int]float64{}, InterfaceOverload: map[int]float64{}}
 	flowMW, _ := n.flows(mw)
 	for _, b := range n.branches {
 		if n.priceCap[b.ID] > 0 {
 			d.Overload[b.ID] = max(0, math.Abs(flowMW[b.ID])-b.LimitMW)
+		}
+	}
+	for id, f := range n.interfaces {
+		if mw := f.flowMW(flowMW); f.priceCap > 0 {
+			d.InterfaceOverload[id] = max(0, mw-f.maxMW, f.minMW-mw)
 		}
 	}
 	_, err := n.feasible(d)
@@ -104,6 +116,11 @@ func CheckOptimalInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map
 			continue
 		}
 		effects = append(effects, n.shares(b))
+	}
+	for id, f := range n.interfaces {
+		for i, share := range n.interfaceShares(f) {
+			known[i] -= share * d.InterfaceShadow[id]
+		}
 	}
 	priced := map[int]bool{} // with nothing to dispatch, an island has no price
 	for _, g := range n.gens {
