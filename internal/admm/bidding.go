@@ -224,6 +224,9 @@ func (r *Region) take(from *state, slice *Slice) (*state, *Residuals, []float64)
 	}
 	angles, boundaryMW := r.powerFlow(next)
 	x.MismatchMW = distanceMW(boundaryMW, next.promisedMW)/r.size + slice.ErrorMW
+	if from.report.Bids.overtakenMW(slice.TakenMW) > followsExcess*exactMW { // or a leader could hide an island's slack there
+		x.MismatchMW = max(x.MismatchMW, 2*settledMismatchMW)
+	}
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
 	newest := r.states[len(r.states)-1] // which may know more than the state answered
 	x.OverloadMW, next.book = worstMW, r.extend(from.book, prices, newest.book)
@@ -231,6 +234,18 @@ func (r *Region) take(from *state, slice *Slice) (*state, *Residuals, []float64)
 	x.OverloadMW = max(x.OverloadMW, breachMW)
 	next.setWatch(watch, shadows)
 	return next, x, prices
+}
+
+// overtakenMW sums what is taken of the offers beyond their sizes, and of the blocks at all. No unit delivers that.
+func (b *Bids) overtakenMW(takenMW []float64) (mw float64) {
+	for k, taken := range takenMW {
+		if k < len(b.Offers) {
+			mw += max(0, b.Offers[k].LowMW-taken, taken-b.Offers[k].HighMW)
+		} else {
+			mw += math.Abs(taken)
+		}
+	}
+	return mw
 }
 
 // joinWatches returns the first list, followed by what only the second has.

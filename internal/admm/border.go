@@ -79,12 +79,13 @@ func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []L
 		stiffness[bus] += roundedWeight(tie.MWPerRad)
 	}
 	mismatchMW := 0.0
+	piece, nodes := b.Islands.nodesOf(e, nil)
 	for bus, id := range b.Buses {
 		mismatchMW += math.Abs(surplusMW[bus])
-		// An island's root, whose angle is zero, gathers the rounding of all its
-		// other buses, and the island's slack. Its equations follow from theirs.
+		// An island's root gathers the rounding of all its other buses, and the island's
+		// slack. Its equations follow from theirs, and from checkIslands.
 		tolerance := k * t.strainAllowed(bus)
-		if b.Angles[bus] == 0 {
+		if n := &nodes[piece[bus]]; n.parents == 0 && n.bus == bus {
 			tolerance *= 1e4
 			allowedMW += islandSlackMW(b.SlackMW)
 		}
@@ -117,16 +118,19 @@ func (b *Boundary) validateAround(neighbours map[int]*Boundary) error {
 
 // acrossTie returns b's i-th tie as both ends have it, and its far end.
 func (b *Boundary) acrossTie(i int, neighbours map[int]*Boundary) (tie grid.Branch, far *Boundary, farBus int, err error) {
-	own, shadow := &b.Ties[i], 0.0
+	own, shadow, placed := &b.Ties[i], 0.0, IslandTie{}
 	if far = neighbours[own.Neighbour]; far != nil {
 		if j, ok := findTie(far.Ties, own.ID); ok {
 			tie, err = joinTie(b.Region, new(b.RatedTie(i)), far.Region, new(far.RatedTie(j)))
 			farBus, _ = ownEnd(far.Buses, &far.Ties[j])
-			shadow = far.TieShadows[j]
+			shadow, placed = far.TieShadows[j], far.Islands.at(j)
 		}
 	}
 	if err == nil && (shadow != b.TieShadows[i] || shadow != 0 && !tie.InService || far != nil && (far.SlackMW != b.SlackMW || far.LineCap != b.LineCap)) {
 		err = fmt.Errorf("tie %d is priced though open, or its two ends were told different things", own.ID)
+	}
+	if err == nil && (placed != b.Islands.at(i) || tie.InService == (placed == IslandTie{})) {
+		err = fmt.Errorf("the two ends of tie %d do not agree on its place in an island", own.ID)
 	}
 	return tie, far, farBus, err
 }

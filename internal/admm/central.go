@@ -69,32 +69,33 @@ func (c *copies) each(do func(i int, in *Input) error) error {
 	return errors.Join(errs...)
 }
 
-// solveCentrally plays the ordinary rounds with copies of the regions: with bids, and
-// if those fail, without.
+// solveCentrally returns the schedule for the regions' disclosures.
 func (s *Solver) solveCentrally(m *market) (*Update, error) {
+	return s.schedules.get(m, func() (*Update, error) { return s.playCopies(m) })
+}
+
+// playCopies plays the ordinary rounds with copies of the regions: with bids, and
+// if those fail, without.
+func (s *Solver) playCopies(m *market) (*Update, error) {
 	// Nothing is private any more, so the copies bid widely.
 	c, err := m.copies(Method{Bids: true, Window: centralWindow})
 	if err != nil {
 		return nil, err
 	}
-	if s.schedule != nil && s.scheduled == m.Penalties && slices.EqualFunc(m.in, s.disclosed, sameData) {
-		return s.schedule, nil
-	}
-	s.scheduled, s.disclosed = m.Penalties, slices.Clone(m.in)
 	unfit := c.strangest(m)
 	if unfit != nil { // the pool must be left the time to go on without that region
 		s.allow(unfitParts)
 	}
-	s.schedule, err = c.solve(m, centralBidRounds, s.Screening)
+	u, err := c.solve(m, centralBidRounds, s.Screening)
 	if _, failed := errors.AsType[*Failure](err); failed && !m.meter.exhausted() {
 		if c, err = m.copies(Method{}); err == nil {
-			s.schedule, err = c.solve(m, maxCentralRounds, s.Screening)
+			u, err = c.solve(m, maxCentralRounds, s.Screening)
 		}
 	}
 	if _, failed := errors.AsType[*Failure](err); failed && unfit != nil {
 		return nil, unfit
 	}
-	return s.schedule, err
+	return u, err
 }
 
 // sameData reports whether two inputs to a central solve say the same.
@@ -155,7 +156,11 @@ func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, 
 			return nil, err
 		}
 		if screening.Answered(len(c.unsettled()) == 0) {
-			if u = c.schedule(round, u, m.centralSignals()); m.fits(u) && m.optimal(c, u, issuedLeeway) == nil {
+			u = c.schedule(round, u, m.centralSignals())
+			if linear, err := solver.market(c.in); err == nil { // it has the copies' equivalents, which the check will use
+				linear.sumIslands(u)
+			}
+			if m.fits(u) && m.optimal(c, u, issuedLeeway) == nil {
 				return u, nil
 			}
 		}

@@ -87,7 +87,7 @@ func (s *Solver) examine(in []Input, u *Update) (flaw *Flaw, rest func() Verdict
 		return m.flaw(p, worst), nil
 	}
 	return nil, func() Verdict {
-		if disputed || worst.excess > followsExcess || !(m.priceDrift(p) <= followsExcess) {
+		if disputed || worst.excess > followsExcess || !(m.priceDrift(p) <= followsExcess) || !m.islandsSummed(u) {
 			return Doubtful
 		}
 		s.remember(m, p)

@@ -76,7 +76,8 @@ func (c Claim) consistent(o *grid.Outline, k leeway) error {
 	}
 	out := &c.Result.Outputs
 	return cmp.Or(out.checkPenalties(c.Penalties, k), c.checkBalance(k), out.checkRevenue(o.GenBuses, k), c.checkPriceRange(o, k),
-		c.checkPayment(o, k), c.checkGuards(o, k), c.checkExhausted(k))
+		c.checkPayment(o, k), c.checkGuards(o, k),
+		c.Result.Boundary.checkIslands(&c.StandIn.Equivalent, c.StandIn.InjectionsMW, c.Report.summedToleranceMW(), k), c.checkExhausted(k))
 }
 
 // checkBinding sees that the result describes exactly its binding lines.

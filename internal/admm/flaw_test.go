@@ -17,7 +17,7 @@ func TestDisprovingAnUpdateSolvesNothing(t *testing.T) {
 					if flaw := s.Disprove(iv.in, u); (flaw != nil) != (lie != 0) || flaw != nil && flaw.What == "" {
 						t.Errorf("with a price that is out by %v, the flaw is %+v", lie, flaw)
 					}
-					if s.network.factor != nil || s.schedule != nil {
+					if s.network.factor != nil || s.schedules.last != nil {
 						t.Error("it has factorised the grid, or made a central solve")
 					}
 				}

@@ -101,6 +101,7 @@ type Slice struct {
 	// Curtail has, for each boundary bus, the share by which the held exchanges of its island
 	// give way. It is empty if none does: see curtail.go.
 	Curtail []float64
+	Islands IslandTies // empty unless the round is Closing
 	Pricing
 	Watch []int // lines that sums need it to watch
 	// Schedule is the region's part of a central solve, and nil in any other update.
@@ -245,6 +246,7 @@ func (s *Slice) Code(c *wire.Coder) {
 	wire.Each(c, &s.TakenMW, maxBids, codeMostlyZero)
 	s.Over.Code(c)
 	c.Floats(&s.Curtail)
+	s.Islands.Code(c)
 	s.Pricing.Code(c)
 	wire.Each(c, &s.Watch, maxWatched, wire.Uint[int])
 	wire.Optional(c, &s.Schedule)

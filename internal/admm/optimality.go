@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -161,7 +162,8 @@ func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) e
 	if !slices.Equal(own.Curtailed, s.curtailments(own.Curtail)) {
 		return errors.New("the held exchange does not give way by the share that its island was told")
 	}
-	return own.checkBorder(&s.Equivalent, s.curtailed(own.Curtail), priced, 0, k, neighbours)
+	return cmp.Or(own.checkBorder(&s.Equivalent, s.curtailed(own.Curtail), priced, 0, k, neighbours),
+		own.checkIslands(&s.Equivalent, s.curtailed(own.Curtail), summedMW, k))
 }
 
 // priced picks out the lines that have a shadow price, in order of their IDs.

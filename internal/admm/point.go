@@ -144,9 +144,10 @@ func (m *market) flow(p *point) {
 }
 
 // errorMW is what a point leaves over that no region could see for itself: the
-// worst region's mismatch, plus any breach beyond the stopping rule's.
+// worst region's mismatch, plus any breach beyond the stopping rule's. It is at least
+// any island's breach, so that the root of one that is settled passes checkIslands.
 func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
-	regionMW, rowMW := make([]float64, len(m.in)), 0.0
+	regionMW, rowMW, islandMW := make([]float64, len(m.in)), 0.0, 0.0
 	for i := range m.in {
 		for bus := m.start[i]; bus < m.start[i+1]; bus++ {
 			mw := math.Abs(mismatchMW[bus])
@@ -165,8 +166,11 @@ func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
 			mw += 2 * settledOverloadMW
 		}
 		rowMW = max(rowMW, mw-settledOverloadMW)
+		if j < len(m.roots) {
+			islandMW = max(islandMW, mw)
+		}
 	}
-	return min(largest(regionMW)+rowMW, maxMW)
+	return min(max(largest(regionMW)+rowMW, islandMW), maxMW)
 }
 
 // update is what the regions are told of a point. It first drops the fine parts that will not
@@ -177,7 +181,12 @@ func (m *market) update(p *point) *Update {
 			clear(m.buses(p.fineAngles, i))
 		}
 	}
-	return m.cut(p, m.signals(p, m.mismatchMW(p)))
+	signals := m.signals(p, m.mismatchMW(p))
+	u := m.cut(p, signals)
+	if signals.Closing {
+		m.sumIslands(u)
+	}
+	return u
 }
 
 // cut cuts a point into slices.

@@ -35,9 +35,10 @@ type Boundary struct {
 	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch
 	// with nobody absent must insist that it is the interval's LeastSlackMW.
 	SlackMW float64
-	LineCap float64   // as in the slice; whoever signs must insist that it is the pool's
-	Over    Overloads // of its lines and of all its ties
-	Curtail []float64 // as in the slice
+	LineCap float64    // as in the slice; whoever signs must insist that it is the pool's
+	Over    Overloads  // of its lines and of all its ties
+	Islands IslandTies // as in the slice
+	Curtail []float64  // likewise
 	// Curtailed is what those shares take from an absent region's held exchange.
 	Curtailed Curtailments
 	Pricing
@@ -75,6 +76,7 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	b.Over.Code(c)
 	c.Floats(&b.Curtail)
 	b.Curtailed.Code(c)
+	b.Islands.Code(c)
 	b.Pricing.Code(c)
 	codeMostlyZero(c, &b.RoundingMW)
 }
@@ -93,7 +95,7 @@ func (b *Boundary) Validate() error {
 		within(maxAngle, b.Angles...) && within(maxPrice, b.Prices...) && within(maxMultiplier, b.TieShadows...) &&
 		validFine(b.FineAngles, b.Angles) && validFine(b.FinePrices, b.Prices) && validShares(b.Curtail, len(b.Buses)) &&
 		len(b.InterfaceLinesMW) == len(b.Ratings.Interfaces) && within(maxBaseMW, b.InterfaceLinesMW...) &&
-		validSlack(b.SlackMW) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
+		b.Islands.valid(len(b.Ties)) && validSlack(b.SlackMW) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
 	for _, l := range b.Binding {
 		ok = ok && l.Shadow != 0 && within(maxMultiplier, l.Shadow)
 	}
@@ -132,7 +134,7 @@ func (b *Boundary) Repeats(s *Slice) bool {
 	return slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
 		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) && slices.Equal(b.Curtail, s.Curtail) &&
 		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap && slices.Equal(b.Over, s.Over) &&
-		b.Pricing.equal(&s.Pricing)
+		b.Pricing.equal(&s.Pricing) && slices.Equal(b.Islands, s.Islands)
 }
 
 // newBoundary reads a valid slice. Its lines have these shadow prices, and the
@@ -140,7 +142,8 @@ func (b *Boundary) Repeats(s *Slice) bool {
 func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
-		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over, Curtail: s.Curtail, Pricing: s.Pricing}
+		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over, Curtail: s.Curtail,
+		Islands: s.Islands, Pricing: s.Pricing}
 	for i, shadow := range shadows {
 		if shadow != 0 {
 			b.Binding = append(b.Binding, Constraint{branch(i), shadow})

@@ -37,11 +37,8 @@ type Solver struct {
 	factors *shiftFactors
 	// last holds the multipliers of the last update solved or found to follow.
 	// They start the next solve, and may turn out to prove infeasibility.
-	last map[rowKey]float64
-	// schedule is the last central solve, which later rounds repeat if their data is the same.
-	schedule  *Update
-	disclosed []Input
-	scheduled grid.Penalties
+	last      map[rowKey]float64
+	schedules *schedules
 }
 
 // A Failure says that some inputs could not be solved, and whose look wrong.
@@ -56,7 +53,7 @@ func (f *Failure) Error() string { return fmt.Sprintf("%s (look at regions %v)",
 var errInputs = errors.New("inputs must be ascending by region, each with its own equivalent and report, or its stand-in")
 
 // NewSolver returns a solver with empty caches.
-func NewSolver(p grid.Penalties) *Solver { return &Solver{Penalties: p} }
+func NewSolver(p grid.Penalties) *Solver { return &Solver{Penalties: p, schedules: new(schedules)} }
 
 func (s *Solver) market(in []Input) (*market, error) {
 	for i := range in {

@@ -185,7 +185,8 @@ func (s *StandIn) Validate() error {
 // validate checks a slice for a region with that equivalent and so many lines and bids.
 func (s *Slice) validate(e *Equivalent, lines, bids int) error {
 	if len(s.Prices) != len(e.Buses) || len(s.Angles) != len(e.Buses) ||
-		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines || len(s.TakenMW) != bids || !validShares(s.Curtail, len(e.Buses)) {
+		len(s.TieShadows) != len(e.Ties) || len(s.LineShadows) != lines || len(s.TakenMW) != bids || !validShares(s.Curtail, len(e.Buses)) ||
+		!s.Islands.valid(len(e.Ties)) {
 		return errors.New("the slice does not fit the report that it answers")
 	}
 	if s.Schedule != nil && !(s.Disclose && s.Closing) {

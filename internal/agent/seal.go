@@ -113,8 +113,8 @@ func (a *Agent) checkFinal(roster *pool.Roster, f *protocol.Final) error {
 		return errors.New("the dispatch misstates when its interval opened")
 	}
 	own := &admm.Result{Outputs: f.Outputs, Boundary: opened[a.self.ID].Boundary}
-	if len(f.Head.Absent) == 0 && own.Boundary.SlackMW != admm.LeastSlackMW(f.Head.Interval) {
-		return errors.New("limits may give way further only for the sake of an absent region")
+	if least := admm.LeastSlackMW(f.Head.Interval); own.Boundary.SlackMW < least || own.Boundary.SlackMW > least && len(f.Head.Absent) == 0 {
+		return errors.New("limits must give way by the interval's slack, and may give way further only for the sake of an absent region")
 	}
 	if err := admm.CheckResult(a.interval.data, own, opened.Around(roster, a.self.ID)); err != nil {
 		return err

@@ -30,6 +30,7 @@ func (p *Pool) Close() *Closing {
 	regions, inputs := make([]*admm.Region, len(p.Regions)), make([]admm.Input, len(p.Regions))
 	for i, data := range p.Regions {
 		regions[i] = admm.NewRegion()
+		regions[i].Use(p.Pool.Current().Settings.Optimiser())
 		network, values, err := regions[i].Open(p.Data(i))
 		c.Topologies = append(c.Topologies, protocol.NewTopology(must(network, err), regions[i]))
 		c.Answers.Equivalents = append(c.Answers.Equivalents, c.Topologies[i].Equivalent)

@@ -230,7 +230,15 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	}...)
 	expect(t, "after a dispatch of an unknown roster", good.Draft.Check(p.Pool, r, new(protocol.Head), []protocol.Held{held}, m), pool.ErrUnknownRoster.Error())
 	type materials = *protocol.Materials
-	eachSpoiled(t, &m, func(m materials) error { return check(good, *m) }, []spoiler[materials]{
+	checkCopy := func(copied materials) error { // a copy's results are abridged
+		for i, rep := range copied.Reports {
+			if rep.Result != nil {
+				rep.Result.Boundary, rep.Result.StandIn = m.Reports[i].Result.Boundary, m.Reports[i].Result.StandIn
+			}
+		}
+		return check(good, *copied)
+	}
+	eachSpoiled(t, &m, checkCopy, []spoiler[materials]{
 		{"a result or a stand-in", func(m materials) { m.Reports, m.Equivalents = m.Reports[1:], m.Equivalents[1:] }},
 		{"a result or a stand-in", func(m materials) { m.Equivalents = nil }},
 		{"not the result that it signed", func(m materials) { m.Reports[0].Result = nil }},

@@ -89,6 +89,9 @@ func (rep *Report) Follows(r *pool.Roster, basedOn *Report, e *Equivalent, slice
 	switch owed := rep.Round >= r.Settings.MinRounds && rep.Values.MustClaim(slice); {
 	case owed && rep.Result == nil:
 		return errors.New("it has settled in a round that may be the last, but shows no result")
+	case rep.Result != nil && r.Settings.Method != pool.ADMM && basedOn.Values.Bids == nil && basedOn.Values.Disclosure == nil:
+		// A plain round shares equal offers by the path that led to it, which a leader can steer.
+		return errors.New("it shows a result for a plain round, in a pool that bids")
 	case rep.Result != nil:
 		return rep.claim(r).Follows(&basedOn.Values, slice)
 	}
