@@ -65,7 +65,7 @@ paths:
             Tieline-State: {required: true, schema: {$ref: "#/components/schemas/State"}}
             Tieline-Rounds: {required: true, schema: {type: integer}, description: How many rounds the replica saw certified.}
             Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica settled it.}
-            Tieline-Proofs: {required: true, schema: {type: integer}, description: How many proofs are filed with it.}
+            Tieline-Proofs: {required: true, schema: {type: integer}, description: How many proofs its record names.}
           content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -250,7 +250,7 @@ paths:
     get:
       operationId: listProofs
       summary: The proofs that this replica holds
-      description: The first against each key ever convicted or, with a range, those that the ledger files under its intervals. Replicas may hold different proofs of one lie.
+      description: The first against each key ever convicted or, with a range, those of them that the ledger names under its intervals. Replicas may hold different proofs of one lie.
       parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
       responses:
         "200":

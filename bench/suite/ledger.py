@@ -1,4 +1,5 @@
 """Seven years of history: restarting on it, reading from it, and catching up with it."""
+import itertools
 import json
 import os
 import shutil
@@ -7,11 +8,12 @@ import subprocess
 import time
 import urllib.request
 
-from .harness import Run, say
+from .harness import Run, column, say
 from .table import MISS, slowest_percent
 
-RESTARTS, READS = 5, 500
+RESTARTS, READS, REJOINS = 5, 500, 3
 PATIENCE_S = 360  # for a replica to serve
+LIAR = 2  # in the runs on thin lines
 PAUSE_S = 0.5  # between the intervals that are saved during a catch-up
 
 
@@ -40,11 +42,35 @@ def ledger(bench):
         bench.table.add(f"disk a dispatch, {agents} regions, kB", kilobytes, 100)
 
 
+def rejoin(bench):
+    """An empty disk on 100 Mbit/s takes 1,000 full dispatches, while intervals go on and one of its sources may lie."""
+    history, line, count = bench.build("./bench/history"), bench.build("./bench/line"), bench.samples(1000, 100)
+    workload = bench.synth(1, 10 if bench.quick else 40)
+    solved, measured = bench.solve(workload) / "dispatches/1.json", {}
+    for replicas, liar in itertools.product((3, 5), (None, LIAR)):
+        name = f"rejoin-{replicas}" + ("-liar" if liar else "")
+        for _ in range(REJOINS if bench.wants(name) else 0):
+            with Pool(bench, workload, replicas) as pool:
+                subprocess.run([history, pool.folder, solved, str(count)], check=True)
+                pool.put_on_lines(line, liar)
+                pool.start_all()
+                pool.play(count + 1)  # the cold one
+                seconds, meanwhile = catch_up(bench, pool, pool.replicas[-1], count + 1)
+                honest_mb, forged_mb = pool.history_sent()
+            say(f"{name}: {seconds:.1f} s, {honest_mb:.0f} MB from honest sources and {forged_mb:.0f} MB forged")
+            if liar and forged_mb < honest_mb / replicas / 2:
+                bench.table.wrong.append(f"{name}: the liar sent only {forged_mb:.0f} MB")
+            measured.setdefault(name, []).append((seconds, honest_mb + forged_mb, meanwhile))
+    yield
+    for name, runs in measured.items():
+        seconds, megabytes, meanwhile = zip(*runs)
+        bench.table.add(f"{name}: {count} dispatches, s", seconds, 20)
+        bench.table.add("  history sent, MB", megabytes)
+        bench.table.add("  intervals meanwhile, s", column(meanwhile, "seconds"), 60)
+
+
 def measure(bench, pool, count):
-    for name in pool.commands:
-        pool.start(name)
-    for replica in pool.replicas:
-        pool.wait_until_it_serves(replica)
+    pool.start_all()
     victim, restarts = pool.replicas[-1], []
     for _ in range(RESTARTS):
         pool.kill(victim)
@@ -82,7 +108,8 @@ def as_run(bench, workload, played):
     out, entries = bench.folder("meanwhile-out"), []
     (out / "dispatches").mkdir(parents=True)
     for n, (seconds, outcome) in enumerate(played, 1):
-        entries.append({"interval": n, "status": "saved" if "cost" in outcome else "refused", "in_force": n, "seconds": seconds})
+        entries.append({"interval": n, "status": "saved" if "cost" in outcome else "refused", "in_force": n, "absent": outcome.get("absent", []),
+                        "seconds": seconds})
         (out / f"dispatches/{n}.json").write_text(json.dumps(outcome | {"interval": n}))
     (out / "report.json").write_text(json.dumps({"intervals": entries}))
     bench.unjudged.append(Run("meanwhile", bench.vary(workload, intervals=len(played)), out))
@@ -97,7 +124,7 @@ def evict(folder):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def free_ports(count=30):
+def free_ports(count=80):
     """The first of that many free ports in a row."""
     for first in range(7100, 20000, 100):
         try:
@@ -110,11 +137,12 @@ def free_ports(count=30):
 
 
 class Pool:
-    """An on-demand pool on loopback, with no added delay: three replicas, and one process for all agents."""
+    """An on-demand pool on loopback, with one process for all agents. It has no added delay until it is put on lines."""
 
-    def __init__(self, bench, workload):
+    def __init__(self, bench, workload, replicas=3):
         self.binary, self.workload, self.folder, self.running = bench.binary, workload, bench.folder("pool"), {}
-        subprocess.run([self.binary, "pool", "init", self.folder, "--from", workload, "--period=0", f"--port={free_ports()}"],
+        self.port = port = free_ports()
+        subprocess.run([self.binary, "pool", "init", self.folder, "--from", workload, "--period=0", f"--replicas={replicas}", f"--port={port}"],
                        check=True, stdout=subprocess.DEVNULL)
         self.replicas, self.agents = (sorted(path.name for path in self.folder.glob(role + "-*")) for role in ("replica", "agent"))
         self.commands = {name: ["coordinator", name] for name in self.replicas} | {self.agents[0]: ["agent", *self.agents]}
@@ -128,6 +156,25 @@ class Pool:
     def __exit__(self, *_):
         for name in list(self.running):
             self.kill(name)
+
+    def put_on_lines(self, line, liar):
+        """Has the replicas listen behind bench/line, which stands at their addresses."""
+        for number, name in enumerate(self.replicas):
+            path = self.folder / name / "config.json"
+            path.write_text(json.dumps(json.loads(path.read_text()) | {"listen": f"127.0.0.1:{self.port + 70 + number}", "uplink_mbit_s": 100}))
+        self.running["line"] = subprocess.Popen([line, self.folder, *([str(liar)] if liar else [])], stdout=subprocess.PIPE)
+
+    def history_sent(self):
+        """Ends the lines. Returns the megabytes that the last replica was sent by honest sources, and by the liar."""
+        line = self.running.pop("line")
+        line.terminate()
+        return map(float, line.communicate()[0].split())
+
+    def start_all(self):
+        for name in self.commands:
+            self.start(name)
+        for replica in self.replicas:
+            self.wait_until_it_serves(replica)
 
     def start(self, name):
         started = time.monotonic()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/coordinator"
 	"tieline.dev/tieline/internal/disk"
@@ -75,6 +76,23 @@ func (n *node) holdsDurably(data []byte) bool {
 		_, _ = file.ReadAt(content, 0) // a short read only finds less
 		return bytes.Contains(content, data)
 	})
+}
+
+// showEarlierSignatures shows the referee the rounds that a replica signed before its receipt
+// for an interval, in the step that settles it. The referee takes signatures to have been made
+// in the order in which it sees them, and the record, with that receipt, is served before
+// anything is sent. What was signed after the receipt is still seen after it.
+func (w *world) showEarlierSignatures(n *node, interval uint64, send []protocol.Envelope, clock time.Time) {
+	receipt := slices.IndexFunc(send, func(e protocol.Envelope) bool {
+		o, ok := e.Message.(*protocol.Outcome)
+		return ok && o.Last() == interval
+	})
+	for _, e := range send[:max(receipt, 0)] {
+		switch e.Message.(type) {
+		case *protocol.Round, *protocol.Proposal, *protocol.Countersignature:
+			w.observe(referee.Said{From: n.party, Message: e.Message, Clock: clock})
+		}
+	}
 }
 
 func (w *world) serve(n *node, stored ledger.Record, reread bool) *protocol.Record {
