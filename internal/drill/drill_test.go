@@ -179,7 +179,7 @@ func TestCrashesAndOldDisksLoseNothing(t *testing.T) {
 	}
 	next := filter(lines, func(l line) bool { return l.Type == "open" && l.Interval == 5 })[0]
 	refetched := func(l line) bool {
-		return l.From == restored[0].Name && l.Kind == "Fetch" && l.Interval <= 2 && restored[0].TimeUs < l.StartUs && l.StartUs < next.TimeUs
+		return l.To == restored[0].Name && l.Kind == "Records" && 1 <= l.Interval && l.Interval <= 2 && restored[0].TimeUs < l.StartUs && l.StartUs < next.TimeUs
 	}
 	if !slices.ContainsFunc(lines, refetched) {
 		t.Error("the old disk was not old: its replica did not have to fetch interval 2")

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/disk"
 	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/launch"
+	"tieline.dev/tieline/internal/longtest"
 	"tieline.dev/tieline/internal/operator"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
@@ -27,7 +29,7 @@ type testPool struct {
 	*testing.T
 	dir      string
 	workload *workload.Workload
-	replicas [testReplicas + 1]*Replica
+	replicas []*Replica // by number, from 1
 	agents   [testRegions + 1]*Agents
 	full     map[pool.Party]*atomic.Bool // whose disk is full
 }
@@ -35,13 +37,17 @@ type testPool struct {
 func onDemand() pool.Settings { return pool.Settings{DeadlineMs: 120_000, MaxAbsent: 1} }
 
 func newPool(t *testing.T, settings pool.Settings) *testPool {
+	return newPoolOf(t, testReplicas, settings)
+}
+
+func newPoolOf(t *testing.T, replicas int, settings pool.Settings) *testPool {
 	t.Parallel()
-	p := &testPool{T: t, dir: filepath.Join(t.TempDir(), "pool"), full: map[pool.Party]*atomic.Bool{}}
+	p := &testPool{T: t, replicas: make([]*Replica, 1+replicas), dir: filepath.Join(t.TempDir(), "pool"), full: map[pool.Party]*atomic.Bool{}}
 	p.workload = must(synth.Generate(synth.Options{Buses: 80, Regions: testRegions, Intervals: 8, Seed: 1}))
-	ports := must(launch.FreePorts(testReplicas))
+	ports := must(launch.FreePorts(replicas))
 	t.Cleanup(ports.Release)
 	founded := must(folder.Init(p.dir, folder.InitOptions{
-		Name: "test", Regions: p.workload.Base(), Replicas: testReplicas, Settings: settings,
+		Name: "test", Regions: p.workload.Base(), Replicas: replicas, Settings: settings,
 		Addresses: func(id int) (listen, public, api string) {
 			return ports.Addresses[id-1], ports.Addresses[id-1], "127.0.0.1:1"
 		},
@@ -60,6 +66,19 @@ func runningPool(t *testing.T) *testPool {
 	p.startAll()
 	p.save(1)
 	return p
+}
+
+// withThreeAndFive gives a test a pool that has saved its first interval. Five replicas are for the long tests.
+func withThreeAndFive(t *testing.T, test func(t *testing.T, p *testPool)) {
+	t.Parallel()
+	for _, replicas := range longtest.Choose([]int{3}, []int{3, 5}) {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			p := newPoolOf(t, replicas, onDemand())
+			p.startAll()
+			p.save(1)
+			test(t, p)
+		})
+	}
 }
 
 func must[T any](v T, err error) T {

@@ -149,3 +149,24 @@ func TestRandomUseKeepsOrderAndLeaksNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullLaneOfProofsDropsOnlyProofs(t *testing.T) {
+	queued := 0
+	o := New(1<<30, func(_ []byte, fate Fate) {
+		if fate == Queued {
+			queued++
+		}
+	})
+	for i, push := range []struct {
+		bytes int
+		lane  Lane
+		want  int
+	}{{SpareBytes + 1, Evidence, 1}, {10, Evidence, 1}, {20, Background, 2}} {
+		if err := o.Push(make([]byte, push.bytes), Route{Lane: push.lane, Spare: true}); err != nil || queued != push.want {
+			t.Errorf("after frame %d, %d are queued: %v", i+1, queued, err)
+		}
+	}
+	if c, _ := o.Next(100, Evidence); c.Lane != Background {
+		t.Error("history waits behind a proof")
+	}
+}

@@ -2,15 +2,17 @@ package protocol_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
-// Proofs go into the ledger, and a record that did not fit would stop the pool.
+// Every replica stores a proof, and sends it on.
 func TestLiarCannotMakeItsProofTooLargeToKeep(t *testing.T) {
 	p := pooltest.New(4, 3)
 	for floats, valid := range map[int]bool{3: true, 100: false, protocol.MaxProofBytes / 8: false} {
@@ -41,4 +43,26 @@ func TestReportCannotOutgrowItsTerritory(t *testing.T) {
 			t.Errorf("watching lines %v: %v", c.lines, err)
 		}
 	}
+}
+
+// A zero takes one byte in a frame and eight in memory. Each report has few enough to be
+// decoded by itself, but the two together have too many.
+func TestAProofIsValidOnlyIfItsReceiverCanDecodeIt(t *testing.T) {
+	p := pooltest.New(4, 2000)
+	proof, footprint := p.DoubleReport(), make([]float64, 2000)
+	for offers := 250; offers <= 8000; offers += offers / 2 {
+		for _, rep := range proof.Reports {
+			rep.Values.Bids = &admm.Bids{Offers: slices.Repeat([]admm.Bid{{Footprint: footprint}}, offers/2), Blocks: slices.Repeat([]admm.Bid{{Footprint: footprint}}, offers/2)}
+			rep.Sign(p.Secret(proof.Accused()))
+		}
+		proof = protocol.ProveDoubleReport(proof.Reports[0], proof.Reports[1])
+		if wire.Decode(wire.Encode(proof), new(protocol.Proof)) == nil {
+			continue
+		}
+		if err := proof.Verify(p.Pool); err == nil || !strings.Contains(err.Error(), "could read") {
+			t.Errorf("with %d bids: %v", offers, err)
+		}
+		return
+	}
+	t.Error("every proof could be decoded, so this shows nothing")
 }

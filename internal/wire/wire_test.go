@@ -104,3 +104,20 @@ func FuzzWhatDecodesHasOneEncoding(f *testing.F) {
 		}
 	})
 }
+
+// roomy is a list whose entries take one byte in the data, and 4 kB in memory.
+type roomy [][4096]byte
+
+func (r *roomy) Code(c *Coder) {
+	Each(c, (*[][4096]byte)(r), 1<<20, func(c *Coder, entry *[4096]byte) { c.Fixed(entry[:1]) })
+}
+
+func TestAPartyCanReadWhateverItHasWritten(t *testing.T) {
+	data := Encode(new(make(roomy, roomBytes/4096+100)))
+	if Decode(data, new(roomy)) == nil {
+		t.Error("a peer may take that much memory")
+	}
+	if err := DecodeOwn(data, new(roomy)); err != nil {
+		t.Error(err)
+	}
+}
