@@ -21,10 +21,14 @@ type Method struct {
 	// Window is how close to its bus's price an offer must be to be bid before it has
 	// to be, in $/MWh. A wider one saves rounds, and shows more offers.
 	Window float64
+	// AnswerBytes is the most that the region's own line can carry in time for one round, or 0
+	// for no limit: see growth.go. Unlike the rest, it is each region's own choice.
+	AnswerBytes int
 }
 
 // Bids take the place of a report's slopes.
 type Bids struct {
+	Abridged *Abridgement // nil in a valid report
 	// Offers are generators' own, each measured from the output that the report's
 	// base assumes. Within an interval the list only grows.
 	Offers []Bid
@@ -42,14 +46,21 @@ type Bids struct {
 type Bid struct {
 	LowMW, HighMW float64
 	Price, Rise   float64
+	// Twin is 0, or says how many places back there is an offer at the same bus. The two have
+	// one footprint, which is sent once.
+	Twin int
 	// Footprint is what each MW taken adds to each entry of the report's base.
 	Footprint []float64
 }
 
 // Code implements wire.Value.
 func (b *Bids) Code(c *wire.Coder) {
+	wire.Optional(c, &b.Abridged)
 	wire.List(c, &b.Offers, maxBids)
 	wire.List(c, &b.Blocks, maxBids)
+	if c.Decoding() && b.Abridged == nil && !b.joinTwins() {
+		c.Fail("an offer's twin is missing, or the twins are too many")
+	}
 }
 
 // Code implements wire.Value.
@@ -58,7 +69,10 @@ func (b *Bid) Code(c *wire.Coder) {
 	codeMostlyZero(c, &b.HighMW)
 	c.Float(&b.Price)
 	c.Float(&b.Rise)
-	wire.Each(c, &b.Footprint, maxBoundaryBuses+maxWatched, codeMostlyZero)
+	wire.Uint(c, &b.Twin)
+	if b.Twin == 0 {
+		wire.Each(c, &b.Footprint, maxBoundaryBuses+maxWatched, codeMostlyZero)
+	}
 }
 
 // count returns the number of offers and blocks. b may be nil.
@@ -81,8 +95,8 @@ func (b *Bids) at(k int) *Bid {
 // region to as many bids as it can have units.
 func (r *Report) validateBids() error {
 	n := r.Bids.count()
-	if len(r.Slopes) > 0 || r.Disclosure != nil || n > maxBids || n*len(r.BaseMW) > maxFootprints {
-		return errors.New("a report with bids may have no other model, and only so many bids")
+	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > maxBids || n*len(r.BaseMW) > maxFootprints {
+		return errors.New("a report with bids must be whole, and may have no other model and only so many bids")
 	}
 	for k := range n {
 		b := r.Bids.at(k)
@@ -99,7 +113,7 @@ func (r *Report) validateBids() error {
 func (r *Report) extends(earlier *Report) bool {
 	return startsWith(r.Watched, earlier.Watched, sameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
 		startsWith(r.Bids.Offers, earlier.Bids.Offers, func(a, b Bid) bool {
-			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise &&
+			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise && a.Twin == b.Twin &&
 				startsWith(a.Footprint, b.Footprint, same)
 		})
 }

@@ -121,9 +121,15 @@ func (r *Region) bidReport(s *state, prices []float64, eps float64) *Report {
 	report := r.base(r.interior.vector(injections), s.watch, eps)
 	report.Bids = &Bids{}
 	offered := make([]bool, len(r.units))
-	for _, i := range s.book.offered {
-		bid := r.units[i].bid(s.book.fromMW[i])
-		bid.Footprint, offered[i] = r.addFootprint(nil, 1, r.units[i].bus, s.watch), true
+	lastAt := map[int]int{} // the position of each bus's last offer
+	for k, i := range s.book.offered {
+		bid, bus := r.units[i].bid(s.book.fromMW[i]), r.units[i].bus
+		if twin, ok := lastAt[bus]; ok {
+			bid.Twin, bid.Footprint = k-twin, report.Bids.Offers[twin].Footprint
+		} else {
+			bid.Footprint = r.addFootprint(nil, 1, bus, s.watch)
+		}
+		lastAt[bus], offered[i] = k, true
 		report.Bids.Offers = append(report.Bids.Offers, bid)
 	}
 	bands := map[float64][]int{} // by their far edge, which is negative for units that can only fall

@@ -137,18 +137,19 @@ func (r *Region) opening(mayBid bool) *state {
 		price, ok := r.kept.prices[u.Bus]
 		prices[u.bus], mayBid = price, mayBid && ok
 	}
+	unopened := &state{watch: r.pinned}
 	if mayBid {
 		for i := range r.units { // one that was not running starts from its minimum
 			s.supplies[i].mw = r.units[i].start(r.kept.injectedMW[r.units[i].source])
 		}
 		s.book = r.startBidding(s.supplies, prices)
 		r.trial(s)
-		s.report = r.bidReport(s, prices, warmEps)
+		s.report = r.fit(s, unopened, prices, func() *Report { return r.bidReport(s, prices, warmEps) })
 	} else {
 		r.trial(s)
-		s.report = r.report(s, warmEps)
+		s.report = r.fit(s, unopened, prices, func() *Report { return r.report(s, warmEps) })
 	}
-	if s.report.Validate(r.interior.equivalent) != nil {
+	if s.report.Validate(r.interior.equivalent) != nil || s.book == nil && r.oversized(s.report, unopened) {
 		return r.coldState()
 	}
 	return s
@@ -213,6 +214,9 @@ func (r *Region) Resume(o *Outputs) {
 
 // Holds reports whether the region can still be answered on its report of a round.
 func (r *Region) Holds(round uint64) bool { return r.state(round) != nil }
+
+// Reported returns the region's report on a round that it holds.
+func (r *Region) Reported(round uint64) *Report { return r.state(round).report }
 
 func (r *Region) state(round uint64) *state {
 	for _, s := range r.states {

@@ -53,16 +53,24 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 	if next.book == nil && (max(slice.Step, from.report.Steps) >= bidStep || r.method.Bids && slice.Closing) {
 		next.book = r.startBidding(next.supplies, prices)
 	}
-	if next.book != nil {
-		next.report = r.bidReport(next, prices, slice.Eps)
-	} else {
-		next.report = r.report(next, slice.Eps)
+	build := func() *Report {
+		if next.book != nil {
+			return r.bidReport(next, prices, slice.Eps)
+		}
+		return r.report(next, slice.Eps)
+	}
+	next.report = r.fit(next, from, prices, build)
+	// Slopes cannot be sent a part at a time, but bids can. A region that may not bid yet starts afresh.
+	swollen := next.book == nil && r.oversized(next.report, from)
+	if swollen && r.method.Bids {
+		next.book, swollen = r.startBidding(next.supplies, prices), false
+		next.report = r.fit(next, from, prices, build)
 	}
 	next.report.Residuals = residuals
 	if slice.Peak >= probePrice {
 		next.report.Reach, next.report.Exports = r.reach(next, prices), r.exports
 	}
-	if next.report.Validate(r.interior.equivalent) == nil {
+	if !swollen && next.report.Validate(r.interior.equivalent) == nil {
 		return next
 	}
 	// Its report has outgrown the limits. It says no more than before, and waits for the central solve.

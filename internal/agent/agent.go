@@ -38,6 +38,9 @@ type Config struct {
 	Random io.Reader         // must be secure: nonces come from it
 	Stored map[string][]byte // all that earlier outputs stored, as far as the disk knows
 
+	// UplinkMbitS is the rate of the agent's line, or 0 if that is not known.
+	UplinkMbitS float64
+
 	// Inputs returns the region's data for an interval, or nil if its operator
 	// has not given it yet. It is asked at each step until it returns some.
 	// dated is the interval that the data dates from: see protocol.Part.Inputs.

@@ -26,10 +26,12 @@ type interval struct {
 	life, after  uint64
 	lives        int
 	report       *protocol.Report // the newest
+	abridged     *protocol.Report // the same, as it travels
 	reportDigest protocol.Hash
 	reportBytes  int
-	answered     *protocol.Certificate // of the round that it answers
-	sent         []sentReport          // those that an update may be based on
+	answered     *protocol.Certificate               // of the round that it answers
+	sent         []sentReport                        // those that an update may be based on
+	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
 	offers       []*offer
 	draws        int // how many audits it has begun
 }
@@ -104,7 +106,7 @@ func (a *Agent) begin() bool {
 		it.after = a.numbers.acted
 		a.numbers.prepare(0, &a.out)
 	}
-	a.sendReport(0, protocol.RandomHash(a.cfg.Random), values, nil)
+	a.sendReport(0, protocol.RandomHash(a.cfg.Random), values, values, nil)
 	return true
 }
 
@@ -148,12 +150,16 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 		a.optimiser.Resume(inForce)
 	}
 	a.interval.data = a.interval.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
-	a.optimiser.Use(roster.Settings.Optimiser())
+	method := roster.Settings.Optimiser()
+	method.AnswerBytes = protocol.AnswerBytes(roster, a.cfg.UplinkMbitS)
+	a.optimiser.Use(method)
 	a.optimiser.ClaimFrom(roster.Settings.MinRounds)
 	return a.optimiser.Open(a.interval.data)
 }
 
-func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Report, result *protocol.Result) {
+// sendReport signs the values, and sends them. If they are large it sends the abridged ones, which
+// leave out what the replicas hold already.
+func (a *Agent) sendReport(round uint64, answers protocol.Hash, values, abridged *admm.Report, result *protocol.Result) {
 	it := a.interval
 	it.report = &protocol.Report{
 		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, BornMs: a.bornMs, After: it.after,
@@ -161,6 +167,9 @@ func (a *Agent) sendReport(round uint64, answers protocol.Hash, values *admm.Rep
 	}
 	it.report.Sign(a.secret())
 	it.reportDigest, it.reportBytes = it.report.Digest(), protocol.Size(it.report)
+	if it.abridged = it.report; a.reportIsLarge() {
+		it.abridged = it.report.WithValues(abridged)
+	}
 	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, round})
 	for _, replica := range a.pool.Current().Replicas {
 		if a.reportIsLarge() {
@@ -186,7 +195,7 @@ func (a *Agent) postReport(to pool.Party) {
 
 func (a *Agent) sendCopy(to pool.Party) {
 	a.replicas[to.ID].posted = a.interval.reportDigest
-	a.out.Post(to, a.interval.report)
+	a.out.Post(to, a.interval.abridged)
 }
 
 // answerable finds the newest certified update that the agent can answer, and the
@@ -232,5 +241,5 @@ func (a *Agent) act() {
 	}
 	it.answered = c
 	a.event(protocol.Event{Kind: protocol.Acted, Round: h.Round, Digest: d.digest})
-	a.sendReport(h.Round, d.digest, values, a.offer(h))
+	a.sendReport(h.Round, d.digest, values, values.Abridged(a.optimiser.Reported(base), base), a.offer(h))
 }

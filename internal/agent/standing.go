@@ -93,9 +93,13 @@ func (a *Agent) onView(id int, v *protocol.View) {
 	}
 }
 
-// onNeed sends a replica the region's equivalent, its lines, or its piece of the dispatch
-// that the latest lock is on.
+// onNeed sends a replica the region's equivalent, its lines, its piece of the dispatch
+// that the latest lock is on, or the whole of its answer to a round.
 func (a *Agent) onNeed(id int, m *protocol.Need) {
+	if it := a.interval; it != nil && it.abridged.Abridged() && slices.Contains(m.Digests, it.report.Answers) &&
+		it.sentWhole[id].Due(a.clock.Running, protocol.TimingOf(a.pool.Current()).Slack) {
+		a.out.Post(pool.Replica(id), it.report)
+	}
 	piece := a.inbox.lockedPiece()
 	if piece != nil && slices.Contains(m.Digests, piece.Final.Header.Update) && a.replicas[id].piece.Due(a.clock.Running, protocol.Retry) {
 		a.out.Post(pool.Replica(id), piece)

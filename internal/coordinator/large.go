@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/rounds"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -21,8 +22,8 @@ type passed struct {
 
 // passOnReport sends the peers a large report that has come from its own agent. It
 // need not be readable yet: its lines may take seconds, and meanwhile the peers would
-// ask the agent for copies.
-func (in *intake) passOnReport(m *protocol.Report) {
+// ask the agent for copies. It goes on as it was sent, which may be abridged.
+func (in *intake) passOnReport(m, sent *protocol.Report) {
 	it, bytes := in.it, protocol.Size(m)
 	if !protocol.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
 		return
@@ -37,7 +38,39 @@ func (in *intake) passOnReport(m *protocol.Report) {
 		return
 	}
 	in.passed[m.Region] = p
-	in.toPeers(&protocol.Materials{Reports: []*protocol.Report{m}})
+	in.toPeers(&protocol.Materials{Reports: []*protocol.Report{sent}})
+}
+
+// restore makes a report whole. It returns nil if it cannot, and then asks the agent for the
+// whole report if that would help.
+//
+// A few bytes can stand for a large report, which then has to be hashed before its signature is
+// known to be good. So each sender may have one restored for each round that has been issued.
+func (in *intake) restore(from pool.Party, m *protocol.Report) (*protocol.Report, error) {
+	if !m.Abridged() {
+		return m, nil
+	}
+	position, member := in.it.roster.Position(m.Region)
+	rd, sender := in.it.book.Find(m.Answers), restorer{from, m.Region}
+	if !member || rd == nil || rd.Header.Round != m.Round {
+		return nil, nil
+	}
+	held := in.it.reports.Of(position)
+	at := slices.IndexFunc(held, func(rep *rounds.Report) bool { return rep.Life == m.Life && rep.Round == m.Values.Abridgement().Since })
+	if at < 0 || m.Round <= in.restored[sender] {
+		if !from.IsReplica() && in.it.reports.Answer(position, rd) == nil {
+			in.out.Post(from, &protocol.Need{Digests: []protocol.Hash{m.Answers}})
+		}
+		return nil, nil
+	}
+	in.restored[sender] = m.Round
+	return m.Restored(in.pool, held[at].Report)
+}
+
+// A restorer is a party that has sent abridged reports of a region.
+type restorer struct {
+	from   pool.Party
+	region int
 }
 
 // passOnLines does the same for lines that this replica has asked the agent for.

@@ -17,6 +17,7 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/launch"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/workload"
 )
 
@@ -114,8 +115,12 @@ func (c *cluster) found(name string, regions []*grid.Region, settings pool.Setti
 		return config, err
 	}
 	config.WiresFile = filepath.Join(c.dir, "wires")
+	agentMbitS := c.scenario.Network.AgentMbitS
+	if agentMbitS >= protocol.UsualUplinkMbitS { // only a thinner line needs telling
+		agentMbitS = 0
+	}
 	p, err := folder.Init(c.dir, folder.InitOptions{
-		Name: name, Regions: regions, Replicas: replicas, Settings: settings, ReplicaMbitS: c.scenario.Network.ReplicaMbitS,
+		Name: name, Regions: regions, Replicas: replicas, Settings: settings, ReplicaMbitS: c.scenario.Network.ReplicaMbitS, AgentMbitS: agentMbitS,
 		Addresses: func(n int) (listen, public, api string) { return config.Backends[n-1], config.Fronts[n-1], apis[n-1] },
 		AgentAPI:  func(region int) string { return agentAPI[region] },
 	})

@@ -40,6 +40,8 @@ type InitOptions struct {
 	AgentAPI func(region int) string
 	// ReplicaMbitS is the rate of each replica's line, or 0 if that is not known.
 	ReplicaMbitS float64
+	// AgentMbitS is the same for each agent's.
+	AgentMbitS float64
 }
 
 // Loopback sets o's addresses: from port on, ten for the replicas' APIs, ten
@@ -102,7 +104,7 @@ func (o InitOptions) parties(dir string) ([]*Party, []*pool.Member, error) {
 		members = append(members, &pool.Member{Party: pool.Replica(n), Address: public, API: "http://" + api})
 	}
 	for _, r := range o.Regions {
-		parties = append(parties, &Party{Config: Config{Party: pool.Agent(r.ID), API: o.AgentAPI(r.ID)}, Region: r})
+		parties = append(parties, &Party{Config: Config{Party: pool.Agent(r.ID), API: o.AgentAPI(r.ID), UplinkMbitS: o.AgentMbitS}, Region: r})
 		members = append(members, &pool.Member{Party: pool.Agent(r.ID), Territory: pool.TerritoryOf(r), Names: r.Names})
 	}
 	return parties, members, parallel.Each(len(parties), partiesAtOnce, func(i int) error {

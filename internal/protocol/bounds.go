@@ -180,11 +180,12 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.Tie]():        {"Neighbour": {anID}},
 
 	// Its reports.
-	reflect.TypeFor[admm.Report]():  {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
-	reflect.TypeFor[admm.Ratings](): {"Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
-	reflect.TypeFor[admm.Bids]():    {"Offers Blocks": {units}},
-	reflect.TypeFor[admm.Bid]():     {"Footprint": {columns}},
-	reflect.TypeFor[admm.Reach]():   {"Prices": {columns}},
+	reflect.TypeFor[admm.Report]():      {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
+	reflect.TypeFor[admm.Ratings]():     {"Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
+	reflect.TypeFor[admm.Bids]():        {"Offers Blocks": {units}},
+	reflect.TypeFor[admm.Bid]():         {"Twin": {units}, "Footprint": {columns}},
+	reflect.TypeFor[admm.Abridgement](): {"Since": {aRound}, "Tails": {ofRegion(func(e pool.Extent) int { return e.Buses * e.Lines })}},
+	reflect.TypeFor[admm.Reach]():       {"Prices": {columns}},
 
 	// The leader's answers.
 	reflect.TypeFor[admm.Update](): {"Slices": {agents}},

@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"time"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -38,12 +40,41 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 	if !Large(r, bytes) || r.Member(pool.Agent(region)) == nil {
 		return false
 	}
-	// The slopes have a row for each generator at most, and a column for each end of
+	// Slopes and footprints have a row for each bus at most, and a column for each end of
 	// a tie and each line. Beside them come a few figures for each part of the region.
-	const bytesPerSlope, bytesPerPart = 8, 64
+	const bytesPerSlope, bytesPerPart = 9, 64
 	t := &r.Member(pool.Agent(region)).Territory
 	parts := len(t.Buses) + len(t.Gens) + len(t.Lines) + len(t.Ties)
-	return bytes <= bytesPerSlope*len(t.Gens)*(len(t.Ties)+len(t.Lines))+LinesBytes(r, region)+bytesPerPart*parts
+	return bytes <= bytesPerSlope*len(t.Buses)*(len(t.Ties)+len(t.Lines))+LinesBytes(r, region)+bytesPerPart*parts
+}
+
+// AnswerBytes is the most that an agent puts into one answer, given the rate of its line or 0 if
+// that is not known. It is what crosses the line within the slack, so other regions can never
+// make the agent late by giving it more to say.
+func AnswerBytes(r *pool.Roster, uplinkMbitS float64) int {
+	const bytesPerMbit = 125_000
+	return max(int(cmp.Or(uplinkMbitS, UsualUplinkMbitS)*bytesPerMbit*TimingOf(r).Slack.Seconds()), 1)
+}
+
+// Abridged reports whether the report has come without what it repeats of an earlier one. The
+// signature covers the whole, so nothing can be checked until it is Restored.
+func (rep *Report) Abridged() bool { return rep.Values.Abridgement() != nil }
+
+// Restored makes an abridged report whole, given the one that it adds to, and holds it to its bounds.
+func (rep *Report) Restored(p *pool.Pool, earlier *Report) (*Report, error) {
+	values, err := rep.Values.Restored(&earlier.Values)
+	if err != nil {
+		return nil, err
+	}
+	whole := rep.WithValues(values)
+	return whole, CheckBounds(p, whole)
+}
+
+// WithValues returns a copy of the report with its values abridged or restored.
+func (rep *Report) WithValues(values *admm.Report) *Report {
+	other := *rep
+	other.Values, other.verified, other.prepared = *values, Hash{}, preparation{}
+	return &other
 }
 
 // LinesBytes is about the most that a region's Lines can take. Each line has at most

@@ -32,6 +32,9 @@ func precheck(p *pool.Pool, m Message) error {
 	case *Lines:
 		return m.Verify()
 	case *Report:
+		if m.Abridged() { // only a replica's state machine holds what it leaves out
+			return nil
+		}
 		return under(m.Roster, m.Verify)
 	case *Share:
 		return under(m.Header.Roster, m.Header.Verify)
@@ -89,7 +92,7 @@ func unlessEarly(err error) error {
 // and they are hashed as they are.
 func PrecheckFrame(p *pool.Pool, frame []byte, m Message) error {
 	rep, ok := m.(*Report)
-	if !ok {
+	if !ok || rep.Abridged() {
 		return Precheck(p, m)
 	}
 	r, err := p.Roster(rep.Roster)
@@ -114,7 +117,7 @@ type preparation struct {
 // or the report is bad, the replica makes the checks itself and draws the conclusions.
 func (rep *Report) Prepare(p *pool.Pool, t Topology) {
 	r, err := p.Roster(rep.Roster)
-	if err != nil || t.Equivalent == nil || rep.Result != nil && t.Lines == nil || rep.Verify(r) != nil || rep.Fits(r, t.Equivalent) != nil {
+	if err != nil || rep.Abridged() || t.Equivalent == nil || rep.Result != nil && t.Lines == nil || rep.Verify(r) != nil || rep.Fits(r, t.Equivalent) != nil {
 		return
 	}
 	whole, err := rep.Whole(r, t)

@@ -1,0 +1,148 @@
+package admm
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A report with bids has a number for each pair of an offer and a watched line. How many of
+// each it needs depends on prices and flows, which other regions move: one false load makes a
+// region want to bid everything. So that nobody can make a report too large to arrive in time:
+//
+//   - the offers at one bus share one footprint (Bid.Twin);
+//   - a report can travel without what it repeats of an earlier one (Report.Abridged);
+//   - an answer appends no more than the region's line can carry (Region.fit). The rest waits
+//     for the next round, and in the end for the central solve, which asks only for the region's data.
+
+// wholeAnswers is how many answers' worth a whole report may hold. A replica that has restarted
+// needs it whole, and the region must still not be late.
+const wholeAnswers = 3
+
+// An Abridgement marks a report that leaves out the offers and the watched lines of the same
+// region's report on an earlier round. It is not valid until it has been restored.
+type Abridgement struct {
+	Since uint64 // that round
+	// Tails are what the lines that are new add to the earlier offers' footprints, offer by offer.
+	// Twins have none.
+	Tails []float64
+}
+
+// Code implements wire.Value.
+func (a *Abridgement) Code(c *wire.Coder) {
+	wire.Uint(c, &a.Since)
+	wire.Each(c, &a.Tails, maxFootprints, codeMostlyZero)
+}
+
+// Abridgement returns the mark of an abridged report, or nil if the report is whole.
+func (r *Report) Abridgement() *Abridgement {
+	if r.Bids == nil {
+		return nil
+	}
+	return r.Bids.Abridged
+}
+
+// Abridged returns r without what it repeats of the region's answer to an earlier round. It
+// returns r itself unless r extends that answer's bids.
+func (r *Report) Abridged(earlier *Report, round uint64) *Report {
+	if r.Bids == nil || earlier.Bids == nil || !r.extends(earlier) {
+		return r
+	}
+	short, known := *r, len(earlier.Bids.Offers)
+	short.Watched = r.Watched[len(earlier.Watched):]
+	short.Bids = &Bids{Abridged: &Abridgement{Since: round}, Offers: r.Bids.Offers[known:], Blocks: r.Bids.Blocks}
+	for _, b := range r.Bids.Offers[:known] {
+		if b.Twin == 0 {
+			short.Bids.Abridged.Tails = append(short.Bids.Abridged.Tails, b.Footprint[len(earlier.BaseMW):]...)
+		}
+	}
+	return &short
+}
+
+// Restored undoes Abridged, for a report from a sender who may be hostile. earlier must be valid.
+// The result has yet to be validated.
+func (r *Report) Restored(earlier *Report) (*Report, error) {
+	errMisfit := errors.New("an abridged report does not fit the report that it adds to")
+	added := len(r.Watched)
+	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > maxFootprints {
+		return nil, errMisfit
+	}
+	whole, tails := *r, r.Bids.Abridged.Tails
+	whole.Watched = slices.Concat(earlier.Watched, r.Watched)
+	whole.Bids = &Bids{Offers: slices.Concat(earlier.Bids.Offers, r.Bids.Offers), Blocks: r.Bids.Blocks}
+	for k, b := range earlier.Bids.Offers {
+		if b.Twin != 0 || added == 0 {
+			continue
+		}
+		if len(tails) < added {
+			return nil, errMisfit
+		}
+		whole.Bids.Offers[k].Footprint, tails = slices.Concat(b.Footprint, tails[:added]), tails[added:]
+	}
+	if len(tails) > 0 || !whole.Bids.joinTwins() {
+		return nil, errMisfit
+	}
+	return &whole, nil
+}
+
+// joinTwins gives each twin its footprint. It reports false if one has no offer to take that
+// from, or if a few bytes would stand for more numbers than any report may have.
+func (b *Bids) joinTwins() bool {
+	numbers := 0
+	for k := range b.Offers {
+		o := &b.Offers[k]
+		if o.Twin < 0 || o.Twin > k {
+			return false
+		}
+		o.Footprint = b.Offers[k-o.Twin].Footprint
+		numbers += len(o.Footprint)
+	}
+	return numbers <= maxFootprints
+}
+
+// fit returns the report that build makes of a state. While that is too much to send, it puts off
+// half of the offers and lines that are new since an earlier state, the least needed first.
+// Whatever it puts off is still wanted after the next round, so the region cannot settle without it.
+func (r *Region) fit(s, earlier *state, prices []float64, build func() *Report) *Report {
+	report := build()
+	if !r.oversized(report, earlier) {
+		return report
+	}
+	offers, lines := 0, min(len(earlier.watch), len(s.watch))
+	if earlier.book != nil {
+		offers = len(earlier.book.offered)
+	}
+	var newOffers []int
+	if s.book != nil {
+		distance := func(i int) float64 { return new(r.units[i].bid(s.book.fromMW[i])).distance(prices[r.units[i].bus]) }
+		s.book = &book{s.book.fromMW, slices.Clone(s.book.offered)}
+		newOffers = s.book.offered[offers:]
+		slices.SortStableFunc(newOffers, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
+	}
+	for moreOffers, moreLines := len(newOffers), len(s.watch)-lines; moreOffers+moreLines > 0; {
+		moreOffers, moreLines = moreOffers/2, moreLines/2
+		s.watch, s.shadows = s.watch[:lines+moreLines], s.shadows[:min(lines+moreLines, len(s.shadows))]
+		if s.book != nil {
+			s.book.offered = s.book.offered[:offers+moreOffers]
+		}
+		if report = build(); !r.oversized(report, earlier) {
+			break
+		}
+	}
+	return report
+}
+
+// oversized reports whether a report is too much to send after that of an earlier state.
+func (r *Region) oversized(report *Report, earlier *state) bool {
+	most := r.method.AnswerBytes
+	if most == 0 {
+		return false
+	}
+	whole := len(wire.Encode(report))
+	if whole <= most || whole > wholeAnswers*most || earlier.report == nil {
+		return whole > most
+	}
+	return len(wire.Encode(report.Abridged(earlier.report, earlier.round))) > most
+}

@@ -1,5 +1,0 @@
-package sim
-
-import "tieline.dev/tieline/internal/admm"
-
-func mustYield(v *admm.Report) bool { return v.Disclosure != nil }

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/longtest"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/workload"
+)
+
+var lopsidedMarket = sync.OnceValue(func() *workload.Workload {
+	return must(synth.Generate(synth.Options{Seed: 2, Regions: 7, Buses: 2100, Market: true}))
+})
+
+// phantomLoad is an agent that claims 100,000 MW more than it needs, and never settles before it must.
+var phantomLoad = treachery("claims a phantom load", pool.AgentRole, func(t traitor) plot {
+	return attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+		if v := &rep.Values; v.Disclosure == nil {
+			if v.BaseMW[0] -= 1e5; v.Residuals != nil {
+				rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
+			}
+		}
+	}).Intercept
+})
+
+// Prices jump, and the large region wants to bid every offer and every bus's load. Sent at once
+// and repeated in each round, that would be megabytes.
+func TestAgentCannotSwellAnothersReportUntilItIsLate(t *testing.T) {
+	t.Parallel()
+	for _, market := range []bool{false, true} {
+		for _, mbitS := range longtest.Choose([]int{1}, []int{1, 10}) {
+			t.Run(fmt.Sprintf("market %v, %d Mbit", market, mbitS), func(t *testing.T) {
+				t.Parallel()
+				s := withLargeRegion(3, 2, from2(5, phantomLoad))
+				if s.Bandwidth.Agent *= mbitS; market {
+					w := lopsidedMarket()
+					s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
+				}
+				it := play(t, s).Intervals[2]
+				if !it.Outcome.Saved() || slices.ContainsFunc(it.Outcome.Head.Absent, func(region int) bool { return region != 6 }) {
+					t.Errorf("the outcome is %+v", it.Outcome.Head)
+				}
+				t.Logf("%d rounds in %v", it.Rounds, it.Took())
+			})
+		}
+	}
+}
