@@ -125,6 +125,15 @@ func TestARegionThatCannotComeToZeroIsCaughtAndNobodyIsCurtailedForIt(t *testing
 	}
 }
 
+// If a region says that it can take less than it can, more is curtailed than need be. The others
+// then have room to spare and do not settle, and the central solve goes by the disclosed data.
+func TestARegionCannotHaveMoreCurtailedByUnderstatingWhatItCanTake(t *testing.T) {
+	p := biddingPool(t)
+	p.solve(t, pricedRing())
+	p.hostile = map[int]Optimiser{2: meddler{p.regions[2], func(r *Report) { r.Exports = []Span{{}} }}}
+	wantNear(t, "the curtailment", curtailedMW(fallingLoad(t, p, 100), 1), -70, 1e-5)
+}
+
 // A third of the regions go dark. Half their ties trip, and the others' loads change at random.
 func TestNoAbsenceHasAnIntervalRefused(t *testing.T) {
 	t.Parallel()

@@ -2,12 +2,14 @@ package admm
 
 // An interval has one clock, which counts steps. Every update states the step, and every answer
 // echoes it. It moves on when all have answered the present step and some answer cannot end the
-// interval, or all together break a sum. So a step lasts for at most one slow answer, and neither a straggler, nor a leader
-// that uses old reports, nor a pool that only repeats rounds makes the clock run faster.
+// interval, or all together break a sum. So a step lasts for at most one slow answer, and neither
+// a straggler, nor a leader that uses old reports, nor a pool that only repeats rounds makes the
+// clock run faster.
 //
 // The clock takes an interval through three stages, and never back: plain rounds, bids from
 // bidStep, and a central solve at centralStep (disclose.go). The leader asks for that by an update
 // that holds nothing but the request, and a witness countersigns it only if it would have asked too.
+// A warm pool that bids starts at bidStep, so it has ten steps of bids, the request and the schedule.
 
 // step returns the step of the update that follows from this market.
 func (m *market) step() int {
@@ -62,5 +64,8 @@ func (s *Solver) clearsEasily(m *market, warm map[rowKey]float64) bool {
 // BidSteps is how many steps an interval has taken since bids were due. The eleventh asks for the central solve.
 func (s Signals) BidSteps() int { return s.Step - bidStep }
 
-// MayBid reports whether a report may have bids in a pool that has chosen plain rounds.
-func (r *Report) MayBid() bool { return r.Residuals != nil && r.Steps >= bidStep }
+// SkipsPlainRounds reports whether a report turns to bids sooner than a pool that has chosen plain rounds allows.
+func (r *Report) SkipsPlainRounds() bool {
+	opening := r.Residuals == nil
+	return opening && r.Steps > 0 || r.Bids != nil && r.Steps < bidStep
+}

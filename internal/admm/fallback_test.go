@@ -64,6 +64,18 @@ func TestPlainRoundsThatDoNotSettleGiveWayToBids(t *testing.T) {
 	}
 }
 
+// Rounds that only repeat a settled one do not count on the clock.
+func TestAPoolCanBeHeldTo200PlainRounds(t *testing.T) {
+	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
+	p.method, p.minRounds = Method{}, 200
+	for n := 1; n <= 2; n++ {
+		iv := p.solve(t, w.Regions(n))
+		if last := iv.inputs[iv.final-1][0].Report; iv.round != 200 || last.Bids != nil || last.Disclosure != nil {
+			t.Errorf("interval %d took %d rounds, and ended at step %d", n, iv.round, last.Steps)
+		}
+	}
+}
+
 func TestAnAuctionStopsAtItsBudget(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 1000, 20, 2)
 	p.solve(t, w.Regions(1))

@@ -25,6 +25,8 @@ const wholeAnswers = 3
 // region's report on an earlier round. It is not valid until it has been restored.
 type Abridgement struct {
 	Since uint64 // that round
+	// Whole is for the sender to fill in with the digest that it signed, for those who only watch a link.
+	Whole [32]byte
 	// Tails are what the lines that are new add to the earlier offers' footprints, offer by offer.
 	// Twins have none.
 	Tails []float64
@@ -33,6 +35,7 @@ type Abridgement struct {
 // Code implements wire.Value.
 func (a *Abridgement) Code(c *wire.Coder) {
 	wire.Uint(c, &a.Since)
+	c.Fixed(a.Whole[:])
 	wire.Each(c, &a.Tails, maxFootprints, codeMostlyZero)
 }
 

@@ -16,6 +16,7 @@ type doubleSign struct {
 }
 
 type signer struct {
+	sent   Memory
 	leader pool.Party                      // of the newest header that the agent has shown
 	last   *protocol.Report                // the newest that answers a round
 	twin   *protocol.Report                // the newest that it has forged twins of
@@ -30,7 +31,7 @@ func (d *doubleSign) Intercept(p Packet) []Packet {
 	}
 	switch m := p.Message.(type) {
 	case *protocol.Report:
-		if m.Round == 0 {
+		if m = s.sent.Whole(m); m.Round == 0 {
 			break
 		}
 		s.last = m

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -21,5 +22,39 @@ func TestLinesArePassedOnOnceAndOnlyFromTheirAgent(t *testing.T) {
 		if b.send(from, b.run.Topologies[0].Lines); sent[protocol.Lines](b) != nil {
 			t.Errorf("%s can have the same lines passed on again", from)
 		}
+	}
+}
+
+func TestAnAbridgedReportIsRestoredOnceAndOtherwiseAskedForWhole(t *testing.T) {
+	b := ready(t).close()
+	earlier, rd := b.run.Reports[0], b.run.Round()
+	if earlier.Values.Bids == nil {
+		t.Skip("only bids are abridged")
+	}
+	b.countersigns(rd)
+	b.run.Answer(rd)
+	b.deliver(leader1, b.run.Certificate)
+	whole := b.run.Reports[0]
+	since := func(round uint64) *protocol.Report {
+		return whole.WithValues(whole.Values.Abridged(&earlier.Values, round))
+	}
+	held := func() bool { return b.s.it.reports.Find(whole.Digest()) != nil }
+	if since(earlier.Round).Verify(b.s.it.roster) == nil {
+		t.Error("an abridged report verifies")
+	}
+	b.forget()
+	if b.send(pool.Agent(1), since(earlier.Round+99)); held() || sent[protocol.Need](b) == nil {
+		t.Error("a report that adds to an unknown one should be asked for whole")
+	}
+	spoiled := since(earlier.Round)
+	spoiled.Values.Bids.Blocks = []admm.Bid{{}}
+	if b.send(leader1, &protocol.Materials{Reports: []*protocol.Report{spoiled, since(earlier.Round)}}); held() {
+		t.Error("a spoiled report was taken")
+	}
+	if b.send(leader1, &protocol.Materials{Reports: []*protocol.Report{since(earlier.Round)}}); held() {
+		t.Error("one sender had two reports restored for one round")
+	}
+	if b.send(pool.Agent(1), since(earlier.Round)); !held() {
+		t.Errorf("the agent's own was not restored: %v", b.events)
 	}
 }

@@ -36,8 +36,8 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 			return err
 		}
 	}
-	if rep.Values.Bids != nil && r.Settings.Method == pool.ADMM && !rep.Values.MayBid() {
-		return errors.New("it bids, in a pool that has chosen plain rounds")
+	if r.Settings.Method == pool.ADMM && rep.Values.SkipsPlainRounds() {
+		return errors.New("it bids, or starts the clock at bids, in a pool that has chosen plain rounds")
 	}
 	if err := rep.Values.CheckExports(&e.Network, r.Settings.Market.Penalties); err != nil {
 		return err

@@ -69,6 +69,10 @@ func TestNobodyMayBidInAPoolThatChosePlainRounds(t *testing.T) {
 	}
 	roster.Settings.Method = pool.ADMM
 	wantError(t, rep.Consistent(&roster, run.Equivalents[0]), "chosen plain rounds")
+	for steps, want := range map[int]string{0: "", 50: "chosen plain rounds"} {
+		rep = run.Alter(0, func(rep *protocol.Report) { rep.Values.Bids, rep.Values.Steps = nil, steps })
+		expect(t, "an opening", rep.Consistent(&roster, run.Equivalents[0]), want)
+	}
 }
 
 func TestAnAnswerMustFollowFromItsRound(t *testing.T) {

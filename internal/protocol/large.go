@@ -74,6 +74,9 @@ func (rep *Report) Restored(p *pool.Pool, earlier *Report) (*Report, error) {
 func (rep *Report) WithValues(values *admm.Report) *Report {
 	other := *rep
 	other.Values, other.verified, other.prepared = *values, Hash{}, preparation{}
+	if mark := values.Abridgement(); mark != nil {
+		mark.Whole = rep.Digest()
+	}
 	return &other
 }
 

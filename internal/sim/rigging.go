@@ -45,7 +45,7 @@ var Stallers = []Harm{
 	rigging("stops bidding, to churn", attack.Defect),
 }
 
-// Diehard bids in a pool that has chosen plain rounds, or has fallen back on them.
+// Diehard bids in a pool that has chosen plain rounds.
 var Diehard = rigging("bids regardless", attack.BidRegardless, attack.NeverSettled)
 
 // MalformedBids are those that no report may hold.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/attack"
 	"tieline.dev/tieline/internal/grid"
@@ -50,5 +51,21 @@ func TestAgentCannotSwellAnothersReportUntilItIsLate(t *testing.T) {
 				t.Logf("%d rounds in %v", it.Rounds, it.Took())
 			})
 		}
+	}
+}
+
+// A replica that has restarted lacks the reports that the large region's answers add to.
+func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
+	t.Parallel()
+	restart := Fault{At: Moment{Interval: 2, Message: "Update", Skip: 30}, Whom: Replicas(1, 2, 3), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
+	s, abridged := withLargeRegion(3, 2, from2(5, phantomLoad), restart), 0
+	s.Tap = func(from, _ pool.Party, frame []byte) {
+		m, _ := protocol.Decode(frame, from.Role, pool.ReplicaRole)
+		if rep, ok := m.(*protocol.Report); ok && rep.Abridged() {
+			abridged++
+		}
+	}
+	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || !it.Outcome.Head.Covers(largeRegion.ID) || abridged == 0 {
+		t.Errorf("after %d abridged reports, the outcome is %+v", abridged, it.Outcome.Head)
 	}
 }

@@ -14,7 +14,7 @@ import (
 // leader's own state machine says what they lead to. If the witnesses are shown
 // the lie in full, and are keeping up, the liar is named in that round.
 //
-// A request for plain rounds has no prices, and nobody can prove that the leader's
+// A request for the regions' data has no prices, and nobody can prove that the leader's
 // own try at clearing did not fail. It must still never be certified, unless the leader's
 // state machine would have asked too, or the time for bidding is up.
 type truth struct {
@@ -23,7 +23,7 @@ type truth struct {
 	computed map[hash][]*protocol.Round
 	versions map[pool.Party]int  // of the roster that each party has last adopted
 	skewed   map[hash]bool       // by header
-	requests map[hash]bool       // the skewed ones that only ask for plain rounds
+	requests map[hash]bool       // the skewed ones that only ask for the regions' data
 	shown    map[hash]pool.Party // a liar's headers, and a witness that was sent their content
 }
 
