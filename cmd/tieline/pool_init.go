@@ -131,6 +131,9 @@ nothing of any other region's.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s holds region %d, with its loads and offers. Keep it private.\n", out.path, id)
+			if len(regions[i].Interfaces) > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "Its limits for interfaces count only if the pool is founded with: %s\n", interfaceFlags(w.Market.Interfaces))
+			}
 			return nil
 		},
 	}

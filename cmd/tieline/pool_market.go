@@ -9,10 +9,12 @@ import (
 	"tieline.dev/tieline/internal/grid"
 )
 
-// marketFlags are the flags for the ramp time and the penalty prices.
+// marketFlags are the flags for the ramp time, the penalty prices, the contingencies and the interfaces.
 type marketFlags struct {
-	given      grid.Market
-	hardLimits bool
+	given         grid.Market
+	hardLimits    bool
+	contingencies contingenciesFlag
+	interfaces    interfacesFlag
 }
 
 // A marketSetting is one number of a grid.Market, with its flag.
@@ -27,6 +29,7 @@ func marketSettings(m *grid.Market) []marketSetting {
 		{"shortage-price", "the `price` in $/MWh at which load goes unserved; 0 never lets it", &m.ShortagePrice},
 		{"surplus-price", "the `price` in $/MWh of output that has nowhere to go; 0 allows none", &m.SurplusPrice},
 		{"line-price-cap", "the `price` in $/MWh at which a line is overloaded; 0 never lets it be", &m.LinePriceCap},
+		{"contingency-price-cap", "the `price` in $/MWh at which a line may be overloaded after a contingency; 0 never lets it be", &m.ContingencyPriceCap},
 	}
 }
 
@@ -35,6 +38,8 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	for i, s := range marketSettings(&m.given) {
 		f.Float64Var(s.value, s.flag, 0, fmt.Sprintf("%s (a new pool: %g)", s.usage, *defaults[i].value))
 	}
+	f.Var(&m.contingencies, "contingencies", "the branches whose loss a dispatch must survive: all, none, or numbers such as 12,31 (a new pool: none)")
+	f.Var(&m.interfaces, "interface", "put a signed sum of flows on the map, as in 5=12,-14, or take it off with 5=none; its regions give its limits")
 	f.BoolVar(&m.hardLimits, "hard-limits", false, "have no penalty price but those given here, and refuse an interval that is infeasible; =false sets the default prices")
 }
 
@@ -51,10 +56,18 @@ func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market) grid.Market {
 			*s.value = *given[i].value
 		}
 	}
+	if f.Changed("contingencies") {
+		base.Contingencies = m.contingencies.Contingencies
+	}
+	base.Interfaces = m.interfaces.over(base.Interfaces)
 	return base
 }
 
 func describeMarket(m grid.Market) string {
+	return strings.Join(append([]string{describePrices(m)}, describeSecurity(m)...), "; ")
+}
+
+func describePrices(m grid.Market) string {
 	parts := []string{"no ramp limits"}
 	if m.RampMinutes > 0 {
 		parts[0] = fmt.Sprintf("ramps of %g min", m.RampMinutes)

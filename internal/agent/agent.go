@@ -77,6 +77,7 @@ type Agent struct {
 	bornMs     uint64 // of its newest life, which is the latest even if the clock was put back
 	complained uint64 // the last interval whose inputs it could not use
 	outlier    string // the figure that the operator was last warned of
+	unmapped   []int  // likewise, the interfaces
 }
 
 const noticeKey = "notice"

@@ -121,6 +121,20 @@ func (a *Agent) warnOfOutlier() {
 	a.outlier = figure
 }
 
+// warnOfUnmapped tells the operator, once, of limits that bind nothing because the pool's map lacks their interface.
+func (a *Agent) warnOfUnmapped(mapped []grid.Interface) {
+	var unmapped []int
+	for _, f := range a.interval.inputs.Interfaces {
+		if !slices.ContainsFunc(mapped, func(known grid.Interface) bool { return known.ID == f.ID }) {
+			unmapped = append(unmapped, f.ID)
+		}
+	}
+	if len(unmapped) > 0 && !slices.Equal(unmapped, a.unmapped) {
+		a.event(protocol.Event{Kind: protocol.Trouble, Detail: fmt.Sprintf("interfaces %v are not on the pool's map, so their limits are not kept", unmapped)})
+	}
+	a.unmapped = unmapped
+}
+
 // describe sends the replicas the region's equivalent, if that has changed.
 func (a *Agent) describe(network *admm.Equivalent) {
 	if network == a.network {
@@ -153,6 +167,7 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	method := roster.Settings.Optimiser()
 	method.AnswerBytes = protocol.AnswerBytes(roster, a.cfg.UplinkMbitS)
 	a.optimiser.Use(method)
+	a.warnOfUnmapped(roster.Settings.Market.Interfaces)
 	a.optimiser.ClaimFrom(roster.Settings.MinRounds)
 	return a.optimiser.Open(a.interval.data)
 }
