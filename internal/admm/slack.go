@@ -35,21 +35,33 @@ func branchSlackMW(branch int, slack float64) float64 {
 // leave a line's flow alone. If each had a slack of its own, a leader could pick one that suits it.
 const FaintWeight = 1e-7
 
-// SlackMW is how far a sum gives way. Its share of spreadMW follows from the numbers of its group and of its
-// branches, in their order. So twin circuits that each bind on the other's loss differ, and so do a line's
-// rating and its pairs. It does not follow from Case, which is only a name, nor from any other sum.
+// Twin circuits, and lines in series, make several sums that limit the same flow. If two of those had all
+// but the same slack, a leader could price whichever it liked. Shares of spreadMW that were drawn by a hash
+// would come that close for a few twins in a hundred, and for the same twins in every interval.
+//
+// So a sum takes one of slackSlots shares, which lie further apart than a witness's check can blur on a grid of
+// 10,000 buses. Two pairs take different slots if they differ in just their line, or just their contingency, or are
+// each other's mirror image, unless those two numbers differ by a multiple of slackSlots. They also do if both
+// their lines and their contingencies are under outageStride apart. Cases give twins neighbouring numbers.
+const (
+	slackSlots   = 47 // a prime, modulo which no two numbers have the same cube
+	outageStride = 7
+)
+
+// SlackMW is how far a sum gives way. Its slot follows from its group and, for a pair, from its contingency's
+// part. It does not follow from Case, which is only a name, nor from which other sums are held.
 //
 // The interval scales all shares alike, so the same twin is always the tighter. If that changed, every warm auction
 // would have to move its twins' shadow prices across, led by a few watts, and some would run out of work.
 func (s *Sum) SlackMW(slack float64) float64 {
-	x := stir(0, s.Group)
-	for _, p := range s.Parts {
-		if math.Abs(p.Weight) > FaintWeight {
-			x = stir(x, p.Branch)
-		}
+	slot := s.Group % slackSlots
+	if s.Kind == PairSum && len(s.Parts) > 1 && math.Abs(s.Parts[1].Weight) > FaintWeight {
+		slot += outageStride * (s.Parts[1].Branch % slackSlots)
 	}
-	scale := (1 + fraction(stir(math.Float64bits(slack), 0))) / 2
-	return slack + float64(spreadMW*scale*fraction(x))
+	// Cubing shuffles the slots. Evenly spaced slacks on neighbouring lines would add up to each other's.
+	share := (float64(slot*slot*slot%slackSlots) + 0.5) / slackSlots
+	scale := 1 - fraction(stir(math.Float64bits(slack), 0))/4
+	return slack + float64(spreadMW*scale*share)
 }
 
 // stir mixes a number into a hash.
