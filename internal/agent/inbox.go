@@ -57,6 +57,16 @@ type delivery struct {
 	certified bool            // as an update, whose shares nobody needs any more
 }
 
+func (d *delivery) content() protocol.Message {
+	switch {
+	case d.update != nil:
+		return d.update
+	case d.final != nil:
+		return d.final
+	}
+	return d.proposal
+}
+
 func (in *inbox) find(digest protocol.Hash) *delivery {
 	for _, list := range in.deliveries {
 		if i := slices.IndexFunc(list, func(d *delivery) bool { return d.digest == digest }); i >= 0 {
@@ -130,13 +140,14 @@ func (a *Agent) take(from int, d *delivery) error {
 	if slices.Contains(list, d) {
 		return nil
 	}
-	if len(list) == deliveriesKept {
-		if list[0].share == nil {
-			a.show(&protocol.Share{Header: list[0].header})
+	list = append(list, d)
+	excess := protocol.Excess(roster, list, deliveriesKept, (*delivery).content)
+	for _, old := range list[:excess] {
+		if old.share == nil {
+			a.show(&protocol.Share{Header: old.header})
 		}
-		list = list[1:]
 	}
-	in.deliveries[from] = append(list, d)
+	in.deliveries[from] = slices.Delete(list, 0, excess)
 	return nil
 }
 

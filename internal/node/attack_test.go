@@ -124,3 +124,22 @@ func TestRejectionsAreAllCountedButNotAllLogged(t *testing.T) {
 		t.Fatalf("counted %d, and logged:\n%s", log.totals()[protocol.Rejected], &text)
 	}
 }
+
+func TestAFrameOverItsLimitIsPutDownToItsSender(t *testing.T) {
+	p, liar := runningPool(t), pool.Agent(4)
+	p.stop(liar)
+	victim := p.replicas[1]
+	link := must(transport.Dial(t.Context(), p.address(1), p.party(liar).Keys[0].Link, p.key(1), transport.Limits{}))
+	defer link.Close()
+	go func() {
+		for _, err := link.Receive(); err == nil; _, err = link.Receive() {
+		}
+	}()
+	share := protocol.Encode(new(protocol.Share))
+	link.Send(append(share, make([]byte, 1<<20)...))
+	link.Send(protocol.Encode(&protocol.Standing{AgeMs: 1 << 60}))
+	p.until("both frames were rejected", func() bool { return victim.log.rejected()[liar] == 2 })
+	if len(victim.log.rejected()) > 1 || victim.traffic[share[0]].received.bytes.Load() > 1<<20 {
+		t.Errorf("it has rejected %v, or has held the large frame", victim.log.rejected())
+	}
+}

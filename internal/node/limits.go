@@ -56,16 +56,17 @@ const (
 	shutdownGrace  = 2 * time.Second
 )
 
-// limitsFrom bounds what a party in this role can cost the other end of a link.
+// limitsFrom bounds what a party in this role can cost the other end of a link. The size of its
+// frames follows from the roster: see links.limits.
 func limitsFrom(peer, self pool.Role) transport.Limits {
-	lim := transport.Limits{MaxFrameBytes: protocol.MaxPeerFrameBytes, MaxQueueBytes: 2 * protocol.MaxPeerFrameBytes, IdleTimeout: idleTimeout}
+	lim := transport.Limits{MaxFrameBytes: protocol.MaxFrameBytes, MaxQueueBytes: 2 * protocol.MaxFrameBytes, IdleTimeout: idleTimeout}
 	switch {
 	case peer == pool.AgentRole:
 		// An agent sends two frames a round: room for a thousand rounds a second.
-		lim.MaxFrameBytes, lim.MaxQueueBytes = protocol.MaxAgentFrameBytes, protocol.MaxAgentFrameBytes
-		lim.ReadFramesPerSecond, lim.ReadBytesPerSecond = 2000, 2*protocol.MaxAgentFrameBytes
+		lim.MaxQueueBytes = protocol.MaxQueuedForAgentBytes
+		lim.ReadFramesPerSecond, lim.ReadBytesPerSecond = 2000, 2*protocol.MaxQueuedForAgentBytes
 	case self == pool.AgentRole:
-		lim.MaxQueueBytes = 2 * protocol.MaxAgentFrameBytes
+		lim.MaxQueueBytes = 2 * protocol.MaxQueuedForAgentBytes
 		lim.ReadFramesPerSecond = 4000
 	}
 	return lim

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +66,24 @@ func (ls *links) limits(peer pool.Party) transport.Limits {
 	if peer.IsReplica() {
 		lim.Share = peer.String()
 	}
+	lim.Admit = func(kind byte, bytes, unfinished int) bool {
+		if bytes <= versionBytes { // a visit begins with that, and it is nothing to hold
+			return true
+		}
+		roster := ls.pool.Load().Current()
+		err := cmp.Or(protocol.CheckFrame(roster, kind, bytes, peer, ls.self.Role), protocol.CheckUnfinished(roster, unfinished))
+		if err != nil {
+			ls.reject(peer, err)
+			time.Sleep(badFramePause)
+		}
+		return err == nil
+	}
 	return lim
+}
+
+// reject puts something bad down to the member that sent it, in the log and in a metric.
+func (ls *links) reject(from pool.Party, err error) {
+	ls.log.event(protocol.Event{Kind: protocol.Rejected, Party: from, Detail: err.Error()})
 }
 
 func (ls *links) member(key transport.Key) *pool.Member {
@@ -138,7 +154,7 @@ func (ls *links) noteRound(m protocol.Message) {
 // The whole pool waits while a round goes out, so several goroutines share a long list.
 // Each serves parties of its own, which keeps the order of every link's messages.
 func (ls *links) send(envelopes []protocol.Envelope) {
-	workers := parallel.Workers(len(envelopes))
+	workers, roster := parallel.Workers(len(envelopes)), ls.pool.Load().Current()
 	parallel.Run(workers, func(worker int) {
 		frames := map[protocol.Message][]byte{}
 		for _, e := range envelopes {
@@ -151,9 +167,9 @@ func (ls *links) send(envelopes []protocol.Envelope) {
 				frames[e.Message] = frame
 				ls.noteRound(e.Message)
 			}
-			// The peer would close the link on a frame that is too large, each time.
-			if len(frame) > limitsFrom(ls.self.Role, e.To.Role).MaxFrameBytes {
-				ls.log.complain("not sent", e.To, fmt.Errorf("a %s of %d bytes is too large", protocol.Name(e.Message), len(frame)))
+			// The peer would throw away a frame that is too large, and put it down to this party.
+			if err := protocol.CheckFrame(roster, frame[0], len(frame), ls.self, e.To.Role); err != nil {
+				ls.log.complain("not sent", e.To, err)
 				continue
 			}
 			ls.open[e.To].Post(frame, protocol.Route(e.Message))

@@ -91,6 +91,9 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 	}()
 	for {
 		frame, err := raw.Receive()
+		if errors.Is(err, transport.ErrFrameTooLarge) || errors.Is(err, transport.ErrMalformed) {
+			ls.reject(l.party, err)
+		}
 		if err != nil {
 			ls.log.Debug("link ended", "party", l.party, "error", err)
 			return
@@ -102,7 +105,7 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 		}
 		if a.message, err = ls.check(ctx, l.party, frame); err != nil {
 			from.refund(a.credits)
-			ls.log.event(protocol.Event{Kind: protocol.Rejected, Party: l.party, Detail: err.Error()})
+			ls.reject(l.party, err)
 			continue
 		}
 		ls.prepare(l, a.message)
@@ -125,7 +128,7 @@ func weight(p pool.Party, roster *pool.Roster) int {
 // is judged again if the roster has changed during that pause.
 func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (protocol.Message, error) {
 	known := ls.pool.Load()
-	m, err := protocol.Decode(frame, from.Role, ls.self.Role)
+	m, err := protocol.Read(known.Current(), frame, from, ls.self.Role)
 	if err != nil {
 		sleep.For(ctx, badFramePause)
 		return nil, err

@@ -40,12 +40,16 @@ func (v *visitor) after(ctx context.Context, failure error, expected transport.K
 	// The replica may know this party by a newer key than its roster lists, or an older.
 	self := v.keys.anyLink(v.count)
 	v.count++
-	// Anyone could be at the address, so it gets no more room than an agent would.
-	if raw, err := transport.Visit(ctx, v.address, self, expected, limitsFrom(pool.AgentRole, v.self.Role)); err == nil {
+	// Anyone could be at the address, so it gets no more room than an amendment takes.
+	lim := limitsFrom(pool.AgentRole, v.self.Role)
+	lim.MaxFrameBytes = protocol.LimitOf(v.pool.Load().Current(), protocol.Encode(new(protocol.Amendments))[0], v.replica).Bytes
+	if raw, err := transport.Visit(ctx, v.address, self, expected, lim); err == nil {
 		v.compareRosters(ctx, raw, v.replica)
 	}
 	v.last = time.Now()
 }
+
+const versionBytes = 4
 
 // compareRosters is what both ends of a visit do. Each sends its roster's version as
 // 4 bytes, big-endian. The one that is ahead then sends a frame for each amendment
@@ -58,7 +62,7 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 	known := ls.pool.Load()
 	raw.Send(binary.BigEndian.AppendUint32(nil, uint32(known.Current().Version)))
 	frame, err := raw.Receive()
-	if err != nil || len(frame) != 4 {
+	if err != nil || len(frame) != versionBytes {
 		return
 	}
 	theirs := int(binary.BigEndian.Uint32(frame))
@@ -81,7 +85,7 @@ func (ls *links) takeAmendment(ctx context.Context, raw *transport.Link, peer po
 	if err != nil {
 		return nil
 	}
-	m, _ := protocol.Decode(frame, peer.Role, ls.self.Role)
+	m, _ := protocol.Read(known.Current(), frame, peer, ls.self.Role)
 	news, ok := m.(*protocol.Amendments)
 	if !ok || len(news.List) != 1 {
 		return nil

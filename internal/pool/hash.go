@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"hash"
 	"sync"
 
 	"tieline.dev/tieline/internal/wire"
@@ -29,15 +30,20 @@ type BLSSignature [48]byte
 // byte and v's encoding. Every signature in Tieline is over such a digest, so
 // what is signed for one use means nothing in another.
 func Digest(label string, v wire.Value) Hash {
-	buf := scratch.Get().(*[]byte)
-	defer scratch.Put(buf)
-	*buf = append(append(append((*buf)[:0], "tieline/v1/"...), label...), 0)
-	*buf = wire.Append(*buf, v)
-	return sha256.Sum256(*buf)
+	s := hashers.Get().(*hasher)
+	defer hashers.Put(s)
+	s.Reset()
+	s.buf = wire.Stream(s.Hash, append(append(append(s.buf[:0], "tieline/v1/"...), label...), 0), v)
+	return Hash(s.Sum(s.buf))
 }
 
-// scratch holds buffers for Digest, which a round calls thousands of times.
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+type hasher struct {
+	hash.Hash
+	buf []byte
+}
+
+// hashers are for Digest, which a round calls thousands of times.
+var hashers = sync.Pool{New: func() any { return &hasher{Hash: sha256.New()} }}
 
 // Fields lets a function that lists some fields stand as a wire.Value.
 type Fields func(c *wire.Coder)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -26,17 +27,18 @@ type Roster struct {
 	messageKeys map[Key]bool
 
 	// Costly results, worked out when first asked for.
-	rounds func() (*bls.Group, error)
-	seals  *memo[*musig.Group] // by who is absent
-	checks *memo[struct{}]     // see Once
-	next   *memo[*Roster]      // what amendments make of this one
+	rounds  func() (*bls.Group, error)
+	seals   *memo[*musig.Group] // by who is absent
+	checks  *memo[struct{}]     // see Once
+	next    *memo[*Roster]      // what amendments make of this one
+	derived *sync.Map           // by type: see Derive
 }
 
 func newRoster(version int, hash Hash, settings Settings, members []*Member) (*Roster, error) {
 	r := &Roster{
 		Version: version, Hash: hash, Settings: settings,
 		position: map[int]int{}, byLink: map[Key]*Member{}, messageKeys: map[Key]bool{},
-		seals: newMemo[*musig.Group](2), checks: newMemo[struct{}](2*len(members) + 64), next: newMemo[*Roster](2),
+		seals: newMemo[*musig.Group](2), checks: newMemo[struct{}](2*len(members) + 64), next: newMemo[*Roster](2), derived: new(sync.Map),
 	}
 	for i, m := range members {
 		if i > 0 && members[i-1].Party.Compare(m.Party) >= 0 {
@@ -194,4 +196,14 @@ func (r *Roster) SealGroup(absent []int) (*musig.Group, error) {
 func (r *Roster) Once(subject Hash, check func() error) error {
 	_, err := r.checks.do(string(subject[:]), func() (struct{}, error) { return struct{}{}, check() })
 	return err
+}
+
+// Derive returns what a pure function makes of a roster, and remembers it. Each such function
+// must return a type of its own.
+func Derive[T any](r *Roster, derive func(*Roster) T) T {
+	value, ok := r.derived.Load(reflect.TypeFor[T]())
+	if !ok {
+		value, _ = r.derived.LoadOrStore(reflect.TypeFor[T](), derive(r))
+	}
+	return value.(T)
 }

@@ -15,7 +15,7 @@ import (
 // Every replica stores a proof, and sends it on.
 func TestLiarCannotMakeItsProofTooLargeToKeep(t *testing.T) {
 	p := pooltest.New(4, 3)
-	for floats, valid := range map[int]bool{3: true, 100: false, protocol.MaxProofBytes / 8: false} {
+	for floats, valid := range map[int]bool{3: true, 100: false, 6 << 20: false} {
 		proof := p.Miscomputation()
 		proof.Round.Update.Slices[0].Prices = make([]float64, floats)
 		proof.Round.Sign(p.Secret(pool.Replica(1)))

@@ -89,4 +89,4 @@ func LinesBytes(r *pool.Roster, region int) int {
 }
 
 // Size is the length of a message's encoding.
-func Size(m Message) int { return len(wire.Encode(m)) }
+func Size(m Message) int { return wire.Measure(m).Bytes }

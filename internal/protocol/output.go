@@ -55,8 +55,16 @@ func (o *Output) Put(key string, v wire.Value) {
 	}
 }
 
-// Post asks for m to be sent.
-func (o *Output) Post(to pool.Party, m Message) { o.Send = append(o.Send, Envelope{to, m}) }
+// Post asks for m to be sent, in parts if it is a long list.
+func (o *Output) Post(to pool.Party, m Message) {
+	parts := split(m)
+	if parts == nil {
+		o.Send = append(o.Send, Envelope{to, m})
+	}
+	for _, part := range parts {
+		o.Send = append(o.Send, Envelope{to, part})
+	}
+}
 
 const amendmentsKey = "amendments"
 

@@ -36,6 +36,7 @@ type shape struct {
 	kind   reflect.Kind
 	most   bound   // of an integer, or the length of a list or a text
 	entry  *shape  // of a list, an array or a pointer; nil for bytes
+	length int     // of an array
 	fields []field // of a struct
 	owner  []int   // the path to its field that names a region, if it is among the owners
 	roster []int   // the path to its field that names a roster, if it has one
@@ -75,6 +76,9 @@ func (l *layout) shape(t reflect.Type, name string, given []bound) *shape {
 	}
 	switch s.kind {
 	case reflect.Slice, reflect.Array, reflect.Pointer:
+		if s.kind == reflect.Array {
+			s.length = t.Len()
+		}
 		if t.Elem().Kind() != reflect.Uint8 {
 			s.entry, given = l.shape(t.Elem(), name, given), nil
 		}
@@ -115,6 +119,30 @@ func (l *layout) layOutStruct(s *shape, t reflect.Type) {
 		f, _ := t.FieldByName(name)
 		s.owner, t = append(s.owner, f.Index...), f.Type
 	}
+}
+
+// longest is at least the length of the encoding of any value that is within bounds. It is a
+// float because the product of several bounds can overflow.
+func (s *shape) longest(all *pool.Extents) (bytes float64) {
+	const number = 10 // a varint, or a float and whether it is zero
+	entry := 1.0
+	if s.entry != nil {
+		entry = s.entry.longest(all)
+	}
+	switch s.kind {
+	case reflect.Struct:
+		for _, f := range s.fields {
+			bytes += f.longest(all)
+		}
+		return bytes
+	case reflect.Pointer:
+		return 1 + entry
+	case reflect.Array:
+		return float64(s.length) * entry
+	case reflect.Slice, reflect.String:
+		return number + float64(s.most(all, all.Widest))*entry
+	}
+	return number
 }
 
 // A walk is one check of a value against its shape.

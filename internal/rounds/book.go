@@ -6,7 +6,6 @@
 package rounds
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -263,15 +262,15 @@ func (b *Book) Highest(turn uint64) (highest uint64) {
 	return highest
 }
 
-// Trim is called when a round has been given its content. If its leader now has many with
-// content and no certificate, the oldest goes. Only certified content is known to be of an
+// Trim is called when a round has been given its content. If its leader now has many or large ones with
+// content and no certificate, the oldest go. Only certified content is known to be of an
 // honest size, and each leader displaces only its own.
 func (b *Book) Trim(leader int) {
 	const uncertifiedKept = 4
 	loose := slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd.Header.Leader != leader || !rd.loose() })
-	if len(loose) > uncertifiedKept {
-		lowest := slices.MinFunc(loose, func(x, y *Round) int { return cmp.Compare(x.Seen, y.Seen) })
-		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
+	excess := loose[:protocol.Excess(b.roster, loose, uncertifiedKept, (*Round).Content)]
+	if len(excess) > 0 {
+		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return slices.Contains(excess, rd) })
 	}
 }
 

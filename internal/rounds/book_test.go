@@ -135,9 +135,9 @@ func TestAWitnessCannotFrameAnAgentWithARelayedShare(t *testing.T) {
 func TestALeadersUncertifiedRoundsDisplaceOnlyItsOwn(t *testing.T) {
 	b := NewBook(roster)
 	honest := b.Add(header(2, 2, 1), 0)
-	honest.Proposal = new(protocol.Proposal)
+	honest.Proposal = &protocol.Proposal{Refusal: new(protocol.Refusal)}
 	for round := range uint64(20) {
-		b.Add(header(1, 1, 1+round), 1).Proposal = new(protocol.Proposal)
+		b.Add(header(1, 1, 1+round), 1).Proposal = &protocol.Proposal{Refusal: new(protocol.Refusal)}
 		b.Trim(1)
 	}
 	if b.Find(honest.Digest) == nil || len(b.All()) != 5 {

@@ -158,3 +158,18 @@ func TestAResultThatCannotBeRestoredIsGarbage(t *testing.T) {
 		t.Error("it is admitted, or is proof")
 	}
 }
+
+func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
+	b := newBench(t)
+	opening := b.admit(life(1))
+	filed := 0
+	for n := range uint64(protocol.MaxLives) {
+		heavy := &protocol.Report{Region: 1, Life: n, Values: admm.Report{BaseMW: make([]float64, protocol.PeerShare(b.roster)/9)}}
+		if b.files(&Report{Report: heavy, Network: opening.Network}, true) {
+			filed++
+		}
+	}
+	if filed != 3 {
+		t.Errorf("%d openings of nearly a whole share each were filed", filed)
+	}
+}

@@ -231,13 +231,17 @@ func TestFloodDoesNotMakeANodeGrowWithoutBound(t *testing.T) {
 // weigh estimates the memory that a state machine holds, but for what it shares.
 func weigh(machine any) (bytes int) {
 	shared := []reflect.Type{reflect.TypeFor[*pool.Pool](), reflect.TypeFor[*pool.Roster](), reflect.TypeFor[*ledger.Ledger]()}
-	seen := map[uintptr]bool{}
+	type object struct { // a struct and its first field have one address
+		address uintptr
+		of      reflect.Type
+	}
+	seen := map[object]bool{}
 	var walk func(v reflect.Value)
 	walk = func(v reflect.Value) {
 		switch v.Kind() {
 		case reflect.Pointer:
-			if !v.IsNil() && !seen[v.Pointer()] && !slices.Contains(shared, v.Type()) {
-				seen[v.Pointer()], bytes = true, bytes+int(v.Type().Elem().Size())
+			if !v.IsNil() && !seen[object{v.Pointer(), v.Type()}] && !slices.Contains(shared, v.Type()) {
+				seen[object{v.Pointer(), v.Type()}], bytes = true, bytes+int(v.Type().Elem().Size())
 				walk(v.Elem())
 			}
 		case reflect.Interface:

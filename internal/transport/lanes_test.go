@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -149,4 +150,21 @@ func TestLittleHistoryIsInFlightWhileRoundsRun(t *testing.T) {
 		go client.Receive()
 		<-arrived.Done()
 	})
+}
+
+func TestARefusedFrameIsNotHeldAndTheLinkGoesOn(t *testing.T) {
+	const large = 8 << 20
+	var asked []int
+	client, server, _ := pair(t, Limits{MaxFrameBytes: large, MaxQueueBytes: 4 * large, Admit: func(first byte, bytes, unfinished int) bool {
+		asked = append(asked, bytes, unfinished)
+		return first == 1
+	}})
+	for _, frame := range [][]byte{make([]byte, large-1), {0}, {1, 2}} {
+		client.Send(frame)
+	}
+	go func() { _, _ = client.Receive() }() // for the acknowledgements
+	frame, err := server.Receive()
+	if err != nil || !bytes.Equal(frame, []byte{1, 2}) || fmt.Sprint(asked) != fmt.Sprint([]int{large - 1, large - 1, 1, 1, 2, 2}) {
+		t.Errorf("it received %d bytes, and asked about %v: %v", len(frame), asked, err)
+	}
 }

@@ -58,6 +58,10 @@ type Limits struct {
 	// MaxFrameBytes is the largest frame to receive; a larger one closes the
 	// link. 0 means 4 MiB.
 	MaxFrameBytes int
+	// Admit, if set, is asked about each frame that is not empty, as soon as its first byte is
+	// known. unfinished is the length of all the frames that would then be arriving. A frame
+	// that it refuses is read and thrown away, and the link goes on.
+	Admit func(first byte, bytes, unfinished int) bool
 	// MaxQueueBytes bounds what has been given to Post but not yet to the
 	// network. An empty queue takes one frame of any size. 0 means 16 MiB.
 	MaxQueueBytes int

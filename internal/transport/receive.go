@@ -25,6 +25,8 @@ type reader struct {
 type partial struct {
 	frame  []byte
 	length int // 0 if there is none
+	// skipped is how much has come of a frame that was refused. Its chunks overwrite each other.
+	skipped int
 }
 
 // Receive waits for the next frame, which the caller then owns. Any error means
@@ -65,12 +67,46 @@ func (l *Link) readRecord() ([]byte, error) {
 		if int64(number) > limit || unfinished > 2*limit {
 			return nil, fmt.Errorf("%w: the peer announced %d bytes and the limit is %d", ErrFrameTooLarge, number, limit)
 		}
-		r.lanes[lane] = partial{[]byte{}, int(number)}
-		return l.readChunk(&r.lanes[lane])
+		r.lanes[lane] = partial{frame: []byte{}, length: int(number)}
+		return l.readFirstChunk(&r.lanes[lane])
+	case kind == nextChunk && number == 0 && r.lanes[lane].skipped > 0:
+		return nil, l.skipChunk(&r.lanes[lane])
 	case kind == nextChunk && number == 0 && r.lanes[lane].length > 0:
 		return l.readChunk(&r.lanes[lane])
 	}
 	return nil, ErrMalformed
+}
+
+// readFirstChunk begins a frame, and has it judged.
+func (l *Link) readFirstChunk(p *partial) ([]byte, error) {
+	length, unfinished := p.length, 0
+	for _, other := range l.reader.lanes {
+		if other.skipped == 0 {
+			unfinished += other.length
+		}
+	}
+	whole, err := l.readChunk(p)
+	start := whole
+	if whole == nil {
+		start = p.frame
+	}
+	if err != nil || length == 0 || l.limits.Admit == nil || l.limits.Admit(start[0], length, unfinished) {
+		return whole, err
+	}
+	p.skipped = len(p.frame)
+	return nil, nil
+}
+
+func (l *Link) skipChunk(p *partial) error {
+	chunk := p.frame[:min(chunkBytes, p.length-p.skipped)]
+	if err := l.fill(chunk); err != nil {
+		return err
+	}
+	l.received.Add(uint64(headerBytes + len(chunk)))
+	if p.skipped += len(chunk); p.skipped == p.length {
+		*p = partial{}
+	}
+	return nil
 }
 
 // readChunk grows a frame only as bytes arrive, so announcing a large one costs

@@ -78,7 +78,7 @@ type Traffic struct {
 	Messages, Bytes, Links int64
 }
 
-var limits = transport.Limits{MaxFrameBytes: protocol.MaxPeerFrameBytes, MaxQueueBytes: maxHeldBytes}
+var limits = transport.Limits{MaxFrameBytes: protocol.MaxFrameBytes, MaxQueueBytes: maxHeldBytes}
 
 // A Proxy carries the links that are dialled at its fronts.
 type Proxy struct {

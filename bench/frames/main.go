@@ -1,0 +1,204 @@
+// Frames measures how much one member's heaviest frames grow a real process, in a running pool of
+// forty regions. It takes that member's keys and its place. It needs Linux.
+//
+//	go build -o tieline ./cmd/tieline && go run ./bench/frames ./tieline
+//
+// The victim is started afresh for each frame, or the heap that earlier frames left would hide
+// the growth. The exit status is 1 if any frame grows it by more than 100 MB.
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"tieline.dev/tieline/internal/attack"
+	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/launch"
+	"tieline.dev/tieline/internal/outbox"
+	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/transport"
+)
+
+const (
+	replicas = 3
+	targetMB = 100
+	// settle is ample time for a process to start, or to deal with a frame.
+	settle = 1500 * time.Millisecond
+)
+
+var generous = transport.Limits{MaxFrameBytes: protocol.MaxFrameBytes, MaxQueueBytes: 4 * protocol.MaxFrameBytes}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Panic(err)
+	}
+	return v
+}
+
+// A cluster is the pool's folder and its processes.
+type cluster struct {
+	dir     string
+	roster  *pool.Roster
+	specs   map[string]launch.Spec
+	running map[string]*launch.Process
+}
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: frames TIELINE")
+	}
+	worstMB := run(os.Args[1])
+	if fmt.Printf("\nthe most that one frame grew a process: %.0f MB, of %d allowed\n", worstMB, targetMB); worstMB > targetMB {
+		os.Exit(1)
+	}
+}
+
+func run(binary string) (worstMB float64) {
+	regions := must(synth.Generate(synth.Options{Seed: 1, Intervals: 1})).Base()
+	widest := slices.MaxFunc(regions, func(a, b *grid.Region) int { return len(a.Buses) - len(b.Buses) })
+	c := found(binary, regions, widest.ID)
+	defer os.RemoveAll(c.dir)
+	defer func() {
+		for name := range c.running {
+			c.stop(name)
+		}
+	}()
+	fmt.Printf("%-10s %-10s %-34s %9s %9s\n", "from", "to", "frame", "sent, MB", "grew, MB")
+	for _, pair := range [][2]pool.Party{{pool.Agent(widest.ID), pool.Replica(2)}, {pool.Replica(1), pool.Agent(widest.ID)}, {pool.Replica(1), pool.Replica(2)}} {
+		from, to := pair[0], pair[1]
+		c.stop(from.String())
+		b := &attack.Ballast{Roster: c.roster, From: from, Secret: c.party(from).Keys[0], Region: widest, Interval: 1, Turn: 1 + 10*replicas}
+		for _, v := range volleys(b, to) {
+			grewMB := c.measure(from, to, v.frames)
+			fmt.Printf("%-10s %-10s %-34s %9.1f %9.0f\n", from, to, v.name, float64(len(slices.Concat(v.frames...)))/1e6, grewMB)
+			if len(v.frames) == 1 {
+				worstMB = max(worstMB, grewMB)
+			}
+		}
+		c.start(from.String())
+	}
+	return worstMB
+}
+
+// A volley is what one fresh process is sent.
+type volley struct {
+	name   string
+	frames [][]byte
+}
+
+func volleys(b *attack.Ballast, to pool.Party) (list []volley) {
+	var all [][]byte
+	for _, m := range b.For(to) {
+		list = append(list, volley{protocol.Name(m), [][]byte{protocol.Encode(m)}})
+	}
+	oversize := append(list[0].frames[0][:1:1], make([]byte, protocol.MaxFrameBytes-1)...)
+	list = append(list, volley{list[0].name + ", far over its limit", [][]byte{oversize}})
+	for range 10 {
+		for _, m := range b.For(to) {
+			all = append(all, protocol.Encode(m))
+		}
+	}
+	list = append(list, volley{"ten of each, back to back", all})
+	if b.From.IsReplica() && to.IsReplica() { // last, since the sender is then barred
+		list = append(list, volley{"Proof that holds, and is stored", [][]byte{protocol.Encode(b.Confession())}})
+	}
+	return list
+}
+
+// found starts a pool in which one region's agent has a process of its own.
+func found(binary string, regions []*grid.Region, alone int) *cluster {
+	c := &cluster{dir: must(os.MkdirTemp("", "frames-")), specs: map[string]launch.Spec{}, running: map[string]*launch.Process{}}
+	ports := must(launch.FreePorts(2*replicas + len(regions)))
+	at := ports.Addresses
+	c.roster = must(folder.Init(c.dir, folder.InitOptions{
+		Name: "frames", Regions: regions, Replicas: replicas, Settings: pool.Settings{DeadlineMs: 60_000, MaxAbsent: 1},
+		Addresses: func(n int) (listen, public, api string) { return at[n-1], at[n-1], at[replicas+n-1] },
+		AgentAPI:  func(region int) string { return at[2*replicas+region-1] },
+	})).Current()
+	for _, spec := range launch.Plan(c.dir, c.roster, len(regions), alone) {
+		spec.Binary = binary
+		c.specs[spec.Name] = spec
+		c.start(spec.Name)
+	}
+	time.Sleep(3 * settle)
+	return c
+}
+
+func (c *cluster) start(name string) { c.running[name] = must(launch.Start(c.specs[name])) }
+
+func (c *cluster) stop(name string) {
+	c.running[name].Kill()
+	delete(c.running, name)
+}
+
+func (c *cluster) party(p pool.Party) *folder.Party { return must(folder.Open(folder.Dir(c.dir, p))) }
+
+// measure restarts a victim, sends it some frames, and returns by how much its peak has risen.
+func (c *cluster) measure(from, to pool.Party, frames [][]byte) (grewMB float64) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	c.stop(to.String())
+	c.start(to.String())
+	time.Sleep(settle)
+	link, hangUp := c.link(ctx, from, to)
+	defer hangUp()
+	go func() {
+		for _, err := link.Receive(); err == nil; _, err = link.Receive() {
+		}
+	}()
+	pid := c.running[to.String()].PID()
+	before := memoryMB(pid, "VmRSS")
+	for _, frame := range frames {
+		if !link.Post(frame, outbox.Route{Lane: outbox.Bulk}) {
+			log.Panic("the victim has closed the link")
+		}
+	}
+	for before, last := -1.0, 0.0; before != last; before, last = last, readMB(pid) {
+		time.Sleep(settle)
+	}
+	return memoryMB(pid, "VmHWM") - before
+}
+
+// link dials a replica, or waits at a replica's address for an agent to dial.
+func (c *cluster) link(ctx context.Context, from, to pool.Party) (link *transport.Link, hangUp func()) {
+	own, victim := c.party(from), c.roster.Member(to)
+	if to.IsReplica() {
+		link = must(transport.Dial(ctx, victim.Address, own.Keys[0].Link, victim.Keys.Link, generous))
+		return link, link.Close
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	links, ended, listener := make(chan *transport.Link, 1), make(chan error), must(net.Listen("tcp", own.Config.Listen))
+	go func() {
+		identity := func() ed25519.PrivateKey { return own.Keys[0].Link }
+		accept := func(key transport.Key) bool { return key == victim.Keys.Link }
+		ended <- transport.Serve(ctx, listener, transport.NewLobby(64), identity, accept, func(transport.Key) transport.Limits { return generous }, func(l *transport.Link) {
+			if !l.IsVisit() {
+				links <- l
+				<-ctx.Done()
+			}
+		})
+	}()
+	return <-links, func() { cancel(); <-ended }
+}
+
+// figure reads one of the kernel's figures for a process.
+func figure(pid int, file, name string) (value float64) {
+	_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file)))), name+":")
+	must(fmt.Sscan(rest, &value))
+	return value
+}
+
+func memoryMB(pid int, name string) float64 { return figure(pid, "status", name) * 1024 / 1e6 }
+
+// readMB is how many whole megabytes a process has read.
+func readMB(pid int) float64 { return float64(int(figure(pid, "io", "rchar") / 1e6)) }
