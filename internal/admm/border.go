@@ -70,7 +70,8 @@ func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []L
 		}
 		exportMW := tie.MWPerRad*b.angles().At(bus).Minus(far.angles().At(farBus)).Coarse + outward*tie.ShiftMW
 		bound := boundMW(tie.LimitMW, b.giveMW(tie.ID))
-		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, b.rated(tie.ID, b.TieShadows[i]), k*signedTieMW); err != nil {
+		shadow := b.rated(tie.ID, b.TieShadows[i])
+		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, shadow, k*signedTieMW/breachWeight(exportMW, shadow, b.LineCap)); err != nil {
 			return err
 		}
 		surplusMW[bus] -= exportMW

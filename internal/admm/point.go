@@ -165,6 +165,9 @@ func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
 		} else if math.Abs(p.multipliers[j]) >= min(m.ceiling, maxPublishedPrice) { // not a real price, so never the last round
 			mw += 2 * settledOverloadMW
 		}
+		if isTie := j >= len(m.roots) && j < len(m.roots)+len(m.ties); isTie {
+			mw *= breachWeight(m.flowMW(p, j), p.multipliers[j], m.LinePriceCap)
+		}
 		rowMW = max(rowMW, mw-settledOverloadMW)
 		if j < len(m.roots) {
 			islandMW = max(islandMW, mw)

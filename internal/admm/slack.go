@@ -71,6 +71,18 @@ func stir(hash uint64, number int) uint64 {
 	return (x ^ x>>29) * golden
 }
 
+// breachWeight is how many times a branch's breach counts against the stopping rule. Two branches that fill
+// together differ only by their slacks, and a leader may choose between them if that is less than the regions
+// allow. So they allow a tenth of a watt, unless the flow is too large for such digits, or the branch is
+// priced at the cap: its overload is rounded to whole watts.
+func breachWeight(flowMW, shadow, lineCap float64) float64 {
+	const most, largeMW = 10, 1e4
+	if lineCap > 0 && math.Abs(shadow) == lineCap {
+		return 1
+	}
+	return min(max(most*largeMW/math.Abs(flowMW), 1), most)
+}
+
 // islandSlackMW is how far an island may be out of balance. It is less than any branch's slack.
 func islandSlackMW(slack float64) float64 { return max(min(slack/2, slackMW), islandShare*slack) }
 

@@ -43,7 +43,9 @@ func (r *Region) inspectLines(from *state, slice *Slice, angles sparse.Vector) (
 	rounding := 1.0 // absurd flows leave no digits for a watt
 	for l, line := range n.lines {
 		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, slice.giveMW(line.ID))
-		worstMW, loading[l] = max(worstMW, breachMW(flow, -bound, bound, slice.rated(line.ID, shadows[l]))), math.Abs(flow)/bound
+		shadow := slice.rated(line.ID, shadows[l])
+		mw := breachMW(flow, -bound, bound, shadow) * breachWeight(flow, shadow, slice.LineCap)
+		worstMW, loading[l] = max(worstMW, mw), math.Abs(flow)/bound
 		rounding = min(max(rounding, math.Abs(flow)/1e5), 100)
 	}
 	return worstMW / rounding, shadows, loading
