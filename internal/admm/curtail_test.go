@@ -179,3 +179,26 @@ func TestNoAbsenceHasAnIntervalRefused(t *testing.T) {
 		t.Error("that is too few to test anything")
 	}
 }
+
+// Nobody can be left out for what a stand-in says, so whatever a region gets saved must be harmless.
+func TestWildFiguresLeaveNoStandInThatStopsAMarket(t *testing.T) {
+	t.Parallel()
+	for seed := range *markets {
+		p, random, data := newTestPool(), rand.New(rand.NewPCG(uint64(seed), 7)), Simulated(seed, 1)
+		next, liar, prices := Simulated(seed, 2), data[seed%len(data)], gridtest.RandomPenalties(random)
+		for _, r := range slices.Concat(data, next) {
+			r.Penalties = prices
+		}
+		if garbleMarket(liar, random); seed%2 == 0 {
+			garble(liar, random)
+		}
+		if _, _ = p.play(data); p.standIns[liar.ID] == nil || len(data) < 2 {
+			continue
+		}
+		p.absent = map[int]bool{liar.ID: true}
+		// Such figures are beyond the independent judge, so it is enough that every check passes.
+		if iv, err := p.play(next); p.covered[next[(seed+1)%len(next)].ID] != next[(seed+1)%len(next)] {
+			t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
+		}
+	}
+}
