@@ -24,6 +24,9 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [factorisation](factorisation.md) | Eliminating a graph's nodes gives both the factor and a region's equivalent, which then cannot create power. |
 | [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
 | [hostile-regions](hostile-regions.md) | Reports cannot show who keeps the rounds from settling. So after 50 steps the regions disclose their data and the leader solves alone. |
+| [one-clock](one-clock.md) | Plain rounds, bids, a central solve, and never back: a warm interval has 12 steps at most, where it had 52. Without the central solve, honest regions were left out. |
+| [bounded-solving](bounded-solving.md) | The solver counts its work as time. Size is cheap and so is price, but an offer with both gets an eighth of the time that is left. |
+| [curtailment](curtailment.md) | A held exchange gives way before the market is cleared, and at no price, since any price would have become the island's. |
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
 | [breakers](breakers.md) | A closed breaker's flow lies past the last digit of its ends' angles, so regions that have one get 16 digits more. No tolerance grows. |
@@ -111,4 +114,5 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [many-machines](many-machines.md) | On 44 machines an interval takes about 1.1 s at 40 ms and 1.9 s at 80. A leader that dies adds 0.1 s, or 1.2 s if it dies silently. |
 | [utility-links](utility-links.md) | Over real TCP with caps and 1% loss, two cold starts of 406 intervals were refused. Once that was mended all 358 were saved, 126 of them with a fault. |
 | [large-reports](large-reports.md) | A large report goes to the leader alone, which passes it on. A cold start on 1.5 Mbit/s that was refused takes 6 s. |
+| [swelling](swelling.md) | One false load made an honest report late. Sending only what is new was not enough: an answer must also be cut to fit the agent's line. |
 | [market-checks](market-checks.md) | The checks of curves, ramps and penalties were written from the specification, and agree with the outside judge on 259 random markets. Absurd inputs overflowed two published sums. |

@@ -20,6 +20,8 @@ const (
 	// yet through both lines. So a sender feels the receiver's line too, as with TCP.
 	chunksInTransit = 2
 	maxQueueBytes   = 1 << 20
+	// An agent sizes its answers by its line, so on a fast one an outbox holds so many seconds' worth.
+	queueSeconds = 8
 )
 
 // A line is one direction of a party's attachment to the network. It carries one
@@ -57,7 +59,7 @@ func (w *world) newPipe(from, to *node) *pipe {
 	if w.Bandwidth == (Bandwidth{}) {
 		return nil
 	}
-	return &pipe{from: from, to: to, outbox: outbox.New(maxQueueBytes, func(_ []byte, fate outbox.Fate) {
+	return &pipe{from: from, to: to, outbox: outbox.New(max(maxQueueBytes, queueSeconds*w.Bandwidth.Agent), func(_ []byte, fate outbox.Fate) {
 		w.result.Counts["frame "+fate.String()]++
 	})}
 }
