@@ -9,10 +9,14 @@ import (
 	"tieline.dev/tieline/internal/grid"
 )
 
-// Feasible reports whether any dispatch keeps every hard limit to within a tenth of a
-// kilowatt. It says yes only if it has found one.
-func Feasible(regions []*grid.Region) bool {
-	const toleranceMW = 1e-4
+// Feasible reports whether any dispatch keeps every hard limit to within the least by which
+// a pool lets it give way. It says yes only if it has found one.
+func Feasible(regions []*grid.Region) bool { return feasibleWithin(regions, 2.5e-6, 5e-6) }
+
+// FeasibleHeld is Feasible while some region is held, when a pool must allow more.
+func FeasibleHeld(regions []*grid.Region) bool { return feasibleWithin(regions, 2.5e-5, 2.5e-4) }
+
+func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool {
 	n := assemble(regions)
 	idleMW, surplusMW := n.flows(nil)
 	var outputs []span
@@ -29,7 +33,7 @@ func Feasible(regions []*grid.Region) bool {
 	var conditions []condition
 	for _, island := range slices.Sorted(maps.Keys(surplusMW)) {
 		members := byGen(func(bus int) float64 { return n.inIsland(bus, island) })
-		conditions = append(conditions, condition{members, around(-surplusMW[island], toleranceMW)})
+		conditions = append(conditions, condition{members, around(-surplusMW[island], balanceMW)})
 	}
 	for _, b := range n.branches {
 		if b.LimitMW > 0 && n.priceCap[b.ID] == 0 {

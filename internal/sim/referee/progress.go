@@ -109,6 +109,9 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 			regions[position] = hold(f, roster, held[region])
 		}
 	}
+	if len(held) > 0 {
+		return gridtest.FeasibleHeld(connected(regions))
+	}
 	return gridtest.Feasible(connected(regions))
 }
 
