@@ -87,6 +87,8 @@ func TestALeaderHasNoChoiceInACurtailment(t *testing.T) {
 	for want, lie := range map[string]func(held *Boundary, c *Claim){
 		"does not give way by the share": func(held *Boundary, _ *Claim) { held.Curtailed = nil },
 		"with at most six decimals":      func(held *Boundary, _ *Claim) { held.Curtailed[0].MW = 0 },
+		"must be ascending":              func(held *Boundary, _ *Claim) { held.Curtailed[0].Bus = 0 },
+		"values must be":                 func(held *Boundary, _ *Claim) { held.Curtail = []float64{0, 0} },
 		"must be sane":                   func(held *Boundary, _ *Claim) { held.Curtail = held.Curtail[1:] },
 		"one for each bus":               func(held *Boundary, _ *Claim) { held.Curtail = []float64{2, 2} },
 		"within one island": func(held *Boundary, _ *Claim) {

@@ -76,13 +76,13 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 	whole.Watched = slices.Concat(earlier.Watched, r.Watched)
 	whole.Bids = &Bids{Offers: slices.Concat(earlier.Bids.Offers, r.Bids.Offers), Blocks: r.Bids.Blocks}
 	for k, b := range earlier.Bids.Offers {
-		if b.Twin != 0 || added == 0 {
+		if b.Twin != 0 {
 			continue
 		}
 		if len(tails) < added {
 			return nil, errMisfit
 		}
-		whole.Bids.Offers[k].Footprint, tails = slices.Concat(b.Footprint, tails[:added]), tails[added:]
+		whole.Bids.Offers[k].Footprint, tails = append(slices.Clip(b.Footprint), tails[:added]...), tails[added:]
 	}
 	if len(tails) > 0 || !whole.Bids.joinTwins() {
 		return nil, errMisfit
@@ -96,7 +96,7 @@ func (b *Bids) joinTwins() bool {
 	numbers := 0
 	for k := range b.Offers {
 		o := &b.Offers[k]
-		if o.Twin < 0 || o.Twin > k {
+		if uint(o.Twin) > uint(k) {
 			return false
 		}
 		o.Footprint = b.Offers[k-o.Twin].Footprint
