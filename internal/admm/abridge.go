@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -12,20 +13,21 @@ import (
 // and the receiver restores them from the Equivalent and the Lines that it holds.
 
 // Lines has the terms of every line that a region's stand-ins may guard, ascending
-// by Branch. It leaves out their limits, which an operator may change at any time.
+// by Branch. It leaves out their limits, which an operator may change at any time. In a pool with
+// contingencies they are the region's sheet: see secure.Line.
 type Lines []Line
 
 // A Line says how the boundary's angles move one line's flow.
-type Line struct {
-	Branch int
-	Terms  []Term
-}
+type Line = secure.Line
 
 // Lines returns those of the interval that is open.
 func (r *Region) Lines() (lines Lines) {
+	if inside := r.screening.inside; inside != nil {
+		return inside.Sheet
+	}
 	for _, b := range r.interior.bundles() {
 		for _, l := range b.lines {
-			lines = append(lines, Line{r.interior.lines[l.line].ID, l.terms})
+			lines = append(lines, Line{Branch: r.interior.lines[l.line].ID, Terms: l.terms})
 		}
 	}
 	slices.SortFunc(lines, func(a, b Line) int { return a.Branch - b.Branch })
@@ -33,12 +35,7 @@ func (r *Region) Lines() (lines Lines) {
 }
 
 // Code implements wire.Value.
-func (lines *Lines) Code(c *wire.Coder) {
-	wire.Each(c, (*[]Line)(lines), maxGuards, func(c *wire.Coder, l *Line) {
-		wire.Uint(c, &l.Branch)
-		wire.Each(c, &l.Terms, maxBoundaryBuses, codeTerm)
-	})
-}
+func (lines *Lines) Code(c *wire.Coder) { wire.List(c, (*[]Line)(lines), maxGuards) }
 
 // Validate checks the order of lines from a sender who may be hostile. Their
 // figures are checked with each stand-in that uses them.
@@ -64,11 +61,12 @@ func (r Result) Restored(e *Equivalent) Result {
 	return r
 }
 
-// CodeAbridged codes all but the equivalent and the guards' terms.
+// CodeAbridged codes all but the equivalent, the sheet and the guards' terms.
 func (s *StandIn) CodeAbridged(c *wire.Coder) {
 	c.Floats(&s.InjectionsMW)
 	wire.Each(c, &s.Guards, maxGuards, func(c *wire.Coder, l *Limit) { l.codeBounds(c) })
 	s.Ratings.Code(c)
+	s.codeScreened(c, true)
 	codeMostlyZero(c, &s.SlackMW)
 }
 
@@ -77,6 +75,10 @@ func (s *StandIn) CodeAbridged(c *wire.Coder) {
 // boundary cannot move its line. The copy has yet to be validated.
 func (s StandIn) Restored(e *Equivalent, lines Lines) StandIn {
 	s.Equivalent, s.Guards = *e, slices.Clone(s.Guards)
+	if s.Screened != nil {
+		s.Screened = new(*s.Screened)
+		s.Screened.Sheet = lines
+	}
 	for i := range s.Guards {
 		for len(lines) > 0 && lines[0].Branch < s.Guards[i].Branch {
 			lines = lines[1:]

@@ -236,7 +236,7 @@ func (r *Region) take(from *state, slice *Slice) (*state, *Residuals, []float64)
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
 	newest := r.states[len(r.states)-1] // which may know more than the state answered
 	x.OverloadMW, next.book = worstMW, r.extend(from.book, prices, newest.book)
-	watch, breachMW := r.screen(r.startWatching(joinWatches(from.watch, newest.watch), loading), angles, slice)
+	watch, breachMW := r.screen(from, next, r.startWatching(joinWatches(from.watch, newest.watch), loading), angles)
 	x.OverloadMW = max(x.OverloadMW, breachMW)
 	next.setWatch(watch, shadows)
 	return next, x, prices

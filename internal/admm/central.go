@@ -1,10 +1,13 @@
 package admm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/grid"
 )
 
 // A schedule is checked by running, for every region, the very checks that the
@@ -18,41 +21,31 @@ const (
 	provenLeeway  leeway = 10
 )
 
-// A Screening finds the sums of one try at a central solve, as the regions and the replicas
-// together would in the rounds. It starts from no sums, so that every replica finds the same.
-type Screening interface {
-	// Begin may set the copies' screens, and later calls the solver's Sums. The copies open after it.
-	Begin(s *Solver, copies []*Region, in []Input)
-	Opened() error
-	// Clear calls clear once or more, and returns the update to play.
-	Clear(clear func() (*Update, error)) (*Update, error)
-	// Answered reports whether the round may be the last, given whether every copy settled.
-	Answered(settled bool) bool
-}
-
-// noScreening is that of a pool without sums.
-type noScreening struct{}
-
-func (noScreening) Begin(*Solver, []*Region, []Input)                    {}
-func (noScreening) Opened() error                                        { return nil }
-func (noScreening) Clear(clear func() (*Update, error)) (*Update, error) { return clear() }
-func (noScreening) Answered(settled bool) bool                           { return settled }
-
 // copies are the regions as their disclosures describe them.
 type copies struct {
 	regions []*Region // nil for one that is absent
 	in      []Input   // with the copies' reports in place of the disclosures
+	solver  *Solver   // of their rounds; it starts from no pairs, so that every replica finds the same
 }
 
 // copies opens every region cold, so that nothing that was sent in the rounds
 // before has any bearing on the central solve.
 func (m *market) copies(method Method) (*copies, error) {
+	return m.copiesUnder(grid.Contingencies{}, method)
+}
+
+// copiesUnder are copies that screen their lines. Only a solve or a witness needs those, and never a proof.
+func (m *market) copiesUnder(contingencies grid.Contingencies, method Method) (*copies, error) {
+	c := &copies{make([]*Region, len(m.in)), slices.Clone(m.in), SolverUnder(grid.Market{Penalties: m.Penalties, Contingencies: contingencies})}
+	c.solver.meter = m.meter
 	m.meter.add(m.disclosedBuses(), copiedBusNs)
-	c := &copies{make([]*Region, len(m.in)), slices.Clone(m.in)}
 	return c, c.each(func(i int, in *Input) error {
-		r, err := in.Report.Disclosure.open(in.Equivalent, m.Penalties, method)
+		r, err := in.Report.Disclosure.open(in.Equivalent, c.solver.rules(), method)
 		if err == nil {
-			c.regions[i], in.Equivalent, in.Report = r, r.interior.equivalent, r.states[0].report
+			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.interior.equivalent, r.states[0].report, nil
+		}
+		if err == nil && contingencies.On() {
+			in.Lines = r.Lines()
 		}
 		return err
 	})
@@ -71,14 +64,14 @@ func (c *copies) each(do func(i int, in *Input) error) error {
 
 // solveCentrally returns the schedule for the regions' disclosures.
 func (s *Solver) solveCentrally(m *market) (*Update, error) {
-	return s.schedules.get(m, func() (*Update, error) { return s.playCopies(m) })
+	return s.schedules.get(m, s.rules(), func() (*Update, error) { return s.playCopies(m) })
 }
 
 // playCopies plays the ordinary rounds with copies of the regions: with bids, and
 // if those fail, without.
 func (s *Solver) playCopies(m *market) (*Update, error) {
 	// Nothing is private any more, so the copies bid widely.
-	c, err := m.copies(Method{Bids: true, Window: centralWindow})
+	c, err := m.copiesUnder(s.Contingencies, Method{Bids: true, Window: centralWindow})
 	if err != nil {
 		return nil, err
 	}
@@ -86,10 +79,10 @@ func (s *Solver) playCopies(m *market) (*Update, error) {
 	if unfit != nil { // the pool must be left the time to go on without that region
 		s.allow(unfitParts)
 	}
-	u, err := c.solve(m, centralBidRounds, s.Screening)
+	u, err := c.solve(m, centralBidRounds)
 	if _, failed := errors.AsType[*Failure](err); failed && !m.meter.exhausted() {
-		if c, err = m.copies(Method{}); err == nil {
-			u, err = c.solve(m, maxCentralRounds, s.Screening)
+		if c, err = m.copiesUnder(s.Contingencies, Method{}); err == nil {
+			u, err = c.solve(m, maxCentralRounds)
 		}
 	}
 	if _, failed := errors.AsType[*Failure](err); failed && unfit != nil {
@@ -104,30 +97,9 @@ func sameData(a, b Input) bool {
 		slices.Equal(a.Equivalent.Buses, b.Equivalent.Buses) && a.Report.Disclosure.equal(b.Report.Disclosure))
 }
 
-// screened opens the copies again, under a screening.
-func (c *copies) screened(solver *Solver, screening Screening) error {
-	screening.Begin(solver, c.regions, c.in)
-	if err := c.each(func(i int, in *Input) (err error) {
-		_, in.Report, err = c.regions[i].open(c.regions[i].data, in.Equivalent.Buses)
-		return err
-	}); err != nil {
-		return err
-	}
-	return screening.Opened()
-}
-
-func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, error) {
-	solver, work := &Solver{Penalties: m.Penalties, meter: m.meter}, int64(0)
-	if screening == nil {
-		screening = noScreening{}
-	} else if err := c.screened(solver, screening); err != nil {
-		return nil, err
-	}
-	clear := func() (*Update, error) {
-		linear, err := solver.market(c.in)
-		if err != nil {
-			return nil, err
-		}
+func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
+	solver, work := c.solver, int64(0)
+	clear := func(linear *market) (*Update, error) {
 		if proof := solver.refuteCentrally(m, linear); proof != nil {
 			return nil, proof
 		}
@@ -145,17 +117,23 @@ func (c *copies) solve(m *market, rounds uint64, screening Screening) (*Update, 
 				}
 			}
 		}
-		u, err := screening.Clear(clear)
+		plain, err := solver.market(c.in)
+		if err != nil {
+			return nil, err
+		}
+		u, err := solver.withPairs(plain, clear)
 		if err != nil {
 			return nil, err
 		}
 		if err := c.each(func(i int, in *Input) (err error) {
+			c.regions[i].Survey(solver.Skeleton())
+			in.Round, in.Answered = round, u
 			in.Report, err = c.regions[i].Step(round, round-1, &u.Slices[i])
 			return err
 		}); err != nil {
 			return nil, err
 		}
-		if screening.Answered(len(c.unsettled()) == 0) {
+		if len(c.unsettled()) == 0 && solver.Secure(c.in) == nil {
 			u = c.schedule(round, u, m.centralSignals())
 			if linear, err := solver.market(c.in); err == nil { // it has the copies' equivalents, which the check will use
 				linear.sumIslands(u)
@@ -201,7 +179,7 @@ func (m *market) centralSignals() Signals {
 
 // schedule restates a round in which every copy settled, for the real regions.
 func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
-	u = &Update{slices.Clone(u.Slices)}
+	u = &Update{Slices: slices.Clone(u.Slices)}
 	for i, r := range c.regions {
 		slice := &u.Slices[i]
 		if slice.Signals, slice.Watch = signals, nil; r != nil {
@@ -231,6 +209,9 @@ func (s *Solver) examineSchedule(m *market, u *Update) (flaw *Flaw, rest func() 
 		return nil, nil
 	}
 	return nil, func() Verdict {
+		if s.Contingencies.On() && m.secureSchedule(s.Contingencies, u) != nil {
+			return Doubtful
+		}
 		if own, err := s.solveCentrally(m); err == nil && !slices.EqualFunc(own.Slices, u.Slices, sameSchedule) {
 			return Doubtful
 		}
@@ -284,7 +265,7 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	return checkInterfaces(boundaries, k, everyInterface)
+	return cmp.Or(checkInterfaces(boundaries, k, everyInterface), c.audit(claims, boundaries, k))
 }
 
 // probe returns the market in which the copies watch the lines that have

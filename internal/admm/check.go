@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"math"
-
 	"slices"
+
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -37,7 +38,7 @@ const (
 
 // Check judges whether an update, which may be hostile, follows from the
 // inputs. Its verdict does not depend on what the solver has seen before, and
-// whether it is Contradicts does not depend on Overdue or Breached either.
+// whether it is Contradicts does not depend on Overdue or Contingencies either.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
 	s.allow(1)
 	switch flaw, rest := s.examine(in, u); {
@@ -79,15 +80,18 @@ func (s *Solver) examine(in []Input, u *Update) (flaw *Flaw, rest func() Verdict
 	case m.anyReport(discloses):
 		return &Flaw{What: "it clears the market on a report that has no model"}, nil
 	}
-	// Processors may differ on whether a sum is just over, so a step that differs by that is no proof.
-	disputed := len(u.Slices) > 0 && u.Slices[0].Step != m.step()
-	m.breached = m.breached != disputed
+	if err := secure.ValidatePairs(u.Pairs); err != nil {
+		return &Flaw{What: err.Error()}, nil
+	}
+	m.addSums(pairSums(u.Pairs, s.Penalties.ContingencyPriceCap))
+	// Only screening can tell whether the answers break a pair, so a step that counts on that is no proof.
+	m.breached = len(u.Slices) > 0 && u.Slices[0].Step != m.step()
 	p, worst := m.measure(u)
 	if worst.excess > provenExcess {
 		return m.flaw(p, worst), nil
 	}
 	return nil, func() Verdict {
-		if disputed || worst.excess > followsExcess || !(m.priceDrift(p) <= followsExcess) || !m.islandsSummed(u) {
+		if worst.excess > followsExcess || !(m.priceDrift(p) <= followsExcess) || !m.islandsSummed(u) || s.vouch(m, u) != nil {
 			return Doubtful
 		}
 		s.remember(m, p)

@@ -29,7 +29,7 @@ func (p *testPool) close(t *testing.T, data []*grid.Region, i int) (*interval, f
 	r := p.regions[data[i].ID]
 	s := r.state(iv.final)
 	return iv, func() *closed {
-		c := Claim{resend(t, s.claim.Report), resend(t, s.claim.Result), resend(t, s.claim.StandIn), data[i].Penalties}
+		c := Claim{resend(t, s.claim.Report), resend(t, s.claim.Result), resend(t, s.claim.StandIn), data[i].Penalties, data[i].Contingencies}
 		return &closed{c, data[i].Outline(), r.state(iv.final - 1).report, s.slice}
 	}
 }

@@ -41,6 +41,8 @@ func CheckAnswer(basedOn *Report, slice *Slice, answer *Report) error {
 		return errors.New("its number of generators changed within the interval")
 	case !answer.Ratings.Equal(&basedOn.Ratings):
 		return errors.New("its ratings or interfaces changed within the interval")
+	case answer.Note != nil && basedOn.Note != nil && !slices.Equal(answer.Note.RatesMW, basedOn.Note.RatesMW):
+		return errors.New("its emergency ratings changed within the interval")
 	case answer.Reach != nil && slice.Peak < probePrice:
 		return errors.New("it sent part of a proof of infeasibility, though prices were not running away")
 	case answer.Reach != nil && !slices.Equal(answer.Reach.Prices[:min(len(slice.Prices), len(answer.Reach.Prices))], slice.Prices):

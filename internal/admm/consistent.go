@@ -20,8 +20,9 @@ type Claim struct {
 	Report  *Report
 	Result  *Result
 	StandIn *StandIn
-	// Penalties are the pool's, and no part of what the region signs.
-	Penalties grid.Penalties
+	// These are the pool's, and no part of what the region signs.
+	Penalties     grid.Penalties
+	Contingencies grid.Contingencies
 }
 
 // How closely a claim must agree with itself.
@@ -76,7 +77,7 @@ func (c Claim) consistent(o *grid.Outline, k leeway) error {
 	}
 	out := &c.Result.Outputs
 	return cmp.Or(out.checkPenalties(c.Penalties, k), c.checkBalance(k), out.checkRevenue(o.GenBuses, k), c.checkPriceRange(o, k),
-		c.checkPayment(o, k), c.checkGuards(o, k),
+		c.checkPayment(o, k), c.checkGuards(o, k), c.checkScreened(k),
 		c.Result.Boundary.checkIslands(&c.StandIn.Equivalent, c.StandIn.InjectionsMW, c.Report.summedToleranceMW(), k), c.checkExhausted(k))
 }
 

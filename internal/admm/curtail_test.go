@@ -101,7 +101,7 @@ func TestALeaderHasNoChoiceInACurtailment(t *testing.T) {
 		"does not say":         func(_ *Boundary, c *Claim) { c.Report.Exports = nil },
 		"though it is present": func(_ *Boundary, c *Claim) { c.Result.Boundary.Curtailed = Curtailments{{5, 1}} },
 	} {
-		held, c := resend(t, iv.boundaries[1]), Claim{resend(t, claim.Report), resend(t, claim.Result), claim.StandIn, penalties}
+		held, c := resend(t, iv.boundaries[1]), Claim{resend(t, claim.Report), resend(t, claim.Result), claim.StandIn, penalties, grid.Contingencies{}}
 		lie(held, &c)
 		err := c.Consistent(&outline)
 		if err == nil {

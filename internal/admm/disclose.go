@@ -83,9 +83,9 @@ func (d *Disclosure) equal(e *Disclosure) bool {
 
 // open starts a copy of the region, with the boundary of its equivalent. Its
 // links are worked out afresh, and may differ from the equivalent's by rounding.
-func (d *Disclosure) open(e *Equivalent, p grid.Penalties, method Method) (*Region, error) {
+func (d *Disclosure) open(e *Equivalent, m grid.Market, method Method) (*Region, error) {
 	r, data := NewRegion(), d.Region
-	r.method, data.Penalties = method, p
+	r.method, data.Penalties, data.Contingencies = method, m.Penalties, m.Contingencies
 	own, _, err := r.open(&data, e.Buses)
 	if err != nil {
 		return nil, fmt.Errorf("the disclosed data is not valid: %w", err)
@@ -97,10 +97,10 @@ func (d *Disclosure) open(e *Equivalent, p grid.Penalties, method Method) (*Regi
 }
 
 func (r *Report) validateDisclosure(e *Equivalent) error {
-	if !within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil {
+	if !within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil || r.Note != nil {
 		return errors.New("a report that discloses its data must leave its model blank")
 	}
-	disclosed, err := r.Disclosure.open(e, grid.Penalties{}, Method{})
+	disclosed, err := r.Disclosure.open(e, grid.Market{}, Method{})
 	if err == nil && !disclosed.ratings.Equal(&r.Ratings) {
 		return errors.New("the disclosed data has other ratings or interfaces than the report")
 	}
@@ -145,6 +145,7 @@ func (r *Region) adopt(slice *Slice) (*state, error) {
 	for i, u := range r.units { // the next interval starts from these
 		s.supplies = append(s.supplies, supply{mw: plan.OutputMW[i], price: prices[u.bus], slope: u.neutral})
 	}
+	r.screenSchedule(s)
 	if len(r.pinned) > 0 { // an ordinary round schedules their local flows too
 		angles := r.injections(s, func(_ *unit, s supply) float64 { return s.mw })
 		r.interior.spread(angles, sparse.Vector{})

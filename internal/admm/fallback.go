@@ -1,5 +1,9 @@
 package admm
 
+import (
+	"errors"
+)
+
 // An interval has one clock, which counts steps. Every update states the step, and every answer
 // echoes it. It moves on when all have answered the present step and some answer cannot end the
 // interval, or all together break a sum. So a step lasts for at most one slow answer, and neither
@@ -39,26 +43,47 @@ func (m *market) request() *Update {
 
 // checkRequest judges a request. Whether one is called for can depend on a clock or on
 // rounding, so one that seems not to be proves nothing.
-func (s *Solver) checkRequest(m *market) Verdict {
-	if s.givesWay(m) || m.factorise() != nil {
-		return Follows
-	}
-	// A leader also asks when it cannot clear the market. The witness tries with
-	// less work and more precision, so that it fails whenever an honest leader did. A
-	// leader may spend an auction's whole budget on its first try, from the last multipliers.
-	m.budget, m.auctionBudget = m.budget/2, m.auctionBudget/2
-	if m.anyReport(hasBids) && s.last != nil && !s.clearsEasily(m, s.last) || !s.clearsEasily(m, nil) {
+func (s *Solver) checkRequest(plain *market) Verdict {
+	_, err := s.withPairs(plain, func(m *market) (*Update, error) {
+		if u := s.clearWarily(m); u != nil {
+			return u, nil
+		}
+		return nil, errCalledFor
+	})
+	if err != nil {
 		return Follows
 	}
 	return Doubtful
 }
 
-func (s *Solver) clearsEasily(m *market, warm map[rowKey]float64) bool {
+var errCalledFor = errors.New("a central solve is called for")
+
+// clearWarily returns nil unless an honest leader would have cleared the market.
+func (s *Solver) clearWarily(m *market) *Update {
+	if s.givesWay(m) || m.factorise() != nil {
+		return nil
+	}
+	// A leader also asks when it cannot clear the market. The witness tries with
+	// less work and more precision, so that it fails whenever an honest leader did. A
+	// leader may spend an auction's whole budget on its first try, from the last multipliers.
+	m.budget, m.auctionBudget = m.budget/2, m.auctionBudget/2
+	if m.anyReport(hasBids) && s.last != nil && s.clearEasily(m, s.last) == nil {
+		return nil
+	}
+	return s.clearEasily(m, nil)
+}
+
+func (s *Solver) clearEasily(m *market, warm map[rowKey]float64) *Update {
 	defer s.factors.trim(len(m.island))
 	m.work = 0
 	p := m.solve(warm, s.factors)
-	return m.fault(p).excess <= issuedExcess/10.0 && (m.anyReport(hasBids) || m.work < m.budget) &&
-		m.issuable(m.update(p), issuedExcess/2.0)
+	if !(m.fault(p).excess <= issuedExcess/10.0) || !m.anyReport(hasBids) && m.work >= m.budget {
+		return nil
+	}
+	if u := m.update(p); m.issuable(u, issuedExcess/2.0) {
+		return u
+	}
+	return nil
 }
 
 // BidSteps is how many steps an interval has taken since bids were due. The eleventh asks for the central solve.

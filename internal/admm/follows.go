@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"tieline.dev/tieline/internal/grid"
 )
 
 // scheduledMW is how far a stand-in's injections may be from the scheduled ones.
@@ -67,7 +69,7 @@ func (c Claim) follows(basedOn *Report, s *Slice, k leeway) error {
 // the claim's, so both must come to the same at these angles and prices.
 func (c Claim) followsSchedule(d *Disclosure, s *Slice, k leeway) error {
 	b := &c.Result.Boundary
-	r, err := d.open(&c.StandIn.Equivalent, c.Penalties, Method{})
+	r, err := d.open(&c.StandIn.Equivalent, grid.Market{Penalties: c.Penalties, Contingencies: c.Contingencies}, Method{})
 	if err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (c Claim) followsSchedule(d *Disclosure, s *Slice, k leeway) error {
 	if !ok {
 		return errors.New("its equivalent or its binding lines are not those of the data that it disclosed")
 	}
-	return nil
+	return r.checkDisclosedSheet(adopted, c.StandIn, k)
 }
 
 func sameLimit(a, b Limit) bool {

@@ -59,7 +59,7 @@ func (f *Infeasible) Code(c *wire.Coder) {
 // inputs, and states its cause truly.
 func (s *Solver) CheckInfeasible(in []Input, proof *Infeasible) bool {
 	m, err := s.market(in)
-	if err != nil || proof == nil {
+	if err != nil || proof == nil || s.addWeighedPairs(m, proof.Weights) != nil {
 		return false
 	}
 	found := m.find(proof.Weights, 10*echoError)

@@ -259,12 +259,12 @@ func (w *wholeInterface) check(boundaries []*Boundary, tiesMW map[int]float64, k
 	}
 	toleranceMW, real := k*(signedTieMW+float64(len(w.sharers))*settledMismatchMW), 0
 	for _, side := range []int{1, -1} {
-		sum, _, limited := w.sum(side, first.LineCap)
+		sum, by, limited := w.sum(side, first.LineCap)
 		if !limited {
 			continue
 		}
 		shadow := 0.0
-		if i := slices.IndexFunc(priced, func(p PricedSum) bool { return p.Sum.Equal(&sum) }); i >= 0 {
+		if i := slices.IndexFunc(priced, func(p PricedSum) bool { return p.Sum.Equal(&sum) && p.Lister == sum.lister(boundaries[by].Region) }); i >= 0 {
 			shadow, real = priced[i].Shadow, real+1
 		}
 		if mw := breachMW(float64(side)*flowMW-overMW, math.Inf(-1), sum.HighMW+sum.SlackMW(first.SlackMW), shadow); !within(toleranceMW, mw) {

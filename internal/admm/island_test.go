@@ -108,7 +108,7 @@ func TestAWitnessChecksACentralSolveAgainstItsOwnTrial(t *testing.T) {
 	iv := newTestPool().centrally().solve(t, congested())
 	in, u := iv.inputs[len(iv.inputs)-1], iv.updates[len(iv.updates)-1]
 	witness := NewSolver(hard)
-	tried, err := witness.Trial(hard).Solve(in)
+	tried, err := witness.Trial(grid.Market{Penalties: hard}).Solve(in)
 	if err != nil || witness.Check(in, u) != Follows {
 		t.Fatal("the honest schedule should follow:", err)
 	}

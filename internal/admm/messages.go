@@ -2,6 +2,7 @@ package admm
 
 import (
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -30,10 +31,7 @@ type Limit struct {
 }
 
 // A Term is the flow that one radian at a boundary bus drives through a line.
-type Term struct {
-	Bus      int
-	MWPerRad float64
-}
+type Term = secure.Term
 
 // A Report is a region's linear model of its own supply. At prices x (those of
 // its boundary buses, then minus the shadow price of each watched line) it
@@ -64,6 +62,8 @@ type Report struct {
 	Exports []Span
 	// Reach answers an update whose prices are running away.
 	Reach *Reach
+	// Note is in every report of a pool with contingencies, but for a disclosure.
+	Note *secure.Note
 	// Disclosure answers an update that says Disclose. The model is then blank.
 	Disclosure *Disclosure
 }
@@ -103,7 +103,9 @@ type Slice struct {
 	Curtail []float64
 	Islands IslandTies // empty unless the round is Closing
 	Pricing
-	Watch []int // lines that sums need it to watch
+	Watch []int // lines that the update's pairs need it to watch, ascending
+	// Elsewhere says that the pool has a contingency that is not one of the region's lines.
+	Elsewhere bool
 	// Schedule is the region's part of a central solve, and nil in any other update.
 	Schedule *Schedule
 	Signals
@@ -137,11 +139,16 @@ type Input struct {
 	// dispatch, if any. It only decides whom an *Infeasible or an *Unfit names
 	// (see saved.go), so the leader and the witness of one must be given the same.
 	Saved *StandIn
+	// Only a pool with contingencies needs these, and a proof does not. Lines are the region's
+	// sheet, and Answered is the update of Round, or nil if the caller lacks that.
+	Lines    Lines
+	Answered *Update
 }
 
 // An Update is the coordinator's answer to a list of inputs: a slice for each.
 type Update struct {
 	Slices []Slice
+	Pairs  []secure.Pair // that the leader holds: see pairs.go
 }
 
 // Code implements wire.Value.
@@ -217,6 +224,7 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.Optional(c, &r.Residuals)
 	wire.List(c, &r.Exports, maxBoundaryBuses)
 	wire.Optional(c, &r.Reach)
+	wire.Optional(c, &r.Note)
 	wire.Optional(c, &r.Disclosure)
 }
 
@@ -248,7 +256,8 @@ func (s *Slice) Code(c *wire.Coder) {
 	c.Floats(&s.Curtail)
 	s.Islands.Code(c)
 	s.Pricing.Code(c)
-	wire.Each(c, &s.Watch, maxWatched, wire.Uint[int])
+	wire.Each(c, &s.Watch, maxGuards, wire.Uint[int])
+	c.Bool(&s.Elsewhere)
 	wire.Optional(c, &s.Schedule)
 	c.Float(&s.ErrorMW)
 	c.Float(&s.Eps)
@@ -261,4 +270,7 @@ func (s *Slice) Code(c *wire.Coder) {
 }
 
 // Code implements wire.Value.
-func (u *Update) Code(c *wire.Coder) { wire.List(c, &u.Slices, maxRegions) }
+func (u *Update) Code(c *wire.Coder) {
+	wire.List(c, &u.Slices, maxRegions)
+	wire.List(c, &u.Pairs, secure.MaxPairs)
+}

@@ -143,8 +143,8 @@ func CheckStandIn(s *StandIn, own *Boundary, neighbours map[int]*Boundary) error
 }
 
 func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) error {
-	if !own.isOf(&s.Equivalent) || !own.Ratings.Equal(&s.Ratings) {
-		return errors.New("the boundary values do not list the stand-in's buses, ties and ratings")
+	if !own.isOf(&s.Equivalent) || !own.Ratings.Equal(&s.Ratings) || own.Contingencies != s.count() {
+		return errors.New("the boundary values do not list the stand-in's buses, ties and ratings, or its count of contingencies")
 	}
 	if !own.statesLines(s.flowsMW(own.angles()), k*scheduledMW) {
 		return errors.New("the boundary values misstate what the stand-in's lines add to an interface")

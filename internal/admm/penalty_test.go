@@ -155,7 +155,7 @@ func TestALieAboutACapOrAnOverloadContradictsTheReports(t *testing.T) {
 			}
 		},
 	} {
-		u := &Update{slices.Clone(resend(t, honest).Slices)}
+		u := &Update{Slices: slices.Clone(resend(t, honest).Slices)}
 		if lie(u); NewSolver(penalties).Check(in, u) != Contradicts {
 			t.Errorf("a lie passed: %s", name)
 		}

@@ -194,7 +194,7 @@ func (m *market) update(p *point) *Update {
 
 // cut cuts a point into slices.
 func (m *market) cut(p *point, signals Signals) *Update {
-	u, net, pricing := &Update{make([]Slice, len(m.in))}, m.net(p.multipliers), m.pricing(p)
+	u, net, pricing := &Update{Slices: make([]Slice, len(m.in))}, m.net(p.multipliers), m.pricing(p)
 	for i, e := range m.equivalents {
 		u.Slices[i] = Slice{Prices: own(m.buses(p.prices, i)), Angles: own(m.buses(p.angles, i)),
 			TieShadows: own(make([]float64, len(e.Ties))), LineShadows: own(m.lines(net, i)),

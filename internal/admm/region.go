@@ -6,15 +6,13 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/sparse"
 )
 
 // A Region is one operator's side of the optimisation. One goroutine at a time
 // may use it. What it returns is never modified afterwards.
 type Region struct {
-	Screen Screen // may be nil
-
-	wanted   []int // by the screen and the slice, for the newest report
 	data     *grid.Region
 	interior *interior
 	units    []unit
@@ -28,6 +26,8 @@ type Region struct {
 	kept     *memory
 	method   Method
 	minRound uint64 // see ClaimFrom
+
+	screening screening
 }
 
 // A state is what lies behind one report.
@@ -44,6 +44,10 @@ type state struct {
 
 	promisedMW []float64 // what the slice scheduled, starting with the boundary's injections
 	claim      *Claim    // if the round may be the last
+
+	// These are nil in a pool without contingencies.
+	note   *secure.Note
+	survey *secure.Survey // on the network that the slice was solved on
 }
 
 // A memory is the end of a saved interval, by ID so that it outlives a change
@@ -53,8 +57,7 @@ type memory struct {
 	supplies   map[unitKey]supply // none after a restart
 	prices     map[int]float64
 	loaded     []int
-	wanted     []int
-	angles     map[int]float64
+	carried    carried
 }
 
 // recall returns a unit's last supply line. A piece that was out of reach then is held
@@ -100,6 +103,7 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 	r.data, r.units = data, unitsOf(data, r.interior)
 	r.ratings = ratingsOf(data, r.interior)
 	r.pinned = r.pin()
+	r.study()
 	r.idle, r.size = idleOf(data, r.interior, r.units), sizeOf(r.units)
 	r.exports = r.spans()
 	r.released = make([]bool, len(r.interior.lines))
@@ -143,12 +147,13 @@ func (r *Region) opening(mayBid bool) *state {
 			s.supplies[i].mw = r.units[i].start(r.kept.injectedMW[r.units[i].source])
 		}
 		s.book = r.startBidding(s.supplies, prices)
-		r.trial(s)
+		r.screenOpening(s, true)
 		s.report = r.fit(s, unopened, prices, func() *Report { return r.bidReport(s, prices, warmEps) })
 	} else {
-		r.trial(s)
+		r.screenOpening(s, true)
 		s.report = r.fit(s, unopened, prices, func() *Report { return r.report(s, warmEps) })
 	}
+	s.report.Note = s.note
 	if s.report.Validate(r.interior.equivalent) != nil || s.book == nil && r.oversized(s.report, unopened) {
 		return r.coldState()
 	}
@@ -163,8 +168,9 @@ func (r *Region) coldState() *state {
 	for i := range r.units {
 		s.supplies[i] = r.units[i].cold()
 	}
-	r.trial(s)
+	r.screenOpening(s, false)
 	s.report = r.report(s, coldEps)
+	s.report.Note = s.note
 	return s
 }
 
@@ -184,12 +190,7 @@ func (r *Region) Keep(round uint64) {
 		r.kept.prices[r.interior.buses[bus]] = price
 	}
 	angles, _ := r.powerFlow(s)
-	if r.kept.wanted = r.wanted; r.Screen != nil {
-		r.kept.angles = make(map[int]float64, len(r.idle))
-		for bus, id := range r.interior.buses {
-			r.kept.angles[id] = angles.Coarse[bus]
-		}
-	}
+	r.kept.carried = r.carry(s, angles)
 	for l, line := range r.interior.lines {
 		if line.LimitMW > 0 && math.Abs(r.interior.flowMW(l, angles)) > watchLoading*line.LimitMW {
 			r.kept.loaded = append(r.kept.loaded, line.ID)

@@ -1,10 +1,12 @@
 package admm
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -42,6 +44,8 @@ type Boundary struct {
 	// Curtailed is what those shares take from an absent region's held exchange.
 	Curtailed Curtailments
 	Pricing
+	Contingencies secure.Count // that the region owns, as it last counted them
+	Elsewhere     bool         // as in the slice
 	// RoundingMW is how far the rounding of the region's own outputs moved its
 	// injections at the boundary. Only that region's check uses it.
 	RoundingMW float64
@@ -78,6 +82,8 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	b.Curtailed.Code(c)
 	b.Islands.Code(c)
 	b.Pricing.Code(c)
+	b.Contingencies.Code(c)
+	c.Bool(&b.Elsewhere)
 	codeMostlyZero(c, &b.RoundingMW)
 }
 
@@ -131,7 +137,7 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 
 // Repeats reports whether b has the slice's values for its buses and ties.
 func (b *Boundary) Repeats(s *Slice) bool {
-	return slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
+	return b.Elsewhere == s.Elsewhere && slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
 		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) && slices.Equal(b.Curtail, s.Curtail) &&
 		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap && slices.Equal(b.Over, s.Over) &&
 		b.Pricing.equal(&s.Pricing) && slices.Equal(b.Islands, s.Islands)
@@ -143,7 +149,7 @@ func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) 
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
 		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over, Curtail: s.Curtail,
-		Islands: s.Islands, Pricing: s.Pricing}
+		Islands: s.Islands, Pricing: s.Pricing, Elsewhere: s.Elsewhere}
 	for i, shadow := range shadows {
 		if shadow != 0 {
 			b.Binding = append(b.Binding, Constraint{branch(i), shadow})
@@ -211,7 +217,7 @@ func (r *Region) attachClaim(from, s *state) {
 }
 
 func (r *Region) claim(s *state) Claim {
-	return Claim{s.report, r.result(s), r.standIn(s), r.data.Penalties}
+	return Claim{s.report, r.result(s), r.standIn(s), r.data.Penalties, r.data.Contingencies}
 }
 
 // checkClaim checks a claim against itself, and against the region's data.
@@ -226,12 +232,15 @@ func (r *Region) checkClaim(c Claim, k leeway) error {
 	if err == nil && !within(allowedMW, distanceMW(injectionsMW, c.StandIn.InjectionsMW)) {
 		return errors.New("its rounded outputs are too far from what was scheduled")
 	}
-	return err
+	return cmp.Or(err, r.checkOwnPairs(c.Result, k))
 }
 
 func (r *Region) result(s *state) *Result {
 	b := newBoundary(r.interior.equivalent, s.slice, s.shadows, func(i int) int { return s.watch[i].limit.Branch })
 	b.Ratings, b.InterfaceLinesMW = r.ratings, r.ratings.linesMW(r.scheduledFlowsMW(s))
+	if s.survey != nil {
+		b.Contingencies = s.survey.Count
+	}
 	amounts, roundingMW := injectedMW(r.units, s.supplies), make([]float64, len(r.idle))
 	for _, units := range bySource(r.units) {
 		u, exactMW := &units[0], amounts[units[0].source]

@@ -16,8 +16,8 @@ type schedules struct {
 
 // A centralSolve is the schedule for some disclosures, once a solver has found it.
 type centralSolve struct {
-	in        []Input
-	penalties grid.Penalties
+	in    []Input
+	rules grid.Market
 
 	solving sync.Mutex // guards update
 	update  *Update
@@ -25,19 +25,19 @@ type centralSolve struct {
 
 // Trial returns a solver that can run beside s, with caches of its own. The two share only their central
 // solves. So a witness that has tried the leader's solve does not make it again to check the result.
-func (s *Solver) Trial(p grid.Penalties) *Solver {
-	return &Solver{Penalties: p, schedules: s.schedules}
+func (s *Solver) Trial(m grid.Market) *Solver {
+	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: s.schedules}
 }
 
 // get returns the schedule for a market's disclosures. It waits for a solver that is already
 // at work on those, and otherwise calls solve. A failure is not remembered, since more time might mend it.
-func (c *schedules) get(m *market, solve func() (*Update, error)) (u *Update, err error) {
+func (c *schedules) get(m *market, rules grid.Market, solve func() (*Update, error)) (u *Update, err error) {
 	if c == nil { // a solver that is made for one call
 		return solve()
 	}
 	c.mu.Lock()
-	if c.last == nil || c.last.penalties != m.Penalties || !slices.EqualFunc(m.in, c.last.in, sameData) {
-		c.last = &centralSolve{in: slices.Clone(m.in), penalties: m.Penalties}
+	if c.last == nil || !c.last.rules.Equal(rules) || !slices.EqualFunc(m.in, c.last.in, sameData) {
+		c.last = &centralSolve{in: slices.Clone(m.in), rules: rules}
 	}
 	entry := c.last
 	c.mu.Unlock()

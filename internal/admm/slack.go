@@ -1,6 +1,10 @@
 package admm
 
-import "math"
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/secure"
+)
 
 // Prices are open to choice only where something fits exactly: a load that ends where an
 // offer does, a generator as large as its line, two equal lines in series, or an island whose
@@ -31,10 +35,6 @@ func branchSlackMW(branch int, slack float64) float64 {
 	return slack + float64(spreadMW*fraction(stir(math.Float64bits(slack), branch)))
 }
 
-// FaintWeight is the weight up to which a part has no say in its sum's slack. Thousands of outages
-// leave a line's flow alone. If each had a slack of its own, a leader could pick one that suits it.
-const FaintWeight = 1e-7
-
 // Twin circuits, and lines in series, make several sums that limit the same flow. If two of those had all
 // but the same slack, a leader could price whichever it liked. Shares of spreadMW that were drawn by a hash
 // would come that close for a few twins in a hundred, and for the same twins in every interval.
@@ -55,7 +55,7 @@ const (
 // would have to move its twins' shadow prices across, led by a few watts, and some would run out of work.
 func (s *Sum) SlackMW(slack float64) float64 {
 	slot := s.Group % slackSlots
-	if s.Kind == PairSum && len(s.Parts) > 1 && math.Abs(s.Parts[1].Weight) > FaintWeight {
+	if s.Kind == PairSum && len(s.Parts) > 1 && math.Abs(s.Parts[1].Weight) > secure.FaintFactor {
 		slot += outageStride * (s.Parts[1].Branch % slackSlots)
 	}
 	// Cubing shuffles the slots. Evenly spaced slacks on neighbouring lines would add up to each other's.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/secure"
 )
 
 // A Solver is the coordinator's side of the optimisation. It holds only
@@ -23,14 +24,12 @@ type Solver struct {
 	TimeLeft time.Duration
 	// Penalties are the pool's. The caller sets them before each use.
 	Penalties grid.Penalties
-	// Sums are the limits beyond the branches' own ratings. The caller sets them before each use.
-	Sums []Sum
-	// Breached is for the caller to set if the answers break a limit that no region can see by itself.
-	// The round then counts on the clock as if a region had not settled. Each replica works it out
-	// from the answers, and none takes the leader's word.
-	Breached bool
-	// Screening finds the sums of a central solve, which ignores Sums. It may be nil.
-	Screening Screening
+	// Contingencies are the pool's too. Without them the solver takes an update's pairs as given, which
+	// is all that judging a proof needs.
+	Contingencies grid.Contingencies
+
+	screener secure.Screener
+	screened uint64 // the interval of the pairs that it holds
 
 	meter   *meter
 	network *network
@@ -55,6 +54,15 @@ var errInputs = errors.New("inputs must be ascending by region, each with its ow
 // NewSolver returns a solver with empty caches.
 func NewSolver(p grid.Penalties) *Solver { return &Solver{Penalties: p, schedules: new(schedules)} }
 
+// SolverUnder returns a solver with empty caches, for a pool that may have contingencies.
+func SolverUnder(m grid.Market) *Solver {
+	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: new(schedules)}
+}
+
+func (s *Solver) rules() grid.Market {
+	return grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies}
+}
+
 func (s *Solver) market(in []Input) (*market, error) {
 	for i := range in {
 		x := &in[i]
@@ -71,8 +79,6 @@ func (s *Solver) market(in []Input) (*market, error) {
 		s.network, s.factors = n, &shiftFactors{rows: map[rowKey]*shiftFactor{}}
 	}
 	m := newMarket(s.network, in, s.Penalties)
-	m.breached = s.Breached
-	m.addSums(s.Sums)
 	m.meter = s.gauge()
 	m.meter.add(m.numbers(), reportNumberNs)
 	return m, nil
@@ -95,17 +101,22 @@ func (s *Solver) Solve(in []Input) (*Update, error) {
 	if m.disclosed() {
 		return s.solveCentrally(m)
 	}
+	u, err := s.withPairs(m, s.next)
+	if _, failed := errors.AsType[*Failure](err); failed {
+		return m.request(), nil
+	}
+	return u, err
+}
+
+// next returns the update that a market leads to, which may be the request for a central solve.
+func (s *Solver) next(m *market) (*Update, error) {
 	if proof := s.refute(m); proof != nil {
 		return nil, proof
 	}
 	if s.givesWay(m) {
 		return m.request(), nil
 	}
-	u, err := s.clear(m)
-	if err != nil {
-		return m.request(), nil
-	}
-	return u, nil
+	return s.clear(m)
 }
 
 // refute looks for a proof that the interval is infeasible.

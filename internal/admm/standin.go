@@ -21,7 +21,9 @@ type StandIn struct {
 	// So has every line that counts in an interface.
 	Guards  []Limit
 	Ratings Ratings // as the region last gave them
-	SlackMW float64 // that of the dispatch that it was left by
+	// Screened is nil in a pool without contingencies.
+	Screened *Screened
+	SlackMW  float64 // that of the dispatch that it was left by
 }
 
 // EmptyStandIn takes the place of an absent region that has left no stand-in. It
@@ -35,6 +37,7 @@ func (s *StandIn) Code(c *wire.Coder) {
 	c.Floats(&s.InjectionsMW)
 	wire.List(c, &s.Guards, maxGuards)
 	s.Ratings.Code(c)
+	s.codeScreened(c, false)
 	codeMostlyZero(c, &s.SlackMW)
 }
 
@@ -45,7 +48,7 @@ func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
 	}
 	b := newBoundary(&s.Equivalent, slice, slice.LineShadows, func(i int) int { return s.Guards[i].Branch })
 	b.Ratings, b.InterfaceLinesMW = s.Ratings, s.Ratings.linesMW(s.flowsMW(slice.angles()))
-	b.Curtailed = s.curtailments(slice.Curtail)
+	b.Curtailed, b.Contingencies = s.curtailments(slice.Curtail), s.count()
 	return b, nil
 }
 
@@ -165,6 +168,9 @@ func (r *Region) standIn(s *state) *StandIn {
 	}
 	for _, w := range r.pinned {
 		add(w.line, w.limit.Terms)
+	}
+	if s.survey != nil {
+		standIn.Screened = r.leaveScreened(s, add)
 	}
 	slices.SortFunc(standIn.Guards, func(a, b Limit) int { return a.Branch - b.Branch })
 	return standIn

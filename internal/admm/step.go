@@ -22,6 +22,11 @@ func (r *Region) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 	if err := slice.validate(r.interior.equivalent, len(from.report.Watched), from.report.Bids.count()); err != nil {
 		return nil, err
 	}
+	if isRequest := slice.Disclose && !slice.Closing; !isRequest {
+		if err := r.screening.resurvey(); err != nil {
+			return nil, err
+		}
+	}
 	var next *state
 	var err error
 	switch {
@@ -66,7 +71,7 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 		next.book, swollen = r.startBidding(next.supplies, prices), false
 		next.report = r.fit(next, from, prices, build)
 	}
-	next.report.Residuals = residuals
+	next.report.Residuals, next.report.Note = residuals, next.note
 	if slice.Peak >= probePrice {
 		next.report.Reach, next.report.Exports = r.reach(next, prices), r.exports
 	}
@@ -84,7 +89,8 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 	default:
 		next = r.coldState()
 	}
-	next.report.Residuals, next.report.Reach = unmeasured(), nil
+	next.note = from.note
+	next.report.Residuals, next.report.Reach, next.report.Note = unmeasured(), nil, from.note
 	return next
 }
 
@@ -101,7 +107,7 @@ func (r *Region) advance(from *state, slice *Slice) (*state, *Residuals, []float
 	_, boundaryMW := r.powerFlow(next)
 	residuals.MismatchMW = max(residuals.MismatchMW, distanceMW(boundaryMW, promisedMW))/r.size + slice.ErrorMW
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
-	watch, breachMW := r.screen(r.startWatching(r.keepWatching(from, shadows, loading), loading), angles, slice)
+	watch, breachMW := r.screen(from, next, r.startWatching(r.keepWatching(from, shadows, loading), loading), angles)
 	residuals.OverloadMW = max(worstMW, breachMW)
 	next.setWatch(watch, shadows)
 	// A plain round shares equal offers by the path that led to it, so it is not the last if bids can follow.

@@ -49,6 +49,7 @@ const OverloadRise = tieRise / neutralMW
 type PricedSum struct {
 	Sum
 	Shadow, OverMW float64
+	Lister         int // the region under which a dispatch lists it
 }
 
 // A Meter is a branch in a priced sum. The shadow price that a slice or a boundary gives
@@ -83,6 +84,7 @@ func (s *PricedSum) Code(c *wire.Coder) {
 	s.Sum.Code(c)
 	c.Float(&s.Shadow)
 	codeMostlyZero(c, &s.OverMW)
+	wire.Uint(c, &s.Lister)
 }
 
 // Code implements wire.Value.
@@ -102,11 +104,19 @@ func (s *Sum) Equal(t *Sum) bool {
 
 // Equal reports whether two sums and their prices are the same to the bit.
 func (s PricedSum) Equal(t PricedSum) bool {
-	return s.Sum.Equal(&t.Sum) && s.Shadow == t.Shadow && s.OverMW == t.OverMW
+	return s.Sum.Equal(&t.Sum) && s.Shadow == t.Shadow && s.OverMW == t.OverMW && s.Lister == t.Lister
 }
 
 func (p *Pricing) equal(q *Pricing) bool {
 	return slices.EqualFunc(p.Sums, q.Sums, PricedSum.Equal) && slices.Equal(p.Meters, q.Meters)
+}
+
+// lister is the region of the sum's first part or, if it has none, the one whose limit it is.
+func (s *Sum) lister(limitedBy int) int {
+	if len(s.Parts) == 0 {
+		return limitedBy
+	}
+	return s.Parts[0].Region
 }
 
 func (s *Sum) key() rowKey { return rowKey{kind: s.Kind, branch: s.Group, sumCase: s.Case} }
@@ -362,7 +372,7 @@ func (m *market) pricing(p *point) []Pricing {
 			continue
 		}
 		s := m.rows[j].sum
-		priced := PricedSum{Sum: *s.Sum, Shadow: p.multipliers[j]}
+		priced := PricedSum{Sum: *s.Sum, Shadow: p.multipliers[j], Lister: s.lister(m.in[m.rows[j].input].Region)}
 		if s.overload >= 0 {
 			priced.OverMW = m.overMW(p.takenMW)[s.overload]
 		}

@@ -35,7 +35,7 @@ func (u *Unfit) Error() string {
 // CheckUnfit reports whether the witness's own central solve also fails, and
 // points at that region. It takes as long as the leader's did.
 func (s *Solver) CheckUnfit(in []Input, region int) bool {
-	_, err := (&Solver{TimeLeft: s.TimeLeft, Penalties: s.Penalties, Screening: s.Screening}).Solve(in)
+	_, err := (&Solver{TimeLeft: s.TimeLeft, Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
 	unfit, ok := errors.AsType[*Unfit](err)
 	return ok && unfit.Region == region
 }

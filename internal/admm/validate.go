@@ -146,6 +146,9 @@ func (r *Report) Validate(e *Equivalent) error {
 	if r.Disclosure != nil {
 		return r.validateDisclosure(e)
 	}
+	if err := r.validateNote(); err != nil {
+		return err
+	}
 	branches := make([]int, len(r.Watched))
 	for i, l := range r.Watched {
 		branches[i] = l.Branch
@@ -179,7 +182,7 @@ func (s *StandIn) Validate() error {
 	if len(s.Guards) > maxGuards || !ascending(s.Guards, func(l Limit) int { return l.Branch }) {
 		return fmt.Errorf("a stand-in may have at most %d guards, in ascending order", maxGuards)
 	}
-	return errors.Join(validateLimits(s.Guards, &s.Equivalent), s.Ratings.validateWith(s.Equivalent.Ties, s.Guards))
+	return errors.Join(validateLimits(s.Guards, &s.Equivalent), s.Ratings.validateWith(s.Equivalent.Ties, s.Guards), s.validateScreened())
 }
 
 // validate checks a slice for a region with that equivalent and so many lines and bids.

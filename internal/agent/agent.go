@@ -10,6 +10,7 @@
 //	numbers.go   and remembers the round numbers across a restart
 //	seal.go      it seals only a dispatch whose own part it has checked
 //	audit.go     and a few absent regions' parts, drawn at random
+//	security.go  with contingencies, it checks its branches against every outage in the pool
 //	pieces.go    it stores its piece of what it has sealed, in case the replicas lose that
 //	outcome.go   it puts a dispatch in force only once that is settled
 //	standing.go  it catches up after a start, and repeats what was lost
@@ -60,6 +61,7 @@ type Agent struct {
 	turns   *turn.Tracker
 	voter   *vote.Voter
 	numbers *numbers
+	survey  survey
 
 	// challenge is drawn at the start, and is zero once a majority has shown
 	// that the agent has missed nothing. Until then it signs nothing.
@@ -104,7 +106,7 @@ func New(cfg Config) (*Agent, error) {
 		}
 		a.notice = &notice
 	}
-	a.cfg.Stored = nil
+	a.cfg.Stored, a.survey = nil, loadSurvey(cfg.Stored)
 	a.nextInterval()
 	a.inbox.loadPieces(cfg.Stored)
 	return a, nil

@@ -9,6 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/secure"
 )
 
 // An audit is the agent's check of the absent regions that it has drawn for one
@@ -17,10 +18,12 @@ import (
 // withholds holds up only its own part, until another is asked for that.
 type audit struct {
 	final   *protocol.Final
+	offer   *offer
 	holding *protocol.Holding
 	opened  protocol.Vicinity
 	open    []*subject // those not yet seen, the largest first
 	seen    []*protocol.Exhibit
+	briefs  map[int]*secure.Audit // of those, by region, if the pool has contingencies
 	asked   [pool.MaxReplicas + 1]request
 }
 
@@ -40,10 +43,10 @@ type request struct {
 // beginAudit draws the regions to audit for a dispatch. A later dispatch does not
 // end the audit of an earlier one. Otherwise a leader could send one to a single
 // agent, which would then owe the witnesses a seal that it never gave.
-func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final) (*audit, error) {
+func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final, o *offer) (*audit, error) {
 	it := a.interval
 	var errs [2]error
-	au := &audit{final: f}
+	au := &audit{final: f, offer: o, briefs: map[int]*secure.Audit{}}
 	au.opened, errs[0] = f.Open(roster, a.self.ID)
 	au.holding, errs[1] = protocol.NewHolding(a.pool, roster, a.inForce(), f.Head.Absent)
 	if err := errors.Join(errs[:]...); err != nil {
@@ -105,7 +108,11 @@ func firstBatch(due []*subject, most int) (batch []*subject, transfer time.Durat
 // check checks the regions, once all their exhibits are in.
 func (au *audit) check(roster *pool.Roster) error {
 	for _, e := range au.seen {
-		if err := au.opened.CheckHeld(roster, &au.final.Head, e.Region, &e.Held.StandIn); err != nil {
+		err := au.opened.CheckHeld(roster, &au.final.Head, e.Region, &e.Held.StandIn)
+		if brief := au.briefs[e.Region]; err == nil && brief != nil {
+			err = brief.Check(1)
+		}
+		if err != nil {
 			return fmt.Errorf("at absent region %d: %w", e.Region, err)
 		}
 	}
@@ -133,6 +140,13 @@ func (a *Agent) onExhibit(from int, e *protocol.Exhibit) error {
 		roster, _ := a.pool.Roster(au.final.Header.Roster) // the header has been checked under it
 		if err := au.opened.Take(roster, &au.final.Head, au.holding, au.open[i].Inquiry, e); err != nil {
 			return err
+		}
+		if o := au.offer; o.patch != nil {
+			brief, err := au.opened.OpenHeld(roster, &au.final.Head, e, o.skeleton, o.patch.Skeleton())
+			if err != nil {
+				return err
+			}
+			au.briefs[e.Region] = brief
 		}
 		au.open, au.seen = slices.Delete(au.open, i, i+1), append(au.seen, e)
 		a.nudge.Set(a.clock.Running + protocol.NudgeAfter(len(roster.Agents))) // it is not being kept waiting

@@ -52,6 +52,7 @@ type delivery struct {
 	update   *protocol.Update
 	final    *protocol.Final
 	proposal *protocol.Proposal
+	skeleton *protocol.Skeleton // of an update: see takeSkeleton
 
 	share     *protocol.Share // the agent's answer so far; nil until it has been shown
 	certified bool            // as an update, whose shares nobody needs any more
@@ -159,12 +160,15 @@ func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
 	case d.proposal != nil:
 		return d.proposal.Verify(a.pool)
 	case d.final != nil:
-		_, err := d.final.Open(roster, a.self.ID)
+		opened, err := d.final.Open(roster, a.self.ID)
+		if err == nil {
+			_, err = a.openBrief(roster, d.final, opened)
+		}
 		return err
 	case !d.update.Opens(roster, position):
 		return errors.New("the slice is not the one that the header holds for this region")
 	}
-	return nil
+	return a.takeSkeleton(roster, d)
 }
 
 // show sends every replica a header, with whatever the agent has signed for it.

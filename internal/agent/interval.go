@@ -37,8 +37,19 @@ type interval struct {
 }
 
 type sentReport struct {
-	digest protocol.Hash
-	round  uint64
+	digest   protocol.Hash
+	round    uint64
+	skeleton *protocol.Skeleton // that it said it held
+}
+
+// findSent returns the report of the present life with this digest, or nil. it may be nil.
+func (it *interval) findSent(digest protocol.Hash) *sentReport {
+	for i := 0; it != nil && i < len(it.sent); i++ {
+		if it.sent[i].digest == digest {
+			return &it.sent[i]
+		}
+	}
+	return nil
 }
 
 // open starts the next interval when it is due and its inputs are there.
@@ -162,6 +173,7 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	if a.notice != nil && a.notice.Part != nil {
 		inForce = &a.notice.Part.Outputs
 		a.optimiser.Resume(inForce)
+		a.optimiser.ResumePairs(a.notice.Part.Listing.Sums)
 	}
 	a.interval.data = a.interval.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
 	method := roster.Settings.Optimiser()
@@ -178,14 +190,15 @@ func (a *Agent) sendReport(round uint64, answers protocol.Hash, values, abridged
 	it := a.interval
 	it.report = &protocol.Report{
 		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, BornMs: a.bornMs, After: it.after,
-		Round: round, Answers: answers, Equivalent: a.topology.Equivalent.Digest(), Values: *values, Result: result,
+		Round: round, Answers: answers, Equivalent: a.topology.Equivalent.Digest(), Skeleton: a.survey.skeleton.Digest(),
+		Values: *values, Result: result,
 	}
 	it.report.Sign(a.secret())
 	it.reportDigest, it.reportBytes = it.report.Digest(), protocol.Size(it.report)
 	if it.abridged = it.report; a.reportIsLarge() {
 		it.abridged = it.report.WithValues(abridged)
 	}
-	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, round})
+	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, round, a.survey.skeleton})
 	for _, replica := range a.pool.Current().Replicas {
 		if a.reportIsLarge() {
 			a.sendStanding(replica.Party.ID)
@@ -230,8 +243,8 @@ func (a *Agent) answerable() (c *protocol.Certificate, d *delivery, base uint64)
 		}
 		// An update may be based on an earlier life, which may have answered it
 		// already, or on a report so old that the optimiser has forgotten it.
-		if i := slices.IndexFunc(it.sent, func(s sentReport) bool { return s.digest == held.update.BasedOn }); i >= 0 && a.optimiser.Holds(it.sent[i].round) {
-			c, d, base = next, held, it.sent[i].round
+		if basedOn := it.findSent(held.update.BasedOn); basedOn != nil && a.optimiser.Holds(basedOn.round) {
+			c, d, base = next, held, basedOn.round
 		}
 	}
 	return c, d, base
@@ -246,6 +259,7 @@ func (a *Agent) act() {
 	}
 	it, h := a.interval, &c.Header
 	a.numbers.act(h.Round, &a.out)
+	a.optimiser.Survey(a.survey.use(d.skeleton))
 	values, err := a.optimiser.Step(h.Round, base, &d.update.Slice)
 	if err != nil {
 		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})

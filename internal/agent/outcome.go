@@ -62,6 +62,7 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	a.notice = n
 	a.turns.Reach(n.Latest.Ballot.Turn, &a.out)
 	a.out.Put(noticeKey, n)
+	a.survey.store(&a.out)
 
 	e := protocol.Event{Kind: protocol.Saved, Interval: n.Latest.Last(), Digest: n.Latest.Digest()}
 	if !n.Latest.Saved() {

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/secure"
 )
 
 // An offer is a result that the agent has shown, in answer to a round that may be
@@ -19,12 +20,16 @@ import (
 // again must first run another ordinary round. Offers are kept until the interval
 // ends, because a witness would accept a dispatch made of any of them.
 type offer struct {
-	round   protocol.Header // the one that the result answers
-	digest  protocol.Hash   // of that header
-	standIn *admm.StandIn   // of that result
-	nonce   *musig.SecretNonce
-	answer  *protocol.Share // to the dispatch that took it up
-	audit   *audit          // of that dispatch, until the agent has sealed or declined it
+	round  protocol.Header // the one that the result answers
+	digest protocol.Hash   // of that header
+	result *protocol.Result
+	nonce  *musig.SecretNonce
+	answer *protocol.Share // to the dispatch that took it up
+	audit  *audit          // of that dispatch, until the agent has sealed or declined it
+
+	// In a pool with contingencies: the round's skeleton, and the region's sheet as measured on it.
+	skeleton protocol.Hash
+	patch    *secure.Patch
 }
 
 // offer returns the region's result for a round, if it has one, and remembers it.
@@ -37,9 +42,10 @@ func (a *Agent) offer(round *protocol.Header) *protocol.Result {
 	if err != nil {
 		panic("agent: the source of randomness failed: " + err.Error())
 	}
-	it := a.interval
-	it.offers = append(it.offers, &offer{round: *round, digest: round.Digest(), standIn: standIn, nonce: nonce})
-	return &protocol.Result{Result: *result, StandIn: *standIn, Inputs: it.dated, Nonce: nonce.Public()}
+	o := &offer{round: *round, digest: round.Digest(), nonce: nonce, skeleton: a.survey.skeleton.Digest(), patch: a.optimiser.Patch(round.Round)}
+	o.result = &protocol.Result{Result: *result, StandIn: *standIn, Inputs: a.interval.dated, Nonce: nonce.Public()}
+	a.interval.offers = append(a.interval.offers, o)
+	return o.result
 }
 
 // offerFor returns the offer that a dispatch would take up, or nil.
@@ -65,7 +71,7 @@ func (a *Agent) seal(f *protocol.Final, share *protocol.Share) {
 	var err error
 	if len(f.Head.Absent) > 0 && o.answer == nil {
 		o.answer = &protocol.Share{Header: *h, Auditing: true}
-		o.audit, err = a.beginAudit(roster, f)
+		o.audit, err = a.beginAudit(roster, f, o)
 	}
 	if o.audit != nil {
 		var over bool
@@ -84,7 +90,9 @@ func (a *Agent) seal(f *protocol.Final, share *protocol.Share) {
 	if share.Sealed, share.Declined = err == nil, err != nil; err != nil {
 		e.Kind, e.Detail = protocol.Declined, err.Error()
 	} else {
-		a.inbox.pieces = append(a.inbox.pieces, &protocol.Piece{Final: *f, StandIn: *o.standIn})
+		piece := &protocol.Piece{Final: *f, StandIn: o.result.StandIn}
+		piece.Final.Brief = nil // a replica that rebuilds the dispatch has no use for it
+		a.inbox.pieces = append(a.inbox.pieces, piece)
 	}
 	o.nonce, o.audit, o.answer = nil, nil, new(*share)
 	a.event(e)
@@ -119,7 +127,7 @@ func (a *Agent) checkFinal(roster *pool.Roster, f *protocol.Final) error {
 	if err := admm.CheckResult(a.interval.data, own, opened.Around(roster, a.self.ID)); err != nil {
 		return err
 	}
-	return cmp.Or(opened[a.self.ID].CheckOverloads(roster), opened.CheckExchanges(roster, &f.Head, a.self.ID))
+	return cmp.Or(opened[a.self.ID].CheckOverloads(roster), opened.CheckExchanges(roster, &f.Head, a.self.ID), a.checkSums(roster, f, opened))
 }
 
 // repeatAnswer is for a replica that sends a round again, and so lacks the answer.

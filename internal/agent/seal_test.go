@@ -249,7 +249,7 @@ func TestTheDispatchDoesNotDecideWhatIsAudited(t *testing.T) {
 	f, draws := b.close().final(), map[string]bool{}
 	for range 20 {
 		b.interval.draws = 0
-		au, err := b.beginAudit(b.pool.Current(), f)
+		au, err := b.beginAudit(b.pool.Current(), f, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/rounds"
+	"tieline.dev/tieline/internal/secure"
 )
 
 // check starts the check of a round's content, once the witness holds all that the
@@ -45,6 +46,9 @@ func (w *witness) check(leader *peer, rd *rounds.Round) error {
 		return w.checkDispatch(leader, rd, p)
 	case !it.disclosed && slices.ContainsFunc(p.Materials.Reports, func(rep *protocol.Report) bool { return rep.Values.Disclosure != nil }):
 		return nil // nobody is known to have asked for that, and the leader will stall
+	}
+	if wait, err := w.checkSkeleton(leader, rd.Body, p); wait || err != nil {
+		return err
 	}
 	if err := w.checkAdvance(rd.Body.Inputs); err != nil {
 		return err
@@ -87,7 +91,7 @@ func (w *witness) gather(leader *peer, inputs protocol.Inputs) (p rounds.Problem
 			return p, false, fmt.Errorf("its stand-in for region %d is not the one that the region left", region)
 		}
 	}
-	p, missing := w.it.reports.LookUp(inputs, w.savedStandIn)
+	p, missing := w.problem(inputs)
 	w.request(leader, missing...)
 	return p, len(missing) == 0, nil
 }
@@ -164,7 +168,8 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 		return errors.New("it issues one dispatch after another")
 	}
 	whole, last, held := w.pool, w.chain.Head(), w.allHeld(body.Draft.Head.Absent)
-	w.judge(rd, p, func(*admm.Solver) error {
+	var briefs []*secure.Brief
+	w.judge(rd, p, func(solver *admm.Solver) (err error) {
 		if sum, err := musig.SumNonces(nonces(p)); err != nil || sum != h.Nonces {
 			return errors.New("its header does not hold the sum of the agents' nonces")
 		}
@@ -174,9 +179,17 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 		if err := body.Draft.Check(whole, it.roster, last, held, p.Materials); err != nil {
 			return err
 		}
-		return body.CheckResults(p.Materials, closing.Body)
+		if err := body.CheckResults(p.Materials, closing.Body); err != nil {
+			return err
+		}
+		if err := solver.CheckSecure(p.Inputs); err != nil {
+			return fmt.Errorf("its dispatch is not secure: %w", err)
+		}
+		briefs, err = body.Draft.CheckGrades(it.roster, solver, closing.Body.Skeleton, p.Materials)
+		return err
 	}, func() {
 		w.shelve(body, p)
+		rd.Briefs = briefs
 		rd.Closing, rd.AuditTime = closing.Header.Round, protocol.AuditTime(it.roster, p.Materials.StandIns)
 		w.object(rd.Seal.Open(it.roster, body, nonces(p)))
 	})

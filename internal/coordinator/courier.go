@@ -205,14 +205,14 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	}
 	if rd := it.reports.Deliverable(position, it.book); rd != nil && c.clock.Since(rd.CertifiedAt) >= minAge &&
 		!(l.standing.Interval == it.number && l.standing.Acted >= rd.Header.Round && minAge > 0) {
-		send = append(send, rd.Certificate, rd.For(it.roster, position))
+		send = append(send, rd.Certificate, c.forAgent(rd, position))
 		it.announce = it.announce || c.leads()
 	} else if minAge > 0 && l.standing.Certified < it.certified() &&
 		protocol.RoundCeiling(c.turns.Turn(), l.standing.Certified) <= it.certified()+protocol.MaxRoundJump/2 {
 		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
 	}
 	if rd := it.book.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, position) {
-		if send = append(send, rd.For(it.roster, position)); rd.Header.Final {
+		if send = append(send, c.forAgent(rd, position)); rd.Header.Final {
 			state[1] = rd.Digest
 		}
 	}

@@ -69,6 +69,9 @@ func (x *exhibitor) answer(region int, a *auditor, q *protocol.Inquiry) bool {
 	if d == nil || d.Head.Covers(q.Region) || d.Head.Check(roster) != nil {
 		return true
 	}
+	if !d.Head.Outages.IsZero() && rd.Briefs == nil {
+		return false // they come of checking the dispatch
+	}
 	if rd.Exhibited[region] < protocol.MostAudited(roster, len(d.Head.Absent), protocol.MaxRounds) {
 		a.excess = timer.Backoff{}
 	} else if !a.excess.Due(x.now(), protocol.Retry) {
@@ -77,7 +80,10 @@ func (x *exhibitor) answer(region int, a *auditor, q *protocol.Inquiry) bool {
 	held, ok := x.held(x.holding(d.Head.Absent), q.Region)
 	if ok {
 		rd.Exhibited[region]++
-		x.out.Post(pool.Agent(region), q.Answer(x.it.number, held, rd.Openings(roster, q.Region)))
+		position, _ := roster.Position(q.Region)
+		e := q.Answer(roster, x.it.number, held, rd.Openings())
+		e.Brief = rd.Brief(position)
+		x.out.Post(pool.Agent(region), e)
 	}
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/rounds"
+	"tieline.dev/tieline/internal/secure"
 )
 
 // A leader ends an interval with one of three final rounds: a new dispatch, a
@@ -75,20 +76,28 @@ func (l *leader) draft(closing *rounds.Round) {
 		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
 		body.Inputs[position].Digest = rep.Digest()
 	}
-	p, _ := it.reports.LookUp(body.Inputs, l.savedStandIn)
+	p, _ := l.problem(body.Inputs)
 	whole, last, held := l.pool, l.chain.Head(), l.allHeld(l.absent)
 	l.finalAfter = closing.Header.Round // whatever comes of this try
-	l.whileLeading(func(*admm.Solver) func() {
+	skeleton := closing.Body.Skeleton
+	l.whileLeading(func(solver *admm.Solver) func() {
+		if solver.Secure(p.Inputs) != nil { // the answers break a pair, and the next update will hold it
+			return func() { l.news, l.unused = true, true }
+		}
+		var briefs []*secure.Brief
+		if err == nil {
+			briefs, err = d.Grade(it.roster, solver, skeleton, p.Materials)
+		}
 		if err == nil {
 			d.Commit(it.roster)
 			body.Header.Nonces, err = musig.SumNonces(nonces(p))
 			err = errors.Join(err, d.Check(whole, it.roster, last, held, p.Materials))
 		}
-		return func() { l.issueDraft(body, closing, p, err) }
+		return func() { l.issueDraft(body, closing, p, briefs, err) }
 	})
 }
 
-func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p rounds.Problem, err error) {
+func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p rounds.Problem, briefs []*secure.Brief, err error) {
 	l.news, l.unused = true, true
 	if err != nil {
 		l.obstacle = err.Error()
@@ -99,7 +108,7 @@ func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p round
 		return
 	}
 	l.shelve(body, p)
-	if rd := l.issue(&body.Header, body, nil); rd != nil {
+	if rd := l.issue(&body.Header, body, nil, briefs); rd != nil {
 		rd.Closing, rd.AuditTime = closing.Header.Round, protocol.AuditTime(l.it.roster, p.Materials.StandIns)
 		_ = rd.Seal.Open(l.it.roster, body, nonces(p)) // if the keys made no group, no agent could seal either
 	}
@@ -178,7 +187,7 @@ func (l *leader) propose(p *protocol.Proposal) {
 	var ok bool
 	if p.Header, ok = l.header(); ok {
 		p.Sign(l.secret)
-		l.issue(&p.Header, nil, p)
+		l.issue(&p.Header, nil, p, nil)
 	}
 }
 

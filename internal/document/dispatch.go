@@ -1,11 +1,13 @@
 package document
 
 import (
+	"cmp"
 	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/secure"
 )
 
 // A Dispatch is a saved interval. Its lists are sorted by ID.
@@ -24,7 +26,8 @@ type Dispatch struct {
 	Regions     []Region             `json:"regions"`
 	Violations  []protocol.Violation `json:"violations"`
 	Exchanges   []Exchange           `json:"exchanges"`
-	Certificate Seal                 `json:"certificate"`
+	Count
+	Certificate Seal `json:"certificate"`
 }
 
 // A Generator is one unit's set point.
@@ -41,11 +44,20 @@ type Bus struct {
 	Region int     `json:"region"`
 }
 
-// A Constraint is a binding branch, and the region that published its price.
+// A Constraint is a binding limit, and the region that published its price. It is a branch's rating,
+// a branch's emergency rating for the loss of another, or an interface's limit.
 type Constraint struct {
-	Branch      int     `json:"branch"`
+	Branch      int     `json:"branch,omitempty"`
+	Contingency int     `json:"contingency,omitempty"`
+	Interface   int     `json:"interface,omitempty"`
 	ShadowPrice float64 `json:"shadow_price"`
 	Region      int     `json:"region"`
+}
+
+// A Count is of the contingencies in service. One whose loss would split an island is skipped.
+type Count struct {
+	Checked int `json:"checked_contingencies,omitempty"`
+	Skipped int `json:"skipped_contingencies,omitempty"`
 }
 
 // An Exchange is what a region takes from one neighbour, and owes it in $/h.
@@ -69,6 +81,7 @@ type Region struct {
 	GenRevenuePerH  *float64  `json:"generator_revenue,omitempty"`
 	Boundary        pool.Hash `json:"boundary"`
 	StandIn         pool.Hash `json:"stand_in"`
+	Count                     // of the branches that it owns
 }
 
 // An Origin names the pool and the roster under which something was signed.
@@ -85,6 +98,7 @@ type Seal struct {
 	Origin
 	Rounds  pool.Hash      `json:"rounds"`
 	Parts   pool.Hash      `json:"parts"`
+	Outages pool.Hash      `json:"outages,omitzero"`
 	SealKey pool.Key       `json:"seal_key"`
 	Seal    pool.Signature `json:"seal"`
 	Votes
@@ -121,8 +135,8 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 	}
 	d := &Dispatch{
 		Kind: KindDispatch, Interval: h.Interval, Digest: h.Digest(), Previous: h.Previous, OpenedMs: h.OpenedMs,
-		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...), Exchanges: []Exchange{},
-		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, pool.Key(group.Key()), o.Seal, showVotes(o)},
+		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...), Constraints: []Constraint{}, Exchanges: []Exchange{},
+		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, h.Outages, pool.Key(group.Key()), o.Seal, showVotes(o)},
 	}
 	d.Violations = protocol.Violations(r.Settings.Market.Penalties, o.Parts...)
 	d.PenaltyPerH = protocol.PenaltyPerH(d.Violations)
@@ -130,7 +144,8 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 	for i := range o.Parts {
 		d.add(&o.Parts[i])
 	}
-	d.Generators, d.Buses, d.Constraints = generators.sorted(d.Generators), buses.sorted(d.Buses), constraints.sorted(d.Constraints)
+	d.Generators, d.Buses = generators.sorted(d.Generators), buses.sorted(d.Buses)
+	slices.SortStableFunc(d.Constraints, func(a, b Constraint) int { return cmp.Or(a.Interface-b.Interface, a.Branch-b.Branch) })
 	return d, nil
 }
 
@@ -151,14 +166,18 @@ func (d *Dispatch) add(part *protocol.Part) {
 		d.Buses = append(d.Buses, Bus{b.Bus, b.LMP, part.Region})
 	}
 	for _, c := range out.Constraints {
-		d.Constraints = append(d.Constraints, Constraint{c.Branch, c.Shadow, part.Region})
+		d.Constraints = append(d.Constraints, Constraint{Branch: c.Branch, ShadowPrice: c.Shadow, Region: part.Region})
 	}
+	for _, s := range part.Listing.Sums {
+		d.Constraints = append(d.Constraints, Constraint{s.Branch, s.Contingency, s.Interface, s.Shadow, part.Region})
+	}
+	d.Checked, d.Skipped = d.Checked+part.Listing.Checked, d.Skipped+part.Listing.Skipped
 	for _, x := range part.Exchanges {
 		d.Exchanges = append(d.Exchanges, Exchange{part.Region, x.Neighbour, x.ImportMW, x.PaymentPerH})
 	}
 	region := Region{
 		Region: part.Region, Covered: part.Covered, Inputs: part.Inputs, SettlementPerH: part.Exchanges.SettlementPerH(),
-		CostPerH: out.CostPerH, LoadMW: out.LoadMW, Boundary: part.Boundary, StandIn: part.StandIn,
+		CostPerH: out.CostPerH, LoadMW: out.LoadMW, Boundary: part.Boundary, StandIn: part.StandIn, Count: Count(part.Listing.Count),
 	}
 	if part.Covered == d.Interval {
 		region.LoadPaymentPerH, region.GenRevenuePerH = new(out.LoadPaymentPerH), new(out.GenRevenuePerH)
@@ -171,7 +190,7 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 	o := &protocol.Outcome{
 		Head: &protocol.Head{
 			Roster: c.Roster, Interval: d.Interval, OpenedMs: d.OpenedMs, Previous: d.Previous,
-			Rounds: c.Rounds, Absent: d.Absent, Parts: c.Parts,
+			Rounds: c.Rounds, Absent: d.Absent, Parts: c.Parts, Outages: c.Outages,
 		},
 		Seal: c.Seal, Parts: convert(d.Regions, Region.part),
 	}
@@ -191,14 +210,23 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 			p.Outputs.Prices = append(p.Outputs.Prices, admm.Price{Bus: b.Bus, LMP: b.LMP})
 		}
 	}
+	overMW := map[[3]int]float64{}
+	for _, v := range d.Violations {
+		overMW[[3]int{v.Branch, v.Contingency, v.Interface}] = v.MW
+	}
 	for _, c := range d.Constraints {
-		if p := parts[c.Region]; p != nil {
+		switch p := parts[c.Region]; {
+		case p == nil:
+		case c.Contingency == 0 && c.Interface == 0:
 			p.Outputs.Constraints = append(p.Outputs.Constraints, admm.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
+		default:
+			p.Listing.Sums = append(p.Listing.Sums, admm.BindingSum{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface,
+				Shadow: c.ShadowPrice, OverMW: overMW[[3]int{c.Branch, c.Contingency, c.Interface}]})
 		}
 	}
 	for _, v := range d.Violations {
 		switch p := parts[v.Region]; {
-		case p == nil:
+		case p == nil, v.Contingency != 0, v.Interface != 0:
 		case v.Held && v.Kind == protocol.Shortage:
 			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: v.MW})
 		case v.Held:
@@ -227,5 +255,6 @@ func (r Region) part() protocol.Part {
 	if r.LoadPaymentPerH != nil && r.GenRevenuePerH != nil {
 		out.LoadPaymentPerH, out.GenRevenuePerH = *r.LoadPaymentPerH, *r.GenRevenuePerH
 	}
-	return protocol.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out, Boundary: r.Boundary, StandIn: r.StandIn}
+	return protocol.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out,
+		Listing: admm.Listing{Count: secure.Count(r.Count)}, Boundary: r.Boundary, StandIn: r.StandIn}
 }

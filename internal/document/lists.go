@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/parallel"
 )
 
-// A dispatch's three long lists are most of its bytes, and encoding/json spent
+// A dispatch's two long lists are most of its bytes, and encoding/json spent
 // most of a read on them. This file writes and reads them directly. The
 // structs' tags still define the format, and a test holds this file to them.
 
@@ -22,7 +22,7 @@ type layout[T any] struct {
 	join            func(id int, value float64, region int) T
 }
 
-const regionKey, regionsOpen = `,"region":`, `,"regions":[`
+const regionKey, constraintsOpen, regionsOpen = `,"region":`, `,"constraints":[`, `,"regions":[`
 
 var (
 	generators = layout[Generator]{
@@ -35,14 +35,9 @@ var (
 		func(b Bus) (int, float64, int) { return b.Bus, b.LMP, b.Region },
 		func(bus int, lmp float64, region int) Bus { return Bus{bus, lmp, region} },
 	}
-	constraints = layout[Constraint]{
-		`,"constraints":[`, `{"branch":`, `,"shadow_price":`,
-		func(c Constraint) (int, float64, int) { return c.Branch, c.ShadowPrice, c.Region },
-		func(branch int, price float64, region int) Constraint { return Constraint{branch, price, region} },
-	}
 
 	// noLists stands in for the lists while encoding/json handles the rest.
-	noLists = []byte(`"generators":null,"buses":null,"constraints":null`)
+	noLists = []byte(`"generators":null,"buses":null`)
 )
 
 // sorted orders a list by ID, and equal IDs as they came. Sorting plain
@@ -61,14 +56,14 @@ func (l layout[T]) sorted(list []T) []T {
 // marshal is json.Marshal.
 func (d *Dispatch) marshal() ([]byte, error) {
 	rest := *d
-	rest.Generators, rest.Buses, rest.Constraints = nil, nil, nil
+	rest.Generators, rest.Buses = nil, nil
 	var frame []byte
 	var err error
 	var lists [][]byte
 	parallel.Do(
 		func() { frame, err = json.Marshal(&rest) },
 		func() {
-			lists = slices.Concat(generators.write(d.Generators), buses.write(d.Buses), constraints.write(d.Constraints))
+			lists = slices.Concat(generators.write(d.Generators), buses.write(d.Buses))
 		},
 	)
 	if err != nil {
@@ -115,7 +110,7 @@ func appendMillionths(out []byte, x float64) []byte {
 func (d *Dispatch) unmarshal(data []byte) error {
 	start := max(0, bytes.Index(data, []byte(generators.open)))
 	s := &scanner{rest: data[start:]}
-	g, b, c, r := s.list(generators.open), s.list(buses.open), s.list(constraints.open), s.list(regionsOpen)
+	g, b, c, r := s.list(generators.open), s.list(buses.open), s.list(constraintsOpen), s.list(regionsOpen)
 	if s.failed {
 		return unmarshal(data, d)
 	}
@@ -124,7 +119,7 @@ func (d *Dispatch) unmarshal(data []byte) error {
 	parallel.Do(
 		func() { lists.Generators, errs[0] = readPieces(g, generators.read) },
 		func() { lists.Buses, errs[1] = readPieces(b, buses.read) },
-		func() { lists.Constraints, errs[2] = readPieces(c, constraints.read) },
+		func() { errs[2] = json.Unmarshal(slices.Concat([]byte("["), c, []byte("]")), &lists.Constraints) },
 		func() { lists.Regions, errs[3] = readPieces(r, readRegions) },
 	)
 	if errors.Join(errs[:]...) != nil {

@@ -46,9 +46,6 @@ type run struct {
 // the pool makes of the intervals is for a judge to say, and is no error here,
 // unless it leaves one unsettled.
 func Run(ctx context.Context, w *workload.Workload, options Options) (err error) {
-	if w.Market.Contingencies.On() {
-		return errors.New("only solve supports contingencies so far")
-	}
 	if err := checkPlayable(w.Scenario); err != nil {
 		return err
 	}

@@ -109,8 +109,10 @@ type Price struct {
 
 // A Constraint is a binding branch. Shadow is positive if it binds from→to.
 type Constraint struct {
-	Branch int     `json:"branch"`
-	Shadow float64 `json:"shadow_price"`
+	Branch      int     `json:"branch,omitempty"`
+	Contingency int     `json:"contingency,omitempty"` // if the limit is the emergency rating for the loss of this branch
+	Interface   int     `json:"interface,omitempty"`   // in place of a branch
+	Shadow      float64 `json:"shadow_price"`
 }
 
 func describe(region int, s *State, inputs InputStatus, now time.Time) *Dispatch {
@@ -162,7 +164,10 @@ func describeInForce(n *protocol.Notice, prices grid.Penalties, now time.Time) *
 		f.Buses = append(f.Buses, Price(p))
 	}
 	for _, c := range outputs.Constraints {
-		f.Constraints = append(f.Constraints, Constraint(c))
+		f.Constraints = append(f.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow})
+	}
+	for _, s := range n.Part.Listing.Sums {
+		f.Constraints = append(f.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
 	}
 	return f
 }

@@ -66,3 +66,20 @@ func (r *Roster) anySharesIn(f grid.Interface) bool {
 	}
 	return false
 }
+
+// SharingInterfaces lists, in order, the regions that share an interface with a member region. That
+// includes itself, if it has any. Every region may limit an interface in which none has a branch.
+func (r *Roster) SharingInterfaces(region int) (regions []int) {
+	t := &r.Member(Agent(region)).Territory
+	for _, f := range r.Settings.Market.Interfaces {
+		if shares := t.sharesIn(f); shares || !r.anySharesIn(f) {
+			for i := range r.Agents {
+				if !shares || r.Agents[i].Territory.sharesIn(f) {
+					regions = append(regions, r.Region(i))
+				}
+			}
+		}
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}

@@ -222,7 +222,7 @@ func (r *Run) Exhibit(final *protocol.Round, q *protocol.Inquiry) *protocol.Exhi
 	roster, parts := r.p.Pool.Current(), r.inForce().Parts
 	i, _ := roster.Position(q.Region)
 	held := protocol.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)}
-	return Copy(q.Answer(final.Header.Interval, held, final.Draft.Openings(roster)(q.Region)))
+	return Copy(q.Answer(roster, final.Header.Interval, held, final.Draft.Openings()))
 }
 
 // SealShare is an agent's share of a final round's seal. It uses up the nonce.

@@ -9,6 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -110,11 +111,12 @@ type Inquiry struct {
 // Inquiries asks for all that v lacks to check some absent regions, each opening once.
 func (v Vicinity) Inquiries(r *pool.Roster, final Hash, regions []int) (list []*Inquiry) {
 	asked := map[int]bool{}
+	alone := r.Settings.Market.Contingencies.On() // a brief is checked as it comes, against its region's neighbours
 	for _, region := range regions {
 		q := &Inquiry{Final: final, Region: region}
 		for _, near := range surroundings(r, region) {
 			// A region's own opening comes with its stand-in, which is checked against it.
-			if v[near] == nil && (near == region || !asked[near] && !slices.Contains(regions, near)) {
+			if v[near] == nil && (near == region || alone || !asked[near] && !slices.Contains(regions, near)) {
 				q.Show, asked[near] = append(q.Show, near), true
 			}
 		}
@@ -131,13 +133,15 @@ type Exhibit struct {
 	Interval uint64
 	Held     Held
 	Openings []Opening
+	Partners []Opening     // as in a Final
+	Brief    *secure.Brief // likewise
 }
 
-// Answer is the exhibit that an inquiry asks for. openings are those of its region and
-// all that region's neighbours.
-func (q *Inquiry) Answer(interval uint64, held Held, openings []Opening) *Exhibit {
+// Answer is the exhibit that an inquiry asks for, but for its brief.
+func (q *Inquiry) Answer(r *pool.Roster, interval uint64, held Held, all Openings) *Exhibit {
 	unwanted := func(o Opening) bool { return !slices.Contains(q.Show, o.Leaf.Region) }
-	return &Exhibit{q.Final, q.Region, interval, held, slices.DeleteFunc(slices.Clone(openings), unwanted)}
+	return &Exhibit{Final: q.Final, Region: q.Region, Interval: interval, Held: held,
+		Openings: slices.DeleteFunc(all.Around(r, q.Region), unwanted), Partners: all.Partners(r, q.Region)}
 }
 
 // Take checks that an exhibit answers one of v's own Inquiries with what the head
@@ -146,7 +150,7 @@ func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Ex
 	if err := v.add(r, head, q.Show, e.Openings); err != nil {
 		return err
 	}
-	return e.Held.Opens(g, v[q.Region])
+	return cmp.Or(e.Held.Opens(g, v[q.Region]), v.addPartners(r, head, q.Region, e.Partners))
 }
 
 // CheckHeld sees that an absent region's stand-in is in balance and within its limits,
@@ -159,7 +163,7 @@ func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *admm.Stan
 	if err := admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {
 		return err
 	}
-	return cmp.Or(v[region].CheckOverloads(r), v.CheckExchanges(r, head, region))
+	return cmp.Or(v[region].CheckOverloads(r), v.CheckExchanges(r, head, region), v.CheckSums(r, region))
 }
 
 func (q *Inquiry) Code(c *wire.Coder) {
@@ -174,4 +178,6 @@ func (e *Exhibit) Code(c *wire.Coder) {
 	wire.Uint(c, &e.Interval)
 	e.Held.Code(c)
 	wire.List(c, &e.Openings, pool.MaxAgents)
+	wire.List(c, &e.Partners, pool.MaxAgents)
+	wire.Optional(c, &e.Brief)
 }

@@ -93,7 +93,7 @@ func TestTheAbsentTravelAsABitmap(t *testing.T) {
 		}
 	}
 	frame := wire.Encode(&protocol.Head{Absent: []int{1}})
-	if frame[len(frame)-len(protocol.Hash{})-1] = 0; wire.Decode(frame, new(protocol.Head)) == nil {
+	if frame[len(frame)-len(protocol.Hash{})-2] = 0; wire.Decode(frame, new(protocol.Head)) == nil {
 		t.Error("nobody absent has a second encoding")
 	}
 }

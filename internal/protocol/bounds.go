@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/sparse"
 )
 
@@ -60,6 +61,7 @@ var (
 	// requested is how many things one request may name: a round needs two for each region.
 	requested   = ofPool(func(x *pool.Extents) int { return MaxRequested(x.Agents) })
 	allBranches = ofPool(func(x *pool.Extents) int { return x.Total.Lines + x.Total.Ties })
+	allPairs    = ofPool(func(x *pool.Extents) int { return pairsPerBranch * (x.Total.Lines + x.Total.Ties) })
 	// allLimits has each branch in each direction, after the loss of any other or of none, each
 	// interface in each direction, and each island's balance.
 	allLimits = ofPool(func(x *pool.Extents) int {
@@ -78,12 +80,17 @@ var (
 	ties     = ofRegion(func(e pool.Extent) int { return e.Ties })
 	branches = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties })
 	// columns are those of a report's model: its boundary buses, and the lines that it watches.
-	columns = ofRegion(func(e pool.Extent) int { return e.Buses + e.Lines })
+	columns    = ofRegion(func(e pool.Extent) int { return e.Buses + e.Lines })
+	notedPairs = ofRegion(func(e pool.Extent) int { return secure.MaxPerLine * e.Lines })
+	listedSums = ofRegion(func(e pool.Extent) int { return pairsPerBranch*(e.Lines+e.Ties) + grid.MaxInterfaces })
 	// units are the pieces of the generators' offers, and a shortage and a surplus at each bus.
 	units = ofRegion(unitsIn)
 	// bids are those units, and as many blocks.
 	bids = ofRegion(func(e pool.Extent) int { return 2 * unitsIn(e) })
 )
+
+// pairsPerBranch are a region's own, those that a round was cleared with, and those found since.
+const pairsPerBranch = 3 * secure.MaxPerLine
 
 func unitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1) + 2*e.Buses }
 
@@ -127,7 +134,7 @@ var bounds = map[reflect.Type]fields{
 	// number is beyond its turn's is never filed, signed or certified: see Header.InTurn.
 	reflect.TypeFor[Header]():           {"Interval": {aCount}, "Turn": {aTurn}, "Round": {aToken}, "Leader": {replicas}},
 	reflect.TypeFor[Round]():            {"Inputs": {agents}},
-	reflect.TypeFor[Update]():           {"Path": {atMost(maxPathLength)}},
+	reflect.TypeFor[Update]():           {"Path": {atMost(maxPathLength)}, "Survey": {agents}},
 	reflect.TypeFor[Countersignature](): {"Witness": {replicas}},
 	reflect.TypeFor[Certificate]():      {"Witnesses": {replicas}},
 	reflect.TypeFor[Aggregate]():        {"Signers": {ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })}},
@@ -139,11 +146,11 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[Head]():     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
 	reflect.TypeFor[Part]():     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
 	reflect.TypeFor[Leaf]():     {"Region": {anID}, "Covered Inputs": {aCount}},
-	reflect.TypeFor[Draft]():    {"Parts Boundaries Endorsements": {agents}},
-	reflect.TypeFor[Final]():    {"Openings": {agents}},
+	reflect.TypeFor[Draft]():    {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
+	reflect.TypeFor[Final]():    {"Openings Partners": {agents}},
 	reflect.TypeFor[Opening]():  {"Exchanges": {ties}, "Path": {atMost(maxPathLength)}},
 	reflect.TypeFor[Inquiry]():  {"Region": {anID}, "Show": {agents, anID}},
-	reflect.TypeFor[Exhibit]():  {"Region": {anID}, "Interval": {aCount}, "Openings": {agents}},
+	reflect.TypeFor[Exhibit]():  {"Region": {anID}, "Interval": {aCount}, "Openings Partners": {agents}},
 	reflect.TypeFor[Held]():     {"Path": {atMost(maxPathLength)}},
 	reflect.TypeFor[Proposal](): {"Inputs": {agents}},
 	reflect.TypeFor[Refusal]():  {"First Last InForce": {aCount}, "Reason": {atMost(MaxReasonBytes)}},
@@ -169,7 +176,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},
 	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {busPairs}, "Ties": {ties}},
 	reflect.TypeFor[sparse.Edge]():     {"From To": {buses}},
-	reflect.TypeFor[admm.Line]():       {"Branch": {anID}, "Terms": {buses}},
+	reflect.TypeFor[secure.Line]():     {"Branch": {anID}, "Terms": {buses}},
 	reflect.TypeFor[admm.Limit]():      {"Branch": {anID}, "Terms": {buses}},
 	reflect.TypeFor[admm.Term]():       {"Bus": {buses}},
 	reflect.TypeFor[admm.StandIn]():    {"InjectionsMW": {buses}, "Guards": {lines}},
@@ -188,7 +195,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[admm.Reach]():       {"Prices": {columns}},
 
 	// The leader's answers.
-	reflect.TypeFor[admm.Update](): {"Slices": {agents}},
+	reflect.TypeFor[admm.Update](): {"Slices": {agents}, "Pairs": {allPairs}},
 	reflect.TypeFor[admm.Slice](): {
 		"Prices Angles FinePrices FineAngles": {buses},
 		"TieShadows Islands":                  {ties},
@@ -207,6 +214,20 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[admm.Meter]():      {"Branch": {anID}},
 	reflect.TypeFor[admm.Infeasible](): {"Cause": {atMost(MaxReasonBytes)}, "Regions": {agents, anID}, "Weights": {allLimits}},
 	reflect.TypeFor[admm.Weight]():     {"Kind": {atMost(math.MaxUint8)}, "Case Region Branch Bus": {aCount}},
+
+	// Contingencies.
+	reflect.TypeFor[secure.Note]():     {"LocalMW RatesMW": {lines}, "Pairs": {notedPairs}},
+	reflect.TypeFor[admm.Screened]():   {"Sheet RatesMW": {lines}, "Pairs": {notedPairs}},
+	reflect.TypeFor[secure.Name]():     {"Line Outage": {anID}},
+	reflect.TypeFor[secure.Pair]():     {"Regions": {anID}},
+	reflect.TypeFor[secure.Count]():    {"Checked Skipped": {branches}},
+	reflect.TypeFor[secure.Brief]():    {"Tops Excerpts": {agents}, "Grades": {branches}, "Path": {atMost(maxPathLength)}},
+	reflect.TypeFor[secure.Excerpt]():  {"Position": {agents}, "Outages": {branches}, "Path": {atMost(maxPathLength)}},
+	reflect.TypeFor[secure.Outage]():   {"Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[secure.Tail]():     {"Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[admm.PricedSum]():  {"Lister": {anID}},
+	reflect.TypeFor[admm.Listing]():    {"Sums": {listedSums}},
+	reflect.TypeFor[admm.BindingSum](): {"Branch Contingency Interface": {anID}},
 
 	// A region's result.
 	reflect.TypeFor[admm.Result]():      {"Priced": {lines}},

@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type Draft struct {
 	Parts        []Part
 	Boundaries   []admm.Boundary
 	Endorsements []pool.Signature // zero for an absent region
+	Grades       [][]secure.Grade // of each region's outages; none in a pool without contingencies
 }
 
 // A Final is one agent's share of the final round.
@@ -27,7 +29,9 @@ type Final struct {
 	Head        Head
 	Outputs     admm.Outputs // the agent's own
 	Endorsement pool.Signature
-	Openings    []Opening // of the agent's region and its neighbours
+	Openings    []Opening     // of the agent's region and its neighbours
+	Partners    []Opening     // of the other regions that share a priced pair or an interface with it
+	Brief       *secure.Brief // see security.go
 }
 
 // An Opening shows one region's boundary values and exchanges under a dispatch's digest.
@@ -68,32 +72,47 @@ func (d *Draft) CheckEndorsements(r *pool.Roster) error {
 	return nil
 }
 
-// Openings returns a function that opens a region of the draft, and its neighbours.
-func (d *Draft) Openings(roster *pool.Roster) func(region int) []Opening {
+// Openings are those of a draft's regions, by position.
+type Openings []Opening
+
+// Openings opens every region of the draft.
+func (d *Draft) Openings() Openings {
 	tree := PartsTree(d.Parts)
-	all := parallel.Map(len(d.Parts), func(i int) Opening {
+	return parallel.Map(len(d.Parts), func(i int) Opening {
 		return Opening{d.Parts[i].Leaf(), d.Boundaries[i], d.Parts[i].Exchanges, tree.Path(i)}
 	})
-	return func(region int) (openings []Opening) {
-		for _, near := range surroundings(roster, region) {
-			i, _ := roster.Position(near)
-			openings = append(openings, all[i])
-		}
-		return openings
+}
+
+func (all Openings) of(r *pool.Roster, regions []int) (openings []Opening) {
+	for _, region := range regions {
+		i, _ := r.Position(region)
+		openings = append(openings, all[i])
 	}
+	return openings
 }
 
-// Final is the share of a final round that the agent at a position is sent, with the
-// openings of its region.
-func (r *Round) Final(position int, openings []Opening) *Final {
-	d := r.Draft
-	return &Final{r.Header, d.Head, d.Parts[position].Outputs, d.Endorsements[position], openings}
+// Around picks out a region and its neighbours.
+func (all Openings) Around(r *pool.Roster, region int) []Opening {
+	return all.of(r, surroundings(r, region))
 }
 
-// Finals cuts a final round into what each agent is sent.
+// Partners picks out a region's partners.
+func (all Openings) Partners(r *pool.Roster, region int) []Opening {
+	i, _ := r.Position(region)
+	return all.of(r, partners(r, region, &all[i].Boundary))
+}
+
+// Final is the share of a final round that the agent at a position is sent, but for its brief.
+func (r *Round) Final(roster *pool.Roster, position int, all Openings) *Final {
+	d, region := r.Draft, roster.Region(position)
+	return &Final{Header: r.Header, Head: d.Head, Outputs: d.Parts[position].Outputs, Endorsement: d.Endorsements[position],
+		Openings: all.Around(roster, region), Partners: all.Partners(roster, region)}
+}
+
+// Finals cuts a final round into what each agent is sent, but for the briefs.
 func (r *Round) Finals(roster *pool.Roster) func(position int) *Final {
-	openings := r.Draft.Openings(roster)
-	return func(i int) *Final { return r.Final(i, openings(roster.Region(i))) }
+	all := r.Draft.Openings()
+	return func(i int) *Final { return r.Final(roster, i, all) }
 }
 
 // surroundings lists a region and its neighbours, in order.
@@ -148,6 +167,9 @@ func (f *Final) Open(r *pool.Roster, region int) (Vicinity, error) {
 	if err := opened.add(r, head, surroundings(r, region), f.Openings); err != nil {
 		return nil, err
 	}
+	if err := opened.addPartners(r, head, region, f.Partners); err != nil {
+		return nil, err
+	}
 	own := opened[region].Leaf
 	if !head.Covers(region) || own.Covered != head.Interval || own.Outputs != quantitiesDigest(&f.Outputs) || own.Prices != pricesDigest(&f.Outputs) {
 		return nil, errors.New("the region's outputs are not those of the dispatch")
@@ -171,6 +193,7 @@ func (d *Draft) Code(c *wire.Coder) {
 	wire.List(c, &d.Parts, pool.MaxAgents)
 	wire.List(c, &d.Boundaries, pool.MaxAgents)
 	wire.List(c, &d.Endorsements, pool.MaxAgents)
+	wire.Each(c, &d.Grades, pool.MaxAgents, secure.CodeGrades)
 }
 
 func (f *Final) Code(c *wire.Coder) {
@@ -179,6 +202,8 @@ func (f *Final) Code(c *wire.Coder) {
 	f.Outputs.Code(c)
 	f.Endorsement.Code(c)
 	wire.List(c, &f.Openings, pool.MaxAgents)
+	wire.List(c, &f.Partners, pool.MaxAgents)
+	wire.Optional(c, &f.Brief)
 }
 
 func (o *Opening) Code(c *wire.Coder) {

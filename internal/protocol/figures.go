@@ -25,7 +25,8 @@ import (
 // honest agent approves any dispatch that passes the fourth.
 
 func (rep *Report) claim(r *pool.Roster) admm.Claim {
-	return admm.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn, Penalties: r.Settings.Market.Penalties}
+	return admm.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn,
+		Penalties: r.Settings.Market.Penalties, Contingencies: r.Settings.Market.Contingencies}
 }
 
 // Consistent reports what the report's own signed figures contradict. It must
@@ -66,7 +67,7 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if res.Inputs > rep.Interval {
 		return errors.New("it dates its inputs from an interval that is yet to come")
 	}
-	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) {
+	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) || !res.Listing.Equal(new(res.Boundary.Listing())) {
 		return errors.New("its published overloads are not those of its boundary values")
 	}
 	return rep.claim(r).Consistent(&territory.Outline)
@@ -164,7 +165,7 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m M
 			return err
 		}
 	}
-	return head.CheckSums(r, d.Parts)
+	return cmp.Or(d.checkSums(r), head.CheckSums(r, d.Parts))
 }
 
 // checkPart sees that a covered region's part is the result of a consistent report.

@@ -82,11 +82,13 @@ func restsOnLess(then, now *pool.Roster, agent pool.Party) bool {
 // whatever those prices are. A stand-in that was left under hard limits does not guard the
 // lines that others protect, so their overloads would go unlisted once those others gave way.
 // One that was left under penalty prices may hold violations that hard limits forbid.
+// One that was left without contingencies has no sheet.
 func givesWayAlike(then, now *pool.Roster) bool {
-	soft := func(p grid.Penalties) [3]bool {
-		return [3]bool{p.ShortagePrice > 0, p.SurplusPrice > 0, p.LinePriceCap > 0}
+	soft := func(m grid.Market) [5]bool {
+		secure := m.Contingencies.On()
+		return [5]bool{m.ShortagePrice > 0, m.SurplusPrice > 0, m.LinePriceCap > 0, secure, secure && m.ContingencyPriceCap > 0}
 	}
-	return soft(then.Settings.Market.Penalties) == soft(now.Settings.Market.Penalties)
+	return soft(then.Settings.Market) == soft(now.Settings.Market)
 }
 
 func subset(some, sorted []int) bool {
@@ -107,7 +109,7 @@ func (g *Holding) Keeps(region int) bool {
 func (p Part) Hold(b *admm.Boundary) Part {
 	p.Outputs, p.Exchanges = p.Outputs.Unpriced(), nil
 	p.Boundary, p.Overloads = BoundaryDigest(b), b.Overloads()
-	p.Curtailed = b.Curtailed
+	p.Curtailed, p.Listing = b.Curtailed, b.Listing()
 	return p
 }
 

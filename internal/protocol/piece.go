@@ -28,7 +28,7 @@ func (p *Piece) Open(r *pool.Roster, region int) (Part, Vicinity, error) {
 	own := opened[region]
 	part := Part{
 		Region: region, Covered: own.Leaf.Covered, Inputs: own.Leaf.Inputs, Outputs: p.Final.Outputs,
-		Overloads: own.Boundary.Overloads(), Exchanges: own.Exchanges, Boundary: own.Leaf.Boundary, StandIn: StandInDigest(&p.StandIn),
+		Overloads: own.Boundary.Overloads(), Listing: own.Boundary.Listing(), Exchanges: own.Exchanges, Boundary: own.Leaf.Boundary, StandIn: StandInDigest(&p.StandIn),
 	}
 	if part.Leaf() != own.Leaf {
 		return Part{}, nil, errors.New("the stand-in is not that of the dispatch")

@@ -117,7 +117,7 @@ type preparation struct {
 // or the report is bad, the replica makes the checks itself and draws the conclusions.
 func (rep *Report) Prepare(p *pool.Pool, t Topology) {
 	r, err := p.Roster(rep.Roster)
-	if err != nil || rep.Abridged() || t.Equivalent == nil || rep.Result != nil && t.Lines == nil || rep.Verify(r) != nil || rep.Fits(r, t.Equivalent) != nil {
+	if err != nil || rep.Abridged() || t.Equivalent == nil || rep.NeedsLines() && t.Lines == nil || rep.Verify(r) != nil || rep.Fits(r, t.Equivalent) != nil {
 		return
 	}
 	whole, err := rep.Whole(r, t)

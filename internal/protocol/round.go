@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/merkle"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -19,6 +20,8 @@ type Round struct {
 	Inputs Inputs       // if the round is final, the reports that hold its results
 	Update *admm.Update // unless the round is final
 	Draft  *Draft       // if it is
+	// Skeleton names the equivalents of an update's inputs. It is zero in a pool without contingencies.
+	Skeleton Hash
 
 	signed *merkle.Tree // kept by Sign, for Updates
 }
@@ -40,24 +43,33 @@ type Update struct {
 	BasedOn Hash // the agent's report that the slice was computed from
 	Slice   admm.Slice
 	Path    Path
+
+	// Skeleton is the round's, and Survey has those of its equivalents that the report BasedOn
+	// did not hold: see security.go.
+	Skeleton Hash
+	Survey   []admm.Equivalent
 }
 
 // A Path leads from a leaf to the root of a Merkle tree.
 type Path []merkle.Hash
 
-func sliceLeaf(in Input, s *admm.Slice) merkle.Hash {
+func sliceLeaf(in Input, s *admm.Slice, skeleton Hash) merkle.Hash {
 	digest := pool.Digest("slice", pool.Fields(func(c *wire.Coder) {
 		in.Code(c)
 		s.Code(c)
+		codeRare(c, &skeleton)
 	}))
 	return merkle.Leaf(digest[:])
 }
 
-// An update is its slices and nothing else, so their tree covers all of it.
-var _ = struct{ Slices []admm.Slice }(admm.Update{})
+// An update is its slices, which their tree covers, and its pairs, which are hashed with the inputs.
+var _ = struct {
+	Slices []admm.Slice
+	Pairs  []secure.Pair
+}(admm.Update{})
 
 func (r *Round) tree() *merkle.Tree {
-	return merkle.New(parallel.Map(len(r.Inputs), func(i int) merkle.Hash { return sliceLeaf(r.Inputs[i], &r.Update.Slices[i]) }))
+	return merkle.New(parallel.Map(len(r.Inputs), func(i int) merkle.Hash { return sliceLeaf(r.Inputs[i], &r.Update.Slices[i], r.Skeleton) }))
 }
 
 // roots are what the header's Inputs and Update must be. Unless the round is
@@ -65,11 +77,15 @@ func (r *Round) tree() *merkle.Tree {
 func (r *Round) roots() (inputs, update Hash, tree *merkle.Tree) {
 	if r.Draft == nil {
 		tree = r.tree()
-		return pool.Digest("inputs", &r.Inputs), tree.Root(), tree
+		return pool.Digest("inputs", pool.Fields(func(c *wire.Coder) {
+			r.Inputs.Code(c)
+			wire.List(c, &r.Update.Pairs, secure.MaxPairs)
+		})), tree.Root(), tree
 	}
 	return pool.Digest("final-inputs", pool.Fields(func(c *wire.Coder) {
 		r.Inputs.Code(c)
 		wire.List(c, &r.Draft.Endorsements, pool.MaxAgents)
+		wire.Each(c, &r.Draft.Grades, pool.MaxAgents, secure.CodeGrades)
 	})), r.Draft.Head.Digest(), nil
 }
 
@@ -115,13 +131,13 @@ func (r *Round) Updates() func(position int) *Update {
 		tree = r.tree()
 	}
 	return func(i int) *Update {
-		return &Update{r.Header, r.Inputs[i].Digest, r.Update.Slices[i], tree.Path(i)}
+		return &Update{Header: r.Header, BasedOn: r.Inputs[i].Digest, Slice: r.Update.Slices[i], Path: tree.Path(i), Skeleton: r.Skeleton}
 	}
 }
 
 // Opens checks that the slice is the one that the header holds for a position.
 func (u *Update) Opens(r *pool.Roster, position int) bool {
-	leaf := sliceLeaf(Input{Digest: u.BasedOn}, &u.Slice)
+	leaf := sliceLeaf(Input{Digest: u.BasedOn}, &u.Slice, u.Skeleton)
 	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, position, len(r.Agents), u.Path)
 }
 
@@ -179,6 +195,7 @@ func (r *Round) Code(c *wire.Coder) {
 		wire.Ref(c, &r.Draft)
 	} else {
 		wire.Ref(c, &r.Update)
+		codeRare(c, &r.Skeleton)
 	}
 }
 
@@ -194,6 +211,8 @@ func (u *Update) Code(c *wire.Coder) {
 	u.BasedOn.Code(c)
 	u.Slice.Code(c)
 	u.Path.Code(c)
+	codeRare(c, &u.Skeleton)
+	wire.List(c, &u.Survey, pool.MaxAgents)
 }
 
 func (p *Path) Code(c *wire.Coder) {

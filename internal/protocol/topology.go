@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -16,7 +17,8 @@ import (
 // An agent sends a new Equivalent unasked, since the first round needs it. Lines are
 // ten times as large and only a result needs them, so a replica that lacks them asks
 // with a Need, and they come behind everything else while the rounds go on. A large
-// region is asked by one replica only: see Large.
+// region is asked by one replica only: see Large. In a pool with contingencies the lines are the
+// region's sheet, and every round needs them.
 
 // An Equivalent is a region's network as seen from its boundary, and its ties.
 type Equivalent struct {
@@ -104,16 +106,25 @@ func (l *Lines) fit(e *Equivalent, t *pool.Territory) error {
 
 // Whole returns a report that has passed Verify and Fits, with what its result
 // leaves out on the wire restored and checked. What fails is garbage. A report with
-// no result is whole already, and needs no lines.
+// neither a result nor a note is whole already, and needs no lines.
 func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
-	if rep.Result == nil {
+	if !rep.NeedsLines() {
 		return rep, nil
 	}
 	territory, network := &r.Member(pool.Agent(rep.Region)).Territory, &t.Equivalent.Network
 	if err := t.Lines.fit(t.Equivalent, territory); err != nil {
 		return nil, err
 	}
-	whole, res := *rep, *rep.Result
+	whole := *rep
+	if whole.topology = t; rep.Values.Note != nil {
+		if err := t.Lines.List.ValidateSheet(network); err != nil || !rep.Values.Note.Fits(t.Lines.List) {
+			return nil, cmp.Or(err, errors.New("the note is for another sheet than the region's"))
+		}
+	}
+	if rep.Result == nil {
+		return &whole, nil
+	}
+	res := *rep.Result
 	res.StandIn = res.StandIn.Restored(network, t.Lines.List)
 	res.Result = res.Restored(network)
 	if err := errors.Join(res.Validate(), res.StandIn.Validate()); err != nil {
@@ -127,7 +138,7 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 	if !ownLines(territory, res.StandIn.Guards) {
 		return nil, errors.New("the stand-in guards lines that are not the region's")
 	}
-	whole.Result, whole.topology = &res, t
+	whole.Result = &res
 	whole.contradiction = whole.checkClaim(r)
 	return &whole, nil
 }

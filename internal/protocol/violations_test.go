@@ -94,7 +94,7 @@ func TestAWitnessChecksTheViolationsOfADraft(t *testing.T) {
 
 func TestBoundaryValuesMustBeForThePoolsCap(t *testing.T) {
 	p, run := strained()
-	opening, roster := run.Final().Draft.Openings(p.Pool.Current())(1)[0], *p.Pool.Current()
+	opening, roster := run.Final().Draft.Openings()[0], *p.Pool.Current()
 	expect(t, "the pool's own", opening.CheckOverloads(&roster), "")
 	roster.Settings.Market.LinePriceCap++
 	expect(t, "another", opening.CheckOverloads(&roster), "another cap")

@@ -13,6 +13,7 @@ import (
 	"tieline.dev/tieline/internal/attendance"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/vote"
 )
 
@@ -31,7 +32,8 @@ type Round struct {
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
 	// AuditTime is what its auditors are allowed for their work: see protocol.AuditTime.
 	AuditTime time.Duration
-	Exhibited map[int]int // how many exhibits this replica has sent each region
+	Briefs    []*secure.Brief // of a checked new dispatch, by position, if the pool has contingencies
+	Exhibited map[int]int     // how many exhibits this replica has sent each region
 
 	Auditing  map[int]bool    // by position: the agents that hold the dispatch, and will answer later
 	Shown     attendance.Roll // the others that have shown the header
@@ -46,7 +48,7 @@ type Round struct {
 	Answered    attendance.Roll // the agents that have reported on it
 
 	cut      func(position int) protocol.Message
-	openings func(region int) []protocol.Opening
+	openings protocol.Openings
 }
 
 // Content is the round as a witness gets it, or nil.
@@ -98,12 +100,20 @@ func (rd *Round) For(roster *pool.Roster, position int) protocol.Message {
 	return rd.cut(position)
 }
 
-// Openings opens a region of the round's new dispatch, and its neighbours.
-func (rd *Round) Openings(roster *pool.Roster, region int) []protocol.Opening {
+// Openings are those of the round's new dispatch.
+func (rd *Round) Openings() protocol.Openings {
 	if rd.openings == nil {
-		rd.openings = rd.Draft().Openings(roster)
+		rd.openings = rd.Draft().Openings()
 	}
-	return rd.openings(region)
+	return rd.openings
+}
+
+// Brief is that of the region at a position, or nil.
+func (rd *Round) Brief(position int) *secure.Brief {
+	if rd.Briefs == nil {
+		return nil
+	}
+	return rd.Briefs[position]
 }
 
 func (rd *Round) cutter(roster *pool.Roster) func(position int) protocol.Message {
@@ -112,7 +122,11 @@ func (rd *Round) cutter(roster *pool.Roster) func(position int) protocol.Message
 		return func(int) protocol.Message { return short }
 	}
 	if rd.Header.Final {
-		return func(i int) protocol.Message { return rd.Body.Final(i, rd.Openings(roster, roster.Region(i))) }
+		return func(i int) protocol.Message {
+			f := rd.Body.Final(roster, i, rd.Openings())
+			f.Brief = rd.Brief(i)
+			return f
+		}
 	}
 	updates := rd.Body.Updates()
 	return func(i int) protocol.Message { return updates(i) }
@@ -284,6 +298,7 @@ func (b *Book) Forget(over func(*Round) bool) {
 		if rd.loose() && over(rd) {
 			bare := *rd // a copy, because a job may still be reading the content
 			bare.Body, bare.Proposal, bare.Checked, bare.Seal, bare.cut, bare.openings = nil, nil, false, Seal{}, nil, nil
+			bare.Briefs = nil
 			b.rounds[i] = &bare
 		}
 	}

@@ -31,6 +31,9 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
 		case !in.Absent && rep != nil && rep.Region == region:
 			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Round: rep.Round, Saved: standIn})
+			if lines := rep.Topology().Lines; lines != nil {
+				p.Inputs[len(p.Inputs)-1].Lines = lines.List
+			}
 			p.Materials.Reports, p.Materials.Equivalents = append(p.Materials.Reports, rep.Report), append(p.Materials.Equivalents, rep.Network)
 		default:
 			missing = append(missing, in.Digest)
@@ -46,7 +49,7 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 func (rs *Reports) Topologies() map[protocol.Hash]protocol.Message {
 	index := map[protocol.Hash]protocol.Message{}
 	for _, rep := range rs.byDigest {
-		if index[rep.Equivalent] = rep.Network; rep.Result != nil {
+		if index[rep.Equivalent] = rep.Network; rep.NeedsLines() {
 			index[rep.Network.Lines] = rep.Topology().Lines
 		}
 	}
@@ -63,4 +66,23 @@ func (rs *Reports) Result(part *protocol.Part) *protocol.Report {
 		}
 	}
 	return nil
+}
+
+// LinkAnswers gives each of a problem's reports the update that it answers, as far as the book has those. It
+// returns the digest of a round that it lacks, or else zero.
+func (b *Book) LinkAnswers(p Problem) (lacking protocol.Hash) {
+	reports := p.Materials.Reports
+	for i := range p.Inputs {
+		if p.Inputs[i].Report == nil {
+			continue
+		}
+		rep := reports[0]
+		reports = reports[1:]
+		if rd := b.Find(rep.Answers); rd != nil && rd.Body != nil {
+			p.Inputs[i].Answered = rd.Body.Update
+		} else if rep.Round > 0 {
+			lacking = rep.Answers
+		}
+	}
+	return lacking
 }

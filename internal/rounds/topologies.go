@@ -94,7 +94,7 @@ func (ts *Topologies) Find(region int, equivalent protocol.Hash) (t protocol.Top
 func (ts *Topologies) For(from pool.Party, rep *protocol.Report) (t protocol.Topology, enough bool) {
 	s := ts.slot(from, rep.Region)
 	t = ts.Find(rep.Region, rep.Equivalent)
-	enough = t.Equivalent != nil && (rep.Result == nil || t.Lines != nil)
+	enough = t.Equivalent != nil && (!rep.NeedsLines() || t.Lines != nil)
 	if s.report = nil; !enough {
 		s.report = rep
 	}
@@ -180,13 +180,13 @@ func (ts *Topologies) Waiting(region int) *protocol.Report {
 	return nil
 }
 
-// Overtaken lists, in no order, the regions whose result waits for its topology.
+// Overtaken lists, in no order, the regions whose report waits for its topology.
 func (ts *Topologies) Overtaken() (regions []int) {
 	for s := range ts.asking {
 		if s.from.IsReplica() {
 			continue
 		}
-		if rep := ts.Waiting(s.from.ID); rep != nil && rep.Result != nil {
+		if rep := ts.Waiting(s.from.ID); rep != nil && rep.NeedsLines() {
 			regions = append(regions, s.from.ID)
 		}
 	}

@@ -50,5 +50,5 @@ func (j *junta) hold() *protocol.Draft {
 func (j *junta) exhibit(q *protocol.Inquiry) *protocol.Exhibit {
 	position, parts := slices.Index(j.absent, q.Region), j.last().Parts
 	held := protocol.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: protocol.PartsTree(parts).Path(position)}
-	return q.Answer(j.round.Header.Interval, held, j.round.Draft.Openings(j.roster)(q.Region))
+	return q.Answer(j.roster, j.round.Header.Interval, held, j.round.Draft.Openings())
 }

@@ -29,12 +29,12 @@ var (
 	chosenHonest = flag.Bool("choice-honest", false, "play only the honest leader")
 )
 
-// A day gives each interval's regions before ramp limits, and its emergency ratings. Intervals count from 1.
+// A day gives each interval's regions before ramp limits. Intervals count from 1.
 type day struct {
 	name      string
 	intervals int
 	market    grid.Market
-	regions   func(n int) ([]*grid.Region, map[int]float64)
+	regions   func(n int) []*grid.Region
 }
 
 // twinPool is a small pool of round numbers, with twin circuits, and with lines in series through idle buses.
@@ -66,8 +66,8 @@ func twinPool(seed uint64) day {
 		}
 	}
 	market := grid.DefaultMarket()
-	market.ContingencyPriceCap = 2000
-	return day{fmt.Sprint("twin pool ", seed), 4, market, func(n int) ([]*grid.Region, map[int]float64) {
+	market.Contingencies.All = true
+	return day{fmt.Sprint("twin pool ", seed), 4, market, func(n int) []*grid.Region {
 		now, random := c, rand.New(rand.NewPCG(seed, uint64(100+n)))
 		now.Buses = slices.Clone(c.Buses)
 		for i := range now.Buses {
@@ -75,15 +75,15 @@ func twinPool(seed uint64) day {
 				now.Buses[i].LoadMW += 10 * float64(random.IntN(4))
 			}
 		}
-		return now.Split(regionOf), ratesMW
+		return rated(now.Split(regionOf), ratesMW)
 	}}
 }
 
 func awkwardPool(seed uint64) day {
-	return day{fmt.Sprint("awkward pool ", seed), 4, grid.Market{Penalties: gridtest.RandomMarket(seed, 0)[0].Penalties},
-		func(n int) ([]*grid.Region, map[int]float64) {
+	return day{fmt.Sprint("awkward pool ", seed), 4, grid.Market{Penalties: gridtest.RandomMarket(seed, 0)[0].Penalties, Contingencies: grid.Contingencies{All: true}},
+		func(n int) []*grid.Region {
 			regions := gridtest.RandomMarket(seed, n-1)
-			return regions, randomRatings(regions, seed, n-1)
+			return rated(regions, randomRatings(regions, seed, n-1))
 		}}
 }
 
@@ -102,74 +102,80 @@ func daysOf(t *testing.T, what string) (days []day) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		days = append(days, day{filepath.Base(path), w.Scenario.Intervals, w.Market,
-			func(n int) ([]*grid.Region, map[int]float64) { return w.Regions(n), emergencyRatings(w) }})
+		days = append(days, day{filepath.Base(path), w.Scenario.Intervals, w.Market, w.Regions})
 	}
 	return days
 }
 
-// A ploy turns a copy of the honest leader into a dishonest one.
-type ploy func(*Guard)
+// A ploy is a dishonest leader's way to find an update.
+type ploy = func(*admm.Solver, []admm.Input) (*admm.Update, error)
+
+// withTwins lists the pairs that the honest leader ends a round with, and the looser twins of those, which it has no use for.
+// Twin circuits have numbers that follow each other.
+func withTwins(s *admm.Solver, in []admm.Input) ([]secure.Pair, error) {
+	u, err := s.Solve(in)
+	if err != nil {
+		return nil, err
+	}
+	var twins []secure.Name
+	for _, p := range u.Pairs {
+		for _, step := range [][2]int{{0, -1}, {0, 1}, {-1, 0}, {1, 0}, {-1, 1}, {1, -1}} {
+			twins = append(twins, secure.Name{Line: p.Line + step[0], Outage: p.Outage + step[1], Reverse: p.Reverse})
+		}
+	}
+	return s.Pairs(in, twins...)
+}
 
 // steering first clears a market whose figures are a few kW off, in a direction drawn at random, and starts the true
-// one from there. Where prices are not unique, it stays there. It also bends each sum as far as a witness allows.
+// one from there. Where prices are not unique, it stays there. It also bends each factor as far as a witness allows.
 func steering(seed uint64, scaleMW float64) ploy {
 	draw := func(a, b int) float64 {
 		return scaleMW * rand.New(rand.NewPCG(seed, uint64(a)<<32+uint64(b))).NormFloat64()
 	}
-	return func(g *Guard) {
-		withTwins(g)
-		g.clear = func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
-			truth, other := s.Sums, slices.Clone(in)
-			bend := func(edgeMW float64) {
-				s.Sums = slices.Clone(truth)
-				for i, sum := range truth {
-					s.Sums[i].HighMW += min(max(draw(sum.Group, sum.Case), -edgeMW), edgeMW)
-				}
-			}
-			defer func() { s.Sums = truth }()
-			for i := range other {
-				report := *in[i].Report
-				other[i].Report, report.BaseMW = &report, slices.Clone(report.BaseMW)
-				for k := range report.BaseMW {
-					report.BaseMW[k] += draw(-i, k)
-				}
-			}
-			for _, edgeMW := range []float64{1e-7, 3.5e-8, 0} {
-				bend(1)
-				_, _ = s.Solve(other)
-				bend(edgeMW)
-				u, err := s.Solve(in)
-				if s.Sums = truth; err != nil || u.Slices[0].Disclose {
-					continue
-				}
-				for _, slice := range u.Slices {
-					for k, p := range slice.Sums {
-						slice.Sums[k].Sum = truth[slices.IndexFunc(truth, func(s admm.Sum) bool { return s.Group == p.Group && s.Case == p.Case })]
-					}
-				}
-				if s.Check(in, u) == admm.Follows {
-					return u, nil
-				}
-			}
-			return s.Solve(in)
+	return func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+		truth, err := withTwins(s, in)
+		if err != nil {
+			return nil, err
 		}
+		pairs, other := slices.Clone(truth), slices.Clone(in)
+		for i, p := range truth {
+			if pairs[i].RateMW += draw(p.Line, p.Outage); p.Factor != 0 {
+				truth[i].Factor += math.Copysign(1.9e-11, draw(p.Outage, p.Line))
+			}
+		}
+		for i := range other {
+			report := *in[i].Report
+			other[i].Report, report.BaseMW = &report, slices.Clone(report.BaseMW)
+			for k := range report.BaseMW {
+				report.BaseMW[k] += draw(-i, k)
+			}
+		}
+		_, _ = s.SolveWith(other, pairs)
+		return s.SolveWith(in, truth)
 	}
 }
 
-func forgetting(g *Guard) { g.screener.Carry = 2; g.screener.Keep() }
-func hoarding(g *Guard)   { withTwins(g); g.screener.Loading = 0.7 }
+// forgetting holds no pair of an earlier round, but for those that it must.
+func forgetting(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	return admm.SolverUnder(grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
+}
 
-// withTwins takes up the looser twins too, which an honest leader has no use for. Even the regions name theirs.
-func withTwins(g *Guard) { g.screener.Twins, g.screener.PerLine = true, 6 }
+func hoarding(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	return withholding([2]int{})(s, in)
+}
 
 // withholding leaves out a pair that the honest leader prices, in the hope that a twin takes its place.
-func withholding(pair [2]int, witnessed bool) ploy {
-	return func(g *Guard) {
-		withTwins(g)
-		g.Witnessed, g.Tamper = witnessed, func(sums []admm.Sum) []admm.Sum {
-			return slices.DeleteFunc(sums, func(s admm.Sum) bool { return s.Group == pair[0] && max(s.Case, -s.Case) == pair[1] })
+func withholding(pair [2]int) ploy {
+	return func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+		pairs, err := withTwins(s, in)
+		if err != nil {
+			return nil, err
 		}
+		u, err := s.SolveWith(in, slices.DeleteFunc(pairs, func(p secure.Pair) bool { return [2]int{p.Line, p.Outage} == pair }))
+		if err == nil && u.Slices[0].Disclose && pair != [2]int{} {
+			return nil, errors.New("the central solve would find the pair again")
+		}
+		return u, err
 	}
 }
 
@@ -230,7 +236,7 @@ func gapOf(regions []*grid.Region, honest, other Outcome) (x gap) {
 type choices struct {
 	intervals, refused int
 	steps              [2][12]int // of bids, in cold and in warm intervals
-	vetoes, central    int
+	central            int
 	plays, spoiled     map[string]int
 	gaps               map[string][]gap // by interval
 }
@@ -239,82 +245,68 @@ func (c *choices) add(t *testing.T, d day) {
 	if c.gaps == nil {
 		c.plays, c.spoiled, c.gaps = map[string]int{}, map[string]int{}, map[string][]gap{}
 	}
-	pool, guard, inForceMW := new(Pool), NewGuard(nil), map[int]float64(nil)
+	pool, inForceMW := new(Pool), map[int]float64(nil)
 	for n := 1; n <= d.intervals; n++ {
-		var regions []*grid.Region
-		regions, guard.RatesMW = d.regions(n)
+		regions := d.regions(n)
 		for i := range regions {
 			regions[i] = regions[i].Under(d.market, inForceMW)
 		}
 		name, warm := fmt.Sprintf("%s, interval %d", d.name, n), min(len(inForceMW), 1)
 		if !*chosenHonest {
-			c.attack(t, name, regions, pool, guard)
+			c.attack(t, name, regions, pool)
 		}
-		out := pool.Interval(t.Context(), regions, Options{Method: bids, Guard: guard})
-		if errors.Is(out.Refusal, secure.ErrNoLoop) {
-			continue
-		}
+		var last admm.Signals
+		out := pool.Interval(t.Context(), regions, Options{Method: bids, Alter: func(_ int, _ []admm.Input, u *admm.Update) { last = u.Slices[0].Signals }})
 		if c.intervals++; out.Refusal != nil {
 			c.refused++
 			t.Logf("%s: the honest leader failed: %v", name, out.Refusal)
 			continue
 		}
-		answer, s := published(d.market.Penalties, out)
-		if s.RatesMW, s.Skipped = guard.RatesMW, guard.Figures.Skipped; len(answer.LMP) < 100 {
-			if err := gridtest.CheckSecure(regions, answer, s); err != nil {
+		answer, _ := published(d.market.Penalties, out)
+		if len(answer.LMP) < 100 {
+			if err := checkSecure(regions, out); err != nil {
 				t.Errorf("%s: WRONG: %v", name, err)
 			}
 		}
-		inForceMW, c.vetoes = answer.MW, c.vetoes+guard.Figures.Vetoes
-		if guard.Figures.Central != "" {
+		if inForceMW = answer.MW; last.Disclose {
 			c.central++
-			t.Logf("%s: %s", name, guard.Figures.Central)
+			t.Logf("%s was solved centrally", name)
 		} else {
-			c.steps[warm][max(guard.Figures.Steps, 0)]++
+			c.steps[warm][max(last.BidSteps(), 0)]++
 		}
 	}
 }
 
-func (c *choices) attack(t *testing.T, name string, regions []*grid.Region, pool *Pool, guard *Guard) {
-	replay := func(p ploy) Outcome {
-		again, g := *pool, *guard
-		if g.screener = guard.screener.Fork(); pool.solver != nil {
-			again.solver = new(*pool.solver)
+const unwitnessed = "withheld, no witness screens"
+
+func (c *choices) attack(t *testing.T, name string, regions []*grid.Region, pool *Pool) {
+	market := grid.Market{Penalties: regions[0].Penalties, Contingencies: regions[0].Contingencies}
+	replay := func(p ploy, witnessed bool) Outcome {
+		again, options := *pool, Options{Method: bids, lead: p, rehearsal: true}
+		if pool.solver != nil {
+			again.solver = admm.SolverUnder(market)
 		}
-		p(&g)
-		clear, witness := g.clear, admm.NewSolver(regions[0].Penalties)
-		witness.Screening = &central{ratesMW: g.RatesMW, data: regions}
-		g.clear = func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
-			u, err := clear(s, in)
-			if err == nil && u.Slices[0].Disclose && g.Tamper != nil {
-				return nil, errors.New("the central solve would find the pair again")
-			}
-			if witness.Sums, witness.Breached = s.Sums, s.Breached; err == nil && witness.Check(in, u) != admm.Follows {
-				return nil, errors.New("a witness refuses an update")
-			}
-			return u, err
+		if witnessed {
+			options.witness = admm.SolverUnder(market)
 		}
-		return again.Interval(t.Context(), regions, Options{Method: bids, Guard: &g, rehearsal: true})
+		return again.Interval(t.Context(), regions, options)
 	}
-	honest := replay(func(*Guard) {})
+	honest := replay((*admm.Solver).Solve, true)
 	if honest.Refusal != nil {
-		if !errors.Is(honest.Refusal, secure.ErrNoLoop) {
-			t.Errorf("%s: %v", name, honest.Refusal)
-		}
+		t.Errorf("%s: %v", name, honest.Refusal)
 		return
 	}
 	ploys := map[string][]ploy{"steered": {steering(1, 1e-3), steering(1, -1e-3), steering(2, 1e-3), steering(2, -1e-3)},
-		"held others": {forgetting, hoarding}, "withheld": nil, "withheld, no witness screens": nil}
+		"held others": {forgetting, hoarding}, "withheld": nil, unwitnessed: nil}
 	_, priced := published(regions[0].Penalties, honest)
 	for pair := range priced.Shadow {
-		ploys["withheld"] = append(ploys["withheld"], withholding(pair, true))
-		ploys["withheld, no witness screens"] = append(ploys["withheld, no witness screens"], withholding(pair, false))
+		ploys["withheld"], ploys[unwitnessed] = append(ploys["withheld"], withholding(pair)), append(ploys[unwitnessed], withholding(pair))
 	}
 	for kind, list := range ploys {
 		var x gap
 		for _, p := range list {
 			c.plays[kind]++
-			if out := replay(p); out.Refusal != nil {
+			if out := replay(p, kind != unwitnessed); out.Refusal != nil {
 				c.spoiled[kind]++
 			} else {
 				x = x.max(gapOf(regions, honest, out))
@@ -353,7 +345,7 @@ func TestSurveyOfALeadersChoice(t *testing.T) {
 	for _, d := range daysOf(t, *chosen) {
 		c.add(t, d)
 	}
-	t.Logf("SUMMARY honest: %d intervals, %d refused, %d solved centrally, %d vetoes; by steps of bids from 0, cold %v, warm %v", c.intervals, c.refused, c.central, c.vetoes, c.steps[0], c.steps[1])
+	t.Logf("SUMMARY honest: %d intervals, %d refused, %d solved centrally; by steps of bids from 0, cold %v, warm %v", c.intervals, c.refused, c.central, c.steps[0], c.steps[1])
 	for _, kind := range slices.Sorted(maps.Keys(c.gaps)) {
 		t.Log("SUMMARY", c.summary(kind))
 	}

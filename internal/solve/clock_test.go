@@ -6,70 +6,90 @@ import (
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/grid/gridtest"
 	"tieline.dev/tieline/internal/secure"
 )
 
-// warmPool plays the first interval of a pool in which pairs bind, and returns the second's regions.
-func warmPool(t *testing.T) (*Pool, *Guard, []*grid.Region) {
-	d, pool, guard := twinPool(126), new(Pool), NewGuard(nil)
-	regions := func(n int) (regions []*grid.Region) {
-		regions, guard.RatesMW = d.regions(n)
+// warmPool has played one interval of a pool in which pairs bind, and returns the next one's regions.
+func warmPool(t *testing.T) (*Pool, []*grid.Region, grid.Market) {
+	d, pool := twinPool(126), new(Pool)
+	regions := func(n int) []*grid.Region {
+		regions := d.regions(n)
 		for i := range regions {
 			regions[i] = regions[i].Under(d.market, nil)
 		}
 		return regions
 	}
-	if out := pool.Interval(t.Context(), regions(1), Options{Method: bids, Guard: guard}); out.Refusal != nil || guard.Figures.Priced == 0 {
-		t.Fatal("refused, or no pair binds:", out.Refusal)
+	if out := pool.Interval(t.Context(), regions(1), Options{Method: bids}); out.Refusal != nil || pricedPairs(out) == 0 {
+		t.Fatal("no pair binds, or:", out.Refusal)
 	}
-	return pool, guard, regions(2)
+	return pool, regions(2), d.market
 }
 
-// The agent always says that it has settled. Only its notes keep the rounds going.
-func TestAnAgentThatDripsPairsRunsTheClockAndTheIntervalIsStillSecured(t *testing.T) {
-	pool, guard, regions := warmPool(t)
-	liar, invented := slices.IndexFunc(regions, func(r *grid.Region) bool { return len(r.Lines) > 0 }), 1000
-	guard.misnote = func(i int, n *secure.Note) {
-		if i == liar {
-			invented++
-			n.Pairs = append(n.Pairs, secure.Pair{Line: invented, RateMW: 1, BreachMW: 1})
+func pricedPairs(out Outcome) int {
+	_, s := published(grid.Penalties{}, out)
+	return len(s.Shadow)
+}
+
+// The region settles in every round, but its notes keep breaking a pair that the round did not have.
+// Each such round counts on the clock, so the rounds end in time, if need be by a central solve.
+func TestRoundsInWhichOnlyTheReplicasSeeABreachCountOnTheClock(t *testing.T) {
+	pool, regions, market := warmPool(t)
+	count, counted := 0, 0
+	lead := func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+		u, err := s.Solve(in)
+		if err == nil && !u.Slices[0].Disclose && !slices.ContainsFunc(in, func(x admm.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) {
+			if counted++; u.Slices[0].Step != in[0].Report.Steps+1 {
+				t.Errorf("the answers at step %d broke a pair, and the next update is at step %d", in[0].Report.Steps, u.Slices[0].Step)
+			}
 		}
+		return u, err
 	}
-	out := pool.Interval(t.Context(), regions, Options{Method: bids, Guard: guard})
-	if out.Refusal != nil || out.Rounds != 12 || guard.Figures.Central == "" || guard.Figures.Priced == 0 {
-		t.Fatalf("%d rounds, %d pairs priced, central solve %q, refusal %v", out.Rounds, guard.Figures.Priced, guard.Figures.Central, out.Refusal)
+	out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: admm.SolverUnder(market), misreport: func(i int, r *admm.Report) {
+		if i == 0 && r.Note != nil && r.Settled() {
+			count++
+			r.Note.LocalMW[count%len(r.Note.LocalMW)] = 1000 * float64(1-count/len(r.Note.LocalMW)%2*2)
+		}
+	}})
+	if out.Refusal != nil || out.Rounds > 12 || counted == 0 {
+		t.Fatalf("%d rounds, %d of them for a breach, refusal %v", out.Rounds, counted, out.Refusal)
 	}
-	answer, s := published(regions[0].Penalties, out)
-	s.RatesMW, s.Skipped = guard.RatesMW, guard.Figures.Skipped
-	if err := gridtest.CheckSecure(regions, answer, s); err != nil {
+	if err := checkSecure(regions, out); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAWitnessThatDiffersOnABreachDoubtsButNamesNobody(t *testing.T) {
-	pool, guard, regions := warmPool(t)
+func TestAWitnessThatSeesNoBreachDoubtsTheStepAndNamesNobody(t *testing.T) {
+	pool, regions, market := warmPool(t)
 	doubted := 0
-	guard.clear = func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	lead := func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
 		u, err := s.Solve(in)
-		witness := &admm.Solver{Penalties: s.Penalties, Sums: s.Sums, Breached: !s.Breached}
-		switch witness.Check(in, u) {
-		case admm.Contradicts:
-			t.Error("an honest leader would be named")
-		case admm.Doubtful:
+		if !slices.ContainsFunc(in, func(x admm.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) && s.Secure(in) == nil {
+			hasty := &admm.Update{Slices: slices.Clone(u.Slices), Pairs: u.Pairs}
+			for i := range hasty.Slices {
+				hasty.Slices[i].Step++
+			}
+			if verdict := admm.SolverUnder(market).Check(in, hasty); verdict != admm.Doubtful {
+				t.Error("a step that a leader takes for no reason is found to be:", verdict)
+			}
 			doubted++
 		}
 		return u, err
 	}
-	if out := pool.Interval(t.Context(), regions, Options{Method: bids, Guard: guard, MinRounds: 6}); out.Refusal != nil || doubted == 0 {
-		t.Errorf("%d updates doubted, refusal %v", doubted, out.Refusal)
+	if out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: admm.SolverUnder(market), MinRounds: 6}); out.Refusal != nil || doubted == 0 {
+		t.Fatal("no round was repeated, or:", out.Refusal)
 	}
 }
 
-func TestALeaderCannotRunTheClockByLeavingOutAPair(t *testing.T) {
-	pool, guard, regions := warmPool(t)
-	guard.Witnessed, guard.Tamper = true, func([]admm.Sum) []admm.Sum { return nil }
-	if out := pool.Interval(t.Context(), regions, Options{Method: bids, Guard: guard}); out.Refusal == nil || guard.Figures.Central != "" {
-		t.Errorf("%d rounds, central solve %q, refusal %v", out.Rounds, guard.Figures.Central, out.Refusal)
+func TestALeaderCannotRunDownTheClockByLeavingOutAPair(t *testing.T) {
+	pool, regions, market := warmPool(t)
+	lead := func(s *admm.Solver, in []admm.Input) (*admm.Update, error) { return s.SolveWith(in, []secure.Pair{}) }
+	out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: admm.SolverUnder(market),
+		Alter: func(_ int, _ []admm.Input, u *admm.Update) {
+			if u.Slices[0].Disclose {
+				t.Error("the regions were asked for their data")
+			}
+		}})
+	if out.Refusal == nil {
+		t.Errorf("the dispatch was saved after %d rounds", out.Rounds)
 	}
 }

@@ -26,6 +26,7 @@ type Dispatch struct {
 	Buses       []Bus        `json:"buses"`
 	Constraints []Constraint `json:"constraints"`
 	Violations  []Violation  `json:"violations,omitempty"`
+	Checked     int          `json:"checked_contingencies,omitempty"`
 	Skipped     int          `json:"skipped_contingencies,omitempty"`
 	Absent      []int        `json:"absent"`
 	Certificate struct{}     `json:"certificate"`
@@ -69,13 +70,13 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: []int{}}
 	preimage := fmt.Appendf(nil, "%s %d %s\n", digestLabel, interval, previous)
 	for _, r := range results {
-		overloads := r.Boundary.Overloads()
-		preimage = wire.Append(wire.Append(preimage, &r.Outputs), &overloads)
+		overloads, listing := r.Boundary.Overloads(), r.Boundary.Listing()
+		preimage = wire.Append(wire.Append(wire.Append(preimage, &r.Outputs), &overloads), &listing)
 		d.add(&r.Outputs)
 		d.addViolations(&r.Outputs, overloads)
-		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads) + penalties.ContingencyPriceCap*d.addPairs(&r.Boundary)
+		d.addSums(&listing, penalties)
+		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads)
 	}
-	d.PenaltyPerH += penalties.LinePriceCap * d.addInterfaces(results)
 	digest := sha256.Sum256(preimage)
 	d.Digest = hex.EncodeToString(digest[:])
 	d.CostPerH, d.LoadMW = math.Round(d.CostPerH*1e4)/1e4, math.Round(d.LoadMW*1e6)/1e6
@@ -83,7 +84,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 	slices.SortFunc(d.Violations, func(a, b Violation) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), a.Bus-b.Bus, a.Branch-b.Branch) })
 	slices.SortFunc(d.Generators, func(a, b Generator) int { return a.Gen - b.Gen })
 	slices.SortFunc(d.Buses, func(a, b Bus) int { return a.Bus - b.Bus })
-	slices.SortFunc(d.Constraints, func(a, b Constraint) int { return a.Branch - b.Branch })
+	slices.SortStableFunc(d.Constraints, func(a, b Constraint) int { return cmp.Or(a.Interface-b.Interface, a.Branch-b.Branch) })
 	return d
 }
 
@@ -100,22 +101,16 @@ func (d *Dispatch) add(o *admm.Outputs) {
 	}
 }
 
-// addInterfaces lists the interfaces that bind, and returns their overloads' sum.
-func (d *Dispatch) addInterfaces(results []*admm.Result) (overMW float64) {
-	listed := map[int]bool{}
-	for _, r := range results {
-		for _, s := range r.Boundary.Sums {
-			if s.Kind != admm.InterfaceSum || listed[s.Group] {
-				continue
-			}
-			listed[s.Group] = true
-			d.Constraints = append(d.Constraints, Constraint{Interface: s.Group, Shadow: sixDecimals(float64(s.Case) * s.Shadow)})
-			if mw := sixDecimals(s.OverMW); mw > 0 {
-				d.Violations, overMW = append(d.Violations, Violation{Kind: "overload", Interface: s.Group, MW: mw}), overMW+mw
-			}
+// addSums lists the pairs and the interfaces that bind, with their overloads.
+func (d *Dispatch) addSums(l *admm.Listing, penalties grid.Penalties) {
+	d.Checked, d.Skipped = d.Checked+l.Checked, d.Skipped+l.Skipped
+	for _, s := range l.Sums {
+		d.Constraints = append(d.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
+		if s.OverMW > 0 {
+			d.Violations = append(d.Violations, Violation{Kind: "overload", Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, MW: s.OverMW})
+			d.PenaltyPerH += s.OverMW * s.Cap(penalties)
 		}
 	}
-	return overMW
 }
 
 func (d *Dispatch) addViolations(o *admm.Outputs, overloads admm.Overloads) {

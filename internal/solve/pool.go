@@ -31,8 +31,6 @@ type Pool struct {
 type Options struct {
 	// MinRounds keeps the optimisation going even after it has converged.
 	MinRounds int
-	// Guard secures the dispatch against every outage. It may be nil.
-	Guard *Guard
 	// Method is how regions describe their supply.
 	Method admm.Method
 	// Alter may change an update before it is sent, as a lying coordinator
@@ -41,6 +39,10 @@ type Options struct {
 	// Progress is told how far from the optimum each round was.
 	Progress func(round int, residuals admm.Residuals)
 
+	// Tests put another leader here. Unless it is witnessed, nobody screens the answers to its rounds.
+	lead      func(*admm.Solver, []admm.Input) (*admm.Update, error)
+	witness   *admm.Solver
+	misreport func(position int, report *admm.Report)
 	rehearsal bool // the regions do not keep the result, so the interval can be played again
 }
 
@@ -65,7 +67,7 @@ func (p *Pool) Interval(ctx context.Context, data []*grid.Region, opts Options) 
 		p.regions, p.solver = map[int]*admm.Region{}, admm.NewSolver(grid.Penalties{})
 	}
 	if len(data) > 0 {
-		p.solver.Penalties = data[0].Penalties
+		p.solver.Penalties, p.solver.Contingencies = data[0].Penalties, data[0].Contingencies
 	}
 	s := &session{Options: opts, solver: p.solver, data: data, inputs: make([]admm.Input, len(data))}
 	ids := make([]int, len(data))
@@ -101,16 +103,8 @@ type session struct {
 }
 
 func (s *session) run(ctx context.Context) error {
-	if s.Guard != nil {
-		s.Guard.begin(s)
-	}
 	if err := s.eachRegion(s.open); err != nil {
 		return err
-	}
-	if s.Guard != nil {
-		if err := s.Guard.opened(s); err != nil {
-			return err
-		}
 	}
 	for int(s.round) < s.MinRounds+spareRounds {
 		if ctx.Err() != nil {
@@ -119,11 +113,7 @@ func (s *session) run(ctx context.Context) error {
 		if err := s.playRound(); err != nil {
 			return err
 		}
-		final, ok := s.progress.Converged(s.mayEndWith)
-		if s.Guard != nil {
-			ok = s.Guard.answered(s, ok) && ok
-		}
-		if ok {
+		if final, ok := s.progress.Converged(s.mayEndWith); ok && s.secure() {
 			return s.finish(final)
 		}
 	}
@@ -144,6 +134,9 @@ func (s *session) open(i int) error {
 	if err := in.Equivalent.Validate(); err != nil {
 		return err
 	}
+	if s.data[i].Contingencies.On() {
+		in.Lines = s.regions[i].Lines() // these are sent only when the region's network changes
+	}
 	if err := s.report(i, report); err != nil {
 		return err
 	}
@@ -155,10 +148,8 @@ func (s *session) report(i int, report *admm.Report) (err error) {
 	if in.Report, err = send(&s.link, report); err != nil {
 		return err
 	}
-	if s.Guard != nil {
-		if err := s.Guard.report(s, i); err != nil {
-			return err
-		}
+	if s.misreport != nil {
+		s.misreport(i, in.Report)
 	}
 	return in.Report.Validate(in.Equivalent)
 }
@@ -181,8 +172,9 @@ func (s *session) playRound() error {
 	if err := s.eachRegion(func(i int) error { return s.step(i, &update.Slices[i]) }); err != nil {
 		return err
 	}
-	for _, in := range s.inputs {
+	for i, in := range s.inputs {
 		s.progress.Heard(in.Region, s.round, in.Report)
+		s.inputs[i].Round, s.inputs[i].Answered = s.round, update
 	}
 	if s.Progress != nil {
 		s.Progress(int(s.round), s.progress.Residuals())
@@ -191,10 +183,14 @@ func (s *session) playRound() error {
 }
 
 func (s *session) solve() (*admm.Update, error) {
-	if s.Guard != nil {
-		return s.Guard.solve(s)
+	if s.lead == nil {
+		return s.solver.Solve(s.inputs)
 	}
-	return s.solver.Solve(s.inputs)
+	u, err := s.lead(s.solver, s.inputs)
+	if err == nil && s.witness != nil && s.witness.Check(s.inputs, u) != admm.Follows {
+		return nil, errors.New("a witness refuses an update")
+	}
+	return u, err
 }
 
 func (s *session) step(i int, slice *admm.Slice) error {
@@ -202,6 +198,7 @@ func (s *session) step(i int, slice *admm.Slice) error {
 	if err != nil {
 		return err
 	}
+	s.regions[i].Survey(s.solver.Skeleton()) // each agent would factor its own, to the same bits
 	report, err := s.regions[i].Step(s.round, s.round-1, slice)
 	if err != nil {
 		return err
@@ -222,9 +219,10 @@ func (s *session) mayEndWith(round uint64) bool {
 // against its neighbours' boundaries, as it would before signing.
 func (s *session) finish(final uint64) error {
 	own, shown := make([]*admm.Result, len(s.data)), make([]*admm.Result, len(s.data))
+	standIns := make([]*admm.StandIn, len(s.data))
 	err := s.eachRegion(func(i int) (err error) {
 		var ok bool
-		if own[i], _, ok = s.regions[i].Result(final); !ok {
+		if own[i], standIns[i], ok = s.regions[i].Result(final); !ok {
 			return errors.New("it has no result for the round that converged")
 		}
 		shown[i], err = send(&s.link, own[i])
@@ -241,10 +239,8 @@ func (s *session) finish(final uint64) error {
 	if err := s.eachRegion(func(i int) error { return s.check(s.data[i], own[i], boundaries) }); err != nil {
 		return err
 	}
-	if s.Guard != nil {
-		if err := s.Guard.seal(s, own, boundaries); err != nil {
-			return err
-		}
+	if err := s.checkOutages(final, own, standIns, boundaries); err != nil {
+		return err
 	}
 	for _, r := range s.regions {
 		if !s.rehearsal {

@@ -27,9 +27,6 @@ func Run(ctx context.Context, w *workload.Workload, dir string, observer Observe
 		return err
 	}
 	r := runner{workload: w, observer: observer, inForce: new(Dispatch)}
-	if w.Market.Contingencies.On() {
-		r.guard = NewGuard(emergencyRatings(w))
-	}
 	for n := 1; n <= w.Scenario.Intervals; n++ {
 		report, dispatch := r.interval(ctx, n)
 		if ctx.Err() != nil {
@@ -47,7 +44,6 @@ type runner struct {
 	workload *workload.Workload
 	observer Observer
 	pool     Pool
-	guard    *Guard
 	inForce  *Dispatch
 }
 
@@ -60,16 +56,7 @@ func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, 
 	for i, region := range regions {
 		regions[i] = region.Under(market, inForceMW)
 	}
-	if r.guard != nil {
-		for _, region := range regions {
-			for id := range r.guard.RatesMW {
-				if b := region.Branch(id); b != nil {
-					r.guard.RatesMW[id] = b.EmergencyMW
-				}
-			}
-		}
-	}
-	out := r.pool.Interval(ctx, regions, Options{MinRounds: scenario.MinRounds, Guard: r.guard,
+	out := r.pool.Interval(ctx, regions, Options{MinRounds: scenario.MinRounds,
 		Method:   pool.Settings{Method: scenario.Method, WindowCents: scenario.WindowCents}.Optimiser(),
 		Progress: func(round int, residuals admm.Residuals) { r.observer.Round(n, round, residuals) }})
 
@@ -79,20 +66,10 @@ func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, 
 		report.Status, report.Reason = workload.Refused, out.Refusal.Error()
 	} else {
 		dispatch = NewDispatch(n, r.inForce.Digest, market.Penalties, out.Results)
-		if r.inForce = dispatch; r.guard != nil {
-			dispatch.Skipped = r.guard.Figures.Skipped
-		}
+		r.inForce = dispatch
 	}
 	report.InForce, report.Seconds = r.inForce.Interval, float64(time.Since(start).Microseconds())/1e6
 	return report, dispatch
-}
-
-func emergencyRatings(w *workload.Workload) map[int]float64 {
-	ratesMW := map[int]float64{}
-	for _, b := range w.Case.Branches {
-		ratesMW[b.ID] = b.EmergencyMW
-	}
-	return ratesMW
 }
 
 func record(folder *workload.ResultFolder, report workload.IntervalReport, dispatch *Dispatch) error {
