@@ -13,7 +13,7 @@ from .table import MISS, slowest_percent
 
 RESTARTS, READS, REJOINS = 5, 500, 3
 PATIENCE_S = 360  # for a replica to serve
-LIAR = 2  # in the runs on thin lines
+LIAR = 2  # the replica that forges history, in the runs that have one
 PAUSE_S = 0.5  # between the intervals that are saved during a catch-up
 
 
