@@ -49,10 +49,10 @@ type settingsFlags struct {
 // addChangeable adds the flags for the settings that an amendment may change.
 func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	s.flags = f
-	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or the period if shorter)")
+	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or the period if shorter; much less draws a warning)")
 	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: all that the quorum can spare)")
 	f.IntVar(&s.quorum, "quorum", 0, "how many agents must sign each round: over half of them, or 0 for just over two thirds (a new pool: 0)")
-	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for 5s or a third of the deadline if shorter (a new pool: 0)")
+	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for a twelfth of it, up to 5s (a new pool: 0)")
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
 	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (a new pool: 1)")

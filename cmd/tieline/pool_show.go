@@ -93,6 +93,22 @@ func (r *poolReport) pool(p *pool.Pool) {
 	}
 	r.say("  rules        %s", rulesOf(now))
 	r.say("  market       %s", describeMarket(now.Settings.Market))
+	r.tightLimits(now)
+}
+
+// tightLimits warns of a deadline or a patience for which the time limits do not add up.
+func (r *poolReport) tightLimits(roster *pool.Roster) {
+	timing := protocol.TimingOf(roster)
+	if timing.Fits() {
+		return
+	}
+	remedy := "a longer --patience"
+	if shortest := protocol.ShortestDeadline(roster); shortest > 0 {
+		remedy = fmt.Sprintf("a --deadline of at least %.0fs", shortest.Seconds())
+	}
+	r.say("Warning: with a deadline of %s and a patience of %s, one dishonest party and one fault may have an interval refused,\n"+
+		"or a slow region left out. To rule that out, choose %s: see \"The time limits\" in docs/protocol.md.",
+		timing.Deadline, timing.Patience.Round(time.Millisecond), remedy)
 }
 
 func rulesOf(r *pool.Roster) string {

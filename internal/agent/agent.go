@@ -80,6 +80,9 @@ type Agent struct {
 	complained uint64 // the last interval whose inputs it could not use
 	outlier    string // the figure that the operator was last warned of
 	unmapped   []int  // likewise, the interfaces
+
+	linesBytes  int           // the size of the topology's lines
+	linesSentBy time.Duration // when the slowest link will have carried their last copy
 }
 
 const noticeKey = "notice"
@@ -178,6 +181,7 @@ func (a *Agent) Step(now time.Time) protocol.Output {
 	}
 	a.attest()
 	a.inbox.storePieces(&a.out)
+	a.sendCopies()
 	a.sendStandings()
 	out := a.out
 	a.out = protocol.Output{}

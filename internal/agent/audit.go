@@ -54,7 +54,7 @@ func (a *Agent) beginAudit(roster *pool.Roster, f *protocol.Final, o *offer) (*a
 	}
 	it.draws++
 	for _, q := range au.opened.Inquiries(roster, f.Header.Digest(), protocol.DrawAudit(roster, f.Head.Absent, it.draws, a.cfg.Random)) {
-		au.open = append(au.open, &subject{Inquiry: q, transfer: time.Duration(protocol.ExhibitBytes(roster, q.Region)) * protocol.AuditByteTime})
+		au.open = append(au.open, &subject{Inquiry: q, transfer: protocol.TransferTime(protocol.ExhibitBytes(roster, q.Region))})
 	}
 	slices.SortStableFunc(au.open, func(x, y *subject) int { return cmp.Compare(y.transfer, x.transfer) })
 	return au, nil
@@ -99,7 +99,7 @@ func (a *Agent) inquire(roster *pool.Roster, au *audit) {
 // returns how long their exhibits take on a thin link.
 func firstBatch(due []*subject, most int) (batch []*subject, transfer time.Duration) {
 	count, transfer := 1, due[0].transfer
-	for ; count < most && transfer+due[count].transfer <= protocol.ExhibitBatch; count++ {
+	for ; count < most && transfer+due[count].transfer <= protocol.LongGrace; count++ {
 		transfer += due[count].transfer
 	}
 	return due[:count], transfer

@@ -29,6 +29,7 @@ type interval struct {
 	abridged     *protocol.Report // the same, as it travels
 	reportDigest protocol.Hash
 	reportBytes  int
+	reportedAt   time.Duration
 	answered     *protocol.Certificate               // of the round that it answers
 	sent         []sentReport                        // those that an update may be based on
 	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
@@ -155,6 +156,7 @@ func (a *Agent) describe(network *admm.Equivalent) {
 	a.network, a.topology = network, protocol.NewTopology(network, a.optimiser)
 	if e := a.topology.Equivalent; e.Verify() == nil && (old == nil || old.Digest() != e.Digest()) {
 		a.broadcast(e)
+		a.linesBytes, a.linesSentBy = protocol.Size(a.topology.Lines), 0
 		for i := range a.replicas {
 			a.replicas[i].lend = [2]timer.Backoff{}
 		}
@@ -198,6 +200,7 @@ func (a *Agent) sendReport(round uint64, answers protocol.Hash, values, abridged
 	if it.abridged = it.report; a.reportIsLarge() {
 		it.abridged = it.report.WithValues(abridged)
 	}
+	it.reportedAt = a.clock.Running
 	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, round, a.survey.skeleton})
 	for _, replica := range a.pool.Current().Replicas {
 		if a.reportIsLarge() {
@@ -269,6 +272,9 @@ func (a *Agent) act() {
 		return
 	}
 	it.answered = c
+	if a.reportIsLarge() && d.update.BasedOn == it.reportDigest {
+		a.withdrawCopies()
+	}
 	a.event(protocol.Event{Kind: protocol.Acted, Round: h.Round, Digest: d.digest})
 	a.sendReport(h.Round, d.digest, values, values.Abridged(a.optimiser.Reported(base), base), a.offer(h))
 }

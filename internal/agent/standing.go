@@ -19,11 +19,12 @@ type replica struct {
 	// A replica could ask for things until the agent's link was full, and its
 	// region late. So it gets small things only so often, and a report ever
 	// more seldom.
-	help   timer.Timer
-	resend timer.Backoff
-	resent protocol.Hash    // the last report that it asked for
-	lend   [2]timer.Backoff // for its equivalent and its lines
-	piece  timer.Backoff    // for its piece of a locked dispatch
+	help      timer.Timer
+	resend    timer.Backoff
+	resent    protocol.Hash    // the last report that it asked for
+	wantsCopy bool             // of that one, and has yet to be sent it
+	lend      [2]timer.Backoff // for its equivalent and its lines
+	piece     timer.Backoff    // for its piece of a locked dispatch
 }
 
 func (a *Agent) position() protocol.Position {
@@ -78,17 +79,51 @@ func (a *Agent) onView(id int, v *protocol.View) {
 		}
 	}
 	if v.HasReport != nil && *v.HasReport == r.posted {
-		r.posted = protocol.Hash{}
-		withdrawal := a.standing(id)
-		withdrawal.Withdraws = true
-		a.out.Post(to, &withdrawal)
+		a.withdrawCopy(id)
+	}
+	if v.HasReport != nil && *v.HasReport == r.resent {
+		r.wantsCopy = false
 	}
 	if it := a.interval; it != nil && v.LacksReport {
 		if r.resent != it.reportDigest {
 			r.resent, r.resend = it.reportDigest, timer.Backoff{}
 		}
-		if r.resend.Due(a.clock.Running, protocol.Retry) {
-			a.sendCopy(to)
+		r.wantsCopy = r.wantsCopy || r.resend.Due(a.clock.Running, protocol.RetryOf(a.pool.Current(), it.reportBytes))
+	}
+}
+
+// withdrawCopy takes the report that a replica was last sent off the line, if it is still there.
+func (a *Agent) withdrawCopy(id int) {
+	a.replicas[id].posted = protocol.Hash{}
+	withdrawal := a.standing(id)
+	withdrawal.Withdraws = true
+	a.out.Post(pool.Replica(id), &withdrawal)
+}
+
+// withdrawCopies clears the line of a large report that a certified round has used. A majority
+// of the replicas hold it then, and further copies would only delay the next report.
+func (a *Agent) withdrawCopies() {
+	for _, m := range a.pool.Current().Replicas {
+		if r := &a.replicas[m.Party.ID]; r.posted == a.interval.reportDigest && r.resent == r.posted {
+			a.withdrawCopy(m.Party.ID)
+		}
+	}
+}
+
+// sendCopies sends the newest report to the replicas that have asked for it. A large one first
+// has the line to itself on its way to the leader, for no longer than an honest witness
+// waits anyway. Otherwise witnesses could make the region late by asking at once.
+func (a *Agent) sendCopies() {
+	it, roster := a.interval, a.pool.Current()
+	for _, m := range roster.Replicas {
+		r := &a.replicas[m.Party.ID]
+		if !r.wantsCopy || it == nil || r.resent != it.reportDigest {
+			r.wantsCopy = false
+			continue
+		}
+		if !a.reportIsLarge() || a.clock.Since(it.reportedAt) >= protocol.TimingOf(roster).Transfer(it.reportBytes, roster) {
+			r.wantsCopy = false
+			a.sendCopy(m.Party)
 		}
 	}
 }
@@ -108,11 +143,16 @@ func (a *Agent) onNeed(id int, m *protocol.Need) {
 	if e == nil {
 		return
 	}
-	digests := [2]protocol.Hash{e.Digest(), e.Lines}
-	for i, part := range [2]protocol.Message{e, a.topology.Lines} {
-		if slices.Contains(m.Digests, digests[i]) && a.replicas[id].lend[i].Due(a.clock.Running, protocol.Retry) {
-			a.out.Post(pool.Replica(id), part)
-		}
+	roster, r, now := a.pool.Current(), &a.replicas[id], a.clock.Running
+	if slices.Contains(m.Digests, e.Digest()) && r.lend[0].Due(now, protocol.Retry) {
+		a.out.Post(pool.Replica(id), e)
+	}
+	// Large lines go to one witness at a time, which passes them on. Copies for all at
+	// once would each take as long as all of them.
+	queued := protocol.Large(roster, a.linesBytes) && id != protocol.LeaderOf(roster, a.turns.Turn()) && now < a.linesSentBy
+	if slices.Contains(m.Digests, e.Lines) && !queued && r.lend[1].Due(now, protocol.RetryOf(roster, a.linesBytes)) {
+		a.linesSentBy = now + protocol.TransferTime(a.linesBytes)
+		a.out.Post(pool.Replica(id), a.topology.Lines)
 	}
 }
 
@@ -195,7 +235,7 @@ func (a *Agent) standing(id int) protocol.Standing {
 		Signed: max(a.numbers.signed, a.numbers.acted), Acted: a.numbers.acted, Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
 	}
 	if it := a.interval; it != nil {
-		s.Interval, s.AgeMs = it.number, max(a.clock.Wall.Sub(it.opened).Milliseconds(), 0)
+		s.Interval, s.AgeMs = it.number, a.clock.Since(it.begun).Milliseconds()
 		s.Report, s.ReportBytes = it.reportDigest, it.reportBytes
 	}
 	return s

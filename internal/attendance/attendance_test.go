@@ -165,7 +165,7 @@ func TestARegionThatStaysAwayCostsThePatienceOnlyOnce(t *testing.T) {
 	for i := range 3 {
 		b.Reported(i, 0, true, b.now)
 	}
-	if b.wait(b.goneWait()/2).out("") || !b.wait(b.goneWait()/2).out("") {
+	if b.wait(timing.GoneWait()/2).out("") || !b.wait(timing.GoneWait()/2).out("") {
 		t.Error("the next interval must wait for it only a moment")
 	}
 }
@@ -222,10 +222,10 @@ func (b *bench) hearing(d time.Duration) *bench {
 
 func TestThePatienceRunsFromAnAgentsLastWord(t *testing.T) {
 	b := opened(4).hearing(timing.Patience * 3 / 5)
-	if b.OweSeal(slow, 1, true, b.now); b.hearing(b.goneWait()).Agrees(slow) {
+	if b.OweSeal(slow, 1, true, b.now); b.hearing(timing.GoneWait()).Agrees(slow) {
 		t.Fatal("the agent has not had its patience")
 	}
-	if !b.hearing(timing.Patience*2/5 - b.goneWait()).out("seal in round 1") {
+	if !b.hearing(timing.Patience*2/5 - timing.GoneWait()).out("seal in round 1") {
 		t.Error("the patience runs from the debt, and not from the last word")
 	}
 }

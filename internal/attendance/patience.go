@@ -3,6 +3,8 @@ package attendance
 import (
 	"fmt"
 	"time"
+
+	"tieline.dev/tieline/internal/protocol"
 )
 
 // witnessPercent is the part of each limit after which a witness agrees to leave a
@@ -36,7 +38,7 @@ func (r *Register) Tick(now, age time.Duration) {
 func (r *Register) charge(position int, now, elapsed time.Duration) {
 	a := &r.agents[position]
 	spared := a.spare(elapsed)
-	a.silence = 0
+	a.silence, a.spared = 0, spared > 0
 	if a.out {
 		return
 	}
@@ -44,7 +46,7 @@ func (r *Register) charge(position int, now, elapsed time.Duration) {
 	if oldest != nil {
 		a.silence = now - oldest.since
 	}
-	if excess := a.silence - r.slackOf(position); excess > 0 {
+	if excess := a.silence - r.slackOf(position); excess > 0 && !r.trails(a, now) {
 		a.late += min(elapsed-spared, excess)
 		r.heldUp = true
 	}
@@ -52,7 +54,7 @@ func (r *Register) charge(position int, now, elapsed time.Duration) {
 	wrongClock := r.clockRulesOut(a, now)
 	spent := func(percent time.Duration) bool {
 		gone := unheard >= r.timing.Patience*percent/100 || wrongClock
-		return a.late >= r.timing.Allowance()*percent/100 || gone && r.opening.QuorateFor(r.goneWait()*percent/100, now)
+		return a.late >= r.timing.Allowance()*percent/100 || gone && r.opening.QuorateFor(r.timing.GoneWait()*percent/100, now)
 	}
 	a.mayBeOut = a.mayBeOut || spent(witnessPercent)
 	switch {
@@ -63,6 +65,12 @@ func (r *Register) charge(position int, now, elapsed time.Duration) {
 	}
 }
 
+// trails reports whether the rounds are running on without an agent that is only a little
+// behind. It holds nobody up then, and would otherwise pay for one delay in every round.
+func (r *Register) trails(a *agent, now time.Duration) bool {
+	return len(a.debts) > 1 && now-a.debts[len(a.debts)-1].since < protocol.LongGrace && a.silence < 2*r.timing.Slack
+}
+
 // oldestDebt is nil if the agent owes nothing.
 func (a *agent) oldestDebt() *debt {
 	if len(a.debts) > 0 && (a.seal == nil || a.debts[0].since < a.seal.since) {
@@ -70,10 +78,6 @@ func (a *agent) oldestDebt() *debt {
 	}
 	return a.seal
 }
-
-// goneWait is how long an interval waits for a region that was gone before the opening.
-// It lets one in whose link has only just come back.
-func (r *Register) goneWait() time.Duration { return r.timing.Silence / 2 }
 
 // slackOf is how late an agent's present answer may be at no cost. It has had the slack
 // already for an answer that it has to repeat, so a restart buys it no time.
@@ -108,7 +112,6 @@ func (a *agent) owed(d *debt) string {
 // NeedsHelp reports whether this replica should send an agent what it owes an
 // answer to, without being asked. That is early enough for an agent whom the
 // leader starves to answer within the slack, so that it is charged nothing.
-func (r *Register) NeedsHelp(position int) bool { return r.agents[position].silence > r.HelpAfter() }
-
-// HelpAfter is how late an agent is when it NeedsHelp.
-func (r *Register) HelpAfter() time.Duration { return r.timing.Slack / 4 }
+func (r *Register) NeedsHelp(position int) bool {
+	return r.agents[position].silence > r.timing.HelpAfter()
+}

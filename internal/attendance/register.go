@@ -52,6 +52,7 @@ type agent struct {
 	largeBytes int // the size of its newest report, if that is large: see Transfer
 	// While its answer waits for its topology to arrive, its clock stands: see Excuse.
 	excusable, excused time.Duration
+	spared             bool // it stood at the last Tick
 
 	// The leader goes by out. A witness goes by mayBeOut, which comes sooner and is
 	// never taken back, so that it has made up its mind when asked.
@@ -100,8 +101,8 @@ func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
 // refilled, but for enough to restart, so it cannot buy time by coming and going.
 func (r *Register) Heard(position int, now time.Duration) {
 	a := &r.agents[position]
-	if a.out && !a.atFault && !a.returned && !r.hurried && now-a.heardAt >= r.timing.Patience/2 {
-		a.returned, a.late = true, min(a.late, r.timing.Allowance()*4/5)
+	if a.out && !a.atFault && !a.returned && !r.hurried && now-a.heardAt >= r.timing.Absence() {
+		a.returned, a.late = true, min(a.late, r.timing.Allowance()-2*r.timing.RestartPrice())
 		r.takeBack(position, now)
 	}
 	a.heardAt = now
@@ -149,7 +150,7 @@ func (r *Register) Reported(position int, round uint64, newLife bool, now time.D
 		r.leaveOut(position, "it keeps starting the interval over, and the deadline is near", now)
 	default:
 		a.repeats = protocol.AnswersToRestart
-		a.late += r.timing.Allowance() / 10 // for the rounds themselves, which take time too
+		a.late += r.timing.RestartPrice() // for the rounds themselves, which take time too
 	}
 }
 

@@ -44,7 +44,7 @@ func TestARegionThatWasNotGoneGetsItsFullPatienceInTheNextInterval(t *testing.T)
 		for i := range 3 {
 			b.Reported(i, 0, true, b.now)
 		}
-		if b.wait(2 * b.goneWait()).out("") {
+		if b.wait(2 * timing.GoneWait()).out("") {
 			t.Errorf("one that %s is left out at once", name)
 		}
 	}
@@ -59,7 +59,7 @@ func TestARegionIsNotGoneBecauseTheReplicaHeardNobody(t *testing.T) {
 		b.Heard(i, b.now)
 		b.Reported(i, 0, true, b.now)
 	}
-	if b.wait(2 * b.goneWait()).out("") {
+	if b.wait(2 * timing.GoneWait()).out("") {
 		t.Error("it is left out at once")
 	}
 }

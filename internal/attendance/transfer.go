@@ -19,20 +19,18 @@ func (r *Register) Sending(position, bytes int) {
 }
 
 // Transfer is how long a witness waits for one copy of an agent's report, or 0 if the report
-// is not large. The copies that faulty replicas could swallow, one after another, take
-// at most two fifths of the patience. That leaves as much again for the copy that gets
-// through, before any witness would agree to leave the region out. Once the pool hurries,
-// all those copies must fit within the slack.
+// is not large. Once the pool hurries, all the copies that faulty replicas could swallow must
+// fit within the slack.
 func (r *Register) Transfer(position int) time.Duration {
 	bytes := r.agents[position].largeBytes
 	if bytes == 0 {
 		return 0
 	}
-	most := min(r.timing.Slack, r.timing.Patience*2/5/time.Duration(r.faulty()))
+	transfer := r.timing.Transfer(bytes, r.roster)
 	if r.hurried {
-		most = r.timing.Slack / time.Duration(r.faulty()+1)
+		return min(transfer, r.timing.Slack/time.Duration(r.faulty()+1))
 	}
-	return min(protocol.TransferTime(bytes)+protocol.LongGrace, most)
+	return transfer
 }
 
 // faulty is how many replicas may keep to themselves what they should pass on.
@@ -50,10 +48,11 @@ func (r *Register) sendingTime(position int) time.Duration {
 // InTransit reports whether a roll should stay open for a large report, as it does until
 // that counts as late. A round that went on without it would use the region's old report,
 // and the optimisation would then need several times as many rounds. The next report
-// would also queue behind this one, and the agent would never catch up.
+// would also queue behind this one, and the agent would never catch up. So would the lines
+// that a result is waiting for, since those travel behind everything else.
 func (r *Register) InTransit(l *Roll, expected func(position int) bool, now time.Duration) bool {
 	for i := 0; l.quorate && !l.closed && i < len(r.agents); i++ {
-		if a := &r.agents[i]; a.largeBytes > 0 && !a.out && expected(i) && now-l.quorumAt < r.slackOf(i) {
+		if a := &r.agents[i]; a.largeBytes > 0 && !a.out && expected(i) && (a.spared || now-l.quorumAt < r.slackOf(i)) {
 			return true
 		}
 	}
@@ -95,7 +94,7 @@ func (r *Register) mostExcused() time.Duration {
 	if r.hurried {
 		return 0
 	}
-	return r.timing.Deadline / 3
+	return r.timing.LinesWait()
 }
 
 // spare makes the agent's debts younger by as much of elapsed as is excused.

@@ -24,7 +24,7 @@ const reportBytes = 100_000 // 0.8 s on the slowest link
 
 func TestOnlyALargeRegionsLargeReportEarnsTime(t *testing.T) {
 	b := large(1000)
-	for bytes, want := range map[int]time.Duration{1000: 0, reportBytes: 1100 * time.Millisecond, 5 * reportBytes: timing.Slack, 1 << 62: 0} {
+	for bytes, want := range map[int]time.Duration{1000: 0, reportBytes / 2: 700 * time.Millisecond, 5 * reportBytes: timing.Slack, 1 << 62: 0} {
 		if b.Sending(slow, bytes); b.Transfer(slow) != want {
 			t.Errorf("%d bytes earn %v, want %v", bytes, b.Transfer(slow), want)
 		}
@@ -84,7 +84,7 @@ func TestARollWaitsForALargeReportButNotForEver(t *testing.T) {
 }
 
 func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
-	for lines, want := range map[int]time.Duration{2500: 6 * time.Second, 1 << 20: timing.Deadline / 3} {
+	for lines, want := range map[int]time.Duration{2500: 6 * time.Second, 1 << 20: timing.LinesWait()} {
 		b := large(lines)
 		b.Owe(slow, 1, b.now)
 		sending := func(d time.Duration) *bench {

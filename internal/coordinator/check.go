@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/musig"
@@ -215,8 +214,7 @@ func (w *witness) checkRefusal(leader *peer, rd *rounds.Round) error {
 	if m.Refusal.Roster != it.roster.Hash || !w.chain.Accepts(w.pool, m.Outcome()) {
 		return errors.New("its refusal does not follow the ledger")
 	}
-	clockError := min(time.Second, it.timing.Deadline/10)
-	timeIsUp := m.Refusal.Last <= it.overdue(w.clock.Wall.Add(clockError)) && w.agentsAllowRefusal(m.Refusal.Last)
+	timeIsUp := m.Refusal.Last <= it.overdue(w.clock.Wall.Add(it.timing.ClockError())) && w.agentsAllowRefusal(m.Refusal.Last)
 	if timeIsUp || w.majorityRefuses(rd) {
 		rd.Checked, w.checking = true, true
 		return nil

@@ -118,7 +118,7 @@ func (c *courier) step(holds func(position int, report protocol.Hash) bool, unce
 	}
 	c.waiting = still
 	c.followLargeReports(pending)
-	if !c.active() || c.leads() || !c.push.Due(c.now(), attendanceEvery) {
+	if !c.active() || c.leads() || !c.push.Due(c.now(), protocol.Tick) {
 		return
 	}
 	for position, agent := range it.roster.Agents {
@@ -222,7 +222,7 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	if state != l.resent {
 		l.resent, l.resend = state, timer.Backoff{}
 	}
-	if !l.resend.Due(c.now(), min(it.register.HelpAfter(), protocol.Retry)) {
+	if !l.resend.Due(c.now(), min(it.timing.HelpAfter(), protocol.Retry)) {
 		return false
 	}
 	for _, m := range send {

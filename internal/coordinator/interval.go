@@ -42,10 +42,6 @@ type lasting struct {
 	trace       []Progress
 	// optimisingSince is when the first round that could have been the last was certified.
 	optimisingSince time.Duration
-	// withoutAbsent is why there is no dispatch without some regions, as this replica
-	// found when it led. It stays the reason in its later turns, and if the regions
-	// are taken back and fail again.
-	withoutAbsent string
 }
 
 func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Duration) *interval {

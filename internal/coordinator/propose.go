@@ -195,7 +195,7 @@ func (l *leader) propose(p *protocol.Proposal) {
 // region that may yet return, it waits for the region instead.
 func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
 	if l.obstacle = l.infeasibleReason(inputs, cause); l.awaitsReturn(inputs) {
-		l.it.withoutAbsent = l.obstacle
+		l.finding.note(l.it.number, l.obstacle, &l.out.Output)
 	} else {
 		l.propose(&protocol.Proposal{Refusal: l.refusal(l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
 	}
@@ -213,7 +213,7 @@ func (s *state) awaitsReturn(inputs protocol.Inputs) bool {
 
 // refuseForTime refuses every interval whose time is up.
 func (l *leader) refuseForTime() {
-	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.it.withoutAbsent)
+	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.finding.about(l.it.number))
 	if !l.agentsAllowRefusal(last) {
 		return
 	}
@@ -228,7 +228,7 @@ func (l *leader) refuseForTime() {
 			away = append(away, agent.Party.ID)
 		}
 	}
-	if len(away) > 0 && l.clock.Since(l.start.at) < l.it.timing.Silence/2 {
+	if len(away) > 0 && l.clock.Since(l.start.at) < l.it.timing.GoneWait() {
 		return // they may only have been slower than the rest to find this replica again
 	}
 	switch {

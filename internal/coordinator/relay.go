@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/rounds"
@@ -14,8 +15,9 @@ import (
 
 // A shortfall is what a replica is waiting for at the present step.
 type shortfall struct {
-	lack protocol.Lack
-	due  timer.Timer
+	lack  protocol.Lack
+	after time.Duration // it asks only from then on
+	again timer.Backoff
 }
 
 // ask asks the peers for the answers that the replica lacks, once a quorum has answered
@@ -30,10 +32,9 @@ func (f *shortfall) ask(s *state, lack protocol.Lack, lacks func(position int) b
 		}
 	}
 	if lack.Round != f.lack.Round || lack.Header != f.lack.Header || len(lack.Regions) != len(f.lack.Regions) {
-		f.lack = lack
-		f.due.Set(s.now() + protocol.ShortGrace)
+		*f = shortfall{lack: lack, after: s.now() + protocol.ShortGrace}
 	}
-	if len(lack.Regions) > 0 && f.due.Due(s.now(), protocol.AskAgain) {
+	if len(lack.Regions) > 0 && s.now() >= f.after && f.again.Due(s.now(), protocol.Tick) {
 		s.toPeers(&lack)
 	}
 }

@@ -47,8 +47,10 @@ func (r *rotation) wait(trial bool) turn.Wait {
 	// still blames itself, since the fault may be in its own links.
 	deaf := !register.HearsQuorum(r.now())
 	switch {
-	case trial || r.longJob() || r.awaitsCheck() || deaf && !r.leads() || register.HeldUp():
-		return turn.Explained
+	case trial || r.longJob() || r.awaitsCheck():
+		return turn.ForSolver
+	case deaf && !r.leads() || register.HeldUp():
+		return turn.ForAgents
 	case r.busy || r.peerAtWork():
 		return turn.Unexplained
 	case deaf:
@@ -68,13 +70,13 @@ func (r *rotation) peerAtWork() bool {
 // that says it is checking. A check repeats the leader's own solve at most, so the leader
 // allows it twice the time that this took. A lying witness can gain no more.
 func (r *rotation) awaitsCheck() bool {
-	return r.leads() && !r.busy && r.peerAtWork() && r.clock.Since(r.busySince) < 3*r.jobTook
+	return r.leads() && !r.busy && r.peerAtWork() && r.jobTook > protocol.LongJob && r.clock.Since(r.busySince) < 3*r.jobTook
 }
 
 // step times the leader. trial says that the witness is timing the leader's solve.
 func (r *rotation) step(trial bool) {
 	if it := r.it; it.opening.open {
-		elapsed := min(r.clock.Since(r.steppedAt), protocol.Retry)
+		elapsed := min(r.clock.Since(r.steppedAt), protocol.LongestStep)
 		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), r.wait(trial))
 		if seen := r.activity(); seen != r.seen {
 			r.seen = seen

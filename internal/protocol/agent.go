@@ -41,12 +41,13 @@ type Standing struct {
 	Shown     Hash   // the last header that it showed
 
 	Interval    uint64 // the interval that it has open, or 0
-	AgeMs       int64  // since it opened that interval
+	AgeMs       int64  // since it opened that interval, by its running time: a leap of its clock must not age the interval
 	Report      Hash   // its newest report
 	ReportBytes int    // the size of that: see Large
 	Acted       uint64 // it acts only on later rounds than this
 
-	// Withdraws answers View.HasReport, and ends the sending of that report.
+	// Withdraws ends the sending of the last report, which the replica has got another
+	// way (see View.HasReport), or which a certified round has used.
 	Withdraws bool
 }
 

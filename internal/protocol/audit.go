@@ -96,7 +96,7 @@ func AuditTime(r *pool.Roster, standIns []*admm.StandIn) time.Duration {
 	slices.Sort(sizes)
 	var total time.Duration
 	for _, bytes := range sizes[len(sizes)-MostAudited(r, len(sizes), 1):] {
-		total += time.Duration(bytes) * AuditByteTime
+		total += TransferTime(bytes)
 	}
 	return min(total, TimingOf(r).Objection)
 }

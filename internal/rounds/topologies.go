@@ -197,7 +197,7 @@ func (ts *Topologies) Overtaken() (regions []int) {
 // lines. It calls ever more seldom, unless ask answers that it has put the request off.
 func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest protocol.Hash, lines bool) (sent bool)) {
 	due := ts.fresh
-	if ts.fresh = nil; ts.again.Due(now, protocol.AskAgain) {
+	if ts.fresh = nil; ts.again.Due(now, protocol.Tick) {
 		due = slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order })
 	}
 	for _, s := range due {

@@ -156,7 +156,7 @@ func TestLeaderCannotBeginWithoutASilentFounder(t *testing.T) {
 // even a replica that has only just started and has solved nothing.
 func TestRefusalNamesTheRegionThatThePoolCannotDoWithout(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		for whom, want := range map[*Target]string{&Leader: "no feasible dispatch", &AllReplicas: ""} {
+		for whom, want := range map[*Target]string{&Leader: "no feasible dispatch", &AllReplicas: "no feasible dispatch"} {
 			crash := Fault{At: Moment{Interval: 2, Age: 55500 * time.Millisecond}, Whom: *whom, For: respawn, What: Crash(Killed, KeptDisk)}
 			s := ring(replicas, in(2, 4, Cut(Both)), crash)
 			s.Intervals, s.Owed = 2, false

@@ -96,6 +96,9 @@ func (w *world) settled(n uint64) {
 		w.fresh = n
 	case interval.Opened >= w.mended && o.Saved():
 		w.fail("liveness", fmt.Errorf("regions %v are absent from interval %d although all faults are over", o.Head.Absent, n))
+	case n <= w.Intervals:
+		// The faults ended early, and the scenario may have made this interval infeasible.
+		// The referee works that out, and fails any other refusal.
 	case interval.Opened >= w.mended:
 		w.fail("liveness", fmt.Errorf("interval %d is refused although all faults are over: %s", n, o.Refusal.Reason))
 	}

@@ -88,10 +88,10 @@ func TestNoLeaderKeepsAnIntervalForLong(t *testing.T) {
 	}{
 		"leaves the pool idle":                {0, ForLeader, false, 2},
 		"claims to be at work":                {0, Unexplained, false, 8},
-		"makes endless progress":              {0, ForLeader, true, 15},
-		"always has a good excuse":            {0, Explained, true, 15},
-		"comes once the pool hurries":         {timing.Hurry, Explained, true, 11},
-		"does not refuse when the time is up": {time.Minute, Explained, true, 3},
+		"makes endless progress":              {0, ForLeader, true, 11},
+		"always has a good excuse":            {0, ForAgents, true, 11},
+		"always has a long solve":             {0, ForSolver, true, 11},
+		"does not refuse when the time is up": {time.Minute, ForAgents, true, 3},
 	} {
 		w, age := NewWatch(timing), c.age
 		if got := lasts(w, func() {
@@ -116,12 +116,24 @@ func TestTimeoutsDoubleWithEachTurnAndStartShortAgainForTheRefusal(t *testing.T)
 			t.Errorf("idle leader %d gets %d s, want %d", i+1, got, want)
 		}
 	}
-	if got := lasts(w, func() { w.Run(time.Second, 0, Unexplained) }); got != 15 {
+	if got := lasts(w, func() { w.Run(time.Second, 0, Unexplained) }); got != 11 {
 		t.Errorf("after many turns a share is %d s, and it must not grow", got)
 	}
 	for i, want := range []int{3, 5, 9, 17, 33, 33} {
-		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, Explained) }); got != want {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, ForAgents) }); got != want {
 			t.Errorf("leader %d gets %d s to refuse, want %d", i+1, got, want)
+		}
+	}
+}
+
+func TestLongSolvesLengthenOnlyTheNextTurn(t *testing.T) {
+	w := NewWatch(timing)
+	for i, c := range []struct {
+		wait Wait
+		want int
+	}{{ForSolver, 11}, {ForAgents, 33}, {ForAgents, 11}} {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Hurry, c.wait) }); got != c.want {
+			t.Errorf("leader %d gets %d s, want %d", i+1, got, c.want)
 		}
 	}
 }

@@ -14,9 +14,13 @@ import (
 // A leader must not keep the pool waiting. That timeout starts short, and doubles with
 // each turn that ends, so a pool that is merely slow soon gets a long enough one.
 //
-// And a turn ends when it has lasted for its share of the interval. Nothing stops that
-// clock and nothing lengthens the share, so it does not matter what a liar can make the
+// And a turn ends when it has lasted for its share of the interval. The share is fixed when the
+// turn begins, and nothing stops that clock. So it does not matter what a leader can make the
 // other replicas believe or do.
+//
+// If solves are so long that one share cannot hold them, every leader would fail alike. So a
+// share grows by twice the time that this replica spent on long solves in the turn before. A liar
+// can only lengthen the next leader's turn that way, and never its own.
 type Watch struct {
 	timing protocol.Timing
 
@@ -24,6 +28,7 @@ type Watch struct {
 	ended   int           // turns, since the interval opened or the refusal fell due
 	share   time.Duration // of the present turn
 	led     time.Duration // how long that has lasted
+	solving time.Duration // how much of that has gone on long solves
 	idle    time.Duration // how long the leader has kept the pool waiting, since anything last happened
 }
 
@@ -36,20 +41,22 @@ const (
 	// Unexplained means that there may be a reason which this replica cannot confirm, such
 	// as a peer's word that it is at work. The leader gets the benefit of the doubt, for a while.
 	Unexplained
-	// Explained means that this replica sees the reason for itself: an agent is late, or
-	// the solve is taking as long here.
-	Explained
+	// ForAgents means that this replica sees for itself that some are late, or too few are up.
+	ForAgents
+	// ForSolver means that the solve, or its check, is taking long here too.
+	ForSolver
 )
 
 // NewWatch starts to time an interval.
-func NewWatch(timing protocol.Timing) *Watch { return &Watch{timing: timing} }
+func NewWatch(timing protocol.Timing) *Watch { return &Watch{timing: timing, share: timing.Turn} }
 
 // Begin starts the timing of a new turn.
 func (w *Watch) Begin() {
 	if w.led > 0 {
 		w.ended++
 	}
-	w.led, w.idle = 0, 0
+	w.share = w.timing.Turn + 2*w.solving
+	w.led, w.solving, w.idle = 0, 0, 0
 }
 
 // Progress notes that the interval has got a step further.
@@ -61,15 +68,14 @@ func (w *Watch) Run(elapsed, age time.Duration, wait Wait) {
 		// The refusal must be read by the deadline, so the timeouts start short again.
 		w.overdue, w.ended, w.led, w.idle = true, 0, 0, 0
 	}
-	if w.led == 0 {
-		w.share = w.timing.TurnAt(age)
-	}
 	w.led += elapsed
 	switch wait {
 	case ForLeader:
 		w.idle += elapsed
 	case Unexplained:
 		w.idle += elapsed / protocol.BenefitOfDoubt
+	case ForSolver:
+		w.solving += elapsed
 	}
 }
 
@@ -88,12 +94,13 @@ func (w *Watch) Expired() error {
 }
 
 // Scale doubles a timeout for each turn that has ended. While a dispatch is still possible
-// it stops at the patience, so that a silent leader costs no more than a silent region.
+// it stops at the patience, so that a silent leader costs no more than a silent region. Under
+// a very short deadline it may still double once.
 func (w *Watch) Scale(timeout time.Duration) time.Duration {
 	const mostDoublings = 4
 	scaled := timeout << min(w.ended, mostDoublings)
 	if w.overdue {
 		return scaled
 	}
-	return max(timeout, min(scaled, w.timing.Patience))
+	return min(scaled, max(w.timing.Patience, 2*timeout))
 }

@@ -124,7 +124,7 @@ func (f *facts) outOfTime(p pool.Party, interval uint64) bool {
 		}
 	}
 	timing := protocol.TimingOf(f.Pool().Current())
-	return ahead > 0 && f.now-f.opened[interval]+ahead >= timing.GiveUp-min(time.Second, timing.Deadline/10)
+	return ahead > 0 && f.now-f.opened[interval]+ahead >= timing.GiveUp-timing.ClockError()
 }
 
 // keptUp reports whether some parties have had no trouble in an interval.

@@ -112,5 +112,5 @@ func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Rou
 // biddingIsOver allows for a witness, which agrees to end the rounds a little before a leader would ask.
 func biddingIsOver(f *facts, h *protocol.Header) bool {
 	timing := protocol.TimingOf(f.roster(h.Roster))
-	return f.now-f.opened[h.Interval] >= timing.Hurry-timing.Silence
+	return f.now-f.opened[h.Interval] >= timing.Hurry-timing.ClockError()
 }
