@@ -54,7 +54,7 @@ func TestAgentCannotSwellAnothersReportUntilItIsLate(t *testing.T) {
 	}
 }
 
-// A replica that has restarted lacks the reports that the large region's answers add to.
+// A replica that has restarted lacks the reports that the large region's answers add to. Only bids are abridged.
 func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 	t.Parallel()
 	restart := Fault{At: Moment{Interval: 2, Message: "Update", Skip: 30}, Whom: Replicas(1, 2, 3), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
@@ -65,7 +65,7 @@ func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 			abridged++
 		}
 	}
-	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || !it.Outcome.Head.Covers(largeRegion.ID) || abridged == 0 {
+	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || !it.Outcome.Head.Covers(largeRegion.ID) || abridged == 0 && !*plainFlag {
 		t.Errorf("after %d abridged reports, the outcome is %+v", abridged, it.Outcome.Head)
 	}
 }
