@@ -14,6 +14,7 @@ import (
 	"log"
 	"net"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -48,7 +49,7 @@ func must[T any](v T, err error) T {
 // A cluster is the pool's folder and its processes.
 type cluster struct {
 	dir     string
-	roster  *pool.Roster
+	pool    *pool.Pool
 	specs   map[string]launch.Spec
 	running map[string]*launch.Process
 }
@@ -73,14 +74,14 @@ func run(binary string) (worstMB float64) {
 			c.stop(name)
 		}
 	}()
-	fmt.Printf("%-10s %-10s %-34s %9s %9s\n", "from", "to", "frame", "sent, MB", "grew, MB")
+	fmt.Printf("%-10s %-10s %-34s %9s %9s  %s\n", "from", "to", "frame", "sent, MB", "grew, MB", "barred")
 	for _, pair := range [][2]pool.Party{{pool.Agent(widest.ID), pool.Replica(2)}, {pool.Replica(1), pool.Agent(widest.ID)}, {pool.Replica(1), pool.Replica(2)}} {
 		from, to := pair[0], pair[1]
 		c.stop(from.String())
-		b := &attack.Ballast{Roster: c.roster, From: from, Secret: c.party(from).Keys[0], Region: widest, Interval: 1, Turn: 1 + 10*replicas}
-		for _, v := range volleys(b, to) {
+		b := &attack.Ballast{Roster: c.pool.Current(), From: from, Secret: c.party(from).Keys[0], Region: widest, Interval: 1, Turn: 1 + 10*replicas}
+		for _, v := range volleys(c.pool, b, to) {
 			grewMB := c.measure(from, to, v.frames)
-			fmt.Printf("%-10s %-10s %-34s %9.1f %9.0f\n", from, to, v.name, float64(len(slices.Concat(v.frames...)))/1e6, grewMB)
+			fmt.Printf("%-10s %-10s %-34s %9.1f %9.0f  %t\n", from, to, v.name, float64(len(slices.Concat(v.frames...)))/1e6, grewMB, c.hasNamed(to, from))
 			if len(v.frames) == 1 {
 				worstMB = max(worstMB, grewMB)
 			}
@@ -96,7 +97,7 @@ type volley struct {
 	frames [][]byte
 }
 
-func volleys(b *attack.Ballast, to pool.Party) (list []volley) {
+func volleys(p *pool.Pool, b *attack.Ballast, to pool.Party) (list []volley) {
 	var all [][]byte
 	for _, m := range b.For(to) {
 		list = append(list, volley{protocol.Name(m), [][]byte{protocol.Encode(m)}})
@@ -110,7 +111,8 @@ func volleys(b *attack.Ballast, to pool.Party) (list []volley) {
 	}
 	list = append(list, volley{"ten of each, back to back", all})
 	if b.From.IsReplica() && to.IsReplica() { // last, since the sender is then barred
-		list = append(list, volley{"Proof that holds, and is stored", [][]byte{protocol.Encode(b.Confession())}})
+		proof := b.Confession()
+		list = append(list, volley{"Proof that holds, and is stored", [][]byte{protocol.Encode(must(proof, proof.Verify(p)))}})
 	}
 	return list
 }
@@ -120,12 +122,12 @@ func found(binary string, regions []*grid.Region, alone int) *cluster {
 	c := &cluster{dir: must(os.MkdirTemp("", "frames-")), specs: map[string]launch.Spec{}, running: map[string]*launch.Process{}}
 	ports := must(launch.FreePorts(2*replicas + len(regions)))
 	at := ports.Addresses
-	c.roster = must(folder.Init(c.dir, folder.InitOptions{
+	c.pool = must(folder.Init(c.dir, folder.InitOptions{
 		Name: "frames", Regions: regions, Replicas: replicas, Settings: pool.Settings{DeadlineMs: 60_000, MaxAbsent: 1},
 		Addresses: func(n int) (listen, public, api string) { return at[n-1], at[n-1], at[replicas+n-1] },
 		AgentAPI:  func(region int) string { return at[2*replicas+region-1] },
-	})).Current()
-	for _, spec := range launch.Plan(c.dir, c.roster, len(regions), alone) {
+	}))
+	for _, spec := range launch.Plan(c.dir, c.pool.Current(), len(regions), alone) {
 		spec.Binary = binary
 		c.specs[spec.Name] = spec
 		c.start(spec.Name)
@@ -157,6 +159,8 @@ func (c *cluster) measure(from, to pool.Party, frames [][]byte) (grewMB float64)
 		}
 	}()
 	pid := c.running[to.String()].PID()
+	const resetPeak = "5" // or the peak might be that of the start
+	must(0, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", pid), []byte(resetPeak), 0))
 	before := memoryMB(pid, "VmRSS")
 	for _, frame := range frames {
 		if !link.Post(frame, outbox.Route{Lane: outbox.Bulk}) {
@@ -169,9 +173,15 @@ func (c *cluster) measure(from, to pool.Party, frames [][]byte) (grewMB float64)
 	return memoryMB(pid, "VmHWM") - before
 }
 
+// hasNamed reports whether a victim has logged a proof against the sender. From then on it ignores
+// that sender, and the figures would say little.
+func (c *cluster) hasNamed(victim, sender pool.Party) bool {
+	return regexp.MustCompile(`event\W+proved.*party\W+` + sender.String() + `\b`).Match(must(os.ReadFile(c.specs[victim.String()].Log)))
+}
+
 // link dials a replica, or waits at a replica's address for an agent to dial.
 func (c *cluster) link(ctx context.Context, from, to pool.Party) (link *transport.Link, hangUp func()) {
-	own, victim := c.party(from), c.roster.Member(to)
+	own, victim := c.party(from), c.pool.Current().Member(to)
 	if to.IsReplica() {
 		link = must(transport.Dial(ctx, victim.Address, own.Keys[0].Link, victim.Keys.Link, generous))
 		return link, link.Close

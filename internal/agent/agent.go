@@ -17,6 +17,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -104,7 +105,7 @@ func New(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	if notice.Latest != nil {
-		if err := a.checkNotice(&notice); err != nil {
+		if err := cmp.Or(protocol.CheckBounds(p, &notice), a.checkNotice(&notice)); err != nil {
 			return nil, fmt.Errorf("the data folder does not match pool.json and region %d: %w", cfg.Region, err)
 		}
 		a.notice = &notice

@@ -1,11 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
 
 	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -55,6 +57,25 @@ func LoadShelf(stored map[string][]byte) (*Shelf, error) {
 		}
 	}
 	return s, nil
+}
+
+// Vet gives what was loaded the checks that it would get from a peer. What fails them is taken
+// off the shelf, so that it is fetched again if it is needed, and its error is returned.
+func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
+	for digest, content := range s.dispatches {
+		if err := cmp.Or(protocol.CheckBounds(p, content), content.Verify(p)); err != nil {
+			failures = append(failures, err)
+			delete(s.dispatches, digest)
+			delete(s.stored, dispatchPrefix+digest.String())
+		}
+	}
+	for digest, kept := range s.standIns {
+		if err := cmp.Or(protocol.CheckBounds(p, kept.StandIn), kept.Validate()); err != nil {
+			failures = append(failures, err)
+			delete(s.standIns, digest)
+		}
+	}
+	return failures
 }
 
 // Put keeps a dispatch in memory. Its parts must be those of its head.
