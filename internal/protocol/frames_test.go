@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -125,5 +126,24 @@ func TestOneSendersOlderMessagesAreKeptByCountAndByWeight(t *testing.T) {
 		if got := protocol.Excess(r, list, 4, weighing); got != want {
 			t.Errorf("of messages of %v MB, %d go", list, got)
 		}
+	}
+}
+
+// BenchmarkBounds sets the check of a message's bounds beside its decoding.
+func BenchmarkBounds(b *testing.B) {
+	p := pooltest.New(40, 225)
+	run := p.Open()
+	for _, m := range []protocol.Message{&protocol.Share{Header: run.Round().Header}, run.Reports[0], run.Finish().Final()} {
+		frame := protocol.Encode(m)
+		b.Run(protocol.Name(m)+"/decode", func(b *testing.B) {
+			for b.Loop() {
+				_ = wire.Decode(frame[1:], reflect.New(reflect.TypeOf(m).Elem()).Interface().(protocol.Message))
+			}
+		})
+		b.Run(protocol.Name(m)+"/check", func(b *testing.B) {
+			for b.Loop() {
+				_ = protocol.CheckBounds(p.Pool, m)
+			}
+		})
 	}
 }
