@@ -75,10 +75,11 @@ func run(binary string) (worstMB float64) {
 		}
 	}()
 	fmt.Printf("%-10s %-10s %-34s %9s %9s  %s\n", "from", "to", "frame", "sent, MB", "grew, MB", "barred")
-	for _, pair := range [][2]pool.Party{{pool.Agent(widest.ID), pool.Replica(2)}, {pool.Replica(1), pool.Agent(widest.ID)}, {pool.Replica(1), pool.Replica(2)}} {
+	for i, pair := range [][2]pool.Party{{pool.Agent(widest.ID), pool.Replica(2)}, {pool.Replica(1), pool.Agent(widest.ID)}, {pool.Replica(1), pool.Replica(2)}} {
 		from, to := pair[0], pair[1]
 		c.stop(from.String())
-		b := &attack.Ballast{Roster: c.pool.Current(), From: from, Secret: c.party(from).Keys[0], Region: widest, Interval: 1, Turn: 1 + 10*replicas}
+		turn := uint64(1 + (10+i)*replicas) // one of its own for each victim, or its headers would convict it
+		b := &attack.Ballast{Roster: c.pool.Current(), From: from, Secret: c.party(from).Keys[0], Region: widest, Interval: 1, Turn: turn}
 		for _, v := range volleys(c.pool, b, to) {
 			grewMB := c.measure(from, to, v.frames)
 			fmt.Printf("%-10s %-10s %-34s %9.1f %9.0f  %t\n", from, to, v.name, float64(len(slices.Concat(v.frames...)))/1e6, grewMB, c.hasNamed(to, from))

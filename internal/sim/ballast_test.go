@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/attack"
-	"tieline.dev/tieline/internal/longtest"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -51,15 +51,20 @@ func burdens(every time.Duration, victims func(*world) []*node, sent func(victim
 	})
 }
 
-// The long test is an hour of Westmark's intervals, with a volley of up to 50 MB twice a minute.
+var wholeHour = flag.Bool("hour", false, "send the heaviest frames through an hour of Westmark's intervals, which takes three minutes")
+
+// Without -hour this plays two minutes on seven regions.
 func TestAnHourOfTheHeaviestFramesGrowsNoPartyMuch(t *testing.T) {
 	t.Parallel()
 	const most = 100e6
 	for _, role := range []pool.Role{pool.ReplicaRole, pool.AgentRole} {
 		t.Run(map[pool.Role]string{pool.ReplicaRole: "from a replica", pool.AgentRole: "from the widest region"}[role], func(t *testing.T) {
-			s := longtest.Choose(withLargeRegion(3, 1), onWestmark(audited(3, 13)))
-			s.Bandwidth, s.Settings.PeriodMs = Bandwidth{}, longtest.Choose[int64](60_000, 300_000)
-			s.Intervals = max(s.Intervals, 2)
+			s, every := withLargeRegion(3, 2), 10*time.Second
+			s.Bandwidth, s.Settings.PeriodMs = Bandwidth{}, 60_000
+			if *wholeHour {
+				s, every = onWestmark(audited(3, 13)), 30*time.Second
+				s.Settings.PeriodMs = 300_000
+			}
 			widest := func(w *world) *node {
 				return slices.MaxFunc(w.agents, func(a, b *node) int {
 					x := &w.pool.Current().Extents
@@ -74,7 +79,7 @@ func TestAnHourOfTheHeaviestFramesGrowsNoPartyMuch(t *testing.T) {
 			}
 			first, peak, total := map[*node]int{}, map[*node]int{}, map[*node]int{}
 			weighed := func(n *node) int { return weigh(n.replica) + weigh(n.agent) }
-			harm := burdens(longtest.Choose(10*time.Second, 30*time.Second), func(w *world) []*node {
+			harm := burdens(every, func(w *world) []*node {
 				for _, n := range victims(w) {
 					if peak[n] = max(peak[n], weighed(n)); first[n] == 0 {
 						first[n] = peak[n]
