@@ -81,3 +81,11 @@ func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
 		t.Errorf("got %v", b.events)
 	}
 }
+
+func TestAnUpdateThatIsOutOfBoundsIsNotKept(t *testing.T) {
+	b := ready(t)
+	u := b.update(func(rd *protocol.Round) { rd.Update.Slices[0].Prices = make([]float64, 1000) })
+	if b.signs(u) || !b.says("its bound is") || b.inbox.find(u.Header.Digest()) != nil {
+		t.Errorf("got %v", b.events)
+	}
+}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,5 +95,33 @@ func TestNoReportOfAnotherLifeHidesADoubleReport(t *testing.T) {
 	}
 	if b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{second}}); !b.s.docket.Bars(liar) {
 		t.Error("its second answer goes unnoticed")
+	}
+}
+
+func TestWhateverComesIsHeldToItsBoundsAndPutDownToItsSender(t *testing.T) {
+	b := ready(t)
+	heavy := with(b.run.Reports[0], func(rep *protocol.Report) {
+		rep.Result = &protocol.Result{}
+		rep.Result.Boundary.Sums = slices.Repeat([]admm.PricedSum{{Sum: admm.Sum{Parts: make([]admm.Part, 1)}}}, 1<<17)
+	})
+	if err := b.intake.onMaterials(b.s.peers.find(peer2), &protocol.Materials{Reports: []*protocol.Report{heavy}}); err == nil || !strings.Contains(err.Error(), "could not have sent") {
+		t.Errorf("a relayed report that is too large for its agent's frame: %v", err)
+	}
+	b.rejects(peer2, &protocol.Lack{Regions: make([]int, 5)}, "its bound is 4")
+	b.rejects(peer2, &protocol.Amendments{List: []*pool.Amendment{{Version: 5}}}, "does not follow")
+	b.rejects(leader1, with(b.run.Round(), func(rd *protocol.Round) { rd.Header.Signature[0]++ }), "signature is not")
+}
+
+// A peer can pass on an old report that will never be filed.
+func TestOnlyTheReportThatAnAgentNamesCountsAsOnItsWay(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Report){
+		"certificate": func(rep *protocol.Report) { rep.Round, rep.Values.Residuals = 5, new(admm.Residuals) },
+		"topology":    func(rep *protocol.Report) { rep.Life, rep.Equivalent = rep.Life+1, protocol.Hash{1} },
+	} {
+		b := ready(t)
+		rep := b.run.Alter(0, change)
+		if b.send(pool.Agent(1), rep); !b.intake.pending(0, rep.Digest()) || b.intake.pending(0, protocol.Hash{2}) {
+			t.Errorf("a report that waits for its %s must count as itself, and as no other", name)
+		}
 	}
 }

@@ -64,7 +64,8 @@ func (ls *links) limits(peer pool.Party) transport.Limits {
 	lim := limitsFrom(peer.Role, ls.self.Role)
 	lim.Uplink, lim.Share, lim.Watch = ls.uplink, "agents", ls.traffic.watch
 	if peer.IsReplica() {
-		lim.Share = peer.String()
+		// A request is a few bytes, so a peer that asks and never reads could fill any queue.
+		lim.Share, lim.MaxQueueBytes = peer.String(), min(lim.MaxQueueBytes, protocol.QueueBytes(ls.pool.Load().Current()))
 	}
 	lim.Admit = func(kind byte, bytes, unfinished int) bool {
 		if bytes <= versionBytes { // a visit begins with that, and it is nothing to hold

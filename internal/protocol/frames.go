@@ -98,6 +98,10 @@ func proofLimit(r *pool.Roster) Limit {
 // nobody else has vouched for them. Honest ones take a small part of it.
 func PeerShare(r *pool.Roster) int { return ceiling(&r.Extents) }
 
+// QueueBytes bounds what may wait to be sent to a replica: 64 MiB at forty regions. History and
+// proofs leave over a third of it for the rounds. A link whose queue overflows is closed.
+func QueueBytes(r *pool.Roster) int { return 8 * ceiling(&r.Extents) }
+
 // longest has the length of the longest frame of each kind that is within bounds.
 type longest []float64
 

@@ -47,6 +47,9 @@ func TestBoundsWaitForAnAmendmentAndNeverShrink(t *testing.T) {
 	if err := protocol.CheckBounds(before, rep); !errors.Is(err, pool.ErrUnknownRoster) {
 		t.Errorf("a report that has overtaken its amendment: %v", err)
 	}
+	if err := protocol.CheckBounds(before, &protocol.Materials{Reports: []*protocol.Report{{Roster: rep.Roster}, {Interval: 1 << 60}}}); !errors.Is(err, pool.ErrUnknownRoster) {
+		t.Errorf("a list that holds such a report: %v", err)
+	}
 	p.Rotate(pool.Agent(1), func(m *pool.Member) { m.Territory.Buses = m.Territory.Buses[:3] })
 	if err := protocol.CheckBounds(p.Pool, rep); err != nil {
 		t.Errorf("a report from before its region shrank: %v", err)
@@ -78,6 +81,10 @@ func TestAFrameIsHeldToItsKindAndItsSender(t *testing.T) {
 	}
 	if protocol.CheckUnfinished(r, 30<<20) != nil || protocol.CheckUnfinished(r, 50<<20) == nil {
 		t.Error("a link has room for a proof and two other frames, and not for five proofs")
+	}
+	for want, frame := range map[string][]byte{"unknown kind": nil, "over its limit": append(protocol.Encode(&protocol.Share{}), make([]byte, 5000)...)} {
+		_, err := protocol.Read(r, frame, agent, pool.ReplicaRole)
+		expect(t, want, err, want)
 	}
 	// A zero takes one byte in a frame, and eight in memory.
 	bids := &admm.Bids{Offers: slices.Repeat([]admm.Bid{{Footprint: make([]float64, 10_000)}}, 100)}

@@ -215,11 +215,7 @@ func (w *walk) checkEntries(entry *shape, list reflect.Value) error {
 }
 
 func (w *walk) checkStruct(s *shape, v reflect.Value) error {
-	if s.roster != nil && !w.early {
-		hash, _ := reflect.TypeAssert[Hash](v.FieldByIndex(s.roster))
-		_, err := w.pool.Roster(hash)
-		w.early = err != nil && !hash.IsZero()
-	}
+	w.noteRoster(s, v)
 	if s.owner != nil && !w.owned {
 		w.own, w.owned = w.all.Of(int(v.FieldByIndex(s.owner).Int())), true
 		defer func() { w.own, w.owned = w.all.Widest, false }()
@@ -230,4 +226,13 @@ func (w *walk) checkStruct(s *shape, v reflect.Value) error {
 		}
 	}
 	return nil
+}
+
+// noteRoster sees whether a struct names a roster that the pool does not hold yet.
+func (w *walk) noteRoster(s *shape, v reflect.Value) {
+	if s.roster != nil {
+		hash, _ := reflect.TypeAssert[Hash](v.FieldByIndex(s.roster))
+		_, err := w.pool.Roster(hash)
+		w.early = w.early || err != nil && !hash.IsZero()
+	}
 }

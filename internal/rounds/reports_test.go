@@ -172,4 +172,9 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 	if filed != 3 {
 		t.Errorf("%d openings of nearly a whole share each were filed", filed)
 	}
+	answer := *b.Newest(0).Report
+	answer.Round++
+	if !b.files(&Report{Report: &answer, Network: opening.Network}, true) {
+		t.Error("its answer counts as another restart")
+	}
 }
