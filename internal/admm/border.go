@@ -69,9 +69,8 @@ func (b *Boundary) checkBorder(e *Equivalent, injectionsMW []float64, priced []L
 			outward = 1
 		}
 		exportMW := tie.MWPerRad*b.angles().At(bus).Minus(far.angles().At(farBus)).Coarse + outward*tie.ShiftMW
-		bound := boundMW(tie.LimitMW, b.giveMW(tie.ID))
-		shadow := b.rated(tie.ID, b.TieShadows[i])
-		if err := checkLimit(tie.ID, outward*exportMW, -bound, bound, shadow, k*signedTieMW/breachWeight(exportMW, shadow, b.LineCap)); err != nil {
+		toleranceMW := k * signedTieMW / breachWeight(exportMW, b.rating(tie.ID).Shadow, b.LineCap)
+		if err := b.checkRating(tie.ID, outward*exportMW, tie.LimitMW, toleranceMW); err != nil {
 			return err
 		}
 		surplusMW[bus] -= exportMW

@@ -109,8 +109,7 @@ func (m *market) measure(u *Update) (*point, fault) {
 	m.supply(p)
 	mismatchMW, sizeMW := m.mismatchMW(p), m.sizesMW(p)
 	worst := m.faultOf(p, mismatchMW, sizeMW)
-	worst.note(m.overloadExcess(p, u, sizeMW), 1, "an overload is not that of the flows", 0)
-	worst.note(m.meterExcess(p, u, sizeMW), 1, "a meter is not its branch's flow", 0)
+	m.checkMeters(&worst, p, u, sizeMW)
 	if len(u.Slices) > 0 {
 		got, want := u.Slices[0].Signals, m.signals(p, mismatchMW)
 		worst.note(got.ErrorMW-want.ErrorMW, m.errorToleranceMW(sizeMW), "it misstates its own error", 0)

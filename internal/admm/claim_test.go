@@ -79,7 +79,10 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 		{"limits gave way", true, func(c *closed) { c.StandIn.SlackMW = maxSlackMW }},
 		{"over its limit", true, func(c *closed) { c.StandIn.Guards[0].HighMW -= slackStepMW }},
 		{"priced at", true, func(c *closed) { c.StandIn.Guards[0].HighMW += 1 }},
-		{"differently", true, func(c *closed) { c.StandIn.Guards[0].LowMW += 99 }},
+		{"priced at", true, func(c *closed) { c.StandIn.Guards[0].LowMW += 99 }},
+		{"priced at", true, func(c *closed) { c.Result.Boundary.Sums[0].HighMW++ }},
+		{"the meter", true, func(c *closed) { c.Result.Boundary.Meters[0].FlowMW += 1e-3 }},
+		{"differently", true, func(c *closed) { c.Result.Priced[0].LowMW += 99 }},
 		{"whole equivalent", true, func(c *closed) {
 			c.StandIn.Guards = append(c.StandIn.Guards, Limit{8, -1e9, 1e9, []Term{{0, 1e9}, {1, -1e9}}})
 		}},
@@ -88,7 +91,7 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.Angles[0] += 1e-12 }},
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.TieShadows[1] = 3; republish(c) }},
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.Binding[0].Shadow += 1e-3; republish(c) }},
-		{"describes a binding line", false, func(c *closed) { c.Report.Watched[0].LowMW++; c.Result.Priced[0].LowMW++; c.StandIn.Guards[0].LowMW++ }},
+		{"describes a binding line", false, func(c *closed) { c.basedOn = resend(t, c.basedOn); c.basedOn.Watched[0].LowMW++ }},
 		{"its injections are", false, func(c *closed) { c.StandIn.InjectionsMW[0] += 1e-6; c.StandIn.InjectionsMW[1] -= 1e-6 }},
 		{"the room", false, func(c *closed) { c.basedOn = resend(t, c.basedOn); c.basedOn.BaseMW[2] += 0.01 }},
 	} {

@@ -174,13 +174,7 @@ func (c Claim) checkPayment(o *grid.Outline, k leeway) error {
 		wantPerH, sizePerH = wantPerH-b.Prices[i]*mw, sizePerH+math.Abs(b.Prices[i]*mw)
 	}
 	for _, l := range c.Result.Priced {
-		shadow, flowMW := b.shadow(l.Branch), l.HighMW+b.giveMW(l.Branch)
-		if shadow < 0 {
-			flowMW = l.LowMW - b.giveMW(l.Branch)
-		}
-		if m := b.Meter(l.Branch); m != nil {
-			flowMW = m.FlowMW
-		}
+		shadow, flowMW := b.shadow(l.Branch), b.Meter(l.Branch).FlowMW
 		rentPerH := shadow * (flowMW - flowOf(l.Terms, b.angles()))
 		wantPerH, sizePerH = wantPerH+rentPerH, sizePerH+math.Abs(rentPerH)
 		tolerance += math.Abs(shadow) * guardedMW
@@ -214,7 +208,7 @@ func (c Claim) checkGuards(o *grid.Outline, k leeway) error {
 		drivenMW[l.From], drivenMW[l.To] = drivenMW[l.From]+l.Weight, drivenMW[l.To]+l.Weight
 	}
 	for _, g := range s.Guards {
-		if err := checkLimit(g.Branch, flowOf(g.Terms, b.angles()), g.LowMW-b.giveMW(g.Branch), g.HighMW+b.giveMW(g.Branch), b.rated(g.Branch, b.shadow(g.Branch)), k*guardedMW); err != nil {
+		if err := b.checkGuard(&g, k*guardedMW); err != nil {
 			return fmt.Errorf("by its stand-in, %w", err)
 		}
 		// No line carries more than all that a boundary angle drives into the

@@ -45,7 +45,7 @@ func (b *Boundary) Listing() Listing {
 		} else {
 			entry.Interface = s.Group
 		}
-		if entry.Shadow != 0 && s.Lister == b.Region {
+		if s.Kind != RatingSum && entry.Shadow != 0 && s.Lister == b.Region {
 			l.Sums = append(l.Sums, entry)
 		}
 	}

@@ -43,6 +43,7 @@ type row struct {
 	input         int // the region that it comes from
 	lowMW, highMW float64
 	shiftMW       float64
+	ratingMW      float64 // of a branch, without its slack
 	heldMW        float64 // the local flow that a guard's bounds leave out
 	terms         []Term
 	start         int     // the bus that terms count from
@@ -87,16 +88,17 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	}
 	for i := range n.ties {
 		t := &n.ties[i]
-		bound := boundMW(tieRating(in, t).LimitMW, branchSlackMW(t.ID, m.slackMW))
+		ratingMW := tieRating(in, t).LimitMW
+		bound := boundMW(ratingMW, branchSlackMW(t.ID, m.slackMW))
 		m.rows = append(m.rows, row{key: rowKey{branch: t.ID}, input: t.ends[0].input, lowMW: -bound, highMW: bound,
-			shiftMW: t.ShiftMW, terms: t.terms, ceiling: ceiling})
+			ratingMW: ratingMW, shiftMW: t.ShiftMW, terms: t.terms, ceiling: ceiling})
 	}
 	for i := range in {
 		m.firstLine = append(m.firstLine, len(m.rows))
 		for _, l := range in[i].lines() {
 			key, giveMW := rowKey{region: in[i].Region, branch: l.Branch}, branchSlackMW(l.Branch, m.slackMW)
 			m.rows = append(m.rows, row{key: key, input: i, lowMW: l.LowMW - giveMW, highMW: l.HighMW + giveMW,
-				heldMW: l.heldMW(), terms: l.Terms, start: n.start[i], ceiling: ceiling})
+				ratingMW: l.ratingMW(), heldMW: l.heldMW(), terms: l.Terms, start: n.start[i], ceiling: ceiling})
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))

@@ -97,7 +97,6 @@ type Slice struct {
 	TieShadows             []float64 // one for each of the equivalent's ties
 	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
 	TakenMW                []float64 // of each of the report's offers, and then of its blocks
-	Over                   Overloads // of the ties and those lines
 	// Curtail has, for each boundary bus, the share by which the held exchanges of its island
 	// give way. It is empty if none does: see curtail.go.
 	Curtail []float64
@@ -252,7 +251,6 @@ func (s *Slice) Code(c *wire.Coder) {
 	wire.Each(c, &s.TieShadows, maxTies, codeMostlyZero)
 	wire.Each(c, &s.LineShadows, maxGuards, codeMostlyZero)
 	wire.Each(c, &s.TakenMW, maxBids, codeMostlyZero)
-	s.Over.Code(c)
 	c.Floats(&s.Curtail)
 	s.Islands.Code(c)
 	s.Pricing.Code(c)

@@ -114,12 +114,8 @@ func (n *interior) checkResult(data *grid.Region, own *Result, k leeway) (inject
 	}
 	injectionsMW = n.spread(angles, b.angles())
 	for l, line := range n.lines {
-		bound := boundMW(line.LimitMW, b.giveMW(line.ID))
-		if err := checkLimit(line.ID, n.flowMW(l, angles), -bound, bound, b.rated(line.ID, b.shadow(line.ID)), k*signedOverloadMW); err != nil {
+		if err := b.checkRating(line.ID, n.flowMW(l, angles), line.LimitMW, k*signedOverloadMW); err != nil {
 			return nil, 0, err
-		}
-		if m := b.Meter(line.ID); m != nil && !within(k*signedOverloadMW, m.FlowMW-n.flowMW(l, angles)) {
-			return nil, 0, fmt.Errorf("the meter of branch %d is not its flow", line.ID)
 		}
 	}
 	flowsMW := map[int]float64{}
@@ -150,8 +146,7 @@ func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) e
 		return errors.New("the boundary values misstate what the stand-in's lines add to an interface")
 	}
 	for _, g := range s.Guards {
-		flowMW := flowOf(g.Terms, own.angles())
-		if err := checkLimit(g.Branch, flowMW, g.LowMW-own.giveMW(g.Branch), g.HighMW+own.giveMW(g.Branch), own.rated(g.Branch, own.shadow(g.Branch)), k*signedOverloadMW); err != nil {
+		if err := own.checkGuard(&g, k*signedOverloadMW); err != nil {
 			return err
 		}
 	}
@@ -213,13 +208,6 @@ func checkResponse(pieces []unit, mw, price, tolerance float64) error {
 		if margin > tolerance && u.clip(mw) < u.MaxMW-step || margin < -tolerance && u.clip(mw) > u.MinMW+step {
 			return fmt.Errorf("%v is not at its best response to its price", u.source)
 		}
-	}
-	return nil
-}
-
-func checkLimit(branch int, flowMW, lowMW, highMW, shadow, toleranceMW float64) error {
-	if breach := breachMW(flowMW, lowMW, highMW, shadow); !within(toleranceMW, breach) {
-		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, breach)
 	}
 	return nil
 }

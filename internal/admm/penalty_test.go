@@ -3,6 +3,7 @@ package admm
 import (
 	"errors"
 	"flag"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -70,11 +71,55 @@ func TestAbsentRegionsKeepTheirShortagesAndTheirLinesGiveWay(t *testing.T) {
 		if err != nil {
 			t.Fatalf("seed %d, round %d: %v", seed, iv.round, err)
 		}
-		overloaded += len(iv.boundaries[data[i].ID].Over)
+		overloaded += len(overloadsIn(&iv.boundaries[data[i].ID].Pricing))
 	}
 	if overloaded == 0 {
 		t.Error("no absent region had an overload")
 	}
+}
+
+// overloadsIn lists the ratings' overloads, of ties too.
+func overloadsIn(p *Pricing) (list Overloads) {
+	for _, s := range p.Sums {
+		if s.Kind == RatingSum && s.OverMW > 0 {
+			list = append(list, Overload{s.Group, s.OverMW})
+		}
+	}
+	return list
+}
+
+// overloaded returns the first sum that has an overload.
+func overloaded(p *Pricing) *PricedSum {
+	return &p.Sums[slices.IndexFunc(p.Sums, func(s PricedSum) bool { return s.OverMW > 0 })]
+}
+
+// pricedRating is a branch's rating, priced from→to.
+func pricedRating(region, branch int, priceCap, shadow, overMW float64) PricedSum {
+	return PricedSum{Sum{RatingSum, branch, 1, []Part{{region, branch, 1}}, 10, priceCap}, shadow, overMW, region}
+}
+
+// price gives a branch's rating a shadow price in all the places where boundary values state it,
+// as a careful liar would.
+func (b *Boundary) price(branch int, shadow float64) {
+	s := b.rating(branch)
+	if s.Shadow == 0 {
+		owner := b.Region
+		if i, isTie := findTie(b.Ties, branch); isTie && !slices.Contains(b.Buses, b.Ties[i].From) {
+			owner = b.Ties[i].Neighbour
+		}
+		s, b.Meters = pricedRating(owner, branch, b.LineCap, 0, 0), append(slices.Clone(b.Meters), Meter{Branch: branch})
+	}
+	s.Shadow, s.Case = math.Abs(shadow), int(math.Copysign(1, shadow))
+	s.Parts = []Part{{s.Parts[0].Region, branch, float64(s.Case)}}
+	b.Sums = append(slices.DeleteFunc(slices.Clone(b.Sums), func(old PricedSum) bool { return old.rank() == branch }), s)
+	slices.SortStableFunc(b.Sums, func(a, b PricedSum) int { return a.rank() - b.rank() })
+	slices.SortFunc(b.Meters, func(a, b Meter) int { return a.Branch - b.Branch })
+	if i, isTie := findTie(b.Ties, branch); isTie {
+		b.TieShadows[i] = shadow
+		return
+	}
+	b.Binding = append(slices.DeleteFunc(b.Binding, func(old Constraint) bool { return old.Branch == branch }), Constraint{branch, shadow})
+	slices.SortFunc(b.Binding, byBranch)
 }
 
 // scarce is the ring with a shortage in region 3, a surplus and an overloaded line in
@@ -95,12 +140,12 @@ func TestViolationsAreListedAndPriced(t *testing.T) {
 	iv := newTestPool().solve(t, data)
 	first := iv.results[1]
 	dumped, over := first.Outputs.Surpluses, first.Boundary.Overloads()
-	if len(dumped) != 1 || dumped[0].Bus != 7 || len(over) != 1 || !within(2*slackMW+spreadMW, dumped[0].MW-10, over.of(8)-5) {
+	if len(dumped) != 1 || dumped[0].Bus != 7 || len(over) != 1 || !within(2*slackMW+spreadMW, dumped[0].MW-10, over[0].MW-5) || over[0].Branch != 8 {
 		t.Errorf("region 1 lists %v and %v", first.Outputs.Surpluses, first.Boundary.Overloads())
 	}
 	wantNear(t, "its penalty", PenaltyPerH(data[0].Penalties, &first.Outputs, first.Boundary.Overloads()), 10*1000+5*100, 0.01)
-	if from, to := iv.boundaries[2], iv.boundaries[3]; len(from.Overloads()) != 1 || len(to.Overloads()) != 0 || !slices.Equal(from.Over, to.Over) {
-		t.Errorf("both ends should know of the tie's overload, and one list it: %v, %v", from.Over, to.Over)
+	if from, to := iv.boundaries[2], iv.boundaries[3]; len(from.Overloads()) != 1 || len(to.Overloads()) != 0 || !slices.Equal(overloadsIn(&from.Pricing), overloadsIn(&to.Pricing)) {
+		t.Errorf("both ends should know of the tie's overload, and one list it: %v, %v", from.Sums, to.Sums)
 	}
 }
 
@@ -144,11 +189,15 @@ func TestALieAboutACapOrAnOverloadContradictsTheReports(t *testing.T) {
 	iv := newTestPool().solve(t, scarce())
 	in, honest := iv.inputs[iv.final-1], iv.updates[iv.final-1]
 	for name, lie := range map[string]func(u *Update){
-		"an overload hidden":   func(u *Update) { u.Slices[1].Over = nil },
-		"an overload inflated": func(u *Update) { u.Slices[1].Over[0].MW += 0.01 },
-		"an overload invented": func(u *Update) { u.Slices[2].Over = append(u.Slices[2].Over, Overload{13, 1e-6}) },
-		"an unknown branch":    func(u *Update) { u.Slices[2].Over = append(u.Slices[2].Over, Overload{99, 1}) },
-		"an overload of zero":  func(u *Update) { u.Slices[1].Over[0].MW = 0 },
+		"an overload hidden":   func(u *Update) { overloaded(&u.Slices[1].Pricing).OverMW = 0 },
+		"an overload inflated": func(u *Update) { overloaded(&u.Slices[1].Pricing).OverMW += 0.01 },
+		"an overload invented": func(u *Update) { u.Slices[2].Sums = append(u.Slices[2].Sums, pricedRating(1, 13, 700, 700, 1e-6)) },
+		"an unknown branch":    func(u *Update) { u.Slices[2].Sums = append(u.Slices[2].Sums, pricedRating(3, 99, 700, 700, 1)) },
+		"an overload inflated at both ends": func(u *Update) {
+			overloaded(&u.Slices[1].Pricing).OverMW += 0.01
+			overloaded(&u.Slices[2].Pricing).OverMW += 0.01
+		},
+		"another rating": func(u *Update) { overloaded(&u.Slices[1].Pricing).HighMW++ },
 		"another cap": func(u *Update) {
 			for i := range u.Slices {
 				u.Slices[i].LineCap++
@@ -168,7 +217,10 @@ func TestALieAboutACapOrAnOverloadContradictsTheReports(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i := range u.Slices {
-			u.Slices[i].LineCap, u.Slices[i].Over = penalties.LinePriceCap, nil
+			u.Slices[i].LineCap = penalties.LinePriceCap
+			for k := range u.Slices[i].Sums {
+				u.Slices[i].Sums[k].Cap, u.Slices[i].Sums[k].OverMW = penalties.LinePriceCap, 0
+			}
 		}
 		if NewSolver(penalties).Check(in, u) != Contradicts {
 			t.Errorf("an update for a cap of %g passed", price)
@@ -190,7 +242,7 @@ func TestAClaimThatMisstatesAViolationIsCaught(t *testing.T) {
 		{0, "has a surplus", func(c *closed) { c.Penalties.SurplusPrice = 0 }},
 		{0, "has a surplus", func(c *closed) { c.Result.Outputs.Surpluses[0].Bus = 3; c.Penalties.SurplusPrice = 1e-6 }},
 		{0, "another cap", func(c *closed) { c.Penalties.LinePriceCap++ }},
-		{1, "does not repeat", func(c *closed) { c.Result.Boundary.Over[0].MW += 1 }},
+		{1, "does not repeat", func(c *closed) { overloaded(&c.Result.Boundary.Pricing).OverMW += 1 }},
 		{1, "does not repeat", func(c *closed) { c.slice = resend(t, c.slice); c.slice.LineCap++ }},
 	} {
 		_, fresh := newTestPool().close(t, scarce(), c.region)
@@ -204,19 +256,32 @@ func TestAClaimThatMisstatesAViolationIsCaught(t *testing.T) {
 
 func TestMalformedViolationsAreRejected(t *testing.T) {
 	iv := newTestPool().solve(t, scarce())
+	unprice := func(b *Boundary) { b.Pricing, b.Binding, b.TieShadows = Pricing{}, nil, []float64{0, 0} }
 	for name, change := range map[string]func(*Result){
 		"no cap": func(r *Result) {
-			r.Boundary.LineCap, r.Boundary.Binding, r.Boundary.TieShadows = 0, nil, []float64{0, 0}
+			r.Boundary.LineCap = 0
+			for k := range r.Boundary.Sums {
+				r.Boundary.Sums[k].Cap = 0
+			}
 		},
-		"a negative cap":         func(r *Result) { r.Boundary.LineCap, r.Boundary.Over = -1, nil },
-		"a huge cap":             func(r *Result) { r.Boundary.LineCap, r.Boundary.Over = 1e9, nil },
-		"a tie above the cap":    func(r *Result) { r.Boundary.TieShadows[0] = 701 },
-		"a line above the cap":   func(r *Result) { r.Boundary.Binding = []Constraint{{2, 701}} },
-		"an unpriced overload":   func(r *Result) { r.Boundary.Over[0].Branch = 11 },
-		"a negative overload":    func(r *Result) { r.Boundary.Over[0].MW = -1 },
-		"an unrounded overload":  func(r *Result) { r.Boundary.Over[0].MW = 1.0 / 3 },
-		"a negative shortage":    func(r *Result) { r.Outputs.Shortages = []Unbalance{{3, -1}} },
-		"surpluses out of order": func(r *Result) { r.Outputs.Surpluses = []Unbalance{{4, 1}, {3, 1}} },
+		"a negative cap":                func(r *Result) { r.Boundary.LineCap = -1; unprice(&r.Boundary) },
+		"a huge cap":                    func(r *Result) { r.Boundary.LineCap = 1e9; unprice(&r.Boundary) },
+		"a tie above the cap":           func(r *Result) { r.Boundary.price(11, 701) },
+		"a line above the cap":          func(r *Result) { r.Boundary.price(2, 701) },
+		"an unpriced overload":          func(r *Result) { r.Boundary.price(12, 699) },
+		"a negative overload":           func(r *Result) { overloaded(&r.Boundary.Pricing).OverMW = -1 },
+		"another cap on one rating":     func(r *Result) { r.Boundary.Sums[0].Cap++ },
+		"a rating under another region": func(r *Result) { r.Boundary.Sums[0].Lister = 9 },
+		"a price with no sum":           func(r *Result) { r.Boundary.TieShadows[0]++ },
+		"a rating with no meter":        func(r *Result) { r.Boundary.Meters = nil },
+		"a rating of two flows":         func(r *Result) { r.Boundary.Sums[0].Parts = append(r.Boundary.Sums[0].Parts, Part{1, 1, 1}) },
+		"a rating twice": func(r *Result) {
+			r.Boundary.Sums = append(r.Boundary.Sums, r.Boundary.Sums[len(r.Boundary.Sums)-1])
+			r.Boundary.TieShadows[1] *= 2
+		},
+		"another region's rating": func(r *Result) { r.Boundary.Sums = append(r.Boundary.Sums, pricedRating(3, 99, 700, 1, 0)) },
+		"a negative shortage":     func(r *Result) { r.Outputs.Shortages = []Unbalance{{3, -1}} },
+		"surpluses out of order":  func(r *Result) { r.Outputs.Surpluses = []Unbalance{{4, 1}, {3, 1}} },
 	} {
 		r := resend(t, iv.results[2])
 		if change(r); r.Validate() == nil {
@@ -227,10 +292,10 @@ func TestMalformedViolationsAreRejected(t *testing.T) {
 		t.Error("a reader passed a shadow price above the cap")
 	}
 	in := iv.inputs[iv.final-1][0]
-	for _, change := range []func(*Slice){func(s *Slice) { s.LineCap = -1 }, func(s *Slice) { s.Over = Overloads{{8, -1}} }} {
+	for _, change := range []func(*Slice){func(s *Slice) { s.LineCap = -1 }, func(s *Slice) { s.Sums = []PricedSum{pricedRating(1, 8, 700, 700, -1)} }} {
 		s := resend(t, &iv.updates[iv.final-1].Slices[0])
 		if change(s); s.validate(in.Equivalent, len(in.Report.Watched), in.Report.Bids.count()) == nil {
-			t.Errorf("a slice passed with a cap of %g and overloads %v", s.LineCap, s.Over)
+			t.Errorf("a slice passed with a cap of %g and sums %v", s.LineCap, s.Sums)
 		}
 	}
 	report := resend(t, in.Report)
@@ -261,7 +326,7 @@ func TestARegionWillNotSignAWrongResultAboutViolations(t *testing.T) {
 		lie    func(*Result)
 	}{
 		"an unknown generator":               {1, func(r *Result) { r.Outputs.Gens = append(r.Outputs.Gens, Output{99, 0}) }},
-		"a hidden overload of a tie":         {2, func(r *Result) { r.Boundary.Over = nil }},
+		"a hidden overload of a tie":         {2, func(r *Result) { overloaded(&r.Boundary.Pricing).OverMW = 0 }},
 		"a shortage where there is no load":  {3, func(r *Result) { r.Outputs.Shortages = append(r.Outputs.Shortages, Unbalance{6, 1e-6}) }},
 		"a surplus where there is no output": {3, func(r *Result) { r.Outputs.Surpluses = []Unbalance{{6, 1e-6}} }},
 	} {
@@ -270,8 +335,11 @@ func TestARegionWillNotSignAWrongResultAboutViolations(t *testing.T) {
 			t.Errorf("a region signed %s", name)
 		}
 	}
-	far := *iv.boundaries[3]
-	far.LineCap, far.Over = 800, nil
+	far := *resend(t, iv.boundaries[3])
+	far.LineCap = 800
+	for k := range far.Sums {
+		far.Sums[k].Cap, far.Sums[k].OverMW = 800, 0
+	}
 	if CheckResult(scarce()[0], iv.results[1], map[int]*Boundary{2: iv.boundaries[2], 3: &far}) == nil {
 		t.Error("a region signed though its neighbour was told another cap")
 	}

@@ -160,7 +160,7 @@ func (m *market) errorMW(p *point, mismatchMW []float64) float64 {
 	for j := range m.rows {
 		r := &m.rows[j]
 		mw := breachMW(m.flowMW(p, j), r.lowMW, r.highMW, p.multipliers[j])
-		if m.soft(j) {
+		if m.capped(j) {
 			mw = m.breachMW(p, j)
 		} else if math.Abs(p.multipliers[j]) >= min(m.ceiling, maxPublishedPrice) { // not a real price, so never the last round
 			mw += 2 * settledOverloadMW
@@ -208,7 +208,6 @@ func (m *market) cut(p *point, signals Signals) *Update {
 			u.Slices[end.input].TieShadows[end.position] = net[len(m.roots)+k]
 		}
 	}
-	m.listOverloads(p, u)
 	return u
 }
 

@@ -38,7 +38,6 @@ type Boundary struct {
 	// with nobody absent must insist that it is the interval's LeastSlackMW.
 	SlackMW float64
 	LineCap float64    // as in the slice; whoever signs must insist that it is the pool's
-	Over    Overloads  // of its lines and of all its ties
 	Islands IslandTies // as in the slice
 	Curtail []float64  // likewise
 	// Curtailed is what those shares take from an absent region's held exchange.
@@ -77,7 +76,6 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	c.Floats(&b.InterfaceLinesMW)
 	codeMostlyZero(c, &b.SlackMW)
 	codeMostlyZero(c, &b.LineCap)
-	b.Over.Code(c)
 	c.Floats(&b.Curtail)
 	b.Curtailed.Code(c)
 	b.Islands.Code(c)
@@ -101,14 +99,14 @@ func (b *Boundary) Validate() error {
 		within(maxAngle, b.Angles...) && within(maxPrice, b.Prices...) && within(maxMultiplier, b.TieShadows...) &&
 		validFine(b.FineAngles, b.Angles) && validFine(b.FinePrices, b.Prices) && validShares(b.Curtail, len(b.Buses)) &&
 		len(b.InterfaceLinesMW) == len(b.Ratings.Interfaces) && within(maxBaseMW, b.InterfaceLinesMW...) &&
-		b.Islands.valid(len(b.Ties)) && validSlack(b.SlackMW) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
+		b.Islands.valid(len(b.Ties)) && validSlack(b.SlackMW) && validCap(b.LineCap) && ascending(b.Binding, func(l Constraint) int { return l.Branch })
 	for _, l := range b.Binding {
 		ok = ok && l.Shadow != 0 && within(maxMultiplier, l.Shadow)
 	}
 	if !ok {
 		return errors.New("boundary values must be sane, one for each bus and tie, with binding lines ascending")
 	}
-	return errors.Join(b.Ratings.validate(b.Ties), b.validateCap(), b.Curtailed.Validate(), b.checkNet())
+	return errors.Join(b.Ratings.validate(b.Ties), b.Curtailed.Validate(), b.checkNet())
 }
 
 // Validate checks the shape of a result from a sender who may be hostile.
@@ -139,7 +137,7 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 func (b *Boundary) Repeats(s *Slice) bool {
 	return b.Elsewhere == s.Elsewhere && slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
 		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) && slices.Equal(b.Curtail, s.Curtail) &&
-		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap && slices.Equal(b.Over, s.Over) &&
+		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap &&
 		b.Pricing.equal(&s.Pricing) && slices.Equal(b.Islands, s.Islands)
 }
 
@@ -148,7 +146,7 @@ func (b *Boundary) Repeats(s *Slice) bool {
 func newBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
-		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Over: s.Over, Curtail: s.Curtail,
+		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Curtail: s.Curtail,
 		Islands: s.Islands, Pricing: s.Pricing, Elsewhere: s.Elsewhere}
 	for i, shadow := range shadows {
 		if shadow != 0 {
@@ -166,20 +164,11 @@ func byBranch(a, b Constraint) int { return a.Branch - b.Branch }
 // fresh outputs, so a dispatch takes its constraints from here. b must be valid.
 func (b *Boundary) Constraints() []Constraint {
 	var list []Constraint
-	add := func(branch int, shadow float64) {
-		if shadow = rounded(b.rated(branch, shadow), stepsPerUnit); shadow != 0 {
-			list = append(list, Constraint{branch, shadow})
+	for _, s := range b.ownRatings() {
+		if shadow := rounded(s.signedShadow(), stepsPerUnit); shadow != 0 {
+			list = append(list, Constraint{s.Group, shadow})
 		}
 	}
-	for _, l := range b.Binding {
-		add(l.Branch, l.Shadow)
-	}
-	for i := range b.Ties {
-		if _, isFrom := ownEnd(b.Buses, &b.Ties[i]); isFrom {
-			add(b.Ties[i].ID, b.TieShadows[i])
-		}
-	}
-	slices.SortFunc(list, byBranch)
 	return list
 }
 

@@ -47,8 +47,9 @@ func TestAHugeShadowPriceOpensNoGapAtABorder(t *testing.T) {
 	// Only tie 13 is left between regions 1 and 3, and it binds. Region 3 is made dearer.
 	cheap, dear := iv.boundaries[1], iv.boundaries[3]
 	shift(dear.Prices, shadow)
-	cheap.TieShadows[1] += math.Copysign(shadow, cheap.TieShadows[1])
-	dear.TieShadows[1] = cheap.TieShadows[1]
+	raised := cheap.TieShadows[1] + math.Copysign(shadow, cheap.TieShadows[1])
+	cheap.price(13, raised)
+	dear.price(13, raised)
 	standIn := iv.standIns[1]
 	if err := CheckStandIn(standIn, cheap, iv.boundaries); err != nil {
 		t.Fatal(err)

@@ -74,7 +74,7 @@ func stir(hash uint64, number int) uint64 {
 // breachWeight is how many times a branch's breach counts against the stopping rule. Two branches that fill
 // together differ only by their slacks, and a leader may choose between them if that is less than the regions
 // allow. So they allow a tenth of a watt, unless the flow is too large for such digits, or the branch is
-// priced at the cap: its overload is rounded to whole watts.
+// priced at the cap: witnesses hold its overload no more finely.
 func breachWeight(flowMW, shadow, lineCap float64) float64 {
 	const most, largeMW = 10, 1e4
 	if lineCap > 0 && math.Abs(shadow) == lineCap {

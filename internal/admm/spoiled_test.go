@@ -38,7 +38,7 @@ func TestASpoiledResultIsDeclinedForWhatIsWrongWithIt(t *testing.T) {
 			b := &r.Boundary
 			b.Buses, b.Angles, b.Prices = append(b.Buses, 99), append(b.Angles, 0), append(b.Prices, 0)
 		}},
-		{"not in service in this region", func(_ *grid.Region, r *Result) { r.Boundary.Binding[0].Branch = 99 }},
+		{"not in service in this region", func(_ *grid.Region, r *Result) { r.Boundary.price(99, 1) }},
 		{"does not list", func(_ *grid.Region, r *Result) { r.Boundary.Ratings.Ties[0].LimitMW = 9999 }},
 		{"does not list", func(_ *grid.Region, r *Result) { r.Boundary.Ties[0].MWPerRad++ }},
 		{"do not follow", func(_ *grid.Region, r *Result) { r.Outputs.Gens[0].Gen++ }},

@@ -56,6 +56,8 @@ func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
 // bounds are the line's rating either way, less that. For a line that a report watches it is 0.
 func (l *Limit) heldMW() float64 { return -(l.LowMW + l.HighMW) / 2 }
 
+func (l *Limit) ratingMW() float64 { return (l.HighMW - l.LowMW) / 2 }
+
 // flowsMW returns the flows, by ID, of the lines that count in the region's interfaces.
 func (s *StandIn) flowsMW(angles sparse.Vector) map[int]float64 {
 	flowsMW := map[int]float64{}
@@ -161,8 +163,8 @@ func (r *Region) standIn(s *state) *StandIn {
 			}
 		}
 	}
-	for _, o := range s.slice.Over {
-		if l, isLine := n.line(o.Branch); isLine {
+	for _, priced := range s.slice.Sums {
+		if l, isLine := n.line(priced.Group); isLine && priced.Kind == RatingSum && priced.OverMW > 0 {
 			add(l, n.terms(l))
 		}
 	}

@@ -2,6 +2,7 @@ package admm
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -12,7 +13,8 @@ import (
 type SumKind uint8
 
 const (
-	// RatingSum is a branch's own rating: a sum of one flow.
+	// RatingSum is a branch's own rating: a sum of one flow. Its group is the branch, and its
+	// case 1 from→to or -1 to→from.
 	RatingSum SumKind = iota
 	// PairSum is a branch's emergency rating after the loss of another. Its group is the branch,
 	// and its case the contingency, with a minus sign if the flow is to→from.
@@ -25,8 +27,9 @@ const (
 // A Sum is a limit on a weighted sum of branch flows, which may lie in several regions.
 // It has one side: a limit both ways is two sums in one group.
 //
-// The sums of a group share one overload, which is bought at Cap like any other bid. So
-// their shadow prices add up to at most Cap, and the auction needs no rule for that.
+// The sums of a group share one overload, which costs Cap. So their shadow prices add up to
+// at most Cap, and to just that if there is an overload. Every check then holds a sum to its
+// limit plus that overload, so an overload can be neither hidden nor invented.
 type Sum struct {
 	Kind        SumKind
 	Group, Case int // with the kind, they name it from one round to the next
@@ -52,17 +55,17 @@ type PricedSum struct {
 	Lister         int // the region under which a dispatch lists it
 }
 
-// A Meter is a branch in a priced sum. The shadow price that a slice or a boundary gives
-// for it is a net one: Shadow, which is that of its own rating, plus each sum's times its weight.
+// A Meter is the flow of a branch that is in a priced sum. The shadow price that a slice or a
+// boundary gives for a branch is a net one: each such sum's, times the branch's weight in it.
 type Meter struct {
-	Branch         int
-	Shadow, FlowMW float64
+	Branch int
+	FlowMW float64
 }
 
 // Pricing is what a region is told of the priced sums that it shares in.
 type Pricing struct {
-	Sums   []PricedSum
-	Meters []Meter // ascending
+	Sums   []PricedSum // the ratings first, ascending
+	Meters []Meter     // ascending
 }
 
 // Code implements wire.Value.
@@ -75,8 +78,8 @@ func (s *Sum) Code(c *wire.Coder) {
 		wire.Uint(c, &p.Branch)
 		c.Float(&p.Weight)
 	})
-	c.Float(&s.HighMW)
-	c.Float(&s.Cap)
+	codeRating(c, &s.HighMW)
+	codeRating(c, &s.Cap)
 }
 
 // Code implements wire.Value.
@@ -92,7 +95,6 @@ func (p *Pricing) Code(c *wire.Coder) {
 	wire.List(c, &p.Sums, maxGuards)
 	wire.Each(c, &p.Meters, maxGuards, func(c *wire.Coder, m *Meter) {
 		wire.Uint(c, &m.Branch)
-		codeMostlyZero(c, &m.Shadow)
 		c.Float(&m.FlowMW)
 	})
 }
@@ -159,29 +161,75 @@ func checkGroup(sums []PricedSum, priceCap float64) (overMW float64, err error) 
 		}
 		shadow, overMW = shadow+s.Shadow, s.OverMW
 	}
-	gap := shadow - priceCap - OverloadRise*overMW
-	if priceCap > 0 && gap > signedPrice || overMW > 0 && (priceCap == 0 || gap < -signedPrice) {
+	aboveCap := priceCap > 0 && shadow > priceCap+OverloadRise*overMW+signedPrice
+	if aboveCap || overMW > 0 && (priceCap == 0 || shadow < priceCap-signedPrice) {
 		return 0, errors.New("is priced above the cap, or overloaded though priced under it")
 	}
 	return overMW, nil
 }
 
-// rated returns the shadow price of a branch's own rating, given its net one.
-func (p *Pricing) rated(branch int, net float64) float64 {
-	if m := p.Meter(branch); m != nil {
-		return m.Shadow
+func (s *Sum) isOneFlow() bool {
+	return (s.Case == 1 || s.Case == -1) && len(s.Parts) == 1 && s.Parts[0].Branch == s.Group && s.Parts[0].Weight == float64(s.Case)
+}
+
+// rank orders the ratings by branch, and before all other sums.
+func (s *Sum) rank() int {
+	if s.Kind == RatingSum {
+		return s.Group
 	}
-	return net
+	return maxID + 1
+}
+
+// rating returns a branch's own rating as it is priced. Its figures are 0 if it is not.
+func (p *Pricing) rating(branch int) PricedSum {
+	if i, ok := slices.BinarySearchFunc(p.Sums, branch, func(s PricedSum, branch int) int { return s.rank() - branch }); ok {
+		return p.Sums[i]
+	}
+	return PricedSum{}
+}
+
+// signedShadow is a rating's or an interface's shadow price, as a dispatch lists it.
+func (s PricedSum) signedShadow() float64 { return float64(s.Case) * s.Shadow }
+
+// ratingBreachMW is how far a branch's flow is beyond its rating, its slack and its overload or, if the rating
+// is priced, how far from them. A rating of 0 is none.
+func (p *Pricing) ratingBreachMW(branch int, flowMW, ratingMW, slackMW float64) float64 {
+	priced := p.rating(branch)
+	bound := boundMW(ratingMW, branchSlackMW(branch, slackMW)+priced.OverMW)
+	mw := breachMW(flowMW, -bound, bound, priced.signedShadow())
+	if priced.Shadow != 0 {
+		mw = max(mw, math.Abs(priced.HighMW-ratingMW))
+	}
+	return mw
+}
+
+// checkRating holds a branch to its rating, and its meter to its flow.
+func (b *Boundary) checkRating(branch int, flowMW, ratingMW, toleranceMW float64) error {
+	if mw := b.ratingBreachMW(branch, flowMW, ratingMW, b.SlackMW); !within(toleranceMW, mw) {
+		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, mw)
+	}
+	if m := b.Meter(branch); m != nil && !within(toleranceMW+10*step, m.FlowMW-flowMW) {
+		return fmt.Errorf("the meter of branch %d is not its flow", branch)
+	}
+	return nil
+}
+
+// checkGuard is checkRating for a line of an absent region.
+func (b *Boundary) checkGuard(g *Limit, toleranceMW float64) error {
+	return b.checkRating(g.Branch, flowOf(g.Terms, b.angles())+g.heldMW(), g.ratingMW(), toleranceMW)
 }
 
 // validate checks the ranges of figures from a sender who may be hostile.
 func (p *Pricing) validate() error {
 	ok := ascending(p.Meters, func(m Meter) int { return m.Branch })
 	for _, m := range p.Meters {
-		ok = ok && within(maxMultiplier, m.Shadow) && within(maxBaseMW, m.FlowMW)
+		ok = ok && within(maxBaseMW, m.FlowMW)
 	}
-	for _, s := range p.Sums {
-		ok = ok && (s.Kind == PairSum || s.Kind == InterfaceSum) && within(maxMWPerRad, s.HighMW) && validCap(s.Cap) &&
+	for i, s := range p.Sums {
+		if s.Kind == RatingSum {
+			ok = ok && s.isOneFlow() && (i == 0 || p.Sums[i-1].Kind == RatingSum && p.Sums[i-1].Group < s.Group)
+		}
+		ok = ok && s.Kind <= InterfaceSum && within(maxMWPerRad, s.HighMW) && validCap(s.Cap) &&
 			s.Shadow > 0 && s.Shadow <= maxMultiplier && s.OverMW >= 0 && s.OverMW <= maxUnitMW &&
 			!slices.ContainsFunc(s.Parts, func(p Part) bool { return !within(maxMWPerRad, p.Weight) })
 	}
@@ -191,37 +239,60 @@ func (p *Pricing) validate() error {
 	return nil
 }
 
-// checkNet sees that each metered branch's net shadow price is what its sums make it. Whether
-// those are real is for the checks of their kind, so each must be one that those will look at.
+// checkNet sees that each branch's net shadow price is what its sums make it, and that each rating
+// keeps to the cap. Whether a sum is real is for the checks of its kind, so it must be one that those will look at.
 func (b *Boundary) checkNet() error {
 	if err := b.Pricing.validate(); err != nil {
 		return err
 	}
 	net := map[int]float64{}
-	for _, m := range b.Meters {
-		net[m.Branch] = m.Shadow
-	}
 	for _, s := range b.Sums {
-		if s.Kind == InterfaceSum && b.interfaceAt(s.Group) < 0 {
-			return errors.New("an interface is priced in a region that has no part in it")
-		}
+		own := s.Kind == InterfaceSum && b.interfaceAt(s.Group) >= 0
 		for _, p := range s.Parts {
 			if _, isTie := findTie(b.Ties, p.Branch); isTie || p.Region == b.Region {
 				if b.Meter(p.Branch) == nil {
 					return errors.New("a branch in a priced sum has no meter")
 				}
 				net[p.Branch] += float64(p.Weight * s.Shadow)
+				own = own || s.Kind != InterfaceSum
+			}
+		}
+		if !own {
+			return errors.New("a sum is priced in a region that has no part in it")
+		}
+		if s.Kind == RatingSum {
+			if err := b.checkPricedRating(s); err != nil {
+				return err
 			}
 		}
 	}
-	for branch, want := range net {
-		got := b.shadow(branch)
-		if i, isTie := findTie(b.Ties, branch); isTie {
-			got = b.TieShadows[i]
+	for i, t := range b.Ties {
+		net[t.ID] -= b.TieShadows[i]
+	}
+	for _, l := range b.Binding {
+		net[l.Branch] -= l.Shadow
+	}
+	for _, unexplained := range net {
+		if unexplained != 0 {
+			return errors.New("a branch's net shadow price is not that of its sums")
 		}
-		if got != want {
-			return errors.New("a branch's net shadow price is not that of its rating and its sums")
+	}
+	return nil
+}
+
+// checkPricedRating checks all of a priced rating but its limit and its flow: see checkRating.
+func (b *Boundary) checkPricedRating(s PricedSum) error {
+	if _, err := checkGroup([]PricedSum{s}, b.LineCap); err != nil || s.Cap != b.LineCap {
+		return errors.New("no shadow price may be above the cap, and an overloaded branch must be priced at it")
+	}
+	owner := b.Region
+	if i, isTie := findTie(b.Ties, s.Group); isTie {
+		if _, isFrom := ownEnd(b.Buses, &b.Ties[i]); !isFrom {
+			owner = b.Ties[i].Neighbour
 		}
+	}
+	if s.Lister != owner || s.Parts[0].Region != owner {
+		return errors.New("a priced rating must be listed under the region of its branch's From end")
 	}
 	return nil
 }
@@ -364,18 +435,50 @@ func (m *market) sumMW(p *point, s *sumRow) (mw float64) {
 	return mw
 }
 
+// ratingSum returns the side of the rating in row j that a multiplier prices.
+//
+// A market has thousands of ratings, and few bind. So both sides of one share their branch's row, whose
+// multiplier stops at the cap. That is the same as buying an overload, since only one side can have one.
+func (m *market) ratingSum(j int, multiplier float64) *sumRow {
+	r, side := &m.rows[j], math.Copysign(1, multiplier)
+	owner := r.input
+	if j < m.firstLine[0] { // a tie is its From end's
+		owner = m.owner(r.terms[0].Bus)
+	}
+	part := Part{m.in[owner].Region, r.key.branch, side}
+	return &sumRow{&Sum{RatingSum, r.key.branch, int(side), []Part{part}, r.ratingMW, m.LinePriceCap}, []int{j}, m.inputsOf(j), -1}
+}
+
+// overloadMW is how far row j gives way at a point.
+func (m *market) overloadMW(p *point, j int) float64 {
+	r := &m.rows[j]
+	switch {
+	case r.sum != nil && r.sum.overload >= 0:
+		return m.overMW(p.takenMW)[r.sum.overload]
+	case m.capped(j) && math.Abs(p.multipliers[j]) == r.ceiling:
+		flowMW := m.flowMW(p, j)
+		return min(breachMW(flowMW, r.lowMW, r.highMW, 0), breachMW(flowMW, r.lowMW, r.highMW, p.multipliers[j]), maxUnitMW)
+	}
+	return 0
+}
+
+// capped reports whether row j gives way at its ceiling, and that is a real price.
+func (m *market) capped(j int) bool {
+	return j >= len(m.roots) && m.rows[j].sum == nil && m.rows[j].ceiling == m.LinePriceCap
+}
+
 // pricing returns what each region is told of a point's sums.
 func (m *market) pricing(p *point) []Pricing {
 	all, metered := make([]Pricing, len(m.in)), map[int]bool{}
-	for j := m.firstSum(); j < len(m.rows); j++ {
+	for j := len(m.roots); j < len(m.rows); j++ {
 		if p.multipliers[j] == 0 {
 			continue
 		}
-		s := m.rows[j].sum
-		priced := PricedSum{Sum: *s.Sum, Shadow: p.multipliers[j], Lister: s.lister(m.in[m.rows[j].input].Region)}
-		if s.overload >= 0 {
-			priced.OverMW = m.overMW(p.takenMW)[s.overload]
+		s, shadow := m.rows[j].sum, p.multipliers[j]
+		if s == nil {
+			s, shadow = m.ratingSum(j, shadow), math.Abs(shadow)
 		}
+		priced := PricedSum{Sum: *s.Sum, Shadow: shadow, OverMW: m.overloadMW(p, j), Lister: s.lister(m.in[m.rows[j].input].Region)}
 		for _, i := range s.told {
 			all[i].Sums = append(all[i].Sums, priced)
 		}
@@ -385,52 +488,63 @@ func (m *market) pricing(p *point) []Pricing {
 	}
 	for j := range metered {
 		for _, i := range m.inputsOf(j) {
-			all[i].Meters = append(all[i].Meters, Meter{m.rows[j].key.branch, p.multipliers[j], m.branchMW(p, j)})
+			all[i].Meters = append(all[i].Meters, Meter{m.rows[j].key.branch, m.branchMW(p, j)})
 		}
 	}
 	for i := range all {
+		slices.SortStableFunc(all[i].Sums, func(a, b PricedSum) int { return a.rank() - b.rank() })
 		slices.SortFunc(all[i].Meters, func(a, b Meter) int { return a.Branch - b.Branch })
 	}
 	return all
 }
 
-// readSums turns a point's net multipliers into its rows' own, and reports whether the
-// slices say of the sums just what that point does. It leaves the meters' flows to meterExcess.
+// readSums takes a point's multipliers from the sums that an update prices, and reports whether the slices
+// say just what that point does. The point holds their net shadow prices until then. Flows are for checkMeters.
 func (m *market) readSums(p *point, u *Update) bool {
-	net := slices.Clone(p.multipliers[:m.firstSum()])
-	m.eachBranch(func(j, input int) { p.multipliers[j] = u.Slices[input].rated(m.rows[j].key.branch, net[j]) })
-	told := map[rowKey]*PricedSum{}
+	stated := slices.Clone(p.multipliers[:m.firstSum()])
+	told := map[rowKey]PricedSum{}
 	for i := range u.Slices {
-		for k := range u.Slices[i].Sums {
-			told[u.Slices[i].Sums[k].key()] = &u.Slices[i].Sums[k]
+		for _, s := range u.Slices[i].Sums {
+			told[s.key()] = s
 		}
 	}
-	for j := m.firstSum(); j < len(m.rows); j++ {
-		if priced := told[m.rows[j].key]; priced != nil {
+	for j := len(m.roots); j < len(m.rows); j++ {
+		r := &m.rows[j]
+		if r.sum == nil {
+			p.multipliers[j] = u.Slices[r.input].rating(r.key.branch).signedShadow()
+		} else if priced, ok := told[r.key]; ok {
 			p.multipliers[j] = priced.Shadow
-			if g := m.rows[j].sum.overload; g >= 0 {
-				m.overMW(p.takenMW)[g] = priced.OverMW
+			if r.sum.overload >= 0 {
+				m.overMW(p.takenMW)[r.sum.overload] = priced.OverMW
 			}
 		}
 	}
-	ok := slices.Equal(m.net(p.multipliers), net)
+	same := func(got, want PricedSum) bool {
+		if want.Kind == RatingSum {
+			want.OverMW = told[want.key()].OverMW
+		}
+		return got.Equal(want)
+	}
+	ok := slices.Equal(m.net(p.multipliers), stated)
 	for i, want := range m.pricing(p) {
 		got := &u.Slices[i]
-		ok = ok && slices.EqualFunc(got.Sums, want.Sums, PricedSum.Equal) &&
-			slices.EqualFunc(got.Meters, want.Meters, func(a, b Meter) bool { return a.Branch == b.Branch && a.Shadow == b.Shadow })
+		ok = ok && slices.EqualFunc(got.Sums, want.Sums, same) &&
+			slices.EqualFunc(got.Meters, want.Meters, func(a, b Meter) bool { return a.Branch == b.Branch })
 	}
 	return ok
 }
 
-// meterExcess measures, in tolerances, how far an update's meters are from its point's flows.
-func (m *market) meterExcess(p *point, u *Update, size *sizes) float64 {
-	var worst fault
-	m.eachBranch(func(j, input int) {
-		if meter := u.Slices[input].Meter(m.rows[j].key.branch); meter != nil {
-			worst.note(meter.FlowMW-m.branchMW(p, j), step+relativeError*(size.total+size.rows[j]), "", input)
+// checkMeters sees that an update's meters, and its ratings' overloads, are those of its point's flows.
+func (m *market) checkMeters(worst *fault, p *point, u *Update, size *sizes) {
+	for j := len(m.roots); j < m.firstSum(); j++ {
+		branch, toleranceMW := m.rows[j].key.branch, step/10+relativeError*(size.total+size.rows[j])
+		for _, i := range m.inputsOf(j) {
+			if meter := u.Slices[i].Meter(branch); meter != nil {
+				worst.note(meter.FlowMW-m.branchMW(p, j), toleranceMW, "a meter is not its branch's flow", i)
+				worst.note(u.Slices[i].rating(branch).OverMW-m.overloadMW(p, j), toleranceMW, "an overload is not that of the flows", i)
+			}
 		}
-	})
-	return worst.excess
+	}
 }
 
 // checkOverloads is checkBids for the groups' overloads.

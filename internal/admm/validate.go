@@ -204,5 +204,5 @@ func (s *Slice) validate(e *Equivalent, lines, bids int) error {
 		!within(maxMoney, s.Eps, s.ErrorMW) || !within(maxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {
 		return errors.New("a number in the slice is out of range")
 	}
-	return errors.Join(s.Over.Validate(), s.Pricing.validate())
+	return s.Pricing.validate()
 }

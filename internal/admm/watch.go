@@ -42,10 +42,9 @@ func (r *Region) inspectLines(from *state, slice *Slice, angles sparse.Vector) (
 	}
 	rounding := 1.0 // absurd flows leave no digits for a watt
 	for l, line := range n.lines {
-		flow, bound := n.flowMW(l, angles), boundMW(line.LimitMW, slice.giveMW(line.ID))
-		shadow := slice.rated(line.ID, shadows[l])
-		mw := breachMW(flow, -bound, bound, shadow) * breachWeight(flow, shadow, slice.LineCap)
-		worstMW, loading[l] = max(worstMW, mw), math.Abs(flow)/bound
+		flow, priced := n.flowMW(l, angles), slice.rating(line.ID)
+		mw := slice.ratingBreachMW(line.ID, flow, line.LimitMW, slice.SlackMW) * breachWeight(flow, priced.Shadow, slice.LineCap)
+		worstMW, loading[l] = max(worstMW, mw), math.Abs(flow)/boundMW(line.LimitMW, priced.OverMW)
 		rounding = min(max(rounding, math.Abs(flow)/1e5), 100)
 	}
 	return worstMW / rounding, shadows, loading

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -64,7 +63,7 @@ func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
 func TestEveryAgentChecksALoneAbsentRegion(t *testing.T) {
 	for reason, change := range map[string]func(*protocol.Draft){
 		"out of balance":             func(d *protocol.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
-		"stand-in does not guard":    func(d *protocol.Draft) { d.Boundaries[2].Binding = []admm.Constraint{{Branch: 7, Shadow: 3}} },
+		"stand-in does not guard":    func(d *protocol.Draft) { pooltest.PriceLine(&d.Boundaries[2], 7, 3) },
 		"not held as it last signed": func(d *protocol.Draft) { d.Parts[2].Outputs.Gens[0].MW = 199 },
 	} {
 		b := readyWithout(t, 3).close()

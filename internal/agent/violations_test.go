@@ -32,7 +32,7 @@ func TestTheAgentDeclinesLiesAboutItsOwnViolations(t *testing.T) {
 		"do not follow from the boundary values": func(res *protocol.Result) {
 			res.Outputs.Shortages[0].MW, res.Outputs.Shortages[1].MW = 1, 4
 		},
-		"branch 1": func(res *protocol.Result) { res.Boundary.Over[0].MW = 1 },
+		"branch 1": func(res *protocol.Result) { res.Boundary.Sums[0].OverMW = 1 },
 	} {
 		b := strained(t)
 		b.run.Alter(0, func(rep *protocol.Report) { change(rep.Result) })
@@ -55,7 +55,7 @@ func TestTheAgentDeclinesLiesAboutItsOwnViolations(t *testing.T) {
 func TestAnAuditorDeclinesLiesAboutAnAbsentRegionsViolations(t *testing.T) {
 	for reason, change := range map[string]func(*protocol.Draft){
 		"not those of its boundary values": func(d *protocol.Draft) { d.Parts[2].Overloads = nil },
-		"branch 3":                         func(d *protocol.Draft) { d.Boundaries[2].Over[0].MW, d.Parts[2].Overloads[0].MW = 1, 1 },
+		"branch 3":                         func(d *protocol.Draft) { d.Boundaries[2].Sums[0].OverMW, d.Parts[2].Overloads[0].MW = 1, 1 },
 		"not held as it last signed":       func(d *protocol.Draft) { d.Parts[2].Outputs.Shortages = nil },
 		"cap":                              func(d *protocol.Draft) { d.Boundaries[2].LineCap++ },
 	} {

@@ -1,7 +1,9 @@
 package pooltest
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/musig"
@@ -112,4 +114,17 @@ func (p *Pool) Recipients(h *protocol.Header, regions ...int) (received protocol
 		received.Shares = append(received.Shares, protocol.SingleShare{Position: position, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
 	}
 	return received
+}
+
+// PriceLine gives a line a shadow price in every place where boundary values state one, as a careful
+// liar would. It must have none yet.
+func PriceLine(b *admm.Boundary, branch int, shadow float64) {
+	parts := []admm.Part{{Region: b.Region, Branch: branch, Weight: 1}}
+	rating := admm.PricedSum{Sum: admm.Sum{Group: branch, Case: 1, Parts: parts, HighMW: 1, Cap: b.LineCap}, Shadow: shadow, Lister: b.Region}
+	b.Sums = append(slices.Clone(b.Sums), rating)
+	b.Meters = append(slices.Clone(b.Meters), admm.Meter{Branch: branch, FlowMW: 1})
+	b.Binding = append(slices.Clone(b.Binding), admm.Constraint{Branch: branch, Shadow: shadow})
+	slices.SortStableFunc(b.Sums, func(s, t admm.PricedSum) int { return cmp.Or(cmp.Compare(s.Kind, t.Kind), s.Group-t.Group) })
+	slices.SortFunc(b.Meters, func(m, n admm.Meter) int { return m.Branch - n.Branch })
+	slices.SortFunc(b.Binding, func(c, d admm.Constraint) int { return c.Branch - d.Branch })
 }

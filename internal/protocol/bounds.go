@@ -202,7 +202,6 @@ var bounds = map[reflect.Type]fields{
 		"Curtail":                             {buses},
 		"LineShadows":                         {lines},
 		"TakenMW":                             {bids},
-		"Over":                                {branches},
 		"Watch":                               {branches, anID},
 	},
 	reflect.TypeFor[admm.IslandTie]():  {"RootRegion RootBus Depth": {anID}},
@@ -247,7 +246,6 @@ var bounds = map[reflect.Type]fields{
 		"Curtail Curtailed":                   {buses},
 		"Binding":                             {lines},
 		"InterfaceLinesMW":                    {atMost(grid.MaxInterfaces)},
-		"Over":                                {branches},
 	},
 
 	// Amendments. Package pool holds them to more, once a quorum's consents have been checked.

@@ -221,7 +221,7 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 		{"all alike", func(rd round) { rd.Draft.Boundaries[2].SlackMW += 0.001 }},
 		{"at region 3", func(rd round) { rd.Draft.Boundaries[2].Angles = nil }},
 		{"not held", func(rd round) { rd.Draft.Parts[2].Outputs.CostPerH = 1 }},
-		{"does not guard", func(rd round) { rd.Draft.Boundaries[2].Binding = []admm.Constraint{{Branch: 7, Shadow: 1}} }},
+		{"does not guard", func(rd round) { pooltest.PriceLine(&rd.Draft.Boundaries[2], 7, 1) }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Endorsements[0][0]++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Region++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Covered++ }},

@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/pooltest"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -110,7 +111,7 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"needs sane bounds", func(rep report) { rep.Result.StandIn.Guards = []admm.Limit{{Branch: 99}} }},
 		{"another network", func(rep report) {
 			for branch := range len(lines) + 1 {
-				rep.Result.Boundary.Binding = append(rep.Result.Boundary.Binding[:branch], admm.Constraint{Branch: branch + 1, Shadow: 1})
+				pooltest.PriceLine(&rep.Result.Boundary, 100+branch, 1)
 			}
 		}},
 	}...)

@@ -242,8 +242,9 @@ func shiftPayment(d *protocol.Draft, position int) {
 // halveOverloads reports whether the update had any.
 func halveOverloads(u *admm.Update) (had bool) {
 	for _, s := range u.Slices {
-		for i := range s.Over {
-			s.Over[i].MW, had = math.Ceil(s.Over[i].MW*1e6/2)/1e6, true
+		for i := range s.Sums {
+			had = had || s.Sums[i].OverMW > 0
+			s.Sums[i].OverMW /= 2
 		}
 	}
 	return had

@@ -97,16 +97,21 @@ func TestLeaderThatLiesAboutAnAbsentRegionsViolationsLosesItsTurn(t *testing.T) 
 func TestAgentThatLiesAboutScarcityIsLeftOut(t *testing.T) {
 	t.Parallel()
 	// This report agrees with itself, though not with its round, so it is no proof.
-	unproven := altering("an inflated overload of a tie", func(res *protocol.Result) { res.Boundary.Over[len(res.Boundary.Over)-1].MW = 50 })
+	unproven := altering("an inflated overload of a tie", func(res *protocol.Result) { res.Boundary.Sums[len(res.Boundary.Sums)-1].OverMW = 50 })
 	for _, harm := range []Harm{
 		altering("a hidden shortage", func(res *protocol.Result) { res.Outputs.Shortages = nil }),
 		altering("a shortage where power is cheaper", func(res *protocol.Result) { res.Outputs.Shortages[0].Bus = res.Outputs.Prices[0].Bus }),
 		altering("an invented surplus", func(res *protocol.Result) {
 			res.Outputs.Surpluses, res.Outputs.Shortages[0].MW = []admm.Unbalance{{Bus: res.Outputs.Prices[0].Bus, MW: 1}}, 3.5
 		}),
-		altering("a hidden overload", func(res *protocol.Result) { res.Boundary.Over = res.Boundary.Over[1:] }),
+		altering("a hidden overload", func(res *protocol.Result) { res.Boundary.Sums[0].OverMW = 0 }),
 		unproven,
-		altering("another cap", func(res *protocol.Result) { res.Boundary.LineCap, res.Boundary.Over = 3000, nil }),
+		altering("another cap", func(res *protocol.Result) {
+			res.Boundary.LineCap = 3000
+			for i := range res.Boundary.Sums {
+				res.Boundary.Sums[i].Cap, res.Boundary.Sums[i].OverMW = 3000, 0
+			}
+		}),
 	} {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
