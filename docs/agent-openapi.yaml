@@ -205,6 +205,13 @@ components:
           description: "Every change to the region's file that holds in the interval: those of earlier intervals too, and of the files."
           allOf: [{$ref: "#/components/schemas/Inputs"}]
 
+    Reference:
+      description: |
+        A bus, generator or branch, by its number or by its name in the region's file. Capitals do not count, and
+        `Harbour (101-2)` may also be called `Harbour` or `101-2`. A name that two things share is an error.
+        Inputs are stored, and read back, by number.
+      oneOf: [{type: integer}, {type: string}]
+
     Inputs:
       type: object
       description: No list may have two entries for one bus, generator, branch or interface.
@@ -212,7 +219,7 @@ components:
       properties:
         loads:
           type: array
-          items: {type: object, additionalProperties: false, required: [bus, mw], properties: {bus: {type: integer}, mw: {type: number}}}
+          items: {type: object, additionalProperties: false, required: [bus, mw], properties: {bus: {$ref: "#/components/schemas/Reference"}, mw: {type: number}}}
         offers:
           type: array
           description: Producing P MW costs c2·P² + c1·P an hour, and a constant that the region's file gives. Without both c2 and c1, only the limits change.
@@ -220,11 +227,11 @@ components:
             type: object
             additionalProperties: false
             required: [gen, pmin, pmax]
-            properties: {gen: {type: integer}, pmin: {type: number}, pmax: {type: number}, c2: {type: number}, c1: {type: number}}
+            properties: {gen: {$ref: "#/components/schemas/Reference"}, pmin: {type: number}, pmax: {type: number}, c2: {type: number}, c1: {type: number}}
         curves:
           type: array
           description: A curve replaces a generator's cost, even a c2 and c1 of the same interval. It sets no limits.
-          items: {type: object, additionalProperties: false, required: [gen, points], properties: {gen: {type: integer}, points: {$ref: "#/components/schemas/Curve"}}}
+          items: {type: object, additionalProperties: false, required: [gen, points], properties: {gen: {$ref: "#/components/schemas/Reference"}, points: {$ref: "#/components/schemas/Curve"}}}
         ramps:
           type: array
           description: In MW a minute; 0 means no limit. They count only if the pool's settings have `ramp_minutes`.
@@ -232,18 +239,18 @@ components:
             type: object
             additionalProperties: false
             required: [gen, up, down]
-            properties: {gen: {type: integer}, up: {type: number, minimum: 0}, down: {type: number, minimum: 0}}
+            properties: {gen: {$ref: "#/components/schemas/Reference"}, up: {type: number, minimum: 0}, down: {type: number, minimum: 0}}
         telemetry:
           type: array
           description: A generator's measured output, from which it ramps in this interval alone. Without it, it ramps from the dispatch in force.
-          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, mw: {type: number}}}
+          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {$ref: "#/components/schemas/Reference"}, mw: {type: number}}}
         outages:
           type: array
           items:
             type: object
             additionalProperties: false
             required: [branch, status]
-            properties: {branch: {type: integer}, status: {type: boolean, description: True puts it back in service.}}
+            properties: {branch: {$ref: "#/components/schemas/Reference"}, status: {type: boolean, description: True puts it back in service.}}
         ratings:
           type: array
           description: The normal and the emergency rating, in MW. One that is left out stays, and 0 means no limit. Of a tie's two ends, the lower holds.
@@ -251,7 +258,7 @@ components:
             type: object
             additionalProperties: false
             required: [branch]
-            properties: {branch: {type: integer}, rate_a: {type: number, minimum: 0}, rate_c: {type: number, minimum: 0}}
+            properties: {branch: {$ref: "#/components/schemas/Reference"}, rate_a: {type: number, minimum: 0}, rate_c: {type: number, minimum: 0}}
         interfaces:
           type: array
           description: Limits for interfaces that the region's file lists. One that is left out stays. The two may not cross, now or in a later interval.
@@ -325,10 +332,10 @@ components:
         load_mw: {type: number}
         generators:
           type: array
-          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, mw: {type: number}}}
+          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, name: {type: string}, mw: {type: number}}}
         buses:
           type: array
-          items: {type: object, additionalProperties: false, required: [bus, lmp], properties: {bus: {type: integer}, lmp: {type: number}}}
+          items: {type: object, additionalProperties: false, required: [bus, lmp], properties: {bus: {type: integer}, name: {type: string}, lmp: {type: number}}}
         constraints:
           type: array
           description: A shadow price is positive if the branch binds from→to.
@@ -336,7 +343,7 @@ components:
             type: object
             additionalProperties: false
             required: [branch, shadow_price]
-            properties: {branch: {type: integer}, shadow_price: {type: number}}
+            properties: {branch: {type: integer}, name: {type: string}, shadow_price: {type: number}}
         violations:
           type: array
           description: |
@@ -378,6 +385,7 @@ components:
               {gen: {type: integer}, bus: {type: integer}, in_service: {type: boolean}, pmin: {type: number}, pmax: {type: number},
                c2: {type: number}, c1: {type: number}, c0: {type: number}, curve: {$ref: "#/components/schemas/Curve"},
                ramp_up: {type: number}, ramp_down: {type: number}, telemetry_mw: {type: number},
+               needs_offer: {type: boolean, description: Neither the case nor an input has given it a cost.},
                mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}, low_mw: {type: number}, high_mw: {type: number}}
         buses:
           type: array

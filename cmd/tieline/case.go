@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,10 +14,49 @@ import (
 	"tieline.dev/tieline/internal/workload"
 )
 
-// addIgnoreFlag belongs to every command that reads a case.
-func addIgnoreFlag(cmd *cobra.Command, load *workload.Options) {
+// addCaseFlags belong to every command that reads a case.
+func addCaseFlags(cmd *cobra.Command, load *workload.Options) {
 	cmd.Flags().StringSliceVar(&load.IgnoreTables, "ignore-table", nil,
 		"read the case as if it lacked these `tables`: "+strings.Join(grid.UnmodelledTables, ", "))
+	cmd.Flags().Var(ratingFlag{&load.NormalRating}, "normal-rating", "which `rating` of a RAW file limits a branch: A, B, C or 1 to 12 (default A)")
+	cmd.Flags().Var(ratingFlag{&load.EmergencyRating}, "emergency-rating", "which `rating` limits it after a contingency (default C)")
+}
+
+// A ratingFlag chooses one of a branch's ratings, which version 33 letters and later ones number.
+type ratingFlag struct{ number *int }
+
+func (ratingFlag) String() string { return "" }
+func (ratingFlag) Type() string   { return "rating" }
+
+func (f ratingFlag) Set(text string) error {
+	n, _ := strconv.Atoi(text)
+	if letter := slices.Index([]string{"A", "B", "C"}, strings.ToUpper(text)); letter >= 0 {
+		n = letter + 1
+	}
+	if n < 1 {
+		return errors.New("a rating is A, B, C or a number from 1")
+	}
+	*f.number = n
+	return nil
+}
+
+// loadPricedWorkload is loadWorkload for a command that has no other source of offers.
+func loadPricedWorkload(path string, load workload.Options) (*workload.Workload, error) {
+	w, err := loadWorkload(path, load)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.CheckPriced(); err != nil {
+		return nil, fmt.Errorf("%s: %w: put the case in a folder, as case.m or case.raw, with an offers.csv or curves.csv for interval 1", path, err)
+	}
+	return w, nil
+}
+
+// warnOfMissingCosts is for commands that hand a case to a running pool, which can take offers later.
+func warnOfMissingCosts(cmd *cobra.Command, missing error) {
+	if missing != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Note: %v. A region sits out until its agent has an offer for each unit in service.\n", missing)
+	}
 }
 
 // loadWorkload reads a workload or a case. Its errors name the flag that would help.

@@ -31,7 +31,7 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 			if options.Out == "" {
 				return errors.New("say where to write the results, with --out DIR")
 			}
-			w, err := loadWorkload(args[0], load)
+			w, err := loadPricedWorkload(args[0], load)
 			if err != nil {
 				return err
 			}
@@ -50,7 +50,7 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see docs/record.md)")
 	f.BoolVar(&options.Quiet, "record-quietly", false, "a record for timing: no extra reads, no debug logs, and frames are described after the run")
 	f.BoolVar(&options.Keep, "keep", false, "leave the pool's keys and disks in the result folder")
-	addIgnoreFlag(cmd, &load)
+	addCaseFlags(cmd, &load)
 	return cmd
 }
 

@@ -30,7 +30,8 @@ func poolInitCommand() *cobra.Command {
 		Use:   "init DIR",
 		Short: "Make a whole pool in one folder, to try it out",
 		Long: `Make the folders of every replica and agent in DIR, from a workload, a MATPOWER
-case or the synthetic Westmark grid. Each region gets its own part of the loads,
+or PSS/E RAW case, or the synthetic Westmark grid.
+Each region gets its own part of the loads,
 offers and outages. 'tieline up DIR' then runs them all.
 
 The pool has the default penalty prices, unless you ask for --hard-limits. A workload
@@ -46,6 +47,7 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 				return err
 			}
 			warnOfDroppedAngles(cmd, w)
+			warnOfMissingCosts(cmd, w.CheckPriced())
 			o.Name, o.Regions, o.Schedule = cmp.Or(o.Name, filepath.Base(args[0])), w.Base(), w.Schedule
 			if !cmd.Flags().Changed("replicas") {
 				o.Replicas = w.Scenario.Replicas
@@ -70,7 +72,7 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 	f.SortFlags = false
 	f.StringVar(&from, "from", "", "a workload folder or a case `file` (default: the synthetic Westmark grid)")
 	addRegionFlags(cmd, &load)
-	addIgnoreFlag(cmd, &load)
+	addCaseFlags(cmd, &load)
 	f.StringVar(&o.Name, "name", "", "the pool's name (default: DIR's)")
 	f.IntVar(&o.Replicas, "replicas", 0, "how many replicas (default: the workload's, or 3)")
 	settings.addAll(f, "now")
@@ -108,7 +110,8 @@ func poolCutCommand() *cobra.Command {
 		Use:   "cut CASE --region N --out FILE",
 		Short: "Cut one region's own data out of a case",
 		Long: `Write one region's buses, generators, lines and ties to a file for 'tieline pool
-enrol'. CASE is a MATPOWER case or a workload folder. The file holds the region's
+enrol'. CASE is a MATPOWER case, a PSS/E file named *.raw, or a workload folder.
+The file holds the region's
 loads, offers and ramp rates as the case has them, so keep it private; it holds
 nothing of any other region's.`,
 		Example: `  tieline pool cut planning-case.m --region 7 --out region.json`,
@@ -127,6 +130,7 @@ nothing of any other region's.`,
 			if i < 0 {
 				return fmt.Errorf("%s has no region %d: its regions run from %d to %d", args[0], id, regions[0].ID, regions[len(regions)-1].ID)
 			}
+			warnOfMissingCosts(cmd, regions[i].CheckPriced())
 			if err := folder.WriteRegion(out.path, regions[i]); err != nil {
 				return err
 			}
@@ -140,6 +144,6 @@ nothing of any other region's.`,
 	cmd.Flags().IntVar(&id, "region", 0, "the `number` of the region")
 	out.addFlags(cmd.Flags())
 	addRegionFlags(cmd, &load)
-	addIgnoreFlag(cmd, &load)
+	addCaseFlags(cmd, &load)
 	return cmd
 }

@@ -18,9 +18,10 @@ func solveCommand() *cobra.Command {
 	var verbose bool
 	cmd := &cobra.Command{
 		Use:   "solve WORKLOAD --out DIR",
-		Short: "Dispatch a workload or a MATPOWER case in one process, unsigned",
+		Short: "Dispatch a workload or a case in one process, unsigned",
 		Long: `Run the pool's optimisation in one process, without signatures, and ignoring the
-scenario's network and faults. WORKLOAD is a workload folder or a bare case.m.
+scenario's network and faults. WORKLOAD is a workload folder or a bare MATPOWER case.
+A PSS/E RAW file has no costs, so it goes in a folder, as case.raw, beside offers.csv.
 
 The regions come from --regions or --regions-file, or else from the folder's
 regions.csv, or else from the case's area column. An interval that has no
@@ -34,7 +35,7 @@ interval's line says by how much.`,
 			if out == "" {
 				return errors.New("say where to write the result, with --out DIR")
 			}
-			w, err := loadWorkload(args[0], opts)
+			w, err := loadPricedWorkload(args[0], opts)
 			if err != nil {
 				return err
 			}
@@ -58,7 +59,7 @@ interval's line says by how much.`,
 	f.StringVar(&out, "out", "", "the result `folder` to write")
 	f.StringVar(&method, "method", "", "bids or admm (default: the scenario's, or else bids)")
 	addRegionFlags(cmd, &opts)
-	addIgnoreFlag(cmd, &opts)
+	addCaseFlags(cmd, &opts)
 	f.BoolVarP(&verbose, "verbose", "v", false, "print every round's distance from the optimum")
 	return cmd
 }

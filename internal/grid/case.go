@@ -1,5 +1,5 @@
 // Package grid describes a power grid under the DC model: a whole MATPOWER
-// case, the part of it that one region's operator knows, and the inputs that
+// or PSS/E case, the part of it that one region's operator knows, and the inputs that
 // change that part from one interval to the next.
 package grid
 
@@ -10,8 +10,8 @@ import (
 	"slices"
 )
 
-// A Case is the part of a MATPOWER case that the DC model uses, in the order
-// of the file's rows. No party of a running pool ever holds one.
+// A Case is the part of a MATPOWER or PSS/E case that the DC model uses. Its generators and
+// branches are in order of ID. No party of a running pool ever holds one.
 type Case struct {
 	BaseMVA  float64
 	Buses    []CaseBus
@@ -27,6 +27,9 @@ type CaseBus struct {
 	Bus
 	Area     int
 	Isolated bool // type 4: it takes no part, nor does anything that touches it
+	// Beside is set for a bus that the file does not list: the star point of a three-winding
+	// transformer. It is a bus of that transformer, whose region it shares.
+	Beside int
 }
 
 // A CaseBranch is a row of mpc.branch.
@@ -42,6 +45,11 @@ type CaseBranch struct {
 	// both are 0. The optimisation does not keep them: they serve only for a warning.
 	AngleMinDeg, AngleMaxDeg float64
 }
+
+func (b CaseBranch) number() int { return b.ID }
+
+// Branch returns the branch with an ID, or nil.
+func (c *Case) Branch(id int) *CaseBranch { return find(c.Branches, id) }
 
 // HasAngleLimit reports whether the case bounds the angle across b.
 func (b CaseBranch) HasAngleLimit() bool { return b.AngleMinDeg != 0 || b.AngleMaxDeg != 0 }

@@ -45,13 +45,26 @@ func (c Contingencies) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON takes a list in any order. A branch that is listed twice counts once.
 func (c *Contingencies) UnmarshalJSON(text []byte) error {
+	return c.UnmarshalNamed(text, NameList{}.index("branch"))
+}
+
+// UnmarshalNamed is UnmarshalJSON for a list that may give branches by name.
+func (c *Contingencies) UnmarshalNamed(text []byte, branches Index) error {
 	if string(text) == `"all"` {
 		*c = Contingencies{All: true}
 		return nil
 	}
-	var list []int
-	if json.Unmarshal(text, &list) != nil || list == nil {
+	var stated []Reference
+	if json.Unmarshal(text, &stated) != nil || stated == nil {
 		return fmt.Errorf(`contingencies is %.40s, but must be "all" or a list of branch numbers`, text)
+	}
+	var list []int
+	for _, branch := range stated {
+		id, err := branches.Resolve(branch)
+		if err != nil {
+			return fmt.Errorf("contingencies: %w", err)
+		}
+		list = append(list, id)
 	}
 	slices.Sort(list)
 	*c = Contingencies{Branches: append([]int(nil), slices.Compact(list)...)}

@@ -151,11 +151,11 @@ func validateAlone(in GenInput) error {
 func (o Offer) apply(g *Gen) {
 	g.MinMW, g.MaxMW = o.MinMW, o.MaxMW
 	if o.Polynomial != nil {
-		g.C2, g.C1, g.Curve = o.C2, o.C1, nil
+		g.C2, g.C1, g.Curve, g.Unpriced = o.C2, o.C1, nil, false
 	}
 }
 
-func (c OfferCurve) apply(g *Gen) { g.C2, g.C1, g.Curve = 0, 0, c.Points }
+func (c OfferCurve) apply(g *Gen) { g.C2, g.C1, g.Curve, g.Unpriced = 0, 0, c.Points, false }
 func (r Ramp) apply(g *Gen)       { g.RampUp, g.RampDown = r.Up, r.Down }
 func (t Telemetry) apply(g *Gen)  { g.TelemetryMW = &t.MW }
 
@@ -253,10 +253,10 @@ func (r *Region) Restated() (in Inputs) {
 	}
 	for _, g := range r.Gens {
 		offer := Offer{Gen: g.ID, MinMW: g.MinMW, MaxMW: g.MaxMW}
-		if len(g.Curve) == 0 {
-			offer.Polynomial = &Polynomial{g.C2, g.C1}
-		} else {
+		if len(g.Curve) > 0 {
 			in.Curves = append(in.Curves, OfferCurve{g.ID, g.Curve})
+		} else if !g.Unpriced {
+			offer.Polynomial = &Polynomial{g.C2, g.C1}
 		}
 		in.Offers, in.Ramps = append(in.Offers, offer), append(in.Ramps, Ramp{g.ID, g.RampUp, g.RampDown})
 		if g.TelemetryMW != nil {

@@ -33,11 +33,11 @@ type parser struct {
 	ignored []string // of UnmodelledTables
 }
 
-var neededFields = []string{"baseMVA", "bus", "gen", "branch", "gencost"}
+var neededFields = []string{"baseMVA", "bus", "gen", "branch"}
 
 // isRead reports whether a field, or a part of it, bears on the grid that is read.
 func isRead(field string) bool {
-	return slices.Contains(neededFields, field) || field == "if" || field == interfaceMapField || field == interfaceLimitsField
+	return slices.Contains(neededFields, field) || field == "gencost" || field == "if" || field == interfaceMapField || field == interfaceLimitsField
 }
 
 func (p *parser) errorAt(line int, format string, args ...any) error {

@@ -14,6 +14,8 @@ var UnmodelledTables = []string{
 	"buslink",                               // joins a three-phase network to the case
 	"A", "N", "user_constraints", "userfcn", // a user's own constraints, costs and code
 	"reserves", "softlims", // MATPOWER's extensions
+	// These are sections of a PSS/E RAW file.
+	rawTwoTerminal, rawVSC, rawMultiTerminal, rawFACTS, rawGNE, rawInduction, rawSubstation, rawCorrection,
 }
 
 // An UnmodelledError says that a case has one of the UnmodelledTables.
@@ -21,7 +23,7 @@ type UnmodelledError struct{ Table string }
 
 func (e *UnmodelledError) Error() string {
 	article := "a"
-	if e.Table == "A" || e.Table == "N" {
+	if e.Table == "A" || e.Table == "N" || e.Table == rawInduction {
 		article = "an"
 	}
 	return fmt.Sprintf("the case has %s %s table, which is not modelled, so the answer would be for another grid", article, e.Table)

@@ -12,9 +12,16 @@ import (
 // earlier one. Cases print dollars to a few digits, so equal slopes come out slightly apart.
 const slopeRounding = 1e-3
 
-// readCosts ignores a second set of rows, which prices reactive power.
+// readCosts ignores a second set of rows, which prices reactive power. A case with no
+// costs at all leaves them to the operators' inputs.
 func (p *parser) readCosts(gens []Gen) error {
 	costs := p.tables["gencost"]
+	if costs == nil {
+		for i := range gens {
+			gens[i].Unpriced = true
+		}
+		return nil
+	}
 	if n := len(costs.rows); n != len(gens) && n != 2*len(gens) {
 		return p.errorAt(costs.line, "%s.gencost has %d rows, but there are %d generators", p.result, n, len(gens))
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -152,7 +153,7 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 		{"3 0.01", "4 1 0.01", "22: generator 1: the cost must be a polynomial of degree 2"},
 		{"3 0.01", "4 0.01", "22: generator 1: the cost's row"},
 		{"2 0 0 3", "1 0 0 3", "22: generator 1: the cost's row does not hold as many points"},
-		{"mpc.gencost", "mpc.cost", "26: the file ends without mpc.gencost"},
+		{"mpc.branch", "mpc.line", "26: the file ends without mpc.branch"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc.bus(:, 3) = 0;", "26: mpc.bus is computed"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc = scale_load(2, mpc);", "26: mpc is computed"},
 		{"9 0 0;\n];", "9 0 0;\n];\nif 1, mpc.gen(1, 9) = 0; end", "26: mpc.gen is computed"},
@@ -166,9 +167,14 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 	}
 }
 
-func TestATruncatedCaseIsNeverAccepted(t *testing.T) {
+// A case that is cut off just before its costs is a whole case without costs. It has the
+// whole grid, and cannot be dispatched until it is given some.
+func TestATruncatedCaseIsNeverDispatched(t *testing.T) {
+	whole, _ := grid.ParseCase("case.m", []byte(plainCase))
 	for n := range strings.LastIndex(plainCase, "]") + 1 {
-		if _, err := grid.ParseCase("case.m", []byte(plainCase[:n])); err == nil {
+		c, err := grid.ParseCase("case.m", []byte(plainCase[:n]))
+		if err == nil && (!slices.Equal(c.Buses, whole.Buses) || !slices.Equal(c.Branches, whole.Branches) ||
+			len(c.Gens) != len(whole.Gens) || c.Split(nil)[0].CheckPriced() == nil) {
 			t.Errorf("the first %d bytes were accepted", n)
 		}
 	}

@@ -16,7 +16,7 @@ const MaxNameBytes = 64
 type Names struct {
 	Buses    NameList `json:"buses,omitempty"`
 	Gens     NameList `json:"generators,omitempty"`
-	Branches NameList `json:"branches,omitempty"` // a tie is named by the region that it starts in
+	Branches NameList `json:"branches,omitempty"` // of a tie, only the name at its From end is made public
 }
 
 // A NameList has the names of one kind of equipment.
@@ -62,14 +62,20 @@ func (l NameList) check(kind string, own func(id int) bool) error {
 
 // CheckNames sees that a valid region names only what is its own to name.
 func (r *Region) CheckNames() error {
-	starts := func(id int) bool {
-		t := find(r.Ties, id)
-		return t != nil && find(r.Buses, t.From) != nil
+	return r.Names.Check(r.hasBus, func(id int) bool { return find(r.Gens, id) != nil }, r.HasBranch)
+}
+
+// PublicNames are the names that the region's enrolment gives. They leave out its own
+// for the ties that start elsewhere, so that the pool has one name for each thing.
+func (r *Region) PublicNames() Names {
+	public := r.Names
+	public.Branches = nil
+	for _, n := range r.Names.Branches {
+		if t := find(r.Ties, n.ID); t == nil || r.hasBus(t.From) {
+			public.Branches = append(public.Branches, n)
+		}
 	}
-	return r.Names.Check(
-		func(id int) bool { return find(r.Buses, id) != nil },
-		func(id int) bool { return find(r.Gens, id) != nil },
-		func(id int) bool { return find(r.Lines, id) != nil || starts(id) })
+	return public
 }
 
 // namesFor picks out the names that are a region's to give.
@@ -89,9 +95,7 @@ func (n *Names) namesFor(r *Region) (own Names) {
 		add(&own.Branches, n.Branches, l.ID)
 	}
 	for _, t := range r.Ties {
-		if find(r.Buses, t.From) != nil {
-			add(&own.Branches, n.Branches, t.ID)
-		}
+		add(&own.Branches, n.Branches, t.ID)
 	}
 	own.Branches.sort()
 	return own
@@ -106,12 +110,25 @@ func nameList[T any](rows []T, names []string, id func(T) int) (list NameList) {
 		return nil
 	}
 	for i, row := range rows {
-		// Cases pad their names with spaces, and old ones are not in UTF-8.
-		name := strings.ToValidUTF8(strings.Join(strings.Fields(names[i]), " "), "?")
-		if name = strings.TrimSpace(strings.ToValidUTF8(name[:min(len(name), MaxNameBytes)], "")); name != "" {
+		if name := tidyName(names[i], MaxNameBytes); name != "" {
 			list = append(list, Name{id(row), name})
 		}
 	}
 	list.sort()
 	return list
+}
+
+// tidyName is needed because cases pad their names with spaces, and old ones are not in UTF-8.
+func tidyName(name string, maxBytes int) string {
+	name = strings.ToValidUTF8(strings.Join(strings.Fields(name), " "), "?")
+	return strings.TrimSpace(strings.ToValidUTF8(name[:min(len(name), maxBytes)], ""))
+}
+
+// keyedName joins what people call a thing to the key by which the file tells it from all
+// others. An Index finds it by either.
+func keyedName(name, key string) string {
+	if name = tidyName(name, max(0, MaxNameBytes-len(key)-len(" ()"))); name == "" {
+		return key
+	}
+	return fmt.Sprintf("%s (%s)", name, key)
 }

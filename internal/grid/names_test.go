@@ -31,9 +31,12 @@ func TestNamesFollowTheirRowsIntoRegions(t *testing.T) {
 		{NameList{{6, strings.Repeat("é", MaxNameBytes/2)}, {9, "St John's 345"}}, NameList{{1, "Unit 1"}}, NameList{{1, "Over"}, {2, "Under"}}},
 		{Gens: NameList{{2, "50% {wind}"}}},
 	} {
-		if !reflect.DeepEqual(regions[i].Names, want) {
-			t.Errorf("region %d has %+v", i+1, regions[i].Names)
+		if !reflect.DeepEqual(regions[i].PublicNames(), want) {
+			t.Errorf("region %d has %+v", i+1, regions[i].PublicNames())
 		}
+	}
+	if regions[1].Names.Branches.Of(1) != "Over" {
+		t.Error("the region that a tie ends in cannot use its name")
 	}
 	if again, err := ParseCase("case.m", c.Format()); err != nil || !reflect.DeepEqual(again, c) {
 		t.Errorf("written and read again, it is %+v: %v", again, err)

@@ -10,7 +10,7 @@ type Region struct {
 	Gens  []Gen    `json:"generators"`
 	Lines []Branch `json:"lines"`
 	Ties  []Tie    `json:"ties"`
-	Names Names    `json:"names,omitzero"` // which its enrolment makes public
+	Names Names    `json:"names,omitzero"` // see PublicNames
 	// Interfaces are those that have a branch with an end here, with the operator's limits.
 	Interfaces []LimitedInterface `json:"interfaces,omitempty"`
 	// Penalties and Contingencies are the pool's and not the operator's: see Under.
@@ -36,7 +36,7 @@ type Bus struct {
 	ShuntMW float64 `json:"shunt_mw,omitempty"` // MATPOWER's GS, which counts as load
 }
 
-// A Gen is a generator, named by its row in mpc.gen, from 1. Producing P MW
+// A Gen is a generator, numbered by its row in mpc.gen, from 1, or as ParseRaw says. Producing P MW
 // costs C2*P*P + C1*P + C0 dollars an hour, or, if it has a Curve, the area
 // under that from 0 to P, plus C0. One that is out of service
 // produces and costs nothing.
@@ -50,6 +50,9 @@ type Gen struct {
 	C1        float64 `json:"c1"`
 	C0        float64 `json:"c0"`
 	Curve     Curve   `json:"curve,omitempty"` // if there is one, C2 and C1 are 0
+	// Unpriced says that the case gave no cost. An input must give one before the region is
+	// dispatched, or the generator would run as if it were free: see Region.CheckPriced.
+	Unpriced bool `json:"needs_offer,omitempty"`
 	// These are in MW a minute; 0 means no limit.
 	RampUp   float64 `json:"ramp_up,omitempty"`
 	RampDown float64 `json:"ramp_down,omitempty"`
@@ -57,7 +60,7 @@ type Gen struct {
 	TelemetryMW *float64 `json:"telemetry_mw,omitempty"`
 }
 
-// A Branch is a line or transformer, named by its row in mpc.branch, from 1.
+// A Branch is a line or transformer, numbered by its row in mpc.branch, from 1, or as ParseRaw says.
 // In service, it carries MWPerRad*(angle at From - angle at To) + ShiftMW.
 type Branch struct {
 	ID        int     `json:"branch"`

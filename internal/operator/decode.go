@@ -15,31 +15,31 @@ import (
 // statedInputs are grid.Inputs in which a missing field can be told from a 0.
 type statedInputs struct {
 	Loads []struct {
-		Bus *int
+		Bus *grid.Reference
 		MW  *float64
 	}
 	Offers []struct {
-		Gen                *int
+		Gen                *grid.Reference
 		PMin, PMax, C2, C1 *float64
 	}
 	Curves []struct {
-		Gen    *int
+		Gen    *grid.Reference
 		Points []statedPoint
 	}
 	Ramps []struct {
-		Gen      *int
+		Gen      *grid.Reference
 		Up, Down *float64
 	}
 	Telemetry []struct {
-		Gen *int
+		Gen *grid.Reference
 		MW  *float64
 	}
 	Outages []struct {
-		Branch *int
+		Branch *grid.Reference
 		Status *bool
 	}
 	Ratings []struct {
-		Branch *int
+		Branch *grid.Reference
 		RateA  *float64 `json:"rate_a"`
 		RateC  *float64 `json:"rate_c"`
 	}
@@ -54,7 +54,7 @@ type statedPoint struct{ MW, Price *float64 }
 
 // decodeInputs is strict, because a misspelt or missing field would otherwise
 // read as a load of 0 MW, a free offer or a line out of service.
-func decodeInputs(body io.Reader) (grid.Inputs, error) {
+func decodeInputs(body io.Reader, names *grid.Directory) (grid.Inputs, error) {
 	text, err := io.ReadAll(body)
 	if err != nil {
 		return grid.Inputs{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -75,7 +75,7 @@ func decodeInputs(body io.Reader) (grid.Inputs, error) {
 	if name := repeatedField(text); name != "" {
 		return grid.Inputs{}, fmt.Errorf("%w: one object has the field %.40q twice", ErrInvalid, name)
 	}
-	return stated.complete()
+	return stated.complete(names)
 }
 
 // repeatedField returns a name that some object of valid JSON has twice, or "". Package json
@@ -116,9 +116,18 @@ func emptyAs[T, S any](stated []S) []T {
 	return make([]T, 0, len(stated))
 }
 
-func (s *statedInputs) complete() (in grid.Inputs, err error) {
+func (s *statedInputs) complete(names *grid.Directory) (in grid.Inputs, err error) {
 	lacks := func(list string, i int, fields string) (grid.Inputs, error) {
 		return grid.Inputs{}, fmt.Errorf("%w: %s[%d] needs %s", ErrInvalid, list, i, fields)
+	}
+	// number keeps the first name that it cannot find, for the end.
+	var unknown error
+	number := func(list string, i int, index grid.Index, stated *grid.Reference) int {
+		id, err := index.Resolve(*stated)
+		if err != nil && unknown == nil {
+			unknown = fmt.Errorf("%w: %s[%d]: %w", ErrInvalid, list, i, err)
+		}
+		return id
 	}
 	in = grid.Inputs{
 		Loads: emptyAs[grid.Load](s.Loads), Offers: emptyAs[grid.Offer](s.Offers), Curves: emptyAs[grid.OfferCurve](s.Curves),
@@ -129,13 +138,13 @@ func (s *statedInputs) complete() (in grid.Inputs, err error) {
 		if l.Bus == nil || l.MW == nil {
 			return lacks("loads", i, "bus and mw")
 		}
-		in.Loads = append(in.Loads, grid.Load{Bus: *l.Bus, MW: *l.MW})
+		in.Loads = append(in.Loads, grid.Load{Bus: number("loads", i, names.Bus, l.Bus), MW: *l.MW})
 	}
 	for i, o := range s.Offers {
 		if o.Gen == nil || o.PMin == nil || o.PMax == nil || (o.C2 == nil) != (o.C1 == nil) {
 			return lacks("offers", i, "gen, pmin and pmax, and both c2 and c1 or neither")
 		}
-		offer := grid.Offer{Gen: *o.Gen, MinMW: *o.PMin, MaxMW: *o.PMax}
+		offer := grid.Offer{Gen: number("offers", i, names.Gen, o.Gen), MinMW: *o.PMin, MaxMW: *o.PMax}
 		if o.C2 != nil {
 			offer.Polynomial = &grid.Polynomial{C2: *o.C2, C1: *o.C1}
 		}
@@ -145,7 +154,7 @@ func (s *statedInputs) complete() (in grid.Inputs, err error) {
 		if c.Gen == nil || slices.ContainsFunc(c.Points, func(p statedPoint) bool { return p.MW == nil || p.Price == nil }) {
 			return lacks("curves", i, "gen, and points that each have mw and price")
 		}
-		curve := grid.OfferCurve{Gen: *c.Gen}
+		curve := grid.OfferCurve{Gen: number("curves", i, names.Gen, c.Gen)}
 		for _, p := range c.Points {
 			curve.Points = append(curve.Points, grid.Point{MW: *p.MW, Price: *p.Price})
 		}
@@ -155,31 +164,34 @@ func (s *statedInputs) complete() (in grid.Inputs, err error) {
 		if r.Gen == nil || r.Up == nil || r.Down == nil {
 			return lacks("ramps", i, "gen, up and down")
 		}
-		in.Ramps = append(in.Ramps, grid.Ramp{Gen: *r.Gen, Up: *r.Up, Down: *r.Down})
+		in.Ramps = append(in.Ramps, grid.Ramp{Gen: number("ramps", i, names.Gen, r.Gen), Up: *r.Up, Down: *r.Down})
 	}
 	for i, t := range s.Telemetry {
 		if t.Gen == nil || t.MW == nil {
 			return lacks("telemetry", i, "gen and mw")
 		}
-		in.Telemetry = append(in.Telemetry, grid.Telemetry{Gen: *t.Gen, MW: *t.MW})
+		in.Telemetry = append(in.Telemetry, grid.Telemetry{Gen: number("telemetry", i, names.Gen, t.Gen), MW: *t.MW})
 	}
 	for i, o := range s.Outages {
 		if o.Branch == nil || o.Status == nil {
 			return lacks("outages", i, "branch and status")
 		}
-		in.Outages = append(in.Outages, grid.Outage{Branch: *o.Branch, InService: *o.Status})
+		in.Outages = append(in.Outages, grid.Outage{Branch: number("outages", i, names.Branch, o.Branch), InService: *o.Status})
 	}
 	for i, r := range s.Ratings {
 		if r.Branch == nil || r.RateA == nil && r.RateC == nil {
 			return lacks("ratings", i, "branch, and rate_a or rate_c")
 		}
-		in.Ratings = append(in.Ratings, grid.Rating{Branch: *r.Branch, RateA: r.RateA, RateC: r.RateC})
+		in.Ratings = append(in.Ratings, grid.Rating{Branch: number("ratings", i, names.Branch, r.Branch), RateA: r.RateA, RateC: r.RateC})
 	}
 	for i, l := range s.Interfaces {
 		if l.Interface == nil || l.MinMW == nil && l.MaxMW == nil {
 			return lacks("interfaces", i, "interface, and min_mw or max_mw")
 		}
 		in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: *l.Interface, MinMW: l.MinMW, MaxMW: l.MaxMW})
+	}
+	if unknown != nil {
+		return grid.Inputs{}, unknown
 	}
 	return in, nil
 }

@@ -98,7 +98,7 @@ func figures(part *protocol.Part) (mw, lmp map[int]*float64, totals *market.Tota
 
 func detail(in *Inputs, s *State, now time.Time) *Detail {
 	d := &Detail{
-		Dispatch: describe(in.base.ID, s, in.Status(), now), Intake: in.Intake(), Majority: s.Majority,
+		Dispatch: describe(in.base, s, in.Status(), now), Intake: in.Intake(), Majority: s.Majority,
 		Links: append([]Link{}, s.Replicas...), Generators: []GeneratorDetail{}, Buses: []BusDetail{}, Ties: []TieDetail{},
 	}
 	if s.Roster != nil {

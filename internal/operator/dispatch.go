@@ -97,14 +97,16 @@ type Exchange struct {
 
 // A SetPoint is what a generator is to produce.
 type SetPoint struct {
-	Gen int     `json:"gen"`
-	MW  float64 `json:"mw"`
+	Gen  int     `json:"gen"`
+	Name string  `json:"name,omitempty"` // as in the region's file, like the other names here
+	MW   float64 `json:"mw"`
 }
 
 // A Price is a bus's price in $/MWh.
 type Price struct {
-	Bus int     `json:"bus"`
-	LMP float64 `json:"lmp"`
+	Bus  int     `json:"bus"`
+	Name string  `json:"name,omitempty"`
+	LMP  float64 `json:"lmp"`
 }
 
 // A Constraint is a binding branch. Shadow is positive if it binds from→to.
@@ -113,11 +115,12 @@ type Constraint struct {
 	Contingency int     `json:"contingency,omitempty"` // if the limit is the emergency rating for the loss of this branch
 	Interface   int     `json:"interface,omitempty"`   // in place of a branch
 	Shadow      float64 `json:"shadow_price"`
+	Name        string  `json:"name,omitempty"` // of Branch
 }
 
-func describe(region int, s *State, inputs InputStatus, now time.Time) *Dispatch {
+func describe(region *grid.Region, s *State, inputs InputStatus, now time.Time) *Dispatch {
 	d := &Dispatch{
-		Region: region, CaughtUp: s.Rejoined, Connected: s.Links >= s.Majority,
+		Region: region.ID, CaughtUp: s.Rejoined, Connected: s.Links >= s.Majority,
 		Open: s.Open, Round: s.Round, Inputs: inputs, DiskProblem: s.DiskProblem,
 	}
 	if s.Notice == nil {
@@ -132,12 +135,12 @@ func describe(region int, s *State, inputs InputStatus, now time.Time) *Dispatch
 		}
 	}
 	if s.Notice.Dispatch() != nil {
-		d.InForce = describeInForce(s.Notice, s.Penalties, now)
+		d.InForce = describeInForce(s.Notice, &region.Names, s.Penalties, now)
 	}
 	return d
 }
 
-func describeInForce(n *protocol.Notice, prices grid.Penalties, now time.Time) *InForce {
+func describeInForce(n *protocol.Notice, names *grid.Names, prices grid.Penalties, now time.Time) *InForce {
 	head := n.Dispatch().Head
 	opened := time.UnixMilli(head.OpenedMs).UTC()
 	f := &InForce{
@@ -158,16 +161,17 @@ func describeInForce(n *protocol.Notice, prices grid.Penalties, now time.Time) *
 		f.Exchanges = append(f.Exchanges, Exchange(x))
 	}
 	for _, g := range outputs.Gens {
-		f.Generators = append(f.Generators, SetPoint(g))
+		f.Generators = append(f.Generators, SetPoint{g.Gen, names.Gens.Of(g.Gen), g.MW})
 	}
 	for _, p := range outputs.Prices {
-		f.Buses = append(f.Buses, Price(p))
+		f.Buses = append(f.Buses, Price{p.Bus, names.Buses.Of(p.Bus), p.LMP})
 	}
 	for _, c := range outputs.Constraints {
-		f.Constraints = append(f.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow})
+		f.Constraints = append(f.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow, Name: names.Branches.Of(c.Branch)})
 	}
 	for _, s := range n.Part.Listing.Sums {
-		f.Constraints = append(f.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
+		f.Constraints = append(f.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface,
+			Shadow: s.Shadow, Name: names.Branches.Of(s.Branch)})
 	}
 	return f
 }

@@ -32,6 +32,7 @@ const damagedKey = "lost"
 // folder: that one can be emptied and refilled by the pool, and this cannot.
 type Inputs struct {
 	base    *grid.Region
+	names   *grid.Directory // of base
 	bounds  grid.InputBounds
 	dir     string
 	changed chan struct{}
@@ -41,7 +42,8 @@ type Inputs struct {
 	damaged bool // the store has lost inputs that were confirmed
 	given   map[uint64]given
 	files   files
-	// unusable is why the last Open failed. Only a change to the region's file can cause that.
+	// unusable is why the last Open failed. Only a change to the region's file can cause that,
+	// or a generator that still has no cost.
 	unusable error
 
 	intake Intake
@@ -59,7 +61,7 @@ func OpenInputs(base *grid.Region, bounds grid.InputBounds, dir string, kept dis
 	if err != nil {
 		return nil, err
 	}
-	in := &Inputs{base: base, bounds: bounds, dir: dir, changed: make(chan struct{}, 1), store: store, given: map[uint64]given{}}
+	in := &Inputs{base: base, names: base.Names.Directory(), bounds: bounds, dir: dir, changed: make(chan struct{}, 1), store: store, given: map[uint64]given{}}
 	stored := store.All()
 	_, in.damaged = stored[damagedKey]
 	if store.Damaged() {
@@ -112,6 +114,9 @@ func (in *Inputs) Open(interval uint64, exact bool) (data *grid.Region, dated ui
 		return nil, 0
 	}
 	data, err := in.at(interval, in.given)
+	if err == nil {
+		err = data.CheckPriced()
+	}
 	in.unusable = err
 	if err != nil {
 		return nil, 0
@@ -236,6 +241,8 @@ func (in *Inputs) Status() InputStatus {
 		s.Problem = "the disk has lost inputs that were accepted; " + cure
 	case in.forgotten(max(in.opened, in.settled) + 1):
 		s.Problem = fmt.Sprintf("the agent has signed for inputs of interval %d, which it no longer has; %s", in.signed, cure)
+	case errors.Is(in.unusable, grid.ErrUnpriced):
+		s.Problem = in.unusable.Error() + "; the region sits out until each has an offer with c2 and c1, or a curve"
 	case in.unusable != nil:
 		s.Problem = "the inputs do not fit the region's file: " + in.unusable.Error()
 	}

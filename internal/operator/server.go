@@ -133,7 +133,7 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 	if gate.Reserve(r.Context()) != nil {
 		return // the connection is gone
 	}
-	changes, err := decodeInputs(http.MaxBytesReader(w, r.Body, maxInputBytes))
+	changes, err := decodeInputs(http.MaxBytesReader(w, r.Body, maxInputBytes), region.Inputs.names)
 	gate.Release(r.Context())
 	if err == nil {
 		err = region.Inputs.Put(interval, after, changes)
@@ -185,7 +185,7 @@ func replyRejected(w http.ResponseWriter, err error) {
 }
 
 func getDispatch(w http.ResponseWriter, _ *http.Request, region Region) {
-	reply(w, http.StatusOK, describe(region.Inputs.base.ID, region.State(), region.Inputs.Status(), time.Now()))
+	reply(w, http.StatusOK, describe(region.Inputs.base, region.State(), region.Inputs.Status(), time.Now()))
 }
 
 func getDetail(w http.ResponseWriter, _ *http.Request, region Region) {

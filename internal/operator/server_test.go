@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/agent"
+	"tieline.dev/tieline/internal/grid"
 	"tieline.dev/tieline/internal/protocol"
 )
 
@@ -73,13 +74,13 @@ func FuzzDecodeInputs(f *testing.F) {
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body string) {
-		changes, err := decodeInputs(strings.NewReader(body))
+		changes, err := decodeInputs(strings.NewReader(body), new(grid.Directory))
 		if err != nil {
 			return
 		}
 		_, _ = testRegion().With(changes)
 		stored, _ := json.Marshal(changes)
-		if again, err := decodeInputs(bytes.NewReader(stored)); err != nil || !reflect.DeepEqual(again, changes) {
+		if again, err := decodeInputs(bytes.NewReader(stored), new(grid.Directory)); err != nil || !reflect.DeepEqual(again, changes) {
 			t.Fatalf("%s came back as %+v: %v", stored, again, err)
 		}
 	})

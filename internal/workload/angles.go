@@ -56,7 +56,7 @@ func (w *Workload) AngleBreaches(resultDir string) (breaches []AngleBreach, err 
 			return nil, err
 		}
 		for _, b := range branches {
-			row := &w.Case.Branches[b.ID-1]
+			row := w.Case.Branch(b.ID)
 			deg := angles.Between(flow.position[b.From], flow.position[b.To]) * (180 / math.Pi)
 			if limit := min(max(deg, row.AngleMinDeg), row.AngleMaxDeg); row.HasAngleLimit() && math.Abs(deg-limit) > roundingDeg {
 				breaches = append(breaches, AngleBreach{n, b.ID, deg, limit})

@@ -16,7 +16,7 @@ import (
 	"tieline.dev/tieline/internal/grid"
 )
 
-// A format describes one of the CSV files, all of which hold only numbers.
+// A format describes one of the CSV files, all of which hold only numbers, and names that stand for numbers.
 type format struct {
 	name   string
 	header string
@@ -30,6 +30,27 @@ type format struct {
 	// repeats lets rows have the same whole numbers. In other files those say what a row
 	// is about, and nobody can tell which of two such rows was meant, or if both were.
 	repeats bool
+	// names, if set, lets the columns bus, gen and branch hold names.
+	names *grid.Directory
+}
+
+func (f format) naming(names *grid.Directory) format {
+	f.names = names
+	return f
+}
+
+// index returns the names that a column may hold, or nil.
+func (f format) index(column string) *grid.Index {
+	switch {
+	case f.names == nil:
+	case column == "bus":
+		return &f.names.Bus
+	case column == "gen":
+		return &f.names.Gen
+	case column == "branch":
+		return &f.names.Branch
+	}
+	return nil
 }
 
 var (
@@ -136,6 +157,14 @@ func (f format) parseRow(columns, fields []string, row []float64) error {
 			continue
 		}
 		v, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+		if index := f.index(columns[i]); err != nil && index != nil && text != "" {
+			id, err := index.Find(text)
+			if err != nil {
+				return err
+			}
+			row[i] = float64(id)
+			continue
+		}
 		if err != nil || math.IsNaN(v) || math.IsInf(v, 0) && !f.infinite {
 			return fmt.Errorf("%s is %.40q, but must be a finite number", columns[i], text)
 		}

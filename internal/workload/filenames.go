@@ -15,7 +15,7 @@ func optionalFiles() []string {
 
 // HoldsWorkload reports whether dir has any file that Workload.Write would replace or remove.
 func HoldsWorkload(dir string) bool {
-	return slices.ContainsFunc(append(optionalFiles(), caseFile), func(name string) bool { return exists(filepath.Join(dir, name)) })
+	return slices.ContainsFunc(append(optionalFiles(), caseFile, rawFile), func(name string) bool { return exists(filepath.Join(dir, name)) })
 }
 
 // CheckFileNames rejects a file in dir whose name is nearly one of those wanted. A file that

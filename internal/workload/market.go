@@ -31,23 +31,25 @@ func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
 		return m, errorAt(path, data, offset, err)
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
-		if err := setMarketKey(&m, key, keys[key], len(c.Branches)); err != nil {
+		if err := setMarketKey(&m, key, keys[key], c); err != nil {
 			return grid.Market{}, errorAt(path, data, int64(bytes.Index(data, []byte(`"`+key+`"`))), err)
 		}
 	}
 	return m, nil
 }
 
-func setMarketKey(m *grid.Market, key string, value json.RawMessage, branches int) error {
+func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Case) error {
 	setting := map[string]*float64{"ramp_minutes": &m.RampMinutes, "shortage_price": &m.ShortagePrice, "surplus_price": &m.SurplusPrice,
 		"line_price_cap": &m.LinePriceCap, "contingency_price_cap": &m.ContingencyPriceCap}[key]
 	switch {
 	case key == "contingencies":
-		if err := m.Contingencies.UnmarshalJSON(value); err != nil {
+		if err := m.Contingencies.UnmarshalNamed(value, c.Names.Directory().Branch); err != nil {
 			return err
 		}
-		if list := m.Contingencies.Branches; len(list) > 0 && slices.Max(list) > branches {
-			return fmt.Errorf("contingencies: the case has no branch %d", slices.Max(list))
+		for _, id := range m.Contingencies.Branches {
+			if c.Branch(id) == nil {
+				return fmt.Errorf("contingencies: the case has no branch %d", id)
+			}
 		}
 	case setting == nil:
 		return fmt.Errorf("there is no key called %.40q", key)

@@ -42,6 +42,9 @@ func readRegions(path string, c *grid.Case) (map[int]int, error) {
 		return nil, err
 	}
 	for i, b := range c.Buses {
+		if regionOf[b.ID] == 0 && b.Beside != 0 {
+			regionOf[b.ID] = regionOf[b.Beside]
+		}
 		if regionOf[b.ID] == 0 && !b.Isolated {
 			// The line is where the bus belongs in a file with a header, in the case's order.
 			return nil, fmt.Errorf("%s:%d: bus %d has no region: add a line for it", path, i+2, b.ID)

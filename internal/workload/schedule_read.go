@@ -47,7 +47,7 @@ func readSchedule(dir string, e *equipment) (*Schedule, error) {
 func newSchedule(e *equipment, read func(f format, add func([]float64) error) error) (*Schedule, error) {
 	r := &scheduleReader{new(Schedule), e, map[curveKey]grid.Curve{}}
 	for _, f := range scheduleFormats {
-		if err := read(f.format, func(row []float64) error { return f.add(r, row) }); err != nil {
+		if err := read(f.naming(e.names), func(row []float64) error { return f.add(r, row) }); err != nil {
 			return nil, err
 		}
 	}
@@ -68,10 +68,11 @@ type equipment struct {
 	buses, gens map[int]bool
 	branches    map[int]error // why the branch may not be switched in, or nil
 	interfaces  map[int]grid.LimitedInterface
+	names       *grid.Directory
 }
 
-func newEquipment(owner string, interfaces []grid.LimitedInterface) *equipment {
-	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}}
+func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
+	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, names.Directory()}
 	for _, f := range interfaces {
 		e.interfaces[f.ID] = f
 	}
@@ -79,7 +80,7 @@ func newEquipment(owner string, interfaces []grid.LimitedInterface) *equipment {
 }
 
 func equipmentOf(r *grid.Region) *equipment {
-	e := newEquipment(fmt.Sprintf("region %d", r.ID), r.Interfaces)
+	e := newEquipment(fmt.Sprintf("region %d", r.ID), &r.Names, r.Interfaces)
 	for _, b := range r.Buses {
 		e.buses[b.ID] = true
 	}
@@ -96,7 +97,7 @@ func equipmentOf(r *grid.Region) *equipment {
 }
 
 func equipmentOfCase(c *grid.Case) *equipment {
-	e := newEquipment("the case", c.Interfaces)
+	e := newEquipment("the case", &c.Names, c.Interfaces)
 	for _, b := range c.Buses {
 		e.buses[b.ID] = true
 	}

@@ -10,11 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tieline.dev/tieline/internal/grid"
 )
 
-const caseFile, scenarioFile = "case.m", "scenario.json"
+const caseFile, rawFile, scenarioFile = "case.m", "case.raw", "scenario.json"
 
 // A Workload is a whole pool's data. Only the tools that play every operator
 // at once hold one. Its methods are safe to call from several goroutines.
@@ -47,6 +48,8 @@ type Options struct {
 	IgnoreFaults bool
 	// IgnoreTables names those of grid.UnmodelledTables that the case may have.
 	IgnoreTables []string
+	// NormalRating and EmergencyRating choose among a RAW file's ratings, as in grid.RawOptions.
+	NormalRating, EmergencyRating int
 }
 
 // Load reads a workload folder, or a bare case file as a workload of one
@@ -54,7 +57,7 @@ type Options struct {
 func Load(path string, opts Options) (*Workload, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, fmt.Errorf("name a workload folder or a MATPOWER case: %w", err)
+		return nil, fmt.Errorf("name a workload folder or a case, in MATPOWER or PSS/E RAW form: %w", err)
 	}
 	if !info.IsDir() {
 		return loadCase(path, opts)
@@ -65,7 +68,14 @@ func Load(path string, opts Options) (*Workload, error) {
 	if own := filepath.Join(path, regionsCSV.name); opts.Regions == 0 && opts.RegionsFile == "" && exists(own) {
 		opts.RegionsFile = own
 	}
-	w, err := loadCase(filepath.Join(path, caseFile), opts)
+	casePath := filepath.Join(path, caseFile)
+	if raw := filepath.Join(path, rawFile); exists(raw) {
+		if exists(casePath) {
+			return nil, fmt.Errorf("%s has both %s and %s: move one away", path, caseFile, rawFile)
+		}
+		casePath = raw
+	}
+	w, err := loadCase(casePath, opts)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +97,7 @@ func loadCase(path string, opts Options) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := grid.ParseCase(path, data, opts.IgnoreTables...)
+	c, err := parseCase(path, data, opts)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +106,28 @@ func loadCase(path string, opts Options) (*Workload, error) {
 		return nil, err
 	}
 	return New(c, regionOf), nil
+}
+
+// parseCase tells the two formats apart by the file's name.
+func parseCase(path string, data []byte, opts Options) (*grid.Case, error) {
+	if strings.EqualFold(filepath.Ext(path), filepath.Ext(rawFile)) {
+		return grid.ParseRaw(path, data, grid.RawOptions{Normal: opts.NormalRating, Emergency: opts.EmergencyRating, Ignored: opts.IgnoreTables})
+	}
+	if opts.NormalRating != 0 || opts.EmergencyRating != 0 {
+		return nil, fmt.Errorf("%s is a MATPOWER case, whose limits are always RATE_A and RATE_C: only a RAW file's can be chosen", path)
+	}
+	return grid.ParseCase(path, data, opts.IgnoreTables...)
+}
+
+// CheckPriced sees that every generator in service has a cost from the first interval on,
+// from the case or else from the schedule.
+func (w *Workload) CheckPriced() error {
+	for _, r := range w.Regions(1) {
+		if err := r.CheckPriced(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *Workload) readScenario(dir string, opts Options) error {
@@ -116,7 +148,7 @@ func (w *Workload) readScenario(dir string, opts Options) error {
 }
 
 func (w *Workload) readCoordinates(dir string, known *equipment) error {
-	return coordinatesCSV.readOptional(dir, func(row []float64) error {
+	return coordinatesCSV.naming(known.names).readOptional(dir, func(row []float64) error {
 		bus := int(row[0])
 		if !known.buses[bus] {
 			return fmt.Errorf("the case has no bus %d", bus)

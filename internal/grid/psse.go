@@ -1,0 +1,276 @@
+package grid
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+)
+
+// RawOptions say how to read a PSS/E RAW file.
+type RawOptions struct {
+	// Normal and Emergency say which of a branch's ratings are its limit before and after a
+	// contingency. They count from 1, which is RATEA in version 33. 0 means 1 and 3.
+	Normal, Emergency int
+	// Ignored names those of UnmodelledTables that the file may have.
+	Ignored []string
+}
+
+// maxRawBus is the highest number that a bus may have in a RAW file.
+const maxRawBus = 999_999
+
+// A rawLayout says where those fields are that have moved between versions, counting from 0.
+type rawLayout struct {
+	ratings                  int // how many a branch has
+	genStatus                int // RMPCT, PT and PB follow
+	branchName, branchRating int // GI, BI, GJ, BJ and the status follow the ratings
+	windingCode, windingTab  int
+}
+
+var rawLayouts = map[int]rawLayout{
+	33: {ratings: 3, genStatus: 14, branchRating: 6, windingCode: 6, windingTab: 13},
+	34: {ratings: 12, genStatus: 14, branchName: 6, branchRating: 7, windingCode: 15, windingTab: 22},
+	35: {ratings: 12, genStatus: 15, branchName: 6, branchRating: 7, windingCode: 15, windingTab: 23},
+}
+
+// A rawParser reads the sections of a file in their fixed order.
+type rawParser struct {
+	rawScanner
+	RawOptions
+	rawLayout
+	version int
+	baseMVA float64
+
+	buses        map[int]*rawBus
+	gens         []rawItem[Gen]
+	branches     []rawItem[CaseBranch]
+	transformers []rawTransformer
+	corrections  map[int]correctionTable
+	lineOf       map[string]int // where each thing was first listed
+}
+
+type rawBus struct {
+	CaseBus
+	name   string
+	baseKV float64
+}
+
+// ParseRaw reads a PSS/E RAW file of version 33, 34 or 35. Errors begin with file and a line
+// number. Every region split from the result is valid. The format has no costs, so every
+// generator is Unpriced. It has no row numbers either: see rawItem for those that it gets.
+func ParseRaw(file string, data []byte, opts RawOptions) (*Case, error) {
+	p := &rawParser{RawOptions: opts, buses: map[int]*rawBus{}, corrections: map[int]correctionTable{}, lineOf: map[string]int{}}
+	p.file, p.rest = file, strings.TrimPrefix(string(data), "\ufeff")
+	p.readHeading()
+	p.section("bus", p.addBus)
+	p.section("load", p.addLoad)
+	p.section("fixed shunt", p.addShunt)
+	p.section("generator", p.addGen)
+	p.section("branch", p.addLine)
+	if p.version >= 34 {
+		p.section("switching device", p.addSwitch)
+	}
+	p.section("transformer", p.readTransformer)
+	p.readLaterSections()
+	for _, t := range p.transformers {
+		p.addTransformer(t)
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	c := p.assemble()
+	if p.err != nil {
+		return nil, p.err
+	}
+	return c, nil
+}
+
+func (p *rawParser) readHeading() {
+	r := p.record("heading")
+	if r.number(0, "IC", 0) != 0 {
+		r.failf("IC is not 0, so the file holds only changes to another case: save the whole case")
+	}
+	if p.baseMVA = r.number(1, "SBASE", 100); !(p.baseMVA > 0 && p.baseMVA <= MaxMW) {
+		r.failf("SBASE is %g, but must be a positive number of MVA", p.baseMVA)
+	}
+	p.version = r.whole(2, "REV", 0, 0, MaxID)
+	layout, known := rawLayouts[p.version]
+	if !known {
+		r.failf("the version, REV, is %q, but only PSS/E RAW 33, 34 and 35 can be read: save the case as one of those", r.text(2))
+	}
+	p.rawLayout, p.Normal, p.Emergency = layout, cmp.Or(p.Normal, 1), cmp.Or(p.Emergency, 3)
+	if min(p.Normal, p.Emergency) < 1 || max(p.Normal, p.Emergency) > p.ratings {
+		r.failf("version %d has ratings 1 to %d, so it cannot give ratings %d and %d", p.version, p.ratings, p.Normal, p.Emergency)
+	}
+	p.nextLine() // the title has two lines
+	p.nextLine()
+	if p.version >= 34 {
+		p.skipSystemWideData()
+	}
+}
+
+// skipSystemWideData passes over the solver's settings, whose lines begin with a word. Some
+// programs leave that section out, so it also ends where the buses begin.
+func (p *rawParser) skipSystemWideData() {
+	for p.err == nil {
+		before := p.rawScanner
+		text, found := p.nextLine()
+		text = strings.TrimSpace(text)
+		if !found || text != "" && text[0] >= '1' && text[0] <= '9' {
+			p.rawScanner = before
+			return
+		}
+		if strings.HasPrefix(text, "0") {
+			return
+		}
+	}
+}
+
+// once fails if the file has listed the same thing before: nobody can tell if both were meant.
+func (p *rawParser) once(r rawRecord, thing string) {
+	if line, twice := p.lineOf[thing]; twice {
+		r.failf("%s is listed twice, here and on line %d", thing, line)
+	}
+	p.lineOf[thing] = r.line
+}
+
+func (p *rawParser) addBus(r rawRecord) {
+	b := &rawBus{name: r.text(1)}
+	b.ID = r.whole(0, "the bus number", required, 1, maxRawBus)
+	b.baseKV = r.number(2, "BASKV", 0)
+	b.Isolated = r.whole(3, "IDE", 1, 1, isolatedBus) == isolatedBus
+	b.Area = r.whole(4, "AREA", 1, 0, MaxID-1)
+	p.once(r, fmt.Sprint("bus ", b.ID))
+	p.buses[b.ID] = b
+}
+
+// bus returns the bus that a field refers to. A minus sign only marks a branch's metered end.
+func (p *rawParser) bus(r rawRecord, i int) *rawBus {
+	id := r.whole(i, "a bus number", required, -maxRawBus, maxRawBus)
+	b := p.buses[max(id, -id)]
+	if b == nil {
+		r.failf("bus %d is not in the bus data", id)
+		return new(rawBus)
+	}
+	return b
+}
+
+// addLoad takes the parts that depend on the voltage at 1 p.u., as the DC model does.
+func (p *rawParser) addLoad(r rawRecord) {
+	b := p.bus(r, 0)
+	p.once(r, fmt.Sprintf("load %d-%s", b.ID, r.id(1)))
+	mw := r.number(5, "PL", 0) + r.number(7, "IP", 0) + r.number(9, "YP", 0)
+	if p.version >= 34 && r.whole(16, "DGENF", 0, 0, 1) == 1 {
+		mw -= r.number(14, "DGENP", 0)
+	}
+	if r.inService(2) {
+		b.LoadMW += mw
+	}
+	r.fail(b.validate())
+}
+
+func (p *rawParser) addShunt(r rawRecord) {
+	b := p.bus(r, 0)
+	p.once(r, fmt.Sprintf("fixed shunt %d-%s", b.ID, r.id(1)))
+	if r.inService(2) {
+		b.ShuntMW += r.number(3, "GL", 0)
+	}
+	r.fail(b.validate())
+}
+
+func (p *rawParser) addGen(r rawRecord) {
+	const unlimitedMW = 9999 // the format's default
+	b, id := p.bus(r, 0), r.id(1)
+	g := Gen{Bus: b.ID, InService: r.inService(p.genStatus), Unpriced: true,
+		MaxMW: min(r.number(p.genStatus+2, "PT", unlimitedMW), MaxMW), MinMW: max(r.number(p.genStatus+3, "PB", -unlimitedMW), -MaxMW)}
+	if g.MinMW > g.MaxMW && (!g.InService || b.Isolated) {
+		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone
+	}
+	key := fmt.Sprintf("%d-%s", b.ID, id)
+	p.once(r, "generator "+key)
+	p.gens = append(p.gens, rawItem[Gen]{value: g, line: r.line, bus: b.ID, identity: id, name: keyedName(b.name, key)})
+}
+
+// rated gives a branch the chosen two of the ratings that begin at a field. They are in MVA,
+// or are currents stated as MVA at 1 p.u. The DC model takes either as MW.
+func (p *rawParser) rated(b CaseBranch, r rawRecord, first int) CaseBranch {
+	rating := func(n int) float64 {
+		if mw := r.number(first+n-1, fmt.Sprint("rating ", n), 0); mw <= MaxMW {
+			return mw
+		}
+		return 0
+	}
+	b.LimitMW, b.EmergencyMW = rating(p.Normal), rating(p.Emergency)
+	return b
+}
+
+func (p *rawParser) addLine(r rawRecord) {
+	from, to, shunts, name := p.bus(r, 0), p.bus(r, 1), p.branchRating+p.ratings, ""
+	if p.branchName > 0 {
+		name = r.text(p.branchName)
+	}
+	b := CaseBranch{From: from.ID, To: to.ID, ReactancePU: r.number(4, "X", required), InService: r.inService(shunts + 4)}
+	if b.InService && !from.Isolated && !to.Isolated {
+		from.ShuntMW += p.baseMVA * r.number(shunts, "GI", 0)
+		to.ShuntMW += p.baseMVA * r.number(shunts+2, "GJ", 0)
+		r.fail(cmp.Or(from.validate(), to.validate()))
+	}
+	p.addBranch(r, p.rated(b, r, p.branchRating), r.id(2), name)
+}
+
+// addSwitch reads a breaker or a disconnector between two buses. It is a branch like any
+// other, which an outage opens or closes.
+func (p *rawParser) addSwitch(r rawRecord) {
+	const firstRating, status, name = 4, 16, 20
+	const open, stuckClosed, defaultPU = 0, 2, 0.0001
+	b := CaseBranch{From: p.bus(r, 0).ID, To: p.bus(r, 1).ID, ReactancePU: r.number(3, "X", defaultPU),
+		InService: r.whole(status, "the status", 1, open, stuckClosed) != open}
+	p.addBranch(r, p.rated(b, r, firstRating), r.id(2), r.text(name))
+}
+
+// addBranch adds a branch between two of the file's buses. Its direction is no part of its identity.
+func (p *rawParser) addBranch(r rawRecord, b CaseBranch, circuit, name string) {
+	low, high := min(b.From, b.To), max(b.From, b.To)
+	identity := fmt.Sprintf("%d-%d-%s", low, high, circuit)
+	p.once(r, "branch "+identity)
+	p.branches = append(p.branches, rawItem[CaseBranch]{value: b, line: r.line, bus: low, identity: identity,
+		name: keyedName(name, fmt.Sprintf("%d-%d-%s", b.From, b.To, circuit))})
+}
+
+// assemble numbers the equipment, checks it, and sorts every list by number.
+func (p *rawParser) assemble() *Case {
+	c := &Case{BaseMVA: p.baseMVA}
+	numberItems(&p.rawScanner, p.gens)
+	numberItems(&p.rawScanner, p.branches)
+	p.addStarPoints()
+	for _, b := range p.buses {
+		c.Buses = append(c.Buses, b.CaseBus)
+		if b.name != "" {
+			c.Names.Buses = append(c.Names.Buses, Name{b.ID, b.name})
+		}
+	}
+	slices.SortFunc(c.Buses, func(a, b CaseBus) int { return a.ID - b.ID })
+	c.Names.Buses.sort()
+	if !slices.ContainsFunc(c.Buses, func(b CaseBus) bool { return !b.Isolated }) {
+		p.fail(p.line, errors.New("the case has no bus that takes part"))
+	}
+	for _, item := range p.gens {
+		g := item.value
+		g.ID = item.id
+		item.check(&p.rawScanner, g.validate())
+		c.Gens, c.Names.Gens = append(c.Gens, g), append(c.Names.Gens, Name{item.id, item.name})
+	}
+	for _, item := range p.branches {
+		row := item.value
+		row.ID = item.id
+		b := row.Branch(c.BaseMVA)
+		b.InService = b.InService && !p.buses[b.From].Isolated && !p.buses[b.To].Isolated
+		item.check(&p.rawScanner, about("branch", b.ID, cmp.Or(within("the reactance", row.ReactancePU, math.MaxFloat32),
+			within("the tap ratio", row.Tap, math.MaxFloat32), within("the phase shift", row.ShiftDeg, fullTurnDeg))))
+		item.check(&p.rawScanner, b.validate())
+		c.Branches, c.Names.Branches = append(c.Branches, row), append(c.Names.Branches, Name{item.id, item.name})
+	}
+	return c
+}

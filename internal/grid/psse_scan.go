@@ -1,0 +1,179 @@
+package grid
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// A rawScanner cuts a PSS/E RAW file into records. It keeps the first error, and from then on
+// finds no more records. So the code that reads a record's fields need not check each one.
+type rawScanner struct {
+	file string
+	rest string
+	line int // of the last record
+	err  error
+	quit bool // a record Q has ended the data
+}
+
+// A rawRecord is one line of data. A field that is empty or missing takes its default.
+type rawRecord struct {
+	scanner *rawScanner
+	line    int
+	fields  []rawField
+}
+
+type rawField struct {
+	text   string
+	quoted bool
+}
+
+// fail records an error at a line, unless there is one already or err is nil.
+func (s *rawScanner) fail(line int, err error) {
+	if s.err == nil && err != nil {
+		s.err = fmt.Errorf("%s:%d: %w", s.file, max(line, 1), err)
+	}
+}
+
+// nextLine passes over the lines that begin with @!, which are comments.
+func (s *rawScanner) nextLine() (text string, found bool) {
+	for s.err == nil && s.rest != "" {
+		text, s.rest, _ = strings.Cut(s.rest, "\n")
+		s.line++
+		if !strings.HasPrefix(strings.TrimSpace(text), "@!") {
+			return text, true
+		}
+	}
+	return "", false
+}
+
+// record returns the next line, which must be there. what says which data it is part of.
+func (s *rawScanner) record(what string) rawRecord {
+	text, found := s.nextLine()
+	if !found {
+		s.fail(s.line, fmt.Errorf("the file ends in its %s data: is it whole?", what))
+	}
+	r := rawRecord{scanner: s, line: s.line}
+	r.split(text)
+	return r
+}
+
+// section passes each record of a section to read, which may take further lines. A section ends
+// at a record 0, and a record Q ends this one and all the rest.
+func (s *rawScanner) section(what string, read func(rawRecord)) {
+	for s.err == nil && !s.quit {
+		switch r := s.record(what); {
+		case len(r.fields) == 0:
+		case r.begins("0"):
+			return
+		case r.begins("Q"):
+			s.quit = true
+		default:
+			read(r)
+		}
+	}
+}
+
+// atEnd reports whether no more data can follow.
+func (s *rawScanner) atEnd() bool {
+	const dosEndOfFile = "\x1a"
+	for ahead := *s; !s.quit; {
+		text, found := ahead.nextLine()
+		if !found {
+			break
+		}
+		if text = strings.Trim(text, rawBlanks+dosEndOfFile); text != "" && text[0] != '/' {
+			return false
+		}
+	}
+	return true
+}
+
+const rawBlanks = " \t\r"
+
+// split finds the fields, which a comma or blanks keep apart. A slash begins a comment.
+func (r *rawRecord) split(text string) {
+	for {
+		text = strings.TrimLeft(text, rawBlanks)
+		if text == "" || text[0] == '/' {
+			return
+		}
+		var f rawField
+		if quote := text[:1]; quote == "'" || quote == `"` {
+			if f.text, text, f.quoted = strings.Cut(text[1:], quote); !f.quoted {
+				r.failf("the quote before %.20q is never closed", f.text)
+			}
+		} else if end := strings.IndexAny(text, rawBlanks+",/"); end >= 0 {
+			f.text, text = text[:end], text[end:]
+		} else {
+			f.text, text = text, ""
+		}
+		r.fields = append(r.fields, f)
+		text = strings.TrimPrefix(strings.TrimLeft(text, rawBlanks), ",")
+	}
+}
+
+func (r rawRecord) fail(err error)                   { r.scanner.fail(r.line, err) }
+func (r rawRecord) failf(format string, args ...any) { r.fail(fmt.Errorf(format, args...)) }
+
+func (r rawRecord) field(i int) rawField {
+	if i < len(r.fields) {
+		return r.fields[i]
+	}
+	return rawField{}
+}
+
+func (r rawRecord) begins(word string) bool {
+	return !r.field(0).quoted && strings.EqualFold(r.field(0).text, word)
+}
+
+// required is the default of a field that has none.
+var required = math.NaN()
+
+// number returns field i, which the format's manual calls name.
+func (r rawRecord) number(i int, name string, otherwise float64) float64 {
+	f := r.field(i)
+	if f == (rawField{}) {
+		if math.IsNaN(otherwise) {
+			r.failf("field %d, %s, is missing", i+1, name)
+			return 0
+		}
+		return otherwise
+	}
+	v, err := strconv.ParseFloat(f.text, 64)
+	if err != nil || f.quoted || !(math.Abs(v) <= math.MaxFloat32) {
+		r.failf("field %d, %s, is %.40q, but must be a number with no quotes", i+1, name, f.text)
+		return 0
+	}
+	return v
+}
+
+// whole returns a field that is a count or a code. After an error it returns low.
+func (r rawRecord) whole(i int, name string, otherwise float64, low, high int) int {
+	v := r.number(i, name, otherwise)
+	if !isWhole(v, float64(low), float64(high)) {
+		r.failf("field %d, %s, is %.10g, but must be a whole number from %d to %d", i+1, name, v, low, high)
+		return low
+	}
+	return int(v)
+}
+
+// inService reads a status, which is 1 by default.
+func (r rawRecord) inService(i int) bool { return r.whole(i, "the status", 1, 0, 1) == 1 }
+
+// text returns a name without its padding.
+func (r rawRecord) text(i int) string { return tidyName(r.field(i).text, MaxNameBytes) }
+
+// id returns the one or two characters that tell apart the units at a bus, or parallel circuits.
+func (r rawRecord) id(i int) string {
+	const longest = 4 // some other programs write more than PSS/E does
+	id := strings.ToUpper(r.text(i))
+	if len(id) > longest || strings.ContainsAny(id, "()") {
+		r.failf("field %d is %.40q, but must be an identifier of one or two characters", i+1, id)
+	}
+	if id == "" {
+		return "1"
+	}
+	return id
+}
