@@ -109,7 +109,12 @@ func (b *Bids) joinTwins() bool {
 // half of the offers and lines that are new since an earlier state, the least needed first.
 // Whatever it puts off is still wanted after the next round, so the region cannot settle without it.
 func (r *Region) fit(s, earlier *state, prices []float64, build func() *Report) *Report {
-	report := build()
+	noted := func() *Report {
+		report := build()
+		report.Note = s.note
+		return report
+	}
+	report := noted()
 	if !r.oversized(report, earlier) {
 		return report
 	}
@@ -130,7 +135,7 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *Report) 
 		if s.book != nil {
 			s.book.offered = s.book.offered[:offers+moreOffers]
 		}
-		if report = build(); !r.oversized(report, earlier) {
+		if report = noted(); !r.oversized(report, earlier) {
 			break
 		}
 	}
@@ -143,9 +148,13 @@ func (r *Region) oversized(report *Report, earlier *state) bool {
 	if most == 0 {
 		return false
 	}
-	whole := len(wire.Encode(report))
-	if whole <= most || whole > wholeAnswers*most || earlier.report == nil {
-		return whole > most
+	// A receiver also limits what a frame takes in memory, where a zero is as large as any number.
+	whole := wire.Measure(report)
+	switch {
+	case !whole.Within(wire.Cost{Bytes: wholeAnswers * most, Memory: 2 * wholeAnswers * most}):
+		return true
+	case whole.Bytes <= most || earlier.report == nil:
+		return whole.Bytes > most
 	}
-	return len(wire.Encode(report.Abridged(earlier.report, earlier.round))) > most
+	return wire.Measure(report.Abridged(earlier.report, earlier.round)).Bytes > most
 }

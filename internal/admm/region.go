@@ -153,7 +153,6 @@ func (r *Region) opening(mayBid bool) *state {
 		r.screenOpening(s, true)
 		s.report = r.fit(s, unopened, prices, func() *Report { return r.report(s, warmEps) })
 	}
-	s.report.Note = s.note
 	if s.report.Validate(r.interior.equivalent) != nil || s.book == nil && r.oversized(s.report, unopened) {
 		return r.coldState()
 	}

@@ -71,7 +71,7 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 		next.book, swollen = r.startBidding(next.supplies, prices), false
 		next.report = r.fit(next, from, prices, build)
 	}
-	next.report.Residuals, next.report.Note = residuals, next.note
+	next.report.Residuals = residuals
 	if slice.Peak >= probePrice {
 		next.report.Reach, next.report.Exports = r.reach(next, prices), r.exports
 	}

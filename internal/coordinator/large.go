@@ -64,7 +64,7 @@ func (in *intake) restore(from pool.Party, m *protocol.Report) (*protocol.Report
 		return nil, nil
 	}
 	in.restored[sender] = m.Round
-	return m.Restored(in.pool, held[at].Report)
+	return m.Restored(in.pool, in.it.roster, held[at].Report)
 }
 
 // A restorer is a party that has sent abridged reports of a region.

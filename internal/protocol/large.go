@@ -50,24 +50,27 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 
 // AnswerBytes is the most that an agent puts into one answer, given the rate of its line or 0 if
 // that is not known. It is what crosses the line within the slack, so other regions can never
-// make the agent late by giving it more to say.
+// make the agent late by giving it more to say. However fast the line, a whole report of three
+// answers' worth leaves room in its frame for a result.
 func AnswerBytes(r *pool.Roster, uplinkMbitS float64) int {
 	const bytesPerMbit = 125_000
-	return max(int(cmp.Or(uplinkMbitS, UsualUplinkMbitS)*bytesPerMbit*TimingOf(r).Slack.Seconds()), 1)
+	bytes := cmp.Or(uplinkMbitS, UsualUplinkMbitS) * bytesPerMbit * TimingOf(r).Slack.Seconds()
+	return min(max(int(bytes), 1), reportCeiling(&r.Extents)/4)
 }
 
 // Abridged reports whether the report has come without what it repeats of an earlier one. The
 // signature covers the whole, so nothing can be checked until it is Restored.
 func (rep *Report) Abridged() bool { return rep.Values.Abridgement() != nil }
 
-// Restored makes an abridged report whole, given the one that it adds to, and holds it to its bounds.
-func (rep *Report) Restored(p *pool.Pool, earlier *Report) (*Report, error) {
+// Restored makes an abridged report whole, given the one that it adds to, and holds it to the
+// bounds and the size that it would have had to keep if it had been sent whole.
+func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Report, error) {
 	values, err := rep.Values.Restored(&earlier.Values)
 	if err != nil {
 		return nil, err
 	}
 	whole := rep.WithValues(values)
-	return whole, CheckBounds(p, whole)
+	return whole, cmp.Or(CheckBounds(p, whole), CheckRelayed(r, whole))
 }
 
 // WithValues returns a copy of the report with its values abridged or restored.
