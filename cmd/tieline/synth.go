@@ -22,9 +22,9 @@ lines, and loads and offers that change through the day. Every interval is
 feasible, and the same flags give the same files.
 
 With --market, every unit offers ten steps and has ramp rates, some have telemetry,
-and market.json sets penalty prices. The run is a day, in which units fail from about
-17:00 until load goes unserved, and then come back. A shorter run has that tight
-hour in its middle.`,
+and market.json sets penalty prices and "all" contingencies, with emergency ratings at
+which tens of pairs bind. The run is a day, in which units fail from about 17:00 until
+load goes unserved, and then come back. A shorter run has that tight hour in its middle.`,
 		Example: `  tieline synth --out westmark
   tieline synth --market --out stormy-day
   tieline synth --buses 80000 --regions 4000 --agent-rtt-ms 40 --out big`,
@@ -60,7 +60,7 @@ hour in its middle.`,
 	f.IntVar(&opts.Buses, "buses", synth.DefaultBuses, "how many buses")
 	f.IntVar(&opts.Regions, "regions", synth.DefaultRegions, "how many regions, at most half the buses")
 	f.IntVar(&opts.Intervals, "intervals", defaults.Intervals, "how many 5-minute intervals; with --market the default is a day")
-	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices and a tight hour")
+	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices, N-1 security and a tight hour")
 	f.Int64Var(&opts.Seed, "seed", defaults.Seed, "which grid of that size")
 	f.IntVar(&opts.Replicas, "replicas", defaults.Replicas, "the scenario's number of replicas")
 	f.IntVar(&opts.AgentsPerProcess, "agents-per-process", defaults.AgentsPerProcess, "how many agents share a process in a drill")

@@ -17,7 +17,9 @@ import (
 )
 
 var lopsidedMarket = sync.OnceValue(func() *workload.Workload {
-	return must(synth.Generate(synth.Options{Seed: 2, Regions: 7, Buses: 2100, Market: true}))
+	w := must(synth.Generate(synth.Options{Seed: 2, Regions: 7, Buses: 2100, Market: true}))
+	w.Market.Contingencies = grid.Contingencies{}
+	return w
 })
 
 // phantomLoad is an agent that claims 100,000 MW more than it needs, and never settles before it must.

@@ -34,6 +34,9 @@ func TestASyntheticMarketEntersAndLeavesScarcityWithinItsRamps(t *testing.T) {
 	for _, d := range dispatches {
 		mw, sums := d.OutputsMW(), map[string]float64{}
 		for _, v := range d.Violations {
+			if v.Contingency != 0 {
+				v.Kind = "after an outage"
+			}
 			sums[v.Kind] += v.MW
 		}
 		gapMW := d.LoadMW - sums["shortage"] + sums["surplus"]
@@ -44,10 +47,13 @@ func TestASyntheticMarketEntersAndLeavesScarcityWithinItsRamps(t *testing.T) {
 				}
 			}
 		}
-		if penalty := 5000*sums["shortage"] + 1000*sums["surplus"] + 7000*sums["overload"]; math.Abs(gapMW) > 0.01 || math.Abs(penalty-d.PenaltyPerH) > 0.01 {
+		if penalty := 5000*sums["shortage"] + 1000*sums["surplus"] + 7000*sums["overload"] + 2000*sums["after an outage"]; math.Abs(gapMW) > 0.01 || math.Abs(penalty-d.PenaltyPerH) > 0.01 {
 			t.Errorf("interval %d is %g MW out of balance, with a penalty of %g for %v", d.Interval, gapMW, d.PenaltyPerH, sums)
 		}
 		scarce, inForceMW = append(scarce, sums["shortage"] > 0), mw
+	}
+	if !slices.ContainsFunc(dispatches[0].Constraints, func(c Constraint) bool { return c.Contingency != 0 }) {
+		t.Error("no pair binds in the first interval")
 	}
 	if scarce[0] || !scarce[6] || scarce[11] {
 		t.Errorf("load went unserved in these intervals: %v", scarce)

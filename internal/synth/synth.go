@@ -27,7 +27,7 @@ type Options struct {
 
 	// Ramps adds ramp rates, and the default market with its penalty prices.
 	Ramps bool
-	// Market adds those too, with offers of ten steps, telemetry and a tight hour.
+	// Market adds those too, with offers of ten steps, telemetry, a tight hour and N-1 security.
 	Market bool
 
 	// These go into the scenario, and change nothing else. Zero is the default.
@@ -68,6 +68,7 @@ type builder struct {
 	lowBuses int
 	wind     []int         // the generators that follow the weather
 	kinds    []technology  // by generator
+	usages   []usage       // by branch
 	changes  []grid.Inputs // those of each interval; the first is the case itself
 	workload *workload.Workload
 }
@@ -98,6 +99,10 @@ func build(opts Options) (*builder, error) {
 		b.addTightHour()
 		b.addTelemetry()
 		b.offerInSteps()
+		market.Contingencies.All = true
+		if err := b.rateForOutages(); err != nil {
+			return nil, err
+		}
 	}
 	b.finish(scenario)
 	b.workload.Market = market
