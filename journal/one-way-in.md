@@ -63,7 +63,7 @@ a frame, and a long list of reports or amendments is sent in parts.
 | a round, or an update to an agent | 7.0 MB, 33 MB | 8.4 MB, 32 MB |
 | a proof that fails | 13.9 MB, 39 MB | 10.6 MB, 38 MB |
 | a proof that holds | 13.9 MB, **200 MB** | 10.6 MB, 86 MB |
-| ten of every kind, back to back | 363 MB, 257 MB | 347 MB, 201 MB |
+| ten of every kind, back to back | 363 MB, 254 MB | 347 MB, 201 MB |
 
 The first try missed the target of 100 MB. A proof that holds is encoded for the disk and for the peers, and each encoding grew its
 buffer by steps. Now a large value is measured before it is encoded, digests are hashed a piece at a time, and reports and proofs have
