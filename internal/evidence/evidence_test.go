@@ -91,7 +91,7 @@ func TestAProofThatCannotBeReadLosesNoOther(t *testing.T) {
 	p := pooltest.New(4, 2)
 	framed := p.Equivocation()
 	framed.Headers[0].Signature[0]++
-	for name, spoilt := range map[string][]byte{"garbage": []byte("garbage"), "a forgery": wire.Encode(framed)} {
+	for name, spoilt := range map[string][]byte{"garbage": []byte("garbage"), "a forgery": wire.Encode(framed), "a byte too many": append(wire.Encode(p.Equivocation()), 0)} {
 		out := new(protocol.Output)
 		d := reload(t, out, p)
 		d.File(p.Pool, protocol.NewIncident(p.Equivocation()), out)

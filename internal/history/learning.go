@@ -91,7 +91,7 @@ func (m *Mesh) conclude(now time.Duration, p *pool.Pool, peer int, c *check, kee
 func (m *Mesh) continuing(p *pool.Pool, outcomes []*protocol.Outcome) (next []*protocol.Outcome) {
 	latest := m.chain.Latest()
 	for _, o := range outcomes {
-		if o.Last() > latest.Last() && o.Follows(p, latest) {
+		if o.Follows(p, latest) {
 			next, latest = append(next, o), o
 		}
 	}
