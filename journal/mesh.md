@@ -39,7 +39,7 @@ The first mesh was attacked before anything was built on it, and one frame kille
 | a Raft message of empty entries | 8 MB allocate 1 GB, since protobuf built them before the fence threw them away | No peer's bytes reach protobuf. Six fields travel in our own encoding. |
 | forged batches, unasked | 7.4 cores of 8 | 20 checks in 5 s, each of which stops at its first forgery |
 | "my disk is empty", with false acknowledgements, for 10 s | reads 1.9 GB, queues 534 MB | reads 122 MB, queues 4 to 7 MB |
-| batches that wait behind a slow check | 838 MB; 257 with the first cure | 67 MB |
+| batches that wait behind a slow check | 838 MB; 257 with the first cure | 34 MB |
 | a damaged record at the only source | 75 Mbit/s wasted | nothing is sent past a gap |
 | one refusal that covers a century | 6.3 GB | 1 MB |
 
@@ -75,6 +75,9 @@ we would be choosing sources again.
   0 to 13 MB, and the time was a flattering 5.7 to 6.5 s. It now answers its own process, and the benchmark fails if it sends too little.
 - **A test's liar lost a race that it was meant to win.** With one queue for all peers planted in the mesh, the test of a batch that
   forestalls the honest one still passed. The liar's batch now always arrives first, and the planted bug fails it.
+- **We first packed a batch by its bytes alone.** A receiver also limits the memory that a frame takes once decoded. Equal prices take two
+  bytes each in a frame and sixteen in memory, so a full batch of uncongested dispatches would have been thrown away for ever. The benchmark's
+  congested grid did not show it. A batch is now packed by both.
 - **Seed 326 of `MixedFaults` was not the mesh's fault.** A paused leader woke, finished signing its old round, and then in the same step
   gave its receipt for the next leader's. That order is allowed. But the simulator served the new record, with the receipt in it, before it
   showed the referee the step's messages. It now shows first what was signed first. The mesh had only shifted the random draws.

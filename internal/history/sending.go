@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/raftlog"
 	"tieline.dev/tieline/internal/timer"
+	"tieline.dev/tieline/internal/wire"
 )
 
 const (
@@ -84,7 +85,8 @@ func (m *Mesh) batch() uint64 {
 		return protocol.FetchRecords
 	}
 	if inForce != m.pace.sizedBy {
-		fitting := protocol.FetchBytes * 9 / 10 / protocol.Size(inForce)
+		cost := wire.Measure(&protocol.Records{Outcomes: []*protocol.Outcome{inForce}})
+		fitting := min(protocol.FetchBytes/cost.Bytes, protocol.FetchMemory/cost.Memory) * 9 / 10
 		m.pace.sizedBy, m.pace.batch = inForce, uint64(min(max(fitting, 1), protocol.FetchRecords))
 	}
 	return m.pace.batch
@@ -149,20 +151,26 @@ func readBatch(l Ledger, next raftlog.Outgoing) reading {
 	return found
 }
 
-// read returns the outcomes of some intervals, or as many as fit in a message. It stops at a
-// damaged record. A record is longer than its outcome by more than a message adds to it.
+// read returns the outcomes of some intervals, or as many as fit in a message. It stops at a damaged record.
 func read(l Ledger, first, last uint64) (outcomes []*protocol.Outcome, found reading) {
+	var taken wire.Cost
 	for next := first; next <= last && len(outcomes) < protocol.FetchRecords; {
 		stored, err := l.Get(next)
 		if errors.Is(err, ledger.ErrDamaged) {
 			found.damaged = next
 		}
-		found.bytes += len(stored.Data)
-		if err != nil || len(outcomes) > 0 && found.bytes > protocol.FetchBytes {
+		if err != nil {
 			break
 		}
+		found.bytes += len(stored.Data)
 		record, err := protocol.ReadRecord(stored.Data)
 		if err != nil {
+			break
+		}
+		// Each is counted with a whole message around it, which leaves room for the real one.
+		cost := wire.Measure(&protocol.Records{Outcomes: []*protocol.Outcome{&record.Outcome}})
+		taken.Bytes, taken.Memory = taken.Bytes+cost.Bytes, taken.Memory+cost.Memory
+		if len(outcomes) > 0 && !taken.Within(wire.Cost{Bytes: protocol.FetchBytes, Memory: protocol.FetchMemory}) {
 			break
 		}
 		outcomes, next = append(outcomes, &record.Outcome), stored.Last+1
