@@ -96,7 +96,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
-        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces]}}
+        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange]}}
       responses: *deleted
 
   /v1/regions/{region}/dispatch:
@@ -259,6 +259,10 @@ components:
             additionalProperties: false
             required: [branch]
             properties: {branch: {$ref: "#/components/schemas/Reference"}, rate_a: {type: number, minimum: 0}, rate_c: {type: number, minimum: 0}}
+        interchange:
+          type: array
+          description: The scheduled net export of each network outside the pool of which the region holds a gateway. Every such member gives the whole figure, and its agent takes its own gateways' shares.
+          items: {type: object, additionalProperties: false, required: [network, export_mw], properties: {network: {type: integer}, export_mw: {type: number}}}
         interfaces:
           type: array
           description: Limits for interfaces that the region's file lists. One that is left out stays. The two may not cross, now or in a later interval.
@@ -342,8 +346,8 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [branch, shadow_price]
-            properties: {branch: {type: integer}, name: {type: string}, shadow_price: {type: number}}
+            required: [shadow_price]
+            properties: {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer}, name: {type: string}, shadow_price: {type: number}}
         violations:
           type: array
           description: |

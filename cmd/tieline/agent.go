@@ -29,9 +29,11 @@ Each takes its inputs from these files in its inputs folder:
   outages.csv     interval,branch,status            0 is out, and 1 is in
   ratings.csv     interval,branch,rate_a,rate_c     empty stays, and 0 is no limit
   interfaces.csv  interval,interface,min_mw,max_mw  empty stays, and ±Inf is no limit
+  interchange.csv interval,network,export_mw        of a network outside the pool
 
-or from the operator API, which also tells the set points and prices in force.
-The API needs the region's token file:
+A bus, generator or branch may be given by its name in region.json. Inputs come
+from those files, or from the operator API, which also tells the set points and
+prices in force. The API needs the region's token file:
 
   PUT /v1/regions/{region}/inputs/{interval}   replaces the lists that it has; also GET and DELETE
   GET /v1/regions/{region}/dispatch

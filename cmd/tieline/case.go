@@ -18,6 +18,7 @@ import (
 func addCaseFlags(cmd *cobra.Command, load *workload.Options) {
 	cmd.Flags().StringSliceVar(&load.IgnoreTables, "ignore-table", nil,
 		"read the case as if it lacked these `tables`: "+strings.Join(grid.UnmodelledTables, ", "))
+	cmd.Flags().IntSliceVar(&load.Outside, "outside", nil, "these `regions` are not in the pool, but their networks carry its flows")
 	cmd.Flags().Var(ratingFlag{&load.NormalRating}, "normal-rating", "which `rating` of a RAW file limits a branch: A, B, C or 1 to 12 (default A)")
 	cmd.Flags().Var(ratingFlag{&load.EmergencyRating}, "emergency-rating", "which `rating` limits it after a contingency (default C)")
 }

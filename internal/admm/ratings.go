@@ -92,6 +92,11 @@ func (r *Ratings) validate(ties []grid.Tie) error {
 	}) {
 		return errors.New("each tie needs its two ratings, which must be sane and not negative")
 	}
+	for i, t := range ties {
+		if grid.IsEquivalent(t.ID) && (!t.InService || r.Ties[i] != Rating{}) {
+			return fmt.Errorf("tie %d: %w", t.ID, grid.ErrEquivalent)
+		}
+	}
 	if len(r.Interfaces) > grid.MaxInterfaces || !ascending(r.Interfaces, func(f grid.LimitedInterface) int { return f.ID }) {
 		return fmt.Errorf("a region may list at most %d interfaces, in ascending order", grid.MaxInterfaces)
 	}

@@ -20,6 +20,8 @@ type Case struct {
 	Names    Names
 	// Interfaces are ascending by ID.
 	Interfaces []LimitedInterface
+	// Outside is set only by PutOutside, and is ascending by ID.
+	Outside []Outside
 }
 
 // A CaseBus is a row of mpc.bus.
@@ -113,6 +115,7 @@ func (c *Case) Split(regionOf map[int]int) []*Region {
 	for _, r := range regions {
 		slices.SortFunc(r.Buses, func(a, b Bus) int { return a.ID - b.ID })
 		r.Names = c.Names.namesFor(r)
+		c.dealOutside(r)
 	}
 	sorted := slices.SortedFunc(maps.Values(regions), func(a, b *Region) int { return a.ID - b.ID })
 	c.dealInterfaces(sorted)

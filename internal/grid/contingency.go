@@ -27,7 +27,7 @@ func (c Contingencies) IsZero() bool { return !c.On() }
 // service, or its loss would split an island, is for the caller to find out.
 func (c Contingencies) Has(branch int) bool {
 	_, listed := slices.BinarySearch(c.Branches, branch)
-	return c.All || listed
+	return (c.All || listed) && !IsEquivalent(branch)
 }
 
 // Equal reports whether two sets of contingencies are the same.

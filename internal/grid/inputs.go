@@ -20,6 +20,8 @@ type Inputs struct {
 	Outages    []Outage         `json:"outages,omitzero"`
 	Ratings    []Rating         `json:"ratings,omitzero"`
 	Interfaces []InterfaceLimit `json:"interfaces,omitzero"`
+
+	Interchange []Interchange `json:"interchange,omitzero"`
 }
 
 // A Load replaces a bus's LoadMW.
@@ -175,11 +177,12 @@ func applyAll[T GenInput](r *Region, inputs []T) error {
 }
 
 // Clone returns a copy that shares no memory with r but its names, curves, telemetry
-// and lists of branches' numbers, which never change.
+// and lists of branches' numbers and of gateways, which never change.
 func (r *Region) Clone() *Region {
 	next := *r
 	next.Buses, next.Gens = slices.Clone(r.Buses), slices.Clone(r.Gens)
 	next.Lines, next.Ties, next.Interfaces = slices.Clone(r.Lines), slices.Clone(r.Ties), slices.Clone(r.Interfaces)
+	next.Outside = slices.Clone(r.Outside)
 	return &next
 }
 
@@ -208,7 +211,7 @@ func (r *Region) With(in Inputs) (*Region, error) {
 		}
 		b.InService = o.InService
 	}
-	if err := cmp.Or(next.rate(in.Ratings), next.limitInterfaces(in.Interfaces)); err != nil {
+	if err := cmp.Or(next.rate(in.Ratings), next.limitInterfaces(in.Interfaces), next.schedule(in.Interchange)); err != nil {
 		return nil, err
 	}
 	if err := next.Validate(); err != nil {
@@ -245,8 +248,8 @@ func (r *Region) limitInterfaces(limits []InterfaceLimit) error {
 	return nil
 }
 
-// Restated returns inputs that give any copy of the region r's loads, offers, ramp rates and
-// telemetry, whatever it had before.
+// Restated returns inputs that give any copy of the region r's loads, offers, ramp rates,
+// telemetry and interchange, whatever it had before.
 func (r *Region) Restated() (in Inputs) {
 	for _, b := range r.Buses {
 		in.Loads = append(in.Loads, Load{b.ID, b.LoadMW})
@@ -262,6 +265,9 @@ func (r *Region) Restated() (in Inputs) {
 		if g.TelemetryMW != nil {
 			in.Telemetry = append(in.Telemetry, Telemetry{g.ID, *g.TelemetryMW})
 		}
+	}
+	for _, o := range r.Outside {
+		in.Interchange = append(in.Interchange, Interchange{o.ID, o.ExportMW})
 	}
 	return in
 }

@@ -13,6 +13,8 @@ type Region struct {
 	Names Names    `json:"names,omitzero"` // see PublicNames
 	// Interfaces are those that have a branch with an end here, with the operator's limits.
 	Interfaces []LimitedInterface `json:"interfaces,omitempty"`
+	// Outside has the networks outside the pool of which some of the Buses are gateways.
+	Outside []Outside `json:"outside,omitempty"`
 	// Penalties and Contingencies are the pool's and not the operator's: see Under.
 	Penalties     `json:"-"`
 	Contingencies Contingencies `json:"-"`

@@ -43,6 +43,7 @@ func (r *Region) Validate() error {
 		checkList("branch", r.Lines, r.checkLine),
 		checkList("branch", r.Ties, r.checkTie),
 		checkInterfaces(r.Interfaces, r.checkInterface),
+		checkList("outside network", r.Outside, r.checkOutside),
 		r.checkTotal(), Market{Penalties: r.Penalties}.Validate())
 	if err != nil {
 		return fmt.Errorf("region %d: %w", r.ID, err)
@@ -171,6 +172,8 @@ func (b Branch) validate() error {
 		checkRating("the limit", b.LimitMW), checkRating("the emergency rating", b.EmergencyMW))
 	switch {
 	case err != nil:
+	case IsEquivalent(b.ID) && (!b.InService || b.LimitMW != 0 || b.EmergencyMW != 0):
+		err = ErrEquivalent
 	case b.From == b.To:
 		err = fmt.Errorf("both its ends are at bus %d", b.From)
 	case b.InService && math.Abs(b.ShiftMW) > maxShiftMW:

@@ -80,6 +80,7 @@ func (in *Inputs) checkBounds(proposed *workload.Schedule, interval int, stated 
 	checkIf(len(stated.Telemetry), s.checkTelemetry)
 	checkIf(len(stated.Ratings), s.checkRatings)
 	checkIf(len(stated.Interfaces), s.checkInterfaces)
+	checkIf(len(stated.Interchange), s.checkInterchange)
 	if err != nil {
 		return fmt.Errorf("%w: in interval %d %w", ErrBeyondBound, interval, err)
 	}
@@ -111,6 +112,21 @@ func (s *step) checkLoads() error {
 		case exceeds((bus.LoadMW-wasMW)/s.jumps, s.MaxJumpMW):
 			return fmt.Errorf("the load at bus %d goes from %.10g to %.10g MW, but max_jump_mw allows %.10g since interval %d",
 				bus.ID, wasMW, bus.LoadMW, s.MaxJumpMW*s.jumps, s.dated)
+		}
+	}
+	return nil
+}
+
+// checkInterchange holds an outside network's export to the bounds of a load, which is what it becomes.
+func (s *step) checkInterchange() error {
+	for i, o := range s.after.Outside {
+		switch wasMW := s.before.Outside[i].ExportMW; {
+		case o.ExportMW == wasMW:
+		case exceeds(o.ExportMW, s.MaxLoadMW):
+			return fmt.Errorf("the export of outside network %d is %.10g MW, but max_load_mw is %.10g", o.ID, o.ExportMW, s.MaxLoadMW)
+		case exceeds((o.ExportMW-wasMW)/s.jumps, s.MaxJumpMW):
+			return fmt.Errorf("the export of outside network %d goes from %.10g to %.10g MW, but max_jump_mw allows %.10g since interval %d",
+				o.ID, wasMW, o.ExportMW, s.MaxJumpMW*s.jumps, s.dated)
 		}
 	}
 	return nil

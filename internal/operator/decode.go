@@ -48,6 +48,10 @@ type statedInputs struct {
 		MinMW     *grid.Bound `json:"min_mw"`
 		MaxMW     *grid.Bound `json:"max_mw"`
 	}
+	Interchange []struct {
+		Network  *int
+		ExportMW *float64 `json:"export_mw"`
+	}
 }
 
 type statedPoint struct{ MW, Price *float64 }
@@ -133,6 +137,7 @@ func (s *statedInputs) complete(names *grid.Directory) (in grid.Inputs, err erro
 		Loads: emptyAs[grid.Load](s.Loads), Offers: emptyAs[grid.Offer](s.Offers), Curves: emptyAs[grid.OfferCurve](s.Curves),
 		Ramps: emptyAs[grid.Ramp](s.Ramps), Telemetry: emptyAs[grid.Telemetry](s.Telemetry), Outages: emptyAs[grid.Outage](s.Outages),
 		Ratings: emptyAs[grid.Rating](s.Ratings), Interfaces: emptyAs[grid.InterfaceLimit](s.Interfaces),
+		Interchange: emptyAs[grid.Interchange](s.Interchange),
 	}
 	for i, l := range s.Loads {
 		if l.Bus == nil || l.MW == nil {
@@ -189,6 +194,12 @@ func (s *statedInputs) complete(names *grid.Directory) (in grid.Inputs, err erro
 			return lacks("interfaces", i, "interface, and min_mw or max_mw")
 		}
 		in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: *l.Interface, MinMW: l.MinMW, MaxMW: l.MaxMW})
+	}
+	for i, x := range s.Interchange {
+		if x.Network == nil || x.ExportMW == nil {
+			return lacks("interchange", i, "network and export_mw")
+		}
+		in.Interchange = append(in.Interchange, grid.Interchange{Network: *x.Network, ExportMW: *x.ExportMW})
 	}
 	if unknown != nil {
 		return grid.Inputs{}, unknown

@@ -161,7 +161,7 @@ func (in *Inputs) checkUncrossed(files *workload.Schedule, given map[uint64]give
 // the past holds at most one change to each load, limit, cost, ramp rate, branch and rating,
 // and no telemetry. It keeps what shows that nothing was lost: see forgotten.
 func prune(all map[uint64]given, by, signed uint64) {
-	var buses, limits, costs, ramps, branches, ratesA, ratesC, lows, highs idSet
+	var buses, limits, costs, ramps, branches, ratesA, ratesC, lows, highs, networks idSet
 	newest, restated := true, false
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
 		if n > by {
@@ -176,8 +176,9 @@ func prune(all map[uint64]given, by, signed uint64) {
 				setsLimits, setsCost := limits.add(o.Gen), o.Polynomial != nil && costs.add(o.Gen)
 				return setsLimits || setsCost
 			}),
-			Ramps:   latest(g.Ramps, func(r grid.Ramp) bool { return ramps.add(r.Gen) }),
-			Outages: latest(g.Outages, func(o grid.Outage) bool { return branches.add(o.Branch) }),
+			Interchange: latest(g.Interchange, func(x grid.Interchange) bool { return networks.add(x.Network) }),
+			Ramps:       latest(g.Ramps, func(r grid.Ramp) bool { return ramps.add(r.Gen) }),
+			Outages:     latest(g.Outages, func(o grid.Outage) bool { return branches.add(o.Branch) }),
 			Ratings: latest(g.Ratings, func(r grid.Rating) bool {
 				setsA, setsC := r.RateA != nil && ratesA.add(r.Branch), r.RateC != nil && ratesC.add(r.Branch)
 				return setsA || setsC

@@ -26,6 +26,7 @@ var lists = []list{
 	listOf("outages", "branch", func(in *grid.Inputs) *[]grid.Outage { return &in.Outages }, func(o grid.Outage) int { return o.Branch }),
 	listOf("ratings", "branch", func(in *grid.Inputs) *[]grid.Rating { return &in.Ratings }, func(r grid.Rating) int { return r.Branch }),
 	listOf("interfaces", "interface", func(in *grid.Inputs) *[]grid.InterfaceLimit { return &in.Interfaces }, func(l grid.InterfaceLimit) int { return l.Interface }),
+	listOf("interchange", "network", func(in *grid.Inputs) *[]grid.Interchange { return &in.Interchange }, func(x grid.Interchange) int { return x.Network }),
 }
 
 func listOf[T any](name, noun string, field func(*grid.Inputs) *[]T, id func(T) int) list {

@@ -62,6 +62,7 @@ var (
 	outagesCSV     = format{name: "outages.csv", header: "interval,branch,status", whole: 2}
 	ratingsCSV     = format{name: "ratings.csv", header: "interval,branch,rate_a,rate_c", whole: 2, sparse: true}
 	interfacesCSV  = format{name: "interfaces.csv", header: "interval,interface,min_mw,max_mw", whole: 2, sparse: true, infinite: true}
+	interchangeCSV = format{name: "interchange.csv", header: "interval,network,export_mw", whole: 2}
 	regionsCSV     = format{name: "regions.csv", header: "bus,region", whole: 2, anyHeader: true, repeats: true}
 	coordinatesCSV = format{name: "coordinates.csv", header: "bus,x,y", whole: 1}
 )

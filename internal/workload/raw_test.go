@@ -2,8 +2,10 @@ package workload
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,6 +50,39 @@ func TestAWorkloadMayHaveARawCaseAndUseItsNames(t *testing.T) {
 		"has both case.m and case.raw":                                      {"case.m", ""},
 	} {
 		if _, err := Load(rawFolder(t, map[string]string{file[0]: file[1]}), Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestAnOutsideRegionsScheduleBecomesLoadsAtItsGateways(t *testing.T) {
+	const interchange = "interval,network,export_mw\n"
+	dir := rawFolder(t, map[string]string{
+		"offers.csv":      rawOffers,
+		"loads.csv":       "interval,bus,mw\n2,EAST GATE,160\n4,301,5\n",
+		"interchange.csv": interchange + "3,3,70\n",
+	})
+	w := load(t, dir, Options{Outside: []int{3}})
+	must(t, w.CheckPriced())
+	// Of what unit 302-1 makes, 3/7 appears at bus 301, which is region 1's, and 4/7 at bus 303.
+	for n, want := range map[int][2]float64{1: {0, 90}, 2: {0, 160}, 3: {0, 160}, 4: {5, 160}} {
+		outputMW := want[0] + want[1] + 70*float64(n/3)
+		for i, r := range w.Regions(n) {
+			base := w.Base()[i]
+			same(t, w.Schedule.Only(base).Inputs(base, n), w.Inputs(base.ID, n))
+			gateway := r.Buses[slices.IndexFunc(r.Buses, func(b grid.Bus) bool { return b.ID == 301+2*i })]
+			if gotMW, wantMW := gateway.LoadMW+gateway.ShuntMW, want[i]-outputMW*float64(3+i)/7; math.Abs(gotMW-wantMW) > 1e-9 {
+				t.Errorf("in interval %d bus %d takes %g MW, not %g", n, gateway.ID, gotMW, wantMW)
+			}
+		}
+	}
+	for want, file := range map[string][2]string{
+		"interval 2: outside network 3 is to export 500 MW":    {"interchange.csv", interchange + "2,3,500\n"},
+		"interchange.csv:2: the case has no outside network 2": {"interchange.csv", interchange + "2,2,5\n"},
+		"the equivalent of that network is fixed":              {"outages.csv", "interval,branch,status\n2,301-302-1,0\n"},
+		"is outside the pool":                                  {"market.json", `{"contingencies": ["301-302-1"]}`},
+	} {
+		if _, err := Load(rawFolder(t, map[string]string{file[0]: file[1]}), Options{Outside: []int{3}}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

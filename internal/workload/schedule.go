@@ -22,6 +22,8 @@ type Schedule struct {
 	ratings    twoSided[float64]    // rate_a and rate_c
 	interfaces twoSided[grid.Bound] // min_mw and max_mw
 
+	interchange timeline[grid.Interchange]
+
 	intervals []int // ascending
 }
 
@@ -61,6 +63,9 @@ func (s *Schedule) Add(interval int, in grid.Inputs) {
 	}
 	for _, l := range in.Interfaces {
 		s.interfaces.add(l.Interface, interval, l.MinMW, l.MaxMW)
+	}
+	for _, x := range in.Interchange {
+		s.interchange.add(x.Network, interval, x)
 	}
 }
 
@@ -109,6 +114,9 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
 		}
 	}
+	for _, o := range r.Outside {
+		in.Interchange = s.interchange.appendInForce(in.Interchange, o.ID, interval)
+	}
 	return in
 }
 
@@ -129,7 +137,7 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 // Clone returns a schedule that can be added to without changing s.
 func (s *Schedule) Clone() *Schedule {
 	return &Schedule{s.loads.clone(), s.limits.clone(), s.costs.clone(), s.ramps.clone(), s.telemetry.clone(), s.outages.clone(),
-		s.ratings.clone(), s.interfaces.clone(), s.Intervals()}
+		s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), s.Intervals()}
 }
 
 // Only returns the part of the schedule that r's operator may know.
@@ -138,6 +146,7 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own.loads, own.outages = only(s.loads, e.buses, own.note), only(s.outages, e.branches, own.note)
 	own.limits, own.costs = only(s.limits, e.gens, own.note), only(s.costs, e.gens, own.note)
 	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
+	own.interchange = only(s.interchange, e.outside, own.note)
 	for side := range 2 {
 		own.ratings[side] = only(s.ratings[side], e.branches, own.note)
 		own.interfaces[side] = only(s.interfaces[side], e.interfaces, own.note)
@@ -153,6 +162,7 @@ func (s *Schedule) Write(dir string) error {
 		curvesCSV.write(dir, s.costs.rows(curveRows)),
 		rampsCSV.write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
 		telemetryCSV.write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
+		interchangeCSV.write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
 		ratingsCSV.write(dir, s.ratings.rows()),
 		interfacesCSV.write(dir, s.interfaces.rows()),
 		outagesCSV.write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 {

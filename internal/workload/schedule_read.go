@@ -8,7 +8,7 @@ import (
 )
 
 // ScheduleFileCount is how many ScheduleFiles there are.
-const ScheduleFileCount = 8
+const ScheduleFileCount = 9
 
 // scheduleFormats pairs each file with what takes its rows.
 var scheduleFormats = [ScheduleFileCount]struct {
@@ -23,6 +23,7 @@ var scheduleFormats = [ScheduleFileCount]struct {
 	{outagesCSV, (*scheduleReader).addOutage},
 	{ratingsCSV, (*scheduleReader).addRating},
 	{interfacesCSV, (*scheduleReader).addInterfaceLimit},
+	{interchangeCSV, (*scheduleReader).addInterchange},
 }
 
 // ScheduleFiles names the files that make up a schedule.
@@ -68,11 +69,12 @@ type equipment struct {
 	buses, gens map[int]bool
 	branches    map[int]error // why the branch may not be switched in, or nil
 	interfaces  map[int]grid.LimitedInterface
+	outside     map[int]bool // networks
 	names       *grid.Directory
 }
 
 func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
-	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, names.Directory()}
+	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]bool{}, names.Directory()}
 	for _, f := range interfaces {
 		e.interfaces[f.ID] = f
 	}
@@ -92,6 +94,9 @@ func equipmentOf(r *grid.Region) *equipment {
 	}
 	for _, t := range r.Ties {
 		e.branches[t.ID] = t.CanSwitchIn()
+	}
+	for _, o := range r.Outside {
+		e.outside[o.ID] = true
 	}
 	return e
 }
@@ -170,6 +175,8 @@ func (r *scheduleReader) addOutage(row []float64) error {
 		return fmt.Errorf("%s has no branch %d", r.owner, o.Branch)
 	case row[2] != 0 && row[2] != 1:
 		return fmt.Errorf("status is %g, but must be 0 (out) or 1 (in)", row[2])
+	case !o.InService && grid.IsEquivalent(o.Branch):
+		return fmt.Errorf("branch %d: %w", o.Branch, grid.ErrEquivalent)
 	case o.InService && unusable != nil:
 		return unusable
 	}
@@ -190,6 +197,9 @@ func (r *scheduleReader) addRating(row []float64) error {
 	if _, known := r.branches[rating.Branch]; !known {
 		return fmt.Errorf("%s has no branch %d", r.owner, rating.Branch)
 	}
+	if grid.IsEquivalent(rating.Branch) {
+		return fmt.Errorf("branch %d: %w", rating.Branch, grid.ErrEquivalent)
+	}
 	r.Add(int(row[0]), grid.Inputs{Ratings: []grid.Rating{rating}})
 	return rating.Validate()
 }
@@ -201,6 +211,15 @@ func (r *scheduleReader) addInterfaceLimit(row []float64) error {
 	}
 	r.Add(int(row[0]), grid.Inputs{Interfaces: []grid.InterfaceLimit{l}})
 	return l.Validate()
+}
+
+func (r *scheduleReader) addInterchange(row []float64) error {
+	x := grid.Interchange{Network: int(row[1]), ExportMW: row[2]}
+	if !r.outside[x.Network] {
+		return fmt.Errorf("%s has no outside network %d: was it read with --outside %[2]d?", r.owner, x.Network)
+	}
+	r.Add(int(row[0]), grid.Inputs{Interchange: []grid.Interchange{x}})
+	return x.Validate()
 }
 
 // checkUncrossed checks the limits that are in force from a row's interval on.

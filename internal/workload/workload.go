@@ -48,6 +48,8 @@ type Options struct {
 	IgnoreFaults bool
 	// IgnoreTables names those of grid.UnmodelledTables that the case may have.
 	IgnoreTables []string
+	// Outside lists the regions that are not in the pool, but whose networks carry its flows.
+	Outside []int
 	// NormalRating and EmergencyRating choose among a RAW file's ratings, as in grid.RawOptions.
 	NormalRating, EmergencyRating int
 }
@@ -60,7 +62,11 @@ func Load(path string, opts Options) (*Workload, error) {
 		return nil, fmt.Errorf("name a workload folder or a case, in MATPOWER or PSS/E RAW form: %w", err)
 	}
 	if !info.IsDir() {
-		return loadCase(path, opts)
+		w, err := loadCase(path, opts)
+		if err != nil {
+			return nil, err
+		}
+		return w.putOutside(opts.Outside)
 	}
 	if err := CheckFileNames(path, optionalFiles()); err != nil {
 		return nil, err
@@ -83,7 +89,13 @@ func Load(path string, opts Options) (*Workload, error) {
 		return nil, err
 	}
 	known := equipmentOfCase(w.Case)
+	for _, id := range opts.Outside {
+		known.outside[id] = true
+	}
 	if w.Schedule, err = readSchedule(path, known); err != nil {
+		return nil, err
+	}
+	if w, err = w.putOutside(opts.Outside); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(w.readScenario(path, opts), w.readCoordinates(path, known)); err != nil {

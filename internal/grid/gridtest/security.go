@@ -24,6 +24,9 @@ func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
 	whole, pulls := assemble(regions), map[int]float64{}
 	worstMW, sums, skipped, priced := map[int]float64{}, map[int]float64{}, 0, 0
 	for _, k := range whole.branches {
+		if grid.IsEquivalent(k.ID) {
+			continue
+		}
 		n := assemble(without(regions, k.ID))
 		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
 			skipped++

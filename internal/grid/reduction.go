@@ -1,0 +1,249 @@
+package grid
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+// A Reduction is a case in which some regions have been put outside the pool, as outside.go describes.
+type Reduction struct {
+	Case     *Case
+	RegionOf map[int]int // by bus number; a gateway has its member's
+	// Networks are the outside regions as they were. Only what is joined to a gateway counts.
+	Networks []*Region
+
+	ward     *ward
+	gateways []int        // ascending
+	joined   map[int]bool // the outside buses that have a path to a gateway
+	inner    []Branch     // in service between those
+}
+
+// PutOutside reduces some regions of c to their gateways. Each then exports nothing, or else
+// as near to that as its units allow.
+func (c *Case) PutOutside(regionOf map[int]int, outside []int) (*Reduction, error) {
+	x := &Reduction{RegionOf: map[int]int{}}
+	regions := c.Split(regionOf)
+	for _, id := range outside {
+		if !slices.ContainsFunc(regions, func(r *Region) bool { return r.ID == id }) {
+			return nil, fmt.Errorf("there is no region %d to put outside the pool", id)
+		}
+	}
+	for _, r := range regions {
+		if slices.Contains(outside, r.ID) {
+			x.Networks = append(x.Networks, r)
+			continue
+		}
+		for _, b := range r.Buses {
+			x.RegionOf[b.ID] = r.ID
+		}
+	}
+	if len(x.RegionOf) == 0 {
+		return nil, errors.New("every region is outside the pool")
+	}
+	members := maps.Clone(x.RegionOf)
+	if err := x.reduce(members); err != nil {
+		return nil, err
+	}
+	if err := x.restate(c, members); err != nil {
+		return nil, err
+	}
+	for _, r := range x.Case.Split(x.RegionOf) {
+		if err := r.Validate(); err != nil {
+			return nil, fmt.Errorf("with the equivalent of the network outside the pool, %w", err)
+		}
+	}
+	return x, nil
+}
+
+// reduce gives each gateway to the first member that has a tie to it, in service or not,
+// and removes the other outside buses.
+func (x *Reduction) reduce(members map[int]int) error {
+	next := map[int][]int{}
+	for _, r := range x.Networks {
+		branches := slices.Clone(r.Lines)
+		for _, t := range r.Ties {
+			own, far := t.From, t.To
+			if !r.hasBus(own) {
+				own, far = far, own
+			}
+			if member := members[far]; member != 0 {
+				x.RegionOf[own] = min(member, cmp.Or(x.RegionOf[own], member))
+				x.gateways = append(x.gateways, own)
+			} else if own == t.From {
+				branches = append(branches, t.Branch)
+			}
+		}
+		for _, b := range branches {
+			if b.InService {
+				x.inner = append(x.inner, b)
+				next[b.From], next[b.To] = append(next[b.From], b.To), append(next[b.To], b.From)
+			}
+		}
+	}
+	x.gateways, x.joined = slices.Compact(slices.Sorted(slices.Values(x.gateways))), map[int]bool{}
+	for queue := slices.Clone(x.gateways); len(queue) > 0; queue = queue[1:] {
+		if bus := queue[0]; !x.joined[bus] {
+			x.joined[bus], queue = true, append(queue, next[bus]...)
+		}
+	}
+	x.inner = slices.DeleteFunc(x.inner, func(b Branch) bool { return !x.joined[b.From] })
+	slices.SortFunc(x.inner, func(a, b Branch) int { return a.ID - b.ID })
+	var err error
+	x.ward, err = reduce(slices.Sorted(maps.Keys(x.joined)), x.inner, func(bus int) bool { return x.RegionOf[bus] != 0 })
+	return err
+}
+
+// restate makes the case that the members have between them.
+func (x *Reduction) restate(whole *Case, members map[int]int) error {
+	c := &Case{BaseMVA: whole.BaseMVA, Names: whole.Names, Interfaces: whole.Interfaces}
+	x.Case, c.Names.Branches = c, slices.Clone(c.Names.Branches)
+	for _, r := range x.Networks {
+		c.Outside = append(c.Outside, x.describe(r))
+	}
+	base, err := x.Inputs(x.Networks, nil)
+	if err != nil {
+		return err
+	}
+	exportMW := exportsAt(c.Outside)
+	for _, b := range whole.Buses {
+		if i, isGateway := slices.BinarySearch(x.gateways, b.ID); isGateway {
+			b.LoadMW, b.ShuntMW = base.Loads[i].MW, 0-exportMW[b.ID]
+		}
+		if x.RegionOf[b.ID] != 0 {
+			c.Buses = append(c.Buses, b)
+		}
+	}
+	c.Gens = slices.DeleteFunc(slices.Clone(whole.Gens), func(g Gen) bool { return members[g.Bus] == 0 })
+	c.Branches = slices.DeleteFunc(slices.Clone(whole.Branches), func(b CaseBranch) bool {
+		return members[b.From] == 0 && members[b.To] == 0 || x.RegionOf[b.From] == 0 || x.RegionOf[b.To] == 0
+	})
+	x.addEquivalents()
+	for _, f := range c.Interfaces {
+		for _, signed := range f.Branches {
+			if b := whole.Branch(max(signed, -signed)); x.joined[b.From] && x.joined[b.To] {
+				return fmt.Errorf("interface %d counts branch %d, which is outside the pool", f.ID, b.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// addEquivalents leaves out a link that is too weak to carry a watt.
+func (x *Reduction) addEquivalents() {
+	c, id := x.Case, FirstEquivalent
+	for _, from := range x.gateways {
+		for _, to := range slices.Sorted(maps.Keys(x.ward.links[from])) {
+			if mwPerRad := x.ward.links[from][to]; from < to && math.Abs(mwPerRad) > 2*minMWPerRad {
+				c.Branches = append(c.Branches, CaseBranch{ID: id, From: from, To: to, InService: true, ReactancePU: c.BaseMVA / mwPerRad})
+				c.Names.Branches = append(c.Names.Branches, Name{id, fmt.Sprintf("outside %d-%d", from, to)})
+				id++
+			}
+		}
+	}
+}
+
+// A fleet is what an outside network has to meet a schedule with.
+type fleet struct {
+	units           []Gen
+	leastMW, mostMW float64 // that it can export
+}
+
+func (x *Reduction) fleetOf(network *Region) (f fleet) {
+	for _, b := range network.Buses {
+		if x.joined[b.ID] {
+			f.leastMW -= b.LoadMW + b.ShuntMW
+		}
+	}
+	f.mostMW = f.leastMW
+	for _, g := range network.Gens {
+		if g.InService && x.joined[g.Bus] {
+			f.units, f.leastMW, f.mostMW = append(f.units, g), f.leastMW+g.MinMW, f.mostMW+g.MaxMW
+		}
+	}
+	return f
+}
+
+func (f fleet) nearestMW(exportMW float64) float64 { return min(max(exportMW, f.leastMW), f.mostMW) }
+
+// describe finds where one more MW of export appears. It comes from the units, by the size of their
+// ranges. In a network with none that can move, it comes from all buses alike.
+func (x *Reduction) describe(network *Region) Outside {
+	f, weights, total := x.fleetOf(network), map[int]float64{}, 0.0
+	for _, g := range f.units {
+		weights[g.Bus], total = weights[g.Bus]+(g.MaxMW-g.MinMW), total+(g.MaxMW-g.MinMW)
+	}
+	if total == 0 {
+		for _, b := range network.Buses {
+			if x.joined[b.ID] {
+				weights[b.ID], total = 1, total+1
+			}
+		}
+	}
+	x.ward.fold(weights)
+	o := Outside{ID: network.ID, ExportMW: f.nearestMW(0)}
+	for _, bus := range x.gateways {
+		if weights[bus] != 0 || network.hasBus(bus) {
+			o.Gateways = append(o.Gateways, Gateway{bus, weights[bus] / total})
+		}
+	}
+	return o
+}
+
+// Outputs returns what the units of a network make when it exports so much. Nobody in the pool knows
+// their offers, so each is put at the same point of its range. One whose pmin is its pmax is scheduled by itself.
+func (x *Reduction) Outputs(network *Region, exportMW float64) (map[int]float64, error) {
+	const roundingMW = 1e-3
+	f := x.fleetOf(network)
+	if math.Abs(f.nearestMW(exportMW)-exportMW) > roundingMW {
+		return nil, fmt.Errorf("outside network %d is to export %.10g MW, but its loads and units allow only %.10g to %.10g MW",
+			network.ID, exportMW, f.leastMW, f.mostMW)
+	}
+	point, outputMW := 0.0, map[int]float64{}
+	if f.mostMW > f.leastMW {
+		point = (f.nearestMW(exportMW) - f.leastMW) / (f.mostMW - f.leastMW)
+	}
+	for _, g := range f.units {
+		outputMW[g.ID] = g.MinMW + point*(g.MaxMW-g.MinMW)
+	}
+	return outputMW, nil
+}
+
+// Inputs returns the load of every gateway and the export of every network, in order, while the
+// Networks have the loads and limits of these copies of them. One that the interchange does not
+// mention exports as near to nothing as it can.
+func (x *Reduction) Inputs(networks []*Region, interchange []Interchange) (in Inputs, err error) {
+	scheduled := &Region{Outside: slices.Clone(x.Case.Outside)}
+	for i, network := range networks {
+		scheduled.Outside[i].ExportMW = x.fleetOf(network).nearestMW(0)
+	}
+	if err := scheduled.schedule(interchange); err != nil {
+		return Inputs{}, err
+	}
+	loadMW := exportsAt(scheduled.Outside) // which the gateways' ShuntMW take away again
+	for i, network := range networks {
+		outputMW, err := x.Outputs(network, scheduled.Outside[i].ExportMW)
+		if err != nil {
+			return Inputs{}, err
+		}
+		for _, b := range network.Buses {
+			loadMW[b.ID] += b.LoadMW + b.ShuntMW
+		}
+		for _, g := range network.Gens {
+			loadMW[g.Bus] -= outputMW[g.ID]
+		}
+	}
+	for _, b := range x.inner { // a phase shifter acts as a transfer between its ends
+		loadMW[b.From] += b.ShiftMW
+		loadMW[b.To] -= b.ShiftMW
+	}
+	x.ward.fold(loadMW)
+	in = scheduled.Restated()
+	for _, bus := range x.gateways {
+		in.Loads = append(in.Loads, Load{bus, loadMW[bus]})
+	}
+	return in, nil
+}
