@@ -40,6 +40,7 @@ const (
 // inputs. Its verdict does not depend on what the solver has seen before, and
 // whether it is Contradicts does not depend on Overdue or Contingencies either.
 func (s *Solver) Check(in []Input, u *Update) Verdict {
+	s.suspects = nil
 	s.allow(1)
 	switch flaw, rest := s.examine(in, u); {
 	case flaw != nil:
@@ -91,7 +92,7 @@ func (s *Solver) examine(in []Input, u *Update) (flaw *Flaw, rest func() Verdict
 		return m.flaw(p, worst), nil
 	}
 	return nil, func() Verdict {
-		if worst.excess > followsExcess || !(m.priceDrift(p) <= followsExcess) || !m.islandsSummed(u) || s.vouch(m, u) != nil {
+		if s.vouch(m, u) != nil || worst.excess > followsExcess || !(m.priceDrift(p) <= followsExcess) || !m.islandsSummed(u) {
 			return Doubtful
 		}
 		s.remember(m, p)

@@ -67,19 +67,25 @@ func (in *Input) view() (v secure.View, ok bool) {
 	return secure.View{Sheet: in.Lines, Note: *in.Report.Note}, in.Report.Note.Fits(in.Lines)
 }
 
+// tieRatesMW gives each tie's emergency rating, by its number.
+func (n *network) tieRatesMW(in []Input) func(tie int) float64 {
+	ratesMW := make(map[int]float64, len(n.ties))
+	for i := range n.ties {
+		ratesMW[n.ties[i].ID] = tieRating(in, &n.ties[i]).EmergencyMW
+	}
+	return func(tie int) float64 { return ratesMW[tie] }
+}
+
 // survey shows the screener a market's inputs, and returns their views.
 func (s *Solver) survey(m *market) ([]secure.View, error) {
-	ratesMW := make(map[int]float64, len(m.ties))
-	for i := range m.ties {
-		ratesMW[m.ties[i].ID] = tieRating(m.in, &m.ties[i]).EmergencyMW
-	}
+	ratesMW := m.tieRatesMW(m.in)
 	views := make([]secure.View, len(m.in))
 	for i := range m.in {
 		var ok bool
 		if views[i], ok = m.in[i].view(); !ok {
 			return nil, errInputs
 		}
-		views[i].TieRateMW = func(tie int) float64 { return ratesMW[tie] }
+		views[i].TieRateMW = ratesMW
 	}
 	if err := s.screener.Use(secureEquivalents(m.equivalents), views, s.Contingencies); err != nil {
 		return nil, &Failure{Cause: err.Error()}
@@ -184,6 +190,7 @@ func (s *Solver) Secure(answers []Input) error { return s.secure(answers, 1) }
 func (s *Solver) CheckSecure(answers []Input) error { return s.secure(answers, 2) }
 
 func (s *Solver) secure(in []Input, multiple float64) error {
+	s.suspects = nil
 	if !s.screens(in) {
 		return nil
 	}
@@ -200,10 +207,11 @@ func (s *Solver) secure(in []Input, multiple float64) error {
 	}
 	for _, found := range s.missed(m, views) {
 		if found.BreachMW > multiple*secure.MissedMW {
-			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
+			s.suspects = append(s.suspects, suspect{Name: found.Name, off: found.BreachMW})
+			err = fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
 		}
 	}
-	return nil
+	return err
 }
 
 // markMetered marks the pairs whose flows a market has, and returns the lines that each region must watch for them all.
@@ -416,11 +424,19 @@ func (s *Solver) vouch(m *market, u *Update) error {
 		return err
 	}
 	missed := s.missed(m, views)
+	s.screener.Vouch(u.Pairs, func(p secure.Pair, off float64) { s.suspects = append(s.suspects, suspect{p.Name, p.Regions, off}) })
+	var owed []secure.Name
+	for _, p := range s.screener.Describe(nil) {
+		if _, listed := slices.BinarySearchFunc(u.Pairs, p.Name, secure.Pair.Compare); !listed {
+			s.suspects = append(s.suspects, suspect{p.Name, p.Regions, 1})
+		}
+		owed = append(owed, p.Name)
+	}
+	if len(s.suspects) > 0 {
+		return errors.New("a pair is invented, misstated or left out")
+	}
 	if m.breached && len(missed) == 0 {
 		return errors.New("the step is counted for a pair that the answers do not break")
-	}
-	if err := s.screener.Vouch(u.Pairs); err != nil {
-		return err
 	}
 	meterable := slices.Clone(u.Pairs)
 	for i, watch := range m.markMetered(meterable) {
@@ -428,7 +444,6 @@ func (s *Solver) vouch(m *market, u *Update) error {
 			return fmt.Errorf("region %d is not told what the pairs need of it", m.in[i].Region)
 		}
 	}
-	owed := s.screener.OwnPairs()
 	if last := answered(m.in); last != nil {
 		owed = append(owed, slices.DeleteFunc(last.pricedPairs(), func(n secure.Name) bool { return !s.screener.Real(n) })...)
 	}

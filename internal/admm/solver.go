@@ -29,7 +29,8 @@ type Solver struct {
 	Contingencies grid.Contingencies
 
 	screener secure.Screener
-	screened uint64 // the interval of the pairs that it holds
+	suspects []suspect // of the last check
+	screened uint64    // the interval of the pairs that it holds
 
 	meter   *meter
 	network *network

@@ -13,6 +13,7 @@ import (
 // nothing comes of that unless a central solve fails or takes too long.
 const (
 	ordinaryMW       = 1e5
+	ordinaryLineMW   = 1e4
 	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
 	ordinaryOutbidMW = 1e4 // see outbidMW
 	leastMWPerRad    = 1e-1
@@ -127,6 +128,17 @@ func (r *Region) strangestAmount() (o oddity) {
 func (r *Region) strangest(saved *StandIn) oddity {
 	o := r.strangestAmount()
 	note := o.note
+	// An outage that would throw more onto the other regions than any real line carries can overload
+	// every branch in the pool at once, and no solve gets through that many pairs.
+	if inside := r.screening.inside; inside != nil {
+		angles := r.injections(r.states[0], func(u *unit, _ supply) float64 { return u.clip(0) })
+		r.interior.spread(angles, sparse.Vector{})
+		for i, l := range inside.Exposed {
+			if line := inside.Sheet[i]; len(line.Terms) > 0 {
+				note(r.interior.flowMW(l, angles), ordinaryLineMW, "flow on branch %d", line.Branch)
+			}
+		}
+	}
 	// A negative reactance can also cancel lines outside the region, which nothing
 	// here would show. But it did not in the last saved dispatch, so it is suspect
 	// only if the region's network has changed since.

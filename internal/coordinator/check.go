@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/musig"
+	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/rounds"
 	"tieline.dev/tieline/internal/secure"
@@ -114,9 +115,7 @@ func (w *witness) judge(rd *rounds.Round, p rounds.Problem, check func(*admm.Sol
 		err := check(solver)
 		var proof *protocol.Proof
 		if err != nil && rd.Body != nil {
-			if proof = protocol.ProveMiscomputation(*rd.Body, p.Materials); proof.Verify(whole) != nil {
-				proof = nil
-			}
+			proof = prove(whole, rd.Body, p.Materials, solver.Suspicions())
 		}
 		return func() {
 			if rd.Checked = err == nil; rd.Checked {
@@ -127,6 +126,20 @@ func (w *witness) judge(rd *rounds.Round, p rounds.Problem, check func(*admm.Sol
 			}
 		}
 	})
+}
+
+// prove returns a verified proof that a round is wrong, as a whole or about one of some pairs, or else nil.
+func prove(whole *pool.Pool, body *protocol.Round, m protocol.Materials, pairs []*secure.Evidence) *protocol.Proof {
+	proofs := []*protocol.Proof{protocol.ProveMiscomputation(*body, m)}
+	for _, pair := range pairs {
+		proofs = append(proofs, protocol.ProvePair(*body, m, pair))
+	}
+	for _, proof := range proofs {
+		if proof.Verify(whole) == nil {
+			return proof
+		}
+	}
+	return nil
 }
 
 // checkDispatch checks a new dispatch so thoroughly that every honest agent will

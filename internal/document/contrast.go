@@ -59,6 +59,11 @@ func NewContrast(p *pool.Pool, proof *protocol.Proof) (*Contrast, error) {
 		if rep, err := proof.Reports[0].Whole(r, protocol.Topology{Equivalent: proof.Equivalent, Lines: proof.Lines}); err == nil {
 			c.add("figures", rep.Consistent(r, proof.Equivalent), "figures that agree")
 		}
+	case proof.Pair != nil:
+		deed = "a round that is wrong about a contingency"
+		if err := c.update(r, proof); err != nil {
+			return nil, err
+		}
 	case proof.Round.Header.Final:
 		deed = "a dispatch with a part that its region never signed"
 		c.draft(r, proof.Round.Draft)

@@ -170,7 +170,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[Records](): {"After": {aToken}, "Outcomes": {atMost(FetchRecords)}},
 	reflect.TypeFor[Learned](): {"Index Last": {aToken}},
 	reflect.TypeFor[Fetch]():   {"Interval": {aCount}},
-	reflect.TypeFor[Proof]():   {"Offence": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[Proof]():   {"Offence": {atMost(math.MaxUint8)}, "Sheets": {atMost(2)}},
 
 	// A region's network.
 	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},
@@ -221,6 +221,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[admm.Screened]():   {"Sheet RatesMW": {lines}, "Pairs": {notedPairs}},
 	reflect.TypeFor[secure.Name]():     {"Line Outage": {anID}},
 	reflect.TypeFor[secure.Pair]():     {"Regions": {anID}},
+	reflect.TypeFor[secure.Evidence](): {"Regions": {anID}, "Along": {ofPool(func(x *pool.Extents) int { return x.Total.Buses })}},
 	reflect.TypeFor[secure.Count]():    {"Checked Skipped": {branches}},
 	reflect.TypeFor[secure.Brief]():    {"Tops Excerpts": {agents}, "Grades": {branches}, "Path": {atMost(maxPathLength)}},
 	reflect.TypeFor[secure.Excerpt]():  {"Position": {agents}, "Outages": {branches}, "Path": {atMost(maxPathLength)}},

@@ -2,7 +2,7 @@ package secure
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -51,8 +51,11 @@ func (c *Screener) Use(regions []Equivalent, views []View, contingencies grid.Co
 		if err != nil {
 			return err
 		}
-		c.skeleton, c.contingencies, c.patches, c.x = s, contingencies, make([]*Patch, len(regions)), nil
-		c.x = parallel.Map(s.buses(), s.column)
+		x, bound := parallel.Map(s.buses(), s.column), s.angleBound()
+		if slices.ContainsFunc(x, func(column []float64) bool { return !within(bound, column...) }) {
+			return errors.New("reactances all but cancel, so no outage's effect can be told")
+		}
+		c.skeleton, c.contingencies, c.patches, c.x = s, contingencies, make([]*Patch, len(regions)), x
 		c.workNs += s.buses() * (2*s.factor.Size() + s.buses())
 	}
 	c.views = views
@@ -175,37 +178,30 @@ func (c *Screener) TakeWork() (ns int) {
 	return ns
 }
 
-// OwnPairs names those in the regions' notes.
-func (c *Screener) OwnPairs() (names []Name) {
-	for _, w := range c.list(nil) {
-		names = append(names, w.Name)
-	}
-	return names
-}
-
 // Real reports whether a pair that is not a region's own is a limit in this network.
 func (c *Screener) Real(n Name) bool {
 	_, _, real := c.describe(n)
 	return real
 }
 
-// Vouch sees that each of a round's valid pairs is real, with the factor and the rating that the regions signed for.
-func (c *Screener) Vouch(pairs []Pair) error {
+// Vouch calls doubt with each of a round's valid pairs that is not real, or has another factor or rating
+// than its regions signed for. off is how far its factor is from the true one, if that is all.
+func (c *Screener) Vouch(pairs []Pair, doubt func(p Pair, off float64)) {
 	names := make([]Name, len(pairs))
 	for i, p := range pairs {
 		names[i] = p.Name
 	}
 	want := c.list(names)
 	for _, p := range pairs {
-		at, real := slices.BinarySearchFunc(want, p.Name, worked.Compare)
-		if !real {
-			return fmt.Errorf("branch %d has no limit for the loss of branch %d", p.Line, p.Outage)
-		}
-		if w := want[at]; p.Regions != w.Regions || p.RateMW != w.RateMW || !sameFactor(p.Factor, w.Factor, w.gain, vouchedFactor) {
-			return fmt.Errorf("the limit on branch %d for the loss of branch %d is not what the signed sheets make it", p.Line, p.Outage)
+		switch at, real := slices.BinarySearchFunc(want, p.Name, worked.Compare); {
+		case !real:
+			doubt(p, 1)
+		case p.Regions != want[at].Regions || p.RateMW != want[at].RateMW:
+			doubt(p, math.Inf(1))
+		case !sameFactor(p.Factor, want[at].Factor, want[at].gain, vouchedFactor):
+			doubt(p, math.Abs(p.Factor-want[at].Factor))
 		}
 	}
-	return nil
 }
 
 func sameFactor(a, b, gain, tolerance float64) bool {

@@ -35,7 +35,14 @@ type Skeleton struct {
 }
 
 // NewSkeleton takes the equivalents in ascending order of region.
-func NewSkeleton(regions []Equivalent) (*Skeleton, error) {
+func NewSkeleton(regions []Equivalent) (s *Skeleton, err error) {
+	s = joined(regions)
+	s.factor, err = sparse.Eliminate(s.edges(-1), make([]bool, s.buses()))
+	return s, err
+}
+
+// joined returns a skeleton that is not factored.
+func joined(regions []Equivalent) *Skeleton {
 	s := &Skeleton{regions: regions, start: []int{0}, ties: make([][]branch, len(regions)), ports: make([][]int, len(regions))}
 	for i, e := range regions {
 		s.start = append(s.start, s.start[i]+len(e.Buses))
@@ -48,9 +55,7 @@ func NewSkeleton(regions []Equivalent) (*Skeleton, error) {
 			s.addTie(i, t)
 		}
 	}
-	var err error
-	s.factor, err = sparse.Eliminate(s.edges(-1), make([]bool, s.buses()))
-	return s, err
+	return s
 }
 
 // addTie adds a tie if the region at a position owns it, and both ends have it closed.
