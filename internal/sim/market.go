@@ -36,11 +36,12 @@ type market struct {
 	known  map[uint64][]*grid.Region
 
 	tradesUntil uint64
+	rules       grid.Market // as the pool is founded
 }
 
 func newMarket(s Scenario) *market {
 	buses := s.Regions * (2 + int(s.Seed%3))
-	m := &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), s.Data, map[uint64][]*grid.Region{}, s.TradesUntil}
+	m := &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), s.Data, map[uint64][]*grid.Region{}, s.TradesUntil, s.Settings.Market}
 	if m.tradesUntil > 0 {
 		m.addResponsiveUnits()
 	}
@@ -89,7 +90,8 @@ func (m *market) data(interval uint64) []*grid.Region {
 			}
 		}
 	}
-	m.known[interval] = c.Split(m.grid.RegionOf)
+	m.rate(c.Branches, interval)
+	m.known[interval] = m.limitInterfaces(c.Split(m.grid.RegionOf), interval)
 	return m.known[interval]
 }
 

@@ -91,6 +91,11 @@ func (n *network) shares(b grid.Branch) []float64 {
 // fixed with Hold. It lacks the shadow prices of the branches in unpriced, which
 // may have one only if they are full. The branches in unseen may have any.
 func CheckOptimalInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool) error {
+	return CheckPulledInPart(regions, d, unpriced, unseen, nil)
+}
+
+// CheckPulledInPart is to CheckOptimalInPart what CheckPulled is to CheckOptimal.
+func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool, pulls map[int]float64) error {
 	n := assemble(regions)
 	flowMW, err := n.feasible(d)
 	if err != nil {
@@ -120,6 +125,13 @@ func CheckOptimalInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map
 			continue
 		}
 		effects = append(effects, n.shares(b))
+	}
+	for _, b := range n.branches {
+		if pulls[b.ID] != 0 {
+			for i, share := range n.shares(b) {
+				known[i] -= share * pulls[b.ID]
+			}
+		}
 	}
 	for id, f := range n.interfaces {
 		for i, share := range n.interfaceShares(f) {

@@ -17,10 +17,22 @@ type Security struct {
 	Shadow  map[[2]int]float64 // by branch and contingency
 	OverMW  map[int]float64
 	Skipped int
+	// Optional, unless it is nil, marks the branches inside absent regions. A pair with one of
+	// those need not hold unless it is priced, and the count of skipped contingencies is then not judged.
+	Optional map[int]bool
 }
 
 // CheckSecure is CheckOptimal under N-1. It takes each branch out in turn and solves the flows afresh.
 func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
+	pulls, err := s.Pulls(regions, d)
+	if err != nil {
+		return err
+	}
+	return CheckPulled(regions, d, pulls)
+}
+
+// Pulls checks the pairs, and returns what their prices add to each branch's shadow price.
+func (s Security) Pulls(regions []*grid.Region, d Dispatch) (map[int]float64, error) {
 	whole, pulls := assemble(regions), map[int]float64{}
 	worstMW, sums, skipped, priced := map[int]float64{}, map[int]float64{}, 0, 0
 	for _, k := range whole.branches {
@@ -34,10 +46,12 @@ func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
 		}
 		flowMW, _ := n.flows(d.injections())
 		for _, b := range n.branches {
-			worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
+			if !s.Optional[b.ID] && !s.Optional[k.ID] {
+				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
+			}
 			if shadow, ok := s.Shadow[[2]int{b.ID, k.ID}]; ok {
 				if shadow != 0 && exceeds(math.Abs(flowMW[b.ID]-math.Copysign(s.RatesMW[b.ID]+s.OverMW[b.ID], shadow)), ToleranceMW) {
-					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
+					return nil, fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
 				}
 				shares := n.shares(b)
 				pulls[b.ID], sums[b.ID], priced = pulls[b.ID]+shadow, sums[b.ID]+math.Abs(shadow), priced+1
@@ -45,18 +59,18 @@ func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
 			}
 		}
 	}
-	if skipped != s.Skipped || priced != len(s.Shadow) {
-		return fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
+	if skipped != s.Skipped && len(s.Optional) == 0 || priced != len(s.Shadow) {
+		return nil, fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
 	}
 	for _, b := range whole.branches {
 		if rateMW := s.RatesMW[b.ID]; rateMW > 0 && exceeds(worstMW[b.ID]-rateMW-s.OverMW[b.ID], ToleranceMW) {
-			return fmt.Errorf("branch %d would carry %g MW of %g after an outage", b.ID, worstMW[b.ID], rateMW)
+			return nil, fmt.Errorf("branch %d would carry %g MW of %g after an outage", b.ID, worstMW[b.ID], rateMW)
 		}
 		if gap := sums[b.ID] - cmp.Or(s.Cap, math.Inf(1)); gap > TolerancePrice+1e-9*s.OverMW[b.ID] || s.OverMW[b.ID] > 0 && gap < -TolerancePrice {
-			return fmt.Errorf("branch %d's pairs are priced at %g, with an overload of %g MW", b.ID, sums[b.ID], s.OverMW[b.ID])
+			return nil, fmt.Errorf("branch %d's pairs are priced at %g, with an overload of %g MW", b.ID, sums[b.ID], s.OverMW[b.ID])
 		}
 	}
-	return CheckPulled(regions, d, pulls)
+	return pulls, nil
 }
 
 // CheckPulled is CheckOptimal where other limits add to the branches' shadow prices.

@@ -34,8 +34,59 @@ func published(parts ...protocol.Part) gridtest.Dispatch {
 		for _, v := range p.Overloads {
 			d.Overload[v.Branch] += v.MW
 		}
+		for _, s := range p.Listing.Sums {
+			if s.Interface != 0 {
+				d.InterfaceShadow[s.Interface] += s.Shadow
+			}
+			if s.Interface != 0 && s.OverMW > 0 {
+				d.InterfaceOverload[s.Interface] += s.OverMW
+			}
+		}
 	}
 	return d
+}
+
+// security gathers the priced pairs of some parts.
+func security(parts []protocol.Part) gridtest.Security {
+	s := gridtest.Security{RatesMW: map[int]float64{}, Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, Optional: map[int]bool{}}
+	for _, p := range parts {
+		s.Skipped += p.Listing.Skipped
+		for _, sum := range p.Listing.Sums {
+			if sum.Interface == 0 {
+				s.Shadow[[2]int{sum.Branch, sum.Contingency}] += sum.Shadow
+				s.OverMW[sum.Branch] += sum.OverMW
+			}
+		}
+	}
+	return s
+}
+
+// checkSecure is the check of the optimality conditions where the loss of every branch counts.
+func checkSecure(regions []*grid.Region, parts []protocol.Part, interval uint64, d gridtest.Dispatch, priceCap float64, unpriced map[int]bool) error {
+	s := security(parts)
+	s.Cap = priceCap
+	for _, r := range regions {
+		absent := slices.ContainsFunc(parts, func(p protocol.Part) bool { return p.Region == r.ID && p.Covered != interval })
+		for _, line := range r.Lines {
+			if s.RatesMW[line.ID] = line.EmergencyMW; absent {
+				s.Optional[line.ID] = true
+			}
+		}
+		for _, tie := range r.Ties {
+			s.RatesMW[tie.ID] = tie.EmergencyMW
+		}
+		if absent {
+			s.Optional[0] = true // the count is not judged, even if the region has no line
+		}
+	}
+	pulls, err := s.Pulls(regions, d)
+	switch {
+	case err != nil:
+		return err
+	case len(s.Optional) == 0:
+		return gridtest.CheckPulled(regions, d, pulls)
+	}
+	return gridtest.CheckPulledInPart(regions, d, unpriced, nil, pulls)
 }
 
 // sameDollars allows for the rounding of the figures that go into a sum of that size.
@@ -108,7 +159,8 @@ func checkExchanges(regions []*grid.Region, parts []protocol.Part, d gridtest.Di
 // checkPenalty sees that the penalty that is published with a dispatch is that of its violations.
 func checkPenalty(prices grid.Penalties, parts []protocol.Part) error {
 	d := published(parts...)
-	want := prices.ShortagePrice*total(d.Shortage) + prices.SurplusPrice*total(d.Surplus) + prices.LinePriceCap*total(d.Overload)
+	want := prices.ShortagePrice*total(d.Shortage) + prices.SurplusPrice*total(d.Surplus) + prices.LinePriceCap*total(d.Overload) +
+		prices.LinePriceCap*total(d.InterfaceOverload) + prices.ContingencyPriceCap*total(security(parts).OverMW)
 	for _, p := range parts {
 		for _, v := range p.Curtailed {
 			want += max(prices.ShortagePrice*v.MW, -prices.SurplusPrice*v.MW)
