@@ -24,7 +24,7 @@ type suspect struct {
 func (s *Solver) Suspicions() (list []*secure.Evidence) {
 	slices.SortStableFunc(s.suspects, func(a, b suspect) int { return cmp.Compare(b.off, a.off) })
 	for _, x := range s.suspects[:min(len(s.suspects), maxSuspects)] {
-		e := s.screener.Evidence(x.Name)
+		e := s.Evidence(x.Name)
 		if x.regions != [2]int{} {
 			e.Regions = x.regions
 		}
@@ -33,6 +33,9 @@ func (s *Solver) Suspicions() (list []*secure.Evidence) {
 	s.suspects = nil
 	return list
 }
+
+// Evidence prepares that of any pair, on the network of the last solve or check.
+func (s *Solver) Evidence(n secure.Name) *secure.Evidence { return s.screener.Evidence(n) }
 
 // newCase lays out some inputs for a proof about a pair. Those of the evidence's regions must have their
 // sheets. It returns nil if the inputs would have kept an honest leader from screening.

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/musig"
 	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/secure"
 	"tieline.dev/tieline/internal/sim/referee"
 )
 
@@ -62,6 +63,8 @@ const nothingToForge = "nothing to forge"
 type junta struct {
 	w        *world
 	scheme   Scheme
+	lie      PairLie // in a pool with contingencies
+	briefs   []*secure.Brief
 	roster   *pool.Roster
 	handover protocol.Handover
 
@@ -82,13 +85,16 @@ const (
 )
 
 // Coup takes over every replica. It must be set off by an interval's first report.
-func Coup(scheme Scheme) Harm {
-	return Harm{"coup: " + string(scheme), func(w *world, _ *node) func() {
+func Coup(scheme Scheme) Harm { return CoupWith(scheme, PairLie{}) }
+
+// CoupWith also tells a lie about pairs. A pool with contingencies must have saved a dispatch on the same network.
+func CoupWith(scheme Scheme, lie PairLie) Harm {
+	return Harm{"coup: " + string(scheme) + lie.Name, func(w *world, _ *node) func() {
 		for _, n := range w.replicas {
 			w.corrupt(n.party)
 		}
 		j := &junta{
-			w: w, scheme: scheme, roster: w.pool.Current(),
+			w: w, scheme: scheme, lie: lie, roster: w.pool.Current(),
 			reports: make([]*protocol.Report, w.Regions), challenges: make([]uint64, w.Regions),
 		}
 		for _, n := range w.replicas {
@@ -211,7 +217,7 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 		prices.LinePriceCap *= 0.99
 	}
 	var err error
-	if r.Update, err = admm.NewSolver(prices).Solve(problem(*m)); err != nil {
+	if r.Update, err = j.solve(prices, problem(*m)); err != nil {
 		return err
 	}
 	if j.scheme == UnderstatedOverloads {
@@ -264,11 +270,12 @@ func (j *junta) issue(r *protocol.Round) {
 	}
 	if d := r.Draft; d != nil {
 		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent}
+		j.grade(r)
 		if d.Commit(j.roster); j.scheme == ShiftedPayment {
 			shiftPayment(d, int(j.w.Seed)%j.w.Regions)
 		}
 	} else {
-		j.closing = r
+		j.closing, r.Skeleton = r, j.present()[0].Skeleton
 	}
 	r.Sign(j.w.replicas[0].keys.For(j.roster, pool.Replica(1)))
 	j.round, j.certified, j.twin = r, false, newTwin(j.roster, r)
@@ -278,7 +285,11 @@ func (j *junta) issue(r *protocol.Round) {
 	j.w.observe(referee.Forged{Message: r})
 	for position := len(j.absent); position < j.w.Regions; position++ {
 		j.sendView(position)
-		j.send(position, cut(j.roster, r, j.w.agents[position].party))
+		m := cut(j.roster, r, j.w.agents[position].party)
+		if f, isFinal := m.(*protocol.Final); isFinal && j.briefs != nil {
+			f.Brief = j.briefs[position]
+		}
+		j.send(position, m)
 	}
 }
 
@@ -292,6 +303,7 @@ func (j *junta) onShare(p packet) {
 	j.certified = true
 	var next protocol.Message = j.twin.certificate()
 	if j.round.Draft != nil {
+		j.w.result.Counts[juntaSealed]++
 		if j.scheme.wrongsTheAbsent() {
 			j.w.fail("audit", errors.New("the agents sealed a dispatch that is wrong at an absent region"))
 		}

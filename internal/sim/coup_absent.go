@@ -50,5 +50,9 @@ func (j *junta) hold() *protocol.Draft {
 func (j *junta) exhibit(q *protocol.Inquiry) *protocol.Exhibit {
 	position, parts := slices.Index(j.absent, q.Region), j.last().Parts
 	held := protocol.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: protocol.PartsTree(parts).Path(position)}
-	return q.Answer(j.roster, j.round.Header.Interval, held, j.round.Draft.Openings())
+	e := q.Answer(j.roster, j.round.Header.Interval, held, j.round.Draft.Openings())
+	if j.briefs != nil {
+		e.Brief = j.briefs[position]
+	}
+	return e
 }
