@@ -27,6 +27,8 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [one-clock](one-clock.md) | Plain rounds, bids, a central solve, and never back: a warm interval has 12 steps at most, where it had 52. Without the central solve, honest regions were left out. |
 | [bounded-solving](bounded-solving.md) | The solver counts its work as time. Size is cheap and so is price, but an offer with both gets an eighth of the time that is left. |
 | [curtailment](curtailment.md) | A held exchange gives way before the market is cleared, and at no price, since any price would have become the island's. |
+| [unique-prices](unique-prices.md) | Every limit gives way by 5 to 20 W, so a leader has no price to choose. A tenth of that is too little, and having witnesses recompute the same bytes lost. |
+| [exchanges](exchanges.md) | Regions settle on tie flows at the mean of both ends' prices, which cancel exactly. An absent region has no prices, and no sum is clipped. |
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
 | [breakers](breakers.md) | A closed breaker's flow lies past the last digit of its ends' angles, so regions that have one get 16 digits more. No tolerance grows. |

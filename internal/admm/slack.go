@@ -14,7 +14,7 @@ import (
 // follow from the numbers of the interval and the branch alone, and are far more than a
 // check allows for rounding. Nothing then fits exactly, the market has one set of prices,
 // and the ordinary check that only a full line has a price is also the check of this rule.
-// It is the twin of the tilt on offers: see tieRise.
+// It is the twin of the tilt on offers: see tieRise. Regions check an island's balance together: see island.go.
 //
 // In plain words, a limit that is met exactly has no price, and of the prices that are then left
 // an island takes the one nearest to zero, which is that of the last MW that runs.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/disk/disktest"
 	"tieline.dev/tieline/internal/ledger"
 	"tieline.dev/tieline/internal/pool"
@@ -69,7 +70,7 @@ func readyWithout(t *testing.T, absent ...int) *bench {
 
 func (b *bench) restart() {
 	var err error
-	b.Replica, err = New(Config{ID: 3, Pool: b.p.Pool, Keys: pool.Keyring{b.p.Secret(self3)}, Random: rand.Reader, Stored: maps.Clone(b.stored), History: b.ledger})
+	b.Replica, err = New(Config{ID: 3, Pool: b.p.Pool, Keys: pool.Keyring{b.p.Secret(self3)}, Random: rand.Reader, Stored: maps.Clone(b.stored), History: b.ledger, Solve: (*admm.Solver).Solve})
 	if err != nil {
 		b.Fatal(err)
 	}
