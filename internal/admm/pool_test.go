@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -135,6 +136,7 @@ func (p *testPool) play(data []*grid.Region) (*interval, error) {
 	iv := &interval{testPool: p, data: data, in: make([]Input, len(data)), basedOn: map[int]uint64{},
 		mail: map[int][]letter{}, nextFree: map[int]int{}, leftOut: map[int]error{}}
 	p.leader.Penalties, p.witness.Penalties = data[0].Penalties, data[0].Penalties
+	p.leader.Contingencies, p.witness.Contingencies = data[0].Contingencies, data[0].Contingencies
 	var present []int
 	for _, d := range data {
 		if !p.absent[d.ID] {
@@ -154,7 +156,7 @@ func (p *testPool) play(data []*grid.Region) (*interval, error) {
 			}
 		}
 		var done bool
-		if iv.final, done = iv.progress.Converged(iv.mayEnd); done && !iv.leaveOutSpoilers() {
+		if iv.final, done = iv.progress.Converged(iv.mayEnd); done && !iv.leaveOutSpoilers() && iv.leader.Secure(iv.in) == nil {
 			return iv, iv.finish()
 		}
 		// The leader's patience covers updates that were lost.
@@ -183,6 +185,9 @@ func (iv *interval) open(i int) error {
 		return err
 	}
 	iv.in[i] = Input{Region: id, Equivalent: e, Saved: iv.standIns[id]}
+	if iv.data[i].Contingencies.On() {
+		iv.in[i].Lines = iv.regions[id].Lines()
+	}
 	return iv.hear(letter{i, 0, report, errors.Join(report.Validate(e), CheckOpening(report), report.CheckExports(e, iv.data[i].Penalties))})
 }
 
@@ -195,6 +200,9 @@ func (iv *interval) hear(l letter) error {
 		return iv.leaveOut(id, l.fault)
 	}
 	iv.in[l.input].Report, iv.basedOn[id] = l.report, l.round
+	if l.round > 0 && iv.leader.Contingencies.On() {
+		iv.in[l.input].Round, iv.in[l.input].Answered = l.round, iv.updates[l.round-1]
+	}
 	iv.progress.Heard(id, l.round, l.report)
 	return nil
 }
@@ -243,6 +251,7 @@ func (iv *interval) issue() error {
 		if in.StandIn != nil || late == lost {
 			continue
 		}
+		iv.regions[in.Region].Survey(iv.leader.Skeleton())
 		report, err := iv.optimiser(in.Region).Step(iv.round, iv.basedOn[in.Region], &u.Slices[i])
 		if err != nil {
 			return err
@@ -321,7 +330,9 @@ func (iv *interval) finish() (err error) {
 	if iv.judge != nil {
 		iv.judge(judged)
 	}
-	if len(iv.absent)+len(iv.leftOut) > 0 {
+	if iv.leader.Contingencies.On() {
+		err = cmp.Or(iv.witness.CheckSecure(iv.in), iv.checkOutages(standIns), iv.judgeOutages(judged))
+	} else if len(iv.absent)+len(iv.leftOut) > 0 {
 		err = iv.dispatch.CheckFeasible(judged)
 	} else {
 		err = gridtest.CheckOptimal(judged, iv.dispatch)

@@ -26,6 +26,7 @@ import (
 
 var (
 	chosen       = flag.String("choice", "", "measure a leader's choice on these workload folders (a glob), or on twins:N or awkward:N random pools")
+	chosenFrom   = flag.Uint64("choice-from", 0, "the first seed of the random pools")
 	chosenHonest = flag.Bool("choice-honest", false, "play only the honest leader")
 )
 
@@ -92,7 +93,7 @@ func daysOf(t *testing.T, what string) (days []day) {
 	if draw := map[string]func(uint64) day{"twins": twinPool, "awkward": awkwardPool}[kind]; draw != nil {
 		n, _ := strconv.ParseUint(count, 10, 64)
 		for seed := range n {
-			days = append(days, draw(seed))
+			days = append(days, draw(*chosenFrom+seed))
 		}
 		return days
 	}

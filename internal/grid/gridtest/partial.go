@@ -48,6 +48,18 @@ func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool
 			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), room})
 		}
 	}
+	if regions[0].ContingencyPriceCap == 0 {
+		_, _ = eachOutage(regions, regions[0].Contingencies.Has, func(_ grid.Branch, rest *network) error {
+			idleMW, _ := rest.flows(nil)
+			for _, b := range rest.branches {
+				if b.EmergencyMW > 0 {
+					shares := rest.shares(b)
+					conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), around(-idleMW[b.ID], b.EmergencyMW+toleranceMW)})
+				}
+			}
+			return nil
+		})
+	}
 	x, found := satisfy(outputs, conditions)
 	mw := map[int]float64{}
 	for i := range x {

@@ -20,6 +20,34 @@ type Security struct {
 	// Optional, unless it is nil, marks the branches inside absent regions. A pair with one of
 	// those need not hold unless it is priced, and the count of skipped contingencies is then not judged.
 	Optional map[int]bool
+	// Listed, unless it is nil, says which branches are contingencies.
+	Listed func(branch int) bool
+}
+
+// SecurityOf returns the regions' contingencies, ratings and cap, with nothing priced.
+func SecurityOf(regions []*grid.Region) Security {
+	s := Security{RatesMW: map[int]float64{}, Cap: regions[0].ContingencyPriceCap, Listed: regions[0].Contingencies.Has,
+		Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, Optional: map[int]bool{}}
+	for _, b := range assemble(regions).branches {
+		s.RatesMW[b.ID] = b.EmergencyMW
+	}
+	return s
+}
+
+// eachOutage calls do with the network that each contingency leaves, and counts those that would split an island.
+func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network) error) (skipped int, _ error) {
+	for _, k := range assemble(regions).branches {
+		if grid.IsEquivalent(k.ID) || listed != nil && !listed(k.ID) {
+			continue
+		}
+		n := assemble(without(regions, k.ID))
+		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
+			skipped++
+		} else if err := do(k, n); err != nil {
+			return 0, err
+		}
+	}
+	return skipped, nil
 }
 
 // CheckSecure is CheckOptimal under N-1. It takes each branch out in turn and solves the flows afresh.
@@ -34,16 +62,8 @@ func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
 // Pulls checks the pairs, and returns what their prices add to each branch's shadow price.
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (map[int]float64, error) {
 	whole, pulls := assemble(regions), map[int]float64{}
-	worstMW, sums, skipped, priced := map[int]float64{}, map[int]float64{}, 0, 0
-	for _, k := range whole.branches {
-		if grid.IsEquivalent(k.ID) {
-			continue
-		}
-		n := assemble(without(regions, k.ID))
-		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
-			skipped++
-			continue
-		}
+	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
+	skipped, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network) error {
 		flowMW, _ := n.flows(d.injections())
 		for _, b := range n.branches {
 			if !s.Optional[b.ID] && !s.Optional[k.ID] {
@@ -51,13 +71,17 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (map[int]float64, er
 			}
 			if shadow, ok := s.Shadow[[2]int{b.ID, k.ID}]; ok {
 				if shadow != 0 && exceeds(math.Abs(flowMW[b.ID]-math.Copysign(s.RatesMW[b.ID]+s.OverMW[b.ID], shadow)), ToleranceMW) {
-					return nil, fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
+					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
 				}
 				shares := n.shares(b)
 				pulls[b.ID], sums[b.ID], priced = pulls[b.ID]+shadow, sums[b.ID]+math.Abs(shadow), priced+1
 				pulls[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
 			}
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	if skipped != s.Skipped && len(s.Optional) == 0 || priced != len(s.Shadow) {
 		return nil, fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
