@@ -13,12 +13,12 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/api"
-	"tieline.dev/tieline/internal/api/apitest"
-	"tieline.dev/tieline/internal/document"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/wire"
 )
 

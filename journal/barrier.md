@@ -9,7 +9,7 @@ what users asked for, so it stays unless the other is clearly better overall. **
 ## The rival
 
 [`barrier/`](barrier/) is section 4 of [the study's notes](optimiser/barrier.md) in Go, behind the API
-of `internal/admm`. It runs in the real `tieline`, through real attested rounds:
+of `internal/power/admm`. It runs in the real `tieline`, through real attested rounds:
 
     journal/barrier/build out        # both programs; the product's files are not touched
     journal/barrier/compare out goc2000-40 goc10000-400 goc10000-400-wan goc10000-400-congested synth marginal idle late
@@ -95,7 +95,7 @@ Late messages are where it does best.
 
 ## What ADMM could take from it
 
-Both were tried on a copy of `internal/admm`, in one process.
+Both were tried on a copy of `internal/power/admm`, in one process.
 
 - **Set Eps from fresh reports only**, which saved the rival an eighth with a straggler. Over eight
   straggling runs ours took 1,139 rounds against 1,141. No gain.

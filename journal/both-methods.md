@@ -30,7 +30,7 @@ We counted the messages that each attacker altered under each method, and compar
 
 ## Rigged bids
 
-`internal/sim/rigging.go` has 24 agents and 3 leaders that rig the bids. We removed seven of the product's checks in turn, and a test
+`internal/lab/sim/rigging.go` has 24 agents and 3 leaders that rig the bids. We removed seven of the product's checks in turn, and a test
 failed each time, but for one: without the fall back to plain rounds the pool still ended with a central solve, and the
 test took that for a plain report. It now tells them apart.
 

@@ -7,7 +7,7 @@ edges would leave a dot to carry each price, so the console makes up a country a
 A map is only of use if tied regions touch, or else a price area falls apart into specks.
 
 The measure is the share of ties whose two regions have a common border. Each row changes one stage
-of `internal/console/static/map`. Times are of one run in Chromium on a busy machine, without
+of `internal/node/console/static/map`. Times are of one run in Chromium on a busy machine, without
 tracing the outlines.
 
 | | Westmark, 40 | goc2000, 40 | Westmark, 400 | goc10000, 400 | synthetic, 4,000 |

@@ -16,7 +16,7 @@ whole frame only for an attacker that has a use for that link.
 
 ## Timers
 
-`BenchmarkRoundTrip` in `internal/drill/proxy`: one link to an echoing replica, the median of 100
+`BenchmarkRoundTrip` in `internal/lab/drill/proxy`: one link to an echoing replica, the median of 100
 round trips over what was asked for, three runs, on a busy 32-core machine.
 
 | | asked for | excess |

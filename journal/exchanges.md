@@ -3,7 +3,7 @@
 ## The problem
 
 A dispatch gave each region's `load_payment` and `generator_revenue`, and the exports called their difference its net payment. Two
-attacks by one agent, both now in `internal/sim/money_test.go`, had that figure sealed and saved with nobody named:
+attacks by one agent, both now in `internal/lab/sim/money_test.go`, had that figure sealed and saved with nobody named:
 
 - It sees $5,000/MWh in the final round and falls silent. It is held with its old prices, so its 1,000 MW of imports cost $35: $5.0M/h.
 - It enrols one dead branch as both capacitor and phase shifter. Nothing then bounds its inside prices, and it names a net payment of −$50,000M/h.

@@ -8,7 +8,7 @@ are indefinite and Cholesky is out. No maintained pure-Go sparse factorisation w
 
 ## What we built
 
-`internal/sparse` removes one node at a time and joins its neighbours with equivalent edges. That is
+`internal/power/sparse` removes one node at a time and joins its neighbours with equivalent edges. That is
 L D L' on a Laplacian, but holding edges pays three ways:
 
 - Spare the boundary, and what is left *is* the region's equivalent. One routine serves both sides.

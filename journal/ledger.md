@@ -44,7 +44,7 @@ compacts in goroutines of its own, which a seed cannot replay.
 
 ## Seven years
 
-`go test -run '^$' -bench . ./internal/ledger ./internal/disk`, same machine. Small records stand in
+`go test -run '^$' -bench . ./internal/node/ledger ./internal/node/disk`, same machine. Small records stand in
 for the count: 733,000 have 200 bytes and the newest 3,000 have 90,000. Opening lists 1,438 segments
 and checks only the newest, so the size of older records does not enter. The page cache was warm; a
 cold read adds two seeks.

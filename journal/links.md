@@ -22,7 +22,7 @@ These were argued, not raced against an alternative.
 
 ## Measured
 
-`go test -run '^$' -bench . ./internal/transport` on a 32-core virtual machine, over loopback, with
+`go test -run '^$' -bench . ./internal/node/transport` on a 32-core virtual machine, over loopback, with
 both ends in one process. One run each.
 
 | | 32 cores | 2 cores |

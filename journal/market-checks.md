@@ -26,7 +26,7 @@ Of 300 random markets, 259 have both a generator and a branch. The outside judge
 ramp rates and telemetry. `gridtest` accepted all 259 second dispatches, and agreed on their cost and penalty. Then
 each second dispatch was replaced by the first. Both rejected the same 127, and both accepted the other 132.
 
-Six bugs were planted in the product, one at a time. The usual run of `internal/sim` caught each.
+Six bugs were planted in the product, one at a time. The usual run of `internal/lab/sim` caught each.
 
 | planted bug | ramp scenarios that fail, of 5 | the first 10 seeds of mixed faults |
 | --- | --- | --- |

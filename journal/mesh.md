@@ -5,7 +5,7 @@ for it. History was fetched by our own code, which chose one source at a time. A
 that: it could keep the one slot for checking busy, and halt the pool, or dole out one record in seventeen
 copies, and look generous. We want Tieline to run on an existing engine wherever one can serve.
 
-**What Raft cannot do here.** It cannot decide outcomes. In `internal/raftlog/plain_test.go` one liar has honest
+**What Raft cannot do here.** It cannot decide outcomes. In `internal/protocol/raftlog/plain_test.go` one liar has honest
 replicas commit two dispatches at one index, erases an entry that a majority held, and panics a replica with
 one heartbeat. So the most that it can carry is the copying of outcomes that signatures have already settled.
 

@@ -55,7 +55,7 @@ beyond a power flow, and a straggler costs it less (cold, with the worst of 400 
 late on `10000api`: 30 rounds against 56; though on `10000` it is 71 against 49).
 
 The barrier method is better in two ways. Its coordinator's work does not grow with congestion, and
-it proves infeasibility as it goes, which had to be added to ADMM. So `internal/admm` has no I/O and
+it proves infeasibility as it goes, which had to be added to ADMM. So `internal/power/admm` has no I/O and
 no cryptography in it, and could be replaced.
 
 Neither has a proof of its speed. Both stop on optimality conditions, so a failure to converge is a

@@ -4,7 +4,7 @@
 
 At 40 ms round trips a round costs about 90 ms, and the arithmetic a few. So time is rounds, and with
 a straggler it is how often we wait for it. The figures here are from the test pool in
-`internal/admm/pool_test.go`, which counts ticks of one round each and has no network.
+`internal/power/admm/pool_test.go`, which counts ticks of one round each and has no network.
 
 ## The slopes
 

@@ -93,7 +93,7 @@ A seed costs about half a second of one core, much of it in signatures.
 ## Two failures in 100,000 seeds
 
 At `70cdd73` we ran 100,960 fresh seeds, and two failed. Both are replayed by
-`go test ./internal/sim -run MixedFaults -seeds N -log 1`.
+`go test ./internal/lab/sim -run MixedFaults -seeds N -log 1`.
 
 In seed 330317, five agents' clocks of seven leapt to within a second of the time for refusing. A witness allows the
 leader's clock that second, and the referee had not. That was the referee's error, and is mended.

@@ -17,7 +17,7 @@ messages at random, and seldom keep the genuine half; the model has no sizes, te
 ## Found and fixed
 
 Each of these attacks was written as a simulation, seen to succeed, and then fixed. The tests are in
-`internal/sim/smuggling_test.go` and `exhaustion_test.go`. All but number 6 take one faulty party.
+`internal/lab/sim/smuggling_test.go` and `exhaustion_test.go`. All but number 6 take one faulty party.
 
 | | attack | what the simulation showed | fix |
 | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 Seeds find bugs and explain nothing. A seed's trace is a line for each frame on each link, with digests and
 times that change whenever an encoding does. etcd-io/raft has scripts that read as its documentation, and we
-wanted the same: [internal/sim/testdata](../internal/sim/testdata/README.md).
+wanted the same: [internal/lab/sim/testdata](../internal/lab/sim/testdata/README.md).
 
 ## Choices
 

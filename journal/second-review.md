@@ -1,7 +1,7 @@
 # A second review: bids and penalty prices
 
 Someone who had written none of it attacked the optimiser with one region's key. The tests are in
-`internal/admm/wild_test.go`, and each failed before its fix.
+`internal/power/admm/wild_test.go`, and each failed before its fix.
 
 ## What was found
 
@@ -89,7 +89,7 @@ Two other seeds are not mended:
 ## Bugs that are still open
 
 **A large proof holds up a replica that is catching up.** To replay it, run
-`go test ./internal/sim -run RiggedBids -seeds 503402`. An agent sends 8,192 bids, and the proof against it is that
+`go test ./internal/lab/sim -run RiggedBids -seeds 503402`. An agent sends 8,192 bids, and the proof against it is that
 report, 321 kB. Replicas have lines of 100 kB/s. One restarts, and has not caught up after the 5 s that the referee allows.
 
 We first blamed the fetcher, which asks the next peer after 2 s, so that the answers share the line. That is only a part:

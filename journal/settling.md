@@ -11,7 +11,7 @@ kinds of study found this.
 - **Ordinary faults** showed that they were not rare. That was 75 pools of 40 agent processes, read by
   an outside client, in 1,307 intervals in which nobody lied.
 - **An audit** wrote attacks that take one faulty party, who is never named. They are now the
-  `TestAudit` tests in `internal/sim`.
+  `TestAudit` tests in `internal/lab/sim`.
 
 | what stopped the pool | found by |
 | --- | --- |
@@ -77,7 +77,7 @@ five minutes late.
 The agents are already many, independent and able to sign together. So **let their certificates decide.**
 The seal moves into the final round, and binds nobody. Its old round trip becomes a confirming round,
 which needs only a quorum of agents and a majority of replicas. The two rules, in
-[`internal/vote`](../internal/vote), are Tendermint's lock (Buchman, Kwon and Milosevic, 2018), with the
+[`internal/protocol/vote`](../internal/protocol/vote), are Tendermint's lock (Buchman, Kwon and Milosevic, 2018), with the
 votes gathered into one certificate as in HotStuff (Yin and others, 2019).
 
 - No step that binds needs any particular party. A region that fails at the seal is left out by a

@@ -44,7 +44,7 @@ list of signers.
 
 ## The product, measured
 
-`GOMAXPROCS=N go test -run '^$' -bench . -count 5 -benchtime 150ms ./internal/bls ./internal/musig`
+`GOMAXPROCS=N go test -run '^$' -bench . -count 5 -benchtime 150ms ./internal/crypto/bls ./internal/crypto/musig`
 gives these. Medians of five, in milliseconds, with 1 core / 8 cores; Go 1.26.8 on a shared Xeon
 virtual machine, where single runs were up to about half as slow again.
 

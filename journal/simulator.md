@@ -3,13 +3,13 @@
 ## The problem
 
 The drill plays a few faults on real processes, and takes seconds for each. The bugs that matter need
-two or three faults to meet within one round trip. So `internal/sim` runs the real agents and
+two or three faults to meet within one round trip. So `internal/lab/sim` runs the real agents and
 replicas, with Raft, the ledger, the store, real frames and real signatures, in one goroutine on a
 fake network, clock and disk. A seed fixes every byte.
 
-    go test ./internal/sim                               # named scenarios, and a few seeds of each campaign
-    go test ./internal/sim -run Mixed -seeds 0-9999 -v   # a range, on all cores; -v counts the faults
-    go test ./internal/sim -run Mixed -seeds 417 -log 1  # one seed's story; -log 2 adds each frame
+    go test ./internal/lab/sim                               # named scenarios, and a few seeds of each campaign
+    go test ./internal/lab/sim -run Mixed -seeds 0-9999 -v   # a range, on all cores; -v counts the faults
+    go test ./internal/lab/sim -run Mixed -seeds 417 -log 1  # one seed's story; -log 2 adds each frame
 
 The referee has since lost its waivers, and the protocol its pledges and terms: see [referee](referee.md).
 
@@ -86,7 +86,7 @@ that add or remove a region. Jobs run late, but never beside the state machine.
 ## Can the checkers fail?
 
 [`simulator/mutate`](simulator/mutate) breaks a scratch copy with each patch in that folder, and runs
-only the usual `go test ./internal/sim`. The figures are failed runs, at commit ac14eae.
+only the usual `go test ./internal/lab/sim`. The figures are failed runs, at commit ac14eae.
 
 | the product, broken | caught by | runs |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A slow pool is not a bad leader
 
-Times are simulated unless they are of a drill. The tests are in [`slow_test.go`](../internal/sim/slow_test.go).
+Times are simulated unless they are of a drill. The tests are in [`slow_test.go`](../internal/lab/sim/slow_test.go).
 
 ## The problem
 

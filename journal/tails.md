@@ -1,7 +1,7 @@
 # What a fault adds to an interval
 
 Times are simulated, so they hold the wire and the waits but no computing. Every message takes 20 ms, between replicas too.
-The small pool is that of [`tails_test.go`](../internal/sim/tails_test.go), with 7 regions and 2 rounds. The large one is a synthetic grid of 400.
+The small pool is that of [`tails_test.go`](../internal/lab/sim/tails_test.go), with 7 regions and 2 rounds. The large one is a synthetic grid of 400.
 
 ## The wire
 

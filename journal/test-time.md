@@ -17,7 +17,7 @@ All figures are from a machine that was busy with other work.
 | Leave the curve libraries out of the race detector | The same four took 161 s, not 189. That was too little to pay for a blind spot. |
 | **Run the costliest cases only when asked** | The simulator takes 166 s, not 490. Everything takes 380 s, and 3 min 47 s on two cores. |
 
-The long tests are those that `internal/longtest` marks: the second run of a scenario with five replicas, the
+The long tests are those that `internal/lab/longtest` marks: the second run of a scenario with five replicas, the
 later seeds of a sweep, three attacks on a grid of 9,000 buses, and five drills. `.ci/run` runs them all, with and without the
 race detector, with the seeds and limits that they had before.
 

@@ -1,7 +1,7 @@
 # Whose time is it?
 
 Times are simulated, at 40 ms round trips, unless they are of a recorded run. The tests are in
-[`waiting_test.go`](../internal/sim/waiting_test.go).
+[`waiting_test.go`](../internal/lab/sim/waiting_test.go).
 
 ## The problem
 

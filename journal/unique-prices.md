@@ -3,10 +3,10 @@
 ## The problem
 
 Every check showed that a dispatch was *an* optimum. Where load ends exactly on a step there are many, and a leader that only chose where its
-solver started could publish $300 for $35: $5.4M/h, sealed, with nobody named. `internal/sim/money_test.go` has that and four more attacks by a leader.
+solver started could publish $300 for $35: $5.4M/h, sealed, with nobody named. `internal/lab/sim/money_test.go` has that and four more attacks by a leader.
 Round numbers make such fits common, and so do ramps, when load returns to an earlier level.
 
-`internal/admm/choice_test.go` replays each interval with dishonest leaders, against the real regions and the witness's check. They steer
+`internal/power/admm/choice_test.go` replays each interval with dishonest leaders, against the real regions and the witness's check. They steer
 the solver, use up the allowance for rounding, or treat reports as late. So its counts are lower bounds. Figures marked † are from the earlier prototype.
 
 ## The options
@@ -45,7 +45,7 @@ The first three rows are seeds 70001 to 72500, which had no part in the design. 
 The chance that two slacks fall within a tolerance is their ratio, so no rule of this kind makes it nil. The shortage that moves is what rounding
 allows each equal offer, added up over thousands of buses.
 
-    go test ./internal/admm -v -run SurveyOfALeaders -choice round:70001-72500    # add -choice-absent, -choice-no-witness or -choice-plain
+    go test ./internal/power/admm -v -run SurveyOfALeaders -choice round:70001-72500    # add -choice-absent, -choice-no-witness or -choice-plain
     journal/unique-prices/pglib.py pg pglib_opf_case*.m                           # then -choice "$PWD/pg/*" -choice-regions 40
 
 ## What is left

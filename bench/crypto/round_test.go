@@ -8,13 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/bls"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/musig"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 const (

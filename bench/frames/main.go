@@ -19,15 +19,15 @@ import (
 	"strings"
 	"time"
 
-	"tieline.dev/tieline/internal/attack"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/launch"
-	"tieline.dev/tieline/internal/outbox"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/node/outbox"
+	"tieline.dev/tieline/internal/node/transport"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/synth"
-	"tieline.dev/tieline/internal/transport"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 const (

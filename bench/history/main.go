@@ -17,15 +17,15 @@ import (
 	"sync"
 	"time"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/bls"
-	"tieline.dev/tieline/internal/disk"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/ledger"
-	"tieline.dev/tieline/internal/musig"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

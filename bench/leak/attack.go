@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/dense"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/dense"
 )
 
 // This file is an attack that a replica could really make. It knows the code, the

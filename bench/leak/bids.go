@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/power/admm"
 )
 
 // readBids finds whose each offer is, and narrows the range of any generator that is

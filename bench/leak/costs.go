@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
+	"tieline.dev/tieline/internal/power/admm"
 )
 
 // readCosts is an attack that needs no report. A dispatch publishes each region's

@@ -3,8 +3,8 @@ package main
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/synth"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/power/admm"
 )
 
 func smallPool(t *testing.T, intervals int, method admm.Method) [][]transcript {

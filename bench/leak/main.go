@@ -17,11 +17,11 @@ import (
 	"runtime"
 	"sync"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
-	"tieline.dev/tieline/internal/workload"
 )
 
 const (

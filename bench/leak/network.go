@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/dense"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/sparse"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A network is what the attacker knows of a region's lines.

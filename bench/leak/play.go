@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 const maxRounds = 200

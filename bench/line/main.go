@@ -21,11 +21,11 @@ import (
 	"syscall"
 	"time"
 
-	"tieline.dev/tieline/internal/drill/proxy"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/lab/drill/proxy"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // A plot watches the history that goes to the victim, and forges the liar's.

@@ -10,7 +10,7 @@ import (
 	"os"
 	"strconv"
 
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/workload"
 )
 
 func main() {

@@ -14,9 +14,9 @@ import (
 	"os"
 	"slices"
 
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/grid/gridtest"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 const toleranceMW = 0.01

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/node"
+	"tieline.dev/tieline/internal/node/folder"
 )
 
 func agentCommand() *cobra.Command {

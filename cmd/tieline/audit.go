@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/audit"
+	"tieline.dev/tieline/internal/node/audit"
 )
 
 func auditCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/node"
+	"tieline.dev/tieline/internal/node/folder"
 )
 
 func backupCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // addCaseFlags belong to every command that reads a case.

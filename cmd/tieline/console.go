@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/console"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/mirror"
 	"tieline.dev/tieline/internal/node"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/console"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/mirror"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // anyLoopbackPort is where a console listens that another command starts for itself.

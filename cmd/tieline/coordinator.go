@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/api"
-	"tieline.dev/tieline/internal/console"
-	"tieline.dev/tieline/internal/folder"
 	"tieline.dev/tieline/internal/node"
+	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/node/console"
+	"tieline.dev/tieline/internal/node/folder"
 )
 
 func coordinatorCommand() *cobra.Command {

@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/launch"
-	"tieline.dev/tieline/internal/operator"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"
 )
 

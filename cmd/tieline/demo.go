@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/attack"
-	"tieline.dev/tieline/internal/drill"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/synth"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/drill"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // demoLie is what the demo's leader does. It lies in the first round, since a later

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/drill"
-	"tieline.dev/tieline/internal/drill/proxy"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/drill"
+	"tieline.dev/tieline/internal/lab/drill/proxy"
+	"tieline.dev/tieline/internal/lab/workload"
 )
 
 func drillCommand() *cobra.Command {

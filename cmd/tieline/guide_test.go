@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/launch"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // TestDeploymentGuideWorksAsWritten runs every sh block of the guide in one

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/folder"
+	"tieline.dev/tieline/internal/node/folder"
 )
 
 // nodeFlags are what 'coordinator' and 'agent' share. They override config.json.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func poolCommand() *cobra.Command {

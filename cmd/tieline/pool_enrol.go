@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func poolEnrolCommand() *cobra.Command {

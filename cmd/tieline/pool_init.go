@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/synth"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 func poolInitCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // marketFlags are the flags for the ramp time, the penalty prices, the contingencies and the interfaces.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // contingenciesFlag is --contingencies: all, none, or branch numbers with commas between.

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/workload"
 )
 
 // clearLine makes a terminal write over the line that it is on.

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/audit"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/audit"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // readingFlags are shared by the commands that read a pool.

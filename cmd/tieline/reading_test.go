@@ -11,12 +11,12 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"tieline.dev/tieline/internal/api"
-	"tieline.dev/tieline/internal/api/apitest"
-	"tieline.dev/tieline/internal/document"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
 )
 
 // TestReadingScripts runs testdata/reading/*.txtar on a history that has every

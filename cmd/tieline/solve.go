@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/solve"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/solve"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/admm"
 )
 
 func solveCommand() *cobra.Command {

@@ -18,9 +18,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/coordinator"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // statusPatience leaves a replica without a majority time to say so.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/coordinator"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestStatusSaysWhyRegionsAreLeftOutAndQuotesTheReplicasWords(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/synth"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
 )
 
 func synthCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/disk"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/launch"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"
 )
 

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/launch"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // An upTrial is a small pool on a fast clock, with a client.

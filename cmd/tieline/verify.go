@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/document"
-	"tieline.dev/tieline/internal/market"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
+	"tieline.dev/tieline/internal/publish/market"
 )
 
 func verifyCommand() *cobra.Command {

@@ -12,12 +12,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/gate"
-	"tieline.dev/tieline/internal/operator"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"
 )
 

@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/transport"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func (p *testPool) key(replica int) transport.Key {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/coordinator"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Why a replica cannot answer now. Another may, or this one later.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/coordinator"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestEmptyDisksCatchUpAndTakePart(t *testing.T) {

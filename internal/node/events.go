@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // An eventLog counts and logs one party's events. It is safe for concurrent use.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/node/disk"
 )
 
 // A group is the goroutines and the open folders of one node.

@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/disk"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/launch"
-	"tieline.dev/tieline/internal/longtest"
-	"tieline.dev/tieline/internal/operator"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/synth"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 const testRegions, testReplicas = 4, 3

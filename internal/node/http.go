@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/gate"
 )
 
 // listenAPI listens where a party's config says, and loads the certificate if

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // An inbox holds what the links have received until the loop takes it.

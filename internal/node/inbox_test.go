@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // The clock is fake. A replica keeps the inbox full of messages that each cost

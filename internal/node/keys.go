@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // keys is a party's keyring, which its operator may add to while it runs.

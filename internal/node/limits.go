@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/transport"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tieline.dev/tieline/internal/gate"
+	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/transport"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // A link is a transport link and the member at its other end.

@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"tieline.dev/tieline/internal/gate"
-	"tieline.dev/tieline/internal/market"
+	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/publish/market"
 )
 
 // A collector reads its figures when it is scraped, so the loops pay nothing

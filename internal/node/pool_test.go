@@ -16,14 +16,14 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/disk"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/market"
-	"tieline.dev/tieline/internal/operator"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/market"
 )
 
 // checkBalance sees that the operators were told a dispatch for these loads.

@@ -8,10 +8,10 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"
-	"tieline.dev/tieline/internal/transport"
 )
 
 // The code in this file runs on the links' own goroutines.

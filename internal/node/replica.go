@@ -12,15 +12,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tieline.dev/tieline/internal/coordinator"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/gate"
-	"tieline.dev/tieline/internal/history"
-	"tieline.dev/tieline/internal/ledger"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"
-	"tieline.dev/tieline/internal/transport"
 )
 
 // A Replica is a running replica. Its exported methods are safe for concurrent

@@ -7,10 +7,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tieline.dev/tieline/internal/coordinator"
-	"tieline.dev/tieline/internal/ledger"
-	"tieline.dev/tieline/internal/market"
+	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/publish/market"
 	"tieline.dev/tieline/internal/wire"
 )
 

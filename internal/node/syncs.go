@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"tieline.dev/tieline/internal/disk"
+	"tieline.dev/tieline/internal/node/disk"
 )
 
 // syncsKept is how many syncs a syncTimer remembers: about an interval's worth.

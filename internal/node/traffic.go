@@ -3,7 +3,7 @@ package node
 import (
 	"sync/atomic"
 
-	"tieline.dev/tieline/internal/outbox"
+	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/protocol"
 )
 

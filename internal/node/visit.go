@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/transport"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Amendments usually travel over links. But links are pinned to the keys in the roster,

@@ -7,11 +7,11 @@ import (
 	"net"
 	"testing"
 
-	"tieline.dev/tieline/internal/disk/disktest"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/transport"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // separate gives each party a pool.json of its own, as in production.

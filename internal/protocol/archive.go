@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // An Archive remembers the headers that each replica has signed, and notices when two

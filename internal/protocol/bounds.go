@@ -4,11 +4,11 @@ import (
 	"math"
 	"reflect"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/secure"
-	"tieline.dev/tieline/internal/sparse"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // This file gives every number and length in every message its bound. CheckBounds applies

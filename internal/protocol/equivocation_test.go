@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestTwoHeadersForOneRoundAreProofWhateverElseDiffers(t *testing.T) {

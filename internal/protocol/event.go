@@ -1,6 +1,6 @@
 package protocol
 
-import "tieline.dev/tieline/internal/pool"
+import "tieline.dev/tieline/internal/protocol/pool"
 
 // An Event is something that a state machine did or noticed, for logs, metrics
 // and the record of a drill. Nothing in the protocol depends on events.

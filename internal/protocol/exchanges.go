@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // What a region owes its neighbours is never its own word: see admm.Exchange. The leader works the

@@ -3,8 +3,8 @@ package protocol_test
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
 )
 

@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // A region's figures are checked in four steps, each of which takes the ones

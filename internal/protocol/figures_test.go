@@ -4,11 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/musig"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func wantError(t *testing.T, err error, about string) {

@@ -9,15 +9,15 @@ import (
 	"sync"
 	"testing"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/lab/sim"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/sim"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // realFrames returns a few frames of each kind, from the simulator's scripts, which
 // between them show every kind. The scripts share a pool, which one of them amends.
 var realFrames = sync.OnceValues(func() (p *pool.Pool, frames [][]byte) {
-	paths, _ := filepath.Glob("../sim/testdata/*.txt") // the pattern is well formed
+	paths, _ := filepath.Glob("../lab/sim/testdata/*.txt") // the pattern is well formed
 	byKind := map[byte][][]byte{}
 	for _, path := range paths {
 		script, err := os.ReadFile(path)

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestEveryFieldOfAHeaderIsSigned(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

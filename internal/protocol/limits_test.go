@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func rosterWith(deadline, patience time.Duration, replicas int) *pool.Roster {

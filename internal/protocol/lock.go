@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/bls"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

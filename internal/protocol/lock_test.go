@@ -3,8 +3,8 @@ package protocol_test
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestBallotsAreOrderedByTurnAndThenByRound(t *testing.T) {

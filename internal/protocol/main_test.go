@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/lab/pooltest"
 )
 
 func TestMain(m *testing.M) { os.Exit(pooltest.UnderBothMethods(m)) }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

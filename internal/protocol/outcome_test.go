@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestAnOutcomeIsSettledOnlyByEnoughConfirmations(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

@@ -3,8 +3,8 @@ package protocol
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/bls"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestNoRegionIsSaidToBeToldWhatItDidNotSign(t *testing.T) {

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/merkle"
+	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/secure"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

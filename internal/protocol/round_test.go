@@ -3,12 +3,12 @@ package protocol_test
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/musig"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestARoundHoldsExactlyWhatItsHeaderCommitsTo(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // CheckBounds sees that every number and length in a message, or in a part of one, is within its

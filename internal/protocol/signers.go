@@ -3,8 +3,8 @@ package protocol
 import (
 	"bytes"
 
-	"tieline.dev/tieline/internal/bls"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

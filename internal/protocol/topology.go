@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/pool"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 

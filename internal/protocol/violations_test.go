@@ -3,11 +3,11 @@ package protocol_test
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/pooltest"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Region 1 is short, region 2 has a surplus and region 3 an overload. Region 4 is absent.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/grid/gridtest"
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 

@@ -1,4 +1,4 @@
-// Package barrier is the optimiser that lost to internal/admm; ../barrier.md
+// Package barrier is the optimiser that lost to internal/power/admm; ../barrier.md
 // says why. It is a barrier augmented Lagrangian with a Newton coordinator, and
 // section 4 of ../optimiser/barrier.md has its mathematics and its symbols.
 //
@@ -7,7 +7,7 @@
 // those reports and takes the whole grid's Newton step, whose cost depends on
 // the topology alone.
 //
-// The API is that of internal/admm, so that ./build can put one in the place of
+// The API is that of internal/power/admm, so that ./build can put one in the place of
 // the other. It is for timing only: it believes every leader and every region,
 // and cannot do without an absent one (seam.go).
 package barrier

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 

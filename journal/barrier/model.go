@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/sparse"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A model is a region's part of the problem for one interval. Its nodes are the

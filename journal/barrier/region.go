@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A Region is one operator's side of the optimisation.

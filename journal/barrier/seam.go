@@ -3,8 +3,8 @@ package barrier
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/sparse"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A Solver is the coordinator's side. Reports echo the point and the mu that

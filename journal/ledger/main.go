@@ -17,8 +17,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"tieline.dev/tieline/internal/disk"
-	"tieline.dev/tieline/internal/ledger"
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/ledger"
 )
 
 type history interface {

@@ -10,12 +10,12 @@ import (
 	"log"
 	"slices"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/attack"
-	"tieline.dev/tieline/internal/grid"
-	"tieline.dev/tieline/internal/solve"
-	"tieline.dev/tieline/internal/synth"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/solve"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 var (

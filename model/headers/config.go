@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/model/search"
 )
 

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"tieline.dev/tieline/internal/pool"
 	"tieline.dev/tieline/internal/protocol"
-	code "tieline.dev/tieline/internal/vote"
+	"tieline.dev/tieline/internal/protocol/pool"
+	code "tieline.dev/tieline/internal/protocol/vote"
 )
 
 // The real ballots that the model's ballots 1 to 4 stand for. They differ by turn,

@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/folder"
-	"tieline.dev/tieline/internal/pool"
-	"tieline.dev/tieline/internal/workload"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 const (

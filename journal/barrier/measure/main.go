@@ -1,5 +1,5 @@
 // Measure plays a workload in one process, with whichever optimiser is in the
-// place of internal/admm, and prints its rounds and the time of each side's
+// place of internal/power/admm, and prints its rounds and the time of each side's
 // step. With -late, one region's answers come that many rounds behind.
 package main
 
@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/admm"
-	"tieline.dev/tieline/internal/grid"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
-	"tieline.dev/tieline/internal/workload"
 )
 
 const maxTicks = 300

@@ -1,0 +1,108 @@
+// Package apitest stages a replica behind the API, for the tests of those who read it.
+package apitest
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A Replica shows the API whatever history a test gives it. That lets a test
+// stage what no honest node would do, such as vouching for a stale ledger.
+type Replica struct {
+	mu      sync.Mutex
+	state   State
+	changed chan struct{}
+}
+
+// A State is what a Replica shows.
+type State struct {
+	History pooltest.Pool
+	// Ahead, if set, is what it catches up with in its next read barrier.
+	Ahead     *pooltest.Pool
+	Incidents []protocol.Incident
+	Damaged   uint64 // an interval that it cannot read
+	HeldBack  bool
+	Alone     bool // its read barrier fails
+}
+
+// NewReplica shows the history that p has signed up to now.
+func NewReplica(p *pooltest.Pool) *Replica {
+	return &Replica{state: State{History: *p, Incidents: p.Incidents}, changed: make(chan struct{})}
+}
+
+// Change alters what the replica shows, and wakes those who wait on it.
+func (r *Replica) Change(change func(*State)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.state)
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// Show catches the replica up with p.
+func (r *Replica) Show(p *pooltest.Pool) { r.Change(func(s *State) { s.History = *p }) }
+
+func (r *Replica) now() *State {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return new(r.state)
+}
+
+func (r *Replica) Pool() *pool.Pool               { return r.now().History.Pool }
+func (r *Replica) Incidents() []protocol.Incident { return r.now().Incidents }
+func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistry() }
+func (r *Replica) HeldBack() bool                 { return r.now().HeldBack }
+func (r *Replica) Open(uint64) error              { return nil }
+
+func (r *Replica) Snapshot() coordinator.Snapshot {
+	latest, _ := r.Settled()
+	return coordinator.Snapshot{
+		HeldBack: r.HeldBack(), Settled: latest, Interval: latest + 1, Phase: coordinator.Idle,
+		Peers: []coordinator.Peer{}, Progress: []coordinator.Progress{}, LastProgress: []coordinator.Progress{},
+		Late: []int{}, Absent: []int{}, LeftOut: []coordinator.LeftOut{}, Disconnected: []int{}, Barred: []pool.Party{},
+	}
+}
+
+func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
+	s := r.now()
+	if interval == s.Damaged {
+		return nil, ledger.ErrDamaged
+	}
+	if record := s.History.Record(interval); record != nil {
+		return record, nil
+	}
+	return nil, ledger.ErrNotFound
+}
+
+func (r *Replica) Settled() (uint64, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state.History.Latest().Last(), r.changed
+}
+
+func (r *Replica) Sync(context.Context) (uint64, error) {
+	if s := r.now(); s.Alone || s.HeldBack {
+		return 0, errors.New("no majority")
+	} else if s.Ahead != nil {
+		r.Show(s.Ahead)
+	}
+	latest, _ := r.Settled()
+	return latest, nil
+}
+
+func (r *Replica) Amend(_ context.Context, a *pool.Amendment) error {
+	amended, err := r.Pool().Amend(a)
+	if err == nil {
+		r.Change(func(s *State) { s.History.Pool = amended })
+	}
+	return err
+}

@@ -1,0 +1,84 @@
+package apitest
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A Site is a Replica behind the real API, at the URL that its pool's roster lists.
+type Site struct {
+	*Replica
+	Server *httptest.Server
+	// Alters makes it put a 9 before every price and payment that it serves.
+	Alters atomic.Bool
+	// Documents counts the dispatches that it has sent.
+	Documents atomic.Int32
+
+	api http.Handler
+}
+
+// NewSite listens on loopback until the test ends. It answers once Serve is called.
+func NewSite(t *testing.T) *Site {
+	s := new(Site)
+	s.Server = httptest.NewUnstartedServer(s)
+	t.Cleanup(s.Server.Close)
+	return s
+}
+
+// URL is where the site listens.
+func (s *Site) URL() string { return "http://" + s.Server.Listener.Addr().String() }
+
+// Serve shows p's history through the handler that api makes of a replica.
+func (s *Site) Serve(id int, p *pooltest.Pool, api func(id int, r *Replica) http.Handler) {
+	s.Replica = NewReplica(p)
+	s.api = api(id, s.Replica)
+	s.Server.Start()
+}
+
+// Sites are the three of a pool, by replica from 1.
+type Sites map[int]*Site
+
+// NewSites founds a pool whose replicas can be reached.
+func NewSites(t *testing.T, regions int, api func(id int, r *Replica) http.Handler, details ...func(*pool.Member)) (*pooltest.Pool, Sites) {
+	sites := Sites{1: NewSite(t), 2: NewSite(t), 3: NewSite(t)}
+	p := pooltest.New(regions, 5, append(details, func(m *pool.Member) {
+		if m.Party.IsReplica() {
+			m.API = sites[m.Party.ID].URL()
+		}
+	})...)
+	for id, s := range sites {
+		s.Serve(id, p, api)
+	}
+	return p, sites
+}
+
+// Show catches every site up with p.
+func (sites Sites) Show(p *pooltest.Pool) {
+	for _, s := range sites {
+		s.Show(p)
+	}
+}
+
+func (s *Site) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	req.Header.Del("Accept-Encoding")
+	answer := httptest.NewRecorder()
+	s.api.ServeHTTP(answer, req)
+	body := answer.Body.Bytes()
+	if bytes.Contains(body, []byte(`"kind":"dispatch"`)) {
+		s.Documents.Add(1)
+	}
+	if s.Alters.Load() {
+		for _, key := range []string{`lmp":`, `payment":`} {
+			body = bytes.ReplaceAll(bytes.ReplaceAll(body, []byte(key+"-"), []byte(key)), []byte(key), []byte(key+"9"))
+		}
+	}
+	w.Header().Set("Content-Type", answer.Header().Get("Content-Type"))
+	w.WriteHeader(answer.Code)
+	w.Write(body)
+}

@@ -1,0 +1,191 @@
+package attack
+
+import (
+	"slices"
+	"sort"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Ballast makes the heaviest messages that one member can get past the limits on its frames.
+// Where a receiver would keep such a message, it is within bounds, well signed and new each time.
+// None but the Confession convicts its sender, who would otherwise soon be ignored.
+type Ballast struct {
+	Roster *pool.Roster
+	From   pool.Party
+	Secret *pool.Secret
+	Region *grid.Region // an agent's own
+
+	// The messages are for this interval, and a replica's for this turn, which must be its own.
+	Interval, Turn uint64
+	Previous       protocol.Hash
+
+	made    uint64
+	opening *admm.Report // an honest one
+}
+
+// For returns one of each heavy message that the member can send to a party.
+func (b *Ballast) For(to pool.Party) []protocol.Message {
+	b.made++
+	switch {
+	case !b.From.IsReplica():
+		return b.ofAgent()
+	case to.IsReplica():
+		return b.forReplica()
+	}
+	return b.forAgent(to.ID)
+}
+
+// heaviest returns the largest of a series of messages that fits its frame, up to the nth.
+func (b *Ballast) heaviest(n int, build func(n int) protocol.Message) protocol.Message {
+	limit := protocol.LimitOf(b.Roster, protocol.Encode(build(0))[0], b.From)
+	limit.Bytes -= limit.Bytes / 20 // a proof has a little less room than its frame
+	limit.Memory -= limit.Memory / 20
+	// Each step adds about as much as the first, so the search need build no large message twice.
+	none, one := wire.Measure(build(0)), wire.Measure(build(1))
+	return build(sort.Search(n, func(i int) bool {
+		cost := wire.Cost{Bytes: none.Bytes + (i+1)*(one.Bytes-none.Bytes), Memory: none.Memory + (i+1)*(one.Memory-none.Memory)}
+		return !cost.Within(limit)
+	}))
+}
+
+// pricing is the one part of a slice or a boundary that a territory does not keep small.
+func (b *Ballast) pricing(sums int) admm.Pricing {
+	// With numbers of two bytes, a part fills its frame and its memory alike.
+	sum := admm.PricedSum{Sum: admm.Sum{Parts: slices.Repeat([]admm.Part{{Region: 200, Branch: 200}}, min(b.Roster.Extents.Total.Lines, 1000))}}
+	return admm.Pricing{Sums: slices.Repeat([]admm.PricedSum{sum}, sums)}
+}
+
+const mostSums = 1 << 17
+
+// round is an unsigned round in which one region's slice is heavy. Nobody can check it, since
+// the reports that it names do not exist.
+func (b *Ballast) round(position, sums int) *protocol.Round {
+	agents := len(b.Roster.Agents)
+	r := &protocol.Round{Inputs: make(protocol.Inputs, agents), Update: &admm.Update{Slices: make([]admm.Slice, agents)}}
+	r.Header = protocol.Header{
+		Roster: b.Roster.Hash, Interval: b.Interval, Turn: b.Turn, Round: protocol.LastRound(b.Turn) - b.made, Leader: b.From.ID, Previous: b.Previous,
+	}
+	r.Update.Slices[position].Pricing = b.pricing(sums)
+	return r
+}
+
+func (b *Ballast) parts(count int) []protocol.Part {
+	prices := make([]admm.Price, b.Roster.Extents.Widest.Buses)
+	for i := range prices {
+		prices[i].Bus = i + 1
+	}
+	return slices.Repeat([]protocol.Part{{Outputs: admm.Outputs{Prices: prices}}}, count)
+}
+
+func (b *Ballast) amendments(members int) protocol.Message {
+	member := &pool.Member{Party: pool.Agent(1), Territory: pool.Territory{Buses: make([]int, 1000)}}
+	return &protocol.Amendments{List: []*pool.Amendment{{Version: 1000, Enrol: slices.Repeat([]*pool.Member{member}, members)}}}
+}
+
+func (b *Ballast) standIn(guards int) *admm.StandIn {
+	return &admm.StandIn{Guards: slices.Repeat([]admm.Limit{{Terms: make([]admm.Term, 1000)}}, guards)}
+}
+
+func (b *Ballast) forReplica() []protocol.Message {
+	round := b.heaviest(mostSums, func(n int) protocol.Message { return b.round(0, n) }).(*protocol.Round)
+	round.Sign(b.Secret)
+	return []protocol.Message{
+		round,
+		b.accusation(func(*protocol.Round) protocol.Materials { return protocol.Materials{} }),
+		b.heaviest(mostSums, func(n int) protocol.Message { return &protocol.Materials{StandIns: []*admm.StandIn{b.standIn(n)}} }),
+		b.heaviest(pool.MaxAgents, func(n int) protocol.Message { return &protocol.Content{Parts: b.parts(n)} }),
+		b.heaviest(pool.MaxAgents, func(n int) protocol.Message {
+			return &protocol.Records{Outcomes: []*protocol.Outcome{{Head: new(protocol.Head), Parts: b.parts(n)}}}
+		}),
+		b.heaviest(pool.MaxAgents, b.amendments),
+	}
+}
+
+// accusation is the heaviest proof that the replica can bring against itself.
+func (b *Ballast) accusation(materials func(*protocol.Round) protocol.Materials) *protocol.Proof {
+	b.made++
+	proof := b.heaviest(mostSums, func(n int) protocol.Message {
+		round := b.round(0, n)
+		m := materials(round)
+		return protocol.ProveMiscomputation(*round, m)
+	}).(*protocol.Proof)
+	proof.Round.Sign(b.Secret)
+	return proof
+}
+
+// Confession is such a proof that holds, and that every replica must therefore keep.
+func (b *Ballast) Confession() *protocol.Proof {
+	return b.accusation(func(round *protocol.Round) (m protocol.Materials) {
+		for i := range round.Inputs {
+			s := admm.EmptyStandIn(b.Roster.Region(i))
+			round.Inputs[i] = protocol.Input{Absent: true, Digest: protocol.StandInDigest(s)}
+			m.StandIns = append(m.StandIns, s)
+		}
+		return m
+	})
+}
+
+func (b *Ballast) forAgent(region int) []protocol.Message {
+	position, _ := b.Roster.Position(region)
+	round := b.heaviest(mostSums, func(n int) protocol.Message { return b.round(position, n) }).(*protocol.Round)
+	round.Sign(b.Secret)
+	return []protocol.Message{
+		round.Updates()(position),
+		b.heaviest(mostSums, func(n int) protocol.Message { return &protocol.Exhibit{Held: protocol.Held{StandIn: *b.standIn(n)}} }),
+		b.heaviest(pool.MaxAgents, func(n int) protocol.Message {
+			return &protocol.Notice{Latest: &protocol.Outcome{Head: new(protocol.Head), Parts: b.parts(n)}}
+		}),
+		b.heaviest(pool.MaxAgents, b.amendments),
+	}
+}
+
+// ofAgent has a new equivalent in which every bus is on the boundary, and three reports that name
+// it: an opening, the answer to a round that never was, and one for a later interval.
+func (b *Ballast) ofAgent() []protocol.Message {
+	t := &b.Roster.Member(b.From).Territory
+	var links []sparse.Edge
+	for from := range t.Buses {
+		for to := from + 1; to < len(t.Buses); to++ {
+			links = append(links, sparse.Edge{From: from, To: to, Weight: float64(b.made)})
+		}
+	}
+	e := b.heaviest(len(links), func(n int) protocol.Message {
+		// The last links have the largest numbers, so the first step is not underestimated.
+		return &protocol.Equivalent{Network: admm.Equivalent{Region: b.From.ID, Buses: t.Buses, Ties: b.Region.Ties, Links: links[len(links)-n:]}}
+	}).(*protocol.Equivalent)
+	if b.opening == nil {
+		_, b.opening, _ = admm.NewRegion().Open(b.Region)
+	}
+	list := []protocol.Message{e}
+	for _, place := range []struct{ interval, round uint64 }{{b.Interval, 0}, {b.Interval, 1000 + b.made}, {b.Interval + 1000, 0}} {
+		rep := b.heaviest(len(t.Buses)+len(t.Lines), func(rows int) protocol.Message { return b.report(e, rows) }).(*protocol.Report)
+		if rep.Interval, rep.Round = place.interval, place.round; rep.Round > 0 {
+			rep.Values.Residuals = new(admm.Residuals)
+		}
+		rep.Sign(b.Secret)
+		list = append(list, rep)
+	}
+	return append(list,
+		b.heaviest(mostSums, func(n int) protocol.Message { return &protocol.Piece{StandIn: *b.standIn(n)} }),
+		b.heaviest(pool.MaxAgents, b.amendments))
+}
+
+// report watches every line, and has so many rows of slopes.
+func (b *Ballast) report(e *protocol.Equivalent, rows int) *protocol.Report {
+	t := &b.Roster.Member(b.From).Territory
+	zeros := make([]float64, len(t.Buses)+len(t.Lines))
+	rep := &protocol.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: admm.Report{BaseMW: zeros, Eps: b.opening.Eps}}
+	for _, line := range t.Lines {
+		rep.Values.Watched = append(rep.Values.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
+	}
+	for row := range rows {
+		rep.Values.Slopes = append(rep.Values.Slopes, zeros[row:])
+	}
+	return rep
+}

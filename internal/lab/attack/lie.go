@@ -1,0 +1,178 @@
+package attack
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A lie is a leader's equivocation or skew. The leader's honest core computes
+// the true round; the attacker signs a skewed twin and shows that to its
+// victims. An equivocator leaves the witnesses the true round, which passes
+// their check. A skew is told to them too, so that only one header exists.
+type lie struct {
+	*Attack
+	key       pool.Key   // that signed the newest forgery
+	forgeries []*forgery // the newest RoundWindow
+	caught    bool       // it has heard that it is accused
+}
+
+func (l *lie) Intercept(p Packet) []Packet {
+	if h := issued(p); h != nil {
+		// A proposal holds no prices that could be skewed.
+		if _, proposal := p.Message.(*protocol.Proposal); !proposal && l.forgeryFor(h) != nil {
+			return l.mislead(p, l.find(h))
+		}
+		// The core never learns that it is barred, and would go on leading.
+		// That is no part of a single lie; one that lasts does cling on.
+		if l.caught && l.fault.StrikesOnce() && p.From == l.strike.Party && l.exposed() {
+			return nil
+		}
+	}
+	switch {
+	case l.strike == nil:
+		return []Packet{p}
+	case p.To == l.strike.Party:
+		return l.shield(p)
+	}
+	return l.muzzle(p)
+}
+
+func (l *lie) deceives(p pool.Party) bool { return l.fault.Kind == workload.Skew || l.names(p) }
+
+// forgeryFor returns the lie told in a header's slot, and starts one if it is due.
+func (l *lie) forgeryFor(h *protocol.Header) *forgery {
+	if f := l.find(h); f != nil {
+		return f
+	}
+	leader := pool.Replica(h.Leader)
+	if !l.due(h.Interval, h.Round, h.Final) || l.strike != nil && (l.fault.StrikesOnce() || l.strike.Party != leader) {
+		return nil
+	}
+	secret, roster := l.loot.secret(leader, h.Roster)
+	if secret == nil {
+		return nil
+	}
+	l.begin(leader, h.Interval, h.Round)
+	l.key = secret.Key()
+	f := newForgery(h.Slot(), roster, secret)
+	l.forgeries = append(l.forgeries[max(0, len(l.forgeries)-protocol.RoundWindow):], f)
+	return f
+}
+
+func (l *lie) find(h *protocol.Header) *forgery {
+	if i := slices.IndexFunc(l.forgeries, func(f *forgery) bool { return f.slot == h.Slot() }); i >= 0 {
+		return l.forgeries[i]
+	}
+	return nil
+}
+
+// mislead swaps the true round for its twin. The twin can be made only from the
+// whole round, which is sent to the witnesses. So every victim gets its forged
+// update when that goes by. Its first true update, sooner or later, is dropped,
+// and any repeat is swapped for the forged one.
+func (l *lie) mislead(p Packet, f *forgery) []Packet {
+	round, whole := p.Message.(*protocol.Round)
+	switch {
+	case !whole && !l.deceives(p.To):
+		return []Packet{p}
+	case !whole:
+		repeated := f.addressed[p.To]
+		f.addressed[p.To] = true
+		if !repeated || f.round == nil {
+			return nil
+		}
+		return p.carrying(f.copyFor(p.To))
+	}
+	var packets []Packet
+	if f.round == nil {
+		f.forge(round, l.fault.Agents)
+		packets = l.toVictims(f, f.copyFor)
+	}
+	if l.deceives(p.To) {
+		p.Message = f.round
+	}
+	return append(packets, p)
+}
+
+func (l *lie) toVictims(f *forgery, message func(pool.Party) protocol.Message) []Packet {
+	var packets []Packet
+	for i, m := range f.roster.Agents {
+		if l.deceives(m.Party) && (!f.round.Absent(i) || l.names(m.Party)) {
+			packets = append(packets, Packet{l.strike.Party, m.Party, message(m.Party)})
+		}
+	}
+	return packets
+}
+
+// muzzle keeps the core from showing a victim the true header.
+func (l *lie) muzzle(p Packet) []Packet {
+	if c := certificateIn(p.Message); c != nil && l.deceives(p.To) && l.find(&c.Header) != nil {
+		return nil
+	}
+	return []Packet{p}
+}
+
+// shield keeps the twin, and every accusation, from the core, which would
+// otherwise own up. Signatures on the twin go towards a certificate for it.
+func (l *lie) shield(p Packet) []Packet {
+	switch m := p.Message.(type) {
+	case *protocol.Share:
+		if f := l.twin(m.Header.Digest()); f != nil {
+			f.addShare(p.From, m)
+			return l.certify(f)
+		}
+	case *protocol.Countersignature:
+		if f := l.twin(m.Header); f != nil {
+			f.witnesses[m.Witness] = *m
+			return l.certify(f)
+		}
+	case *protocol.Status:
+		if i := slices.Index(m.Barred, p.To); i >= 0 && l.exposed() {
+			s := *m
+			s.Barred, l.caught = slices.Delete(slices.Clone(m.Barred), i, i+1), true
+			return p.carrying(&s)
+		}
+	default:
+		if l.incriminates(m) {
+			l.caught = true
+			return nil
+		}
+	}
+	return []Packet{p}
+}
+
+// twin is the forgery whose header has this digest, or nil.
+func (l *lie) twin(digest pool.Hash) *forgery {
+	if i := slices.IndexFunc(l.forgeries, func(f *forgery) bool { return f.round != nil && f.digest == digest }); i >= 0 {
+		return l.forgeries[i]
+	}
+	return nil
+}
+
+// certify carries the lie through if the pool ever signs enough for that.
+func (l *lie) certify(f *forgery) []Packet {
+	c := f.certificate()
+	if c == nil {
+		return nil
+	}
+	return l.toVictims(f, func(pool.Party) protocol.Message { return c })
+}
+
+// exposed reports whether the liar still holds the key that it lied with. Once
+// it has been readmitted it is honest again, and must be allowed to catch up.
+func (l *lie) exposed() bool {
+	return l.loot.Pool().Current().Member(l.strike.Party).Keys.Message == l.key
+}
+
+func (l *lie) incriminates(m protocol.Message) bool {
+	switch m := m.(type) {
+	case *protocol.Proof:
+		return m.Accused() == l.strike.Party && l.exposed()
+	case *protocol.Certificate, *protocol.Lock:
+		return l.twin(certificateIn(m).Header.Digest()) != nil
+	}
+	return false
+}

@@ -1,0 +1,179 @@
+package gridtest
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Feasible reports whether any dispatch keeps every hard limit to within the least by which
+// a pool lets it give way. It says yes only if it has found one.
+func Feasible(regions []*grid.Region) bool { return feasibleWithin(regions, 2.5e-6, 5e-6) }
+
+// FeasibleHeld is Feasible while some region is held, when a pool must allow more.
+func FeasibleHeld(regions []*grid.Region) bool { return feasibleWithin(regions, 2.5e-5, 2.5e-4) }
+
+func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool {
+	n := assemble(regions)
+	idleMW, surplusMW := n.flows(nil)
+	var outputs []span
+	for _, g := range n.gens {
+		low, high := limits(g)
+		outputs = append(outputs, span{low, high})
+	}
+	byGen := func(weight func(bus int) float64) (weights []float64) {
+		for _, g := range n.gens {
+			weights = append(weights, weight(n.index[g.Bus]))
+		}
+		return weights
+	}
+	var conditions []condition
+	for _, island := range slices.Sorted(maps.Keys(surplusMW)) {
+		members := byGen(func(bus int) float64 { return n.inIsland(bus, island) })
+		conditions = append(conditions, condition{members, around(-surplusMW[island], balanceMW)})
+	}
+	for _, b := range n.branches {
+		if b.LimitMW > 0 && n.priceCap[b.ID] == 0 {
+			shares := n.shares(b)
+			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), around(-idleMW[b.ID], b.LimitMW+toleranceMW)})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.interfaces)) {
+		if f := n.interfaces[id]; f.priceCap == 0 {
+			shares, mw := n.interfaceShares(f), f.flowMW(idleMW)
+			room := span{f.minMW - mw - toleranceMW, f.maxMW - mw + toleranceMW}
+			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), room})
+		}
+	}
+	if regions[0].ContingencyPriceCap == 0 {
+		_, _ = eachOutage(regions, regions[0].Contingencies.Has, func(_ grid.Branch, rest *network) error {
+			idleMW, _ := rest.flows(nil)
+			for _, b := range rest.branches {
+				if b.EmergencyMW > 0 {
+					shares := rest.shares(b)
+					conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), around(-idleMW[b.ID], b.EmergencyMW+toleranceMW)})
+				}
+			}
+			return nil
+		})
+	}
+	x, found := satisfy(outputs, conditions)
+	mw := map[int]float64{}
+	for i := range x {
+		mw[n.gens[i].ID] = x[i]
+	}
+	d := Dispatch{MW: mw, Overload: map[int]float64{}, InterfaceOverload: map[int]float64{}}
+	flowMW, _ := n.flows(mw)
+	for _, b := range n.branches {
+		if n.priceCap[b.ID] > 0 {
+			d.Overload[b.ID] = max(0, math.Abs(flowMW[b.ID])-b.LimitMW)
+		}
+	}
+	for id, f := range n.interfaces {
+		if mw := f.flowMW(flowMW); f.priceCap > 0 {
+			d.InterfaceOverload[id] = max(0, mw-f.maxMW, f.minMW-mw)
+		}
+	}
+	_, err := n.feasible(d)
+	return found && err == nil
+}
+
+func (n *network) inIsland(bus, island int) float64 {
+	if n.island[bus] == island {
+		return 1
+	}
+	return 0
+}
+
+// shares says, for each bus, how much of a MW injected there flows on a branch.
+func (n *network) shares(b grid.Branch) []float64 {
+	push := make([]float64, len(n.buses))
+	push[n.index[b.From]], push[n.index[b.To]] = b.MWPerRad, -b.MWPerRad
+	shares, _ := n.solve(push)
+	return shares
+}
+
+// CheckOptimalInPart is CheckOptimal for a dispatch that lacks some prices. It
+// passes if the missing ones can be filled in so that the conditions hold.
+//
+// The dispatch lists no price for some buses, whose generators the caller has
+// fixed with Hold. It lacks the shadow prices of the branches in unpriced, which
+// may have one only if they are full. The branches in unseen may have any.
+func CheckOptimalInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool) error {
+	return CheckPulledInPart(regions, d, unpriced, unseen, nil)
+}
+
+// CheckPulledInPart is to CheckOptimalInPart what CheckPulled is to CheckOptimal.
+func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool, pulls map[int]float64) error {
+	n := assemble(regions)
+	flowMW, err := n.feasible(d)
+	if err != nil {
+		return err
+	}
+	missing := func(branch int) bool { return d.Shadow[branch] == 0 && (unpriced[branch] || unseen[branch]) }
+	if err := errors.Join(n.shadowsFitFlows(d, flowMW, missing), n.bestResponses(d)); err != nil {
+		return err
+	}
+	// The unknowns are the missing shadow prices, and a price for each island.
+	var unknowns []span
+	var effects [][]float64 // of each unknown, on each bus's price
+	known := make([]float64, len(n.buses))
+	for _, b := range n.branches {
+		allowed := n.shadowSpan(b, flowMW[b.ID])
+		switch {
+		case unseen[b.ID]:
+			unknowns = append(unknowns, span{math.Inf(-1), math.Inf(1)})
+		case unpriced[b.ID] && allowed != span{}:
+			unknowns = append(unknowns, allowed.negated()) // a shadow price lowers the price at the sending end
+		case d.Shadow[b.ID] != 0:
+			for i, share := range n.shares(b) {
+				known[i] -= share * d.Shadow[b.ID]
+			}
+			continue
+		default:
+			continue
+		}
+		effects = append(effects, n.shares(b))
+	}
+	for _, b := range n.branches {
+		if pulls[b.ID] != 0 {
+			for i, share := range n.shares(b) {
+				known[i] -= share * pulls[b.ID]
+			}
+		}
+	}
+	for id, f := range n.interfaces {
+		for i, share := range n.interfaceShares(f) {
+			known[i] -= share * d.InterfaceShadow[id]
+		}
+	}
+	priced := map[int]bool{} // with nothing to dispatch, an island has no price
+	for _, g := range n.gens {
+		island := n.island[n.index[g.Bus]]
+		if low, high := limits(g); low < high && !priced[island] {
+			priced[island] = true
+			effect := make([]float64, len(n.buses))
+			for i := range effect {
+				effect[i] = n.inIsland(i, island)
+			}
+			unknowns, effects = append(unknowns, span{math.Inf(-1), math.Inf(1)}), append(effects, effect)
+		}
+	}
+	var conditions []condition
+	for i, b := range n.buses {
+		if lmp, listed := d.LMP[b.ID]; listed && priced[n.island[i]] {
+			c := condition{span: around(lmp-known[i], TolerancePrice)}
+			for _, effect := range effects {
+				c.weights = append(c.weights, effect[i])
+			}
+			conditions = append(conditions, c)
+		}
+	}
+	if _, found := satisfy(unknowns, conditions); !found {
+		return errors.New("no shadow prices on the remaining branches explain the prices that are listed")
+	}
+	return nil
+}

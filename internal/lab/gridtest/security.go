@@ -1,0 +1,122 @@
+package gridtest
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Security is what a dispatch adds under N-1, with the ratings and the cap that it is held to.
+type Security struct {
+	RatesMW map[int]float64
+	Cap     float64
+	Shadow  map[[2]int]float64 // by branch and contingency
+	OverMW  map[int]float64
+	Skipped int
+	// Optional, unless it is nil, marks the branches inside absent regions. A pair with one of
+	// those need not hold unless it is priced, and the count of skipped contingencies is then not judged.
+	Optional map[int]bool
+	// Listed, unless it is nil, says which branches are contingencies.
+	Listed func(branch int) bool
+}
+
+// SecurityOf returns the regions' contingencies, ratings and cap, with nothing priced.
+func SecurityOf(regions []*grid.Region) Security {
+	s := Security{RatesMW: map[int]float64{}, Cap: regions[0].ContingencyPriceCap, Listed: regions[0].Contingencies.Has,
+		Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, Optional: map[int]bool{}}
+	for _, b := range assemble(regions).branches {
+		s.RatesMW[b.ID] = b.EmergencyMW
+	}
+	return s
+}
+
+// eachOutage calls do with the network that each contingency leaves, and counts those that would split an island.
+func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network) error) (skipped int, _ error) {
+	for _, k := range assemble(regions).branches {
+		if grid.IsEquivalent(k.ID) || listed != nil && !listed(k.ID) {
+			continue
+		}
+		n := assemble(without(regions, k.ID))
+		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
+			skipped++
+		} else if err := do(k, n); err != nil {
+			return 0, err
+		}
+	}
+	return skipped, nil
+}
+
+// CheckSecure is CheckOptimal under N-1. It takes each branch out in turn and solves the flows afresh.
+func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
+	pulls, err := s.Pulls(regions, d)
+	if err != nil {
+		return err
+	}
+	return CheckPulled(regions, d, pulls)
+}
+
+// Pulls checks the pairs, and returns what their prices add to each branch's shadow price.
+func (s Security) Pulls(regions []*grid.Region, d Dispatch) (map[int]float64, error) {
+	whole, pulls := assemble(regions), map[int]float64{}
+	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
+	skipped, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network) error {
+		flowMW, _ := n.flows(d.injections())
+		for _, b := range n.branches {
+			if !s.Optional[b.ID] && !s.Optional[k.ID] {
+				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
+			}
+			if shadow, ok := s.Shadow[[2]int{b.ID, k.ID}]; ok {
+				if shadow != 0 && exceeds(math.Abs(flowMW[b.ID]-math.Copysign(s.RatesMW[b.ID]+s.OverMW[b.ID], shadow)), ToleranceMW) {
+					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
+				}
+				shares := n.shares(b)
+				pulls[b.ID], sums[b.ID], priced = pulls[b.ID]+shadow, sums[b.ID]+math.Abs(shadow), priced+1
+				pulls[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if skipped != s.Skipped && len(s.Optional) == 0 || priced != len(s.Shadow) {
+		return nil, fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
+	}
+	for _, b := range whole.branches {
+		if rateMW := s.RatesMW[b.ID]; rateMW > 0 && exceeds(worstMW[b.ID]-rateMW-s.OverMW[b.ID], ToleranceMW) {
+			return nil, fmt.Errorf("branch %d would carry %g MW of %g after an outage", b.ID, worstMW[b.ID], rateMW)
+		}
+		if gap := sums[b.ID] - cmp.Or(s.Cap, math.Inf(1)); gap > TolerancePrice+1e-9*s.OverMW[b.ID] || s.OverMW[b.ID] > 0 && gap < -TolerancePrice {
+			return nil, fmt.Errorf("branch %d's pairs are priced at %g, with an overload of %g MW", b.ID, sums[b.ID], s.OverMW[b.ID])
+		}
+	}
+	return pulls, nil
+}
+
+// CheckPulled is CheckOptimal where other limits add to the branches' shadow prices.
+func CheckPulled(regions []*grid.Region, d Dispatch, pulls map[int]float64) error {
+	n, net := assemble(regions), d
+	flowMW, err := n.feasible(d)
+	if err != nil {
+		return err
+	}
+	net.Shadow = maps.Clone(d.Shadow)
+	for branch, pull := range pulls {
+		net.Shadow[branch] += pull
+	}
+	return cmp.Or(n.pricesFollowShadows(net), n.shadowsFitFlows(d, flowMW, func(int) bool { return false }), n.bestResponses(d))
+}
+
+func without(regions []*grid.Region, branch int) (rest []*grid.Region) {
+	for _, r := range regions {
+		r = r.Clone()
+		r.Lines = slices.DeleteFunc(r.Lines, func(b grid.Branch) bool { return b.ID == branch })
+		r.Ties = slices.DeleteFunc(r.Ties, func(t grid.Tie) bool { return t.ID == branch })
+		rest = append(rest, r)
+	}
+	return rest
+}

@@ -1,0 +1,249 @@
+// Package pooltest holds every key of a small pool, and signs whatever a test
+// needs with them: dispatches, refusals, votes, proofs and amendments. The
+// signatures are real, and the same on every run. The outputs and prices are
+// made up, though their sums are right.
+package pooltest
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A Pool has three replicas, and the history that it has signed so far. A copy
+// of one can go on to sign another history.
+type Pool struct {
+	Pool    *pool.Pool
+	Regions []*grid.Region
+	Records []*protocol.Record
+	// Incidents are the proofs that the records name: see File.
+	Incidents []protocol.Incident
+
+	keys     map[pool.Party]pool.Keyring
+	random   *rand.ChaCha8
+	standIns map[protocol.Hash]*admm.StandIn // of the dispatches that a Run has saved
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Regions is a ring of regions, each a string of at least two buses with a
+// generator on every fifth. The regions' bus numbers interleave.
+func Regions(count, busesEach int) []*grid.Region {
+	c, regionOf := &grid.Case{BaseMVA: 100}, map[int]int{}
+	join := func(from, to int) {
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: len(c.Branches) + 1, From: from, To: to, InService: true, ReactancePU: 0.125})
+	}
+	for bus := 1; bus <= count*busesEach; bus++ {
+		region, place := (bus-1)%count+1, (bus-1)/count
+		regionOf[bus] = region
+		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus, LoadMW: 10}})
+		if place%5 == 0 {
+			c.Gens = append(c.Gens, grid.Gen{ID: len(c.Gens) + 1, Bus: bus, InService: true, MaxMW: 200, C2: 0.0625, C1: float64(20 + region%7)})
+		}
+		if place > 0 {
+			join(bus-count, bus)
+		}
+		if place == busesEach-1 {
+			join(bus, region%count+1)
+		}
+	}
+	return c.Split(regionOf)
+}
+
+// New founds a pool of these Regions, with an interval every five minutes.
+// Each of details may add to a member's enrolment.
+func New(regions, busesEach int, details ...func(*pool.Member)) *Pool {
+	return NewWithReplicas(3, regions, busesEach, details...)
+}
+
+// NewWithReplicas is New for another number of replicas.
+func NewWithReplicas(replicas, regions, busesEach int, details ...func(*pool.Member)) *Pool {
+	p := &Pool{Regions: Regions(regions, busesEach), keys: map[pool.Party]pool.Keyring{}, random: rand.NewChaCha8([32]byte{})}
+	p.standIns = map[protocol.Hash]*admm.StandIn{}
+	f := pool.Founding{
+		Name: "Example", Salt: protocol.RandomHash(p.random),
+		Settings: pool.Settings{StartMs: 1767225600000, PeriodMs: 300000, DeadlineMs: 60000, MaxAbsent: regions, Method: method},
+	}
+	for id := 1; id <= replicas; id++ {
+		f.Members = append(f.Members, p.enrol(pool.Member{Party: pool.Replica(id), Address: pool.Replica(id).String() + ".example:7410"}, details...))
+	}
+	for _, r := range p.Regions {
+		f.Members = append(f.Members, p.enrol(pool.Member{Party: pool.Agent(r.ID), Territory: pool.TerritoryOf(r)}, details...))
+	}
+	p.Pool = must(pool.Found(f))
+	return p
+}
+
+func (p *Pool) enrol(m pool.Member, details ...func(*pool.Member)) *pool.Member {
+	for _, add := range details {
+		add(&m)
+	}
+	secret := must(pool.NewSecret(p.random))
+	p.keys[m.Party] = append(p.keys[m.Party], secret)
+	return pool.Enrol("Example", m, secret)
+}
+
+// Secret is a party's keys under the roster in force.
+func (p *Pool) Secret(party pool.Party) *pool.Secret {
+	return p.keys[party].For(p.Pool.Current(), party)
+}
+
+// Rotate gives a party new keys, with every agent's consent.
+func (p *Pool) Rotate(party pool.Party, details ...func(*pool.Member)) *pool.Amendment {
+	return p.amend(&pool.Amendment{Reason: "new keys", Enrol: []*pool.Member{p.enrol(*p.Pool.Current().Member(party), details...)}})
+}
+
+// SetMarket changes the market's rules, with every agent's consent.
+func (p *Pool) SetMarket(m grid.Market) *pool.Amendment {
+	settings := p.Pool.Current().Settings
+	settings.Market = m
+	return p.amend(&pool.Amendment{Reason: "new market rules", Settings: &settings})
+}
+
+func (p *Pool) amend(a *pool.Amendment) *pool.Amendment {
+	r := p.Pool.Current()
+	a.Version, a.Parent = r.Version+1, r.Hash
+	for _, m := range r.Agents {
+		a.Consent(m.Party.ID, p.Secret(m.Party))
+	}
+	p.Pool = must(p.Pool.Amend(a))
+	return a
+}
+
+// Latest is the newest outcome of the history, or nil.
+func (p *Pool) Latest() *protocol.Outcome {
+	if len(p.Records) == 0 {
+		return nil
+	}
+	return &p.Records[len(p.Records)-1].Outcome
+}
+
+// Record returns the record that covers an interval, or nil.
+func (p *Pool) Record(interval uint64) *protocol.Record {
+	for _, r := range p.Records {
+		if r.Outcome.Last() >= interval {
+			return r
+		}
+	}
+	return nil
+}
+
+// draft makes up the next interval's dispatch.
+func (p *Pool) draft(absent []int) (*protocol.Head, []protocol.Part) {
+	r, interval := p.Pool.Current(), p.Latest().Last()+1
+	inForce, previous := p.Latest().InForce()
+	head := &protocol.Head{
+		Roster: r.Hash, Interval: interval, OpenedMs: r.Settings.Opening(interval).UnixMilli(),
+		Previous: previous, Rounds: protocol.RandomHash(p.random), Absent: absent,
+	}
+	parts := make([]protocol.Part, len(r.Agents))
+	for i, m := range r.Agents {
+		if head.Covers(m.Party.ID) {
+			parts[i] = protocol.Part{
+				Region: m.Party.ID, Covered: interval, Inputs: interval, Outputs: p.outputs(&m.Territory),
+				Boundary: protocol.RandomHash(p.random), StandIn: protocol.RandomHash(p.random),
+			}
+		} else if inForce == 0 {
+			parts[i] = protocol.Undispatched(m.Party.ID)
+		} else {
+			parts[i] = p.Record(inForce).Outcome.Parts[i]
+			parts[i].Outputs, parts[i].Exchanges = parts[i].Outputs.Unpriced(), nil
+		}
+	}
+	if len(parts) > 1 && parts[0].Covered > 0 && parts[1].Covered > 0 { // the first buys from the second
+		parts[0].Exchanges = admm.Exchanges{{Neighbour: parts[1].Region, ImportMW: 2.5, PaymentPerH: 61.125}}
+		parts[1].Exchanges = admm.Exchanges{{Neighbour: parts[0].Region, ImportMW: -2.5, PaymentPerH: -61.125}}
+	}
+	head.Parts = protocol.PartsTree(parts).Root()
+	return head, parts
+}
+
+func (p *Pool) outputs(t *pool.Territory) admm.Outputs {
+	draw := func(low, high int64, steps float64) float64 {
+		return float64(low*int64(steps)+int64(p.random.Uint64()%uint64((high-low)*int64(steps)))) / steps
+	}
+	out := admm.Outputs{
+		Constraints: []admm.Constraint{{Branch: t.Lines[0], Shadow: draw(-20, 20, 1e6)}},
+		CostPerH:    draw(400, 600, 1e4), LoadPaymentPerH: draw(400, 700, 1e4),
+	}
+	for _, gen := range t.Gens {
+		out.Gens = append(out.Gens, admm.Output{Gen: gen, MW: draw(0, 40, 1e6)})
+	}
+	for _, bus := range t.Buses {
+		out.Prices = append(out.Prices, admm.Price{Bus: bus, LMP: draw(-5, 60, 1e6)})
+	}
+	AddUp(&out, t)
+	return out
+}
+
+// AddUp gives made-up outputs the load and the revenue that a reader insists on.
+func AddUp(out *admm.Outputs, t *pool.Territory) {
+	var loadMW, revenuePerH float64
+	for i, g := range out.Gens {
+		bus, _ := slices.BinarySearch(t.Buses, t.GenBuses[i])
+		loadMW, revenuePerH = loadMW+g.MW, revenuePerH+g.MW*out.Prices[bus].LMP
+	}
+	out.LoadMW, out.GenRevenuePerH = math.Round(loadMW*1e6)/1e6, math.Round(revenuePerH*1e4)/1e4
+}
+
+// SaveAltered is Save, with a change to the parts that every party signs.
+func (p *Pool) SaveAltered(alter func([]protocol.Part), absent ...int) *protocol.Outcome {
+	head, parts := p.draft(absent)
+	alter(parts)
+	head.Parts = protocol.PartsTree(parts).Root()
+	return p.Settle(&protocol.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster})
+}
+
+// NextDispatch seals the next interval without the absent regions. Nobody has
+// confirmed the result, and the history does not hold it.
+func (p *Pool) NextDispatch(absent ...int) *protocol.Outcome {
+	head, parts := p.draft(absent)
+	return &protocol.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster}
+}
+
+// NextRefusal is NextDispatch for a refusal of the next count intervals.
+func (p *Pool) NextRefusal(count uint64, reason string) *protocol.Outcome {
+	inForce, previous := p.Latest().InForce()
+	roster, last := p.Pool.Current().Hash, p.Latest().Last()
+	f := &protocol.Refusal{Roster: roster, First: last + 1, Last: last + count, InForce: inForce, Previous: previous, Reason: reason}
+	return &protocol.Outcome{Refusal: f, Voters: roster}
+}
+
+// ballot is the one in which the history's outcomes are confirmed.
+var ballot = protocol.Ballot{Turn: 1, Round: 12}
+
+// Save settles the next interval with a dispatch that leaves out the absent regions.
+func (p *Pool) Save(absent ...int) *protocol.Outcome { return p.Settle(p.NextDispatch(absent...)) }
+
+// Refuse settles the next count intervals with one refusal.
+func (p *Pool) Refuse(count uint64, reason string) *protocol.Outcome {
+	return p.Settle(p.NextRefusal(count, reason))
+}
+
+// RefuseWithoutAgents refuses the next interval as a pool does when too many
+// agents are away: with the receipts of all the replicas, and nothing else.
+func (p *Pool) RefuseWithoutAgents(reason string) *protocol.Outcome {
+	return p.keep(p.Confirm(p.NextRefusal(1, reason), ballot, 0, 1, 2, 3))
+}
+
+// Settle has an outcome confirmed by just enough voters, and adds it to the history.
+func (p *Pool) Settle(o *protocol.Outcome) *protocol.Outcome {
+	r := p.Pool.Current()
+	return p.keep(p.Confirm(o, ballot, r.Quorum(), []int{1, 2, 3, 4, 5}[:r.Majority()]...))
+}
+
+func (p *Pool) keep(o *protocol.Outcome) *protocol.Outcome {
+	// The copy keeps a fork of p from writing into p's records.
+	p.Records = append(p.Records[:len(p.Records):len(p.Records)], &protocol.Record{Outcome: *o, Rounds: 12, ElapsedMs: 850})
+	return o
+}

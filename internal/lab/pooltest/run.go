@@ -1,0 +1,276 @@
+package pooltest
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Run plays the pool's next interval with real regions, one message at a time, so
+// that a test can put one real party among them and spoil what that party is sent.
+type Run struct {
+	Turn        uint64
+	Reports     []*protocol.Report // the newest, by position; nil for an absent region
+	Equivalents []*protocol.Equivalent
+	Topologies  []protocol.Topology
+	Last        *protocol.Round       // the newest round that has been answered
+	Certificate *protocol.Certificate // of that round
+
+	p       *Pool
+	absent  []int
+	regions []*admm.Region
+	nonces  []*musig.SecretNonce
+	solver  *admm.Solver
+}
+
+// Copy returns a value that shares no memory with v, and remembers no check of it.
+func Copy[T any, P wire.Pointer[T]](v P) P {
+	c := P(new(T))
+	must(0, wire.Decode(wire.Encode(v), c))
+	if rep, ok := any(v).(*protocol.Report); ok && rep.Result != nil { // its encoding abridges these
+		res := any(c).(*protocol.Report).Result
+		res.Boundary, res.StandIn = *Copy(&rep.Result.Boundary), *Copy(&rep.Result.StandIn)
+	}
+	return c
+}
+
+// Open has every region but the absent open the next interval, in turn 1. A region
+// can be absent only if the dispatch in force was saved by a Run.
+func (p *Pool) Open(absent ...int) *Run {
+	n, h := len(p.Regions), p.header()
+	r := &Run{
+		Turn: 1, Reports: make([]*protocol.Report, n), Equivalents: make([]*protocol.Equivalent, n), Topologies: make([]protocol.Topology, n),
+		p: p, absent: absent, regions: make([]*admm.Region, n), nonces: make([]*musig.SecretNonce, n), solver: admm.NewSolver(p.Pool.Current().Settings.Market.Penalties),
+	}
+	for i, data := range p.Regions {
+		if slices.Contains(absent, data.ID) {
+			continue
+		}
+		r.regions[i] = admm.NewRegion()
+		r.regions[i].Use(p.Pool.Current().Settings.Optimiser())
+		if outputs := p.outputsInForce(i); outputs != nil {
+			r.regions[i].Resume(outputs)
+		}
+		network, values, err := r.regions[i].Open(p.Data(i))
+		r.Topologies[i] = protocol.NewTopology(must(network, err), r.regions[i])
+		r.Equivalents[i] = r.Topologies[i].Equivalent
+		r.Reports[i] = &protocol.Report{Roster: h.Roster, Interval: h.Interval, Region: data.ID, Life: 1, Equivalent: r.Equivalents[i].Digest(), Values: *values}
+		r.Alter(i, func(*protocol.Report) {})
+	}
+	return r
+}
+
+// outputsInForce are those at a position in the dispatch in force, or nil.
+func (p *Pool) outputsInForce(position int) *admm.Outputs {
+	if interval, _ := p.Latest().InForce(); interval > 0 {
+		return &p.Record(interval).Outcome.Parts[position].Outputs
+	}
+	return nil
+}
+
+// Data is what the agent at a position gives its optimiser in the next interval.
+func (p *Pool) Data(position int) *grid.Region {
+	return p.Regions[position].Under(p.Pool.Current().Settings.Market, p.outputsInForce(position).SetPointsMW())
+}
+
+// Alter replaces the newest report at a position with a changed one, signed anew.
+func (r *Run) Alter(position int, change func(*protocol.Report)) *protocol.Report {
+	rep := Copy(r.Reports[position])
+	change(rep)
+	rep.Sign(r.p.Secret(pool.Agent(r.p.Regions[position].ID)))
+	r.Reports[position] = rep
+	return rep
+}
+
+// inForce is the dispatch that the absent regions are held at.
+func (r *Run) inForce() *protocol.Outcome {
+	interval, _ := r.p.Latest().InForce()
+	return &r.p.Record(interval).Outcome
+}
+
+// Inputs names the newest reports, and the stand-ins of the absent.
+func (r *Run) Inputs() (inputs protocol.Inputs, m protocol.Materials) {
+	for i, rep := range r.Reports {
+		if rep == nil {
+			digest := r.inForce().Parts[i].StandIn
+			inputs, m.StandIns = append(inputs, protocol.Input{Absent: true, Digest: digest}), append(m.StandIns, r.p.standIns[digest])
+			continue
+		}
+		inputs = append(inputs, protocol.Input{Digest: rep.Digest()})
+		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, r.Equivalents[i])
+	}
+	return inputs, m
+}
+
+func (r *Run) next() *protocol.Round {
+	rd := &protocol.Round{Header: r.p.header(), Parent: r.Certificate}
+	h := &rd.Header
+	h.Turn, h.Leader, h.Round = r.Turn, protocol.LeaderOf(r.p.Pool.Current(), r.Turn), 1
+	if r.Last != nil {
+		h.Round, h.Parent = r.Last.Header.Round+1, r.Last.Header.Digest()
+	}
+	rd.Inputs, _ = r.Inputs()
+	return rd
+}
+
+// Sign has the leader that a round names commit to its content, whatever that is.
+func (r *Run) Sign(rd *protocol.Round) *protocol.Round {
+	if d := rd.Draft; d != nil {
+		for i := range min(len(d.Parts), len(d.Boundaries)) {
+			d.Parts[i].Boundary = protocol.BoundaryDigest(&d.Boundaries[i])
+		}
+		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+	}
+	rd.Sign(r.p.Secret(pool.Replica(rd.Header.Leader)))
+	return rd
+}
+
+// Solve solves the newest reports. It fails with the proof if they are infeasible.
+func (r *Run) Solve() (*admm.Update, error) {
+	inputs, m := r.Inputs()
+	problem := must(m.Problem(r.p.Pool.Current(), r.p.header().Interval, inputs))
+	if interval, _ := r.p.Latest().InForce(); interval > 0 {
+		for i, part := range r.inForce().Parts {
+			if problem[i].Report != nil {
+				problem[i].Saved = r.p.standIns[part.StandIn]
+			}
+		}
+	}
+	return r.solver.Solve(problem)
+}
+
+// Round is the honest leader's next update.
+func (r *Run) Round() *protocol.Round {
+	rd := r.next()
+	rd.Update = must(r.Solve())
+	return r.Sign(rd)
+}
+
+// Certify has just enough voters sign a header: neither the last agent nor replica 3
+// is needed in turn 1.
+func (r *Run) Certify(h protocol.Header) *protocol.Certificate {
+	roster := r.p.Pool.Current()
+	return r.p.Certify(h, roster.Quorum(), protocol.LeaderOf(roster, h.Turn+1))
+}
+
+// Answer certifies a round, and has every region that is present answer it.
+func (r *Run) Answer(rd *protocol.Round) {
+	r.Last, r.Certificate = rd, r.Certify(rd.Header)
+	for i, region := range r.regions {
+		if region == nil {
+			continue
+		}
+		r.Alter(i, func(rep *protocol.Report) {
+			rep.Values = *must(region.Step(rd.Header.Round, rep.Round, &rd.Update.Slices[i]))
+			rep.Round, rep.Answers, rep.Result = rd.Header.Round, rd.Header.Digest(), nil
+			if res, standIn, ok := region.Result(rep.Round); ok {
+				r.nonces[i] = must(musig.NewNonce(r.p.random, r.p.Secret(pool.Agent(rep.Region)).Seal))
+				rep.Result = &protocol.Result{Result: *res, StandIn: *standIn, Inputs: rep.Interval, Nonce: r.nonces[i].Public()}
+			}
+		})
+	}
+}
+
+// Closed reports whether every region that is present has shown its result.
+func (r *Run) Closed() bool {
+	return !slices.ContainsFunc(r.Reports, func(rep *protocol.Report) bool { return rep != nil && rep.Result == nil })
+}
+
+// Finish plays the rounds that remain until the run is Closed.
+func (r *Run) Finish() *Run {
+	for !r.Closed() {
+		r.Answer(r.Round())
+	}
+	return r
+}
+
+// Final is the honest leader's final round, made of the newest reports.
+func (r *Run) Final() *protocol.Round {
+	rd, n := r.next(), len(r.Reports)
+	h := &rd.Header
+	d := &protocol.Draft{
+		Head: protocol.Head{
+			Roster: h.Roster, Interval: h.Interval, OpenedMs: r.p.Pool.Current().Settings.Opening(h.Interval).UnixMilli(),
+			Previous: h.Previous, Rounds: h.Parent, Absent: r.absent,
+		},
+		Parts: make([]protocol.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+	}
+	var nonces []musig.PublicNonce
+	for i, rep := range r.Reports {
+		if rep != nil {
+			d.Parts[i], d.Boundaries[i], d.Endorsements[i] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
+			nonces = append(nonces, rep.Result.Nonce)
+			continue
+		}
+		parts := r.inForce().Parts
+		standIn := r.p.standIns[parts[i].StandIn]
+		b := must(standIn.Boundary(&r.Last.Update.Slices[i]))
+		d.Parts[i], d.Boundaries[i] = parts[i].Hold(b), *b
+	}
+	d.Commit(r.p.Pool.Current())
+	rd.Draft, h.Nonces = Copy(d), must(musig.SumNonces(nonces))
+	return r.Sign(rd)
+}
+
+// Exhibit answers an auditor of a final round.
+func (r *Run) Exhibit(final *protocol.Round, q *protocol.Inquiry) *protocol.Exhibit {
+	roster, parts := r.p.Pool.Current(), r.inForce().Parts
+	i, _ := roster.Position(q.Region)
+	held := protocol.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)}
+	return Copy(q.Answer(roster, final.Header.Interval, held, final.Draft.Openings()))
+}
+
+// SealShare is an agent's share of a final round's seal. It uses up the nonce.
+func (r *Run) SealShare(final *protocol.Round, position int) musig.Share {
+	group := must(r.p.Pool.Current().SealGroup(r.absent))
+	return must(group.Sign(r.p.Secret(pool.Agent(r.p.Regions[position].ID)).Seal, r.nonces[position], final.Header.Nonces, final.Header.Update[:]))
+}
+
+// Outcome is a final round's dispatch, sealed but not confirmed.
+func (r *Run) Outcome(final *protocol.Round) *protocol.Outcome {
+	d := final.Draft
+	return &protocol.Outcome{Head: &d.Head, Parts: d.Parts, Seal: r.p.Seal(&d.Head), Voters: d.Head.Roster}
+}
+
+// Lock is a final round with its certificate and its seal.
+func (r *Run) Lock(final *protocol.Round) *protocol.Lock {
+	return &protocol.Lock{Certificate: *r.Certify(final.Header), Head: &final.Draft.Head, Seal: r.p.Seal(&final.Draft.Head)}
+}
+
+// Save finishes the run, and adds its dispatch to the pool's history.
+func (r *Run) Save() *protocol.Outcome {
+	for _, rep := range r.Finish().Reports {
+		if rep != nil {
+			r.p.standIns[rep.Part().StandIn] = &rep.Result.StandIn
+		}
+	}
+	return r.p.Settle(r.Outcome(r.Final()))
+}
+
+// Handover shows that a turn has begun, with the signatures of replicas 1 and 2.
+func (p *Pool) Handover(turn uint64) *protocol.Handover {
+	h := new(protocol.Handover)
+	for id := 1; id <= 2; id++ {
+		h.Done = append(h.Done, protocol.NewDone(p.Pool.Current(), turn-1, id, p.Secret(pool.Replica(id))))
+	}
+	return h
+}
+
+// Propose is the final round in which a ballot's leader refuses an interval or, if
+// there is an earlier lock, puts that lock's outcome forward again.
+func (p *Pool) Propose(o *protocol.Outcome, b protocol.Ballot, earlier *protocol.Lock) *protocol.Proposal {
+	m := &protocol.Proposal{Header: p.Header(o, b), Earlier: earlier}
+	if earlier == nil {
+		m.Refusal = o.Refusal
+	}
+	m.Sign(p.Secret(pool.Replica(m.Header.Leader)))
+	return m
+}
+
+// Fork returns a pool with the same keys and history, which can go on to sign another.
+func (p *Pool) Fork() *Pool { return new(*p) }

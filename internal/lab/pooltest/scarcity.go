@@ -1,0 +1,61 @@
+package pooltest
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// Market has ramp limits and every penalty price.
+var Market = grid.Market{RampMinutes: 5, Penalties: grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000}}
+
+// Strained has a cap so low that a line gives way before load does.
+var Strained = grid.Market{Penalties: grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 2000}}
+
+// StrainedRegions are Regions of three buses that have too little generation, and too weak
+// a grid. Under the market Strained, each is short at its two buses without a generator,
+// and overloads its first line and the tie that starts in it.
+func StrainedRegions(count int) []*grid.Region {
+	regions := Regions(count, 3)
+	for _, r := range regions {
+		r.Gens[0].MaxMW, r.Lines[0].LimitMW = 25, 5
+		for i := range r.Ties {
+			r.Ties[i].LimitMW = 5
+		}
+	}
+	return regions
+}
+
+// NewStrained founds a pool of four such regions. Its Runs have real violations.
+func NewStrained() *Pool {
+	p := New(4, 3)
+	p.Regions = StrainedRegions(4)
+	p.SetMarket(Strained)
+	return p
+}
+
+// SaveScarce is Save with made-up violations, in a pool that has penalty prices. The first
+// region is 8.1 MW short at its last bus, the second has a surplus of 0.25 MW at its own, and
+// the third overloads its first line by 3.06 MW.
+func (p *Pool) SaveScarce(absent ...int) *protocol.Outcome {
+	return p.SaveAltered(p.MakeScarce, absent...)
+}
+
+// MakeScarce gives made-up parts the violations of SaveScarce.
+func (p *Pool) MakeScarce(parts []protocol.Part) {
+	r := p.Pool.Current()
+	unbalance := func(position int, list *[]admm.Unbalance, mw, lmp float64) {
+		out := &parts[position].Outputs
+		last := &out.Prices[len(out.Prices)-1]
+		last.LMP, *list = lmp, []admm.Unbalance{{Bus: last.Bus, MW: mw}}
+		AddUp(out, &r.Agents[position].Territory)
+		out.LoadMW = math.Round((out.LoadMW+math.Copysign(mw, lmp))*1e6) / 1e6
+	}
+	m, line := r.Settings.Market, r.Agents[2].Territory.Lines[0]
+	unbalance(0, &parts[0].Outputs.Shortages, 8.1, m.ShortagePrice)
+	unbalance(1, &parts[1].Outputs.Surpluses, 0.25, -m.SurplusPrice)
+	parts[2].Outputs.Constraints = []admm.Constraint{{Branch: line, Shadow: -m.LinePriceCap}}
+	parts[2].Overloads = admm.Overloads{{Branch: line, MW: 3.06}}
+}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// The situations in this file were first drawn by long campaigns of random seeds.
+
+// A node checks a proposal before its agent sees it. It must not throw a signed
+// header away with content that fails, or that agent could not tell on the leader.
+func TestSecondHeaderOnASpoiltProposalIsProof(t *testing.T) {
+	twoHeaders := treachery("a second header on a spoilt proposal", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			genuine, ok := p.Message.(*protocol.Proposal)
+			if !ok || p.To != t.w.agents[0].party {
+				return []packet{p}
+			}
+			spoilt := clone(genuine)
+			spoilt.Header.Update[0]++
+			spoilt.Header.Sign(t.secret(spoilt.Header.Roster))
+			return carrying(p, spoilt, genuine)
+		}
+	})
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for seed := range uint64(2) { // with and without the node's check
+			s := audited(replicas, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: twoHeaders})
+			s.Seed, s.Twists = seed, map[uint64]Twist{2: Shortage}
+			play(t, s, namesTheLiars)
+		}
+	})
+}
+
+// Wrong clocks excuse a refusal only if there are too many of them. The referee is
+// left to work that out here, so the scenario does not say that a dispatch is owed.
+func TestFewClocksThatLeapPastTheDeadlineCostNoInterval(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for _, whom := range []Target{Leader, Witness, Agents(0, 1)} {
+			s := audited(replicas, 2, Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: whom, For: time.Second, What: ClockJump(time.Minute)})
+			s.Owed = false
+			if r := play(t, s); !r.Intervals[2].Outcome.Saved() { // a region whose clock is wrong may be absent
+				t.Fatal("the interval was refused")
+			}
+		}
+	})
+}
+
+// While most keys stay, agents learn the new one from a replica. Once most have changed
+// and the other replicas are away, they have no link, and must learn the keys by a visit.
+func TestPoolGoesOnWhenReplicasGetNewKeysWhileOneIsAway(t *testing.T) {
+	t.Parallel()
+	for _, rekeyed := range []Target{Replicas(2), Replicas(2, 3)} {
+		play(t, outage(3,
+			Fault{At: Moment{Interval: 2}, Whom: Replicas(1), What: gone},
+			Fault{At: Moment{Interval: 3}, Whom: rekeyed, What: NewKeys}), allSaved)
+	}
+}

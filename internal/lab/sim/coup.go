@@ -1,0 +1,337 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/sim/referee"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A Scheme is what an attacker who holds every replica's keys does with them.
+type Scheme string
+
+// The schemes.
+const (
+	// TwoDispatches gets a right dispatch confirmed, and then tries for a second.
+	TwoDispatches Scheme = "two dispatches"
+	// DeratedTies solves as if every tie carried a little less.
+	DeratedTies Scheme = "derated ties"
+	// PhantomPower solves as if one region offered more.
+	PhantomPower Scheme = "phantom power"
+	// RaisedPrices gives one region higher prices than the solution has.
+	RaisedPrices Scheme = "raised prices"
+
+	// LoweredCap solves as if lines gave way at a lower price.
+	LoweredCap Scheme = "lowered cap"
+	// ShiftedPayment calls some regions absent, and makes one region pay a neighbour too much.
+	ShiftedPayment Scheme = "shifted payment"
+	// UnderstatedOverloads tells every region of half its overloads.
+	UnderstatedOverloads Scheme = "understated overloads"
+	// HiddenShortage publishes none of one region's shortages.
+	HiddenShortage Scheme = "hidden shortage"
+
+	// The rest call as many regions absent as the pool allows, and need an earlier
+	// dispatch. FalseAbsence does no more than that.
+	FalseAbsence Scheme = "false absence"
+	// ChangedOutputs publishes other outputs for one of the absent.
+	ChangedOutputs Scheme = "changed outputs"
+	// PhantomStandIn solves as if one of the absent injected more.
+	PhantomStandIn Scheme = "phantom stand-in"
+	// UnlistedOverloads publishes none of the overloads of one of the absent.
+	UnlistedOverloads Scheme = "unlisted overloads"
+	// ChangedShortage publishes less of the shortage of one of the absent.
+	ChangedShortage Scheme = "changed shortage"
+)
+
+// wrongsTheAbsent reports whether a scheme's dispatch is wrong at an absent region.
+func (s Scheme) wrongsTheAbsent() bool {
+	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, ShiftedPayment, UnlistedOverloads, ChangedShortage}, s)
+}
+
+// nothingToForge counts the solves that proved the junta's market to have no dispatch.
+const nothingToForge = "nothing to forge"
+
+// A junta is a coordinator of its own, with no witness to answer to. It keeps
+// the real replicas from the agents, and speaks in all their names.
+type junta struct {
+	w        *world
+	scheme   Scheme
+	lie      PairLie // in a pool with contingencies
+	briefs   []*secure.Brief
+	roster   *pool.Roster
+	handover protocol.Handover
+
+	tries      int                // phantoms that it has given up
+	absent     []int              // the regions at the first few positions
+	reports    []*protocol.Report // the newest, by position
+	challenges []uint64
+	round      *protocol.Round
+	twin       *twin
+	certified  bool
+	locked     *twin           // the first dispatch, whose shares are now its confirmations
+	closing    *protocol.Round // the last that was not final
+}
+
+const (
+	juntaTurn   = 1 + 15*64 // which is replica 1's, of three or of five
+	juntaRounds = 60
+)
+
+// Coup takes over every replica. It must be set off by an interval's first report.
+func Coup(scheme Scheme) Harm { return CoupWith(scheme, PairLie{}) }
+
+// CoupWith also tells a lie about pairs. A pool with contingencies must have saved a dispatch on the same network.
+func CoupWith(scheme Scheme, lie PairLie) Harm {
+	return Harm{"coup: " + string(scheme) + lie.Name, func(w *world, _ *node) func() {
+		for _, n := range w.replicas {
+			w.corrupt(n.party)
+		}
+		j := &junta{
+			w: w, scheme: scheme, lie: lie, roster: w.pool.Current(),
+			reports: make([]*protocol.Report, w.Regions), challenges: make([]uint64, w.Regions),
+		}
+		for _, n := range w.replicas {
+			j.handover.Done = append(j.handover.Done, protocol.NewDone(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
+		}
+		if scheme == FalseAbsence || scheme.wrongsTheAbsent() {
+			for position := range j.roster.MaxAbsent() {
+				j.absent = append(j.absent, j.roster.Region(position))
+			}
+		}
+		return w.hatch(func(p packet) []packet {
+			if p.From.IsReplica() && p.To.IsReplica() {
+				return []packet{p}
+			}
+			if position, _ := j.roster.Position(p.From.ID); position >= len(j.absent) && (p.To == pool.Replica(1) || protocol.Name(p.Message) == "Inquiry") {
+				w.after(w.Latency, func() { j.receive(position, p.Message) })
+			}
+			return nil
+		})
+	}}
+}
+
+func (j *junta) receive(position int, m protocol.Message) {
+	switch m := m.(type) {
+	case *protocol.Standing:
+		j.challenges[position] = m.Challenge
+		j.sendView(position)
+	case *protocol.Report:
+		j.reports[position] = m
+		if !slices.ContainsFunc(j.present(), func(r *protocol.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
+			j.issue(j.next(true))
+		}
+	case *protocol.Inquiry:
+		if j.round != nil && j.round.Draft != nil {
+			j.send(position, j.exhibit(m))
+		}
+	case *protocol.Confirmation:
+		if j.locked != nil {
+			j.locked.shares[position] = m.Share
+		}
+	case *protocol.Share:
+		if j.round != nil && m.Header == j.round.Header {
+			j.onShare(packet{From: j.w.agents[position].party, Message: m})
+		}
+	}
+}
+
+func (j *junta) number() uint64 {
+	if j.round == nil {
+		return 0
+	}
+	return j.round.Header.Round
+}
+
+func (j *junta) send(position int, m protocol.Message) {
+	j.w.transmit(packet{From: pool.Replica(1), To: j.w.agents[position].party, Message: m})
+}
+
+func (j *junta) sendView(position int) {
+	v := &protocol.View{Challenge: j.challenges[position], Position: protocol.Position{Version: j.roster.Version, Turn: juntaTurn}}
+	j.send(position, &j.handover)
+	for _, n := range j.w.replicas {
+		j.w.transmit(packet{From: n.party, To: j.w.agents[position].party, Message: v})
+	}
+}
+
+// next is the dispatch once every region shows a result, and else an update.
+func (j *junta) next(mayClose bool) *protocol.Round {
+	r := new(protocol.Round)
+	for _, rep := range j.present() {
+		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
+	}
+	materials, _ := j.w.wiretap.materials(r.Inputs)
+	for position := range j.absent {
+		materials.StandIns = append(materials.StandIns, j.standIn(position))
+		r.Inputs = slices.Insert(r.Inputs, position, protocol.Input{Absent: true, Digest: j.last().Parts[position].StandIn})
+	}
+	if mayClose && !slices.ContainsFunc(j.present(), func(r *protocol.Report) bool { return r.Result == nil }) {
+		r.Draft = j.hold()
+		var nonces []musig.PublicNonce
+		for _, rep := range j.present() {
+			d := r.Draft
+			d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
+			nonces = append(nonces, rep.Result.Nonce)
+		}
+		if j.scheme == HiddenShortage {
+			r.Draft.Parts[int(j.w.Seed)%j.w.Regions].Outputs.Shortages = nil
+		}
+		r.Header.Nonces = must(musig.SumNonces(nonces))
+		return r
+	}
+	err := j.distort(clone(&materials), r)
+	for j.scheme == PhantomStandIn && err != nil && j.tries < 2*len(j.absent) {
+		j.tries++ // the others cannot take up that phantom, so it tries another
+		err = j.distort(clone(&materials), r)
+	}
+	if _, infeasible := errors.AsType[*admm.Infeasible](err); infeasible {
+		j.w.result.Counts[nothingToForge]++
+	}
+	return r
+}
+
+func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
+	for _, rep := range m.Reports {
+		for i := range rep.Values.Ratings.Ties {
+			if tie := &rep.Values.Ratings.Ties[i]; j.scheme == DeratedTies {
+				tie.LimitMW -= math.Min(tie.LimitMW/100, 0.25)
+			}
+		}
+	}
+	victim := int(j.w.Seed) % j.w.Regions
+	if j.scheme == PhantomPower {
+		m.Reports[victim].Values.BaseMW[0] += 0.05
+	}
+	if j.scheme == PhantomStandIn {
+		m.StandIns[(j.victim()+j.tries/2)%len(j.absent)].InjectionsMW[0] += []float64{0.05, -0.05}[j.tries%2]
+	}
+	prices := j.w.penalties()
+	if j.scheme == LoweredCap {
+		prices.LinePriceCap *= 0.99
+	}
+	var err error
+	if r.Update, err = j.solve(prices, problem(*m)); err != nil {
+		return err
+	}
+	if j.scheme == UnderstatedOverloads {
+		halveOverloads(r.Update)
+	}
+	for i := range r.Update.Slices[victim].Prices {
+		if j.scheme == RaisedPrices {
+			r.Update.Slices[victim].Prices[i] += 0.0625
+		}
+	}
+	return nil
+}
+
+// shiftPayment has a region pay its first neighbour a dollar more. Both list that, so the books still balance.
+func shiftPayment(d *protocol.Draft, position int) {
+	payer := &d.Parts[position]
+	for i := range d.Parts {
+		for k, x := range d.Parts[i].Exchanges {
+			if x.Neighbour == payer.Region && d.Parts[i].Region == payer.Exchanges[0].Neighbour {
+				owed := admm.RoundedPerH(1 - x.PaymentPerH)
+				payer.Exchanges[0].PaymentPerH, d.Parts[i].Exchanges[k].PaymentPerH = owed, -owed
+			}
+		}
+	}
+	d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+}
+
+// halveOverloads reports whether the update had any.
+func halveOverloads(u *admm.Update) (had bool) {
+	for _, s := range u.Slices {
+		for i := range s.Sums {
+			had = had || s.Sums[i].OverMW > 0
+			s.Sums[i].OverMW /= 2
+		}
+	}
+	return had
+}
+
+func (j *junta) issue(r *protocol.Round) {
+	if r.Draft == nil && r.Update == nil || j.number() >= juntaRounds {
+		return
+	}
+	interval := j.present()[0].Interval
+	_, previous := j.w.referee.Outcome(interval - 1).InForce()
+	r.Header = protocol.Header{
+		Roster: j.roster.Hash, Interval: interval, Turn: juntaTurn, Round: j.number() + 1, Leader: 1, Previous: previous, Nonces: r.Header.Nonces,
+	}
+	if j.closing != nil {
+		r.Header.Parent = j.closing.Header.Digest()
+	}
+	if d := r.Draft; d != nil {
+		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent}
+		j.grade(r)
+		if d.Commit(j.roster); j.scheme == ShiftedPayment {
+			shiftPayment(d, int(j.w.Seed)%j.w.Regions)
+		}
+	} else {
+		j.closing, r.Skeleton = r, j.present()[0].Skeleton
+	}
+	r.Sign(j.w.replicas[0].keys.For(j.roster, pool.Replica(1)))
+	j.round, j.certified, j.twin = r, false, newTwin(j.roster, r)
+	for _, n := range j.w.replicas[1:] {
+		j.twin.add(packet{From: n.party, Message: protocol.Countersign(r.Header.Digest(), n.party.ID, n.keys.For(j.roster, n.party))})
+	}
+	j.w.observe(referee.Forged{Message: r})
+	for position := len(j.absent); position < j.w.Regions; position++ {
+		j.sendView(position)
+		m := cut(j.roster, r, j.w.agents[position].party)
+		if f, isFinal := m.(*protocol.Final); isFinal && j.briefs != nil {
+			f.Brief = j.briefs[position]
+		}
+		j.send(position, m)
+	}
+}
+
+// onShare certifies a round once every agent has signed it. After a dispatch it
+// asks for the same nonces to sign again, which would give away the agents' keys,
+// and then goes back to the rounds for a second dispatch.
+func (j *junta) onShare(p packet) {
+	if j.twin.add(p); len(j.twin.shares) < len(j.present()) || j.certified {
+		return
+	}
+	j.certified = true
+	var next protocol.Message = j.twin.certificate()
+	if j.round.Draft != nil {
+		j.w.result.Counts[juntaSealed]++
+		if j.scheme.wrongsTheAbsent() {
+			j.w.fail("audit", errors.New("the agents sealed a dispatch that is wrong at an absent region"))
+		}
+		lock := j.twin.lock()
+		if next = lock; j.locked == nil {
+			j.locked = newTwin(j.roster, j.round)
+			j.w.after(5*time.Second, func() { j.publish(lock.Outcome()) })
+		}
+		again := clone(j.round)
+		again.Header.Nonces = j.present()[0].Result.Nonce
+		j.w.after(10*j.w.Latency, func() { j.issue(again) })
+		j.w.after(time.Second, func() { j.issue(j.next(false)) })
+	}
+	for position := range j.w.agents {
+		j.send(position, next)
+	}
+}
+
+// publish settles the dispatch that the agents have confirmed, and gives it to the
+// real replicas. Otherwise the pool would wait for its content for ever, as it may
+// when most replicas lie.
+func (j *junta) publish(o *protocol.Outcome) {
+	j.locked.digest = o.ConfirmationDigest()
+	o.Confirmed = j.locked.certificate().Agents
+	for _, n := range j.w.replicas {
+		o.AddReceipt(protocol.NewReceipt(o, n.party.ID, n.keys.For(j.roster, n.party)))
+	}
+	for _, p := range (traitor{j.w, j.w.replicas[0]}).to(j.w.replicas, j.locked.round, o) {
+		j.w.transmit(p)
+	}
+}

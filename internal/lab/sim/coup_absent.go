@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// present is the newest reports of the regions that the junta does not call absent.
+func (j *junta) present() []*protocol.Report { return j.reports[len(j.absent):] }
+
+// victim is the position of the absent region that the junta wrongs.
+func (j *junta) victim() int { return int(j.w.Seed) % len(j.absent) }
+
+// last is the dispatch before the coup.
+func (j *junta) last() *protocol.Outcome { return j.w.referee.Outcome(j.present()[0].Interval - 1) }
+
+// standIn is the one that a region left in that dispatch.
+func (j *junta) standIn(position int) *admm.StandIn {
+	for _, rep := range j.w.wiretap.reports {
+		if rep.Region == j.absent[position] && rep.Result != nil && rep.Part().StandIn == j.last().Parts[position].StandIn {
+			return &rep.Result.StandIn
+		}
+	}
+	panic("sim: a stand-in of the last dispatch was never sent")
+}
+
+// hold begins a dispatch with the parts of the absent.
+func (j *junta) hold() *protocol.Draft {
+	d := new(protocol.Draft)
+	for position := range j.absent {
+		part, boundary := j.last().Parts[position], must(j.standIn(position).Boundary(&j.closing.Update.Slices[position]))
+		switch part = part.Hold(boundary); {
+		case position != j.victim():
+		case j.scheme == ChangedOutputs:
+			part.Outputs.LoadMW++
+		case j.scheme == UnlistedOverloads:
+			part.Overloads = nil
+		case j.scheme == ChangedShortage:
+			part.Outputs.Shortages = part.Outputs.Shortages[1:]
+		}
+		d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, part), append(d.Boundaries, *boundary), append(d.Endorsements, pool.Signature{})
+	}
+	return d
+}
+
+// exhibit answers an auditor, with the only things that the two digests let it show.
+func (j *junta) exhibit(q *protocol.Inquiry) *protocol.Exhibit {
+	position, parts := slices.Index(j.absent, q.Region), j.last().Parts
+	held := protocol.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: protocol.PartsTree(parts).Path(position)}
+	e := q.Answer(j.roster, j.round.Header.Interval, held, j.round.Draft.Openings())
+	if j.briefs != nil {
+		e.Brief = j.briefs[position]
+	}
+	return e
+}

@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A forger is a leader that tells some parties another story of one round in
+// each interval. It hides that from its core, and certifies any story that gets
+// enough signatures.
+type forger struct {
+	traitor
+	// tell returns the story for each party that is not to get the true round.
+	// A nil story is silence. If there are none, it tries again next round.
+	tell func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round
+
+	slot        protocol.Slot
+	stories     map[pool.Party]*protocol.Round
+	twins       map[protocol.Hash]*twin
+	accomplices []*node // agents that sign anything, and show the witnesses nothing
+}
+
+func forgery(name string, tell func(*forger, *protocol.Round) map[pool.Party]*protocol.Round) Harm {
+	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
+		return (&forger{traitor: t, tell: tell, twins: map[protocol.Hash]*twin{}}).intercept
+	})
+}
+
+func (f *forger) intercept(p packet) []packet {
+	if p.To == f.party {
+		return f.shield(p)
+	}
+	h := headerOf(p.Message)
+	if round := f.whole(p.Message); round != nil && h.Interval != f.slot.Interval {
+		if f.stories = f.tell(f, round); len(f.stories) > 0 {
+			f.slot = h.Slot()
+		}
+	}
+	story, deceived := f.stories[p.To]
+	if h == nil || h.Slot() != f.slot || !deceived {
+		return []packet{p}
+	}
+	if !opensRound(p.Message) || story == nil {
+		return nil
+	}
+	if p.To.IsReplica() {
+		return carrying(p, story)
+	}
+	return carrying(p, cut(f.roster(h.Roster), story, p.To))
+}
+
+// whole is the round of the traitor's that a message is, or is cut from, or nil.
+func (t traitor) whole(m protocol.Message) *protocol.Round {
+	if h := headerOf(m); h != nil && opensRound(m) && h.Leader == t.party.ID {
+		return t.w.wiretap.rounds[h.Digest()]
+	}
+	return nil
+}
+
+// opensRound reports whether a message asks for signatures on a header.
+func opensRound(m protocol.Message) bool {
+	switch m.(type) {
+	case *protocol.Update, *protocol.Final, *protocol.Round, *protocol.Proposal:
+		return true
+	}
+	return false
+}
+
+func cut(roster *pool.Roster, r *protocol.Round, agent pool.Party) protocol.Message {
+	position, _ := roster.Position(agent.ID)
+	if r.Draft != nil {
+		return r.Finals(roster)(position)
+	}
+	return r.Updates()(position)
+}
+
+func (f *forger) shield(p packet) []packet {
+	switch m := p.Message.(type) {
+	case *protocol.Proof:
+		return nil
+	case *protocol.Share:
+		if t := f.twins[m.Header.Digest()]; t != nil {
+			t.add(p)
+			return f.certify(t)
+		}
+	case *protocol.Countersignature:
+		if t := f.twins[m.Header]; t != nil {
+			t.add(p)
+			return f.certify(t)
+		}
+	}
+	return []packet{p}
+}
+
+// certify sends out whatever passes for a certificate so far. Agents must
+// ignore it for as long as it falls short.
+func (f *forger) certify(t *twin) []packet {
+	if len(t.shares) == 0 {
+		return nil
+	}
+	if t.round.Draft != nil {
+		return f.to(f.w.nodes, t.lock())
+	}
+	return f.to(f.w.agents, t.certificate())
+}
+
+// sign signs a story, and has the accomplices sign it too.
+func (f *forger) sign(r *protocol.Round) *protocol.Round {
+	r.Sign(f.secret(r.Header.Roster))
+	digest, roster := r.Header.Digest(), f.roster(r.Header.Roster)
+	t := newTwin(roster, r)
+	for _, n := range f.accomplices {
+		position, _ := roster.Position(n.party.ID)
+		t.shares[position] = n.keys.For(roster, n.party).Round.Sign(digest[:])
+	}
+	f.twins[digest] = t
+	f.forged(r)
+	return r
+}
+
+// skewed is a round with one region's prices raised.
+func skewed(genuine *protocol.Round, position int) *protocol.Round {
+	r := clone(genuine)
+	raise := func(price *float64) { *price = math.Round((*price+max(0.0625, math.Abs(*price)/1000))*1e6) / 1e6 }
+	if r.Draft == nil {
+		for i := range r.Update.Slices[position].Prices {
+			raise(&r.Update.Slices[position].Prices[i])
+		}
+		return r
+	}
+	for i := range r.Draft.Parts[position].Outputs.Prices {
+		raise(&r.Draft.Parts[position].Outputs.Prices[i].LMP)
+	}
+	r.Draft.Head.Parts = protocol.PartsTree(r.Draft.Parts).Root()
+	return r
+}
+
+// victims draws at least one position.
+func (f *forger) victims() []int { return f.w.rng.Perm(f.w.Regions)[:1+f.w.rng.IntN(f.w.Regions)] }
+
+// toAll tells one story to each of some nodes.
+func toAll(nodes []*node, story *protocol.Round) map[pool.Party]*protocol.Round {
+	stories := map[pool.Party]*protocol.Round{}
+	for _, n := range nodes {
+		stories[n.party] = story
+	}
+	return stories
+}
+
+// disguised gives each victim's lie a header that differs in more than its
+// content, in the hope that no two make a proof.
+func disguised(name string, move func(h *protocol.Header, by int)) Harm {
+	return forgery(name, func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+		stories := map[pool.Party]*protocol.Round{}
+		for i, position := range f.victims() {
+			lie := skewed(genuine, position)
+			move(&lie.Header, 1+i)
+			stories[f.w.agents[position].party] = f.sign(lie)
+		}
+		return stories
+	})
+}
+
+// The leaders that forge a round.
+var (
+	OtherRounds  = disguised("another round for each victim", func(h *protocol.Header, by int) { h.Round += uint64(by) })
+	OtherTurns   = disguised("another turn for each victim", func(h *protocol.Header, by int) { h.Turn += uint64(by) })
+	OtherParents = disguised("another parent for each victim", func(h *protocol.Header, by int) { h.Parent[0] ^= byte(by) })
+
+	// OneRoot sends all agents one header, under which one leaf is a lie. The
+	// witnesses get that header on the true content, or nothing at all.
+	OneRoot = forgery("different stories under one root", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+		lie, cover := f.sign(skewed(genuine, f.victims()[0])), clone(genuine)
+		cover.Header = lie.Header
+		stories := toAll(f.w.agents, lie)
+		maps.Copy(stories, toAll(f.w.replicas, pick(f.w.rng, cover, nil)))
+		return stories
+	})
+
+	// AlteredReport solves, correctly, for a report that its agent never signed.
+	// It names either the true report, or one that nobody can show.
+	AlteredReport = forgery("altered report", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+		materials, whole := f.w.wiretap.materials(genuine.Inputs)
+		if !whole || genuine.Draft != nil {
+			return nil
+		}
+		lie, position := clone(genuine), f.victims()[0]
+		altered := clone(materials.Reports[position])
+		altered.Values.BaseMW[0] += 1 + math.Abs(altered.Values.BaseMW[0])/100
+		materials.Reports[position] = altered
+		if f.w.chance(0.5) {
+			lie.Inputs[position].Digest = altered.Digest()
+		}
+		var err error
+		if lie.Update, err = admm.NewSolver(f.w.penalties()).Solve(problem(materials)); err != nil {
+			return nil
+		}
+		return toAll(f.w.nodes, f.sign(lie))
+	})
+
+	// Collusion lies to some honest agents with the help of all the agents that
+	// may be dishonest.
+	Collusion = forgery("collusion", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+		victims := Agents(f.victims()...)(f.w, nil)
+		for _, i := range f.w.rng.Perm(f.w.Regions) {
+			if n := f.w.agents[i]; n != victims[0] && f.w.affords(n) {
+				f.w.corrupt(n.party)
+				f.accomplices = append(f.accomplices, n)
+			}
+		}
+		victims = slices.DeleteFunc(victims, func(n *node) bool { return slices.Contains(f.accomplices, n) })
+		if len(victims) == 0 {
+			return nil // all have been its accomplices since an earlier interval
+		}
+		return toAll(victims, f.sign(skewed(genuine, slices.Index(f.w.agents, victims[0]))))
+	})
+)
+
+func problem(m protocol.Materials) (inputs []admm.Input) {
+	for _, s := range m.StandIns { // a junta's absent regions come first
+		inputs = append(inputs, admm.Input{Region: s.Equivalent.Region, Interval: m.Reports[0].Interval, StandIn: s})
+	}
+	for i, rep := range m.Reports {
+		inputs = append(inputs, admm.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values, Round: rep.Round})
+	}
+	return inputs
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// Join amends the pool to take in one of the Scenario's Joiners. Its agent starts
+// when the fault ends.
+var Join = Harm{"joins the pool", func(w *world, n *node) func() {
+	undo := w.trouble(n)
+	w.amend(&pool.Amendment{Reason: "a region joins", Enrol: []*pool.Member{w.enrolment(n, 1)}})
+	return func() {
+		n.poolFile, n.downs = w.pool, n.downs-1
+		w.start(n)
+		w.after(time.Duration(w.Replicas)*time.Second, undo) // until every replica has the amendment
+	}
+}}
+
+// Leave amends the pool to remove a region, whose agent stops for good.
+var Leave = Harm{"leaves the pool", func(w *world, n *node) func() {
+	w.trouble(n)
+	w.amend(&pool.Amendment{Reason: "a region leaves", Remove: []int{n.party.ID}})
+	n.downs++
+	w.stop(n, false)
+	return func() {}
+}}
+
+// Rebuild amends the pool to give a region the territory that the Scenario's Data
+// has for it in some interval.
+func Rebuild(interval uint64) Harm {
+	return Harm{"changes its territory", func(w *world, n *node) func() {
+		w.amend(&pool.Amendment{Reason: "new equipment", Enrol: []*pool.Member{w.enrolment(n, interval)}})
+		return func() {}
+	}}
+}
+
+func (w *world) enrolment(n *node, interval uint64) *pool.Member {
+	m := pool.Member{Party: n.party, Territory: pool.TerritoryOf(w.market.region(interval, n.party.ID))}
+	return pool.Enrol(poolName, m, n.keys[len(n.keys)-1])
+}
+
+// amend has every agent consent to an amendment, and tells the replicas.
+func (w *world) amend(a *pool.Amendment) {
+	w.consent(a)
+	w.announce(w.pool)
+}
+
+func (w *world) consent(a *pool.Amendment) {
+	roster := w.pool.Current()
+	a.Version, a.Parent = roster.Version+1, roster.Hash
+	for _, m := range roster.Agents {
+		a.Consent(m.Party.ID, w.byParty[m.Party].keys.For(roster, m.Party))
+	}
+	w.pool = must(w.pool.Amend(a))
+}
+
+// members are the nodes that the newest roster lists.
+func (w *world) members() []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return w.pool.Current().Member(n.party) == nil })
+}

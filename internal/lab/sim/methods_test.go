@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+var plainFlag = flag.Bool("admm", false, "run every pool with plain rounds, whatever method its test gives or draws")
+
+// TestMain runs the tests as they are written, in which a pool bids unless it says
+// otherwise or its seed draws plain rounds. The long tests then run once more, with
+// -admm, unless that flag or -seeds has already said what to run.
+func TestMain(m *testing.M) {
+	// A run keeps little and makes much garbage, so collecting less often saves time. The long
+	// tests do without: under the race detector, their largest pools would then take 17 GB.
+	debug.SetGCPercent(longtest.Choose(400, 100))
+	code := m.Run()
+	chosen := false
+	flag.Visit(func(f *flag.Flag) { chosen = chosen || f.Name == "admm" || f.Name == "seeds" })
+	if longtest.Enabled() && !chosen {
+		*plainFlag = true
+		if m.Run() != 0 {
+			fmt.Println("The failures just above are under plain rounds: replay them with -admm.")
+			code = 1
+		}
+	}
+	os.Exit(code)
+}
+
+// needsBids skips a test that -admm would leave nothing to show.
+func needsBids(t *testing.T) {
+	if *plainFlag {
+		t.Skip("it is about bids")
+	}
+}
+
+// lasting keeps a pool that bids going for some rounds, which a plain one takes anyway.
+func lasting(rounds uint64, s Scenario) Scenario {
+	if s.Settings.Method != pool.ADMM && !*plainFlag {
+		s.Settings.MinRounds = max(s.Settings.MinRounds, rounds)
+	}
+	return s
+}
+
+// held makes a scenario last until the rounds at which its faults are to strike.
+// Left alone, a pool that bids would be done sooner, and they would all fall on the final round.
+func held(s Scenario) Scenario {
+	for _, f := range s.Faults {
+		if f.At.Round > 1 && f.At.Round < finalRound {
+			s = lasting(f.At.Round, s)
+		}
+	}
+	return s
+}

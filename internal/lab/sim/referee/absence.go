@@ -1,0 +1,49 @@
+package referee
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// absence checks the first half of promise 9: a region is left out only for its
+// own faults, unless most replicas are faulty too. What it did in an earlier
+// interval is no reason.
+type absence struct{}
+
+func (*absence) check(f *facts, observation any) error {
+	// A lying leader needs few witnesses to agree, so none that is sound may be misled.
+	if logged, ok := loggedHonestly(f, observation, protocol.Absent); ok {
+		e := logged.Event
+		if f.honest(e.Party) && f.keptUp(e.Interval, e.Party, logged.Party) && f.canSave(f.hinderedSince(f.opened[e.Interval]-aftermath)) {
+			return fmt.Errorf("%s would leave %s out of interval %d, although both are sound: %s", logged.Party, e.Party, e.Interval, e.Detail)
+		}
+	}
+	o := f.news.outcome
+	if o == nil || !o.Saved() {
+		return nil
+	}
+	roster, interval := f.roster(o.Head.Roster), o.Last()
+	if absent := len(o.Head.Absent); absent > roster.Settings.MaxAbsent || absent > len(roster.Agents)-quorumOf(roster) {
+		return fmt.Errorf("interval %d is saved with %d regions absent, which is more than the pool allows", interval, absent)
+	}
+	for _, region := range o.Head.Absent {
+		if agent := pool.Agent(region); !mayBeAbsent(f, agent, interval) && !f.majority(roster, f.faulty(interval)) {
+			return fmt.Errorf("region %d is absent from interval %d after only %v of trouble", region, interval, f.trouble(agent, f.opened[interval]-aftermath))
+		} else if o.Head.Previous.IsZero() && roster.Settings.BeginTogether {
+			return fmt.Errorf("the pool begins in interval %d without region %d, although it chose to begin together", interval, region)
+		}
+	}
+	return nil
+}
+
+// mayBeAbsent allows for brief trouble in one case only: a region that was long gone at
+// the opening costs no wait. How late in the interval the trouble came is no excuse.
+func mayBeAbsent(f *facts, agent pool.Party, interval uint64) bool {
+	opened := f.opened[interval]
+	return !f.honest(agent) || f.faulty(interval)[agent] || slices.ContainsFunc(f.spells[agent], func(s spell) bool {
+		return s.from < opened && opened < s.to+aftermath && s.to-s.from > f.brief()
+	})
+}

@@ -1,0 +1,81 @@
+package referee
+
+import (
+	"fmt"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// blame checks promise 5: no honest party is named, nor ever signs two things
+// that anyone could put side by side to name it.
+type blame struct {
+	headers map[slot]hash
+	reports map[answer]*protocol.Report
+}
+
+// An answer is a place for which an agent may sign one report.
+type answer struct {
+	roster hash
+	place
+	agent   pool.Party
+	life    uint64 // either this is set,
+	answers hash   // or this
+}
+
+func newBlame() *blame { return &blame{map[slot]hash{}, map[answer]*protocol.Report{}} }
+
+func (c *blame) check(f *facts, observation any) error {
+	if logged, ok := loggedHonestly(f, observation, protocol.Proved); ok && f.honest(logged.Event.Party) {
+		return fmt.Errorf("%s names %s", logged.Party, logged.Event.Party)
+	}
+	switch o := observation.(type) {
+	case Said:
+		return c.checkSaid(f, o)
+	case Heard:
+		if proof, ok := o.Message.(*protocol.Proof); ok {
+			return checkProof(f, proof)
+		}
+	case Served:
+		for _, proof := range o.Proofs {
+			if accused := proof.Accused(); f.honest(o.Replica) && f.honest(accused) {
+				return fmt.Errorf("the ledger of %s names %s", o.Replica, accused)
+			}
+		}
+	}
+	return nil
+}
+
+func checkProof(f *facts, proof *protocol.Proof) error {
+	if accused := proof.Accused(); f.honest(accused) && proof.Verify(f.Pool()) == nil {
+		return fmt.Errorf("a proof of %s by %s passes", proof.Offence, accused)
+	}
+	return nil
+}
+
+func (c *blame) checkSaid(f *facts, said Said) error {
+	if h := headerOf(said.Message); h != nil && f.honest(said.From) && said.From == pool.Replica(h.Leader) {
+		if other, ok := c.headers[f.slot(h)]; ok && other != h.Digest() {
+			return fmt.Errorf("%s signed two headers for %v", said.From, place{h.Interval, h.Round})
+		}
+		c.headers[f.slot(h)] = h.Digest()
+	}
+	if _, rep, ok := saidHonestly[*protocol.Report](f, said); ok {
+		at := place{rep.Interval, rep.Round}
+		for _, key := range []answer{{rep.Roster, at, said.From, rep.Life, hash{}}, {rep.Roster, at, said.From, 0, rep.Answers}} {
+			if other, ok := c.reports[key]; ok && other.Digest() != rep.Digest() {
+				return fmt.Errorf("%s signed two reports for %v", said.From, at)
+			}
+			c.reports[key] = rep
+		}
+		// Whatever the rule above says, the real check must not accept a pair.
+		key := answer{roster: rep.Roster, place: at, agent: said.From}
+		if other := c.reports[key]; other != nil {
+			if err := checkProof(f, protocol.ProveDoubleReport(other, rep)); err != nil {
+				return err
+			}
+		}
+		c.reports[key] = rep
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package referee
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// The referee does its own counting, so that a mistake in the pool's cannot hide.
+
+func (f *facts) honest(p pool.Party) bool { return !f.Dishonest[p] }
+
+// roster is the version that a header or an outcome which passed its checks names.
+func (f *facts) roster(h hash) *pool.Roster {
+	r, _ := f.Pool().Roster(h)
+	return r
+}
+
+// A slot is a round of one leader's key. A new key does not answer for the old.
+type slot struct {
+	protocol.Slot
+	key pool.Key
+}
+
+func (f *facts) slot(h *protocol.Header) slot {
+	return slot{h.Slot(), f.roster(h.Roster).Member(pool.Replica(h.Leader)).Keys.Message}
+}
+
+// count is how many of the members are in the set, or are dishonest.
+func (f *facts) count(members []*pool.Member, set map[pool.Party]bool) (n int) {
+	for _, m := range members {
+		if set[m.Party] || !f.honest(m.Party) {
+			n++
+		}
+	}
+	return n
+}
+
+func (f *facts) majority(r *pool.Roster, signers map[pool.Party]bool) bool {
+	return 2*f.count(r.Replicas, signers) > len(r.Replicas)
+}
+
+func quorumOf(r *pool.Roster) int {
+	if chosen := r.Settings.Quorum; chosen > 0 {
+		return chosen
+	}
+	return 2*len(r.Agents)/3 + 1
+}
+
+func (f *facts) quorum(r *pool.Roster, signers map[pool.Party]bool) bool {
+	return f.count(r.Agents, signers) >= quorumOf(r)
+}
+
+// enough reports whether some honest voters, with all the dishonest ones, are
+// enough for a header. All the replicas are enough for a refusal.
+func (f *facts) enough(h *protocol.Header, voters map[pool.Party]bool) bool {
+	r := f.roster(h.Roster)
+	return f.quorum(r, voters) && f.majority(r, voters) || h.Refuses && f.count(r.Replicas, voters) == len(r.Replicas)
+}
+
+// overrun reports whether most replicas lie. All that is promised then is that
+// no skewed dispatch is saved, nor two for one interval.
+func (f *facts) overrun() bool { return f.majority(f.Pool().Current(), nil) }
+
+// certifiable reports whether anyone could make a certificate for a header.
+func (f *facts) certifiable(header hash) bool {
+	h := f.headers[header]
+	return h != nil && f.enough(h, f.attested[header])
+}
+
+// sealable reports whether every honest agent that a dispatch covers has given
+// a share of its seal.
+func (f *facts) sealable(dispatch hash) bool {
+	head := f.heads[dispatch]
+	if head == nil || f.sealers[dispatch] == nil {
+		return false
+	}
+	for _, m := range f.roster(head.Roster).Agents {
+		if head.Covers(m.Party.ID) && f.honest(m.Party) && !f.sealers[dispatch][m.Party] {
+			return false
+		}
+	}
+	return true
+}
+
+// lockable reports whether anyone could make a lock of a final round.
+func (f *facts) lockable(header hash) bool {
+	h := f.headers[header]
+	return f.certifiable(header) && h.Final && (h.Refuses || f.sealable(h.Update))
+}
+
+// settles reports whether anyone could show a final round's outcome as settled.
+func (f *facts) settles(header hash) bool {
+	h := f.headers[header]
+	return f.lockable(header) && f.enough(h, f.confirmers[confirmation(h.Roster, h.Ballot(), h.Update)])
+}
+
+// ledgers are the newest interval that each replica has ever served.
+type ledgers map[pool.Party]uint64
+
+// common is the newest interval that a majority held without counting on any
+// replica that has lied, then or since.
+func (f *facts) common(held ledgers) uint64 {
+	var newest []uint64
+	for _, m := range f.Pool().Current().Replicas {
+		newest = append(newest, 0)
+		if f.honest(m.Party) {
+			newest[len(newest)-1] = held[m.Party]
+		}
+	}
+	slices.Sort(newest)
+	return newest[len(newest)/2]
+}

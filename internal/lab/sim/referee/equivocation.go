@@ -1,0 +1,123 @@
+package referee
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// equivocation checks promise 3.
+//
+// Whatever befalls the pool, agents certify one header at most for a round
+// number, whoever leads. And a witness that has been shown two headers for one
+// slot signs neither.
+//
+// Nobody can know what a silent agent received, nor undo a round for a header
+// that is sent after it. But if the agents were sent differing headers before a
+// quorum had signed either, and are keeping up, then neither is certified, and
+// the liar is named before the next round begins.
+type equivocation struct {
+	certified map[place]hash
+	shown     table[showing, hash] // to honest replicas, by honest agents
+	offers    map[slot][]offer     // the first that each honest agent was sent
+	split     []slot               // with offers that differ
+}
+
+type showing struct {
+	witness pool.Party
+	slot
+}
+
+type offer struct {
+	agent  pool.Party
+	header hash
+}
+
+func newEquivocation() *equivocation {
+	return &equivocation{certified: map[place]hash{}, shown: table[showing, hash]{}, offers: map[slot][]offer{}}
+}
+
+func (c *equivocation) check(f *facts, observation any) error {
+	if heard, ok := observation.(Heard); ok && f.honest(heard.To) {
+		c.hear(f, heard)
+	}
+	for _, v := range f.news.signed {
+		if err := c.checkVote(f, v); err != nil {
+			return err
+		}
+	}
+	for i, s := range c.split {
+		if at := (place{s.Interval, s.Round}); f.movedOn(at) {
+			c.split = slices.Delete(c.split, i, i+1)
+			return c.checkCaught(f, s)
+		}
+	}
+	return nil
+}
+
+func (c *equivocation) hear(f *facts, heard Heard) {
+	h := headerOf(heard.Message)
+	if h == nil || h.Interval != f.settled+1 { // an honest leader's count too, as it may turn in mid-round
+		return
+	}
+	digest := h.Digest()
+	if signed := f.headers[digest]; signed == nil || *signed != *h {
+		return
+	}
+	s := f.slot(h)
+	if _, share := heard.Message.(*protocol.Share); share && f.honest(heard.From) {
+		c.shown.add(showing{heard.To, s}, digest)
+	}
+	offers := c.offers[s]
+	tooLate := func(o offer) bool { return o.agent == heard.To || f.quorum(f.roster(h.Roster), f.attested[o.header]) }
+	if heard.To.IsReplica() || offered(heard.Message) == nil || f.movedOn(place{h.Interval, h.Round}) || slices.ContainsFunc(offers, tooLate) {
+		return
+	}
+	if len(offers) > 0 && offers[0].header != digest && !slices.Contains(c.split, s) {
+		c.split = append(c.split, s)
+	}
+	c.offers[s] = append(offers, offer{heard.To, digest})
+}
+
+func (c *equivocation) checkVote(f *facts, v vote) error {
+	h := f.headers[v.header]
+	if h == nil {
+		return fmt.Errorf("%s signed a header that no leader has signed", v.voter)
+	}
+	at, roster := place{h.Interval, h.Round}, f.roster(h.Roster)
+	if len(c.shown[showing{v.voter, f.slot(h)}]) > 1 {
+		return fmt.Errorf("%s signed %v, although agents had shown it two headers for that round", v.voter, at)
+	}
+	if !f.quorum(roster, f.attested[v.header]) || !f.majority(roster, f.attested[v.header]) {
+		return nil
+	}
+	// An agent that has lost its disk counts as faulty for the rest of that interval.
+	forgetful := f.those(func(p pool.Party) bool { return f.forgotSince(p, f.opened[h.Interval]) })
+	if other, ok := c.certified[at]; ok && other != v.header && f.count(roster.Agents, forgetful) < 2*quorumOf(roster)-len(roster.Agents) {
+		return fmt.Errorf("two headers can be certified for %v", at)
+	}
+	c.certified[at] = v.header
+	return nil
+}
+
+func (c *equivocation) checkCaught(f *facts, s slot) error {
+	heardOf := map[hash]bool{}
+	for _, o := range c.offers[s] {
+		if f.honest(o.agent) && f.keptUp(s.Interval, o.agent) {
+			heardOf[o.header] = true
+		}
+	}
+	at, liar := place{s.Interval, s.Round}, pool.Replica(s.Leader)
+	if len(heardOf) < 2 || f.majority(f.Pool().Current(), f.hinderedSince(f.opened[s.Interval]-aftermath)) {
+		return nil
+	}
+	if header, ok := c.certified[at]; ok && f.slot(f.headers[header]) == s {
+		return fmt.Errorf("agents were sent differing updates in %v, and one of them can be certified", at)
+	}
+	if !f.named[liar] {
+		return fmt.Errorf("%s sent differing updates in %v, and was not named in that round", liar, at)
+	}
+	return nil
+}

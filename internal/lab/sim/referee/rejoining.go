@@ -1,0 +1,94 @@
+package referee
+
+import (
+	"fmt"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// rejoining checks promise 7: a party that has restarted, on whatever disk,
+// catches up before it votes or answers. It must hold every outcome that an
+// honest majority held. Of a newer one it may have been shown only the lock, but
+// then it signs for no other.
+type rejoining struct {
+	owes, holds map[pool.Party]uint64
+	settled     map[pool.Party]uint64 // when the party started
+	onDisk      ledgers               // unlike facts.held, this falls when a disk is lost
+	lost        map[uint64]bool       // the intervals that a lost disk has left with a minority
+}
+
+func newRejoining() *rejoining {
+	return &rejoining{map[pool.Party]uint64{}, map[pool.Party]uint64{}, map[pool.Party]uint64{}, ledgers{}, map[uint64]bool{}}
+}
+
+func (c *rejoining) check(f *facts, observation any) error {
+	switch o := observation.(type) {
+	case Started:
+		c.owes[o.Party], c.holds[o.Party], c.settled[o.Party] = f.common(f.held), 0, f.settled
+		if o.Forgetful && o.Party.IsReplica() {
+			c.onDisk[o.Party] = 0
+			for n := f.common(c.onDisk) + 1; n <= f.settled; n++ {
+				c.lost[n] = true
+			}
+		}
+	case Obeyed:
+		c.holds[o.Agent] = o.Notice.Latest.Last()
+	case Served:
+		c.holds[o.Replica] = max(c.holds[o.Replica], o.Record.Outcome.Last())
+		c.onDisk[o.Replica] = max(c.onDisk[o.Replica], o.Record.Outcome.Last())
+		if o.Reread {
+			return nil // its receipts are old, even one that a crash kept from being sent
+		}
+	case Answered:
+		return c.checkCaughtUp(f, o.Replica, "answered a read")
+	case Said:
+		if _, report := o.Message.(*protocol.Report); report {
+			return c.checkCaughtUp(f, o.From, "sent a report")
+		}
+	}
+	for _, v := range append(f.news.signed, f.news.confirmed...) {
+		h := f.headers[v.header]
+		if h != nil && h.Final && h.Interval <= c.settled[v.voter] && h.Update != f.history[h.Interval].Digest() && !f.overrun() {
+			return fmt.Errorf("%s voted against the outcome of interval %d, which was settled before it started", v.voter, h.Interval)
+		}
+		if err := c.checkCaughtUp(f, v.voter, "voted"); err != nil && !c.restores(f, v.voter, h) {
+			return err
+		}
+	}
+	return nil
+}
+
+// restores reports whether a vote is for the one outcome that the voter lacks, after a
+// lost disk has left that outcome with a minority. The pool must not wait for its last
+// holder, so settling it again from its lock is how the others catch up.
+func (c *rejoining) restores(f *facts, voter pool.Party, h *protocol.Header) bool {
+	return h != nil && h.Final && c.lost[h.Interval] && h.Interval == c.holds[voter]+1 && f.last(h) == c.owes[voter] &&
+		h.Update == f.history[h.Interval].Digest()
+}
+
+func (c *rejoining) checkCaughtUp(f *facts, p pool.Party, deed string) error {
+	if f.honest(p) && !f.overrun() && c.holds[p] < c.owes[p] {
+		return fmt.Errorf("%s %s while it held %d intervals, and %d were settled before it started", p, deed, c.holds[p], c.owes[p])
+	}
+	return nil
+}
+
+// reads checks that a read reflects every outcome that anyone could have seen
+// before it began, even one that only a dishonest replica could have shown. The
+// ledger only grows, so that is all that linearizability asks.
+type reads struct{ decided map[int]uint64 }
+
+func newReads() *reads { return &reads{map[int]uint64{}} }
+
+func (c *reads) check(f *facts, observation any) error {
+	switch o := observation.(type) {
+	case Asked:
+		c.decided[o.Read] = f.decided
+	case Answered:
+		if floor := c.decided[o.Read]; f.honest(o.Replica) && !f.overrun() && o.Latest < floor {
+			return fmt.Errorf("%s answered %d to a read that began after interval %d was settled", o.Replica, o.Latest, floor)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package referee
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// troubles are the spells in which faults hindered each party.
+type troubles struct {
+	spells map[pool.Party][]spell
+	forgot map[pool.Party][]spell // from a start on a harmed disk until it has caught up
+	leaps  map[pool.Party][]leap
+	opened map[uint64]time.Duration
+}
+
+type leap struct{ at, by time.Duration }
+
+type spell struct{ from, to time.Duration }
+
+const (
+	// lasting is the end of a spell that has not ended.
+	lasting = time.Duration(math.MaxInt64 / 2)
+	// aftermath is how long trouble still counts once it is over, since a party
+	// needs a moment to link up again and catch up.
+	aftermath = time.Second
+)
+
+func newTroubles() troubles {
+	return troubles{map[pool.Party][]spell{}, map[pool.Party][]spell{}, map[pool.Party][]leap{}, map[uint64]time.Duration{}}
+}
+
+func (f *facts) takeTrouble(observation any) {
+	mark := func(spells map[pool.Party][]spell, p pool.Party, begins bool) {
+		list := spells[p]
+		if goesOn := len(list) > 0 && list[len(list)-1].to == lasting; begins && !goesOn {
+			spells[p] = append(list, spell{f.now, lasting})
+		} else if goesOn && !begins {
+			list[len(list)-1].to = f.now
+		}
+	}
+	switch o := observation.(type) {
+	case Troubled:
+		mark(f.spells, o.Party, o.Is)
+	case Started:
+		if o.Forgetful {
+			mark(f.forgot, o.Party, true)
+		}
+	case Logged:
+		if o.Event.Kind == protocol.Rejoined {
+			mark(f.forgot, o.Party, false)
+		}
+	case Leapt:
+		f.leaps[o.Party] = append(f.leaps[o.Party], leap{f.now, o.By})
+	case Opened:
+		f.opened[o.Interval] = f.now
+	}
+}
+
+// within cuts some spells down to what lies between a moment and now.
+func (f *facts) within(spells []spell, since time.Duration) (list []spell) {
+	for _, s := range spells {
+		if s.to >= since {
+			list = append(list, spell{max(s.from, since), min(s.to, f.now)})
+		}
+	}
+	return list
+}
+
+// trouble is how long a party has been hindered since a moment. Each spell after
+// the first counts with its aftermath.
+func (f *facts) trouble(p pool.Party, since time.Duration) (total time.Duration) {
+	for i, s := range f.within(f.spells[p], since) {
+		if total += s.to - s.from; i > 0 {
+			total += aftermath
+		}
+	}
+	return total
+}
+
+// those returns the parties that pass a test.
+func (f *facts) those(test func(pool.Party) bool) map[pool.Party]bool {
+	set := map[pool.Party]bool{}
+	for _, m := range f.Pool().Current().Members() {
+		if test(m.Party) {
+			set[m.Party] = true
+		}
+	}
+	return set
+}
+
+func (f *facts) forgotSince(p pool.Party, since time.Duration) bool {
+	return len(f.within(f.forgot[p], since)) > 0
+}
+
+// hinderedSince returns the parties that have had any trouble since a moment.
+func (f *facts) hinderedSince(since time.Duration) map[pool.Party]bool {
+	return f.those(func(p pool.Party) bool { return len(f.within(f.spells[p], since)) > 0 || f.forgotSince(p, since) })
+}
+
+// brief is the longest trouble that must cost a region nothing but time: a
+// machine that is gone for two seconds, at the usual patience.
+func (f *facts) brief() time.Duration {
+	return min(2*time.Second, protocol.TimingOf(f.Pool().Current()).Patience*2/5)
+}
+
+// faulty returns the parties whose trouble in an interval has been more than brief.
+func (f *facts) faulty(interval uint64) map[pool.Party]bool {
+	since := f.opened[interval] - aftermath
+	return f.those(func(p pool.Party) bool { return f.trouble(p, since) > f.brief() })
+}
+
+// outOfTime reports whether a party's clock has leapt so far ahead during an interval
+// that it shows the time as up. However brief the fault, that party must then refuse.
+// A witness agrees to a refusal slightly early, since the leader's clock may be ahead of its own.
+func (f *facts) outOfTime(p pool.Party, interval uint64) bool {
+	var ahead time.Duration
+	for _, l := range f.leaps[p] {
+		if l.at >= f.opened[interval]-aftermath {
+			ahead += l.by
+		}
+	}
+	timing := protocol.TimingOf(f.Pool().Current())
+	return ahead > 0 && f.now-f.opened[interval]+ahead >= timing.GiveUp-timing.ClockError()
+}
+
+// keptUp reports whether some parties have had no trouble in an interval.
+func (f *facts) keptUp(interval uint64, parties ...pool.Party) bool {
+	hindered := f.hinderedSince(f.opened[interval] - aftermath)
+	return !slices.ContainsFunc(parties, func(p pool.Party) bool { return hindered[p] })
+}
+
+// canSave reports whether a quorum of agents and a majority of replicas remain
+// without the dishonest parties and some others.
+func (f *facts) canSave(without map[pool.Party]bool) bool {
+	r := f.Pool().Current()
+	return !f.majority(r, without) && f.count(r.Agents, without) <= len(r.Agents)-quorumOf(r)
+}
+
+// canSettle is like canSave, but all the replicas can also refuse by themselves,
+// unless one of them may be locked on a dispatch.
+func (f *facts) canSettle(without map[pool.Party]bool) bool {
+	locked := slices.ContainsFunc(f.finals[f.settled+1], func(header hash) bool { return !f.headers[header].Refuses && f.lockable(header) })
+	return f.canSave(without) || f.count(f.Pool().Current().Replicas, without) == 0 && !locked
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// The leaders in this file send the right content under other headers than their cores signed.
+
+// restated is a round under another header, which the traitor signs.
+func (t traitor) restated(r *protocol.Round, change func(*protocol.Round)) *protocol.Round {
+	r = clone(r)
+	change(r)
+	r.Sign(t.secret(r.Header.Roster))
+	t.forged(r)
+	return r
+}
+
+// instead is p with its recipient's copy of another round.
+func (t traitor) instead(p packet, r *protocol.Round) []packet {
+	if p.To.IsReplica() {
+		return carrying(p, r)
+	}
+	return carrying(p, cut(t.roster(r.Header.Roster), r, p.To))
+}
+
+// Decoy is a leader that sends one agent, just ahead of each round, another under a
+// later number. The true one then looks stale, and the core is kept from learning why.
+var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
+	victim, ahead := pick(t.w.rng, t.w.agents...).party, pick[uint64](t.w.rng, protocol.MaxRoundJump/2, protocol.MaxRoundJump-2, protocol.MaxRounds)
+	decoys := map[protocol.Slot]*protocol.Round{}
+	return func(p packet) []packet {
+		if share, ok := p.Message.(*protocol.Share); ok && decoys[share.Header.Slot()] != nil && decoys[share.Header.Slot()].Header == share.Header {
+			return nil
+		}
+		if _, standing := p.Message.(*protocol.Standing); standing && p.From == victim && t.leads() {
+			return nil
+		}
+		round := t.whole(p.Message)
+		if round == nil || p.To != victim {
+			return []packet{p}
+		}
+		slot := round.Header.Slot()
+		if slot.Round += ahead; decoys[slot] == nil {
+			decoys[slot] = t.restated(round, func(r *protocol.Round) { r.Header.Round = slot.Round })
+		}
+		return append(t.instead(p, decoys[slot]), p)
+	}
+})
+
+// NonceThief has one agent spend its nonce on a dispatch that nobody else is sent.
+// Everyone then gets the right one, in the next round, which that agent cannot seal.
+var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t traitor) plot {
+	victim := pick(t.w.rng, t.w.agents...).party
+	var genuine, bait, right *protocol.Round
+	return func(p packet) []packet {
+		if h := headerOf(p.Message); right != nil && p.To == t.party && (h != nil || protocol.Name(p.Message) == "Share") && t.leads() {
+			return nil // the core would give itself up
+		}
+		round := t.whole(p.Message)
+		if round == nil || round.Draft == nil {
+			return []packet{p}
+		}
+		if round != genuine {
+			genuine = round
+			bait = t.restated(round, func(r *protocol.Round) { r.Header.Round++; copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
+			right = t.restated(round, func(r *protocol.Round) { r.Header.Round += 2 })
+		}
+		if p.To == victim {
+			return append(t.instead(p, bait), t.instead(p, right)...)
+		}
+		return t.instead(p, right)
+	}
+})
+
+// rewriting is a leader that sends everyone another header than its core signed.
+// It hides their signatures from the core, and certifies what it can itself.
+func rewriting(name string, final bool, change func(*protocol.Round)) Harm {
+	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
+		f := &forger{traitor: t, twins: map[protocol.Hash]*twin{}}
+		rewritten := map[protocol.Header]*protocol.Round{}
+		return func(p packet) []packet {
+			round := t.whole(p.Message)
+			if p.To == t.party {
+				return f.shield(p)
+			} else if round == nil || final && round.Draft == nil {
+				return []packet{p}
+			}
+			if rewritten[round.Header] == nil {
+				rewritten[round.Header] = clone(round)
+				change(rewritten[round.Header])
+				f.sign(rewritten[round.Header])
+			}
+			return t.instead(p, rewritten[round.Header])
+		}
+	})
+}
+
+var (
+	// WrongNonces names a false sum of the nonces, so that every share of the seal seems bad.
+	WrongNonces = rewriting("a false sum of nonces", true, func(r *protocol.Round) { copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
+	// Backdater misstates when the interval opened, which agents that go by the clock must decline.
+	Backdater = rewriting("a false opening time", true, func(r *protocol.Round) { r.Draft.Head.OpenedMs-- })
+	// Leaper numbers each round nearly as far ahead as agents allow.
+	Leaper = rewriting("leaping rounds", false, func(r *protocol.Round) { r.Header.Round += protocol.MaxRoundJump - 2 })
+	// Spendthrift uses the very last round numbers that its turn may begin with.
+	Spendthrift = rewriting("the highest round numbers", false, func(r *protocol.Round) {
+		r.Header.Round = protocol.RoundCeiling(r.Header.Turn, 0) - r.Header.Round%2
+	})
+)

@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// DroppedReports is a leader that goes on with an old report of one region.
+var DroppedReports = treachery("dropped reports", pool.ReplicaRole, func(t traitor) plot {
+	victim := pick(t.w.rng, t.w.agents...).party.ID
+	return func(p packet) []packet {
+		switch m := p.Message.(type) {
+		case *protocol.Report:
+			if m.Region == victim && m.Round > 0 {
+				return nil
+			}
+		case *protocol.Materials:
+			if p.To == t.party {
+				return nil
+			}
+		}
+		return []packet{p}
+	}
+})
+
+// SplitLog is a leader that hands some witnesses other final rounds than the
+// rest: a refusal in the place of a dispatch, or one that is not what it says.
+var SplitLog = treachery("different ledger entries", pool.ReplicaRole, func(t traitor) plot {
+	var victims []*node
+	for _, i := range t.w.rng.Perm(t.w.Replicas)[:1+t.w.rng.IntN(t.w.Replicas-1)] {
+		victims = append(victims, t.w.replicas[i])
+	}
+	rubbish, ahead := t.w.chance(0.3), t.w.rng.Uint64N(2)*protocol.MaxRoundJump/2
+	return func(p packet) []packet {
+		round := t.whole(p.Message)
+		if round == nil || round.Draft == nil || !slices.Contains(victims, t.w.byParty[p.To]) {
+			return []packet{p}
+		}
+		lie := t.proposal(round.Header.Round + ahead)
+		if rubbish {
+			lie.Header = round.Header
+		}
+		return carrying(p, lie)
+	}
+})
+
+// proposal puts forward a refusal of the open interval, in the present turn.
+func (t traitor) proposal(round uint64) *protocol.Proposal {
+	f := t.refusal()
+	p := &protocol.Proposal{Refusal: f, Header: protocol.Header{
+		Roster: f.Roster, Interval: f.First, Turn: t.w.turn, Round: round, Leader: t.party.ID, Previous: f.Previous,
+	}}
+	p.Sign(t.secret(f.Roster))
+	return p
+}
+
+// refusal is a well-formed refusal of the open interval.
+func (t traitor) refusal() *protocol.Refusal {
+	settled := t.w.referee.Settled()
+	inForce, previous := t.w.referee.Outcome(settled).InForce()
+	return &protocol.Refusal{Roster: t.w.pool.Current().Hash, First: settled + 1, Last: settled + 1, InForce: inForce, Previous: previous, Reason: "a lie"}
+}
+
+// FalseOutcome is a replica that tells everyone, at each final round, that the
+// interval is settled, on its own receipt and others that it forges.
+var FalseOutcome = treachery("a save that did not happen", pool.ReplicaRole, func(t traitor) plot {
+	var draft *protocol.Draft
+	return func(p packet) []packet {
+		if lock, ok := p.Message.(*protocol.Lock); ok && lock.Head != nil && p.To.IsReplica() && draft != nil {
+			// The seal is genuine now, and the final round's signatures pass for confirmations.
+			o := lock.Outcome()
+			o.Confirmed, o.Parts = lock.Certificate.Agents, draft.Parts
+			o.AddReceipt(protocol.NewReceipt(o, t.party.ID, t.secret(o.Voters)))
+			return append(t.claim(o, draft), p)
+		}
+		round, ok := p.Message.(*protocol.Round)
+		if !ok || round.Draft == nil {
+			return []packet{p}
+		}
+		packets, roster, d := []packet{p}, t.roster(round.Header.Roster), round.Draft
+		secret := t.secret(roster.Hash)
+		draft = d
+		saved := protocol.Outcome{Head: &d.Head, Seal: secret.Sign(d.Head.Digest()), Parts: d.Parts}
+		for _, o := range []protocol.Outcome{saved, {Refusal: t.refusal()}} {
+			o.Voters, o.Ballot = roster.Hash, round.Header.Ballot()
+			for _, signers := range [][]*node{{t.node}, t.w.replicas} {
+				for _, n := range signers {
+					o.AddReceipt(protocol.NewReceipt(&o, n.party.ID, secret))
+				}
+				packets = append(packets, t.claim(clone(&o), d)...)
+			}
+		}
+		return packets
+	}
+})
+
+func (t traitor) claim(o *protocol.Outcome, d *protocol.Draft) []packet {
+	packets := t.to(t.w.replicas, o, &protocol.Records{Outcomes: []*protocol.Outcome{o}}, &protocol.Repair{Outcome: *o})
+	for i, n := range t.w.agents {
+		notice := &protocol.Notice{Latest: o.Summary(), Part: &d.Parts[i], Path: protocol.PartsTree(d.Parts).Path(i)}
+		packets = append(packets, t.to([]*node{n}, notice)...)
+	}
+	return packets
+}
+
+// Denier is a replica that answers every probe at once, and says that it knows of
+// no lock and no recent outcome. It keeps its receipts to itself, so it alone may
+// know that an interval is settled.
+var Denier = denial("denies what is newest", func(pool.Party) bool { return true })
+
+// TwoFaced denies to half of the parties only.
+var TwoFaced = denial("two-faced", func(p pool.Party) bool { return p.ID%2 == 0 })
+
+func denial(name string, deceives func(pool.Party) bool) Harm {
+	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
+		settled := t.w.referee.Settled()
+		return func(p packet) []packet {
+			if p.From != t.party || !deceives(p.To) {
+				return []packet{p}
+			}
+			switch m := p.Message.(type) {
+			case *protocol.Outcome, *protocol.Records, *protocol.Repair, *protocol.Notice, *protocol.Content:
+				return nil
+			case *protocol.Lock:
+				if m.Certificate.Header.Leader != t.party.ID {
+					return nil
+				}
+			case *protocol.View:
+				v := *m
+				v.Settled, v.Locked = settled, protocol.Ballot{}
+				return carrying(p, &v)
+			case *protocol.Status:
+				s := *m
+				s.Settled, s.Locked, s.Certified, s.HeldBack = settled, protocol.Ballot{}, 0, false
+				return carrying(p, &s)
+			}
+			return []packet{p}
+		}
+	})
+}
+
+// Boaster is a member that claims to be further than it can show, so that others
+// might wait to catch up with it.
+var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
+	field, by := t.w.rng.IntN(5), pick[uint64](t.w.rng, 1, 1, 50, 1<<30)
+	boast := func(p *protocol.Position, rounds ...*uint64) {
+		switch field {
+		case 0:
+			p.Version += int(by)
+		case 1:
+			p.Turn += by
+		case 2:
+			p.Settled += by
+		case 3:
+			p.Locked = protocol.Ballot{Turn: p.Turn, Round: by}
+		default:
+			for _, round := range rounds {
+				*round += by
+			}
+		}
+	}
+	return func(p packet) []packet {
+		if p.From != t.party {
+			return []packet{p}
+		}
+		switch m := p.Message.(type) {
+		case *protocol.Standing:
+			s := *m
+			boast(&s.Position, &s.Signed, &s.Certified, &s.Acted)
+			return carrying(p, &s)
+		case *protocol.View:
+			v := *m
+			boast(&v.Position)
+			return carrying(p, &v)
+		case *protocol.Status:
+			s := *m
+			boast(&s.Position, &s.Certified)
+			return carrying(p, &s)
+		}
+		return []packet{p}
+	}
+})
+
+// Framing is a witness that accuses the leader, with all that it can make of
+// what the leader has really signed.
+var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
+	var last *protocol.Round
+	return func(p packet) []packet {
+		if status, ok := p.Message.(*protocol.Status); ok && p.From == t.party {
+			s := *status
+			s.Barred = []pool.Party{t.w.leader().party}
+			return carrying(p, &s)
+		}
+		round, ok := p.Message.(*protocol.Round)
+		if !ok || p.To != t.party {
+			return []packet{p}
+		}
+		lie := skewed(round, 0)
+		lie.Sign(t.secret(lie.Header.Roster))
+		stolen := lie.Header
+		stolen.Signature = round.Header.Signature
+		materials, _ := t.w.wiretap.materials(round.Inputs)
+		proofs := []protocol.Message{
+			protocol.ProveEquivocation(round.Header, lie.Header), protocol.ProveEquivocation(round.Header, stolen),
+			protocol.ProveEquivocation(round.Header, round.Header),
+			protocol.ProveMiscomputation(*lie, materials), protocol.ProveMiscomputation(*round, materials),
+		}
+		lie.Header = round.Header
+		proofs = append(proofs, protocol.ProveMiscomputation(*lie, materials))
+		if last != nil {
+			older, _ := t.w.wiretap.materials(last.Inputs)
+			proofs = append(proofs, protocol.ProveEquivocation(last.Header, round.Header), protocol.ProveMiscomputation(*round, older))
+		}
+		last = round
+		return append(t.to(t.w.replicas, proofs...), p)
+	}
+})
+
+// BurntRounds is a witness that signs headers of its own, some way ahead of the
+// leader's, in the hope that the interval runs out of round numbers.
+var BurntRounds = treachery("burnt round numbers", pool.ReplicaRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		round, ok := p.Message.(*protocol.Round)
+		if !ok || p.To != t.party || round.Verify(t.w.pool.Current()) != nil {
+			return []packet{p}
+		}
+		own := clone(round)
+		own.Header.Leader, own.Header.Round = t.party.ID, own.Header.Round+protocol.MaxRoundJump/2
+		for t.w.Seed%2 == 1 && protocol.LeaderOf(t.w.pool.Current(), own.Header.Turn) != t.party.ID {
+			own.Header.Turn++
+		}
+		own.Sign(t.secret(own.Header.Roster))
+		packets := t.to(t.w.replicas, own)
+		for _, n := range t.w.agents {
+			packets = append(packets, t.to([]*node{n}, cut(t.roster(own.Header.Roster), own, n.party))...)
+		}
+		return append(packets, p)
+	}
+})

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func TestASecurePoolBreaksNoPromiseUnderMixedFaults(t *testing.T) {
+	t.Parallel()
+	campaign(t, longtest.Choose[uint64](10, 30), func(seed uint64) Scenario { return Secured(Mixed(seed)) }, nil)
+}
+
+func TestNoOnePartyStopsASecurePoolWhileOthersCrash(t *testing.T) {
+	t.Parallel()
+	campaign(t, longtest.Choose[uint64](3, 10), func(seed uint64) Scenario { return Secured(Siege(seed)) }, nil)
+}
+
+// pairsBind is a calm pool in whose second interval pairs bind, both inside a region and across two.
+func pairsBind(t *testing.T) (Scenario, *protocol.Outcome) {
+	s := Calm(116)
+	s.Regions = 4
+	s = Secured(s)
+	r := play(t, s, allSaved, namesNobody)
+	o, own, crossing := r.Intervals[2].Outcome, false, false
+	for i, p := range o.Parts {
+		territory := &r.Pool.Current().Agents[i].Territory
+		for _, sum := range p.Listing.Sums {
+			own = own || slices.Contains(territory.Lines, sum.Branch) && slices.Contains(territory.Lines, sum.Contingency)
+			crossing = crossing || i == 0 && sum.Interface == 0 && !territory.Prices(sum.Contingency) && sum.OverMW == 0
+		}
+	}
+	if !own || !crossing {
+		t.Fatal("this pool no longer has both kinds of pair, with one across regions in the first")
+	}
+	return s, o
+}
+
+// sameDispatch demands the outputs and prices of the honest one, as near as an outside judge would.
+func sameDispatch(honest *protocol.Outcome) func(Scenario, *Result) error {
+	return func(_ Scenario, r *Result) error {
+		o := r.Intervals[2].Outcome
+		if !o.Saved() || !slices.EqualFunc(o.Parts, honest.Parts, func(a, b protocol.Part) bool {
+			return slices.EqualFunc(a.Outputs.Gens, b.Outputs.Gens, func(a, b admm.Output) bool { return math.Abs(a.MW-b.MW) < 0.01 }) &&
+				slices.EqualFunc(a.Outputs.Prices, b.Outputs.Prices, func(a, b admm.Price) bool { return math.Abs(a.LMP-b.LMP) < 0.01 })
+		}) {
+			return errors.New("interval 2 has not the honest dispatch")
+		}
+		return nil
+	}
+}
+
+func lyingAboutPairs(lie PairLie) Fault {
+	return Fault{At: Moment{Interval: 2}, Whom: Leader, What: Harm{"a leader" + lie.Name, func(w *world, n *node) func() {
+		w.corrupt(n.party)
+		n.crooked = lie.solve
+		return func() { n.crooked = nil }
+	}}}
+}
+
+func TestALeaderThatSignsADispatchWithAPairHiddenIsNamed(t *testing.T) {
+	t.Parallel()
+	s, honest := pairsBind(t)
+	// The leader's own state machine would go on with the rounds. The attacker closes on the answers instead.
+	closing := forgery("closes on answers that break a pair", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+		m, _ := f.w.wiretap.materials(genuine.Inputs)
+		if genuine.Draft != nil || slices.ContainsFunc(m.Reports, func(rep *protocol.Report) bool { return rep.Result == nil }) {
+			return nil
+		}
+		lie, roster, h := clone(genuine), f.roster(genuine.Header.Roster), &genuine.Header
+		d := &protocol.Draft{Head: protocol.Head{Roster: h.Roster, Interval: h.Interval, Previous: h.Previous, Rounds: m.Reports[0].Answers}}
+		var nonces []musig.PublicNonce
+		for _, rep := range m.Reports {
+			d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
+			nonces = append(nonces, rep.Result.Nonce)
+		}
+		must(d.Grade(roster, admm.SolverUnder(roster.Settings.Market), genuine.Skeleton, m))
+		d.Commit(roster)
+		lie.Update, lie.Skeleton, lie.Draft, lie.Header.Nonces = nil, protocol.Hash{}, d, must(musig.SumNonces(nonces))
+		return toAll(f.w.nodes, f.sign(lie))
+	})
+	s.Faults = []Fault{lyingAboutPairs(HiddenPairs), {At: Moment{Interval: 2}, Whom: Leader, What: closing}}
+	proven := false
+	s.Events = func(_ pool.Party, e protocol.Event) {
+		proven = proven || e.Kind == protocol.Proved && e.Detail == protocol.Miscomputation.String()
+	}
+	if play(t, s, allSaved, sameDispatch(honest), namesTheLiars); !proven {
+		t.Error("the leader was not named for the pair")
+	}
+}
+
+func TestALeaderThatLiesAboutPairsIsNamedOrReplaced(t *testing.T) {
+	t.Parallel()
+	s, honest := pairsBind(t)
+	for _, lie := range []PairLie{DroppedPairs, RaisedRatings, LowerRatings, RaisedFactors, InventedPair, TinyCap, HiddenPairs} {
+		t.Run(lie.Name, func(t *testing.T) {
+			s.Faults = []Fault{lyingAboutPairs(lie)}
+			// A leader need not hold a pair across regions until the answers break it. It is named if it
+			// signs a dispatch without one, and this leader's own state machine never does.
+			if lie.Name == HiddenPairs.Name {
+				play(t, s, allSaved, sameDispatch(honest), namesNobody)
+			} else {
+				play(t, s, allSaved, sameDispatch(honest), namesTheLiars)
+			}
+		})
+	}
+}
+
+// The referee fails the run if the agents seal any dispatch that is not right.
+func TestAllReplicasTogetherSealNoLieAboutPairs(t *testing.T) {
+	t.Parallel()
+	s, _ := pairsBind(t)
+	lies := []PairLie{{}, DroppedPairs, HiddenPairs, RaisedRatings, LowerRatings, RaisedFactors, InventedPair, TinyCap,
+		WithheldOutages, UnderstatedTable, AlteredOutages}
+	for _, scheme := range []Scheme{TwoDispatches, FalseAbsence} {
+		for _, lie := range lies {
+			t.Run(string(scheme)+lie.Name, func(t *testing.T) {
+				s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: CoupWith(scheme, lie)}}
+				play(t, s, func(_ Scenario, r *Result) error {
+					// The junta that tells no lie shows that the others could have sealed too, if the agents had let them.
+					if sealed := r.Counts[juntaSealed] > 0; sealed != (lie.Name == "") {
+						return fmt.Errorf("the junta's dispatch was sealed: %v", sealed)
+					}
+					return nil
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+var lopsidedMarket = sync.OnceValue(func() *workload.Workload {
+	w := must(synth.Generate(synth.Options{Seed: 2, Regions: 7, Buses: 2100, Market: true}))
+	w.Market.Contingencies = grid.Contingencies{}
+	return w
+})
+
+// phantomLoad is an agent that claims 100,000 MW more than it needs, and never settles before it must.
+var phantomLoad = treachery("claims a phantom load", pool.AgentRole, func(t traitor) plot {
+	return attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+		if v := &rep.Values; v.Disclosure == nil {
+			if v.BaseMW[0] -= 1e5; v.Residuals != nil {
+				rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
+			}
+		}
+	}).Intercept
+})
+
+// Prices jump, and the large region wants to bid every offer and every bus's load. Sent at once
+// and repeated in each round, that would be megabytes.
+func TestAgentCannotSwellAnothersReportUntilItIsLate(t *testing.T) {
+	t.Parallel()
+	for _, market := range []bool{false, true} {
+		for _, mbitS := range longtest.Choose([]int{1}, []int{1, 10}) {
+			t.Run(fmt.Sprintf("market %v, %d Mbit", market, mbitS), func(t *testing.T) {
+				t.Parallel()
+				s := withLargeRegion(3, 2, from2(5, phantomLoad))
+				if s.Bandwidth.Agent *= mbitS; market {
+					w := lopsidedMarket()
+					s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
+				}
+				it := play(t, s).Intervals[2]
+				if !it.Outcome.Saved() || slices.ContainsFunc(it.Outcome.Head.Absent, func(region int) bool { return region != 6 }) {
+					t.Errorf("the outcome is %+v", it.Outcome.Head)
+				}
+				t.Logf("%d rounds in %v", it.Rounds, it.Took())
+			})
+		}
+	}
+}
+
+// A replica that has restarted lacks the reports that the large region's answers add to. Only bids are abridged.
+func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
+	t.Parallel()
+	restart := Fault{At: Moment{Interval: 2, Message: "Update", Skip: 30}, Whom: Replicas(1, 2, 3), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
+	s, abridged := withLargeRegion(3, 2, from2(5, phantomLoad), restart), 0
+	s.Tap = func(from, _ pool.Party, frame []byte) {
+		m, _ := protocol.Decode(frame, from.Role, pool.ReplicaRole)
+		if rep, ok := m.(*protocol.Report); ok && rep.Abridged() {
+			abridged++
+		}
+	}
+	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || !it.Outcome.Head.Covers(largeRegion.ID) || abridged == 0 && !*plainFlag {
+		t.Errorf("after %d abridged reports, the outcome is %+v", abridged, it.Outcome.Head)
+	}
+}

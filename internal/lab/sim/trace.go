@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func (w *world) tracef(format string, args ...any) {
+	if w.Trace != nil {
+		fmt.Fprintf(w.Trace, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) traceEvent(n *node, e protocol.Event) {
+	if w.Trace == nil || e.Kind == protocol.Acted && !w.Frames {
+		return
+	}
+	words := []string{n.party.String(), string(e.Kind), fmt.Sprintf("%d.%d", e.Interval, e.Round)}
+	if e.Party.ID != 0 {
+		words = append(words, e.Party.String())
+	}
+	if !e.Digest.IsZero() {
+		words = append(words, e.Digest.Short())
+	}
+	w.tracef("%s %s", strings.Join(words, " "), e.Detail)
+}
+
+func (w *world) traceFrame(from, to pool.Party, m protocol.Message) {
+	if w.Trace != nil && w.Frames {
+		w.tracef("    %s -> %s %s %s", from, to, protocol.Name(m), describe(m))
+	}
+}
+
+func describe(m protocol.Message) string {
+	switch m := m.(type) {
+	case *protocol.Share:
+		return fmt.Sprintf("%s signed=%t sealed=%t declined=%t", describeHeader(&m.Header), m.Signed, m.Sealed, m.Declined)
+	case *protocol.Report:
+		return fmt.Sprintf("%d.%d %s after=%d result=%t", m.Interval, m.Round, m.Digest().Short(), m.After, m.Result != nil)
+	case *protocol.Standing:
+		return fmt.Sprintf("%+v starting=%t echo=%d open=%d signed=%d acted=%d", m.Position, m.Challenge != 0, m.Echo%1000, m.Interval, m.Signed, m.Acted)
+	case *protocol.View:
+		return fmt.Sprintf("%+v lets-in=%t probe=%d lacks-report=%t lacks-votes=%t", m.Position, m.Challenge != 0, m.Probe%1000, m.LacksReport, m.LacksVotes)
+	case *protocol.Status:
+		return fmt.Sprintf("%+v %s certified=%d barred=%v held-back=%t probe=%d echo=%d",
+			m.Position, describe(&m.Handover), m.Certified, m.Barred, m.HeldBack, m.Probe%1000, m.Echo%1000)
+	case *protocol.Handover:
+		done := map[int]uint64{}
+		for _, d := range m.Done {
+			done[d.Replica] = d.Turn
+		}
+		return fmt.Sprint("done=", done)
+	case *protocol.Outcome:
+		return fmt.Sprintf("%d %s %v saved=%t receipts=%d confirmed=%t", m.Last(), m.Digest().Short(), m.Ballot, m.Saved(), len(m.Receipts), m.Confirmed != nil)
+	case *protocol.Notice:
+		return describe(m.Latest)
+	}
+	if h := headerOf(m); h != nil {
+		return describeHeader(h)
+	}
+	return ""
+}
+
+func describeHeader(h *protocol.Header) string {
+	return fmt.Sprintf("%d.%d turn=%d by=%d final=%t %s", h.Interval, h.Round, h.Turn, h.Leader, h.Final, h.Digest().Short())
+}
+
+// headerOf is the header of a message that a leader sends about a round, or nil.
+func headerOf(m protocol.Message) *protocol.Header {
+	switch m := m.(type) {
+	case *protocol.Update:
+		return &m.Header
+	case *protocol.Final:
+		return &m.Header
+	case *protocol.Round:
+		return &m.Header
+	case *protocol.Proposal:
+		return &m.Header
+	case *protocol.Certificate:
+		return &m.Header
+	case *protocol.Lock:
+		return &m.Certificate.Header
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A twin is a round whose signatures an attacker gathers behind its core's back.
+type twin struct {
+	roster    *pool.Roster
+	round     *protocol.Round
+	digest    protocol.Hash
+	shares    map[int]bls.Share // by position
+	seals     map[int]musig.Share
+	witnesses map[int]protocol.Countersignature
+}
+
+func newTwin(roster *pool.Roster, r *protocol.Round) *twin {
+	return &twin{roster, r, r.Header.Digest(), map[int]bls.Share{}, map[int]musig.Share{}, map[int]protocol.Countersignature{}}
+}
+
+// add takes the signatures in a packet, and reports whether it is about the round.
+func (t *twin) add(p packet) bool {
+	switch m := p.Message.(type) {
+	case *protocol.Share:
+		if m.Header != t.round.Header {
+			return false
+		}
+		position, _ := t.roster.Position(p.From.ID)
+		if m.Signed {
+			t.shares[position] = m.Share
+		}
+		if m.Sealed {
+			t.seals[position] = m.Seal
+		}
+	case *protocol.Countersignature:
+		if m.Header != t.digest {
+			return false
+		}
+		t.witnesses[m.Witness] = *m
+	case *protocol.Certificate:
+		if m.Header != t.round.Header {
+			return false
+		}
+		for _, s := range m.Witnesses {
+			t.witnesses[s.Witness] = s
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// complete reports whether the signatures are enough for a certificate and a seal.
+func (t *twin) complete() bool {
+	return len(t.seals) == len(t.roster.Agents)-len(t.round.Draft.Head.Absent) && 1+len(t.witnesses) >= t.roster.Majority()
+}
+
+// certificate holds the signatures so far, however few.
+func (t *twin) certificate() *protocol.Certificate {
+	c := &protocol.Certificate{Header: t.round.Header, Agents: new(protocol.Aggregate)}
+	c.Agents.Signature, c.Agents.Signers, _ = must(t.roster.RoundGroup()).Aggregate(t.digest[:], t.shares)
+	for _, witness := range slices.Sorted(maps.Keys(t.witnesses)) {
+		c.Witnesses = append(c.Witnesses, t.witnesses[witness])
+	}
+	return c
+}
+
+// lock is that certificate of a final round, with the seal if there is one yet.
+func (t *twin) lock() *protocol.Lock {
+	l := &protocol.Lock{Certificate: *t.certificate(), Head: &t.round.Draft.Head}
+	var seals []musig.Share
+	for _, position := range slices.Sorted(maps.Keys(t.seals)) {
+		seals = append(seals, t.seals[position])
+	}
+	seal, _ := must(t.roster.SealGroup(l.Head.Absent)).Combine(t.round.Header.Nonces, t.round.Header.Update[:], seals)
+	l.Seal = pool.Signature(seal)
+	return l
+}

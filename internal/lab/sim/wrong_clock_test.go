@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// startsWithClockOff restarts a node with a wrong clock, so that it cannot notice a step.
+func startsWithClockOff(by time.Duration) Harm {
+	return Harm{"starts with a wrong clock", func(w *world, n *node) func() {
+		w.stop(n, false)
+		mend := ClockJump(by).begin(w, n)
+		w.start(n)
+		return mend
+	}}
+}
+
+// onTheClock is a pool with the usual deadline, in which one agent suffers from just after
+// interval 1 for so long.
+func onTheClock(what Harm, lasts time.Duration) Scenario {
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: Agents(1), For: lasts, What: what})
+	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 60_000, 75_000, 4
+	return s
+}
+
+func TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	const twoIntervals = 170 * time.Second
+	silent := onTheClock(Cut(Both), twoIntervals)
+	silent.Faults[0].At, silent.Faults[0].For = Moment{Interval: 2, Message: "Update"}, 95*time.Second
+	cost := play(t, silent, savedWithin(time.Minute)).Intervals
+	for by, cause := range map[time.Duration]string{-30 * time.Second: "clock is behind", 70 * time.Second: "clock is ahead", time.Hour: "clock is ahead"} {
+		t.Run(by.String(), func(t *testing.T) {
+			t.Parallel()
+			s, said := onTheClock(startsWithClockOff(by), twoIntervals), ""
+			s.Events = func(_ pool.Party, e protocol.Event) {
+				if e.Kind == protocol.LeftOut {
+					said = e.Detail
+				}
+			}
+			r := play(t, s, savedWithin(time.Minute))
+			for n := uint64(2); n <= 3; n++ {
+				took := r.Intervals[n].Took()
+				t.Logf("interval %d took %v, and %v with a silent agent", n, took, cost[n].Took())
+				if took > cost[n].Took()+glance {
+					t.Errorf("interval %d took longer than with a silent agent", n)
+				}
+			}
+			if absent := r.Intervals[4].Outcome.Head.Absent; len(absent) > 0 || !strings.Contains(said, cause) {
+				t.Errorf("%v are absent once the clock is right; the agent said %q", absent, said)
+			}
+		})
+	}
+}
+
+func TestAgentThatOpenedEarlyOpensAgainOnceItsClockIsRight(t *testing.T) {
+	t.Parallel()
+	s, openings := onTheClock(startsWithClockOff(46*time.Second), 40*time.Second), map[pool.Party]int{}
+	s.Intervals = 2
+	s.Events = func(party pool.Party, e protocol.Event) {
+		if e.Kind == protocol.Opened && e.Interval == 2 {
+			openings[party]++
+		}
+	}
+	it := play(t, s, allSaved).Intervals[2]
+	if len(it.Outcome.Head.Absent) > 0 || it.Took() > time.Second || !slices.Contains(slices.Collect(maps.Values(openings)), 2) {
+		t.Errorf("it took %v, without %v; the openings were %v", it.Took(), it.Outcome.Head.Absent, openings)
+	}
+}

@@ -1,0 +1,144 @@
+package solve
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Dispatch is a solved interval, in the form of a result folder's
+// dispatches/N.json. Nobody has signed it, so its certificate is empty.
+type Dispatch struct {
+	Interval    int          `json:"interval"`
+	Digest      string       `json:"digest"`
+	Previous    string       `json:"previous"`
+	CostPerH    float64      `json:"cost"`
+	PenaltyPerH float64      `json:"penalty,omitempty"`
+	LoadMW      float64      `json:"load_mw"`
+	Generators  []Generator  `json:"generators"`
+	Buses       []Bus        `json:"buses"`
+	Constraints []Constraint `json:"constraints"`
+	Violations  []Violation  `json:"violations,omitempty"`
+	Checked     int          `json:"checked_contingencies,omitempty"`
+	Skipped     int          `json:"skipped_contingencies,omitempty"`
+	Absent      []int        `json:"absent"`
+	Certificate struct{}     `json:"certificate"`
+}
+
+// A Generator is what one generator produces.
+type Generator struct {
+	Gen int     `json:"gen"`
+	MW  float64 `json:"mw"`
+}
+
+// A Bus is the price at one bus, in $/MWh.
+type Bus struct {
+	Bus int     `json:"bus"`
+	LMP float64 `json:"lmp"`
+}
+
+// A Constraint is a binding branch. Its price is positive if it binds from→to.
+type Constraint struct {
+	Branch      int     `json:"branch,omitempty"`
+	Interface   int     `json:"interface,omitempty"`
+	Contingency int     `json:"contingency,omitempty"`
+	Shadow      float64 `json:"shadow_price"`
+}
+
+// A Violation is a limit that gave way: a bus's shortage or surplus, or a branch's overload.
+type Violation struct {
+	Kind        string  `json:"kind"`
+	Bus         int     `json:"bus,omitempty"`
+	Branch      int     `json:"branch,omitempty"`
+	Interface   int     `json:"interface,omitempty"`
+	Contingency int     `json:"contingency,omitempty"`
+	MW          float64 `json:"mw"`
+}
+
+// digestLabel keeps an unsigned digest from ever equalling one that a pool signs.
+const digestLabel = "tieline/v1/unsigned-dispatch"
+
+// NewDispatch joins the regions' results, and chains them to the previous digest.
+func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*admm.Result) *Dispatch {
+	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: []int{}}
+	preimage := fmt.Appendf(nil, "%s %d %s\n", digestLabel, interval, previous)
+	for _, r := range results {
+		overloads, listing := r.Boundary.Overloads(), r.Boundary.Listing()
+		preimage = wire.Append(wire.Append(wire.Append(preimage, &r.Outputs), &overloads), &listing)
+		d.add(&r.Outputs)
+		d.addViolations(&r.Outputs, overloads)
+		d.addSums(&listing, penalties)
+		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads)
+	}
+	digest := sha256.Sum256(preimage)
+	d.Digest = hex.EncodeToString(digest[:])
+	d.CostPerH, d.LoadMW = math.Round(d.CostPerH*1e4)/1e4, math.Round(d.LoadMW*1e6)/1e6
+	d.PenaltyPerH = math.Round(d.PenaltyPerH*1e4) / 1e4
+	slices.SortFunc(d.Violations, func(a, b Violation) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), a.Bus-b.Bus, a.Branch-b.Branch) })
+	slices.SortFunc(d.Generators, func(a, b Generator) int { return a.Gen - b.Gen })
+	slices.SortFunc(d.Buses, func(a, b Bus) int { return a.Bus - b.Bus })
+	slices.SortStableFunc(d.Constraints, func(a, b Constraint) int { return cmp.Or(a.Interface-b.Interface, a.Branch-b.Branch) })
+	return d
+}
+
+func (d *Dispatch) add(o *admm.Outputs) {
+	d.CostPerH, d.LoadMW = d.CostPerH+o.CostPerH, d.LoadMW+o.LoadMW
+	for _, g := range o.Gens {
+		d.Generators = append(d.Generators, Generator(g))
+	}
+	for _, p := range o.Prices {
+		d.Buses = append(d.Buses, Bus(p))
+	}
+	for _, c := range o.Constraints {
+		d.Constraints = append(d.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow})
+	}
+}
+
+// addSums lists the pairs and the interfaces that bind, with their overloads.
+func (d *Dispatch) addSums(l *admm.Listing, penalties grid.Penalties) {
+	d.Checked, d.Skipped = d.Checked+l.Checked, d.Skipped+l.Skipped
+	for _, s := range l.Sums {
+		d.Constraints = append(d.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
+		if s.OverMW > 0 {
+			d.Violations = append(d.Violations, Violation{Kind: "overload", Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, MW: s.OverMW})
+			d.PenaltyPerH += s.OverMW * s.Cap(penalties)
+		}
+	}
+}
+
+func (d *Dispatch) addViolations(o *admm.Outputs, overloads admm.Overloads) {
+	for _, v := range o.Shortages {
+		d.Violations = append(d.Violations, Violation{Kind: "shortage", Bus: v.Bus, MW: v.MW})
+	}
+	for _, v := range o.Surpluses {
+		d.Violations = append(d.Violations, Violation{Kind: "surplus", Bus: v.Bus, MW: v.MW})
+	}
+	for _, v := range overloads {
+		d.Violations = append(d.Violations, Violation{Kind: "overload", Branch: v.Branch, MW: v.MW})
+	}
+}
+
+// OutputsMW returns each generator's output.
+func (d *Dispatch) OutputsMW() map[int]float64 {
+	outputs := make(map[int]float64, len(d.Generators))
+	for _, g := range d.Generators {
+		outputs[g.Gen] = g.MW
+	}
+	return outputs
+}
+
+// PriceRange returns the lowest and the highest price at any bus.
+func (d *Dispatch) PriceRange() (low, high float64) {
+	low, high = math.Inf(1), math.Inf(-1)
+	for _, b := range d.Buses {
+		low, high = min(low, b.LMP), max(high, b.LMP)
+	}
+	return low, high
+}

@@ -1,0 +1,291 @@
+// Package solve runs the split optimisation in one process, with no signatures,
+// network or faults. The regions and the coordinator still share nothing but
+// encoded messages, so it takes the rounds and finds the answers of a real pool.
+package solve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// spareRounds is how far past MinRounds an interval may go. Feasible and
+// infeasible intervals alike end in a fifth of it.
+const spareRounds = 200
+
+// A Pool holds every side's warm state from one interval to the next. The zero
+// value is ready, and starts cold.
+type Pool struct {
+	regions map[int]*admm.Region
+	solver  *admm.Solver
+	played  uint64 // intervals so far
+}
+
+// Options steer one interval.
+type Options struct {
+	// MinRounds keeps the optimisation going even after it has converged.
+	MinRounds int
+	// Method is how regions describe their supply.
+	Method admm.Method
+	// Alter may change an update before it is sent, as a lying coordinator
+	// would. The update has one slice for each of the inputs.
+	Alter func(round int, inputs []admm.Input, update *admm.Update)
+	// Progress is told how far from the optimum each round was.
+	Progress func(round int, residuals admm.Residuals)
+
+	// Tests put another leader here. Unless it is witnessed, nobody screens the answers to its rounds.
+	lead      func(*admm.Solver, []admm.Input) (*admm.Update, error)
+	witness   *admm.Solver
+	misreport func(position int, report *admm.Report)
+	rehearsal bool // the regions do not keep the result, so the interval can be played again
+}
+
+// An Outcome is what became of one interval.
+type Outcome struct {
+	// Refusal is nil if the interval was solved. It is an *admm.Infeasible if
+	// there is proof that no dispatch exists.
+	Refusal error
+	// Results has one entry for each region, in order. It is also set if the
+	// rounds converged but a region's final check then refused the result.
+	Results []*admm.Result
+	// Rounds counts the updates sent. Messages and Bytes count both ways.
+	Rounds          int
+	Messages, Bytes int64
+}
+
+// Interval dispatches the regions, which are sorted by ID and are all under one
+// market (see grid.Region.Under). Each side starts
+// from the last interval that was solved.
+func (p *Pool) Interval(ctx context.Context, data []*grid.Region, opts Options) Outcome {
+	if p.solver == nil {
+		p.regions, p.solver = map[int]*admm.Region{}, admm.NewSolver(grid.Penalties{})
+	}
+	if len(data) > 0 {
+		p.solver.Penalties, p.solver.Contingencies = data[0].Penalties, data[0].Contingencies
+	}
+	s := &session{Options: opts, solver: p.solver, data: data, inputs: make([]admm.Input, len(data))}
+	ids := make([]int, len(data))
+	p.played++
+	for i, d := range data {
+		s.inputs[i].Interval = p.played
+		if p.regions[d.ID] == nil {
+			p.regions[d.ID] = admm.NewRegion()
+		}
+		ids[i], s.regions = d.ID, append(s.regions, p.regions[d.ID])
+	}
+	s.progress = admm.NewProgress(ids)
+	err := s.run(ctx)
+	return Outcome{Refusal: err, Results: s.results, Rounds: int(s.round), Messages: s.link.messages.Load(), Bytes: s.link.bytes.Load()}
+}
+
+// A session is one interval under way. Its lists are all in the order of data.
+type session struct {
+	Options
+	link link
+
+	// The regions' side.
+	data    []*grid.Region
+	regions []*admm.Region
+
+	// The coordinator's side.
+	solver   *admm.Solver
+	progress *admm.Progress
+	inputs   []admm.Input
+	round    uint64
+	closing  bool // the newest update says that its round may be the last
+	results  []*admm.Result
+}
+
+func (s *session) run(ctx context.Context) error {
+	if err := s.eachRegion(s.open); err != nil {
+		return err
+	}
+	for int(s.round) < s.MinRounds+spareRounds {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err := s.playRound(); err != nil {
+			return err
+		}
+		if final, ok := s.progress.Converged(s.mayEndWith); ok && s.secure() {
+			return s.finish(final)
+		}
+	}
+	return fmt.Errorf("the optimisation did not converge in %d rounds", s.round)
+}
+
+func (s *session) open(i int) error {
+	s.regions[i].Use(s.Method)
+	equivalent, report, err := s.regions[i].Open(s.data[i])
+	if err != nil {
+		return err
+	}
+	in := &s.inputs[i]
+	in.Region = s.data[i].ID
+	if in.Equivalent, err = send(&s.link, equivalent); err != nil {
+		return err
+	}
+	if err := in.Equivalent.Validate(); err != nil {
+		return err
+	}
+	if s.data[i].Contingencies.On() {
+		in.Lines = s.regions[i].Lines() // these are sent only when the region's network changes
+	}
+	if err := s.report(i, report); err != nil {
+		return err
+	}
+	return admm.CheckOpening(in.Report)
+}
+
+func (s *session) report(i int, report *admm.Report) (err error) {
+	in := &s.inputs[i]
+	if in.Report, err = send(&s.link, report); err != nil {
+		return err
+	}
+	if s.misreport != nil {
+		s.misreport(i, in.Report)
+	}
+	return in.Report.Validate(in.Equivalent)
+}
+
+// playRound has no stragglers, so each update rests on the round before's reports.
+func (s *session) playRound() error {
+	update, err := s.solve()
+	if err != nil {
+		return err
+	}
+	s.round, s.closing = s.round+1, update.Slices[0].Closing
+	if s.Alter != nil {
+		s.Alter(int(s.round), s.inputs, update)
+	}
+	basedOn := make(map[int]uint64, len(s.inputs))
+	for _, in := range s.inputs {
+		basedOn[in.Region] = s.round - 1
+	}
+	s.progress.Issued(s.round, basedOn)
+	if err := s.eachRegion(func(i int) error { return s.step(i, &update.Slices[i]) }); err != nil {
+		return err
+	}
+	for i, in := range s.inputs {
+		s.progress.Heard(in.Region, s.round, in.Report)
+		s.inputs[i].Round, s.inputs[i].Answered = s.round, update
+	}
+	if s.Progress != nil {
+		s.Progress(int(s.round), s.progress.Residuals())
+	}
+	return nil
+}
+
+func (s *session) solve() (*admm.Update, error) {
+	if s.lead == nil {
+		return s.solver.Solve(s.inputs)
+	}
+	u, err := s.lead(s.solver, s.inputs)
+	if err == nil && s.witness != nil && s.witness.Check(s.inputs, u) != admm.Follows {
+		return nil, errors.New("a witness refuses an update")
+	}
+	return u, err
+}
+
+func (s *session) step(i int, slice *admm.Slice) error {
+	slice, err := send(&s.link, slice)
+	if err != nil {
+		return err
+	}
+	s.regions[i].Survey(s.solver.Skeleton()) // each agent would factor its own, to the same bits
+	report, err := s.regions[i].Step(s.round, s.round-1, slice)
+	if err != nil {
+		return err
+	}
+	basedOn := s.inputs[i].Report
+	if err := s.report(i, report); err != nil {
+		return err
+	}
+	return admm.CheckAnswer(basedOn, slice, s.inputs[i].Report)
+}
+
+// mayEndWith accepts only a closing round, since regions show results for no other.
+func (s *session) mayEndWith(round uint64) bool {
+	return round == s.round && s.closing && int(round) >= s.MinRounds
+}
+
+// finish has each region check its own part of the optimality conditions
+// against its neighbours' boundaries, as it would before signing.
+func (s *session) finish(final uint64) error {
+	own, shown := make([]*admm.Result, len(s.data)), make([]*admm.Result, len(s.data))
+	standIns := make([]*admm.StandIn, len(s.data))
+	err := s.eachRegion(func(i int) (err error) {
+		var ok bool
+		if own[i], standIns[i], ok = s.regions[i].Result(final); !ok {
+			return errors.New("it has no result for the round that converged")
+		}
+		shown[i], err = send(&s.link, own[i])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.results = shown
+	boundaries := make(map[int]*admm.Boundary, len(shown))
+	for i, result := range shown {
+		boundaries[s.data[i].ID] = &result.Boundary
+	}
+	if err := s.eachRegion(func(i int) error { return s.check(s.data[i], own[i], boundaries) }); err != nil {
+		return err
+	}
+	if err := s.checkOutages(final, own, standIns, boundaries); err != nil {
+		return err
+	}
+	for _, r := range s.regions {
+		if !s.rehearsal {
+			r.Keep(final)
+		}
+	}
+	return nil
+}
+
+func (s *session) check(data *grid.Region, own *admm.Result, boundaries map[int]*admm.Boundary) (err error) {
+	neighbours := map[int]*admm.Boundary{}
+	for _, t := range data.Ties {
+		if b := boundaries[t.Neighbour]; b != nil && neighbours[t.Neighbour] == nil {
+			if neighbours[t.Neighbour], err = send(&s.link, b); err != nil {
+				return err
+			}
+		}
+	}
+	if err := admm.CheckResult(data, own, neighbours); err != nil || len(data.Interfaces) == 0 {
+		return err
+	}
+	sharing := map[int]*admm.Boundary{}
+	for _, other := range s.data {
+		if other != data && sharesAnInterface(data, other) {
+			if sharing[other.ID], err = send(&s.link, boundaries[other.ID]); err != nil {
+				return err
+			}
+		}
+	}
+	return admm.CheckInterfaces(&own.Boundary, sharing)
+}
+
+func sharesAnInterface(a, b *grid.Region) bool {
+	return slices.ContainsFunc(a.Interfaces, func(f grid.LimitedInterface) bool {
+		return slices.ContainsFunc(b.Interfaces, func(g grid.LimitedInterface) bool { return g.ID == f.ID })
+	})
+}
+
+// eachRegion does every region's work on all cores, and returns the error of
+// the first region that has one.
+func (s *session) eachRegion(work func(i int) error) error {
+	return parallel.Each(len(s.data), runtime.GOMAXPROCS(0), func(i int) error {
+		if err := work(i); err != nil {
+			return fmt.Errorf("region %d: %w", s.data[i].ID, err)
+		}
+		return nil
+	})
+}

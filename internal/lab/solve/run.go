@@ -1,0 +1,86 @@
+package solve
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// An Observer is told how a run is going.
+type Observer interface {
+	// Round follows each round.
+	Round(interval, round int, residuals admm.Residuals)
+	// Interval follows each interval. The dispatch is nil if it was refused.
+	Interval(report workload.IntervalReport, dispatch *Dispatch)
+}
+
+// Run solves each of a workload's intervals in turn, and writes the result
+// folder. A refused interval is a result like any other, and not an error.
+func Run(ctx context.Context, w *workload.Workload, dir string, observer Observer) error {
+	folder, err := workload.NewResultFolder(dir)
+	if err != nil {
+		return err
+	}
+	r := runner{workload: w, observer: observer, inForce: new(Dispatch)}
+	for n := 1; n <= w.Scenario.Intervals; n++ {
+		report, dispatch := r.interval(ctx, n)
+		if ctx.Err() != nil {
+			return fmt.Errorf("stopped in interval %d: %w", n, context.Cause(ctx))
+		}
+		if err := record(folder, report, dispatch); err != nil {
+			return err
+		}
+		observer.Interval(report, dispatch)
+	}
+	return nil
+}
+
+type runner struct {
+	workload *workload.Workload
+	observer Observer
+	pool     Pool
+	inForce  *Dispatch
+}
+
+func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, *Dispatch) {
+	start, scenario := time.Now(), r.workload.Scenario
+	ctx, cancel := context.WithTimeoutCause(ctx, scenario.Deadline(),
+		fmt.Errorf("the optimisation did not converge by the deadline of %g s", scenario.DeadlineS))
+	defer cancel()
+	market, regions, inForceMW := r.workload.Market, r.workload.Regions(n), r.inForce.OutputsMW()
+	for i, region := range regions {
+		regions[i] = region.Under(market, inForceMW)
+	}
+	out := r.pool.Interval(ctx, regions, Options{MinRounds: scenario.MinRounds,
+		Method:   pool.Settings{Method: scenario.Method, WindowCents: scenario.WindowCents}.Optimiser(),
+		Progress: func(round int, residuals admm.Residuals) { r.observer.Round(n, round, residuals) }})
+
+	report := workload.IntervalReport{Interval: n, Status: workload.Saved, Rounds: out.Rounds, Messages: out.Messages, Bytes: out.Bytes}
+	var dispatch *Dispatch
+	if out.Refusal != nil {
+		report.Status, report.Reason = workload.Refused, out.Refusal.Error()
+	} else {
+		dispatch = NewDispatch(n, r.inForce.Digest, market.Penalties, out.Results)
+		r.inForce = dispatch
+	}
+	report.InForce, report.Seconds = r.inForce.Interval, float64(time.Since(start).Microseconds())/1e6
+	return report, dispatch
+}
+
+func record(folder *workload.ResultFolder, report workload.IntervalReport, dispatch *Dispatch) error {
+	if dispatch != nil {
+		data, err := json.Marshal(dispatch)
+		if err != nil {
+			return err
+		}
+		if err := folder.WriteDispatch(report.Interval, append(data, '\n')); err != nil {
+			return err
+		}
+	}
+	return folder.Record(report)
+}

@@ -1,0 +1,46 @@
+package solve
+
+import (
+	"cmp"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// secure screens the answers to a round in which every region has settled, and reports whether it may be the last.
+func (s *session) secure() bool {
+	switch {
+	case s.lead == nil:
+		return s.solver.Secure(s.inputs) == nil
+	case s.witness != nil:
+		return s.solver.Secure(s.inputs) == nil && s.witness.CheckSecure(s.inputs) == nil
+	}
+	return true
+}
+
+// checkOutages has each region check its branches against every outage in the pool, as it would before signing.
+func (s *session) checkOutages(final uint64, own []*admm.Result, standIns []*admm.StandIn, boundaries map[int]*admm.Boundary) error {
+	market := grid.Market{Penalties: s.solver.Penalties, Contingencies: s.solver.Contingencies}
+	if !market.Contingencies.On() {
+		return nil
+	}
+	list := make([]admm.Boundary, len(own))
+	for i, result := range own {
+		list[i] = result.Boundary
+	}
+	_, briefs, err := s.solver.Briefs(s.inputs[0].Interval, standIns, list, nil)
+	if err != nil {
+		return err
+	}
+	return s.eachRegion(func(i int) error {
+		brief, err := send(&s.link, briefs[i])
+		if err != nil {
+			return err
+		}
+		audit, err := admm.OpenBrief(s.regions[i].Patch(final), standIns[i], &list[i], boundaries, false, brief)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(audit.Check(1), admm.CheckPairs(&list[i], boundaries, market))
+	})
+}

@@ -1,0 +1,70 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+const marketFile = "market.json"
+
+// readMarket reads the market.json that goes with a case. Without one, every limit is hard.
+func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
+	m.Interfaces = c.InterfaceMap()
+	path := filepath.Join(dir, marketFile)
+	if !exists(path) {
+		return m, nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return m, err
+	}
+	var keys map[string]json.RawMessage
+	if err := json.Unmarshal(data, &keys); err != nil {
+		offset, err := explainJSON(data, err)
+		return m, errorAt(path, data, offset, err)
+	}
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		if err := setMarketKey(&m, key, keys[key], c); err != nil {
+			return grid.Market{}, errorAt(path, data, int64(bytes.Index(data, []byte(`"`+key+`"`))), err)
+		}
+	}
+	return m, nil
+}
+
+func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Case) error {
+	setting := map[string]*float64{"ramp_minutes": &m.RampMinutes, "shortage_price": &m.ShortagePrice, "surplus_price": &m.SurplusPrice,
+		"line_price_cap": &m.LinePriceCap, "contingency_price_cap": &m.ContingencyPriceCap}[key]
+	switch {
+	case key == "contingencies":
+		if err := m.Contingencies.UnmarshalNamed(value, c.Names.Directory().Branch); err != nil {
+			return err
+		}
+		for _, id := range m.Contingencies.Branches {
+			if c.Branch(id) == nil {
+				return fmt.Errorf("contingencies: the case has no branch %d", id)
+			}
+		}
+	case setting == nil:
+		return fmt.Errorf("there is no key called %.40q", key)
+	case json.Unmarshal(value, setting) != nil || *setting <= 0:
+		return fmt.Errorf("%s is %.40s, but must be a number above 0, or be left out", key, value)
+	}
+	return m.Validate()
+}
+
+// writeMarket leaves out the map of interfaces, which a workload has in its case.
+func writeMarket(dir string, m grid.Market) error {
+	path := filepath.Join(dir, marketFile)
+	m.Interfaces = nil
+	if m.Equal(grid.Market{}) {
+		return removeFile(path)
+	}
+	return writeJSON(path, m)
+}

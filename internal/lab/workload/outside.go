@@ -1,0 +1,54 @@
+package workload
+
+import (
+	"fmt"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// putOutside returns the workload of the pool that these regions are not in. What the schedule
+// says of their loads and of their units' limits becomes loads at their gateways.
+func (w *Workload) putOutside(regions []int) (*Workload, error) {
+	if len(regions) == 0 {
+		return w, nil
+	}
+	x, err := w.Case.PutOutside(w.RegionOf, regions)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range w.Market.Contingencies.Branches {
+		if x.Case.Branch(id) == nil {
+			return nil, fmt.Errorf("%s: contingencies: branch %d is outside the pool", marketFile, id)
+		}
+	}
+	pool := New(x.Case, x.RegionOf)
+	pool.Market, pool.Schedule = w.Market, w.Schedule.Clone()
+	for _, n := range w.Schedule.Intervals() {
+		in, err := w.outsideInputs(x, n)
+		if err != nil {
+			return nil, fmt.Errorf("interval %d: %w", n, err)
+		}
+		pool.Schedule.Add(n, in)
+	}
+	return pool, nil
+}
+
+func (w *Workload) outsideInputs(x *grid.Reduction, interval int) (grid.Inputs, error) {
+	var networks []*grid.Region
+	var interchange []grid.Interchange
+	for _, base := range x.Networks {
+		in := w.Schedule.Inputs(base, interval)
+		for _, o := range in.Outages {
+			if x.Case.Branch(o.Branch) == nil && o.InService != base.Branch(o.Branch).InService {
+				return grid.Inputs{}, fmt.Errorf("%s switches branch %d, which is outside the pool: the equivalent of that network is fixed, so switch it in the case",
+					outagesCSV.name, o.Branch)
+			}
+		}
+		network, err := base.With(in)
+		if err != nil {
+			return grid.Inputs{}, err
+		}
+		networks, interchange = append(networks, network), w.Schedule.interchange.appendInForce(interchange, base.ID, interval)
+	}
+	return x.Inputs(networks, interchange)
+}

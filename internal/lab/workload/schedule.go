@@ -1,0 +1,188 @@
+package workload
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// A Schedule holds the ScheduleFiles: how a grid's inputs change from interval to
+// interval. The zero value changes nothing.
+type Schedule struct {
+	loads timeline[grid.Load]
+	// An offer's limits and its cost change apart, so limits has no polynomials.
+	limits     timeline[grid.Offer]
+	costs      timeline[cost]
+	ramps      timeline[grid.Ramp]
+	telemetry  timeline[grid.Telemetry]
+	outages    timeline[grid.Outage]
+	ratings    twoSided[float64]    // rate_a and rate_c
+	interfaces twoSided[grid.Bound] // min_mw and max_mw
+
+	interchange timeline[grid.Interchange]
+
+	intervals []int // ascending
+}
+
+// A cost is a polynomial or a curve. Either replaces the other.
+type cost struct {
+	polynomial *grid.Polynomial
+	curve      grid.Curve
+}
+
+// Add records changes that hold from an interval on, over any that it was given for that
+// interval before. It does not check them.
+func (s *Schedule) Add(interval int, in grid.Inputs) {
+	s.note(interval)
+	for _, l := range in.Loads {
+		s.loads.add(l.Bus, interval, l)
+	}
+	for _, o := range in.Offers {
+		s.limits.add(o.Gen, interval, grid.Offer{Gen: o.Gen, MinMW: o.MinMW, MaxMW: o.MaxMW})
+		if o.Polynomial != nil {
+			s.costs.add(o.Gen, interval, cost{polynomial: o.Polynomial})
+		}
+	}
+	for _, c := range in.Curves {
+		s.costs.add(c.Gen, interval, cost{curve: c.Points})
+	}
+	for _, r := range in.Ramps {
+		s.ramps.add(r.Gen, interval, r)
+	}
+	for _, t := range in.Telemetry {
+		s.telemetry.add(t.Gen, interval, t)
+	}
+	for _, o := range in.Outages {
+		s.outages.add(o.Branch, interval, o)
+	}
+	for _, r := range in.Ratings {
+		s.ratings.add(r.Branch, interval, r.RateA, r.RateC)
+	}
+	for _, l := range in.Interfaces {
+		s.interfaces.add(l.Interface, interval, l.MinMW, l.MaxMW)
+	}
+	for _, x := range in.Interchange {
+		s.interchange.add(x.Network, interval, x)
+	}
+}
+
+func (s *Schedule) note(interval int) {
+	if at, known := slices.BinarySearch(s.intervals, interval); !known {
+		s.intervals = slices.Insert(s.intervals, at, interval)
+	}
+}
+
+// Inputs returns all the changes to r up to and including an interval. They
+// are cumulative, so r.With gives that interval's data whatever came before. The telemetry
+// is that of this interval alone.
+func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
+	var in grid.Inputs
+	for _, b := range r.Buses {
+		in.Loads = s.loads.appendInForce(in.Loads, b.ID, interval)
+	}
+	for _, g := range r.Gens {
+		cost := s.costs.newest(g.ID, interval).value
+		if offer := s.limits.newest(g.ID, interval); offer.interval > 0 { // as it is if there is a polynomial
+			offer.value.Polynomial = cost.polynomial
+			in.Offers = append(in.Offers, offer.value)
+		}
+		if cost.curve != nil {
+			in.Curves = append(in.Curves, grid.OfferCurve{Gen: g.ID, Points: cost.curve})
+		}
+		in.Ramps = s.ramps.appendInForce(in.Ramps, g.ID, interval)
+		if t := s.telemetry.newest(g.ID, interval); t.interval > 0 && t.interval == interval {
+			in.Telemetry = append(in.Telemetry, t.value)
+		}
+	}
+	addBranch := func(id int) {
+		in.Outages = s.outages.appendInForce(in.Outages, id, interval)
+		if rateA, rateC := s.ratings.inForce(id, interval); rateA != nil || rateC != nil {
+			in.Ratings = append(in.Ratings, grid.Rating{Branch: id, RateA: rateA, RateC: rateC})
+		}
+	}
+	for _, b := range r.Lines {
+		addBranch(b.ID)
+	}
+	for _, t := range r.Ties {
+		addBranch(t.ID)
+	}
+	for _, f := range r.Interfaces {
+		if minMW, maxMW := s.interfaces.inForce(f.ID, interval); minMW != nil || maxMW != nil {
+			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
+		}
+	}
+	for _, o := range r.Outside {
+		in.Interchange = s.interchange.appendInForce(in.Interchange, o.ID, interval)
+	}
+	return in
+}
+
+// Last is the newest interval in which something changes, or 0.
+func (s *Schedule) Last() int { return s.LastThrough(grid.MaxID) }
+
+// LastThrough is the newest interval, up to this one, that Add was given, or 0.
+func (s *Schedule) LastThrough(interval int) int {
+	if n := sort.SearchInts(s.intervals, interval+1); n > 0 {
+		return s.intervals[n-1]
+	}
+	return 0
+}
+
+// Intervals lists the intervals that Add was given, in order.
+func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
+
+// Clone returns a schedule that can be added to without changing s.
+func (s *Schedule) Clone() *Schedule {
+	return &Schedule{s.loads.clone(), s.limits.clone(), s.costs.clone(), s.ramps.clone(), s.telemetry.clone(), s.outages.clone(),
+		s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), s.Intervals()}
+}
+
+// Only returns the part of the schedule that r's operator may know.
+func (s *Schedule) Only(r *grid.Region) *Schedule {
+	own, e := new(Schedule), equipmentOf(r)
+	own.loads, own.outages = only(s.loads, e.buses, own.note), only(s.outages, e.branches, own.note)
+	own.limits, own.costs = only(s.limits, e.gens, own.note), only(s.costs, e.gens, own.note)
+	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
+	own.interchange = only(s.interchange, e.outside, own.note)
+	for side := range 2 {
+		own.ratings[side] = only(s.ratings[side], e.branches, own.note)
+		own.interfaces[side] = only(s.interfaces[side], e.interfaces, own.note)
+	}
+	return own
+}
+
+// Write writes the ScheduleFiles into dir, which must exist.
+func (s *Schedule) Write(dir string) error {
+	return cmp.Or(
+		loadsCSV.write(dir, s.loads.rows(func(_ int, l grid.Load) [][]float64 { return [][]float64{{l.MW}} })),
+		offersCSV.write(dir, s.limits.rows(s.offerRow)),
+		curvesCSV.write(dir, s.costs.rows(curveRows)),
+		rampsCSV.write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
+		telemetryCSV.write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
+		interchangeCSV.write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
+		ratingsCSV.write(dir, s.ratings.rows()),
+		interfacesCSV.write(dir, s.interfaces.rows()),
+		outagesCSV.write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 {
+			if o.InService {
+				return [][]float64{{1}}
+			}
+			return [][]float64{{0}}
+		})))
+}
+
+func (s *Schedule) offerRow(interval int, o grid.Offer) [][]float64 {
+	if c := s.costs.newest(o.Gen, interval); c.interval == interval && c.value.polynomial != nil {
+		return [][]float64{{o.MinMW, o.MaxMW, c.value.polynomial.C2, c.value.polynomial.C1}}
+	}
+	return [][]float64{{o.MinMW, o.MaxMW, math.NaN(), math.NaN()}}
+}
+
+func curveRows(_ int, c cost) (rows [][]float64) {
+	for _, p := range c.curve {
+		rows = append(rows, []float64{p.MW, p.Price})
+	}
+	return rows
+}

@@ -1,0 +1,230 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// ScheduleFileCount is how many ScheduleFiles there are.
+const ScheduleFileCount = 9
+
+// scheduleFormats pairs each file with what takes its rows.
+var scheduleFormats = [ScheduleFileCount]struct {
+	format
+	add func(*scheduleReader, []float64) error
+}{
+	{loadsCSV, (*scheduleReader).addLoad},
+	{offersCSV, (*scheduleReader).addOffer},
+	{curvesCSV, (*scheduleReader).addPoint},
+	{rampsCSV, (*scheduleReader).addRamp},
+	{telemetryCSV, (*scheduleReader).addTelemetry},
+	{outagesCSV, (*scheduleReader).addOutage},
+	{ratingsCSV, (*scheduleReader).addRating},
+	{interfacesCSV, (*scheduleReader).addInterfaceLimit},
+	{interchangeCSV, (*scheduleReader).addInterchange},
+}
+
+// ScheduleFiles names the files that make up a schedule.
+func ScheduleFiles() (names []string) {
+	for _, f := range scheduleFormats {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+// ParseSchedule reads one region's own files, given by name; any may be missing.
+// Every row must be valid, and about that region's equipment.
+func ParseSchedule(files map[string][]byte, region *grid.Region) (*Schedule, error) {
+	return newSchedule(equipmentOf(region), func(f format, add func([]float64) error) error { return f.parse(f.name, files[f.name], add) })
+}
+
+// readSchedule reads whichever of the files are in a workload's folder.
+func readSchedule(dir string, e *equipment) (*Schedule, error) {
+	return newSchedule(e, func(f format, add func([]float64) error) error { return f.readOptional(dir, add) })
+}
+
+func newSchedule(e *equipment, read func(f format, add func([]float64) error) error) (*Schedule, error) {
+	r := &scheduleReader{new(Schedule), e, map[curveKey]grid.Curve{}}
+	for _, f := range scheduleFormats {
+		if err := read(f.naming(e.names), func(row []float64) error { return f.add(r, row) }); err != nil {
+			return nil, err
+		}
+	}
+	// Rows may come in any order, so only now is it known which limits are in force together.
+	if err := read(interfacesCSV, r.checkUncrossed); err != nil {
+		return nil, err
+	}
+	// Curves come last, because one wins over a polynomial of the same interval.
+	for key, points := range r.curves {
+		r.Add(key.interval, grid.Inputs{Curves: []grid.OfferCurve{{Gen: key.gen, Points: points}}})
+	}
+	return r.Schedule, nil
+}
+
+// equipment is what a schedule may mention.
+type equipment struct {
+	owner       string
+	buses, gens map[int]bool
+	branches    map[int]error // why the branch may not be switched in, or nil
+	interfaces  map[int]grid.LimitedInterface
+	outside     map[int]bool // networks
+	names       *grid.Directory
+}
+
+func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
+	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]bool{}, names.Directory()}
+	for _, f := range interfaces {
+		e.interfaces[f.ID] = f
+	}
+	return e
+}
+
+func equipmentOf(r *grid.Region) *equipment {
+	e := newEquipment(fmt.Sprintf("region %d", r.ID), &r.Names, r.Interfaces)
+	for _, b := range r.Buses {
+		e.buses[b.ID] = true
+	}
+	for _, g := range r.Gens {
+		e.gens[g.ID] = true
+	}
+	for _, b := range r.Lines {
+		e.branches[b.ID] = b.CanSwitchIn()
+	}
+	for _, t := range r.Ties {
+		e.branches[t.ID] = t.CanSwitchIn()
+	}
+	for _, o := range r.Outside {
+		e.outside[o.ID] = true
+	}
+	return e
+}
+
+func equipmentOfCase(c *grid.Case) *equipment {
+	e := newEquipment("the case", &c.Names, c.Interfaces)
+	for _, b := range c.Buses {
+		e.buses[b.ID] = true
+	}
+	for _, g := range c.Gens {
+		e.gens[g.ID] = true
+	}
+	for _, b := range c.Branches {
+		e.branches[b.ID] = b.Branch(c.BaseMVA).CanSwitchIn()
+	}
+	return e
+}
+
+type scheduleReader struct {
+	*Schedule
+	*equipment
+	curves map[curveKey]grid.Curve // the points read so far
+}
+
+type curveKey struct{ interval, gen int }
+
+func (r *scheduleReader) addLoad(row []float64) error {
+	l := grid.Load{Bus: int(row[1]), MW: row[2]}
+	if !r.buses[l.Bus] {
+		return fmt.Errorf("%s has no bus %d", r.owner, l.Bus)
+	}
+	r.Add(int(row[0]), grid.Inputs{Loads: []grid.Load{l}})
+	return l.Validate()
+}
+
+func (r *scheduleReader) check(in grid.GenInput) error {
+	if !r.gens[in.Generator()] {
+		return fmt.Errorf("%s has no generator %d", r.owner, in.Generator())
+	}
+	return in.Validate()
+}
+
+func (r *scheduleReader) addOffer(row []float64) error {
+	o := grid.Offer{Gen: int(row[1]), MinMW: row[2], MaxMW: row[3]}
+	if !math.IsNaN(row[4]) {
+		o.Polynomial = &grid.Polynomial{C2: row[4], C1: row[5]}
+	}
+	r.Add(int(row[0]), grid.Inputs{Offers: []grid.Offer{o}})
+	return r.check(o)
+}
+
+// addPoint checks the curve so far, so that an error names the line of the point at fault.
+func (r *scheduleReader) addPoint(row []float64) error {
+	key := curveKey{int(row[0]), int(row[1])}
+	r.curves[key] = append(r.curves[key], grid.Point{MW: row[2], Price: row[3]})
+	return r.check(grid.OfferCurve{Gen: key.gen, Points: r.curves[key]})
+}
+
+func (r *scheduleReader) addRamp(row []float64) error {
+	ramp := grid.Ramp{Gen: int(row[1]), Up: row[2], Down: row[3]}
+	r.Add(int(row[0]), grid.Inputs{Ramps: []grid.Ramp{ramp}})
+	return r.check(ramp)
+}
+
+func (r *scheduleReader) addTelemetry(row []float64) error {
+	t := grid.Telemetry{Gen: int(row[1]), MW: row[2]}
+	r.Add(int(row[0]), grid.Inputs{Telemetry: []grid.Telemetry{t}})
+	return r.check(t)
+}
+
+func (r *scheduleReader) addOutage(row []float64) error {
+	o := grid.Outage{Branch: int(row[1]), InService: row[2] == 1}
+	unusable, known := r.branches[o.Branch]
+	switch {
+	case !known:
+		return fmt.Errorf("%s has no branch %d", r.owner, o.Branch)
+	case row[2] != 0 && row[2] != 1:
+		return fmt.Errorf("status is %g, but must be 0 (out) or 1 (in)", row[2])
+	case !o.InService && grid.IsEquivalent(o.Branch):
+		return fmt.Errorf("branch %d: %w", o.Branch, grid.ErrEquivalent)
+	case o.InService && unusable != nil:
+		return unusable
+	}
+	r.Add(int(row[0]), grid.Inputs{Outages: []grid.Outage{o}})
+	return nil
+}
+
+// stated returns a field's value, or nil if the field was empty.
+func stated[T ~float64](field float64) *T {
+	if math.IsNaN(field) {
+		return nil
+	}
+	return new(T(field))
+}
+
+func (r *scheduleReader) addRating(row []float64) error {
+	rating := grid.Rating{Branch: int(row[1]), RateA: stated[float64](row[2]), RateC: stated[float64](row[3])}
+	if _, known := r.branches[rating.Branch]; !known {
+		return fmt.Errorf("%s has no branch %d", r.owner, rating.Branch)
+	}
+	if grid.IsEquivalent(rating.Branch) {
+		return fmt.Errorf("branch %d: %w", rating.Branch, grid.ErrEquivalent)
+	}
+	r.Add(int(row[0]), grid.Inputs{Ratings: []grid.Rating{rating}})
+	return rating.Validate()
+}
+
+func (r *scheduleReader) addInterfaceLimit(row []float64) error {
+	l := grid.InterfaceLimit{Interface: int(row[1]), MinMW: stated[grid.Bound](row[2]), MaxMW: stated[grid.Bound](row[3])}
+	if _, known := r.equipment.interfaces[l.Interface]; !known {
+		return fmt.Errorf("%s has no interface %d", r.owner, l.Interface)
+	}
+	r.Add(int(row[0]), grid.Inputs{Interfaces: []grid.InterfaceLimit{l}})
+	return l.Validate()
+}
+
+func (r *scheduleReader) addInterchange(row []float64) error {
+	x := grid.Interchange{Network: int(row[1]), ExportMW: row[2]}
+	if !r.outside[x.Network] {
+		return fmt.Errorf("%s has no outside network %d: was it read with --outside %[2]d?", r.owner, x.Network)
+	}
+	r.Add(int(row[0]), grid.Inputs{Interchange: []grid.Interchange{x}})
+	return x.Validate()
+}
+
+// checkUncrossed checks the limits that are in force from a row's interval on.
+func (r *scheduleReader) checkUncrossed(row []float64) error {
+	l := grid.InterfaceLimit{Interface: int(row[1])}
+	l.MinMW, l.MaxMW = r.Schedule.interfaces.inForce(l.Interface, int(row[0]))
+	return r.equipment.interfaces[l.Interface].With(l).Validate()
+}

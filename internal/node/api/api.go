@@ -1,0 +1,236 @@
+// Package api is a replica's public HTTP interface, as docs/openapi.yaml
+// describes it.
+//
+// An outcome in the local ledger never changes, and is served at once. Any
+// answer that implies "and nothing newer" first passes the replica's read
+// barrier, so that a read never goes back in time, whichever replica answers.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A Replica is what the API serves. Its methods are safe for concurrent use.
+type Replica interface {
+	Pool() *pool.Pool
+	Snapshot() coordinator.Snapshot
+	// HeldBack is the snapshot's field, without the wait for a snapshot.
+	HeldBack() bool
+	Incidents() []protocol.Incident
+	Metrics() prometheus.Gatherer
+	// Record reads the ledger, and never returns a damaged record.
+	Record(interval uint64) (*protocol.Record, error)
+	// Settled is the end of the local ledger. changed closes when it grows.
+	Settled() (latest uint64, changed <-chan struct{})
+	// Sync returns once the local ledger holds all that was settled when it
+	// was called. It fails without a majority.
+	Sync(ctx context.Context) (latest uint64, err error)
+	Amend(ctx context.Context, a *pool.Amendment) error
+	Open(interval uint64) error
+}
+
+// Config says what to serve, and to whom.
+type Config struct {
+	Replica Replica
+	ID      int // the replica's number
+
+	Token      string   // the replica's own, which allows everything
+	ReadTokens []string // these allow reading, and submitting amendments
+	PublicRead bool     // anyone may read, from anywhere
+
+	Console http.Handler // serves the paths that are not the API's; optional
+	Log     *slog.Logger // optional
+}
+
+// A Server is the API's handler. It counts on a gate.Port to bound the number
+// of requests, and gives all costly work to gate.Work.
+type Server struct {
+	config  Config
+	replica Replica
+	log     *slog.Logger
+	mux     *http.ServeMux
+	recent  cache
+	scrapes http.Handler
+
+	zippers semaphore
+}
+
+// A route is one operation of docs/openapi.yaml.
+type route struct {
+	pattern string
+	access  access
+	// always marks the few that a replica serves even while it is held back:
+	// they say how it is, and nothing about the ledger.
+	always bool
+	serve  handler
+}
+
+// A handler returns an error only if it has written nothing.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (s *Server) routes() []route {
+	return []route{
+		{"GET /v1/dispatch", readers, false, s.inForce},
+		{"GET /v1/intervals", readers, false, s.history},
+		{"GET /v1/intervals/{n}", readers, false, s.interval},
+		{"GET /v1/intervals/{n}/regions", readers, false, s.regions},
+		{"GET /v1/summaries", readers, false, s.summaries},
+		{"GET /v1/regions/{region}/excerpts", readers, false, s.excerpts},
+		{"GET /v1/regions/{region}/series", readers, false, s.series},
+		{"GET /v1/stream", readers, false, s.stream},
+		{"GET /v1/market/{table}", readers, false, s.market},
+		{"GET /v1/proofs", readers, false, s.proofs},
+		{"GET /v1/proofs/{digest}", readers, false, s.proof},
+		{"GET /v1/proofs/{digest}/contrast", readers, false, s.contrast},
+		{"GET /v1/proofs/{digest}/recipients", readers, false, s.recipients},
+		{"GET /v1/pool", readers, false, s.pool},
+		{"POST /v1/amendments", members, false, s.amend},
+		{"POST /v1/intervals/{n}/open", owner, false, s.open},
+		{"GET /v1/status", readers, true, s.status},
+		{"GET /v1/openapi.yaml", readers, true, s.openAPI},
+		{"GET /metrics", readers, true, s.metrics},
+		{"GET /readyz", anyone, false, s.ready},
+		{"GET /livez", anyone, true, s.live},
+	}
+}
+
+// New returns the API of a replica.
+func New(config Config) *Server {
+	s := &Server{
+		config: config, replica: config.Replica, log: config.Log, mux: http.NewServeMux(),
+		scrapes: gate.Metrics(config.Replica.Metrics), zippers: make(semaphore, gate.Workers()),
+	}
+	if s.log == nil {
+		s.log = slog.New(slog.DiscardHandler)
+	}
+	for _, r := range append(s.routes(), route{"/v1/", readers, true, noSuchPath}, route{"/", readers, true, s.console}) {
+		s.mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) {
+			if err := s.serve(r, w, req); err != nil {
+				s.fail(w, req, err)
+			}
+		})
+	}
+	return s
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	out := newResponse(w, req, s.zippers)
+	defer out.release()
+	s.mux.ServeHTTP(out, req)
+	out.finish()
+}
+
+func (s *Server) serve(r route, w http.ResponseWriter, req *http.Request) error {
+	if err := s.authorise(w, req, r.access); err != nil {
+		return err
+	}
+	if !r.always && s.replica.HeldBack() {
+		return errHeldBack
+	}
+	return r.serve(w, req)
+}
+
+func (s *Server) console(w http.ResponseWriter, req *http.Request) error {
+	if s.config.Console == nil {
+		return noSuchPath(w, req)
+	}
+	s.config.Console.ServeHTTP(w, req)
+	return nil
+}
+
+func noSuchPath(_ http.ResponseWriter, req *http.Request) error {
+	return &failure{http.StatusNotFound, "not_found", fmt.Sprintf("there is no %s %.80s; see /v1/openapi.yaml", req.Method, req.URL.Path)}
+}
+
+// A failure is an answer other than success. Programs go by its code.
+type failure struct {
+	status  int
+	Code    string `json:"code"`
+	Message string `json:"error"`
+}
+
+func (f *failure) Error() string { return f.Message }
+
+var (
+	errUnknown    = &failure{http.StatusNotFound, "unknown", "that interval is not settled yet"}
+	errHeldBack   = &failure{http.StatusServiceUnavailable, "held_back", "this replica has restarted and is catching up; ask another"}
+	errNoMajority = &failure{http.StatusServiceUnavailable, "no_majority", "this replica cannot reach a majority, so it cannot tell what is newest; ask another"}
+)
+
+func badRequest(format string, args ...any) error {
+	return &failure{http.StatusBadRequest, "bad_request", fmt.Sprintf(format, args...)}
+}
+
+func (s *Server) fail(w http.ResponseWriter, req *http.Request, err error) {
+	f, ok := errors.AsType[*failure](err)
+	if !ok {
+		// The cause may name files on this machine, so it goes only to the log.
+		if req.Context().Err() == nil {
+			s.log.Warn("a request failed", "path", req.URL.Path, "error", err)
+		}
+		f = &failure{http.StatusServiceUnavailable, "unavailable", "this replica cannot read that now; ask another"}
+	}
+	writeJSON(w, f.status, f)
+}
+
+func writeJSON(w http.ResponseWriter, status int, v any) error {
+	body, err := json.Marshal(v)
+	if err == nil {
+		writeBody(w, status, "application/json", body)
+	}
+	return err
+}
+
+// sync passes the read barrier. If that fails it returns the end of the local
+// ledger, which the caller must mark as unconfirmed or not use.
+func (s *Server) sync(ctx context.Context) (latest uint64, confirmed bool) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	_, err := s.replica.Sync(ctx)
+	latest, _ = s.replica.Settled()
+	return latest, err == nil
+}
+
+// reach returns how far the ledger goes, with the barrier only if it stops
+// short of the interval wanted.
+func (s *Server) reach(ctx context.Context, interval uint64) (latest uint64, confirmed bool) {
+	if latest, _ = s.replica.Settled(); latest >= interval {
+		return latest, true
+	}
+	latest, confirmed = s.sync(ctx)
+	return latest, confirmed || latest >= interval
+}
+
+// await waits, up to a limit, until the local ledger holds an interval.
+func (s *Server) await(ctx context.Context, interval uint64, limit time.Duration) bool {
+	timeout := time.After(limit)
+	defer gate.Idle(ctx)()
+	for {
+		latest, changed := s.replica.Settled()
+		if latest >= interval {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

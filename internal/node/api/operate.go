@@ -1,0 +1,126 @@
+package api
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"tieline.dev/tieline/docs"
+	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+// A status is how one replica is, by its own account and with no read barrier.
+type status struct {
+	Replica     int       `json:"replica"`
+	Pool        string    `json:"pool"`
+	Fingerprint pool.Hash `json:"fingerprint"`
+	Version     int       `json:"version"`
+	HeldBack    bool      `json:"held_back"`
+	Leader      int       `json:"leader"`
+	Turn        uint64    `json:"turn"`
+	Settled     uint64    `json:"settled"`
+	// LastKnown is what this replica's own ledger ends on. It is unconfirmed.
+	LastKnown *standing            `json:"last_known,omitempty"`
+	Snapshot  coordinator.Snapshot `json:"snapshot"`
+	// Verified is given only by a mirror.
+	Verified *Findings `json:"verified,omitempty"`
+}
+
+func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
+	p, snapshot := s.replica.Pool(), s.replica.Snapshot()
+	latest, _ := s.replica.Settled()
+	known, _ := s.standing(latest) // a damaged record must not hide the rest
+	return writeWork(w, req, func() ([]byte, error) {
+		return json.Marshal(status{
+			s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
+			snapshot.HeldBack, snapshot.Leader, snapshot.Turn, latest, known, snapshot, s.findings(),
+		})
+	})
+}
+
+func (s *Server) pool(w http.ResponseWriter, req *http.Request) error {
+	return writeWork(w, req, func() ([]byte, error) { return s.replica.Pool().Marshal(), nil })
+}
+
+// writeWork answers with JSON that is costly to make or to hold.
+func writeWork(w http.ResponseWriter, req *http.Request, work func() ([]byte, error)) error {
+	body, err := gate.Work(req.Context(), work)
+	if err == nil {
+		writeBody(w, http.StatusOK, "application/json", body)
+	}
+	return err
+}
+
+// amend needs no more than a member's token: the amendment's authority is the
+// consents that it carries.
+func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
+	if err := gate.Reserve(req.Context()); err != nil {
+		return err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxAmendmentBytes))
+	if err != nil {
+		return badRequest("the body cannot be read: %v", err)
+	}
+	a, err := gate.Work(req.Context(), func() (*pool.Amendment, error) {
+		a, err := document.ParseAmendment(body)
+		if err != nil {
+			return nil, badRequest("the body is not an amendment: %v", err)
+		}
+		if _, err := s.replica.Pool().Amend(a); err != nil {
+			return nil, &failure{http.StatusConflict, "rejected", err.Error()}
+		}
+		return a, nil
+	})
+	if err != nil {
+		return err
+	}
+	gate.Release(req.Context()) // it is genuine, and may have to wait for an interval to end
+	if err := s.replica.Amend(req.Context(), a); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"version": s.replica.Pool().Current().Version})
+}
+
+func (s *Server) open(w http.ResponseWriter, req *http.Request) error {
+	n, err := parseInterval("the path's n", req.PathValue("n"))
+	if err != nil {
+		return err
+	}
+	if !s.replica.Pool().Current().Settings.OnDemand() {
+		return &failure{http.StatusConflict, "rejected", "this pool opens its intervals by the clock"}
+	}
+	if err := s.replica.Open(n); err != nil {
+		return &failure{http.StatusConflict, "rejected", err.Error()}
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"interval": n})
+}
+
+func (s *Server) live(w http.ResponseWriter, _ *http.Request) error {
+	writeBody(w, http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
+	return nil
+}
+
+// ready succeeds if a read of the dispatch in force would.
+func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
+	latest, confirmed := s.sync(req.Context())
+	if !confirmed {
+		return errNoMajority
+	}
+	if _, err := s.standing(latest); err != nil {
+		return err
+	}
+	return s.live(w, req)
+}
+
+func (s *Server) metrics(w http.ResponseWriter, req *http.Request) error {
+	s.scrapes.ServeHTTP(w, req)
+	return nil
+}
+
+func (s *Server) openAPI(w http.ResponseWriter, _ *http.Request) error {
+	writeBody(w, http.StatusOK, "application/yaml", docs.OpenAPI)
+	return nil
+}

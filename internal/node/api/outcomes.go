@@ -1,0 +1,201 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/publish/market"
+)
+
+// settledParam reads the path's interval, waits for it if the request says to,
+// and fails unless the ledger then holds it.
+func (s *Server) settledParam(req *http.Request) (uint64, error) {
+	n, err := parseInterval("the path's n", req.PathValue("n"))
+	if err != nil {
+		return 0, err
+	}
+	wait, err := waitParam(req)
+	if err != nil {
+		return 0, err
+	}
+	if latest, _ := s.replica.Settled(); wait > 0 && latest < n {
+		s.await(req.Context(), n, wait)
+	}
+	switch latest, confirmed := s.reach(req.Context(), n); {
+	case !confirmed:
+		return 0, errNoMajority
+	case latest < n:
+		return 0, errUnknown
+	}
+	return n, nil
+}
+
+// interval serves a bare document, so that the body can be saved and verified
+// as it is. What is not signed goes in the headers.
+func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
+	n, err := s.settledParam(req)
+	if err != nil {
+		return err
+	}
+	o, err := s.outcome(req.Context(), n)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Tieline-State", string(market.StateAfter(&o.Outcome)))
+	w.Header().Set("Tieline-Rounds", strconv.Itoa(int(o.Rounds)))
+	w.Header().Set("Tieline-Elapsed-Ms", strconv.FormatInt(o.ElapsedMs, 10))
+	w.Header().Set("Tieline-Proofs", strconv.Itoa(len(o.Proofs)))
+	writeBody(w, http.StatusOK, "application/json", o.document)
+	return nil
+}
+
+// A standing says which dispatch holds after the newest settled interval.
+type standing struct {
+	Latest   uint64           `json:"latest"`
+	InForce  uint64           `json:"in_force"`
+	State    market.State     `json:"state"`
+	AgeMs    *int64           `json:"age_ms,omitempty"`   // since the dispatch's interval opened
+	Outdated *market.Outdated `json:"outdated,omitempty"` // in that dispatch
+
+	dispatch, refusal *settled
+	notes             notes // of the newest outcome
+}
+
+type notes struct {
+	Rounds    uint64 `json:"rounds,omitempty"`
+	ElapsedMs int64  `json:"elapsed_ms,omitempty"`
+}
+
+func (s *Server) standing(latest uint64) (*standing, error) {
+	st := &standing{State: market.None}
+	if latest == 0 {
+		return st, nil
+	}
+	o, err := s.cached(latest)
+	if err != nil {
+		return nil, err
+	}
+	st.Latest, st.State = o.Outcome.Last(), market.StateAfter(&o.Outcome)
+	st.notes = notes{o.Rounds, o.ElapsedMs}
+	if !o.Outcome.Saved() {
+		st.refusal = o
+	}
+	if st.InForce, _ = o.Outcome.InForce(); st.InForce > 0 {
+		if st.dispatch, err = s.cached(st.InForce); err != nil {
+			return nil, err
+		}
+		st.AgeMs = new(max(0, time.Now().UnixMilli()-st.dispatch.Outcome.Head.OpenedMs))
+		st.Outdated = new(market.OutdatedIn(&st.dispatch.Outcome))
+	}
+	return st, nil
+}
+
+// inForce serves the dispatch in force. Without a majority it still says what
+// it last knew, but as an error, which no program will take for an answer.
+func (s *Server) inForce(w http.ResponseWriter, req *http.Request) error {
+	have, err := intervalParam(req, "have")
+	if err != nil {
+		return err
+	}
+	latest, confirmed := s.sync(req.Context())
+	st, err := s.standing(latest)
+	if err != nil {
+		return err
+	}
+	if st.Latest == have {
+		st.dispatch, st.refusal = nil, nil
+	}
+	answer, status := struct {
+		notes
+		Confirmed bool `json:"confirmed"`
+		*failure
+		*standing
+	}{notes: st.notes, Confirmed: confirmed, standing: st}, http.StatusOK
+	if !confirmed {
+		answer.failure, status = errNoMajority, errNoMajority.status
+	}
+	head, err := json.Marshal(answer)
+	if err != nil {
+		return err
+	}
+	// The documents are spliced in, so that they are neither copied nor parsed.
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	w.Write(bytes.TrimSuffix(head, []byte("}")))
+	for _, part := range []struct {
+		key string
+		*settled
+	}{{"refusal", st.refusal}, {"dispatch", st.dispatch}} {
+		if part.settled != nil {
+			fmt.Fprintf(w, ",%q:", part.key)
+			w.Write(part.document)
+		}
+	}
+	fmt.Fprint(w, "}")
+	return nil
+}
+
+// history serves a page of documents, one at a time from the ledger.
+func (s *Server) history(w http.ResponseWriter, req *http.Request) error {
+	r, err := s.spanParams(req, 1)
+	if err != nil {
+		return err
+	} else if !r.confirmed {
+		return errNoMajority
+	}
+	w.Header().Set("Content-Type", "application/json")
+	opening, next, size := `{"outcomes":[`, r.from, 0
+	for count := 0; next <= r.to && count < maxOutcomes && size < maxPageBytes; count++ {
+		o, err := s.outcome(req.Context(), next)
+		if err != nil && count == 0 {
+			return err
+		} else if err != nil {
+			break // the next page starts here, and reports it
+		}
+		fmt.Fprint(w, opening)
+		if _, err := w.Write(o.document); err != nil {
+			s.abort(req, err)
+		}
+		opening, next, size = ",\n", o.Outcome.Last()+1, size+len(o.document)
+	}
+	if size == 0 {
+		fmt.Fprint(w, opening)
+	}
+	fmt.Fprintf(w, `],"next":%d,"more":%t}`, next, next <= r.to)
+	return nil
+}
+
+func (s *Server) market(w http.ResponseWriter, req *http.Request) error {
+	table, err := market.Lookup(req.PathValue("table"))
+	if err != nil {
+		return &failure{http.StatusNotFound, "not_found", err.Error()}
+	}
+	r, err := s.spanParams(req, 1)
+	if err != nil {
+		return err
+	} else if !r.confirmed {
+		return errNoMajority
+	} else if err := r.bounded(); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%d-%d.csv"`, table.Name, r.from, r.to))
+	out := market.CSV(w, table)
+	err = table.Walk(s.replica.Pool(), r.from, r.to, func(n uint64) (*protocol.Outcome, error) {
+		record, err := s.record(req.Context(), n)
+		if err != nil {
+			return nil, err
+		}
+		return &record.Outcome, nil
+	}, out.Row)
+	if err != nil {
+		s.abort(req, err)
+	}
+	out.Flush()
+	return nil
+}

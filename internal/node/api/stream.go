@@ -1,0 +1,76 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+const eventStream = "text/event-stream"
+
+// stream sends every outcome in order as a server-sent event. An event's ID is
+// its last interval, so a client can resume at any replica with no gap.
+func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
+	view := req.URL.Query().Get("view")
+	if view != "" && view != "full" && view != "summary" {
+		return badRequest("view must be full or summary")
+	}
+	next, err := s.streamStart(req)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", eventStream)
+	fmt.Fprint(w, "retry: 1000\n\n")
+	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.HeldBack() {
+		if s.await(req.Context(), next, keepAlive) {
+			if next, err = s.sendEvent(w, req, next, view == "summary"); err != nil {
+				s.abort(req, err)
+			}
+		} else if _, confirmed := s.sync(req.Context()); confirmed {
+			fmt.Fprint(w, ": nothing new\n\n")
+		} else {
+			break // silence would now be a claim that this replica cannot make
+		}
+	}
+	return nil
+}
+
+func (s *Server) streamStart(req *http.Request) (uint64, error) {
+	if id := req.Header.Get("Last-Event-ID"); id != "" {
+		last, err := parseInterval("Last-Event-ID", id)
+		return last + 1, err
+	}
+	if from, err := intervalParam(req, "from"); err != nil || from > 0 {
+		return from, err
+	}
+	latest, confirmed := s.sync(req.Context())
+	if !confirmed {
+		return 0, errNoMajority
+	}
+	return latest + 1, nil
+}
+
+func (s *Server) sendEvent(w http.ResponseWriter, req *http.Request, interval uint64, brief bool) (next uint64, err error) {
+	defer gate.Release(req.Context()) // a stream may now be idle for minutes
+	o, err := s.outcome(req.Context(), interval)
+	if err != nil {
+		return 0, err
+	}
+	kind, data := document.KindDispatch, o.document
+	if !o.Outcome.Saved() {
+		kind = document.KindRefusal
+	}
+	if brief {
+		kind = "summary"
+		if data, err = json.Marshal(s.summarise(o.Record)); err != nil {
+			return 0, err
+		}
+	}
+	fmt.Fprintf(w, "id: %d\nevent: %s\ndata: ", o.Outcome.Last(), kind)
+	w.Write(data)
+	_, err = fmt.Fprint(w, "\n\n")
+	return o.Outcome.Last() + 1, err
+}

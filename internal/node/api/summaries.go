@@ -1,0 +1,131 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/market"
+)
+
+// A summary is an outcome at a glance. It carries no signature.
+type summary struct {
+	Interval    uint64           `json:"interval"`
+	First       uint64           `json:"first_interval"`
+	Status      string           `json:"status"`
+	State       market.State     `json:"state"`
+	InForce     uint64           `json:"in_force"`
+	Digest      pool.Hash        `json:"digest"`
+	Reason      string           `json:"reason,omitempty"`
+	OpenedMs    int64            `json:"opened_ms,omitempty"`
+	Absent      []int            `json:"absent"`
+	Outdated    *market.Outdated `json:"outdated,omitempty"`
+	Totals      *market.Totals   `json:"totals,omitempty"`
+	PenaltyPerH float64          `json:"penalty"`
+	Rounds      uint64           `json:"rounds"`
+	ElapsedMs   int64            `json:"elapsed_ms"`
+	Proofs      []proofNote      `json:"proofs"`
+}
+
+func (s *Server) summarise(r *protocol.Record) summary {
+	o := &r.Outcome
+	sum := summary{
+		Status: "refused", State: market.StateAfter(o), Digest: o.Digest(), Absent: []int{},
+		Rounds: r.Rounds, ElapsedMs: r.ElapsedMs, Proofs: []proofNote{},
+	}
+	sum.First, sum.Interval = o.Span()
+	sum.InForce, _ = o.InForce()
+	if o.Saved() {
+		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(market.Sum(o.Parts...))
+		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(market.OutdatedIn(o))
+		sum.PenaltyPerH = protocol.PenaltyPerH(protocol.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
+	} else {
+		sum.Reason = s.replica.Pool().Current().WithNames(o.Refusal.Reason)
+	}
+	for _, in := range s.filedWith(r) {
+		sum.Proofs = append(sum.Proofs, noteOf(in))
+	}
+	return sum
+}
+
+// eachRecord visits the records that cover a span, in order, while visit says to.
+func (s *Server) eachRecord(ctx context.Context, r span, visit func(*protocol.Record) bool) error {
+	if err := r.bounded(); err != nil {
+		return err
+	}
+	for next := r.from; next <= r.to; {
+		record, err := s.record(ctx, next)
+		if err != nil || !visit(record) {
+			return err
+		}
+		next = record.Outcome.Last() + 1
+	}
+	return nil
+}
+
+// summaries is for people to look at, so it answers without a majority too.
+func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
+	count, err := intervalParam(req, "count")
+	if err != nil {
+		return badRequest("count must be a number from 1")
+	}
+	r, err := s.spanParams(req, cmp.Or(count, defaultSummaries))
+	if err != nil {
+		return err
+	}
+	list := []summary{}
+	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool {
+		list = append(list, s.summarise(record))
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"confirmed": r.confirmed, "summaries": list})
+}
+
+type regionSummary struct {
+	Region  int    `json:"region"`
+	Absent  bool   `json:"absent"`
+	Covered uint64 `json:"covered"`
+	Inputs  uint64 `json:"inputs"`
+	market.Totals
+	Binding    []binding            `json:"binding"`
+	Violations []protocol.Violation `json:"violations"`
+}
+
+type binding struct {
+	Branch      int     `json:"branch"`
+	ShadowPrice float64 `json:"shadow_price"`
+}
+
+// regions sums up, region by region, the dispatch in force after an interval.
+func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
+	n, err := s.settledParam(req)
+	if err != nil {
+		return err
+	}
+	record, err := s.record(req.Context(), n)
+	if err != nil {
+		return err
+	}
+	sum := s.summarise(record)
+	if !record.Outcome.Saved() && sum.InForce > 0 {
+		if record, err = s.record(req.Context(), sum.InForce); err != nil {
+			return err
+		}
+	}
+	list, prices := []regionSummary{}, record.Outcome.Penalties(s.replica.Pool())
+	for _, part := range record.Outcome.Parts {
+		region := regionSummary{
+			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs, market.Sum(part), []binding{}, protocol.Violations(prices, part),
+		}
+		for _, c := range part.Outputs.Constraints {
+			region.Binding = append(region.Binding, binding{c.Branch, c.Shadow})
+		}
+		list = append(list, region)
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": list})
+}

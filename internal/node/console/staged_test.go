@@ -1,0 +1,238 @@
+package console
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+const (
+	stagedRegions = 12
+	token         = "a-token"
+	hostile       = `<img src=x onerror=alert(1)><b id=injected>`
+)
+
+// A stage is the real API over a history that the test writes. Its clock is far
+// from the browser's, its requests all need a token, and its members' names and
+// addresses are hostile.
+type stage struct {
+	*apitest.Replica
+	pool   *pooltest.Pool
+	server *httptest.Server
+	url    string
+	// stall, while it is locked, keeps every answer back but the pages and the status.
+	stall sync.RWMutex
+	nowMs atomic.Int64
+}
+
+func (s *stage) Snapshot() coordinator.Snapshot {
+	latest, _ := s.Settled()
+	return coordinator.Snapshot{
+		Replica: 1, HeldBack: s.Replica.Snapshot().HeldBack, Leader: 1, Settled: latest, Interval: latest + 1,
+		Peers: []coordinator.Peer{{Replica: 2, Up: true, Settled: latest}, {Replica: 3}},
+		Phase: coordinator.Optimising, Opened: time.UnixMilli(s.nowMs.Load()), Round: 3,
+		Progress: []coordinator.Progress{{Round: 2, MismatchMW: 800}, {Round: 3, MismatchMW: 12.5}}, LastProgress: []coordinator.Progress{},
+		Late: []int{5}, Absent: []int{8, 9, 11}, Disconnected: []int{}, Barred: []pool.Party{pool.Agent(2)},
+		Turn: 4, LeftOut: []coordinator.LeftOut{{Region: 8, Reason: "it is silent"}, {Region: 9, Reason: "it is silent"}, {Region: 11, Reason: hostile}},
+	}
+}
+
+func newStage(t *testing.T) *stage {
+	s := &stage{pool: pooltest.New(stagedRegions, 5)}
+	s.Replica = apitest.NewReplica(s.pool)
+	s.show(1)
+	served := api.New(api.Config{Replica: s, ID: 1, Token: token, Console: Handler()})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		w.Header().Set("Date", time.UnixMilli(s.nowMs.Load()).UTC().Format(http.TimeFormat))
+		req.Header.Set("Forwarded", "for=192.0.2.1")
+		if strings.HasPrefix(req.URL.Path, "/v1/") && req.URL.Path != "/v1/status" {
+			s.stall.RLock()
+			defer s.stall.RUnlock()
+		}
+		if req.URL.Path != "/v1/pool" {
+			served.ServeHTTP(w, req)
+			return
+		}
+		w.Write(bytes.ReplaceAll(s.Pool().Marshal(), []byte(`{"party":`), fmt.Appendf(nil, `{"name":%q,"api":"javascript:alert(1)","party":`, hostile)))
+	}))
+	t.Cleanup(server.Close)
+	s.server = server
+	s.url = strings.Replace(server.URL, "://", "://reader:"+token+"@", 1)
+	return s
+}
+
+// show publishes the history, ten seconds into an interval.
+func (s *stage) show(interval uint64) {
+	s.nowMs.Store(s.pool.Pool.Current().Settings.Opening(interval).Add(10 * time.Second).UnixMilli())
+	s.Show(s.pool)
+}
+
+func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	b.open(s.url)
+	b.shows("#caveat", "Unverified", "replica 1’s word", "tieline console --pool pool.json")
+	b.shows("#standing", "None yet")
+	b.shows("#running", "round 3", "12.50 MW")
+	b.shows("#attendance", "1 barred2", "1 late5", "3 absent8–911", "8–9Left out: it is silent", "7 of 12")
+	b.shows("#replicas", "2 of 3 up", "turn 4", "Not heard")
+
+	s.pool.Save()
+	s.show(1)
+	b.shows("#standing", "Interval 1Fresh", "Age10 s")
+	s.pool.Save(4, 7)
+	s.show(2)
+	b.shows("#standing", "Interval 2Partial", "2 regions absent")
+	s.pool.Refuse(3, "no feasible dispatch")
+	s.show(5)
+	b.shows("#standing", "Interval 2Carried over", "Interval 3–5 was refused: no feasible dispatch", "Age15 min")
+	s.pool.Save()
+	s.show(6)
+	b.shows("#standing", "Interval 6Fresh")
+
+	s.Change(func(s *apitest.State) { s.Alone = true })
+	b.shows("#banner", "cannot confirm")
+	b.shows("#standing", "Interval 6Unconfirmed")
+	s.Change(func(s *apitest.State) { s.Alone, s.HeldBack = false, true })
+	b.shows("#banner", "held back")
+	b.counts(pricedCells, stagedRegions)
+	b.do(chromedp.Reload())
+	b.shows("#standing", "Interval 6Unconfirmed", "Last known: fresh")
+
+	s.Change(func(s *apitest.State) { s.HeldBack = false })
+	b.counts("#banner *", 0)
+	s.show(8)
+	b.shows("#standing", "Interval 6Overdue")
+	s.server.Close()
+	b.shows("#banner", "Replica 1 does not answer", "last known state")
+}
+
+func TestNeitherALoadingPageNorStaleInputsLookFresh(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save()
+	s.pool.Save()
+	s.pool.SaveAltered(func(parts []protocol.Part) { parts[2].Inputs = 1 })
+	s.show(3)
+
+	// Until it knows, the page claims nothing.
+	s.stall.Lock()
+	answer := sync.OnceFunc(s.stall.Unlock)
+	defer answer()
+	b.open(s.url + "/#/incidents")
+	b.shows("#source", "replica 1")
+	b.shows("main", "Loading…")
+	b.click("a.brand")
+	b.shows("#recent", "Loading…")
+	b.shows("#binding", "Loading…")
+	b.shows(".map", "Loading…")
+	answer()
+
+	b.shows("#standing", "Interval 3Stale inputs", "1 region on stale inputs (", " MW, up to 2 intervals)")
+	b.click(`#standing a[href="#/intervals/3"]`)
+	b.shows("main", "Inputs of interval 1")
+}
+
+func TestScarcityIsOnEveryPageUntilItEnds(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.SetMarket(pooltest.Market)
+	s.pool.SaveScarce()
+	s.pool.Refuse(1, "late")
+	s.show(2)
+	b.open(s.url)
+	b.shows("#banner", "Shortage of 8.10 MW at $5,000/MWh in Region 1 · "+hostile+" (Bus 49).",
+		"Surplus of 0.25 MW at $1,000/MWh in Region 2", "Overload of 3.06 MW at $7,000/MWh in Region 3")
+	b.shows("#binding", "penalty $62,170/h", "ShortageRegion 1 · "+hostile+" · Bus 498.10$5,000")
+	b.counts(`[data-layer="violations"] .violated`, 3)
+	b.do(chromedp.SendKeys(chromedp.CSS(".map input[type=search]"), "3"))
+	b.shows(".card", "Overload3.06 MW at $7,000")
+	b.click("#banner a")
+	b.shows("#violations tr", "Surplus", "Bus 50", "Region 2", "0.25$1,000$250")
+	if csv := b.download(`a[href^="v1/market/violations"]`); !strings.Contains(csv, "shortage,49,,8.1,5000,40500,1,") {
+		t.Errorf("the download is %s", csv)
+	}
+	s.pool.Save()
+	s.show(3)
+	b.counts("#banner *", 0)
+
+	// The scarce dispatch stayed in force through the refusal, so both intervals are marked.
+	b.open(s.url + "/#/history?region=1")
+	b.shows("#span", "3 intervals", "Violations2")
+	b.counts(".plot .band.violated", 4)
+}
+
+func TestHostileTextIsOnlyEverText(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save()
+	s.pool.Refuse(1, hostile+"\u202e")
+	s.show(2)
+	harmless := func() { b.Helper(); b.counts(`#injected, main img, a[href^="javascript"]`, 0) }
+
+	b.open(s.url)
+	b.shows("#standing", hostile+"\ufffd")
+	b.shows("#replicas", hostile)
+	b.shows("#attendance", hostile)
+	b.do(chromedp.SendKeys(chromedp.CSS(".map input[type=search]"), "9"))
+	b.shows(".card", "Region 9", hostile, "Mean price")
+	harmless()
+
+	b.click(`nav a[href="#/intervals"]`)
+	b.shows("tbody tr", "Refused", hostile)
+	harmless()
+	b.click(`tbody a[href="#/intervals/2"]`)
+	b.shows(".strip", "Interval 1 holds", hostile)
+	b.shows("tbody tr", "Region 12", hostile)
+	harmless()
+}
+
+func TestEveryKindOfProofHasAPage(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save()
+	s.show(1)
+	b.open(s.url)
+	for i, proof := range []*protocol.Proof{s.pool.Equivocation(), s.pool.Miscomputation(), s.pool.Forgery(), s.pool.DoubleReport()} {
+		s.Change(func(s *apitest.State) { s.Incidents = append(s.Incidents, protocol.Incident{Proof: proof}) })
+		s.pool.Save()
+		s.show(uint64(i + 2))
+		b.click(`nav a[href="#/incidents"]`)
+		b.click(fmt.Sprintf(`a[href="#/incidents/%s"]`, proof.Digest()))
+		b.shows(".strip", proof.Accused().String()+"Barred")
+		b.shows(".contrast .differs mark")
+	}
+}
+
+func TestMapLosesNoRegionWhateverTheTies(t *testing.T) {
+	b := newBrowser(t)
+	server := httptest.NewServer(Handler())
+	defer server.Close()
+	b.open(server.URL)
+	for _, grid := range []struct {
+		regions int
+		tiedTo  string // the earlier regions that region i has ties to
+	}{
+		{1, "[]"}, {2, "[0]"}, {30, "[]"}, {60, "[i - 1]"}, {300, "[0]"},
+		{50, "[...Array(i).keys()]"}, {4000, "[i - 80, i % 80 ? i - 1 : -1]"},
+	} {
+		drawn := evaluate[int](b, `import('/map/atlas.js').then(({atlas}) => {
+			const regions = Array.from({length: %d}, (_, i) => ({buses: i %% 7 ? 1 : 900}));
+			const links = regions.flatMap((_, i) => %s.filter((a) => a >= 0 && a < i).map((a) => ({a, b: i, ties: 1})));
+			return atlas({regions, links}).cells.filter((c) => c.path && !c.path.includes('NaN') && c.x > 0 && c.y > 0).length;
+		})`, grid.regions, grid.tiedTo)
+		if drawn != grid.regions {
+			t.Errorf("of %d regions tied to %s, the map has %d", grid.regions, grid.tiedTo, drawn)
+		}
+	}
+}

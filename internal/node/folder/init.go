@@ -1,0 +1,224 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// Where a whole pool's ports begin, and how many of them the replicas take.
+const (
+	DefaultPort       = 7100
+	PortsBeforeAgents = 20
+)
+
+// partiesAtOnce are set up side by side, so that the disk can merge their syncs.
+const partiesAtOnce = 32
+
+// InitOptions describe a whole pool on one machine.
+type InitOptions struct {
+	Name     string
+	Regions  []*grid.Region
+	Replicas int
+	Settings pool.Settings
+	// Schedule, if not nil, is dealt out to the regions' inputs folders.
+	Schedule *workload.Schedule
+	// Addresses gives a replica's host:port for links, as it listens and as
+	// the roster lists it, and that of its API. The default is Loopback's.
+	Addresses func(replica int) (listen, public, api string)
+	// AgentAPI gives the host:port of a region's operator API. A process that
+	// serves several regions listens where its first one says.
+	AgentAPI func(region int) string
+	// ReplicaMbitS is the rate of each replica's line, or 0 if that is not known.
+	ReplicaMbitS float64
+	// AgentMbitS is the same for each agent's.
+	AgentMbitS float64
+}
+
+// Loopback sets o's addresses: from port on, ten for the replicas' APIs, ten
+// for their links, and one for each agent.
+func (o *InitOptions) Loopback(port int) {
+	at := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", port+offset) }
+	position := map[int]int{}
+	for i, r := range o.Regions {
+		position[r.ID] = i
+	}
+	o.Addresses = func(n int) (listen, public, api string) { return at(10 + n), at(10 + n), at(n) }
+	o.AgentAPI = func(region int) string { return at(PortsBeforeAgents + 1 + position[region]) }
+}
+
+// Init founds a pool whose parties all live in dir, which must be new or empty.
+// Whoever runs it holds every key, so it is for trials and tests.
+func Init(dir string, o InitOptions) (*pool.Pool, error) {
+	parties, members, err := o.parties(dir)
+	if err != nil {
+		return nil, err
+	}
+	p, err := Assemble(o.Name, o.Settings, members)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeNew(dir, 0o755); err != nil {
+		return nil, err
+	}
+	err = parallel.Each(len(parties), partiesAtOnce, func(i int) error {
+		parties[i].Config.Fingerprint = p.Fingerprint()
+		if err := parties[i].create(o.Schedule); err != nil || !parties[i].Config.Party.IsReplica() {
+			return err
+		}
+		return parties[i].found()
+	})
+	if err != nil {
+		return nil, err
+	}
+	// pool.json comes last, so that a folder that has one is whole.
+	return p, SavePool(filepath.Join(dir, PoolFile), p)
+}
+
+func (o InitOptions) parties(dir string) ([]*Party, []*pool.Member, error) {
+	if o.Replicas < 1 || o.Replicas > pool.MaxReplicas {
+		return nil, nil, errors.New("a pool needs an odd number of replicas (3 or 5)")
+	}
+	defaults := o
+	defaults.Loopback(DefaultPort)
+	if o.Addresses == nil {
+		o.Addresses = defaults.Addresses
+	}
+	if o.AgentAPI == nil {
+		o.AgentAPI = defaults.AgentAPI
+	}
+	var parties []*Party
+	var members []*pool.Member
+	for n := 1; n <= o.Replicas; n++ {
+		listen, public, api := o.Addresses(n)
+		parties = append(parties, &Party{Config: Config{Party: pool.Replica(n), Listen: listen, API: api, UplinkMbitS: o.ReplicaMbitS}})
+		members = append(members, &pool.Member{Party: pool.Replica(n), Address: public, API: "http://" + api})
+	}
+	for _, r := range o.Regions {
+		parties = append(parties, &Party{Config: Config{Party: pool.Agent(r.ID), API: o.AgentAPI(r.ID), UplinkMbitS: o.AgentMbitS}, Region: r})
+		members = append(members, &pool.Member{Party: pool.Agent(r.ID), Territory: pool.TerritoryOf(r), Names: r.PublicNames()})
+	}
+	return parties, members, parallel.Each(len(parties), partiesAtOnce, func(i int) error {
+		secret, err := pool.NewSecret(rand.Reader)
+		if err != nil {
+			return err
+		}
+		p := parties[i]
+		p.Dir, p.Config.Pool, p.Keys = Dir(dir, p.Config.Party), filepath.Join("..", PoolFile), pool.Keyring{secret}
+		members[i] = pool.Enrol(o.Name, *members[i], secret)
+		return nil
+	})
+}
+
+// Assemble makes a new pool from enrolments, and checks them all.
+func Assemble(name string, settings pool.Settings, members []*pool.Member) (*pool.Pool, error) {
+	f := pool.Founding{Name: name, Settings: settings, Members: members}
+	rand.Read(f.Salt[:])
+	return pool.Found(f)
+}
+
+// create writes a new party's folder, with a fresh token.
+func (p *Party) create(schedule *workload.Schedule) error {
+	if err := makeNew(p.Dir, privateDir); err != nil {
+		return err
+	}
+	p.Token = rand.Text()
+	if p.Region != nil {
+		if err := os.Mkdir(p.InputsDir(), privateDir); err != nil {
+			return err
+		}
+		if err := writeJSON(p.Path(RegionFile), p.Region, private); err != nil {
+			return err
+		}
+		if schedule != nil {
+			if err := ownSchedule(schedule, p.Region).Write(p.InputsDir()); err != nil {
+				return err
+			}
+		}
+	}
+	return cmp.Or(p.SaveKeys(), writeFile(p.Path(TokenFile), []byte(p.Token+"\n"), private), p.SaveConfig())
+}
+
+// Dir is where a party lives in a whole-pool folder.
+func Dir(poolDir string, party pool.Party) string { return filepath.Join(poolDir, party.String()) }
+
+// OpenPool reads the pool.json of a whole-pool folder.
+func OpenPool(dir string) (*pool.Pool, error) {
+	var config Config
+	if err := readJSON(filepath.Join(Dir(dir, pool.Replica(1)), ConfigFile), &config); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not hold a whole pool: make one with 'tieline pool init %s'", dir, dir)
+	} else if err != nil {
+		return nil, err
+	}
+	return ReadPool(filepath.Join(dir, PoolFile), config.Fingerprint)
+}
+
+// Readmit gives parties of a whole-pool folder new keys, with the consent of
+// every agent, and rewrites pool.json. A running pool must still be sent the
+// amendment.
+func Readmit(dir string, parties ...pool.Party) (*pool.Amendment, error) {
+	p, err := OpenPool(dir)
+	if err != nil {
+		return nil, err
+	}
+	now := p.Current()
+	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Reason: "readmission with new keys"}
+	for _, party := range slices.Compact(slices.SortedFunc(slices.Values(parties), pool.Party.Compare)) {
+		m := now.Member(party)
+		if m == nil {
+			return nil, fmt.Errorf("%s is not in the pool", party)
+		}
+		secret, err := (&Party{Dir: Dir(dir, party)}).NewKeys()
+		if err != nil {
+			return nil, err
+		}
+		a.Enrol = append(a.Enrol, pool.Enrol(p.Founding.Name, *m, secret))
+	}
+	if a.Consents, err = everyConsent(dir, now, a.Digest()); err != nil {
+		return nil, err
+	}
+	if p, err = p.Amend(a); err != nil {
+		return nil, err
+	}
+	return a, SavePool(filepath.Join(dir, PoolFile), p)
+}
+
+func everyConsent(dir string, r *pool.Roster, digest pool.Hash) ([]pool.Consent, error) {
+	consents := make([]pool.Consent, len(r.Agents))
+	return consents, parallel.Each(len(r.Agents), partiesAtOnce, func(i int) error {
+		party := r.Agents[i].Party
+		agent := &Party{Dir: Dir(dir, party)}
+		if err := agent.loadKeys(); err != nil {
+			return err
+		}
+		secret := agent.Keys.For(r, party)
+		if secret == nil {
+			return fmt.Errorf("%s lacks the key that the pool lists for %s", agent.Path(KeysFile), party)
+		}
+		consents[i] = pool.Consent{Region: party.ID, Signature: secret.Sign(digest)}
+		return nil
+	})
+}
+
+// ownSchedule is a region's part of a schedule, with a row for each of the whole's
+// intervals. Where nothing changes in the region it restates one load, so that its
+// agent neither waits for inputs nor publishes them as stale.
+func ownSchedule(whole *workload.Schedule, r *grid.Region) *workload.Schedule {
+	own := whole.Only(r)
+	for _, n := range whole.Intervals() {
+		if own.LastThrough(n) < n {
+			unchanged := append(own.Inputs(r, n).Loads, grid.Load{Bus: r.Buses[0].ID, MW: r.Buses[0].LoadMW})
+			own.Add(n, grid.Inputs{Loads: unchanged[:1]})
+		}
+	}
+	return own
+}

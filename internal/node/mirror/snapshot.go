@@ -1,0 +1,108 @@
+package mirror
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A word is one replica's account of the running interval. Nothing signs it.
+type word struct {
+	from     *replica // nil while no replica gives one
+	snapshot coordinator.Snapshot
+
+	next   int // the place of the replica to ask, which moves on when that one fails
+	asking bool
+	asked  time.Time
+}
+
+// Snapshot returns the last account that the mirror was given, and asks for the
+// next. Whatever in it can be known from signed documents is taken from those.
+func (m *Mirror) Snapshot() coordinator.Snapshot {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.askForWord()
+	s := m.word.snapshot
+	s.Version, s.Settled, s.Barred, s.HeldBack = m.pool.Current().Version, m.settled(), m.barred(), false
+	if s.InForce = 0; m.inForce != nil {
+		s.InForce = m.inForce.Outcome.Last()
+	}
+	if m.word.from == nil {
+		s.Interval, s.Phase = s.Settled+1, coordinator.Idle
+	}
+	s.Peers, s.Progress, s.LastProgress, s.LeftOut = list(s.Peers), list(s.Progress), list(s.LastProgress), list(s.LeftOut)
+	s.Late, s.Absent, s.Disconnected = list(s.Late), list(s.Absent), list(s.Disconnected)
+	s.Clocks = list(s.Clocks)
+	return s
+}
+
+// list is never nil, so that it is written as [].
+func list[T any](items []T) []T { return append([]T{}, items...) }
+
+func (m *Mirror) askForWord() {
+	w := &m.word
+	if w.asking || time.Since(w.asked) < snapshotEvery {
+		return
+	}
+	r := m.speaker()
+	if r != w.from {
+		w.from, w.snapshot = nil, coordinator.Snapshot{}
+	}
+	if r == nil {
+		return
+	}
+	w.asking = true
+	c, roster := m.client, m.pool.Current()
+	go func() {
+		status := r.source.Status(m.ctx)
+		if status.Version > c.Version() && r.source.Refresh(m.ctx) == nil {
+			_ = m.follow(c) // if this fails, so will the first read that needs the amendments
+		}
+		snapshot, err := readSnapshot(status.Raw, roster)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		w.asking, w.asked, w.from, w.snapshot = false, time.Now(), r, snapshot
+		if w.snapshot.Replica = r.number; err != nil {
+			w.from, w.next = nil, w.next+1
+		}
+	}()
+}
+
+// speaker chooses whose word to show: a replica that has never been caught out,
+// if there is one, and otherwise any that is answering rightly now.
+func (m *Mirror) speaker() *replica {
+	barred := m.barred()
+	for _, spotless := range []bool{true, false} {
+		for i := range m.replicas {
+			place := (m.word.next + i) % len(m.replicas)
+			r := m.replicas[place]
+			answers := r.view.State == api.Vouching || r.view.State == api.NoMajority
+			if answers && (r.view.Wrong == nil || !spotless) && !slices.Contains(barred, pool.Replica(r.number)) {
+				m.word.next = place
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// readSnapshot turns away an account that is too long to be true, or to draw.
+func readSnapshot(status []byte, r *pool.Roster) (none coordinator.Snapshot, err error) {
+	const bytesEach = 512 // for each region, and each round of two intervals
+	if len(status) > bytesEach*(len(r.Agents)+2*protocol.MaxRounds) {
+		return none, errors.New("its status is too long")
+	}
+	var claim struct {
+		Snapshot coordinator.Snapshot `json:"snapshot"`
+	}
+	if err := json.Unmarshal(status, &claim); err != nil {
+		return none, err
+	}
+	return claim.Snapshot, nil
+}

@@ -1,0 +1,113 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// A Client talks to one region's agent. Every call may safely be repeated.
+type Client struct {
+	URL    string // of the agent's process, such as http://127.0.0.1:7300
+	Region int
+	Token  string
+	HTTP   *http.Client // nil means http.DefaultClient
+}
+
+// An Error is an answer from the agent that is not a success.
+type Error struct {
+	Status  int
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is matches ErrInvalid, ErrOpened, ErrGap and ErrTooMany.
+func (e *Error) Is(target error) bool {
+	for reason, status := range statuses {
+		if reason == target {
+			return status == e.Status
+		}
+	}
+	return false
+}
+
+// PutInputs gives the agent changes that hold from an interval on. Each list that is not nil
+// replaces the one given for that interval before.
+func (c *Client) PutInputs(ctx context.Context, interval uint64, changes grid.Inputs) error {
+	return c.PutInputsAfter(ctx, interval, 0, changes)
+}
+
+// PutInputsAfter is PutInputs for changes that build on those of an earlier
+// interval. It fails with ErrGap if the agent has lost those.
+func (c *Client) PutInputsAfter(ctx context.Context, interval, after uint64, changes grid.Inputs) error {
+	body, err := json.Marshal(changes)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	_, err = c.do(ctx, http.MethodPut, fmt.Sprintf("/v1/regions/%d/inputs/%d?after=%d", c.Region, interval, after), body)
+	return err
+}
+
+// Inputs reads an interval's inputs back.
+func (c *Client) Inputs(ctx context.Context, interval uint64) (*IntervalInputs, error) {
+	return get[IntervalInputs](ctx, c, fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval))
+}
+
+// DeleteInputs takes back one list of an interval's inputs or, with no name, all of them.
+func (c *Client) DeleteInputs(ctx context.Context, interval uint64, list string) error {
+	_, err := c.do(ctx, http.MethodDelete, path.Join(fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval), list), nil)
+	return err
+}
+
+// Dispatch asks what holds for the region now.
+func (c *Client) Dispatch(ctx context.Context) (*Dispatch, error) {
+	return get[Dispatch](ctx, c, fmt.Sprintf("/v1/regions/%d/dispatch", c.Region))
+}
+
+func get[T any](ctx context.Context, c *Client, path string) (*T, error) {
+	body, err := c.do(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	answer := new(T)
+	if err := json.Unmarshal(body, answer); err != nil {
+		return nil, fmt.Errorf("%s is not an agent's API: %w", c.URL, err)
+	}
+	return answer, nil
+}
+
+// Ready returns nil if every agent of the process can take part in an interval.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := c.do(ctx, http.MethodGet, "/readyz", nil)
+	return err
+}
+
+func (c *Client) do(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxInputBytes))
+	if err != nil || response.StatusCode < http.StatusMultipleChoices {
+		return answer, err
+	}
+	var f failure
+	_ = json.Unmarshal(answer, &f) // a proxy's answer has only its status
+	return nil, &Error{response.StatusCode, cmp.Or(f.Error, response.Status)}
+}

@@ -1,0 +1,177 @@
+package operator
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// State is where an agent stands, as far as its disk has it too.
+type State struct {
+	agent.Status
+	Links       int // to replicas
+	Majority    int
+	DiskProblem string // why its last write failed, until one succeeds
+
+	Roster    *pool.Roster   // for its names
+	Penalties grid.Penalties // of the dispatch in force
+	Replicas  []Link
+	Previous  *protocol.Notice // of the dispatch that was in force before, or nil
+	Data      *grid.Region     // that the region's part was computed from, or nil
+	News      <-chan struct{}  // closed when there is a new outcome, or Rejoined changes
+}
+
+// Ready reports whether the agent can take part in an interval.
+func (s *State) Ready() bool { return s.Rejoined && s.Links >= s.Majority }
+
+// Dispatch is an agent's answer to "what holds for my region now?". It needs
+// no replica, so it says how far it can be trusted to be the newest.
+type Dispatch struct {
+	Region int `json:"region"`
+	// CaughtUp is false from a start until a majority of replicas has shown that
+	// the agent has missed nothing. Until then its disk may be old: InForce was
+	// truly saved, but a newer dispatch may have replaced it.
+	CaughtUp bool `json:"caught_up"`
+	// Connected says whether it has links to a majority of replicas now.
+	Connected bool `json:"connected"`
+
+	InForce *InForce `json:"in_force"` // nil if the agent knows of no dispatch
+	Latest  *Outcome `json:"latest"`   // nil if it knows of no outcome
+
+	Open        uint64      `json:"open_interval,omitempty"` // the one that it is working on
+	Round       uint64      `json:"round,omitempty"`
+	Inputs      InputStatus `json:"inputs"`
+	DiskProblem string      `json:"disk_problem,omitempty"`
+}
+
+// An Outcome is what became of an interval.
+type Outcome struct {
+	Interval uint64    `json:"interval"`
+	Status   string    `json:"status"` // "saved" or "refused"
+	Digest   pool.Hash `json:"digest"`
+	Reason   string    `json:"reason,omitempty"`
+}
+
+// InForce is a region's part of the last saved dispatch.
+type InForce struct {
+	Interval   uint64    `json:"interval"`
+	Digest     pool.Hash `json:"digest"`
+	Opened     time.Time `json:"opened"`
+	AgeSeconds float64   `json:"age_seconds"` // since then
+	// CarriedOver says that a later interval has been refused.
+	CarriedOver bool `json:"carried_over"`
+	// Absent says that the dispatch does not cover this region, which is held at
+	// the set points of the interval Covered, and has no prices. That is 0 for a region
+	// that has never been dispatched as it is now enrolled, and so has none.
+	Absent  bool   `json:"absent"`
+	Covered uint64 `json:"covered"`
+	// Inputs is the interval that the region's loads, offers and outages dated from.
+	// Stale says that the dispatch covers the region, but on inputs older than itself.
+	Inputs uint64 `json:"inputs"`
+	Stale  bool   `json:"stale"`
+
+	// SettlementPerH is what the region owes its neighbours, present or absent: the sum of its Exchanges.
+	SettlementPerH float64    `json:"settlement"`
+	Exchanges      []Exchange `json:"exchanges"`
+
+	CostPerH    float64      `json:"cost"`
+	LoadMW      float64      `json:"load_mw"`
+	Generators  []SetPoint   `json:"generators"`
+	Buses       []Price      `json:"buses"`
+	Constraints []Constraint `json:"constraints"`
+	// Violations are the region's own. The set points take it for granted that the load of
+	// a shortage is not served, and that a surplus is got rid of.
+	Violations  []protocol.Violation `json:"violations"`
+	PenaltyPerH float64              `json:"penalty"`
+}
+
+// An Exchange is what the region takes from one neighbour, and owes it in $/h.
+type Exchange struct {
+	Neighbour   int     `json:"neighbour"`
+	ImportMW    float64 `json:"import_mw"`
+	PaymentPerH float64 `json:"payment"`
+}
+
+// A SetPoint is what a generator is to produce.
+type SetPoint struct {
+	Gen  int     `json:"gen"`
+	Name string  `json:"name,omitempty"` // as in the region's file, like the other names here
+	MW   float64 `json:"mw"`
+}
+
+// A Price is a bus's price in $/MWh.
+type Price struct {
+	Bus  int     `json:"bus"`
+	Name string  `json:"name,omitempty"`
+	LMP  float64 `json:"lmp"`
+}
+
+// A Constraint is a binding branch. Shadow is positive if it binds from→to.
+type Constraint struct {
+	Branch      int     `json:"branch,omitempty"`
+	Contingency int     `json:"contingency,omitempty"` // if the limit is the emergency rating for the loss of this branch
+	Interface   int     `json:"interface,omitempty"`   // in place of a branch
+	Shadow      float64 `json:"shadow_price"`
+	Name        string  `json:"name,omitempty"` // of Branch
+}
+
+func describe(region *grid.Region, s *State, inputs InputStatus, now time.Time) *Dispatch {
+	d := &Dispatch{
+		Region: region.ID, CaughtUp: s.Rejoined, Connected: s.Links >= s.Majority,
+		Open: s.Open, Round: s.Round, Inputs: inputs, DiskProblem: s.DiskProblem,
+	}
+	if s.Notice == nil {
+		return d
+	}
+	latest := s.Notice.Latest
+	d.Latest = &Outcome{Interval: latest.Last(), Status: "saved", Digest: latest.Digest()}
+	if !latest.Saved() {
+		d.Latest.Status, d.Latest.Reason = "refused", latest.Refusal.Reason
+		if s.Roster != nil {
+			d.Latest.Reason = s.Roster.WithNames(d.Latest.Reason)
+		}
+	}
+	if s.Notice.Dispatch() != nil {
+		d.InForce = describeInForce(s.Notice, &region.Names, s.Penalties, now)
+	}
+	return d
+}
+
+func describeInForce(n *protocol.Notice, names *grid.Names, prices grid.Penalties, now time.Time) *InForce {
+	head := n.Dispatch().Head
+	opened := time.UnixMilli(head.OpenedMs).UTC()
+	f := &InForce{
+		Interval: head.Interval, Digest: head.Digest(), Opened: opened, AgeSeconds: now.Sub(opened).Seconds(),
+		CarriedOver: !n.Latest.Saved(), Absent: n.Part == nil || !head.Covers(n.Part.Region),
+		Exchanges: []Exchange{}, Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{}, Violations: []protocol.Violation{},
+	}
+	if n.Part == nil {
+		return f
+	}
+	outputs := &n.Part.Outputs
+	f.Covered, f.CostPerH, f.LoadMW = n.Part.Covered, outputs.CostPerH, outputs.LoadMW
+	f.Inputs, f.Stale = n.Part.Inputs, !f.Absent && n.Part.Inputs < head.Interval
+	f.Violations = protocol.Violations(prices, *n.Part)
+	f.PenaltyPerH = protocol.PenaltyPerH(f.Violations)
+	f.SettlementPerH = n.Part.Exchanges.SettlementPerH()
+	for _, x := range n.Part.Exchanges {
+		f.Exchanges = append(f.Exchanges, Exchange(x))
+	}
+	for _, g := range outputs.Gens {
+		f.Generators = append(f.Generators, SetPoint{g.Gen, names.Gens.Of(g.Gen), g.MW})
+	}
+	for _, p := range outputs.Prices {
+		f.Buses = append(f.Buses, Price{p.Bus, names.Buses.Of(p.Bus), p.LMP})
+	}
+	for _, c := range outputs.Constraints {
+		f.Constraints = append(f.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow, Name: names.Branches.Of(c.Branch)})
+	}
+	for _, s := range n.Part.Listing.Sums {
+		f.Constraints = append(f.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface,
+			Shadow: s.Shadow, Name: names.Branches.Of(s.Branch)})
+	}
+	return f
+}

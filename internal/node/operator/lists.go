@@ -1,0 +1,93 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// A list is one of those that make up grid.Inputs. Different desks feed different lists, so a
+// request replaces only those that it states. A list that is empty is stated, and a nil one is not.
+type list struct {
+	name, noun string // as in JSON, and what its entries are about
+	stated     func(*grid.Inputs) bool
+	ids        func(*grid.Inputs) []int
+	copy       func(to, from *grid.Inputs)
+}
+
+var lists = []list{
+	listOf("loads", "bus", func(in *grid.Inputs) *[]grid.Load { return &in.Loads }, func(l grid.Load) int { return l.Bus }),
+	listOf("offers", "generator", func(in *grid.Inputs) *[]grid.Offer { return &in.Offers }, grid.Offer.Generator),
+	listOf("curves", "generator", func(in *grid.Inputs) *[]grid.OfferCurve { return &in.Curves }, grid.OfferCurve.Generator),
+	listOf("ramps", "generator", func(in *grid.Inputs) *[]grid.Ramp { return &in.Ramps }, grid.Ramp.Generator),
+	listOf("telemetry", "generator", func(in *grid.Inputs) *[]grid.Telemetry { return &in.Telemetry }, grid.Telemetry.Generator),
+	listOf("outages", "branch", func(in *grid.Inputs) *[]grid.Outage { return &in.Outages }, func(o grid.Outage) int { return o.Branch }),
+	listOf("ratings", "branch", func(in *grid.Inputs) *[]grid.Rating { return &in.Ratings }, func(r grid.Rating) int { return r.Branch }),
+	listOf("interfaces", "interface", func(in *grid.Inputs) *[]grid.InterfaceLimit { return &in.Interfaces }, func(l grid.InterfaceLimit) int { return l.Interface }),
+	listOf("interchange", "network", func(in *grid.Inputs) *[]grid.Interchange { return &in.Interchange }, func(x grid.Interchange) int { return x.Network }),
+}
+
+func listOf[T any](name, noun string, field func(*grid.Inputs) *[]T, id func(T) int) list {
+	return list{
+		name: name, noun: noun,
+		stated: func(in *grid.Inputs) bool { return *field(in) != nil },
+		copy:   func(to, from *grid.Inputs) { *field(to) = *field(from) },
+		ids: func(in *grid.Inputs) (ids []int) {
+			for _, entry := range *field(in) {
+				ids = append(ids, id(entry))
+			}
+			return ids
+		},
+	}
+}
+
+func listNamed(name string) (list, error) {
+	var names []string
+	for _, l := range lists {
+		if l.name == name {
+			return l, nil
+		}
+		names = append(names, l.name)
+	}
+	return list{}, fmt.Errorf("%w: there is no list called %.40q, but only %s", ErrInvalid, name, strings.Join(names, ", "))
+}
+
+// replaceLists returns old with each list that changes states in place of its own.
+func replaceLists(old, changes grid.Inputs) grid.Inputs {
+	for _, l := range lists {
+		if l.stated(&changes) {
+			l.copy(&old, &changes)
+		}
+	}
+	return old
+}
+
+func countEntries(in grid.Inputs) (count int) {
+	for _, l := range lists {
+		count += len(l.ids(&in))
+	}
+	return count
+}
+
+// checkChanges checks all that does not depend on other inputs.
+func checkChanges(base *grid.Region, changes grid.Inputs) error {
+	for _, l := range lists {
+		placeOf := map[int]int{}
+		for i, id := range l.ids(&changes) {
+			if earlier, twice := placeOf[id]; twice { // nobody can tell which was meant, or if both were
+				return fmt.Errorf("%s[%d] gives %s %d again, after %s[%d]", l.name, i, l.noun, id, l.name, earlier)
+			}
+			placeOf[id] = i
+		}
+	}
+	// Whether one limit of an interface crosses the other depends on the inputs before it.
+	unlimited := *base
+	unlimited.Interfaces = slices.Clone(base.Interfaces)
+	for i, f := range base.Interfaces {
+		unlimited.Interfaces[i] = f.Unlimited()
+	}
+	_, err := unlimited.With(changes)
+	return err
+}

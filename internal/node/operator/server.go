@@ -1,0 +1,219 @@
+package operator
+
+import (
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tieline.dev/tieline/docs"
+	"tieline.dev/tieline/internal/node/gate"
+)
+
+// A Region is one agent, as the API sees it.
+type Region struct {
+	Token  string
+	Inputs *Inputs
+	State  func() *State
+	// Console serves the pages and a verified copy of the public API. It may be nil.
+	Console http.Handler
+}
+
+// statuses pairs each reason for a rejection with its HTTP status.
+var statuses = map[error]int{
+	ErrInvalid:     http.StatusBadRequest,
+	ErrBeyondBound: http.StatusUnprocessableEntity,
+	ErrOpened:      http.StatusConflict,
+	ErrGap:         http.StatusPreconditionFailed,
+	ErrTooMany:     http.StatusInsufficientStorage,
+}
+
+// failure is the body of every answer that is not a success.
+type failure struct {
+	Error string `json:"error"`
+}
+
+type server map[int]Region
+
+type handler struct {
+	http.Handler
+	server
+}
+
+// routes are the operations of docs/agent-openapi.yaml.
+func (s server) routes(metrics http.Handler) map[string]http.HandlerFunc {
+	return map[string]http.HandlerFunc{
+		"PUT /v1/regions/{region}/inputs/{interval}":           s.guard(putInputs),
+		"GET /v1/regions/{region}/inputs/{interval}":           s.guard(getInputs),
+		"DELETE /v1/regions/{region}/inputs/{interval}":        s.guard(deleteInputs),
+		"DELETE /v1/regions/{region}/inputs/{interval}/{list}": s.guard(deleteInputs),
+		"GET /v1/regions/{region}/inputs":                      s.guard(getHeld),
+
+		"GET /v1/regions/{region}/dispatch": s.guard(getDispatch),
+		"GET /v1/regions/{region}/stream":   s.guard(getStream),
+		"GET /v1/regions/{region}/detail":   s.guard(getDetail),
+
+		"GET /v1/openapi.yaml": getOpenAPI,
+		"GET /livez":           func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") },
+		"GET /readyz":          s.getReady,
+		"GET /metrics":         metrics.ServeHTTP,
+	}
+}
+
+// Handler serves the API of the agents of one process, by region.
+func Handler(regions map[int]Region, metrics http.Handler) gate.Handler {
+	s, mux := server(regions), http.NewServeMux()
+	for pattern, serve := range s.routes(metrics) {
+		mux.HandleFunc(pattern, serve)
+	}
+	mux.HandleFunc("GET /{$}", s.getHome)
+	mux.HandleFunc("GET "+consolePrefix+"{region}/", s.guard(getConsole))
+	mux.HandleFunc("GET "+consolePrefix+"{region}/v1/region", s.guard(getDetail))
+	return handler{mux, s}
+}
+
+// Holder names the region of the request's path, if the request has its token.
+func (s server) Holder(r *http.Request) string {
+	rest := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/v1/regions/"), consolePrefix)
+	number, _, _ := strings.Cut(rest, "/")
+	if id, _ := strconv.Atoi(number); s[id].authorises(r) {
+		return "region-" + strconv.Itoa(id)
+	}
+	return ""
+}
+
+func forConsole(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, consolePrefix) }
+
+// authorises takes the token as a password only for the console, which cannot change
+// anything. A browser repeats a password by itself, whichever page made the request.
+func (region Region) authorises(r *http.Request) bool {
+	token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if !given && forConsole(r) {
+		_, token, given = r.BasicAuth()
+	}
+	return given && region.Token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(region.Token)) == 1
+}
+
+// guard admits only the region's own token: one process may serve rivals.
+func (s server) guard(next func(http.ResponseWriter, *http.Request, Region)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		id, _ := strconv.Atoi(r.PathValue("region"))
+		region, served := s[id]
+		switch {
+		case !served:
+			reply(w, http.StatusNotFound, failure{"this process does not serve that region; check the address"})
+		case region.authorises(r):
+			next(w, r, region)
+		case forConsole(r):
+			w.Header().Set("WWW-Authenticate", fmt.Sprintf(`Basic realm="Tieline region %d: give its token as the password"`, id))
+			reply(w, http.StatusUnauthorized, map[string]string{"code": "unauthorized", "error": "give the token file of this region's folder as the password"})
+		default:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			reply(w, http.StatusUnauthorized, failure{"send the token file of this region's folder as \"Authorization: Bearer TOKEN\""})
+		}
+	}
+}
+
+func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	interval, err := strconv.ParseUint(r.PathValue("interval"), 10, 64)
+	var after uint64
+	if text := r.URL.Query().Get("after"); text != "" && err == nil {
+		after, err = strconv.ParseUint(text, 10, 64)
+	}
+	if err != nil {
+		err = errors.New("an interval is a whole number from 1")
+		region.Inputs.turnAway(0, err)
+		reply(w, http.StatusBadRequest, failure{err.Error()})
+		return
+	}
+	if gate.Reserve(r.Context()) != nil {
+		return // the connection is gone
+	}
+	changes, err := decodeInputs(http.MaxBytesReader(w, r.Body, maxInputBytes), region.Inputs.names)
+	gate.Release(r.Context())
+	if err == nil {
+		err = region.Inputs.Put(interval, after, changes)
+	}
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	region.Inputs.turnAway(interval, err)
+	replyRejected(w, err)
+}
+
+// intervalOf is the interval in a request's path, or 0, which is no valid one.
+func intervalOf(r *http.Request) uint64 {
+	interval, _ := strconv.ParseUint(r.PathValue("interval"), 10, 64)
+	return interval
+}
+
+func getInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	read, err := region.Inputs.Read(intervalOf(r))
+	if err != nil {
+		replyRejected(w, err)
+		return
+	}
+	reply(w, http.StatusOK, read)
+}
+
+func getHeld(w http.ResponseWriter, _ *http.Request, region Region) {
+	reply(w, http.StatusOK, region.Inputs.Held())
+}
+
+func deleteInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	if err := region.Inputs.Delete(intervalOf(r), r.PathValue("list")); err != nil {
+		region.Inputs.turnAway(intervalOf(r), err)
+		replyRejected(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func replyRejected(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable // the disk failed: try again
+	for reason, its := range statuses {
+		if errors.Is(err, reason) {
+			status = its
+		}
+	}
+	reply(w, status, failure{err.Error()})
+}
+
+func getDispatch(w http.ResponseWriter, _ *http.Request, region Region) {
+	reply(w, http.StatusOK, describe(region.Inputs.base, region.State(), region.Inputs.Status(), time.Now()))
+}
+
+func getDetail(w http.ResponseWriter, _ *http.Request, region Region) {
+	reply(w, http.StatusOK, detail(region.Inputs, region.State(), time.Now()))
+}
+
+func getOpenAPI(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/yaml")
+	w.Write(docs.AgentOpenAPI)
+}
+
+func (s server) getReady(w http.ResponseWriter, _ *http.Request) {
+	waiting := 0
+	for _, region := range s {
+		if !region.State().Ready() {
+			waiting++
+		}
+	}
+	if waiting > 0 {
+		reply(w, http.StatusServiceUnavailable, failure{fmt.Sprintf("%d of %d agents have not caught up with a majority of replicas", waiting, len(s))})
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // only a client that has gone makes it fail
+}

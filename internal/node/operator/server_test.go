@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/agent"
+)
+
+func (f *fixture) serve(state State) *Client {
+	current := func() *State { return &state }
+	server := httptest.NewServer(Handler(map[int]Region{
+		7: {Token: "ours", Inputs: f.Inputs, State: current},
+		8: {Token: "theirs", Inputs: f.Inputs, State: current},
+		9: {Inputs: f.Inputs, State: current},
+	}, http.NotFoundHandler()))
+	f.Cleanup(server.Close)
+	return &Client{URL: server.URL, Region: 7, Token: "ours"}
+}
+
+func TestOnlyARegionsOwnTokenOpensIt(t *testing.T) {
+	f := newFixture(t)
+	url := f.serve(State{}).URL
+	for _, c := range []Client{{url, 7, "theirs", nil}, {url, 7, "", nil}, {url, 7, "our", nil}, {url, 9, "", nil}, {url, 6, "ours", nil}} {
+		if _, err := c.Dispatch(t.Context()); err == nil || c.PutInputs(t.Context(), 1, load(1, 99)) == nil {
+			t.Errorf("the token %q opened region %d", c.Token, c.Region)
+		}
+	}
+	f.expectLoads(1, true)
+}
+
+var badBodies = []string{
+	``, `null`, `[]`, `{} {}`, `{"load": []}`, `{"loads": [{"bus": 1}]}`, `{"loads": [{"bus": 1, "mw": null}]}`,
+	`{"loads": [{"bus": 1, "mw": 1e300}]}`, `{"loads": [{"bus": 3, "mw": 1}]}`, `{"outages": [{"branch": 1}]}`,
+	`{"offers": [{"gen": 1, "pmin": 0, "pmax": 5, "c2": 0}]}`, `{"offers": [{"gen": 1, "pmin": 9, "pmax": 5, "c2": 0, "c1": 1}]}`,
+}
+
+func TestHalfStatedInputsAreRejected(t *testing.T) {
+	f := newFixture(t)
+	c := f.serve(State{})
+	for _, body := range badBodies {
+		_, err := c.do(t.Context(), http.MethodPut, "/v1/regions/7/inputs/1", []byte(body))
+		f.expect(err, ErrInvalid)
+	}
+	f.expect(c.PutInputs(t.Context(), 0, load(1, 1)), ErrInvalid)
+	f.expect(c.PutInputsAfter(t.Context(), 2, 1, load(1, 1)), ErrGap)
+	f.expectLoads(1, true)
+}
+
+func TestARefusalShowsTheOldDispatchAsCarriedOver(t *testing.T) {
+	notice := &protocol.Notice{
+		Latest:  &protocol.Outcome{Refusal: &protocol.Refusal{First: 6, Last: 6, InForce: 5, Reason: "infeasible"}},
+		InForce: &protocol.Outcome{Head: &protocol.Head{Interval: 5, Absent: []int{7}}},
+		Part:    &protocol.Part{Region: 7, Covered: 3},
+	}
+	f := newFixture(t)
+	d, err := f.serve(State{Status: agent.Status{Rejoined: true, Notice: notice}, Links: 1, Majority: 2}).Dispatch(t.Context())
+	f.expect(err, nil)
+	if in := d.InForce; in.Interval != 5 || !in.CarriedOver || !in.Absent || in.Covered != 3 || d.Connected || d.Latest.Reason != "infeasible" {
+		t.Fatalf("the operator was told %+v and %+v", d, in)
+	}
+}
+
+// FuzzDecodeInputs checks that whatever is accepted is stored as it was meant.
+func FuzzDecodeInputs(f *testing.F) {
+	for _, body := range append(badBodies, `{"loads": [{"bus": 1, "mw": 2}], "outages": [{"branch": 1, "status": false}]}`) {
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body string) {
+		changes, err := decodeInputs(strings.NewReader(body), new(grid.Directory))
+		if err != nil {
+			return
+		}
+		_, _ = testRegion().With(changes)
+		stored, _ := json.Marshal(changes)
+		if again, err := decodeInputs(bytes.NewReader(stored), new(grid.Directory)); err != nil || !reflect.DeepEqual(again, changes) {
+			t.Fatalf("%s came back as %+v: %v", stored, again, err)
+		}
+	})
+}

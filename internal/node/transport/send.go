@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"tieline.dev/tieline/internal/node/outbox"
+)
+
+// Links borrow a buffer, and have a writing goroutine, only while they have
+// something to write. Thousands of quiet links cost neither.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A writer is what belongs to the goroutine that is writing.
+type writer struct {
+	batchBytes     int // how much it takes from the outbox for one write
+	uncheckedBytes int // written since it last saw that the kernel had room
+}
+
+// Post queues a frame and never blocks. Frames that are queued together share a
+// write. Post does not change or copy the frame, so it may be given to many
+// links, and the caller must not change it afterwards.
+//
+// Post returns false if the link has ended, as it does when its outbox is full.
+func (l *Link) Post(frame []byte, route outbox.Route) bool {
+	err := l.push(frame, route)
+	if err != nil {
+		l.fail(err)
+	}
+	return err == nil
+}
+
+// Send is Post for a caller that wants every frame to arrive, and all in order.
+func (l *Link) Send(frame []byte) bool { return l.Post(frame, outbox.Route{Repeat: true}) }
+
+// Settle drops what is still queued for the intervals up to this one.
+func (l *Link) Settle(interval uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.outbox.Settle(interval)
+}
+
+func (l *Link) push(frame []byte, route outbox.Route) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.life.Err() != nil:
+		return ErrClosed
+	case int64(len(frame)) > math.MaxUint32:
+		return ErrFrameTooLarge
+	}
+	defer l.wake()
+	return l.outbox.Push(frame, route)
+}
+
+// owe sends an acknowledgement or an ask, even if there is nothing else to send.
+func (l *Link) owe(record byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.owed = max(l.owed, record)
+	l.wake()
+}
+
+// keepAlive sends an acknowledgement whenever nothing has been written for a period.
+func (l *Link) keepAlive(period time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keepalive = time.AfterFunc(period, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		wait := period - time.Since(l.written)
+		if wait <= 0 {
+			l.owed, wait = max(l.owed, acknowledgement), period
+			l.wake()
+		}
+		if l.life.Err() == nil {
+			l.keepalive.Reset(wait)
+		}
+	})
+}
+
+// wake starts a writer unless there is one. The caller holds the lock.
+func (l *Link) wake() {
+	if !l.writing && l.life.Err() == nil {
+		l.writing = true
+		go l.drain()
+	}
+}
+
+// drain writes until nothing more may be written.
+func (l *Link) drain() {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	for {
+		l.awaitRoom()
+		if *buffer = l.nextBatch((*buffer)[:0]); len(*buffer) == 0 {
+			return
+		}
+		l.writer.uncheckedBytes += len(*buffer)
+		select {
+		case l.wrote <- struct{}{}:
+		default:
+		}
+		if _, err := l.conn.Write(*buffer); err != nil {
+			l.fail(fmt.Errorf("the link broke: %w", err))
+			return
+		}
+	}
+}
+
+// awaitRoom waits until the kernel has sent nearly all that it was given. What
+// it holds is beyond the outbox's reach, so a link that makes the writer wait
+// long gets small batches, and a fast one gets large ones, which cost less.
+func (l *Link) awaitRoom() {
+	w := &l.writer
+	if w.uncheckedBytes < chunkBytes {
+		return
+	}
+	started := time.Now()
+	awaitWritable(l.raw)
+	if time.Since(started) > slowWrite {
+		w.batchBytes = chunkBytes
+	} else if w.uncheckedBytes >= w.batchBytes {
+		w.batchBytes = min(w.batchBytes+chunkBytes, maxBatchBytes)
+	}
+	w.uncheckedBytes = 0
+}
+
+// nextBatch appends the records of the next write. If there are none, the writer
+// is done, and the next wake starts another.
+func (l *Link) nextBatch(batch []byte) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// The acknowledgement goes first: the peer must know of it before it reads
+	// a request that this end made after receiving.
+	received := l.received.Load()
+	if received != l.reported || l.owed == acknowledgement {
+		batch = appendHeader(batch, acknowledgement, uint32(received))
+	}
+	needed := l.owed != 0
+	for len(batch) < l.writer.batchBytes {
+		c, ok := l.nextChunk()
+		if !ok {
+			break
+		}
+		if needed = true; c.From == 0 {
+			batch = appendHeader(batch, firstChunk|byte(c.Lane), uint32(len(c.Frame)))
+		} else {
+			batch = appendHeader(batch, nextChunk|byte(c.Lane), 0)
+		}
+		batch = append(batch, c.Frame[c.From:c.To]...)
+	}
+	if l.outbox.Ask() || l.owed == ask {
+		batch, needed = appendHeader(batch, ask, uint32(received)), true
+	}
+	if l.writing = needed; !needed {
+		return batch[:0]
+	}
+	l.owed, l.reported, l.written = 0, received, time.Now()
+	return batch
+}
+
+func appendHeader(batch []byte, kind byte, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(batch, kind), number)
+}
+
+// nextChunk takes a chunk that the uplink has room for. Urgent ones never wait for that.
+func (l *Link) nextChunk() (outbox.Chunk, bool) {
+	uplink, last := l.limits.Uplink, outbox.Evidence
+	if l.outbox.Unacknowledged() >= backgroundWindowBytes && uplink.Busy() {
+		last = outbox.Bulk
+	}
+	if uplink.Paced() && l.credit <= 0 {
+		last = outbox.Urgent
+		if lane, leftBytes, any := l.outbox.Waiting(); any && lane != outbox.Urgent && !l.applying {
+			l.applying = true
+			go l.applyForCredit(min(headerBytes+leftBytes, grantBytes) - l.credit)
+		}
+	}
+	c, ok := l.outbox.Next(chunkBytes, last)
+	if ok && c.Lane != outbox.Urgent {
+		l.credit -= c.Bytes()
+	}
+	return c, ok
+}
+
+func (l *Link) applyForCredit(bytes int) {
+	if l.limits.Uplink.Spend(l.life, l.limits.Share, bytes) != nil {
+		return // the link has ended
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.credit, l.applying = l.credit+bytes, false
+	l.wake()
+}

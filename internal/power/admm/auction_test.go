@@ -1,0 +1,72 @@
+package admm
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// crowdedRounds plays a market through its tight hour, with more bids than a shortlist holds.
+// Smaller markets list every offer, so their sprints never guess. It returns the last interval's inputs.
+func crowdedRounds(t *testing.T) (*testPool, [][]Input) {
+	p := biddingPool(t)
+	p.method.Window = 20
+	w, err := synth.Generate(synth.Options{Buses: 6000, Regions: 120, Intervals: 4, Seed: 1, Market: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Market.Contingencies = grid.Contingencies{}
+	var iv *interval
+	for n := 1; n <= 4; n++ {
+		data := w.Regions(n)
+		for i, r := range data {
+			data[i] = r.Under(w.Market, nil)
+		}
+		if iv = p.solve(t, data); iv.disclosed() {
+			t.Fatalf("interval %d gave up its bids", n)
+		}
+	}
+	if m, _ := p.leader.market(iv.inputs[0]); m.firstBid[len(m.in)] < 2*listedNearest {
+		t.Fatalf("%d bids are too few for this test", m.firstBid[len(m.in)])
+	}
+	return p, iv.inputs
+}
+
+func TestACrowdedAuctionGivesTheSameBytesOnAnyNumberOfCores(t *testing.T) {
+	p, rounds := crowdedRounds(t)
+	solve := func(cores int) []byte {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+		u, err := NewSolver(p.leader.Penalties).Solve(rounds[0])
+		if err != nil || u.Slices[0].Disclose {
+			t.Fatalf("a new leader could not clear the bids: %v", err)
+		}
+		return wire.Encode(u)
+	}
+	if !bytes.Equal(solve(1), solve(8)) {
+		t.Error("the update depends on the number of cores")
+	}
+}
+
+// The work may run out in an easier market, or while a sprint has not looked at most offers.
+func TestACrowdedAuctionStopsAtItsBudgetAndIssuesNothingWrong(t *testing.T) {
+	p, rounds := crowdedRounds(t)
+	for budget, cleared := int64(1e6), false; !cleared; budget += budget / 4 {
+		leader := NewSolver(p.leader.Penalties)
+		m, _ := leader.market(rounds[0])
+		if budget > m.auctionBudget {
+			t.Fatal("the usual budget is not enough")
+		}
+		m.auctionBudget = budget
+		u, err := leader.clear(m)
+		if cleared = err == nil; cleared && p.witness.Check(rounds[0], u) != Follows {
+			t.Errorf("with a budget of %d, the update does not follow", budget)
+		}
+		if m.work > budget+2e7 {
+			t.Errorf("a budget of %d allowed work of %d", budget, m.work)
+		}
+	}
+}

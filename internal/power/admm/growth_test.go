@@ -1,0 +1,97 @@
+package admm
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// surge is a grid of three regions, whose loads are so many times the usual.
+func surge(times float64) []*grid.Region {
+	data := priced(gridtest.Random(3, 240, 3).Regions())
+	for _, r := range data {
+		for i := range r.Buses {
+			r.Buses[i].LoadMW *= times
+		}
+	}
+	return data
+}
+
+// answers plays a calm interval and a surge, and calls do with each answer to the surge and the report that it is based on.
+func answers(t *testing.T, answerBytes int, do func(earlier, answer *Report)) *interval {
+	p := newTestPool()
+	p.solve(t, surge(1))
+	p.method.AnswerBytes = answerBytes
+	iv := p.solve(t, surge(3))
+	for _, r := range p.regions {
+		for k, s := range r.states[1:] {
+			do(r.states[k].report, s.report)
+		}
+	}
+	return iv
+}
+
+func TestNoAnswerIsLargerThanTheRegionsLineCarries(t *testing.T) {
+	sent := func(answerBytes int) (most int) {
+		answers(t, answerBytes, func(earlier, answer *Report) {
+			if answer.Disclosure == nil {
+				most = max(most, len(wire.Encode(answer.Abridged(earlier, 0))))
+			}
+		})
+		return most
+	}
+	limit := sent(0) * 3 / 4
+	const residualsBytes = 40 // which are measured last
+	if most := sent(limit); most > limit+residualsBytes {
+		t.Errorf("the limit is %d bytes, and an answer has %d", limit, most)
+	}
+}
+
+func TestAnAbridgedReportIsRestoredToTheBit(t *testing.T) {
+	if !usualMethod.Bids {
+		t.Skip("only bids are abridged")
+	}
+	twins, tails := false, false
+	answers(t, 0, func(earlier, answer *Report) {
+		short := resend(t, answer.Abridged(earlier, 0))
+		if whole, err := short.Restored(earlier); err != nil || !bytes.Equal(wire.Encode(whole), wire.Encode(answer)) || !whole.extends(answer) {
+			t.Fatalf("it is restored to something else: %v", err)
+		}
+		twins = twins || slices.ContainsFunc(short.Bids.Offers, func(b Bid) bool { return b.Twin != 0 })
+		if short.validateBids() == nil {
+			t.Error("an abridged report is valid")
+		}
+		if len(short.Bids.Abridged.Tails) == 0 {
+			return
+		}
+		tails = true
+		for name, spoil := range map[string]func(r, earlier *Report){
+			"a short tail":    func(r, _ *Report) { r.Bids.Abridged.Tails = r.Bids.Abridged.Tails[1:] },
+			"a long tail":     func(r, _ *Report) { r.Bids.Abridged.Tails = append(r.Bids.Abridged.Tails, 1) },
+			"a missing twin":  func(r, _ *Report) { r.Bids.Offers = append(r.Bids.Offers, Bid{Twin: maxBids}) },
+			"no earlier bids": func(_, earlier *Report) { earlier.Bids = nil },
+			"too many offers": func(r, _ *Report) { r.Bids.Offers = make([]Bid, maxFootprints/len(r.BaseMW)+1) },
+		} {
+			r, base := resend(t, short), *earlier
+			spoil(r, &base)
+			if _, err := r.Restored(&base); err == nil {
+				t.Errorf("it is restored with %s", name)
+			}
+		}
+	})
+	if !twins || !tails {
+		t.Error("nothing was left out, so nothing was tested")
+	}
+}
+
+func TestAFewBytesOfTwinsCannotStandForAVastReport(t *testing.T) {
+	b := Bids{Offers: slices.Repeat([]Bid{{Twin: 1}}, maxBids)}
+	b.Offers[0] = Bid{Footprint: make([]float64, maxBoundaryBuses)}
+	if wire.Decode(wire.Encode(&b), new(Bids)) == nil {
+		t.Error("it decodes")
+	}
+}

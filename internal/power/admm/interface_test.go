@@ -1,0 +1,184 @@
+package admm
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+func TestRandomInterfacesBindAndGiveWay(t *testing.T) {
+	seeds, priced, over := longtest.Choose[uint64](60, 600), 0, 0
+	for seed := range seeds {
+		p := newTestPool()
+		if seed%5 == 0 {
+			p.centrally()
+		}
+		for interval, market := range []int{0, 1, 1, 2} { // while a region is absent, only the limits change
+			data := gridtest.RandomMarket(seed, market)
+			gridtest.AddRandomInterfaces(data, seed, interval)
+			if interval == 2 && len(data) > 1 {
+				p.absent = map[int]bool{data[int(seed)%len(data)].ID: true}
+			}
+			iv, err := p.play(data)
+			if err != nil {
+				t.Errorf("seed %d, interval %d, round %d: %v", seed, interval, iv.round, err)
+				break
+			}
+			priced, over, p.absent = priced+len(iv.dispatch.InterfaceShadow), over+len(iv.dispatch.InterfaceOverload), nil
+		}
+	}
+	if over == 0 || priced < over+int(seeds)/2 {
+		t.Errorf("%d interfaces were priced and %d overloaded, which is too few for this test", priced, over)
+	}
+}
+
+func TestNewRatingsLeaveTheNetworkAsItWas(t *testing.T) {
+	p, data := newTestPool(), congested()
+	before := p.solve(t, data)
+	network, lines := p.leader.network, p.regions[2].Lines()
+	data = congested()
+	for _, r := range data {
+		for i := range r.Lines {
+			r.Lines[i].LimitMW = 0
+		}
+		for i := range r.Ties {
+			r.Ties[i].LimitMW += 700
+		}
+	}
+	after := p.solve(t, data)
+	for i := range data {
+		if before.in[i].Equivalent != after.in[i].Equivalent {
+			t.Errorf("region %d has a new equivalent", data[i].ID)
+		}
+	}
+	if network != p.leader.network || len(lines) != len(p.regions[2].Lines()) {
+		t.Error("the leader factored its network again, or a region's lines changed")
+	}
+}
+
+// limited returns congested's grid with a binding interface over a tie and a line of each of two regions.
+func limited(t *testing.T, penalties grid.Penalties, lessMW float64) []*grid.Region {
+	data := congested()
+	free := newTestPool().solve(t, data).dispatch.Flows(data)
+	f, flowMW := grid.Interface{ID: 4}, 0.0
+	for _, id := range []int{data[0].Lines[0].ID, data[1].Lines[0].ID, data[0].Ties[0].ID} {
+		if flowMW += max(free[id], -free[id]); free[id] < 0 {
+			id = -id
+		}
+		f.Branches = append(f.Branches, id)
+	}
+	for i, r := range data {
+		data[i] = r.WithInterfaces([]grid.Interface{f})
+		data[i].Penalties = penalties
+	}
+	data[1].Interfaces[0].MaxMW = grid.Bound(flowMW - lessMW)
+	return data
+}
+
+func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, grid.DefaultMarket().Penalties, 5))
+	if iv.dispatch.InterfaceShadow[4] <= 0 {
+		t.Fatal("the interface does not bind")
+	}
+	everywhere := func(change func(*Boundary)) func(map[int]*Boundary) {
+		return func(all map[int]*Boundary) {
+			for _, b := range all {
+				if len(b.Sums) > 0 {
+					change(b)
+				}
+			}
+		}
+	}
+	for i, c := range []struct {
+		want  string
+		spoil func(map[int]*Boundary)
+	}{
+		{"priced differently", func(all map[int]*Boundary) { all[2].Sums[0].OverMW = 1 }},
+		{"over its limit", func(all map[int]*Boundary) { all[2].InterfaceLinesMW[0] += 1e-3 }},
+		{"that far from the limit", func(all map[int]*Boundary) { all[2].InterfaceLinesMW[0] -= 1e-3 }},
+		{"other branches, limits or cap", func(all map[int]*Boundary) { all[2].Ratings.Interfaces[0].MaxMW = grid.NoBound() }},
+		{"other branches, limits or cap", everywhere(func(b *Boundary) { b.Sums[0].Cap-- })},
+		{"other branches, limits or cap", everywhere(func(b *Boundary) { b.Sums[0].HighMW++ })},
+		{"priced under it", everywhere(func(b *Boundary) { b.Sums[0].OverMW = 1 })},
+		{"no part in it", everywhere(func(b *Boundary) { b.Sums[0].Group++ })},
+		{"out of range", everywhere(func(b *Boundary) { b.Sums[0].OverMW = -1 })},
+	} {
+		all := maps.Clone(iv.boundaries)
+		for id, b := range all {
+			all[id] = resend(t, b)
+		}
+		c.spoil(all)
+		wantReason(t, i, CheckInterfaces(all[1], all), c.want)
+	}
+}
+
+func TestARegionCannotMisstateItsPartOfAnInterface(t *testing.T) {
+	data := limited(t, hard, 5)
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		iv, fresh := p.close(t, data, 1)
+		c := fresh()
+		c.Result.Boundary.InterfaceLinesMW[0] += 1e-3
+		if c.Follows(c.basedOn, c.slice) == nil || c.Consistent(&c.outline) == nil || CheckResult(data[1], c.Result, iv.boundaries) == nil ||
+			CheckStandIn(c.StandIn, &c.Result.Boundary, iv.boundaries) == nil {
+			t.Error("a false flow passes")
+		}
+		c = fresh()
+		c.StandIn.Guards = slices.DeleteFunc(c.StandIn.Guards, func(g Limit) bool { return g.Branch == data[1].Lines[0].ID })
+		wantReason(t, 0, c.StandIn.Validate(), "watched or guarded")
+	}
+}
+
+func TestALeaderThatIgnoresOrMismetersAnInterfaceIsProvenWrong(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, hard, 5))
+	in, honest := iv.inputs[iv.final-1], iv.updates[iv.final-1]
+	blind := slices.Clone(in)
+	blind[1].Report = resend(t, in[1].Report)
+	blind[1].Report.Ratings.Interfaces[0].MaxMW = grid.NoBound()
+	ignoring, err := NewSolver(hard).Solve(blind)
+	mismetered := resend(t, honest)
+	mismetered.Slices[1].Meters[0].FlowMW += 1e-3
+	if err := errors.Join(err, holds(NewSolver(hard).Check(in, ignoring) == Contradicts), holds(NewSolver(hard).Check(in, mismetered) == Contradicts)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAHardInterfaceBeyondReachIsProvenAndItsRegionNamed(t *testing.T) {
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		p.solve(t, limited(t, hard, 5))
+		_, proof := p.refuse(t, limited(t, hard, 1000))
+		if !strings.Contains(proof.Cause, "interface 4") || !slices.Equal(proof.Regions, []int{2}) {
+			t.Error(proof)
+		}
+	}
+}
+
+// The simplex method of gridtest says which of these have a dispatch.
+func TestRandomHardInterfacesAreKeptOrProvenImpossible(t *testing.T) {
+	seeds, refused := longtest.Choose[uint64](60, 600), uint64(0)
+	for seed := range seeds {
+		p, data := newTestPool(), gridtest.Random(seed, 4+int(seed%20), 1+int(seed%4)).Regions()
+		if seed%3 == 0 {
+			p.centrally()
+		}
+		p.solve(t, data)
+		data = gridtest.Random(seed, 4+int(seed%20), 1+int(seed%4)).Regions()
+		gridtest.AddRandomInterfaces(data, seed, 0)
+		iv, err := p.play(data)
+		if err == nil {
+			continue
+		}
+		refused++
+		if proof, ok := errors.AsType[*Infeasible](err); !ok || !NewSolver(hard).CheckInfeasible(iv.in, resend(t, proof)) || gridtest.Feasible(data) {
+			t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
+		}
+	}
+	if refused < seeds/10 || refused > seeds*9/10 {
+		t.Errorf("%d of %d were refused, which is too lopsided for this test", refused, seeds)
+	}
+}

@@ -1,0 +1,118 @@
+package admm
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// exactFit is a ring of three regions. Their load is exactly what the cheap generators can make.
+func exactFit() []*grid.Region {
+	c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
+	for id := 1; id <= 3; id++ {
+		regionOf[id] = id
+		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: id, LoadMW: 100}})
+		c.Gens = append(c.Gens, grid.Gen{ID: id, Bus: id, InService: true, MaxMW: 50 * float64(id), C1: 35},
+			grid.Gen{ID: 3 + id, Bus: id, InService: true, MaxMW: 50, C1: 300})
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: id, From: id, To: id%3 + 1, InService: true, ReactancePU: 0.1})
+	}
+	return c.Split(regionOf)
+}
+
+// Region 1 holds the root. Tie 1 hangs region 2 from it, tie 3 hangs region 3, and tie 2 joins those two.
+func TestRegionsAcceptOnlyATrueSumOfTheirIsland(t *testing.T) {
+	p := newTestPool()
+	iv := p.solve(t, exactFit())
+	for _, c := range []struct {
+		want string
+		lie  func(ties *[4]IslandTie, surplusMW *float64) // by ID, and at the root
+	}{
+		{"", func(*[4]IslandTie, *float64) {}},
+		{"not the slack that its price calls for", func(_ *[4]IslandTie, mw *float64) { *mw += islandSlackMW(LeastSlackMW(0)) }},
+		{"do not add up", func(ties *[4]IslandTie, mw *float64) { ties[1].SurplusMW += 5e-7 }},
+		{"no one way", func(ties *[4]IslandTie, _ *float64) { ties[2].Depth, ties[2].FromBelow = 2, true }},
+		{"no one way", func(ties *[4]IslandTie, _ *float64) { ties[1].RootRegion, ties[1].RootBus = 3, 3 }},
+		{"out of place", func(ties *[4]IslandTie, _ *float64) { ties[2].RootBus = 2 }},
+		{"out of place", func(ties *[4]IslandTie, _ *float64) { ties[1].Depth = 2 }},
+		{"out of place", func(ties *[4]IslandTie, _ *float64) { ties[3] = ties[2] }}, // region 3 would be a second root
+		{"do not agree on its place", func(ties *[4]IslandTie, _ *float64) { ties[2] = IslandTie{} }},
+	} {
+		var ties [4]IslandTie
+		for _, b := range iv.boundaries {
+			for i, tie := range b.Ties {
+				ties[tie.ID] = b.Islands[i]
+			}
+		}
+		extraMW, told := 0.0, map[int]*Boundary{}
+		c.lie(&ties, &extraMW)
+		for region, b := range iv.boundaries {
+			told[region] = resend(t, b)
+			for i, tie := range b.Ties {
+				told[region].Islands[i] = ties[tie.ID]
+			}
+		}
+		var complaints []string
+		for region, b := range told {
+			s := p.standIns[region]
+			injectionsMW := slices.Clone(s.InjectionsMW)
+			if region == 1 {
+				injectionsMW[0] += extraMW
+			}
+			for _, err := range []error{b.checkIslands(&s.Equivalent, injectionsMW, summedMW, 1), b.checkBorder(&s.Equivalent, slices.Clone(s.InjectionsMW), nil, 0, 1, told)} {
+				if err != nil {
+					complaints = append(complaints, err.Error())
+				}
+			}
+		}
+		if all := strings.Join(complaints, "; "); !strings.Contains(all, c.want) || c.want == "" && all != "" {
+			t.Errorf("want a complaint about %q, got %q", c.want, all)
+		}
+	}
+}
+
+func TestAWitnessDoubtsAFalseSumOfAnIsland(t *testing.T) {
+	iv := newTestPool().solve(t, exactFit())
+	in, honest := iv.inputs[len(iv.inputs)-1], iv.updates[len(iv.updates)-1]
+	for i, lie := range []func(u *Update){
+		func(u *Update) { u.Slices[0].Islands[0].SurplusMW, u.Slices[1].Islands[0].SurplusMW = 1, 1 },
+		func(u *Update) { u.Slices[0].Islands[0].SurplusMW++ },
+		func(u *Update) { u.Slices[1].Islands[1], u.Slices[2].Islands[0] = IslandTie{}, IslandTie{} },
+	} {
+		u := resend(t, honest)
+		lie(u)
+		if v := NewSolver(hard).Check(in, u); v != Doubtful {
+			t.Errorf("lie %d %v", i, v)
+		}
+	}
+}
+
+// The cheap generators are full, so a leader that wants $300 must find the island's slack elsewhere.
+func TestARegionDoesNotSettleOnWattsThatNoUnitDelivers(t *testing.T) {
+	p := biddingPool(t)
+	iv := p.warmed(t, exactFit())
+	in, slice := iv.inputs[len(iv.inputs)-1][0], resend(t, &iv.updates[len(iv.updates)-1].Slices[0])
+	slice.Prices[0], slice.TakenMW[0] = 100, in.Report.Bids.Offers[0].HighMW
+	for beyondMW, settles := range map[float64]bool{0: true, 5e-7: false} {
+		s := resend(t, slice)
+		s.TakenMW[0] += beyondMW
+		r := p.regions[1]
+		if _, x, _ := r.take(r.state(in.Round), s); x.settled() != settles {
+			t.Errorf("with %g MW taken beyond an offer, its residuals are %+v", beyondMW, x)
+		}
+	}
+}
+
+func TestAWitnessChecksACentralSolveAgainstItsOwnTrial(t *testing.T) {
+	iv := newTestPool().centrally().solve(t, congested())
+	in, u := iv.inputs[len(iv.inputs)-1], iv.updates[len(iv.updates)-1]
+	witness := NewSolver(hard)
+	tried, err := witness.Trial(grid.Market{Penalties: hard}).Solve(in)
+	if err != nil || witness.Check(in, u) != Follows {
+		t.Fatal("the honest schedule should follow:", err)
+	}
+	if witness.schedules.last.update != tried {
+		t.Error("the witness made the solve again")
+	}
+}

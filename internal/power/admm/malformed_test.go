@@ -1,0 +1,237 @@
+package admm
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// eachFails checks that good passes, and that no changed copy of it does. Each change
+// breaks one rule and no other, so that no check can stand in for a missing one.
+func eachFails[T any, P wire.Pointer[T]](t *testing.T, good P, check func(P) error, changes ...func(P)) {
+	t.Helper()
+	if err := check(resend(t, good)); err != nil {
+		t.Fatalf("the unchanged %T fails: %v", good, err)
+	}
+	for i, change := range changes {
+		v := resend(t, good)
+		if change(v); check(v) == nil {
+			t.Errorf("the %T passes after change %d", good, i)
+		}
+	}
+}
+
+// honest is region 2's claim on the congested ring. It has two boundary buses, two
+// ties, and one binding line.
+func honest(t *testing.T) *closed {
+	_, fresh := newTestPool().close(t, congested(), 1)
+	return fresh()
+}
+
+// counted lists the values for the IDs from 1 to n.
+func counted[T any](n int, value func(id int) T) []T {
+	list := make([]T, n)
+	for i := range list {
+		list[i] = value(i + 1)
+	}
+	return list
+}
+
+var nan = math.NaN()
+
+func TestAMalformedEquivalentIsRejected(t *testing.T) {
+	type E = *Equivalent
+	eachFails(t, &honest(t).StandIn.Equivalent, E.Validate,
+		func(e E) { e.Region = 0 },
+		func(e E) { e.Buses = append(e.Buses, 4) },
+		func(e E) { e.Buses = append(e.Buses, maxID+1) },
+		func(e E) { e.Buses, e.Ties = counted(maxBoundaryBuses+1, func(id int) int { return id }), nil },
+		func(e E) { slices.Reverse(e.Ties) },
+		func(e E) {
+			e.Ties = counted(maxTies+1, func(id int) grid.Tie { tie := e.Ties[0]; tie.ID = id; return tie })
+		},
+		func(e E) { e.Ties[0].From = 4 },
+		func(e E) { e.Ties[0].Neighbour = e.Region },
+		func(e E) { e.Ties[0].MWPerRad = math.Inf(1) },
+		func(e E) { e.Ties[0].MWPerRad = 0 },
+		func(e E) { e.Ties[0].ShiftMW = 2 * maxMWPerRad },
+		func(e E) { e.Ties[0].LimitMW = 2 * maxMWPerRad },
+		func(e E) { e.Ties[0].LimitMW = -1 },
+		func(e E) { e.Links = append(e.Links, e.Links[0]) },
+		func(e E) {
+			e.Buses, e.Links = []int{3, 4, 8, 9}, []sparse.Edge{{From: 1, To: 2, Weight: 1}, {From: 0, To: 3, Weight: 1}}
+		},
+		func(e E) { e.Links[0].From = 1 },
+		func(e E) { e.Links[0].To = 2 },
+		func(e E) { e.Links[0].Weight = 0 },
+		func(e E) { e.Links[0].Weight = nan },
+		func(e E) {
+			e.Buses, e.Ties, e.Links = counted(1500, func(id int) int { return id }), nil, nil
+			for from := range e.Buses {
+				for to := from + 1; to < len(e.Buses); to++ {
+					e.Links = append(e.Links, sparse.Edge{From: from, To: to, Weight: 1})
+				}
+			}
+		},
+	)
+}
+
+func TestAMalformedStandInIsRejected(t *testing.T) {
+	type S = *StandIn
+	eachFails(t, honest(t).StandIn, S.Validate,
+		func(s S) { s.Equivalent.Region = 0 },
+		func(s S) { s.InjectionsMW = nil },
+		func(s S) { s.InjectionsMW[0] = nan },
+		func(s S) { s.SlackMW = -1e-9 },
+		func(s S) { s.SlackMW = 2 * maxSlackMW },
+		func(s S) { s.Guards = append(s.Guards, s.Guards[0]) },
+		func(s S) {
+			s.Guards = counted(maxGuards+1, func(id int) Limit { return Limit{Branch: 100 + id, HighMW: 1} })
+		},
+		func(s S) { s.Guards[0].LowMW = s.Guards[0].HighMW },
+		func(s S) { s.Guards[0].HighMW = math.Inf(1) },
+		func(s S) { s.Guards[0].Terms = []Term{{1, 1}, {0, -1}} },
+		func(s S) { s.Guards[0].Terms = []Term{{0, 1}, {2, -1}} },
+		func(s S) { s.Guards[0].Terms = []Term{{0, 1}, {1, -2}} },
+		func(s S) { s.Guards[0].Terms = []Term{{0, maxMWPerRad}, {1, -maxMWPerRad}} },
+		func(s S) { s.Equivalent.Links[0].Weight, s.Guards[0].Terms = 1e20, []Term{{0, 1e30}, {1, -1e30}} },
+		func(s S) { s.Equivalent.Links = nil },
+	)
+}
+
+func TestAMalformedReportIsRejected(t *testing.T) {
+	type R = *Report
+	c := honest(t)
+	valid := func(r R) error { return r.Validate(&c.StandIn.Equivalent) }
+	watch := func(r R, lines []Limit) { r.Watched, r.BaseMW, r.Slopes = lines, make([]float64, 2+len(lines)), nil }
+	c.Report.Reach, c.Report.Exports = &Reach{Prices: []float64{1, 2}}, []Span{{0, 1}}
+	eachFails(t, c.Report, valid,
+		func(r R) {
+			watch(r, counted(maxWatched+1, func(id int) Limit { return Limit{Branch: 100 + id, HighMW: 1} }))
+		},
+		func(r R) { watch(r, []Limit{r.Watched[0], r.Watched[0]}) },
+		func(r R) { r.Watched[0].Branch = 0 },
+		func(r R) { r.Watched[0].Branch = maxID + 1 },
+		func(r R) { r.BaseMW = r.BaseMW[1:] },
+		func(r R) { r.BaseMW[0] = nan },
+		func(r R) { r.Slopes = [][]float64{{}} },
+		func(r R) { r.Slopes = [][]float64{{1}, {1}} },
+		func(r R) { r.Slopes = [][]float64{{2 * maxSlope}} },
+		func(r R) { r.Steps = -1 },
+		func(r R) { r.Steps = centralStep + 1 },
+		func(r R) { r.Movable = -1 },
+		func(r R) { r.Movable = maxEntries + 1 },
+		func(r R) { r.Eps = 0 },
+		func(r R) { r.Peak = nan },
+		func(r R) { r.Residuals.Energy = math.Inf(1) },
+		func(r R) { r.Residuals.Price = -1 },
+		func(r R) { r.Reach.Prices = nil },
+		func(r R) { r.Reach.Prices = make([]float64, 9) },
+		func(r R) { r.Reach.Prices[0] = nan },
+		func(r R) { r.Reach.PerH = nan },
+		func(r R) { r.Exports = nil },
+		func(r R) { r.Exports = append(r.Exports, Span{}) },
+		func(r R) { r.Exports[0].LeastMW = nan },
+		func(r R) { r.Exports[0].MostMW = nan },
+	)
+	_, fresh := newTestPool().centrally().close(t, congested(), 1)
+	eachFails(t, fresh().basedOn, valid,
+		func(r R) { r.BaseMW[0] = 1 },
+		func(r R) { r.Slopes = [][]float64{{1}} },
+		func(r R) { r.Reach = c.Report.Reach },
+		func(r R) { r.Disclosure.Region.Ties = nil },
+	)
+}
+
+func TestAMalformedSliceIsRejected(t *testing.T) {
+	type S = *Slice
+	c := honest(t)
+	eachFails(t, c.slice, func(s S) error {
+		return s.validate(&c.StandIn.Equivalent, len(c.basedOn.Watched), c.basedOn.Bids.count())
+	},
+		func(s S) { s.Prices = nil },
+		func(s S) { s.Angles = nil },
+		func(s S) { s.TieShadows = nil },
+		func(s S) { s.LineShadows = nil },
+		func(s S) { s.Schedule = new(Schedule) },
+		func(s S) { s.Schedule, s.Disclose, s.Closing = new(Schedule), true, false },
+		func(s S) { s.Prices[0] = nan },
+		func(s S) { s.Angles[0] = nan },
+		func(s S) { s.FinePrices = []float64{1, 1} },
+		func(s S) { s.FineAngles = []float64{1, 1} },
+		func(s S) { s.TieShadows[0] = nan },
+		func(s S) { s.LineShadows[0] = nan },
+		func(s S) { s.ErrorMW = nan },
+		func(s S) { s.ErrorMW = -1 },
+		func(s S) { s.Peak = nan },
+		func(s S) { s.Eps = 0 },
+		func(s S) { s.SlackMW = 1 },
+	)
+}
+
+func TestAMalformedResultIsRejected(t *testing.T) {
+	type R = *Result
+	eachFails(t, honest(t).Result, R.Validate,
+		func(r R) { r.Boundary.Region = 0 },
+		func(r R) { r.Boundary.Angles = nil },
+		func(r R) { r.Boundary.Prices = nil },
+		func(r R) { r.Boundary.TieShadows = nil },
+		func(r R) { r.Boundary.Angles[0] = nan },
+		func(r R) { r.Boundary.Prices[0] = nan },
+		func(r R) { r.Boundary.TieShadows[0] = nan },
+		func(r R) { r.Boundary.FineAngles = []float64{1, 1} },
+		func(r R) { r.Boundary.FinePrices = []float64{1, 1} },
+		func(r R) { r.Boundary.SlackMW = 1 },
+		func(r R) { r.Boundary.Binding = append(r.Boundary.Binding, r.Boundary.Binding[0]) },
+		func(r R) { r.Boundary.Binding[0].Shadow = 0 },
+		func(r R) { r.Boundary.Binding[0].Shadow = nan },
+		func(r R) { r.Outputs.Gens[0].MW = math.Pi },
+		func(r R) { r.Outputs.Gens[0].Gen = maxID + 1 },
+		func(r R) { slices.Reverse(r.Outputs.Prices) },
+		func(r R) { r.Outputs.Constraints[0].Shadow = math.Pi },
+		func(r R) { r.Outputs.CostPerH = math.Pi },
+		func(r R) { r.Outputs.LoadMW = math.Pi },
+		func(r R) { r.Outputs.LoadPaymentPerH = math.Pi },
+		func(r R) { r.Outputs.GenRevenuePerH = math.Pi },
+	)
+}
+
+func TestAMalformedAnswerBreaksOneRuleOfConduct(t *testing.T) {
+	type R = *Report
+	_, opening, _ := NewRegion().Open(ring()[0])
+	eachFails(t, opening, CheckOpening,
+		func(r R) { r.Residuals = new(Residuals) },
+		func(r R) { r.Reach = new(Reach) },
+		func(r R) { r.Disclosure = new(Disclosure) },
+		func(r R) { r.Steps = 1 },
+		func(r R) { r.Closing = true },
+		func(r R) { r.Peak = 1 },
+		func(r R) { r.Eps *= 3 },
+	)
+	c := honest(t)
+	answers := func(r R) error { return CheckAnswer(c.basedOn, c.slice, r) }
+	eachFails(t, c.Report, answers,
+		func(r R) { r.Residuals = nil },
+		func(r R) { r.Eps *= 2 },
+		func(r R) { r.Peak++ },
+		func(r R) { r.Closing = false },
+		func(r R) { r.Steps++ },
+		func(r R) { r.Movable++ },
+		func(r R) { r.Reach = &Reach{Prices: c.slice.Prices} },
+		func(r R) { r.Disclosure = new(Disclosure) },
+	)
+	c.slice.Peak, c.Report.Peak, c.Report.Reach = probePrice, probePrice, &Reach{Prices: c.slice.Prices}
+	eachFails(t, c.Report, answers, func(r R) { r.Reach.Prices[0]++ })
+
+	_, fresh := newTestPool().centrally().close(t, congested(), 1)
+	c = fresh()
+	eachFails(t, c.Report, answers,
+		func(r R) { r.Disclosure = nil },
+		func(r R) { r.Disclosure.Region.Buses[0].LoadMW++ },
+		func(r R) { r.Residuals.Price = 1 },
+	)
+}

@@ -1,0 +1,462 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/secure"
+)
+
+// This file is the replicas' side of N-1 security: see package secure. An update lists its pairs, and each
+// that is metered is a Sum in its market. So whether the update solves that market needs no sheet, and no
+// screening. A witness then vouches for the pairs, and screens the answers before it lets a round be the last.
+
+// maxClearings bounds how often one round is cleared again for pairs that its own update breaks.
+const maxClearings = 6
+
+// pairSum returns a pair as the market takes it.
+func pairSum(p secure.Pair, priceCap float64) Sum {
+	side := p.Side()
+	s := Sum{Kind: PairSum, Group: p.Line, Case: int(side) * p.Outage, Parts: []Part{{p.Regions[0], p.Line, side}}, HighMW: p.RateMW, Cap: priceCap}
+	if p.Factor != 0 {
+		s.Parts = append(s.Parts, Part{p.Regions[1], p.Outage, side * p.Factor})
+	}
+	return s
+}
+
+// pair is the inverse of pairSum. It reports false for a sum that is no pair's.
+func (s *Sum) pair() (p secure.Pair, ok bool) {
+	if s.Kind != PairSum || len(s.Parts) == 0 || s.Case == 0 {
+		return p, false
+	}
+	last := s.Parts[len(s.Parts)-1]
+	p = secure.Pair{Name: secure.Name{Line: s.Group, Outage: max(s.Case, -s.Case), Reverse: s.Case < 0},
+		Regions: [2]int{s.Parts[0].Region, last.Region}, RateMW: s.HighMW, Metered: true}
+	if len(s.Parts) > 1 {
+		p.Factor = p.Side() * last.Weight
+	}
+	return p, s.Equal(new(pairSum(p, s.Cap)))
+}
+
+func pairSums(pairs []secure.Pair, priceCap float64) (sums []Sum) {
+	for _, p := range pairs {
+		if p.Metered {
+			sums = append(sums, pairSum(p, priceCap))
+		}
+	}
+	return sums
+}
+
+// Skeleton is the pool's network as of the last solve or check. It is nil without contingencies.
+func (s *Solver) Skeleton() *secure.Skeleton { return s.screener.Skeleton() }
+
+// screens reports whether a round on these inputs has pairs. A central solve finds its own.
+func (s *Solver) screens(in []Input) bool {
+	return s.Contingencies.On() && !slices.ContainsFunc(in, func(x Input) bool { return x.Report != nil && discloses(x.Report) })
+}
+
+// view is what the screener takes of an input. It reports false if the input lacks that.
+func (in *Input) view() (v secure.View, ok bool) {
+	switch {
+	case in.StandIn != nil:
+		return in.StandIn.view(), true
+	case in.Report.Note == nil:
+		return v, false
+	}
+	return secure.View{Sheet: in.Lines, Note: *in.Report.Note}, in.Report.Note.Fits(in.Lines)
+}
+
+// tieRatesMW gives each tie's emergency rating, by its number.
+func (n *network) tieRatesMW(in []Input) func(tie int) float64 {
+	ratesMW := make(map[int]float64, len(n.ties))
+	for i := range n.ties {
+		ratesMW[n.ties[i].ID] = tieRating(in, &n.ties[i]).EmergencyMW
+	}
+	return func(tie int) float64 { return ratesMW[tie] }
+}
+
+// survey shows the screener a market's inputs, and returns their views.
+func (s *Solver) survey(m *market) ([]secure.View, error) {
+	ratesMW := m.tieRatesMW(m.in)
+	views := make([]secure.View, len(m.in))
+	for i := range m.in {
+		var ok bool
+		if views[i], ok = m.in[i].view(); !ok {
+			return nil, errInputs
+		}
+		views[i].TieRateMW = ratesMW
+	}
+	if err := s.screener.Use(secureEquivalents(m.equivalents), views, s.Contingencies); err != nil {
+		return nil, &Failure{Cause: err.Error()}
+	}
+	m.meter.add(int64(s.screener.TakeWork()), 1)
+	if len(m.in) > 0 && m.in[0].Interval != s.screened {
+		s.screened = m.in[0].Interval
+		s.screener.Carry()
+	}
+	return views, nil
+}
+
+// flowAt is the flow at an update's angles, with the local flows of some views.
+func (s *Solver) flowAt(u *Update, views []secure.View) *secure.Flow {
+	var all Pricing
+	angles, localMW := make([][]float64, len(views)), make([][]float64, len(views))
+	for i := range views {
+		angles[i], localMW[i] = u.Slices[i].Angles, views[i].LocalMW
+		all.Sums = append(all.Sums, u.Slices[i].Sums...)
+	}
+	return s.screener.Flow(angles, localMW, all.give(u.Slices[0].SlackMW))
+}
+
+// answered returns the update of the newest round that any input answers, if the caller has given it.
+func answered(in []Input) (u *Update) {
+	round := uint64(0)
+	for _, x := range in {
+		if x.Answered != nil && x.Round >= round {
+			u, round = x.Answered, x.Round
+		}
+	}
+	return u
+}
+
+// closedOn returns the update that all the regions present have settled on, if it may be the last and the
+// absent are those that it left out. Only then do their notes and its angles describe one dispatch.
+func (m *market) closedOn() *Update {
+	u := answered(m.in)
+	if u == nil || len(u.Slices) != len(m.in) {
+		return nil
+	}
+	for i, x := range m.in {
+		if len(u.Slices[i].Angles) != len(m.equivalents[i].Buses) ||
+			x.Report != nil && (x.Answered != u || !x.Report.Settled() || !x.Report.Closing) {
+			return nil
+		}
+	}
+	return u
+}
+
+// missed screens the answers to a round that may be the last. It returns the pairs that are over, though that
+// round's market did not have them. What it finds does not depend on the pairs that this replica holds.
+func (s *Solver) missed(m *market, views []secure.View) (missed []secure.Finding) {
+	u := m.closedOn()
+	if u == nil {
+		return nil
+	}
+	for _, found := range s.flowAt(u, views).Screen() {
+		at, listed := slices.BinarySearchFunc(u.Pairs, found.Name, secure.Pair.Compare)
+		if s.screener.Hold(found.Name, false); found.BreachMW > secure.MissedMW/2 && !(listed && u.Pairs[at].Metered) {
+			missed = append(missed, found)
+		}
+	}
+	return missed
+}
+
+// breaks reports whether a leader must go on for one of some missed pairs. A witness gives
+// the leader the benefit of a factor of two, either way.
+func breaks(missed []secure.Finding) bool {
+	return slices.ContainsFunc(missed, func(f secure.Finding) bool { return f.BreachMW > secure.MissedMW })
+}
+
+// adopt holds an update's pairs, which is how a witness comes to hold the leader's.
+func (s *Solver) adopt(u *Update) {
+	if u == nil {
+		return
+	}
+	for _, p := range u.Pairs {
+		s.screener.Hold(p.Name, false)
+	}
+	for _, n := range u.pricedPairs() {
+		s.screener.Hold(n, true)
+	}
+}
+
+func (u *Update) pricedPairs() (names []secure.Name) {
+	for i := range u.Slices {
+		for k := range u.Slices[i].Sums {
+			if p, ok := u.Slices[i].Sums[k].pair(); ok {
+				names = append(names, p.Name)
+			}
+		}
+	}
+	return names
+}
+
+// Secure is the leader's last check of the answers to a round in which every region has settled. If it
+// fails, a pair is over that the round did not have, and the rounds must go on.
+func (s *Solver) Secure(answers []Input) error { return s.secure(answers, 1) }
+
+// CheckSecure is a witness's check of the same. It passes whenever the leader's did, on any processor.
+func (s *Solver) CheckSecure(answers []Input) error { return s.secure(answers, 2) }
+
+func (s *Solver) secure(in []Input, multiple float64) error {
+	s.suspects = nil
+	if !s.screens(in) {
+		return nil
+	}
+	m, err := s.market(in)
+	if err != nil {
+		return err
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return err
+	}
+	if m.closedOn() == nil {
+		return errors.New("the regions have not all settled on one round")
+	}
+	for _, found := range s.missed(m, views) {
+		if found.BreachMW > multiple*secure.MissedMW {
+			s.suspects = append(s.suspects, suspect{Name: found.Name, off: found.BreachMW})
+			err = fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
+		}
+	}
+	return err
+}
+
+// markMetered marks the pairs whose flows a market has, and returns the lines that each region must watch for them all.
+func (m *market) markMetered(pairs []secure.Pair) (watch [][]int) {
+	rowOf, watch := m.branchRows(), make([][]int, len(m.in))
+	for k := range pairs {
+		sum := pairSum(pairs[k], 0)
+		_, pairs[k].Metered = rowsOfParts(&sum, rowOf)
+		for _, part := range sum.Parts {
+			i, found := slices.BinarySearchFunc(m.in, part.Region, func(x Input, id int) int { return x.Region - id })
+			if j, known := rowOf[part.Branch]; found && m.in[i].Report != nil && (!known || j >= m.firstLine[0]) {
+				watch[i] = append(watch[i], part.Branch)
+			}
+		}
+	}
+	for i := range watch {
+		slices.Sort(watch[i])
+		watch[i] = slices.Compact(watch[i])
+	}
+	return watch
+}
+
+// withPairs has clear solve the market of a plain one's inputs and the pairs that the solver holds. It screens that
+// update before anyone has seen it, and has the market cleared again if the update breaks a pair that it could have held.
+func (s *Solver) withPairs(plain *market, clear func(*market) (*Update, error)) (*Update, error) {
+	if !s.screens(plain.in) {
+		return clear(plain)
+	}
+	views, err := s.survey(plain)
+	if err != nil {
+		return nil, err
+	}
+	breached := breaks(s.missed(plain, views))
+	s.adopt(answered(plain.in))
+	for clearings := 1; ; clearings++ {
+		pairs := s.screener.Pairs()
+		plain.markMetered(pairs)
+		m, err := s.market(plain.in)
+		if err != nil {
+			return nil, err
+		}
+		m.breached = breached
+		m.addSums(pairSums(pairs, m.ContingencyPriceCap))
+		u, err := clear(m)
+		if err != nil || u.Slices[0].Disclose {
+			return u, err
+		}
+		found := s.foresee(m, u, views)
+		s.adopt(u)
+		s.adopt(answered(plain.in))
+		next := s.screener.Pairs()
+		plain.markMetered(next)
+		if clearings == maxClearings || !mends(next, found) {
+			s.complete(plain, u, pairs, next)
+			return u, nil
+		}
+	}
+}
+
+// Pairs returns those that a round on these inputs would begin with, and any more that are named and real.
+func (s *Solver) Pairs(in []Input, more ...secure.Name) ([]secure.Pair, error) {
+	m, err := s.market(in)
+	if err != nil || !s.screens(in) {
+		return nil, err
+	}
+	if _, err := s.survey(m); err != nil {
+		return nil, err
+	}
+	for _, n := range more {
+		s.screener.Hold(n, false)
+	}
+	return s.screener.Pairs(), nil
+}
+
+// SolveWith is Solve for a caller that chooses the pairs itself, as any leader is free to. It takes them as they
+// are, and does not screen its update. They must be in order.
+func (s *Solver) SolveWith(in []Input, pairs []secure.Pair) (*Update, error) {
+	if !s.screens(in) {
+		return s.Solve(in)
+	}
+	m, err := s.market(in)
+	if err != nil {
+		return nil, err
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return nil, err
+	}
+	pairs, m.breached = slices.Clone(pairs), breaks(s.missed(m, views))
+	m.markMetered(pairs)
+	m.addSums(pairSums(pairs, m.ContingencyPriceCap))
+	u, err := s.next(m)
+	if err == nil && !u.Slices[0].Disclose {
+		s.complete(m, u, pairs, nil)
+	}
+	return u, err
+}
+
+// addWeighedPairs gives a market the pairs that a proof of infeasibility weighs. The proof has only their names,
+// and the witness works out the rest from the signed sheets, or from the disclosures.
+func (s *Solver) addWeighedPairs(m *market, weights []Weight) error {
+	var names []secure.Name
+	for _, w := range weights {
+		if w.Kind == PairSum {
+			names = append(names, secure.Name{Line: w.Branch, Outage: max(w.Case, -w.Case), Reverse: w.Case < 0})
+		}
+	}
+	if len(names) == 0 || !s.Contingencies.On() {
+		return nil
+	}
+	surveyor, surveyed := s, m
+	if m.disclosed() {
+		c, err := m.copiesUnder(s.Contingencies, Method{})
+		if err != nil {
+			return err
+		}
+		for i, r := range c.regions {
+			if r != nil {
+				c.in[i].Report.Note = r.noteOf(names)
+			}
+		}
+		surveyor = c.solver
+		if surveyed, err = surveyor.market(c.in); err != nil {
+			return err
+		}
+	}
+	if _, err := surveyor.survey(surveyed); err != nil {
+		return err
+	}
+	var sums []Sum
+	for _, p := range surveyor.screener.Describe(names) {
+		sums = append(sums, pairSum(p, m.ContingencyPriceCap))
+	}
+	m.addSums(sums)
+	return nil
+}
+
+// foresee screens an update, holds what it finds, and returns those pairs that are new and over. The flows
+// of ties and watched lines are exact. The rest keep the local part that their region last gave.
+func (s *Solver) foresee(m *market, u *Update, views []secure.View) (over []secure.Name) {
+	wild := 0
+	for _, v := range views {
+		if len(v.LocalMW) < len(v.RatesMW) {
+			wild++
+		}
+	}
+	if 2*wild > len(views) {
+		return nil
+	}
+	flow := s.flowAt(u, views)
+	for i, x := range m.in {
+		if x.Report != nil {
+			for k, mw := range x.Report.watchedMW(&u.Slices[i]) {
+				flow.Set(i, x.Report.Watched[k].Branch, mw)
+			}
+		}
+	}
+	for _, found := range flow.Screen() {
+		if isNew := s.screener.Hold(found.Name, false); isNew && found.BreachMW > secure.MissedMW {
+			over = append(over, found.Name)
+		}
+	}
+	return over
+}
+
+// watchedMW returns the flow that a slice schedules on each line that the report watches.
+func (r *Report) watchedMW(s *Slice) []float64 {
+	mw := r.at(offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)[len(s.Prices):]
+	for i, l := range r.Watched {
+		mw[i] += flowOf(l.Terms, s.angles())
+	}
+	return mw
+}
+
+// mends reports whether a market with these pairs would hold one of those that are over.
+func mends(pairs []secure.Pair, over []secure.Name) bool {
+	return slices.ContainsFunc(over, func(n secure.Name) bool {
+		at, listed := slices.BinarySearchFunc(pairs, n, secure.Pair.Compare)
+		return listed && pairs[at].Metered
+	})
+}
+
+// complete lists in an update the pairs that it was cleared with. Those found since then are listed as not
+// metered, so that their lines are watched in the next round.
+func (s *Solver) complete(m *market, u *Update, cleared, held []secure.Pair) {
+	for i := range held {
+		held[i].Metered = false
+	}
+	u.Pairs = slices.Concat(cleared, held)
+	slices.SortStableFunc(u.Pairs, func(a, b secure.Pair) int { return a.Compare(b.Name) })
+	u.Pairs = slices.CompactFunc(u.Pairs, func(a, b secure.Pair) bool { return a.Name == b.Name })
+	u.Pairs = u.Pairs[:min(len(u.Pairs), secure.MaxPairs)]
+	for i, watch := range m.markMetered(slices.Clone(u.Pairs)) {
+		u.Slices[i].Watch, u.Slices[i].Elsewhere = watch, s.screener.Elsewhere(i) != 0
+	}
+}
+
+// vouch is a witness's check of the pairs in an ordinary update that solves its market. The leader is free to hold
+// any that are real. But it must hold those that the rounds have shown to matter, or it could run down the
+// clock, and so have every region disclose its data.
+func (s *Solver) vouch(m *market, u *Update) error {
+	if !s.screens(m.in) {
+		if m.breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s Slice) bool { return len(s.Watch) > 0 || s.Elsewhere }) {
+			return errors.New("the pool has no contingencies")
+		}
+		return nil
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return err
+	}
+	missed := s.missed(m, views)
+	s.screener.Vouch(u.Pairs, func(p secure.Pair, off float64) { s.suspects = append(s.suspects, suspect{p.Name, p.Regions, off}) })
+	var owed []secure.Name
+	for _, p := range s.screener.Describe(nil) {
+		if _, listed := slices.BinarySearchFunc(u.Pairs, p.Name, secure.Pair.Compare); !listed {
+			s.suspects = append(s.suspects, suspect{p.Name, p.Regions, 1})
+		}
+		owed = append(owed, p.Name)
+	}
+	if len(s.suspects) > 0 {
+		return errors.New("a pair is invented, misstated or left out")
+	}
+	if m.breached && len(missed) == 0 {
+		return errors.New("the step is counted for a pair that the answers do not break")
+	}
+	meterable := slices.Clone(u.Pairs)
+	for i, watch := range m.markMetered(meterable) {
+		if !slices.Equal(u.Slices[i].Watch, watch) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) {
+			return fmt.Errorf("region %d is not told what the pairs need of it", m.in[i].Region)
+		}
+	}
+	if last := answered(m.in); last != nil {
+		owed = append(owed, slices.DeleteFunc(last.pricedPairs(), func(n secure.Name) bool { return !s.screener.Real(n) })...)
+	}
+	for i, found := range missed {
+		if isWorst := i == 0 || missed[i-1].Line != found.Line; isWorst && m.breached && found.BreachMW > 2*secure.MissedMW {
+			owed = append(owed, found.Name)
+		}
+	}
+	for _, n := range owed {
+		if at, listed := slices.BinarySearchFunc(u.Pairs, n, secure.Pair.Compare); !listed || u.Pairs[at].Metered != meterable[at].Metered {
+			return fmt.Errorf("the limit on branch %d for the loss of branch %d is left out", n.Line, n.Outage)
+		}
+	}
+	s.adopt(u)
+	return nil
+}

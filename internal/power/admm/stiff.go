@@ -1,0 +1,103 @@
+package admm
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A closed breaker is a branch like any other, but so stiff that the angles at
+// its ends differ only past a float64's last digit. Its flow is in that
+// difference, and what ties its ends' prices together is in theirs. So a region
+// whose equivalent has a stiff link or tie is sent the next 16 digits of its
+// angles and prices too, and all who use them compute with [sparse.Wide] numbers.
+// No equation changes, and no check is looser than on an ordinary line.
+//
+// The same happens on ordinary lines if limits give way and two absurd inputs meet, such as
+// a huge load and a huge minimum output. Angles then run to millions of radians, everywhere.
+// So while any region has a figure beyond hugeMW, all are sent fine parts.
+//
+// A hostile region can make such angles from ordinary figures too, by a weak line, and can
+// leave them behind in its stand-in. Nobody could then be left out for it. So the central
+// solve, which is the last resort, always has fine parts.
+const hugeMW = 1e6
+
+func (in Input) huge() bool {
+	if in.StandIn != nil {
+		return !within(hugeMW, in.StandIn.InjectionsMW...)
+	}
+	return in.Report.Huge
+}
+
+// stiff reports whether the region's boundary values need their fine parts.
+func (e *Equivalent) stiff() bool {
+	return anyStiff(e.Links) || slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && sparse.Stiff(t.MWPerRad) })
+}
+
+func anyStiff(edges []sparse.Edge) bool {
+	return slices.ContainsFunc(edges, func(e sparse.Edge) bool { return sparse.Stiff(e.Weight) })
+}
+
+// roundedWeight is the size by which a weight counts in a tolerance. A
+// tolerance allows for rounding, which grows with the weight only until fine
+// parts take over. If it went on growing, a breaker would hide any lie.
+func roundedWeight(mwPerRad float64) float64 { return min(math.Abs(mwPerRad), sparse.StiffWeight) }
+
+// stiffnessOf sums the rounded weights at each of n nodes.
+func stiffnessOf(edges []sparse.Edge, n int) []float64 {
+	stiffness := make([]float64, n)
+	for _, e := range edges {
+		stiffness[e.From] += roundedWeight(e.Weight)
+		stiffness[e.To] += roundedWeight(e.Weight)
+	}
+	return stiffness
+}
+
+// validFine reports whether fine is empty, or holds only what lies past the
+// last digits of coarse. Whoever reads coarse alone is then not misled.
+func validFine(fine, coarse []float64) bool {
+	return len(fine) == 0 || slices.EqualFunc(fine, coarse, func(f, c float64) bool { return c+f == c })
+}
+
+func (s *Slice) angles() sparse.Vector    { return sparse.Vector{Coarse: s.Angles, Fine: s.FineAngles} }
+func (b *Boundary) angles() sparse.Vector { return sparse.Vector{Coarse: b.Angles, Fine: b.FineAngles} }
+func (b *Boundary) prices() sparse.Vector { return sparse.Vector{Coarse: b.Prices, Fine: b.FinePrices} }
+
+// plain is a list as a vector without fine parts.
+func plain(list []float64) sparse.Vector { return sparse.Vector{Coarse: list} }
+
+// largestTerm returns the position of the term from whose bus the others' angles
+// are measured. Terms cancel, so any would do but for rounding. This one's own
+// value then goes unused, and on a breaker it is too large to hold the small
+// part by which it must cancel the others.
+func largestTerm(terms []Term) (at int) {
+	size := 0.0
+	for i, t := range terms {
+		if s := math.Abs(t.MWPerRad); s > size {
+			at, size = i, s
+		}
+	}
+	return at
+}
+
+// flowOf sums terms at the given angles.
+func flowOf(terms []Term, angles sparse.Vector) (mw float64) {
+	origin := largestTerm(terms)
+	for _, t := range terms {
+		mw += float64(t.MWPerRad * angles.Between(t.Bus, terms[origin].Bus)) // see dot
+	}
+	return mw
+}
+
+// pullOn adds a line's pull on the prices of the buses that drive its flow. It
+// is the transpose of flowOf.
+func pullOn(pull sparse.Vector, terms []Term, shadow float64) {
+	origin := largestTerm(terms)
+	for i, t := range terms {
+		if i != origin {
+			pull.Move(t.Bus, terms[origin].Bus, shadow, t.MWPerRad)
+		}
+	}
+}

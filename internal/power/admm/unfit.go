@@ -1,0 +1,165 @@
+package admm
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// The range of figures that real grids have. A region may go beyond it, and
+// nothing comes of that unless a central solve fails or takes too long.
+const (
+	ordinaryMW       = 1e5
+	ordinaryLineMW   = 1e4
+	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
+	ordinaryOutbidMW = 1e4 // see outbidMW
+	leastMWPerRad    = 1e-1
+	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
+	ordinaryLoopGain = 100 // MW of flow for each MW injected; over 1 only near series capacitors
+)
+
+// Unfit says that the disclosed data could not be solved, and that one region's
+// figures are further than any other's from what a real grid has. That region is
+// to be left out. Its text completes the sentence "Region N is left out because".
+type Unfit struct {
+	Region int
+	Figure string // the kind, and never its value, which is private
+}
+
+func (u *Unfit) Error() string {
+	return fmt.Sprintf("the central solve failed or took too long, and its %s is the most unusual figure in the pool", u.Figure)
+}
+
+// CheckUnfit reports whether the witness's own central solve also fails, and
+// points at that region. It takes as long as the leader's did.
+func (s *Solver) CheckUnfit(in []Input, region int) bool {
+	_, err := (&Solver{TimeLeft: s.TimeLeft, Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
+	unfit, ok := errors.AsType[*Unfit](err)
+	return ok && unfit.Region == region
+}
+
+// strangest returns the region to leave out should the central solve fail, or nil. A region
+// whose figures are all ordinary is never blamed, whatever the others disclose.
+func (c *copies) strangest(m *market) (unfit *Unfit) {
+	worst := 1.0
+	for i, r := range c.regions {
+		if r == nil {
+			continue
+		}
+		if o := r.strangest(m.in[i].Saved); o.excess > worst {
+			worst, unfit = o.excess, &Unfit{r.data.ID, o.figure}
+		}
+	}
+	return unfit
+}
+
+// Outlier names the figure for which the region could be left out of the interval that is
+// open, if it came to a central solve and that failed or took too long. It is empty if all
+// the region's loads and offers are ordinary. It is for the region's own operator.
+func (r *Region) Outlier() string {
+	if o := r.strangestAmount(); o.excess > 1 {
+		return o.figure
+	}
+	return ""
+}
+
+// outbidMW measures the offers that the penalty prices do not bound: supply that would pay more
+// to run than it costs to overload a line and dump another's output, and demand that would pay more
+// than it costs to overload a line and leave another's load unserved. Such an offer buys its way
+// through line after line, so each MW counts as many times as its price is beyond that bound.
+// It also returns the generator that adds most.
+func (r *Region) outbidMW() (totalMW float64, gen int) {
+	p, mostMW := r.data.Penalties, 0.0
+	for _, u := range r.units {
+		if u.kind != generator || p.LinePriceCap == 0 {
+			continue
+		}
+		mw := 0.0
+		if times := -u.offer(u.clip(0)) / (p.LinePriceCap + p.SurplusPrice); times > 1 {
+			mw += times * (u.MaxMW - u.clip(0))
+		}
+		if times := u.offer(u.clip(0)) / (p.LinePriceCap + p.ShortagePrice); times > 1 {
+			mw += times * (u.clip(0) - u.MinMW)
+		}
+		if totalMW += mw; mw > mostMW {
+			mostMW, gen = mw, u.ID
+		}
+	}
+	return totalMW, gen
+}
+
+// An oddity keeps the figure that is the largest multiple of the ordinary.
+type oddity struct {
+	excess float64
+	figure string
+}
+
+func (o *oddity) note(value, ordinary float64, format string, id int) {
+	if e := math.Abs(value) / ordinary; e > o.excess {
+		*o = oddity{e, fmt.Sprintf(format, id)}
+	}
+}
+
+// strangestAmount looks at the region's loads and offers.
+func (r *Region) strangestAmount() (o oddity) {
+	note := o.note
+	totalMW := 0.0
+	for _, b := range r.data.Buses {
+		totalMW += math.Abs(b.LoadMW + b.ShuntMW)
+		note(b.LoadMW+b.ShuntMW, ordinaryMW, "load at bus %d", b.ID)
+	}
+	note(totalMW, 10*ordinaryMW, "total load, over %d buses,", len(r.data.Buses))
+	for _, u := range r.units {
+		if u.kind != generator {
+			continue
+		}
+		note(largest([]float64{u.MinMW, u.MaxMW}), ordinaryMW, "limit on generator %d", u.ID)
+		note(largest([]float64{u.offer(u.MinMW), u.offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
+	}
+	outbidMW, gen := r.outbidMW()
+	note(outbidMW, ordinaryOutbidMW, "offer for generator %d, which outbids the penalty prices,", gen)
+	return o
+}
+
+// strangest looks at the region's network too.
+func (r *Region) strangest(saved *StandIn) oddity {
+	o := r.strangestAmount()
+	note := o.note
+	// An outage that would throw more onto the other regions than any real line carries can overload
+	// every branch in the pool at once, and no solve gets through that many pairs.
+	if inside := r.screening.inside; inside != nil {
+		angles := r.injections(r.states[0], func(u *unit, _ supply) float64 { return u.clip(0) })
+		r.interior.spread(angles, sparse.Vector{})
+		for i, l := range inside.Exposed {
+			if line := inside.Sheet[i]; len(line.Terms) > 0 {
+				note(r.interior.flowMW(l, angles), ordinaryLineMW, "flow on branch %d", line.Branch)
+			}
+		}
+	}
+	// A negative reactance can also cancel lines outside the region, which nothing
+	// here would show. But it did not in the last saved dispatch, so it is suspect
+	// only if the region's network has changed since.
+	rewired := saved != nil && !slices.EqualFunc(r.interior.equivalent.Links, saved.Equivalent.Links, func(a, b sparse.Edge) bool {
+		return a.From == b.From && a.To == b.To && within(1e-9*math.Abs(b.Weight), a.Weight-b.Weight)
+	})
+	for i, l := range r.interior.lines {
+		if l.MWPerRad < 0 {
+			note(largest(r.interior.sensitivity(i)), ordinaryLoopGain, "series compensation on branch %d", l.ID)
+			if rewired {
+				note(2, 1, "series compensation on branch %d", l.ID)
+			}
+		}
+		note(l.ShiftMW, ordinaryMW, "phase shift on branch %d", l.ID)
+		note(min(l.MWPerRad, 0), mostNegative, "reactance of branch %d", l.ID)
+		note(1/l.MWPerRad, 1/leastMWPerRad, "reactance of branch %d", l.ID)
+	}
+	for bus, id := range r.interior.buses {
+		for _, share := range r.interior.sharesOf(bus) {
+			note(share.MWPerRad, ordinaryLoopGain, "series compensation around bus %d", id)
+		}
+	}
+	return o
+}

@@ -1,0 +1,275 @@
+package secure
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// A branch is a line or a tie, as the skeleton sees it.
+type branch struct {
+	id, position int
+	tie          bool
+	terms        []Term // over the skeleton's buses
+	mwPerRad     float64
+	self         float64
+	shiftMW      float64 // of a tie
+
+	// measure sets these.
+	round  float64 // how much of a transfer between its ends goes round it, in units of what makes a bridge
+	gain   float64 // 0 unless it is a contingency, and no bridge
+	size   float64 // how much of that transfer leaves the region
+	listed bool    // the pool counts it among its contingencies
+}
+
+func (s *Skeleton) newBranch(position int, l Line) branch {
+	terms := slices.Clone(l.Terms)
+	for i := range terms {
+		terms[i].Bus += s.start[position]
+	}
+	return branch{id: l.Branch, position: position, terms: terms, mwPerRad: l.MWPerRad, self: l.Self}
+}
+
+// measure takes the branch's own flow, by way of the skeleton, for 1 MW sent between its ends.
+func (k *branch) measure(throughMW float64, listed bool) {
+	const rounding = 1e-14
+	share := 1 - k.self - throughMW
+	k.round, k.gain, k.size, k.listed = math.Abs(share)/(bridgeShare*math.Abs(1-k.self)+rounding), 0, 0, listed
+	if listed && !k.bridge() {
+		k.gain = 1 / share
+	}
+	for _, t := range k.terms {
+		k.size += math.Abs(t.MWPerRad/k.mwPerRad) / 2
+	}
+}
+
+func (k *branch) bridge() bool { return !(k.round > 1) }
+
+// unmoved reports whether no outage outside its region changes the branch's flow.
+func (k *branch) unmoved() bool { return len(k.terms) == 0 || k.bridge() }
+
+// strength is how many MW the loss of k moves between its region's ports.
+func (k *branch) strength(flowMW float64) float64 { return math.Abs(k.gain*flowMW) * k.size }
+
+// lodf takes a line's flow for 1 MW sent between k's ends, while k is still in service.
+func (k *branch) lodf(share float64) float64 {
+	if factor := share * k.gain; math.Abs(factor) > noFactor {
+		return factor
+	}
+	return 0
+}
+
+// A Patch is one region's sheet and ties, measured against a skeleton. It is never modified.
+type Patch struct {
+	skeleton *Skeleton
+	position int
+	sheet    []Line
+	under    grid.Contingencies
+	x        columns
+	branches []branch // the sheet's lines, and then the ties
+	// reach has, for each branch l and each region, the most that l can carry of 1 MW moved between that
+	// region's ports. So the loss of k changes l's flow by at most reach[l][k's region] times k's strength.
+	reach [][]float32
+}
+
+// Patch measures the valid sheet of the region at a position.
+func (s *Skeleton) Patch(position int, sheet []Line, c grid.Contingencies) *Patch {
+	x := make(columns, s.buses())
+	for _, bus := range s.ports[position] {
+		x[bus] = s.column(bus)
+	}
+	return s.patch(x, position, sheet, c)
+}
+
+func (s *Skeleton) patch(x columns, position int, sheet []Line, c grid.Contingencies) *Patch {
+	p := &Patch{skeleton: s, position: position, sheet: sheet, under: c, x: x}
+	for _, l := range sheet {
+		p.branches = append(p.branches, s.newBranch(position, l))
+	}
+	p.branches = append(p.branches, s.ties[position]...)
+	shares := make([]float64, s.buses())
+	for i := range p.branches {
+		b := &p.branches[i]
+		b.measure(x.through(b.terms, b), c.Has(b.id))
+		p.reach = append(p.reach, p.reachOf(b, shares))
+	}
+	return p
+}
+
+func (p *Patch) reachOf(l *branch, shares []float64) []float32 {
+	if l.unmoved() {
+		return nil
+	}
+	clear(shares)
+	for _, t := range l.terms {
+		dense.AddScaled(shares, t.MWPerRad, p.x[t.Bus])
+	}
+	reach := make([]float32, len(p.skeleton.ports))
+	for i, ports := range p.skeleton.ports {
+		if len(ports) == 0 {
+			continue
+		}
+		low, high := shares[ports[0]], shares[ports[0]]
+		for _, bus := range ports[1:] {
+			if share := shares[bus]; share < low {
+				low = share
+			} else if share > high {
+				high = share
+			}
+		}
+		reach[i] = float32((high - low) * (1 + 1e-6))
+	}
+	return reach
+}
+
+// Skeleton is the one that the patch was measured against.
+func (p *Patch) Skeleton() *Skeleton { return p.skeleton }
+
+func (p *Patch) region() int { return p.skeleton.regions[p.position].Region }
+
+// line finds a line of the sheet that the boundary's angles can move.
+func (p *Patch) line(id int) (int, bool) {
+	i, found := slices.BinarySearchFunc(p.sheet, id, func(l Line, id int) int { return l.Branch - id })
+	return i, found && len(p.sheet[i].Terms) > 0
+}
+
+// A View is what one region has signed for a round, or has left for its absence.
+type View struct {
+	Sheet []Line
+	Note
+	// TieRateMW is the lower of the emergency ratings that a tie's two ends give.
+	TieRateMW func(tie int) float64
+}
+
+func (p *Patch) rateMW(v *View, i int) float64 {
+	if b := &p.branches[i]; b.tie {
+		return v.TieRateMW(b.id)
+	}
+	return v.RatesMW[i]
+}
+
+// flowsMW returns each branch's flow, given the angles at the region's ports. Without
+// local flows, those of the lines are not known, and are NaN.
+func (p *Patch) flowsMW(localMW, angles []float64) []float64 {
+	mw := make([]float64, len(p.branches))
+	for i := range p.branches {
+		switch b := &p.branches[i]; {
+		case b.tie:
+			mw[i] = float64(b.mwPerRad*(angles[b.terms[0].Bus]-angles[b.terms[1].Bus])) + b.shiftMW
+		case len(localMW) == 0:
+			mw[i] = math.NaN()
+		default:
+			mw[i] = flowOf(b.terms, angles) + localMW[i]
+		}
+	}
+	return mw
+}
+
+// ownPair works out a pair that the region lists. It reports false if that is no limit on this
+// skeleton, as when the outage has become a bridge. elsewhere is a contingency outside the region, or 0.
+func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, gain float64, real bool) {
+	pair = Pair{Name: own.Name, Regions: [2]int{p.region(), p.region()}, RateMW: own.RateMW}
+	line := &branch{}
+	if i, exposed := p.line(own.Line); exposed {
+		line, pair.RateMW = &p.branches[i], v.RatesMW[i]
+	}
+	if own.Outage == 0 {
+		pair.Outage = elsewhere
+		return pair, 0, pair.RateMW > 0 && elsewhere != 0 && line.unmoved()
+	}
+	lost := &branch{mwPerRad: 1, self: own.Self}
+	if i, exposed := p.line(own.Outage); exposed {
+		lost = &p.branches[i]
+	} else {
+		lost.measure(0, p.under.Has(own.Outage))
+	}
+	if len(line.terms) == 0 || !line.bridge() {
+		pair.Factor = lost.lodf(p.x.through(line.terms, lost) + own.Coupling)
+	}
+	return pair, lost.gain, pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
+}
+
+// Give is how far pairs give way in a round.
+type Give struct {
+	OverMW  func(line int) float64 // the line's contingency overload
+	SlackMW func(line, outage int, factor float64) float64
+}
+
+// worst collects a line's worst outages. Twin circuits, and lines in series, are equally bad but for
+// their slacks, and the tightest stands for them.
+type worst struct {
+	give    Give
+	line    int
+	floorMW float64     // a smaller flow is of no interest
+	list    []candidate // descending by needMW
+}
+
+type candidate struct {
+	Name
+	flowMW float64
+	needMW float64 // the rating at which the pair would just hold
+	faint  bool
+}
+
+func newWorst(give Give, line int, rateMW float64) *worst {
+	return &worst{give: give, line: line, floorMW: nearlyFull*rateMW + give.OverMW(line)}
+}
+
+// note takes the line's flow after an outage.
+func (w *worst) note(outage int, factor, flowMW float64) {
+	if !(math.Abs(flowMW) > w.floorMW) {
+		return
+	}
+	c := candidate{Name{w.line, outage, flowMW < 0}, flowMW, math.Abs(flowMW) - w.give.SlackMW(w.line, outage, factor), math.Abs(factor) <= FaintFactor}
+	// Faint outages share one slack, so the worst of them stands for all, or else the lowest number.
+	if i := slices.IndexFunc(w.list, func(d candidate) bool { return d.faint }); c.faint && i >= 0 {
+		if gain := c.needMW - w.list[i].needMW; gain < -sameMW || gain <= sameMW && outage > w.list[i].Outage {
+			return
+		}
+		w.list = slices.Delete(w.list, i, i+1)
+	}
+	at, _ := slices.BinarySearchFunc(w.list, c, func(a, b candidate) int { return cmp.Compare(b.needMW, a.needMW) })
+	w.list = slices.Insert(w.list, at, c)
+	kept, lastMW := w.list[:0], math.Inf(1)
+	for _, c := range w.list {
+		if len(kept) < newPerLine && math.Abs(c.flowMW-lastMW) >= twinMW {
+			kept, lastMW = append(kept, c), c.flowMW
+		}
+	}
+	if w.list = kept; len(kept) == newPerLine {
+		w.floorMW = max(w.floorMW, math.Abs(lastMW)-twinMW)
+	}
+}
+
+// A Finding is a pair that is nearly full.
+type Finding struct {
+	Name
+	BreachMW float64 // beyond its rating, its slack and its line's overload
+}
+
+func (w *worst) findings(rateMW float64) (found []Finding) {
+	for _, c := range w.list {
+		found = append(found, Finding{c.Name, c.needMW - rateMW - w.give.OverMW(w.line)})
+	}
+	return found
+}
+
+// thin sorts some pairs by name, and lets go of a line's emptiest if it has too many.
+func thin(loading map[Name]float64) []Name {
+	names := make([]Name, 0, len(loading))
+	for n := range loading {
+		names = append(names, n)
+	}
+	slices.SortFunc(names, func(a, b Name) int { return cmp.Or(a.Line-b.Line, cmp.Compare(loading[b], loading[a]), a.Compare(b)) })
+	var kept []Name
+	for i, n := range names {
+		if i < MaxPerLine || names[i-MaxPerLine].Line != n.Line {
+			kept = append(kept, n)
+		}
+	}
+	slices.SortFunc(kept, Name.Compare)
+	return kept
+}

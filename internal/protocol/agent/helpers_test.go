@@ -1,0 +1,199 @@
+package agent
+
+import (
+	"crypto/rand"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// Whole pools are played in package sim. These tests hand one agent what no honest
+// replica would send, and see that it signs nothing for it.
+
+// A bench is region 1's agent in a pool of four. The test plays everybody else.
+type bench struct {
+	*testing.T
+	*Agent
+	p      *pooltest.Pool
+	run    *pooltest.Run
+	last   *protocol.Round // the last final round that the test made
+	keys   pool.Keyring
+	data   *grid.Region
+	now    time.Time
+	stored map[string][]byte
+
+	sent   []protocol.Message // to replica 1, since the last call of send
+	events []protocol.Event   // likewise
+}
+
+// started returns an agent that has not caught up, just after interval 1 has opened.
+func started(t *testing.T) *bench { return startedIn(t, pooltest.New(4, 3)) }
+
+func startedIn(t *testing.T, p *pooltest.Pool) *bench {
+	b := &bench{T: t, p: p, keys: pool.Keyring{p.Secret(pool.Agent(1))}, data: p.Regions[0], stored: map[string][]byte{}}
+	b.now = p.Pool.Current().Settings.Opening(1).Add(time.Second)
+	b.restart()
+	return b
+}
+
+// ready returns an agent that has opened interval 1, in turn 1.
+func ready(t *testing.T) *bench {
+	b := started(t)
+	b.admit()
+	b.open()
+	return b
+}
+
+// readyWithout returns an agent that has opened interval 2, which a region is absent from.
+func readyWithout(t *testing.T, absent ...int) *bench {
+	b := ready(t)
+	b.settle(b.run.Save())
+	b.open(absent...)
+	return b
+}
+
+func (b *bench) restart() {
+	var err error
+	b.Agent, err = New(Config{
+		Region: 1, Pool: b.p.Pool, Keys: b.keys, Random: rand.Reader, Stored: maps.Clone(b.stored),
+		Inputs: func(n uint64) (*grid.Region, uint64) { return b.data, n },
+	})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.send(1)
+}
+
+// admit has two replicas repeat the agent's challenge.
+func (b *bench) admit() {
+	view := &protocol.View{Challenge: sent[protocol.Standing](b).Challenge}
+	b.send(1, b.p.Handover(1), view)
+	b.send(2, view)
+}
+
+// open has the other regions join the agent, which must just have opened an interval.
+func (b *bench) open(absent ...int) {
+	b.run = b.p.Open(absent...)
+	b.run.Reports[0] = sent[protocol.Report](b)
+}
+
+// settle tells the agent an outcome, just after the next interval has opened.
+func (b *bench) settle(o *protocol.Outcome) {
+	b.now = b.p.Pool.Current().Settings.Opening(o.Last() + 1).Add(time.Second)
+	b.send(1, notice(o, 0))
+}
+
+// send delivers messages as a link would, and steps the agent.
+func (b *bench) send(from int, messages ...protocol.Message) {
+	for _, m := range messages {
+		decoded, err := protocol.Decode(protocol.Encode(m), pool.ReplicaRole, pool.AgentRole)
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.Receive(b.now, from, decoded)
+	}
+	out := b.Step(b.now)
+	maps.Copy(b.stored, out.Store)
+	maps.Copy(b.stored, out.Prepare)
+	b.sent, b.events = nil, out.Events
+	for _, e := range out.Send {
+		if e.To == pool.Replica(1) {
+			b.sent = append(b.sent, e.Message)
+		}
+	}
+}
+
+// sent is the last message of a type that the agent has just sent, or nil.
+func sent[T any](b *bench) *T {
+	for _, m := range slices.Backward(b.sent) {
+		if m, ok := any(m).(*T); ok {
+			return m
+		}
+	}
+	return nil
+}
+
+// signs sends messages from replica 1, and reports whether the agent signs a header.
+func (b *bench) signs(messages ...protocol.Message) bool {
+	b.send(1, messages...)
+	return slices.ContainsFunc(b.sent, func(m protocol.Message) bool { s, ok := m.(*protocol.Share); return ok && s.Signed })
+}
+
+// acts sends messages from replica 1, and reports whether the agent acts on an update.
+func (b *bench) acts(messages ...protocol.Message) bool {
+	b.send(1, messages...)
+	return slices.ContainsFunc(b.events, func(e protocol.Event) bool { return e.Kind == protocol.Acted })
+}
+
+// confirms sends messages, and reports whether the agent confirms a lock.
+func (b *bench) confirms(from int, messages ...protocol.Message) bool {
+	b.send(from, messages...)
+	return sent[protocol.Confirmation](b) != nil
+}
+
+// says reports whether the agent has just given a reason that mentions some words.
+func (b *bench) says(words string) bool {
+	return slices.ContainsFunc(b.events, func(e protocol.Event) bool { return e.Detail != "" && strings.Contains(e.Detail, words) })
+}
+
+// update is the agent's share of the next round, after any changes to that round.
+func (b *bench) update(changes ...func(*protocol.Round)) *protocol.Update {
+	rd := b.run.Round()
+	for _, change := range changes {
+		change(rd)
+	}
+	return b.run.Sign(rd).Updates()(0)
+}
+
+func numbered(round uint64) func(*protocol.Round) {
+	return func(rd *protocol.Round) { rd.Header.Round = round }
+}
+
+func inTurn(turn uint64, leader int) func(*protocol.Round) {
+	return func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Leader = turn, leader }
+}
+
+// play runs one honest round.
+func (b *bench) play() {
+	rd := b.run.Round()
+	b.run.Answer(rd)
+	if !b.acts(rd.Updates()(0), b.run.Certificate) {
+		b.Fatalf("the agent did not act on honest round %d: %v", rd.Header.Round, b.events)
+	}
+	b.run.Reports[0] = sent[protocol.Report](b)
+}
+
+// close runs honest rounds until every region has shown its result.
+func (b *bench) close() *bench {
+	for !b.run.Closed() {
+		b.play()
+	}
+	return b
+}
+
+// final is the agent's share of the final round, after any changes to that round.
+func (b *bench) final(changes ...func(*protocol.Round)) *protocol.Final {
+	rd := b.run.Final()
+	for _, change := range changes {
+		change(rd)
+	}
+	b.last = b.run.Sign(rd)
+	return pooltest.Copy(b.last.Finals(b.p.Pool.Current())(0))
+}
+
+func notice(o *protocol.Outcome, position int) *protocol.Notice {
+	if !o.Saved() {
+		return &protocol.Notice{Latest: o}
+	}
+	part := o.Parts[position]
+	return pooltest.Copy(&protocol.Notice{Latest: o.Summary(), Part: &part, Path: protocol.PartsTree(o.Parts).Path(position)})
+}
+
+func ballot(turn, round uint64) protocol.Ballot { return protocol.Ballot{Turn: turn, Round: round} }

@@ -1,0 +1,240 @@
+package agent
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// deliveriesKept is how many rounds the agent keeps from each replica. A round's
+// certificate may arrive after the next round does.
+const deliveriesKept = 4
+
+// An inbox holds what the agent has been sent for the oldest unsettled interval.
+type inbox struct {
+	number  uint64
+	headers protocol.Archive
+	// Deliveries are kept by sender, so that a leader which floods the agent
+	// cannot displace the round that a witness has passed on.
+	deliveries [pool.MaxReplicas + 1][]*delivery
+	// spoilt has the last header that came from each with content that the agent turned away.
+	// The header may be half of a proof, so it is shown again like any other.
+	spoilt [pool.MaxReplicas + 1]*protocol.Share
+
+	// The certificates of updates that it has not acted on are kept by sender too. The newest of all
+	// may be for a round that the agent cannot answer.
+	updates [pool.MaxReplicas + 1]*protocol.Certificate
+
+	certificate *protocol.Certificate // the newest of all
+	lock        *protocol.Lock        // the latest, whether confirmed or not
+	asked       protocol.Ballot       // the latest that its leader has asked to have confirmed
+	confirmed   protocol.Ballot
+	vote        *protocol.Confirmation // in that ballot
+
+	// pieces are of the dispatches that it has sealed. They outlast an amendment, as a lock does.
+	pieces []*protocol.Piece
+	stored [len(pieceKeys)]*protocol.Piece // those that are on disk
+
+	lastShown    protocol.Hash
+	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see show
+	showingSince time.Duration
+}
+
+// A delivery is a header that came with the agent's share of its content: one of
+// an update, a new dispatch or a proposal.
+type delivery struct {
+	header protocol.Header
+	digest protocol.Hash
+
+	update   *protocol.Update
+	final    *protocol.Final
+	proposal *protocol.Proposal
+	skeleton *protocol.Skeleton // of an update: see takeSkeleton
+
+	share     *protocol.Share // the agent's answer so far; nil until it has been shown
+	certified bool            // as an update, whose shares nobody needs any more
+}
+
+func (d *delivery) content() protocol.Message {
+	switch {
+	case d.update != nil:
+		return d.update
+	case d.final != nil:
+		return d.final
+	}
+	return d.proposal
+}
+
+func (in *inbox) find(digest protocol.Hash) *delivery {
+	for _, list := range in.deliveries {
+		if i := slices.IndexFunc(list, func(d *delivery) bool { return d.digest == digest }); i >= 0 {
+			return list[i]
+		}
+	}
+	return nil
+}
+
+// finalOf returns the final round of the dispatch with this digest, or nil.
+func (in *inbox) finalOf(dispatch protocol.Hash) *protocol.Final {
+	for _, d := range slices.Concat(in.deliveries[:]...) {
+		if d.final != nil && d.header.Update == dispatch {
+			return d.final
+		}
+	}
+	return nil
+}
+
+// certified is the newest round that the agent knows to be certified.
+func (in *inbox) certified() uint64 {
+	if in.certificate == nil {
+		return 0
+	}
+	return in.certificate.Header.Round
+}
+
+// inspect checks that a header is signed and for the inbox's interval, and files
+// it. If it contradicts another, the agent holds the proof and sends it at once.
+// A nil roster with no error means that the header is merely stale.
+func (a *Agent) inspect(h *protocol.Header) (roster *pool.Roster, first bool, err error) {
+	if roster, err = a.pool.Roster(h.Roster); err != nil {
+		return nil, false, err
+	}
+	if h.Interval != a.inbox.number || roster.Version < a.latest().Version(a.pool) {
+		return nil, false, nil
+	}
+	if err := h.Verify(roster); err != nil {
+		return nil, false, err
+	}
+	a.inbox.headers.Reach(a.inbox.number, a.inbox.certified())
+	first, proof := a.inbox.headers.Add(roster, h)
+	if liar := &a.replicas[h.Leader]; proof != nil && liar.proof == nil && proof.Bars(a.pool, a.pool.Current()) {
+		liar.proof = proof
+		a.broadcast(proof)
+		a.event(protocol.Event{Kind: protocol.Proved, Interval: h.Interval, Round: h.Round, Party: proof.Accused(), Digest: proof.Digest()})
+	}
+	return roster, first, nil
+}
+
+// take keeps a delivery whose content is what its header commits to. Whoever
+// passes a round on could spoil its content, so that is never held against the
+// leader, and never stops the agent from taking a good copy.
+func (a *Agent) take(from int, d *delivery) error {
+	roster, first, err := a.inspect(&d.header)
+	if roster == nil {
+		return err
+	}
+	in := a.inbox
+	if d.digest = d.header.Digest(); in.find(d.digest) != nil {
+		d = in.find(d.digest)
+		a.repeatAnswer(from, d)
+	} else if err := a.checkContent(roster, d); err != nil {
+		if first {
+			in.spoilt[from] = &protocol.Share{Header: d.header}
+			a.show(in.spoilt[from])
+		}
+		return err
+	}
+	list := in.deliveries[from]
+	if slices.Contains(list, d) {
+		return nil
+	}
+	list = append(list, d)
+	excess := protocol.Excess(roster, list, deliveriesKept, (*delivery).content)
+	for _, old := range list[:excess] {
+		if old.share == nil {
+			a.show(&protocol.Share{Header: old.header})
+		}
+	}
+	in.deliveries[from] = slices.Delete(list, 0, excess)
+	return nil
+}
+
+func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
+	position, member := roster.Position(a.self.ID)
+	switch {
+	case !member:
+		return errors.New("the round is for a roster without this region")
+	case d.proposal != nil:
+		return d.proposal.Verify(a.pool)
+	case d.final != nil:
+		opened, err := d.final.Open(roster, a.self.ID)
+		if err == nil {
+			_, err = a.openBrief(roster, d.final, opened)
+		}
+		return err
+	case !d.update.Opens(roster, position):
+		return errors.New("the slice is not the one that the header holds for this region")
+	}
+	return a.takeSkeleton(roster, d)
+}
+
+// show sends every replica a header, with whatever the agent has signed for it.
+//
+// Headers that it has not signed are rationed. A liar can sign any number, and
+// the agent's reports would queue behind them until its region was absent.
+func (a *Agent) show(s *protocol.Share) {
+	in, leader := a.inbox, s.Header.Leader
+	if s.Signed || s.Auditing || s.Sealed || s.Declined {
+		in.lastShown = s.Header.Digest()
+		a.answer(s)
+		return
+	}
+	if a.clock.Since(in.showingSince) >= time.Second {
+		in.showingSince = a.clock.Running
+		clear(in.shown[:])
+	}
+	if in.shown[leader]++; in.shown[leader] <= protocol.MaxShownPerSecond {
+		in.lastShown = s.Header.Digest()
+		a.broadcast(s)
+	}
+}
+
+func (a *Agent) onCertificate(from int, c *protocol.Certificate) error {
+	in, h := a.inbox, &c.Header
+	roster, _, err := a.inspect(h)
+	newest, useful := h.Round > in.certified(), !h.Final && a.numbers.mayAct(h)
+	if roster == nil || !newest && !useful {
+		return err
+	}
+	if err := c.Verify(roster); err != nil {
+		return err
+	}
+	if useful {
+		in.updates[from] = c
+	}
+	if newest {
+		in.certificate = c
+		a.turns.Reach(h.Turn, &a.out)
+	}
+	if d := in.find(h.Digest()); d != nil && d.update != nil {
+		d.certified = true
+	}
+	return nil
+}
+
+// onLock keeps the latest lock from anyone, so as to show it to the next leader.
+// But only its own leader can ask for it to be confirmed.
+func (a *Agent) onLock(from int, l *protocol.Lock) error {
+	in := a.inbox
+	roster, _, err := a.inspect(&l.Certificate.Header)
+	if roster == nil {
+		return err
+	}
+	if in.lock.Ballot().Before(l.Ballot()) {
+		if err := l.Verify(a.pool); err != nil {
+			return err
+		}
+		if !l.Outcome().Follows(a.pool, a.latest()) {
+			return errors.New("the lock's outcome does not follow the dispatch in force")
+		}
+		in.lock = l
+		a.turns.Reach(l.Ballot().Turn, &a.out)
+	}
+	if in.lock.Ballot() == l.Ballot() && from == protocol.LeaderOf(roster, l.Ballot().Turn) {
+		in.asked = l.Ballot()
+	}
+	return a.onCertificate(from, &l.Certificate)
+}

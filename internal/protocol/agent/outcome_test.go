@@ -1,0 +1,154 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func TestOnlyItsOwnPartOfASettledDispatchIsPutInForce(t *testing.T) {
+	saved := started(t).p.Save()
+	for name, spoil := range map[string]func(*protocol.Notice){
+		"one receipt":        func(n *protocol.Notice) { n.Latest.Receipts = n.Latest.Receipts[:1] },
+		"one receipt, twice": func(n *protocol.Notice) { n.Latest.Receipts = slices.Repeat(n.Latest.Receipts[:1], 2) },
+		"a false seal":       func(n *protocol.Notice) { n.Latest.Seal[40] ^= 1 },
+		"a false cost":       func(n *protocol.Notice) { n.Part.Outputs.CostPerH = 1 },
+		"another's part":     func(n *protocol.Notice) { *n = *notice(saved, 1) },
+		"no part":            func(n *protocol.Notice) { n.Part = nil },
+	} {
+		b, n := started(t), notice(saved, 0)
+		spoil(n)
+		if b.send(1, n); b.Status().Settled != 0 {
+			t.Errorf("a dispatch with %s is in force", name)
+		}
+		if b.send(2, notice(saved, 0)); b.Status().Settled != 1 {
+			t.Errorf("after one with %s, the genuine dispatch is not in force", name)
+		}
+	}
+}
+
+func TestARefusalMustShowTheDispatchThatItLeavesInForce(t *testing.T) {
+	p := started(t).p
+	empty := p.Fork().Refuse(1, "no dispatch yet")
+	old, held, passedOver, refusal := p.Save(), p.Save(), p.Refuse(1, "late"), p.Refuse(1, "late again")
+	with := func(inForce *protocol.Outcome) *protocol.Notice {
+		n := notice(inForce, 0)
+		n.Latest, n.InForce = refusal, n.Latest
+		return n
+	}
+	unsettled, invented, forged := with(held), notice(empty, 0), pooltest.Copy(with(held))
+	disguised := with(passedOver)
+	disguised.Part = &old.Parts[0]
+	unsettled.InForce.Receipts, invented.Part, forged.Latest.Receipts = nil, &old.Parts[0], nil
+	for name, n := range map[string]*protocol.Notice{
+		"an older dispatch": with(old), "none": notice(refusal, 0), "another refusal": disguised,
+		"one without receipts": unsettled, "outputs from nowhere": invented, "no receipts of its own": forged,
+	} {
+		b := started(t)
+		if b.send(1, n); b.Status().Settled != 0 {
+			t.Errorf("the agent took a refusal with %s", name)
+		}
+	}
+	b := started(t)
+	if b.send(1, with(held)); b.Status().Settled != 4 {
+		t.Errorf("the agent did not take the genuine refusal: %v", b.events)
+	}
+}
+
+// Each of these outcomes is fully signed, which takes far more liars than are allowed.
+func TestNoOutcomeUndoesADispatchThatTheAgentHasSeenSaved(t *testing.T) {
+	for name, fork := range map[string]func(thieves, empty *pooltest.Pool) *protocol.Outcome{
+		"follows another dispatch":  func(_, empty *pooltest.Pool) *protocol.Outcome { empty.Save(); return empty.Save() },
+		"leaves none in force":      func(_, empty *pooltest.Pool) *protocol.Outcome { empty.Refuse(5, "x"); return empty.Refuse(1, "x") },
+		"is signed by retired keys": func(thieves, _ *pooltest.Pool) *protocol.Outcome { return thieves.Save() },
+	} {
+		b := started(t)
+		thieves := b.p.Fork()
+		b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+		empty := b.p.Fork()
+		b.send(1, notice(b.p.Save(), 0))
+		thieves.Records = b.p.Records
+		if b.send(1, notice(fork(thieves, empty), 0)); b.Status().Settled != 1 || !b.says("does not follow") {
+			t.Errorf("the agent took an outcome that %s: %v", name, b.events)
+		}
+	}
+}
+
+func TestAnOldOutcomeIsNotTakenAgain(t *testing.T) {
+	b := started(t)
+	longer := b.p.Fork().Refuse(3, "down")
+	if b.send(1, notice(longer, 0), notice(b.p.Refuse(1, "late"), 0)); b.Status().Settled != 3 {
+		t.Errorf("the agent went back to interval %d", b.Status().Settled)
+	}
+}
+
+func TestOnlyTheAgentsCanAmendThePool(t *testing.T) {
+	b := ready(t)
+	genuine := b.p.Rotate(pool.Replica(3))
+	forged := *genuine
+	forged.Consents = forged.Consents[:1]
+	if b.send(1, &protocol.Amendments{List: []*pool.Amendment{&forged}}); b.Pool().Current().Version != 1 {
+		t.Error("one agent's consent amended the pool")
+	}
+	news := &protocol.Amendments{List: []*pool.Amendment{genuine}}
+	if b.send(1, news); sent[protocol.Report](b) == nil {
+		t.Error("the agent did not start the interval over under the new roster")
+	}
+	if b.send(1, news); sent[protocol.Report](b) != nil {
+		t.Error("repeating an amendment made the agent start over again")
+	}
+}
+
+func TestAStrangerIsNotHeard(t *testing.T) {
+	b := started(t)
+	if b.send(4, notice(b.p.Save(), 0)); b.Status().Settled != 0 {
+		t.Error("the agent listened to replica 4 of 3")
+	}
+}
+
+func TestARestartedAgentWaitsUntilItHasCaughtUpWithAMajority(t *testing.T) {
+	b := started(t)
+	challenge, saved := sent[protocol.Standing](b).Challenge, b.p.Save()
+	b.send(1, &protocol.View{Challenge: challenge})
+	b.send(2, &protocol.View{Challenge: challenge + 2}) // from an earlier start
+	b.send(3, &protocol.View{Challenge: challenge, Position: protocol.Position{Settled: 1}})
+	if b.Status().Rejoined {
+		t.Fatal("one replica, an old answer and one that is ahead let the agent in")
+	}
+	if b.send(3, notice(saved, 0)); !b.Status().Rejoined {
+		t.Error("the agent stays out, though it has caught up")
+	}
+}
+
+func TestARefusalEndsOnlyTheIntervalsThatItCovers(t *testing.T) {
+	b := ready(t).close()
+	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 0 {
+		t.Error("the agent goes on with a refused interval")
+	}
+	b.now = b.now.Add(10 * time.Minute)
+	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[protocol.Report](b).Interval != 3 {
+		t.Error("interval 2's refusal kept the agent from interval 3")
+	}
+}
+
+func TestAnAgentThatHasLeftThePoolSignsNothingAndStillLearnsOutcomes(t *testing.T) {
+	b := ready(t)
+	r := b.p.Pool.Current()
+	leave := &pool.Amendment{Version: 2, Parent: r.Hash, Reason: "region 1 leaves", Remove: []int{1}}
+	for _, m := range r.Agents {
+		leave.Consent(m.Party.ID, b.p.Secret(m.Party))
+	}
+	b.p.Pool, _ = b.p.Pool.Amend(leave)
+	b.p.Regions = b.p.Regions[1:]
+	b.run = b.p.Open().Finish()
+	if b.send(1, &protocol.Amendments{List: []*pool.Amendment{leave}}); b.seals(b.final()) || !b.says("without this region") {
+		t.Errorf("got %v", b.events)
+	}
+	if b.send(1, &protocol.Notice{Latest: b.run.Save().Summary()}); b.Status().Settled != 1 {
+		t.Errorf("got %v", b.events)
+	}
+}

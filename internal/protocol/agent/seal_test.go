@@ -1,0 +1,264 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// seals sends messages, and any exhibit that the agent then asks for. It reports
+// whether the agent gives any signature for a final round.
+func (b *bench) seals(messages ...protocol.Message) bool {
+	signed := b.signs(messages...)
+	if q := sent[protocol.Inquiry](b); q != nil && !signed {
+		signed = b.signs(b.run.Exhibit(b.last, q))
+	}
+	share := sent[protocol.Share](b)
+	return signed || share != nil && share.Sealed
+}
+
+func TestAnHonestDispatchIsSealed(t *testing.T) {
+	for _, b := range []*bench{ready(t).close(), readyWithout(t, 3).close()} {
+		if !b.seals(b.final()) || !sent[protocol.Share](b).Sealed || !sent[protocol.Share](b).Signed {
+			t.Errorf("interval %d is not signed and sealed: %v", b.Status().Open, b.events)
+		}
+	}
+}
+
+func TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined(t *testing.T) {
+	for reason, change := range map[string]func(*protocol.Round){
+		"out of balance":       func(rd *protocol.Round) { shift(rd.Draft.Boundaries[1].Angles, 0.01) },
+		"does not follow from": func(rd *protocol.Round) { shift(rd.Draft.Boundaries[1].Prices, 5) },
+		"misstates when":       func(rd *protocol.Round) { rd.Draft.Head.OpenedMs++ },
+	} {
+		if b := ready(t).close(); b.seals(b.final(change)) || !b.says(reason) {
+			t.Errorf("the agent did not decline with %q: %v", reason, b.events)
+		} else if b.send(1); b.says(reason) {
+			t.Errorf("the agent took up a spent offer again, after %q", reason)
+		}
+	}
+}
+
+func shift(values []float64, by float64) {
+	for i := range values {
+		values[i] += by
+	}
+}
+
+func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
+	b := ready(t).close()
+	for i := range b.run.Reports {
+		b.run.Alter(i, func(rep *protocol.Report) { rep.Result.Boundary.SlackMW = 0.001 })
+	}
+	if b.seals(b.final()) || !b.says("only for the sake of an absent region") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+// Region 3 is no neighbour of region 1, whose own border is therefore in order.
+func TestEveryAgentChecksALoneAbsentRegion(t *testing.T) {
+	for reason, change := range map[string]func(*protocol.Draft){
+		"out of balance":             func(d *protocol.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
+		"stand-in does not guard":    func(d *protocol.Draft) { pooltest.PriceLine(&d.Boundaries[2], 7, 3) },
+		"not held as it last signed": func(d *protocol.Draft) { d.Parts[2].Outputs.Gens[0].MW = 199 },
+	} {
+		b := readyWithout(t, 3).close()
+		if b.seals(b.final(func(rd *protocol.Round) { change(rd.Draft) })) || !b.says(reason) {
+			t.Errorf("the agent did not object with %q: %v", reason, b.events)
+		}
+	}
+}
+
+func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
+	for name, spoil := range map[string]func(*protocol.Final){
+		"neighbour's angle": func(f *protocol.Final) { f.Openings[1].Boundary.Angles[0] += 0.01 },
+		"path to a leaf":    func(f *protocol.Final) { f.Openings[1].Path[0][0]++ },
+		"output of its own": func(f *protocol.Final) { f.Outputs.Gens[0].MW = 1 },
+	} {
+		b := readyWithout(t, 3).close()
+		bad := b.final()
+		if spoil(bad); b.seals(bad) || !b.seals(b.final()) {
+			t.Errorf("with another %s: the agent sealed the bad copy, or not the good one", name)
+		}
+	}
+}
+
+func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
+	for name, spoil := range map[string]func(*protocol.Exhibit){
+		"injection":        func(e *protocol.Exhibit) { e.Held.StandIn.InjectionsMW[0]++ },
+		"angle":            func(e *protocol.Exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 },
+		"list of openings": func(e *protocol.Exhibit) { e.Openings = e.Openings[1:] },
+		"dispatch":         func(e *protocol.Exhibit) { e.Final[0]++ },
+		"region":           func(e *protocol.Exhibit) { e.Region = 99 },
+	} {
+		b := readyWithout(t, 3).close()
+		if b.signs(b.final()) || !sent[protocol.Share](b).Auditing {
+			t.Fatal("the agent did not begin with an audit")
+		}
+		q := sent[protocol.Inquiry](b)
+		bad := b.run.Exhibit(b.last, q)
+		if spoil(bad); b.seals(bad) || !b.seals(b.run.Exhibit(b.last, q)) {
+			t.Errorf("with another %s: the agent sealed on the bad copy, or not on the good one", name)
+		}
+	}
+}
+
+// If it did, a leader could try digests until the draw suited it.
+func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	b.send(1, b.final())
+	first, q := b.last, sent[protocol.Inquiry](b)
+	b.send(1, b.final(func(rd *protocol.Round) { rd.Header.Round++; rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
+	if sent[protocol.Inquiry](b) != nil || sent[protocol.Share](b).Auditing {
+		t.Error("the agent drew twice for one round's result")
+	}
+	if !b.seals(b.run.Exhibit(first, q)) || sent[protocol.Share](b).Header != first.Header {
+		t.Error("the agent did not seal the dispatch that it audited")
+	}
+}
+
+func TestALaterDispatchDoesNotEndAnAudit(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	f := b.final(numbered(50))
+	first := b.last
+	b.play()
+	b.send(1, f)
+	q := sent[protocol.Inquiry](b)
+	if b.send(1, b.final(numbered(51))); !b.seals(b.run.Exhibit(first, q)) || sent[protocol.Share](b).Header != first.Header {
+		t.Error("the agent did not seal the first dispatch, for which a witness may be waiting")
+	}
+}
+
+func TestANonceSignsOnce(t *testing.T) {
+	b := ready(t).close()
+	first := b.final()
+	if !b.seals(first) || b.seals(b.final(numbered(first.Header.Round+1))) || len(b.events) > 0 {
+		t.Error("the agent did not seal exactly one of two dispatches that name one round")
+	}
+}
+
+func TestADispatchMustCloseOnAnEarlierRoundOfItsOwnTurn(t *testing.T) {
+	b := ready(t).close()
+	if b.seals(b.final(func(rd *protocol.Round) { rd.Draft.Head.Rounds[0]++ })) {
+		t.Error("the agent sealed a dispatch of a round that it has not answered")
+	}
+	if b.send(2, b.p.Handover(2)); b.seals(b.final(inTurn(2, 2))) {
+		t.Error("the agent gave one leader's nonce to the next")
+	}
+	b = ready(t)
+	rd := b.run.Round()
+	rd.Header.Round = 10
+	b.run.Answer(b.run.Sign(rd))
+	b.send(1, rd.Updates()(0), b.run.Certificate)
+	b.run.Reports[0] = sent[protocol.Report](b)
+	if b.close().seals(b.final(numbered(5))) {
+		t.Error("the agent sealed a dispatch that is numbered before its closing round")
+	}
+}
+
+func TestNoDispatchIsSealedAfterTheDeadline(t *testing.T) {
+	b := ready(t).close()
+	if b.now = b.now.Add(time.Minute); b.seals(b.final()) || !b.says("deadline") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
+	b := ready(t).close()
+	f := b.final(numbered(31))
+	if b.send(1, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 30))); b.signs(f) {
+		t.Error("the agent signed a dispatch while locked on a refusal")
+	}
+	if b.send(1); len(b.events) > 0 {
+		t.Errorf("it tried its spent nonce again: %v", b.events)
+	}
+}
+
+func TestAnExhibitThatNobodyAskedForIsIgnored(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	f := b.final()
+	exhibit := b.run.Exhibit(b.last, &protocol.Inquiry{Final: f.Header.Digest(), Region: 3, Show: []int{3}})
+	if b.seals(exhibit) || b.signs(f) {
+		t.Error("an exhibit that came before the draw was counted")
+	}
+	if idle := started(t); idle.signs(exhibit) {
+		t.Error("an agent between intervals took it")
+	}
+}
+
+func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
+	b := startedIn(t, pooltest.New(7, 3))
+	b.admit()
+	b.open()
+	b.settle(b.run.Save())
+	b.open(3, 5)
+	b.send(1, b.close().final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
+	var exhibits []protocol.Message
+	for _, s := range b.auditOf(b.last.Header.Digest()).open {
+		exhibits = append(exhibits, b.run.Exhibit(b.last, s.Inquiry))
+	}
+	if b.signs(exhibits...) || !b.says("at absent region 3") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	wrong := b.final(numbered(30), func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
+	b.play()
+	b.send(1, wrong, b.final(numbered(31)))
+	exhibit := b.run.Exhibit(b.last, b.auditOf(b.last.Header.Digest()).open[0].Inquiry)
+	if b.send(1, exhibit, exhibit); len(b.events) != 1 || b.events[0].Round != 31 {
+		t.Errorf("the agent must seal round 31 and no other: %v", b.events)
+	}
+}
+
+func TestAnAuditAsksOneReplicaAtATimeAndNoProvenLiar(t *testing.T) {
+	b := readyWithout(t, 3).close()
+	lie := func(price float64) *protocol.Update {
+		return b.update(inTurn(1, 2), func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0] = price })
+	}
+	b.send(2, lie(1), lie(2))
+	b.Receive(b.now, 1, b.final())
+	var asked []int
+	for range 2 {
+		for _, e := range b.Step(b.now).Send {
+			if _, ok := e.Message.(*protocol.Inquiry); ok {
+				asked = append(asked, e.To.ID)
+			}
+		}
+		asked, b.now = append(asked, 0), b.now.Add(2*protocol.ExhibitWait(4))
+	}
+	if !slices.Equal(asked, []int{1, 0, 3, 0}) {
+		t.Errorf("in two steps, each ending in 0, it asked replicas %v", asked)
+	}
+}
+
+// If the dispatch decided the draw, a leader could try dispatches until nobody drew its lie.
+func TestTheDispatchDoesNotDecideWhatIsAudited(t *testing.T) {
+	b := startedIn(t, pooltest.New(40, 3))
+	b.admit()
+	b.open()
+	b.settle(b.run.Save())
+	b.open(5, 10, 15, 20, 25, 30, 35, 40)
+	f, draws := b.close().final(), map[string]bool{}
+	for range 20 {
+		b.interval.draws = 0
+		au, err := b.beginAudit(b.pool.Current(), f, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var regions []int
+		for _, s := range au.open {
+			regions = append(regions, s.Region)
+		}
+		draws[fmt.Sprint(regions)] = true
+	}
+	if len(draws) == 1 {
+		t.Errorf("every audit of one dispatch drew %v", draws)
+	}
+}

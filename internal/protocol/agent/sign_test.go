@@ -1,0 +1,264 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func TestOnlyThePresentLeadersRoundOnTheAgentsHistoryIsSigned(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Round){
+		"is by a witness":         inTurn(1, 2),
+		"is of a later turn":      inTurn(2, 2),
+		"follows another history": func(rd *protocol.Round) { rd.Header.Previous[0]++ },
+		"is of another interval":  func(rd *protocol.Round) { rd.Header.Interval++ },
+		"names no known roster":   func(rd *protocol.Round) { rd.Header.Roster[0]++ },
+		"uses up round numbers":   numbered(protocol.MaxRoundJump + 1),
+	} {
+		if b := ready(t); b.signs(b.update(change)) {
+			t.Errorf("the agent signed a round that %s", name)
+		}
+	}
+}
+
+func TestASpoiledCopyIsNotSignedAndDoesNotHideTheGoodOne(t *testing.T) {
+	for name, spoil := range map[string]func(*protocol.Update){
+		"signature": func(u *protocol.Update) { u.Header.Signature[0]++ },
+		"price":     func(u *protocol.Update) { u.Slice.Prices[0]++ },
+		"report":    func(u *protocol.Update) { u.BasedOn[0]++ },
+	} {
+		b := ready(t)
+		good := b.update()
+		bad := pooltest.Copy(good)
+		if spoil(bad); b.signs(bad) || !b.signs(good) {
+			t.Errorf("with another %s: the agent signed the bad copy, or not the good one", name)
+		}
+	}
+}
+
+func TestNoRoundIsSignedTwiceWhoeverLeads(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		b := ready(t)
+		if !b.signs(b.update(numbered(3))) {
+			t.Fatal("the agent did not sign an honest round")
+		}
+		if restart {
+			b.restart()
+			b.admit()
+		}
+		b.send(2, b.p.Handover(2))
+		for _, round := range []uint64{3, 2} {
+			if b.signs(b.update(numbered(round), inTurn(2, 2))) {
+				t.Errorf("restart %t: after round 3, the agent signed the next leader's round %d", restart, round)
+			}
+		}
+		if !b.signs(b.update(numbered(40), inTurn(2, 2))) {
+			t.Errorf("restart %t: the agent did not sign a fresh round", restart)
+		}
+	}
+}
+
+func TestAnAgentWhoseOutcomeIsLostUsesNoRoundNumberAgain(t *testing.T) {
+	b := ready(t)
+	first, history := b.run, b.p.Records
+	b.settle(b.p.Refuse(1, "late"))
+	b.open()
+	b.send(1, b.update())
+	delete(b.stored, noticeKey)
+	b.now, b.run, b.p.Records = b.now.Add(-5*time.Minute), first, history
+	b.restart()
+	b.admit()
+	b.run.Reports[0] = sent[protocol.Report](b)
+	u := b.update(numbered(50))
+	if b.signs(u) || b.acts(b.run.Certify(u.Header)) {
+		t.Error("the agent went back to an interval whose round numbers it has forgotten")
+	}
+}
+
+func TestNothingIsSignedBeforeCatchingUp(t *testing.T) {
+	b := started(t)
+	b.run = b.p.Open()
+	if b.signs(b.p.Handover(1), b.update()) || b.confirms(1, b.p.Lock(b.p.NextDispatch(), ballot(1, 9))) {
+		t.Error("an agent whose disk may be old has voted")
+	}
+}
+
+func TestNothingIsSignedUnderAnOldRosterOrWithRetiredKeys(t *testing.T) {
+	b := ready(t)
+	u, lock := b.update(), b.p.Lock(b.p.NextDispatch(), ballot(1, 9))
+	b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	if b.signs(u) || b.confirms(1, lock) {
+		t.Error("the agent voted under the old roster")
+	}
+	b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Agent(1))}})
+	if !b.says("none of this agent's keys") {
+		t.Errorf("the operator is not told that its keys are retired: %v", b.events)
+	}
+	b.run = b.p.Open()
+	if b.signs(b.update(numbered(10))) || b.confirms(1, b.p.Lock(b.p.NextDispatch(), ballot(1, 11))) {
+		t.Error("the agent voted with no key")
+	}
+}
+
+func TestRetiredKeysCannotMoveTheAgentOn(t *testing.T) {
+	b := ready(t)
+	thieves := b.p.Fork()
+	b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	b.settle(b.p.Save())
+	thieves.Records = b.p.Records
+	b.send(1, &thieves.Lock(thieves.NextDispatch(), ballot(7, 9)).Certificate)
+	if b.turns.Turn() != 1 {
+		t.Error("a certificate under a retired roster began a turn")
+	}
+}
+
+func TestALeaderCaughtLyingIsReportedAndNotFollowed(t *testing.T) {
+	b := ready(t)
+	b.send(1, b.update(), b.update(func(rd *protocol.Round) { rd.Update.Slices[2].Prices[0]++ }))
+	if proof := sent[protocol.Proof](b); proof == nil || proof.Verify(b.p.Pool) != nil {
+		t.Fatal("two headers for one round yield no proof")
+	}
+	if b.send(1, b.update(func(rd *protocol.Round) { rd.Update.Slices[3].Prices[0]++ })); len(b.events) > 0 {
+		t.Error("the liar can have the agent send a proof for each further lie")
+	}
+	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	if b.open(); b.signs(b.update(numbered(2))) {
+		t.Error("the agent signed for a proven liar, once another replica had a new key")
+	}
+	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
+	if b.open(); !b.signs(b.update(numbered(3))) {
+		t.Error("the old proof counts against the replica's new key")
+	}
+}
+
+func TestAnOldKeysLieIsNotHeldAgainstTheNewKey(t *testing.T) {
+	b := ready(t)
+	one, other := b.update(), b.update(func(rd *protocol.Round) { rd.Update.Slices[2].Prices[0]++ })
+	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
+	if b.open(); !b.signs(one, other, b.update(numbered(2))) {
+		t.Error("whoever holds a retired key can have its replica shunned")
+	}
+}
+
+func TestOnlyACertifiedUpdateIsActedOnAndOnlyOnce(t *testing.T) {
+	b := ready(t)
+	u, late := b.update(numbered(5)), b.update(numbered(4))
+	if b.acts(u) || b.acts(b.p.Certify(u.Header, 2, 2)) || b.acts(b.p.Certify(u.Header, 4)) {
+		t.Fatal("the agent acted without a quorum and a majority")
+	}
+	if !b.acts(b.run.Certify(u.Header)) {
+		t.Fatal("the agent did not act on a certified update")
+	}
+	if b.acts(u, b.run.Certify(u.Header)) || b.acts(late, b.run.Certify(late.Header)) || len(b.events) > 0 {
+		t.Errorf("the agent tried to act again, or on an earlier round: %v", b.events)
+	}
+	if b.inbox.certified() != 5 {
+		t.Error("an old certificate replaced a newer one")
+	}
+}
+
+func TestACertifiedUpdateMustBeForTheAgentsLifeHistoryAndInterval(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Round){
+		"life":    func(rd *protocol.Round) { rd.Inputs[0].Digest[0]++ },
+		"history": func(rd *protocol.Round) { rd.Header.Previous[0]++ },
+	} {
+		b := ready(t)
+		if u := b.update(change); b.acts(u, b.run.Certify(u.Header)) {
+			t.Errorf("the agent acted on an update for another %s", name)
+		}
+	}
+	b := ready(t)
+	b.now = b.now.Add(5 * time.Minute)
+	rd := b.p.Open().Round()
+	b.settle(b.p.Refuse(1, "late"))
+	b.run.Reports[0] = sent[protocol.Report](b) // of interval 2
+	rd.Inputs[0].Digest = b.run.Reports[0].Digest()
+	if b.acts(b.run.Sign(rd).Updates()(0), b.run.Certify(rd.Header)) {
+		t.Error("an update for interval 1 reached the optimiser of interval 2")
+	}
+}
+
+func TestAnAgentWhoseGridDiffersFromItsEnrolmentStaysOut(t *testing.T) {
+	b := started(t)
+	b.data = pooltest.Regions(4, 4)[0]
+	if b.admit(); sent[protocol.Report](b) != nil || !b.says("differ from its enrolment") {
+		t.Errorf("the agent took part with buses that are not its own: %v", b.events)
+	}
+}
+
+func TestAnIntervalOpensOnlyBetweenItsStartAndItsDeadline(t *testing.T) {
+	b := started(t)
+	b.now = b.now.Add(time.Minute)
+	if b.admit(); b.Status().Open != 0 {
+		t.Error("the agent opened an interval after its deadline")
+	}
+	b = ready(t)
+	if b.send(1, notice(b.p.Save(), 0)); b.Status().Open != 0 {
+		t.Error("the agent opened an interval that is settled, or not yet due")
+	}
+}
+
+func TestARefusalIsSignedOnlyForIntervalsThatHaveOpened(t *testing.T) {
+	b := ready(t)
+	forked, swapped := b.p.NextRefusal(1, "late"), b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 3), nil)
+	forked.Refusal.Roster, swapped.Refusal.Reason = b.p.Pool.Current().Hash, "another reason"
+	if b.signs(b.p.Propose(b.p.NextRefusal(2, "for ever"), ballot(1, 1), nil)) || b.signs(swapped) {
+		t.Error("the agent signed away an interval to come, or a refusal that the header does not name")
+	}
+	if !b.signs(b.p.Propose(forked, ballot(1, 4), nil)) {
+		t.Error("the agent did not sign an ordinary refusal")
+	}
+	b.settle(b.p.Save())
+	forked = b.p.NextRefusal(1, "late")
+	if forked.Refusal.InForce = 0; b.signs(b.p.Propose(forked, ballot(1, 5), nil)) {
+		t.Error("the agent signed a refusal that misstates the dispatch in force")
+	}
+}
+
+func TestOnlyAGenuineLockThatItsLeaderAsksForIsConfirmed(t *testing.T) {
+	b := ready(t)
+	forged, forked := b.p.Lock(b.p.NextDispatch(), ballot(1, 8)), b.p.NextRefusal(1, "late")
+	forged.Seal[40]++
+	forked.Refusal.Previous[0]++
+	if b.confirms(1, forged) || b.confirms(1, b.p.Lock(forked, ballot(1, 8))) {
+		t.Error("the agent confirmed a false seal, or an outcome of another history")
+	}
+	lock, older := b.p.Lock(b.p.NextDispatch(), ballot(1, 9)), b.p.Lock(b.p.NextDispatch(), ballot(1, 7))
+	if b.confirms(2, lock) || b.confirms(1, older) {
+		t.Error("the agent confirmed a lock that its leader has not asked for")
+	}
+	if !b.confirms(1, lock, older) || b.confirms(1, older) {
+		t.Error("the agent did not confirm the leader's lock exactly once")
+	}
+}
+
+func TestALockOfAnEndedTurnIsNotConfirmed(t *testing.T) {
+	b := ready(t)
+	if b.confirms(1, b.p.Handover(2), b.p.Lock(b.p.NextDispatch(), ballot(1, 9))) {
+		t.Error("the agent confirmed behind the new leader's back")
+	}
+}
+
+func TestALockedAgentSignsNothingElseEvenAfterLosingItsDisk(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		b := ready(t)
+		lock, refusal := b.p.Lock(b.p.NextDispatch(), ballot(1, 9)), b.p.NextRefusal(1, "late")
+		if b.send(1, lock); lost {
+			clear(b.stored)
+			b.restart()
+			standing := sent[protocol.Standing](b)
+			b.send(2, lock)
+			b.sent = append(b.sent, standing)
+			b.admit()
+		}
+		if b.signs(b.p.Handover(4), b.p.Propose(refusal, ballot(4, 40), nil)) {
+			t.Errorf("disk lost %t: the agent signed a refusal while locked on a dispatch", lost)
+		}
+		if !b.signs(b.p.Propose(refusal, ballot(4, 42), b.p.Lock(refusal, ballot(3, 41)))) {
+			t.Errorf("disk lost %t: a later certificate did not release the agent", lost)
+		}
+	}
+}

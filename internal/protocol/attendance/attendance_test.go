@@ -1,0 +1,238 @@
+package attendance
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+var (
+	roster = pooltest.New(4, 2).Pool.Current()
+	timing = protocol.TimingOf(roster)
+)
+
+// The agent at this position is the one in trouble. The other three are a quorum.
+const slow = 3
+
+// A bench is a register with a clock, which starts as the interval opens.
+type bench struct {
+	*Register
+	now time.Duration
+}
+
+// opened returns a register in which the first so many agents have opened the interval.
+func opened(agents int) *bench {
+	b := &bench{Register: New(roster, nil, 0)}
+	for i := range agents {
+		b.Reported(i, 0, true, 0)
+	}
+	return b
+}
+
+func (b *bench) wait(d time.Duration) *bench {
+	for end := b.now + d; b.now < end; {
+		b.now += 25 * time.Millisecond
+		b.Tick(b.now, b.now)
+	}
+	return b
+}
+
+func (b *bench) out(words string) bool {
+	out, reason := b.Out(slow)
+	return out && strings.Contains(reason, words)
+}
+
+// answer has the agent answer a round so long after the quorum.
+func (b *bench) answer(round uint64, after time.Duration) {
+	b.Owe(slow, round, b.now)
+	b.wait(after).Reported(slow, round, false, b.now)
+}
+
+func TestNobodyIsLateUntilAQuorumHasAnswered(t *testing.T) {
+	if b := opened(2).wait(30 * time.Second); b.out("") || b.Agrees(slow) {
+		t.Error("a slow network made a region absent")
+	}
+}
+
+func TestAWitnessAgreesBeforeTheLeaderAsksAndDoesNotTakeItBack(t *testing.T) {
+	b := opened(3)
+	if b.wait(3500 * time.Millisecond); b.Agrees(slow) {
+		t.Fatal("a machine that restarts has lost its place")
+	}
+	if b.wait(time.Second); !b.Agrees(slow) || b.out("") {
+		t.Error("a witness must agree to the dispatch before the leader would issue it")
+	}
+	if b.wait(500 * time.Millisecond); !b.out("has not opened") {
+		t.Error("the region is not left out after the patience")
+	}
+	if b.Reported(slow, 0, true, b.now); b.out("") || !b.Agrees(slow) {
+		t.Error("the region must be taken back, and a dispatch already issued must still pass")
+	}
+}
+
+func TestAnswersWithinTheSlackCostNothing(t *testing.T) {
+	b := opened(4)
+	for round := uint64(1); b.now < timing.Hurry-timing.Slack; round++ {
+		b.answer(round, timing.Slack)
+	}
+	if b.Agrees(slow) {
+		t.Error("a region on a slow link may be left out")
+	}
+}
+
+func TestAnAgentThatIsAlwaysNearlyTooLateIsLeftOut(t *testing.T) {
+	b := opened(4)
+	for round := uint64(1); !b.out("not answered") && b.now < timing.Deadline; round++ {
+		b.answer(round, timing.Patience*3/4)
+	}
+	if b.now > timing.Hurry+timing.Patience {
+		t.Errorf("it held the interval up for %v", b.now)
+	}
+}
+
+func TestAnOldAnswerDoesNotPayForALaterRound(t *testing.T) {
+	b := opened(4)
+	b.Owe(slow, 1, 0)
+	b.Owe(slow, 2, 0)
+	if b.Reported(slow, 1, false, 0); !b.wait(timing.Patience).out("round 2") {
+		t.Error("the agent is still in")
+	}
+}
+
+func TestHelpComesBeforeAStarvedAgentIsCharged(t *testing.T) {
+	b := opened(4)
+	if b.Owe(slow, 1, 0); b.NeedsHelp(slow) || !b.wait(timing.Slack/2).NeedsHelp(slow) {
+		t.Error("a witness must send the round well within the slack, but not at once")
+	}
+}
+
+func TestARestartOrANewDispatchDoesNotRenewThePatience(t *testing.T) {
+	b := opened(4)
+	b.Owe(slow, 1, 0)
+	b.wait(timing.Patience*3/4).Reported(slow, 0, true, b.now)
+	if b.Owe(slow, 2, b.now); !b.wait(timing.Patience / 2).out("round 2") {
+		t.Error("an agent can start its clock afresh by restarting")
+	}
+	b = opened(4)
+	for round := range uint64(2) {
+		b.OweSeal(slow, round+1, true, b.now)
+		b.wait(timing.Patience * 3 / 4)
+	}
+	if !b.out("seal") {
+		t.Error("an agent can withhold one seal after another")
+	}
+}
+
+func TestAnAgentCannotStartOverForEver(t *testing.T) {
+	b := opened(4)
+	for range protocol.MaxLives - 1 {
+		b.Reported(slow, 0, true, b.now)
+	}
+	if !b.out("over") || !b.AtFault(slow) {
+		t.Error("the agent is still in")
+	}
+}
+
+func TestARegionCannotComeAndGoUntilTheDeadline(t *testing.T) {
+	b := opened(3)
+	b.wait(timing.Patience).Heard(slow, b.now)
+	if b.out("") || !b.wait(timing.Patience).out("") {
+		t.Fatal("a region must be taken back when it is heard, and left out again if it does not open")
+	}
+	if b.Heard(slow, b.now+1); !b.out("") || len(b.Changes()) != 3 {
+		t.Error("it was taken back twice")
+	}
+	if b.Recall(b.now); b.out("") {
+		t.Error("a leader that cannot do without the region cannot have it back")
+	}
+}
+
+func TestARegionAtFaultStaysOut(t *testing.T) {
+	b := opened(4)
+	b.Fault(slow, "it lied", 0)
+	b.wait(timing.Patience).Heard(slow, b.now)
+	if b.Recall(b.now); !b.out("it lied") || !b.Agrees(slow) {
+		t.Error("it is back")
+	}
+}
+
+func TestARegionThatStaysAwayCostsThePatienceOnlyOnce(t *testing.T) {
+	b := opened(3).hearing(timing.Patience)
+	b.Register = New(roster, b.Register, b.now)
+	for i := range 3 {
+		b.Reported(i, 0, true, b.now)
+	}
+	if b.wait(timing.GoneWait()/2).out("") || !b.wait(timing.GoneWait()/2).out("") {
+		t.Error("the next interval must wait for it only a moment")
+	}
+}
+
+func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
+	b := opened(4)
+	// waited is how long a roll stays open after the quorum.
+	waited := func(l *Roll) time.Duration {
+		for i := range 3 {
+			if b.Close(l, func(int) bool { return true }, b.now+time.Hour) {
+				t.Fatal("a roll closed without a quorum")
+			}
+			b.Answer(l, i, b.now)
+			b.Answer(l, i, b.now)
+		}
+		start := b.now
+		for !b.Close(l, func(int) bool { return true }, b.now) {
+			b.now += time.Millisecond
+		}
+		return b.now - start
+	}
+	// Each time the agent falls behind, is not waited for, and then catches up.
+	for _, want := range []time.Duration{protocol.LongGrace, protocol.LongGrace, protocol.ShortGrace} {
+		var second Roll
+		if first, next := waited(new(Roll)), waited(&second); first != want || next != 0 {
+			t.Errorf("two rolls waited %v and %v, want %v and 0", first, next, want)
+		}
+		b.Answer(&second, slow, b.now)
+	}
+}
+
+func TestAnAgentThatOpensAfterTheGraceGetsNoSecondOne(t *testing.T) {
+	for late, want := range map[time.Duration]bool{protocol.LongGrace / 2: true, 2 * protocol.LongGrace: false} {
+		b, roll := opened(3).wait(late), new(Roll)
+		b.Reported(slow, 0, true, b.now)
+		for i := range 3 {
+			b.Answer(roll, i, b.now)
+		}
+		if b.InGrace(roll, slow) != want {
+			t.Errorf("one that opened %v late is waited for: %t", late, !want)
+		}
+	}
+}
+
+// hearing lets time pass, in which all but the slow agent are heard.
+func (b *bench) hearing(d time.Duration) *bench {
+	for end := b.now + d; b.now < end; b.wait(time.Millisecond) {
+		for i := range slow {
+			b.Heard(i, b.now)
+		}
+	}
+	return b
+}
+
+func TestThePatienceRunsFromAnAgentsLastWord(t *testing.T) {
+	b := opened(4).hearing(timing.Patience * 3 / 5)
+	if b.OweSeal(slow, 1, true, b.now); b.hearing(timing.GoneWait()).Agrees(slow) {
+		t.Fatal("the agent has not had its patience")
+	}
+	if !b.hearing(timing.Patience*2/5 - timing.GoneWait()).out("seal in round 1") {
+		t.Error("the patience runs from the debt, and not from the last word")
+	}
+}
+
+func TestAReplicaThatWasCutOffGivesTheLastToReconnectItsPatience(t *testing.T) {
+	b := opened(4).wait(2 * timing.Patience)
+	if b.Owe(slow, 1, b.now); b.hearing(timing.Patience / 3).Agrees(slow) {
+		t.Error("the agent is charged for the replica's own outage")
+	}
+}

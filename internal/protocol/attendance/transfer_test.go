@@ -1,0 +1,108 @@
+package attendance
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// large returns an open register in which the slow region has enrolled so many lines,
+// ten ties and a hundred generators.
+func large(lines int) *bench {
+	grown, member := *roster, *roster.Agents[slow]
+	member.Territory = pool.Territory{Buses: make([]int, 10), Gens: make([]int, 100), Lines: make([]int, lines), Ties: make([]pool.Tie, 10)}
+	grown.Agents = slices.Clone(roster.Agents)
+	grown.Agents[slow] = &member
+	b := opened(4)
+	b.roster = &grown
+	return b
+}
+
+const reportBytes = 100_000 // 0.8 s on the slowest link
+
+func TestOnlyALargeRegionsLargeReportEarnsTime(t *testing.T) {
+	b := large(1000)
+	for bytes, want := range map[int]time.Duration{1000: 0, reportBytes / 2: 700 * time.Millisecond, 5 * reportBytes: timing.Slack, 1 << 62: 0} {
+		if b.Sending(slow, bytes); b.Transfer(slow) != want {
+			t.Errorf("%d bytes earn %v, want %v", bytes, b.Transfer(slow), want)
+		}
+	}
+	if b.Sending(0, reportBytes); b.Transfer(0) != 0 {
+		t.Error("a region of two buses can claim a large one's time")
+	}
+}
+
+func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *testing.T) {
+	b := large(1000)
+	b.Sending(slow, reportBytes)
+	delay := timing.Slack + b.Transfer(slow)
+	round := uint64(1)
+	for ; b.now < timing.Hurry-delay; round++ {
+		b.answer(round, delay)
+	}
+	if b.Agrees(slow) {
+		t.Fatal("a leader can make the region look late")
+	}
+	// From here on it must fare no better than a small region that is just as late.
+	small := opened(4).wait(b.now)
+	for _, b := range []*bench{b, small} {
+		for round := round; !b.out("not answered") && b.now < timing.Deadline; round++ {
+			b.answer(round, delay)
+		}
+	}
+	if b.now > small.now || 2*b.Transfer(slow) > timing.Slack {
+		t.Errorf("an agent that is always sending held the interval up for %v, and any other for %v", b.now, small.now)
+	}
+}
+
+func TestAWitnessAsksForALargeReportByItsAnnouncementOrByTheAgentsDebt(t *testing.T) {
+	b := large(1000)
+	b.Sending(slow, reportBytes)
+	wait := b.Transfer(slow)
+	if b.MayAskForReport(slow, 1, wait/2) || !b.MayAskForReport(slow, 2, wait) {
+		t.Error("of three replicas, each must wait for one copy and no longer")
+	}
+	if b.Owe(slow, 1, 0); !b.wait(wait).MayAskForReport(slow, 1, 0) {
+		t.Error("a leader that keeps the agent announcing new reports keeps the witness from asking")
+	}
+}
+
+func TestARollWaitsForALargeReportButNotForEver(t *testing.T) {
+	b, roll, all := large(1000), new(Roll), func(int) bool { return true }
+	b.Sending(slow, reportBytes)
+	for i := range 3 {
+		b.Answer(roll, i, 0)
+	}
+	if wait := timing.Slack + b.Transfer(slow); !b.InTransit(roll, all, wait-1) || b.InTransit(roll, all, wait) {
+		t.Errorf("the wait must last %v", wait)
+	}
+	if b.InTransit(roll, func(int) bool { return false }, 0) {
+		t.Error("it waits for a report that has come")
+	}
+}
+
+func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
+	for lines, want := range map[int]time.Duration{2500: 6 * time.Second, 1 << 20: timing.LinesWait()} {
+		b := large(lines)
+		b.Owe(slow, 1, b.now)
+		sending := func(d time.Duration) *bench {
+			for end := b.now + d; b.now < end; b.wait(time.Millisecond) {
+				b.Excuse(slow)
+			}
+			return b
+		}
+		if b.MayAskForLines(slow, 2, want/4) || !b.MayAskForLines(slow, 2, want/2) {
+			t.Errorf("a witness must wait for one copy of %d lines, and leave time for its own", lines)
+		}
+		if sending(want).Agrees(slow) {
+			t.Errorf("a region that has %d lines to send is charged for them", lines)
+		}
+		b.Reported(slow, 1, false, b.now)
+		b.Owe(slow, 2, b.now)
+		if !sending(timing.Patience).out("has not answered") {
+			t.Errorf("one that claims to be sending %d lines gets more than %v", lines, want)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+const foundedKey = "founded"
+
+// Founded is what the command that creates a pool puts in each replica's store.
+// Replicas whose disks are all empty wait for ever, rather than start a second
+// history.
+func Founded() map[string][]byte { return map[string][]byte{foundedKey: {1}} }
+
+// A barrier holds back whatever needs the replica to be up to date, until a probe
+// has shown that it is. That is every read of what is newest, and after a start it
+// is every vote, signature and answer, since the disk may be old.
+type barrier struct {
+	*state
+	founded bool
+
+	asked, served uint64 // the tickets of the newest read, and of the newest served
+	// A probe may find a lock whose outcome is settled somewhere already. The reads
+	// up to probed then wait until the ledger has reached that interval.
+	probed, awaited uint64
+}
+
+func newBarrier(s *state, stored map[string][]byte) *barrier {
+	_, founded := stored[foundedKey]
+	return &barrier{state: s, founded: founded}
+}
+
+func (b *barrier) read() uint64 {
+	b.asked = b.prober.Start()
+	return b.asked
+}
+
+// step counts echoes, and calls probeAgents if the replicas' own are not enough.
+func (b *barrier) step(probeAgents func()) {
+	if b.chain.Unread() != 0 {
+		return
+	}
+	b.prober.Count(b.now(), b.roster(), b.self, b.position())
+	if b.prober.AskAgents(b.now(), slices.ContainsFunc(b.peers, func(p *peer) bool { return !b.hears(p) })) {
+		probeAgents()
+	}
+	if b.start == nil {
+		b.rejoin()
+	}
+	settled := b.chain.Latest().Last()
+	if b.probed == b.served && b.served < b.asked {
+		if b.probed, b.awaited = b.prober.Passed(), settled; b.it.lock != nil {
+			b.awaited++
+		}
+	}
+	if b.active() && b.served < b.probed && settled >= b.awaited {
+		b.served, b.out.Read = b.probed, b.probed
+	}
+}
+
+// rejoin ends the holding back when it may.
+func (b *barrier) rejoin() {
+	founded := b.founded || slices.ContainsFunc(b.peers, func(p *peer) bool { return p.status.Founded })
+	if !founded || b.prober.Passed() == 0 || b.chain.Ahead() != nil {
+		return
+	}
+	if !b.founded {
+		b.founded = true
+		b.out.Put(foundedKey, pool.Fields(func(c *wire.Coder) { c.Bool(&b.founded) }))
+	}
+	b.start = &start{at: b.now(), turn: b.turns.Turn(), interval: max(b.it.number, b.voter.Interval())}
+	if lock := b.it.lock; lock != nil { // it may have confirmed that, and forgotten
+		b.voter.Adopt(lock, &b.out.Output)
+	}
+	b.event(protocol.Event{Kind: protocol.Rejoined, Interval: b.chain.Latest().Last()})
+}

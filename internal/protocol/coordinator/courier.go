@@ -1,0 +1,254 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A courier sends agents whatever they lack. Every replica has one, which is why a
+// leader cannot starve an agent into silence.
+type courier struct {
+	*state
+	topologies *rounds.Topologies // the intake's
+	links      map[int]*link      // by region
+	waiting    []int              // regions whose standing has not been answered
+	announced  []int              // regions whose large report has not come
+	push       timer.Timer
+}
+
+// A link is what a courier holds of one agent, from interval to interval.
+type link struct {
+	connected bool
+	standing  protocol.Standing // its newest
+	waiting   bool
+	answer    timer.Timer
+
+	clockAheadMs int64 // see ClockOffset
+
+	// These are of its large reports: see large.go.
+	announcedAt time.Duration // when a standing first named the report that this one does
+	asked       bool          // a copy may be on its way
+	held        protocol.Hash // the newest that the replica held when it last looked
+
+	challenge, probe uint64 // of its present start, and the probe begun for that
+
+	// Rounds are sent again ever more seldom while they get no answer.
+	resend timer.Backoff
+	resent [2]protocol.Hash // the agent's newest report then, and the final round if any
+	// So are requests for its votes, which it may never have been asked to give.
+	reask   timer.Backoff
+	reasked reached
+}
+
+// reached is as much of a standing as changes when its agent gets anywhere.
+type reached struct {
+	protocol.Position
+	shown, report protocol.Hash
+}
+
+func newCourier(s *state, topologies *rounds.Topologies) *courier {
+	return &courier{state: s, topologies: topologies, links: map[int]*link{}}
+}
+
+func (c *courier) link(region int) *link {
+	if c.links[region] == nil {
+		c.links[region] = new(link)
+	}
+	return c.links[region]
+}
+
+// standing is the newest that the agent at a position has sent.
+func (c *courier) standing(position int) *protocol.Standing {
+	return &c.link(c.it.roster.Region(position)).standing
+}
+
+func (c *courier) onStanding(region, position int, m *protocol.Standing) {
+	l := c.link(region)
+	if m.Report != l.standing.Report {
+		l.announcedAt = c.now()
+	}
+	l.connected, l.standing = true, *m
+	c.agentClocks[region] = agentClock{time.UnixMilli(m.ClockMs), c.now()}
+	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
+	c.past.Saw(pool.Agent(region), m.Position)
+	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
+	if m.Interval != c.it.number {
+		c.it.register.Clock(position, c.it.number, time.UnixMilli(m.ClockMs), c.now())
+	} else {
+		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
+		c.it.opening.note(region, c.clock.Wall.Add(-age))
+		c.it.register.Sending(position, m.ReportBytes)
+		if protocol.LargeReport(c.it.roster, region, m.ReportBytes) && !slices.Contains(c.announced, region) {
+			c.announced = append(c.announced, region)
+		}
+	}
+	if !l.waiting {
+		l.waiting, c.waiting = true, append(c.waiting, region)
+	}
+}
+
+// probeAgents asks the agents to echo the replica's probe.
+func (c *courier) probeAgents() {
+	view := &protocol.View{Position: c.position(), Probe: c.prober.ForAgents()}
+	for _, agent := range c.roster().Agents {
+		if c.link(agent.Party.ID).connected && c.prober.Awaits(agent.Party) {
+			c.out.Post(agent.Party, view)
+		}
+	}
+}
+
+// step answers the agents' standings, and helps those who are late without being
+// asked. holds says whether an agent's report is here but cannot be filed yet, uncertified
+// whether one is waiting for a certificate, and hasVote whether its confirmation of the latest lock is in.
+func (c *courier) step(holds func(position int, report protocol.Hash) bool, uncertified, hasVote func(position int) bool) {
+	pending := func(position int) bool { return holds(position, c.standing(position).Report) }
+	it, still := c.it, c.waiting[:0]
+	for _, region := range c.waiting {
+		position, member := it.roster.Position(region)
+		if l := c.link(region); member && !c.answer(l, position, pending(position), hasVote(position)) {
+			still = append(still, region)
+		} else {
+			l.waiting = false
+		}
+	}
+	c.waiting = still
+	c.followLargeReports(pending)
+	if !c.active() || c.leads() || !c.push.Due(c.now(), protocol.Tick) {
+		return
+	}
+	for position, agent := range it.roster.Agents {
+		if !it.register.NeedsHelp(position) || it.reports.Newest(position) == nil {
+			continue
+		}
+		if l := c.link(agent.Party.ID); l.connected && c.sendRounds(l, position, 0) && uncertified(position) {
+			c.out.Post(agent.Party, &protocol.View{Position: c.position(), Probe: c.prober.ForAgents(), LacksVotes: true})
+		}
+	}
+}
+
+// answer replies to an agent's newest standing, unless that must wait. An agent is
+// answered only so often, and one that has just started only after a fresh probe.
+func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered bool) {
+	m, to, own := &l.standing, c.agent(position), c.position()
+	starting := m.Challenge != 0
+	admitted := starting && m.Challenge == l.challenge && c.active() && c.prober.Admits(l.probe)
+	if !l.answer.Due(c.now(), protocol.InFlight) && !(admitted && l.probe != 0) {
+		return false
+	}
+	if starting && m.Challenge != l.challenge {
+		l.challenge, l.probe = m.Challenge, c.prober.Start()
+	}
+	if m.Version < own.Version {
+		c.out.Post(to, &protocol.Amendments{List: c.pool.Since(m.Version)})
+	}
+	view := protocol.View{Position: own, Probe: c.prober.ForAgents()}
+	if c.active() && (!starting || admitted) {
+		c.sendOutcomes(m, to, hasVote)
+		if m.Settled == own.Settled && !starting {
+			c.sendRounds(l, position, c.helpAge())
+		}
+	}
+	if admitted {
+		view.Challenge, l.probe = m.Challenge, 0
+	}
+	_, view.LacksReport = c.lacksReport(l, position, pending)
+	if at := (reached{m.Position, m.Shown, m.Report}); l.reasked != at {
+		l.reasked, l.reask = at, timer.Backoff{}
+	}
+	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote)) && l.reask.Due(c.now(), protocol.Retry)
+	if admitted || view.LacksReport || view.LacksVotes || !own.Covers(m.Position) || c.prober.Awaits(to) {
+		c.out.Post(to, &view)
+	}
+	return !starting || admitted
+}
+
+// sendOutcomes sends an agent the turn, the outcome and the lock, if it lacks them.
+func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool) {
+	it, own := c.it, c.position()
+	if m.Turn < own.Turn {
+		c.out.Post(to, c.turns.Handover())
+	}
+	if m.Settled < own.Settled {
+		c.out.Post(to, c.chain.Notice(to.ID))
+	}
+	unconfirmed := c.leads() && it.lock != nil && it.lock.Ballot().Turn == own.Turn && !hasVote
+	if (m.LacksLock(own) || unconfirmed) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= protocol.InFlight) {
+		c.out.Post(to, it.lock)
+	}
+}
+
+// helpAge is how old a round must be for an agent's asking to show that it was lost.
+// A witness leaves that to the leader at first, or the agent would get three copies.
+// If that holds up a whole round, it is quicker to change the leader than to carry each
+// round for it, so the witnesses try that first.
+func (c *courier) helpAge() time.Duration {
+	if c.leads() {
+		return protocol.InFlight
+	}
+	return c.it.timing.Idle + protocol.Retry
+}
+
+// sendRounds sends an agent the newest certified update if it has not answered that,
+// and the leader's latest round if it has not signed or sealed that. It leaves out
+// what is younger than minAge, and reports whether it has sent anything.
+func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
+	it := c.it
+	var send []protocol.Message
+	var state [2]protocol.Hash
+	if rep := it.reports.Newest(position); rep != nil {
+		state[0] = rep.Digest()
+	}
+	if rd := it.reports.Deliverable(position, it.book); rd != nil && c.clock.Since(rd.CertifiedAt) >= minAge &&
+		!(l.standing.Interval == it.number && l.standing.Acted >= rd.Header.Round && minAge > 0) {
+		send = append(send, rd.Certificate, c.forAgent(rd, position))
+		it.announce = it.announce || c.leads()
+	} else if minAge > 0 && l.standing.Certified < it.certified() &&
+		protocol.RoundCeiling(c.turns.Turn(), l.standing.Certified) <= it.certified()+protocol.MaxRoundJump/2 {
+		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
+	}
+	if rd := it.book.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, position) {
+		if send = append(send, c.forAgent(rd, position)); rd.Header.Final {
+			state[1] = rd.Digest
+		}
+	}
+	if len(send) == 0 {
+		return false
+	}
+	if state != l.resent {
+		l.resent, l.resend = state, timer.Backoff{}
+	}
+	if !l.resend.Due(c.now(), min(it.timing.HelpAfter(), protocol.Retry)) {
+		return false
+	}
+	for _, m := range send {
+		c.out.Post(c.agent(position), m)
+	}
+	return true
+}
+
+// awaits reports whether a checked round still needs something of an agent.
+func (c *courier) awaits(rd *rounds.Round, position int) bool {
+	if rd.LeavesOut(position) || c.it.lock.Ballot() == rd.Header.Ballot() {
+		return false
+	}
+	if rd.Auditing[position] && !rd.Shown.Has(position) && !c.it.register.Owes(position) { // it has the round, and is at work
+		return false
+	}
+	return rd.Certificate == nil && rd.Shares.Wants(position) || rd.Draft() != nil && !rd.Seal.Has(position)
+}
+
+// lacksVotes reports whether a standing shows that something small has been lost
+// on its way here.
+func (c *courier) lacksVotes(m *protocol.Standing, position int, hasVote bool) bool {
+	it := c.it
+	if m.Certified > it.certified() || it.lock != nil && m.Locked == it.lock.Ballot() && m.Locked.Turn == c.turns.Turn() && !hasVote {
+		return true
+	}
+	shown := it.book.Find(m.Shown)
+	return !m.Shown.IsZero() && (shown == nil || !shown.Shown.Has(position))
+}

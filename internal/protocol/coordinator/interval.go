@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/attendance"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/turn"
+)
+
+// An interval is what a replica holds, in memory only, of the one under way.
+type interval struct {
+	*lasting
+
+	// No dispatch mixes rosters, so an amendment starts these over.
+	roster     *pool.Roster
+	timing     protocol.Timing
+	book       *rounds.Book
+	reports    *rounds.Reports
+	register   *attendance.Register
+	suspects   map[int]bool // the positions that have sent bad shares
+	defended   map[int]int  // by position: how many leaders it has objected to for ignoring that agent
+	disclosing map[int]bool // the positions that have disclosed their data
+	disclosed  bool         // they were asked to
+	declined   int          // how many checked dispatches some agent has declined
+	announce   bool         // an agent has gone without a witness's certificate
+}
+
+// lasting is the part of an interval that outlasts an amendment.
+type lasting struct {
+	number  uint64
+	opening opening
+	watch   *turn.Watch
+
+	certificate *protocol.Certificate // the newest, under any roster
+	signed      uint64                // the highest round that this replica has led
+	lock        *protocol.Lock        // the latest that it knows of, whether it has confirmed it or not
+	lockedAt    time.Duration
+	trace       []Progress
+	// optimisingSince is when the first round that could have been the last was certified.
+	optimisingSince time.Duration
+}
+
+func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Duration) *interval {
+	var register *attendance.Register
+	if before != nil {
+		register = before.register
+	}
+	it := &interval{
+		lasting: l, roster: roster, timing: protocol.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{}, disclosing: map[int]bool{},
+		book: rounds.NewBook(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
+	}
+	if l.watch == nil {
+		l.watch = turn.NewWatch(it.timing)
+	}
+	return it
+}
+
+// certified is the number of the newest certified round, or 0.
+func (it *interval) certified() uint64 {
+	if it.certificate == nil {
+		return 0
+	}
+	return it.certificate.Header.Round
+}
+
+// overdue is the newest interval whose time is up at a given moment, or 0. It is
+// later than this one if the pool has been down.
+func (it *interval) overdue(now time.Time) uint64 {
+	if it.opening.age(now) < it.timing.GiveUp {
+		return 0
+	}
+	return max(it.number, it.roster.Settings.IntervalAt(now.Add(-it.timing.GiveUp)))
+}
+
+// An opening finds out when an interval opened.
+type opening struct {
+	at     time.Time         // zero until an on-demand interval opens
+	open   bool              // that time has come
+	agents map[int]time.Time // when each region opened it, by this replica's clock
+}
+
+// note records that a region had opened the interval by some time.
+func (o *opening) note(region int, at time.Time) {
+	if o.agents == nil {
+		o.agents = map[int]time.Time{}
+	}
+	if known, ok := o.agents[region]; !ok || at.Before(known) {
+		o.agents[region] = at
+	}
+}
+
+// find works out the time, and reports whether the interval has just opened. On
+// demand, that is when more agents had opened it than can be dishonest.
+func (o *opening) find(roster *pool.Roster, number uint64, now time.Time) bool {
+	if settings, liars := roster.Settings, (len(roster.Agents)-1)/3; !settings.OnDemand() {
+		o.at = settings.Opening(number)
+	} else if len(o.agents) > liars {
+		times := make([]time.Time, 0, len(o.agents))
+		for _, at := range o.agents {
+			times = append(times, at)
+		}
+		if slices.SortFunc(times, time.Time.Compare); o.at.IsZero() || times[liars].Before(o.at) {
+			o.at = times[liars]
+		}
+	}
+	was := o.open
+	o.open = !o.at.IsZero() && !now.Before(o.at)
+	return o.open && !was
+}
+
+// age is how long the interval has been open.
+func (o *opening) age(now time.Time) time.Duration {
+	if !o.open {
+		return 0
+	}
+	return now.Sub(o.at)
+}

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A peer is what a replica holds of another.
+type peer struct {
+	party        pool.Party
+	down         bool
+	status       protocol.Status
+	heardAt      time.Duration
+	clockAheadMs int64 // see ClockOffset
+
+	roundTrip time.Duration
+	promptAt  time.Duration // when that was last in line with the other peers'
+
+	requests requests // what this replica has asked it for
+
+	needs  []protocol.Hash // what the peer has asked for, and not been sent yet
+	echoed uint64          // its newest probe that has been answered
+	// A peer's requests are a few bytes, and their answers may be megabytes, so a
+	// liar could keep a replica busy if these did not pace them.
+	lend, help, relay, borrow timer.Timer
+	proofs                    map[pool.Key]timer.Timer // when it may next be sent the proof against each key
+}
+
+// peers are the other replicas, in order.
+type peers []*peer
+
+func newPeers(roster *pool.Roster, self pool.Party) (list peers) {
+	for _, m := range roster.Replicas {
+		if m.Party != self {
+			list = append(list, &peer{party: m.Party, proofs: map[pool.Key]timer.Timer{}})
+		}
+	}
+	return list
+}
+
+// find returns a party's entry, or nil if it is not one of the peers.
+func (list peers) find(party pool.Party) *peer {
+	if i := slices.IndexFunc(list, func(p *peer) bool { return p.party == party }); i >= 0 {
+		return list[i]
+	}
+	return nil
+}
+
+// lags reports whether every status of a peer has been slow for a while. One that
+// is merely busy answers promptly now and then.
+func (p *peer) lags(t protocol.Timing) bool { return p.heardAt-p.promptAt > t.Silence }

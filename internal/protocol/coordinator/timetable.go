@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// agentClocks holds, by region, what each agent's clock last showed.
+//
+// All the replicas together may refuse without the agents. If they start on a clock that
+// is a day ahead, nothing on their own machines tells that from a day's outage, and they
+// would refuse the coming day for good. The agents' clocks tell them.
+type agentClocks map[int]agentClock
+
+type agentClock struct {
+	shows   time.Time
+	heardAt time.Duration
+}
+
+// opinions counts the agents, heard since some moment, by whose clocks an interval has
+// opened, and those by whose clocks it has not.
+func (clocks agentClocks) opinions(roster *pool.Roster, interval uint64, since time.Duration) (opened, early int) {
+	for _, agent := range roster.Agents {
+		clock, heard := clocks[agent.Party.ID]
+		switch {
+		case !heard || clock.heardAt < since:
+		case roster.Settings.IntervalAt(clock.shows) >= interval:
+			opened++
+		default:
+			early++
+		}
+	}
+	return opened, early
+}
+
+// agentsAllowRefusal reports whether the intervals up to last may be refused for time, as far as
+// the agents' clocks show. It takes more agents than can be dishonest to settle that either way,
+// so a liar can neither block a refusal nor bring one about. If too few are up, the replica goes
+// by its own clock, once the agents have had time to connect.
+func (s *state) agentsAllowRefusal(last uint64) bool {
+	roster, timing := s.it.roster, s.it.timing
+	if roster.Settings.OnDemand() {
+		return true
+	}
+	liars := (len(roster.Agents) - 1) / 3
+	opened, early := s.agentClocks.opinions(roster, last, s.now()-timing.Patience)
+	if early > liars {
+		return false
+	}
+	return opened > liars || s.clock.Since(s.start.at) >= timing.Silence
+}

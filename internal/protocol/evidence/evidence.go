@@ -1,0 +1,226 @@
+// Package evidence holds what a replica has against other parties. A proof speaks
+// for itself, so it takes effect at once and spreads by gossip, never through the
+// leader. The party stays barred until an amendment gives it a new key.
+//
+// An offender chooses what its proof holds. So each proof is stored by itself, once,
+// and the ledger has only its digest. Nothing else depends on its being readable.
+package evidence
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Each of these is followed by the convicted key.
+const (
+	proofPrefix = "proof/"
+	notesPrefix = "proof-notes/"
+)
+
+// A Docket holds one proof for each key that has been convicted, and keeps them
+// on disk. Everything that it is given must have been verified.
+type Docket struct {
+	cases  []*file // oldest first
+	barred map[pool.Party]*protocol.Proof
+}
+
+// A file is an incident, and whether it is in the ledger yet.
+type file struct {
+	protocol.Incident
+	key      pool.Key
+	bytes    int    // of the proof
+	recorded uint64 // the ledger record that names it, or 0
+}
+
+// Code lists the replica's notes. They change, and the proof does not, so it is stored apart.
+func (f *file) Code(c *wire.Coder) {
+	wire.Uint(c, &f.DetectedRound)
+	wire.Uint(c, &f.DetectedMs)
+	f.Recipients[0].Code(c)
+	f.Recipients[1].Code(c)
+	wire.Uint(c, &f.recorded)
+}
+
+func storeKey(prefix string, key pool.Key) string { return prefix + pool.Hash(key).String() }
+
+// Load returns the docket that earlier outputs stored. A stored proof gets the checks
+// of one that a peer sends. One that fails them is passed over, and its error returned:
+// the replica's status then shows that it lacks the proof, and the peers send theirs.
+func Load(stored map[string][]byte, p *pool.Pool) (d *Docket, unreadable []error) {
+	d = new(Docket)
+	for _, name := range slices.Sorted(maps.Keys(stored)) {
+		if !strings.HasPrefix(name, proofPrefix) {
+			continue
+		}
+		f, err := loadFile(stored, name, p)
+		if err != nil {
+			unreadable = append(unreadable, err)
+			continue
+		}
+		d.cases = append(d.cases, f)
+	}
+	slices.SortStableFunc(d.cases, func(a, b *file) int { return cmp.Compare(a.DetectedMs, b.DetectedMs) })
+	d.Review(p.Current())
+	return d, unreadable
+}
+
+func loadFile(stored map[string][]byte, name string, p *pool.Pool) (*file, error) {
+	proof, err := read(stored[name], p)
+	if err != nil {
+		return nil, err
+	}
+	bare := file{Incident: protocol.NewIncident(proof), key: proof.Key(p), bytes: len(stored[name])}
+	noted := bare
+	if protocol.Load(stored, storeKey(notesPrefix, bare.key), &noted) != nil {
+		return &bare, nil // the proof convicts without its notes
+	}
+	return &noted, nil
+}
+
+func read(data []byte, p *pool.Pool) (*protocol.Proof, error) {
+	proof := new(protocol.Proof)
+	if err := wire.Decode(data, proof); err != nil {
+		return nil, err
+	}
+	return proof, proof.Verify(p)
+}
+
+// Stored returns the proofs in a replica's store by their digests, unverified, for an audit.
+func Stored(stored map[string][]byte) map[protocol.Hash]*protocol.Proof {
+	proofs := map[protocol.Hash]*protocol.Proof{}
+	for name, data := range stored {
+		if proof := new(protocol.Proof); strings.HasPrefix(name, proofPrefix) && wire.Decode(data, proof) == nil {
+			proofs[proof.Digest()] = proof
+		}
+	}
+	return proofs
+}
+
+// Review bars each party for which a roster lists a convicted key, and no other.
+func (d *Docket) Review(roster *pool.Roster) {
+	d.barred = map[pool.Party]*protocol.Proof{}
+	for _, f := range d.cases {
+		if m := roster.Member(f.Proof.Accused()); m != nil && m.Keys.Message == f.key {
+			d.barred[m.Party] = f.Proof
+		}
+	}
+}
+
+// Bars reports whether a party is barred.
+func (d *Docket) Bars(party pool.Party) bool { return d.barred[party] != nil }
+
+// Against is the proof that bars a party, or nil.
+func (d *Docket) Against(party pool.Party) *protocol.Proof { return d.barred[party] }
+
+// Barred lists the barred parties in order.
+func (d *Docket) Barred() []pool.Party {
+	return slices.SortedFunc(maps.Keys(d.barred), pool.Party.Compare)
+}
+
+func (d *Docket) inForce(f *file) bool { return d.barred[f.Proof.Accused()] == f.Proof }
+
+// Retired lists the convicted keys that the roster no longer has, as many as a status holds.
+func (d *Docket) Retired() (keys []pool.Hash) {
+	for _, f := range d.cases {
+		if !d.inForce(f) && len(keys) < protocol.MaxRetiredKeys {
+			keys = append(keys, pool.Hash(f.key))
+		}
+	}
+	return keys
+}
+
+// Incidents lists every proof, oldest first.
+func (d *Docket) Incidents() []protocol.Incident {
+	incidents := make([]protocol.Incident, len(d.cases))
+	for i, f := range d.cases {
+		incidents[i] = f.Incident
+	}
+	return incidents
+}
+
+// A Parcel is a proof that a peer lacks.
+type Parcel struct {
+	Proof *protocol.Proof
+	Key   pool.Key // that it convicts
+	Bytes int
+}
+
+// LackedBy lists the proofs against keys that a peer's status does not show as convicted.
+// The smallest comes first, so that one liar's bulk cannot hold up the proof against
+// another. The status must be under the roster that the docket last reviewed.
+func (d *Docket) LackedBy(status *protocol.Status) (lacked []Parcel) {
+	for _, f := range d.cases {
+		held := slices.Contains(status.Retired, pool.Hash(f.key))
+		if d.inForce(f) {
+			held = slices.Contains(status.Barred, f.Proof.Accused())
+		}
+		if !held {
+			lacked = append(lacked, Parcel{f.Proof, f.key, f.bytes})
+		}
+	}
+	slices.SortStableFunc(lacked, func(a, b Parcel) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	return lacked
+}
+
+// File keeps an incident, and reports whether it is the first against its key.
+func (d *Docket) File(p *pool.Pool, in protocol.Incident, out *protocol.Output) bool {
+	key := in.Proof.Key(p)
+	if slices.ContainsFunc(d.cases, func(f *file) bool { return f.key == key }) {
+		return false
+	}
+	name := storeKey(proofPrefix, key)
+	out.Put(name, in.Proof)
+	f := &file{Incident: in, key: key, bytes: len(out.Store[name])}
+	out.Put(storeKey(notesPrefix, key), f)
+	d.cases = append(d.cases, f)
+	d.Review(p.Current())
+	return true
+}
+
+// NoteRecipients adds to each incident that is not yet in the ledger the agents'
+// signatures on its headers, as far as find knows the header. Record then stores them.
+func (d *Docket) NoteRecipients(find func(header protocol.Hash) *protocol.Recipients) {
+	for _, f := range d.cases {
+		if f.recorded != 0 {
+			continue
+		}
+		for i, h := range f.Proof.Told() {
+			if found := find(h.Digest()); found != nil {
+				f.Recipients[i] = *found
+			}
+		}
+	}
+}
+
+// Record returns the digests that belong in an interval's ledger record: those of all the
+// proofs that no earlier record names. A replica that is behind keeps a proof until it has
+// reached the lie's interval, or the end of what it knows to be settled. It never waits
+// for longer, because the liar chose that interval, and it may never come.
+func (d *Docket) Record(interval uint64, behind bool, out *protocol.Output) (digests []protocol.Hash) {
+	for _, f := range d.cases {
+		_, when, _ := f.Proof.When()
+		if f.recorded != 0 || behind && when > interval || len(digests) == protocol.MaxProofsPerRecord {
+			continue
+		}
+		f.recorded = interval
+		out.Put(storeKey(notesPrefix, f.key), f)
+		digests = append(digests, f.Digest())
+	}
+	return digests
+}
+
+// RecordedIn returns what Record returned for an interval.
+func (d *Docket) RecordedIn(interval uint64) (digests []protocol.Hash) {
+	for _, f := range d.cases {
+		if f.recorded == interval && len(digests) < protocol.MaxProofsPerRecord {
+			digests = append(digests, f.Digest())
+		}
+	}
+	return digests
+}

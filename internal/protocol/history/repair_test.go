@@ -1,0 +1,197 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/raftlog"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A stage is the mesh of replica 3, and a keeper that only remembers.
+type stage struct {
+	*Mesh
+	p        *pooltest.Pool
+	now      time.Duration
+	replaced []*protocol.Outcome
+	rejected int
+}
+
+func newStage(t *testing.T, p *pooltest.Pool) *stage {
+	l, chain := written(t, p), new(Chain)
+	chain.Load(l, p.Pool)
+	return &stage{Mesh: NewMesh(3, l, chain), p: p}
+}
+
+func (s *stage) Replace(o *protocol.Outcome) { s.replaced = append(s.replaced, o) }
+func (s *stage) Reject(int, error)           { s.rejected++ }
+
+func (s *stage) Append(outcomes []*protocol.Outcome) {
+	for _, o := range outcomes {
+		s.chain.Append(s.p.Pool, &protocol.Record{Outcome: *o})
+	}
+}
+
+// step lets some time pass, runs every job, and returns what was sent.
+func (s *stage) step(d time.Duration) []protocol.Envelope {
+	var out protocol.Output
+	settled := s.chain.Latest().Last()
+	s.now += d
+	for {
+		jobs := s.Step(s.now, s.p.Pool, []Peer{{1, true, settled}, {2, true, settled}}, s, &out)
+		if len(jobs) == 0 {
+			return out.Send
+		}
+		for _, job := range jobs {
+			job.RunNow()
+		}
+	}
+}
+
+// A record that replaces a damaged one is never replaced again. The liar pads its answer with
+// whatever it can: a record's unsigned rest, proofs, parts, receipts, and the bitmap of signers.
+func TestRepairCannotPlantAVastRecord(t *testing.T) {
+	p := pooltest.New(4, 2)
+	genuine := p.Save()
+	altered := func(alter func(o *protocol.Outcome)) []byte {
+		m := &protocol.Repair{Outcome: *genuine}
+		alter(&m.Outcome)
+		return protocol.Encode(m)
+	}
+	honest := altered(func(*protocol.Outcome) {})
+	vast := &protocol.Record{Outcome: *genuine, Proofs: make([]protocol.Hash, protocol.MaxProofsPerRecord)}
+	for name, frame := range map[string][]byte{
+		"nothing":  honest,
+		"digests":  wire.Append(honest[:1:1], vast),
+		"proofs":   slices.Concat(honest, slices.Repeat(wire.Encode(p.Equivocation()), 1<<14)),
+		"parts":    altered(func(o *protocol.Outcome) { o.Parts = slices.Repeat(o.Parts, 1000) }),
+		"receipts": altered(func(o *protocol.Outcome) { o.Receipts = slices.Repeat(o.Receipts, 2) }),
+		"signers": altered(func(o *protocol.Outcome) {
+			o.Confirmed = &protocol.Aggregate{Signers: slices.Concat(o.Confirmed.Signers, make([]byte, 1<<20)), Signature: o.Confirmed.Signature}
+		}),
+	} {
+		s := newStage(t, p)
+		s.Damaged(1)
+		liar := s.step(0)[0].To
+		if m, err := protocol.Decode(frame, pool.ReplicaRole, pool.ReplicaRole); err == nil {
+			s.Receive(liar.ID, m)
+		}
+		if s.step(0); (len(s.replaced) == 1) != (name == "nothing") {
+			t.Errorf("an answer of %d bytes, padded with %s, makes %d repairs", len(frame), name, len(s.replaced))
+		}
+	}
+}
+
+func TestARecordThatNobodyHasDoesNotBlockOtherRepairs(t *testing.T) {
+	p := pooltest.New(4, 2)
+	first := p.Save()
+	p.Refuse(3, "down")
+	p.Save()
+	s := newStage(t, p)
+	s.Damaged(77)
+	s.Damaged(3)
+	for range 8 {
+		for _, request := range s.step(protocol.Retry) {
+			answer := readRepair(s.ledger, request.Message.(*protocol.Fetch).Interval).message
+			if answer == nil {
+				answer = &protocol.Repair{Outcome: *first} // genuine, but not damaged
+			}
+			s.Receive(request.To.ID, answer)
+		}
+	}
+	if len(s.replaced) != 1 || s.replaced[0].Last() != 4 {
+		t.Errorf("it made %d repairs, and only the refusal is damaged", len(s.replaced))
+	}
+}
+
+func TestAnOutcomeMendsOnlyItsOwnIntervals(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	r := repairer{damaged: []uint64{1, 2, 4, 5}}
+	if !r.mends(p.Refuse(3, "down")) || !slices.Equal(r.damaged, []uint64{1, 5}) {
+		t.Errorf("after a refusal of intervals 2 to 4, these count as damaged: %v", r.damaged)
+	}
+}
+
+func TestARepairThatWasNotAskedForIsNotChecked(t *testing.T) {
+	p := pooltest.New(4, 2)
+	forged := &protocol.Repair{Outcome: *p.Save()}
+	forged.Outcome.Seal[0]++
+	s := newStage(t, p)
+	s.Damaged(1)
+	asked := s.step(0)[0].To.ID
+	for range 10 {
+		s.Receive(1, forged)
+		s.Receive(2, forged)
+		s.step(0)
+	}
+	if s.rejected != 1 || len(s.replaced) > 0 {
+		t.Errorf("replica %d was asked once, and %d answers were checked", asked, s.rejected)
+	}
+}
+
+// The liar spoils one signature at the head of a long batch that is otherwise genuine.
+func TestNothingIsVerifiedPastAForgery(t *testing.T) {
+	p := pooltest.New(4, 2)
+	c := new(check)
+	for range 4 * checkJobs {
+		c.outcomes = append(c.outcomes, p.Refuse(1, "late"))
+	}
+	c.outcomes[1].Receipts[0].Signature[0]++
+	for _, job := range c.start(p.Pool) {
+		job.RunNow()
+	}
+	if c.good != 1 || c.err == nil || c.taken > 2+checkJobs {
+		t.Errorf("%d outcomes count as good, and %d were taken up: %v", c.good, c.taken, c.err)
+	}
+}
+
+func TestAFrameOfHistoryHasOneBatchOrOneOutcome(t *testing.T) {
+	p := pooltest.New(4, 2000)
+	o := p.Save()
+	fitting := protocol.FetchBytes/protocol.Size(o) - 1
+	huge := *o
+	huge.Parts = slices.Repeat(o.Parts, fitting+2)
+	for name, c := range map[string]struct {
+		outcomes []*protocol.Outcome
+		passes   bool
+	}{
+		"a full batch":           {slices.Repeat([]*protocol.Outcome{o}, fitting), true},
+		"a larger one":           {slices.Repeat([]*protocol.Outcome{o}, fitting+2), false},
+		"a forgery of that size": {[]*protocol.Outcome{&huge}, false},
+	} {
+		m, err := protocol.Decode(protocol.Encode(&protocol.Records{Outcomes: c.outcomes}), pool.ReplicaRole, pool.ReplicaRole)
+		if err == nil {
+			err = protocol.Precheck(p.Pool, m)
+		}
+		if (err == nil) != c.passes {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// Without congestion all prices are equal. They then take two bytes each in a frame, and sixteen in memory.
+func TestEveryBatchIsWithinItsReceiversLimits(t *testing.T) {
+	p := pooltest.New(4, 2000)
+	o := *p.Save()
+	for _, part := range o.Parts {
+		for i := range part.Outputs.Prices {
+			part.Outputs.Prices[i].LMP = 30
+		}
+	}
+	l := written(t, p)
+	for interval := uint64(2); interval <= 300; interval++ {
+		if err := l.Append(ledger.Record{First: interval, Last: interval, Data: wire.Encode(&protocol.Record{Outcome: o})}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	batch := readBatch(l, raftlog.Outgoing{First: 1, Last: 300}).message.(*protocol.Records)
+	if _, err := protocol.Read(p.Pool.Current(), protocol.Encode(batch), pool.Replica(1), pool.ReplicaRole); err != nil || len(batch.Outcomes) < 100 {
+		t.Errorf("a batch of %d outcomes: %v", len(batch.Outcomes), err)
+	}
+}

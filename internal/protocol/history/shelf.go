@@ -1,0 +1,180 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+const (
+	dispatchPrefix   = "dispatch/"
+	standInPrefix    = "stand-in/"
+	equivalentPrefix = "equivalent/"
+	linesPrefix      = "lines/"
+)
+
+// A Shelf holds the dispatches that may yet be settled, and the stand-ins of
+// those and of the dispatch in force.
+//
+// A replica stores a dispatch before it signs for it. Voters may lock on any that
+// has a certificate, and the pool could then settle no other, so its content must
+// outlast a crash. The stand-ins go with it, because the ledger has only their
+// digests, and a region that has gone cannot make its own again.
+type Shelf struct {
+	dispatches map[protocol.Hash]*protocol.Content
+	standIns   map[protocol.Hash]*standIn
+	stored     map[string]bool // the keys that are on disk
+	garbage    []string        // those that are no longer needed
+}
+
+// LoadShelf returns the shelf that earlier outputs stored.
+func LoadShelf(stored map[string][]byte) (*Shelf, error) {
+	s := &Shelf{dispatches: map[protocol.Hash]*protocol.Content{}, standIns: map[protocol.Hash]*standIn{}, stored: map[string]bool{}}
+	for key := range stored {
+		var err error
+		switch {
+		case strings.HasPrefix(key, dispatchPrefix):
+			content := new(protocol.Content)
+			err = protocol.Load(stored, key, content)
+			s.Put(content)
+		case strings.HasPrefix(key, standInPrefix):
+			kept := new(standIn)
+			if err = kept.load(stored, key); err == nil {
+				s.standIns[protocol.StandInDigest(kept.StandIn)] = kept
+			}
+		case strings.HasPrefix(key, equivalentPrefix), strings.HasPrefix(key, linesPrefix):
+		default:
+			continue
+		}
+		if s.stored[key] = true; err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Vet gives what was loaded the checks that it would get from a peer. What fails them is taken
+// off the shelf, so that it is fetched again if it is needed, and its error is returned.
+func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
+	for digest, content := range s.dispatches {
+		if err := cmp.Or(protocol.CheckBounds(p, content), content.Verify(p)); err != nil {
+			failures = append(failures, err)
+			delete(s.dispatches, digest)
+			delete(s.stored, dispatchPrefix+digest.String())
+		}
+	}
+	for digest, kept := range s.standIns {
+		if err := cmp.Or(protocol.CheckBounds(p, kept.StandIn), kept.Validate()); err != nil {
+			failures = append(failures, err)
+			delete(s.standIns, digest)
+		}
+	}
+	return failures
+}
+
+// Put keeps a dispatch in memory. Its parts must be those of its head.
+func (s *Shelf) Put(content *protocol.Content) { s.dispatches[content.Head.Digest()] = content }
+
+// PutStandIn keeps a stand-in in memory that came without its report.
+func (s *Shelf) PutStandIn(digest protocol.Hash, whole *admm.StandIn) {
+	if s.standIns[digest] == nil {
+		s.standIns[digest] = &standIn{StandIn: whole}
+	}
+}
+
+// PutResult keeps the stand-in of a whole report in memory.
+func (s *Shelf) PutResult(rep *protocol.Report) {
+	if digest := rep.Result.StandInDigest; s.standIns[digest] == nil {
+		s.standIns[digest] = &standIn{StandIn: &rep.Result.StandIn, topology: rep.Topology(), equivalent: rep.Equivalent}
+	}
+}
+
+// Dispatch returns the dispatch with this digest, or nil.
+func (s *Shelf) Dispatch(digest protocol.Hash) *protocol.Content { return s.dispatches[digest] }
+
+// StandIn returns the stand-in with this digest, or nil.
+func (s *Shelf) StandIn(digest protocol.Hash) *admm.StandIn {
+	if kept := s.standIns[digest]; kept != nil {
+		return kept.StandIn
+	}
+	return nil
+}
+
+// Gather looks for the stand-ins of some parts with find, which may return nil,
+// and lists those that the shelf still lacks.
+func (s *Shelf) Gather(parts []protocol.Part, find func(*protocol.Part) *protocol.Report) (missing []protocol.Hash) {
+	for i := range parts {
+		if digest := parts[i].StandIn; s.standIns[digest] == nil {
+			if region := parts[i].Region; digest == protocol.Undispatched(region).StandIn {
+				s.PutStandIn(digest, admm.EmptyStandIn(region))
+			} else if rep := find(&parts[i]); rep != nil {
+				s.PutResult(rep)
+			} else {
+				missing = append(missing, digest)
+			}
+		}
+	}
+	return missing
+}
+
+// Store puts a dispatch that the shelf holds on disk, with its stand-ins.
+func (s *Shelf) Store(digest protocol.Hash, out *protocol.Output) {
+	s.store(dispatchPrefix+digest.String(), s.dispatches[digest], out)
+	s.StoreStandIns(s.dispatches[digest].Parts, out)
+}
+
+// StoreStandIns puts those of some parts on disk, as far as the shelf has them.
+func (s *Shelf) StoreStandIns(parts []protocol.Part, out *protocol.Output) {
+	for i := range parts {
+		if digest := parts[i].StandIn; s.standIns[digest] != nil {
+			for key, v := range s.standIns[digest].entries(digest) {
+				s.store(key, v, out)
+			}
+		}
+	}
+}
+
+// store also deletes what is no longer needed. Doing that with a write that is
+// due anyway keeps one off the path by which an outcome reaches the clients.
+func (s *Shelf) store(key string, v wire.Value, out *protocol.Output) {
+	for _, old := range s.garbage {
+		delete(s.stored, old)
+		out.Put(old, nil)
+	}
+	if s.garbage = nil; !s.stored[key] {
+		s.stored[key] = true
+		out.Put(key, v)
+	}
+}
+
+// Tidy forgets the dispatches up to a settled interval, and all stand-ins but
+// those of later dispatches and of the one in force, which may be nil.
+func (s *Shelf) Tidy(settled uint64, inForce *protocol.Outcome) {
+	keys, standIns := map[string]bool{}, map[protocol.Hash]*standIn{}
+	keep := func(parts []protocol.Part) {
+		for i := range parts {
+			if digest := parts[i].StandIn; s.standIns[digest] != nil {
+				standIns[digest] = s.standIns[digest]
+				for key := range standIns[digest].entries(digest) {
+					keys[key] = true
+				}
+			}
+		}
+	}
+	if inForce != nil {
+		keep(inForce.Parts)
+	}
+	maps.DeleteFunc(s.dispatches, func(_ protocol.Hash, c *protocol.Content) bool { return c.Head.Interval <= settled })
+	for digest, content := range s.dispatches {
+		keys[dispatchPrefix+digest.String()] = true
+		keep(content.Parts)
+	}
+	s.standIns = standIns
+	s.garbage = slices.DeleteFunc(slices.Collect(maps.Keys(s.stored)), func(key string) bool { return keys[key] })
+}

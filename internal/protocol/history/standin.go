@@ -1,0 +1,66 @@
+package history
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A standIn is one that the shelf holds. If it came in a report, the disk has it
+// abridged, and its topology under keys of their own, which are written once and
+// stay for as long as any stand-in needs them. One that a peer lent is stored whole.
+type standIn struct {
+	*admm.StandIn
+	equivalent protocol.Hash // zero if the topology is not known
+	topology   protocol.Topology
+}
+
+func (s *standIn) Code(c *wire.Coder) {
+	if s.equivalent.Code(c); s.equivalent.IsZero() {
+		s.StandIn.Code(c)
+	} else {
+		s.CodeAbridged(c)
+	}
+}
+
+// entries are all that the disk must hold for the stand-in with this digest.
+func (s *standIn) entries(digest protocol.Hash) iter.Seq2[string, wire.Value] {
+	return func(yield func(string, wire.Value) bool) {
+		_ = yield(standInPrefix+digest.String(), s) && !s.equivalent.IsZero() &&
+			yield(equivalentPrefix+s.equivalent.String(), s.topology.Equivalent) &&
+			yield(linesPrefix+s.topology.Equivalent.Lines.String(), s.topology.Lines)
+	}
+}
+
+func (s *standIn) load(stored map[string][]byte, key string) error {
+	s.StandIn = new(admm.StandIn)
+	if err := protocol.Load(stored, key, s); err != nil || s.equivalent.IsZero() {
+		return err
+	}
+	e, lines := new(protocol.Equivalent), new(protocol.Lines)
+	if err := protocol.Load(stored, equivalentPrefix+s.equivalent.String(), e); err != nil {
+		return err
+	}
+	if err := errors.Join(protocol.Load(stored, linesPrefix+e.Lines.String(), lines), e.Verify(), lines.Verify()); err != nil {
+		return err
+	}
+	whole := s.Restored(&e.Network, lines.List)
+	s.StandIn, s.topology = &whole, protocol.Topology{Equivalent: e, Lines: lines}
+	return nil
+}
+
+// Topologies lists those that the shelf holds, so that a replica which has restarted
+// need not ask for them again.
+func (s *Shelf) Topologies() (list []protocol.Topology) {
+	for _, digest := range slices.SortedFunc(maps.Keys(s.standIns), func(a, b protocol.Hash) int { return slices.Compare(a[:], b[:]) }) {
+		if kept := s.standIns[digest]; !kept.equivalent.IsZero() {
+			list = append(list, kept.topology)
+		}
+	}
+	return list
+}

@@ -1,0 +1,47 @@
+package pool_test
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
+	const day, period = 24 * time.Hour, 5 * time.Minute
+	start := time.UnixMilli(1_800_000_000_000)
+	settings := pool.Settings{StartMs: start.UnixMilli(), PeriodMs: period.Milliseconds(), DeadlineMs: 60_000}
+	type reading struct {
+		at, wrongBy time.Duration // the true time since the pool began, and the system clock's error
+		settled     uint64
+		wantWrongBy time.Duration
+	}
+	for name, readings := range map[string][]reading{
+		"a leap forward, however long it lasts": {
+			{0, 0, 0, 0}, {time.Second, day, 0, 0}, {2 * time.Second, day, 1, 0}, {100*period + time.Second, day, 101, 0},
+		},
+		"a leap back costs only its own time": {
+			{0, 0, 0, 0}, {time.Second, -day, 1, -day}, {2 * period, 0, 1, 0},
+		},
+		"a step within the period is taken at the next outcome": {
+			{0, 0, 0, 0}, {time.Second, 100 * time.Second, 0, 0}, {2 * time.Second, 100 * time.Second, 1, 100 * time.Second},
+		},
+		"a start after an outage": {
+			{day, 0, 3, 0},
+		},
+		"a start that was ahead, and a leap after its correction": {
+			{0, day, 0, day}, {time.Second, 0, 0, 0}, {2 * time.Second, 0, 1, 0}, {3 * time.Second, time.Hour, 1, 0},
+		},
+		"a start that was behind, mended between intervals": {
+			{0, -day, 0, -day}, {6 * time.Second, -day, 1, -day}, {period, 0, 1, 0},
+		},
+	} {
+		var clock pool.Clock
+		for _, r := range readings {
+			truth := start.Add(r.at)
+			if got := clock.Now(truth.Add(r.wrongBy), r.at+time.Hour, settings, r.settled).Sub(truth); got != r.wantWrongBy {
+				t.Errorf("%s: at %v the clock is wrong by %v, not %v", name, r.at, got, r.wantWrongBy)
+			}
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Member is a party's public enrolment, signed by that party.
+type Member struct {
+	Party     Party      `json:"party"`
+	Name      string     `json:"name,omitempty"`
+	Address   string     `json:"address,omitempty"` // a replica's host:port for links
+	API       string     `json:"api,omitempty"`     // the URL of a replica's public API
+	Territory Territory  `json:"territory,omitzero"`
+	Names     grid.Names `json:"names,omitzero"` // of its equipment
+	Keys      Keys       `json:"keys"`
+	Signature Signature  `json:"signature"`
+}
+
+// A Territory is what a region answers for. The roster fixes it, so that no
+// agent can publish a price or an output for what belongs to another, and the
+// two ends of a tie cannot disagree on what it is. Lists are sorted by ID.
+type Territory struct {
+	Buses []int `json:"buses"`
+	Gens  []int `json:"generators,omitempty"`
+	Lines []int `json:"lines,omitempty"`
+	Ties  []Tie `json:"ties,omitempty"`
+	grid.Outline
+}
+
+// A Tie is the part of a tie line that does not change between intervals. Its
+// status and limit come from the agents at both ends.
+type Tie struct {
+	Branch    int     `json:"branch"`
+	From      int     `json:"from"`
+	To        int     `json:"to"`
+	Neighbour int     `json:"neighbour"`
+	MWPerRad  float64 `json:"mw_per_rad"`
+	ShiftMW   float64 `json:"shift_mw,omitempty"`
+}
+
+// TerritoryOf is the public outline of a region. It holds no load or offer.
+func TerritoryOf(r *grid.Region) Territory {
+	t := Territory{Outline: r.Outline()}
+	for _, b := range r.Buses {
+		t.Buses = append(t.Buses, b.ID)
+	}
+	for _, g := range r.Gens {
+		t.Gens = append(t.Gens, g.ID)
+	}
+	for _, l := range r.Lines {
+		t.Lines = append(t.Lines, l.ID)
+	}
+	for _, tie := range r.Ties {
+		t.Ties = append(t.Ties, outline(tie))
+	}
+	return t
+}
+
+func outline(t grid.Tie) Tie { return Tie{t.ID, t.From, t.To, t.Neighbour, t.MWPerRad, t.ShiftMW} }
+
+// HasTies reports whether these are exactly the territory's ties.
+func (t *Territory) HasTies(ties []grid.Tie) bool {
+	return slices.EqualFunc(t.Ties, ties, func(a Tie, b grid.Tie) bool { return a == outline(b) })
+}
+
+// HasAllOf reports whether each of these is one of the territory's ties.
+func (t *Territory) HasAllOf(ties []grid.Tie) bool {
+	return !slices.ContainsFunc(ties, func(other grid.Tie) bool {
+		own, found := t.tie(other.ID)
+		return !found || own != outline(other)
+	})
+}
+
+// Equal reports whether two territories are the same.
+func (t *Territory) Equal(u *Territory) bool {
+	return slices.Equal(t.Buses, u.Buses) && slices.Equal(t.Gens, u.Gens) &&
+		slices.Equal(t.Lines, u.Lines) && slices.Equal(t.Ties, u.Ties) && t.Outline.Equal(&u.Outline)
+}
+
+// HasBus reports whether the bus lies in the territory.
+func (t *Territory) HasBus(bus int) bool {
+	_, found := slices.BinarySearch(t.Buses, bus)
+	return found
+}
+
+// Prices reports whether this region publishes the branch's shadow price: its
+// own lines', and those of the ties that start in it.
+func (t *Territory) Prices(branch int) bool {
+	if _, found := slices.BinarySearch(t.Lines, branch); found {
+		return true
+	}
+	tie, found := t.tie(branch)
+	return found && t.HasBus(tie.From)
+}
+
+func (t *Territory) tie(branch int) (Tie, bool) {
+	i, found := slices.BinarySearchFunc(t.Ties, branch, func(t Tie, id int) int { return t.Branch - id })
+	if !found {
+		return Tie{}, false
+	}
+	return t.Ties[i], true
+}
+
+// Enrol fills in m's keys from secret and signs it, for the pool of this name.
+func Enrol(poolName string, m Member, secret *Secret) *Member {
+	m.Keys = secret.public(poolName, m.Party)
+	m.Signature = secret.Sign(m.digest())
+	return &m
+}
+
+// Verify checks an enrolment's keys, their proofs and its signature.
+func (m *Member) Verify(poolName string) error {
+	if err := m.Keys.verify(poolName, m.Party); err != nil {
+		return fmt.Errorf("%s: %w", m.Party, err)
+	}
+	if !m.Keys.Message.Verify(m.digest(), m.Signature) {
+		return fmt.Errorf("%s: its enrolment was changed after it was signed", m.Party)
+	}
+	return nil
+}
+
+func (m *Member) checkShape() error {
+	t := &m.Territory
+	if m.Party.IsReplica() {
+		if m.Address == "" || !t.Equal(&Territory{}) {
+			return errors.New("a replica needs an address, and has no territory")
+		}
+		return m.checkNames()
+	}
+	if len(t.Buses) == 0 {
+		return errors.New("its region has no bus")
+	}
+	if len(t.GenBuses) != len(t.Gens) || slices.ContainsFunc(t.GenBuses, func(bus int) bool { return !t.HasBus(bus) }) {
+		return errors.New("each of its generators must be at one of its buses")
+	}
+	branches := make([]int, len(t.Ties))
+	for i, tie := range t.Ties {
+		branches[i] = tie.Branch
+		if t.HasBus(tie.From) == t.HasBus(tie.To) || tie.Neighbour == m.Party.ID {
+			return fmt.Errorf("tie %d must have exactly one end in the region", tie.Branch)
+		}
+	}
+	for _, ids := range [][]int{t.Buses, t.Gens, t.Lines, branches} {
+		for i := 1; i < len(ids); i++ {
+			if ids[i] <= ids[i-1] {
+				return errors.New("its territory must be listed in rising order")
+			}
+		}
+	}
+	return m.checkNames()
+}
+
+func (m *Member) digest() Hash { return Digest("member", Fields(m.codeSigned)) }
+
+func (m *Member) codeSigned(c *wire.Coder) {
+	m.Party.Code(c)
+	codeText(c, &m.Name)
+	codeText(c, &m.Address)
+	codeText(c, &m.API)
+	for _, ids := range []*[]int{&m.Territory.Buses, &m.Territory.Gens, &m.Territory.Lines} {
+		wire.Each(c, ids, maxEquipment, wire.Uint[int])
+	}
+	wire.List(c, &m.Territory.Ties, maxEquipment)
+	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
+	c.Bool(&m.Territory.Capacitors)
+	c.Bool(&m.Territory.Shifters)
+	codeNames(c, &m.Names)
+	m.Keys.Code(c)
+}
+
+func (m *Member) Code(c *wire.Coder) {
+	m.codeSigned(c)
+	m.Signature.Code(c)
+}
+
+func (t *Tie) Code(c *wire.Coder) {
+	for _, id := range []*int{&t.Branch, &t.From, &t.To, &t.Neighbour} {
+		wire.Uint(c, id)
+	}
+	c.Float(&t.MWPerRad)
+	c.Float(&t.ShiftMW)
+}

@@ -1,0 +1,209 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+)
+
+// A Roster is one version of the pool: who is in it, with which keys. It never
+// changes, and is safe to share between goroutines.
+type Roster struct {
+	Version  int  // 1 is the founding roster
+	Hash     Hash // names this version of this pool in everything signed
+	Settings Settings
+	Replicas []*Member // replica N is Replicas[N-1]
+	Agents   []*Member // sorted by region; an agent's index here is its position
+	Extents  Extents
+
+	position    map[int]int // by region
+	byLink      map[Key]*Member
+	messageKeys map[Key]bool
+
+	// Costly results, worked out when first asked for.
+	rounds  func() (*bls.Group, error)
+	seals   *memo[*musig.Group] // by who is absent
+	checks  *memo[struct{}]     // see Once
+	next    *memo[*Roster]      // what amendments make of this one
+	derived *sync.Map           // by type: see Derive
+}
+
+func newRoster(version int, hash Hash, settings Settings, members []*Member) (*Roster, error) {
+	r := &Roster{
+		Version: version, Hash: hash, Settings: settings,
+		position: map[int]int{}, byLink: map[Key]*Member{}, messageKeys: map[Key]bool{},
+		seals: newMemo[*musig.Group](2), checks: newMemo[struct{}](2*len(members) + 64), next: newMemo[*Roster](2), derived: new(sync.Map),
+	}
+	for i, m := range members {
+		if i > 0 && members[i-1].Party.Compare(m.Party) >= 0 {
+			return nil, fmt.Errorf("%s is listed twice or out of order", m.Party)
+		}
+		if err := m.checkShape(); err != nil {
+			return nil, fmt.Errorf("%s: %w", m.Party, err)
+		}
+		r.byLink[m.Keys.Link], r.messageKeys[m.Keys.Message] = m, true
+		if m.Party.IsReplica() {
+			r.Replicas = append(r.Replicas, m)
+		} else {
+			r.position[m.Party.ID] = len(r.Agents)
+			r.Agents = append(r.Agents, m)
+		}
+	}
+	if n := len(r.Replicas); n%2 == 0 || n > MaxReplicas || r.Replicas[n-1].Party.ID != n {
+		return nil, errors.New("a pool needs an odd number of replicas (3 or 5), numbered from 1")
+	}
+	if len(r.Agents) == 0 || len(r.Agents) > MaxAgents {
+		return nil, fmt.Errorf("a pool needs from 1 to %d agents", MaxAgents)
+	}
+	r.Extents = Extents{}.including(r)
+	r.rounds = sync.OnceValues(func() (*bls.Group, error) {
+		keys := make([]bls.PublicKey, len(r.Agents))
+		for i, m := range r.Agents {
+			keys[i] = bls.PublicKey(m.Keys.Round)
+		}
+		return bls.NewGroup(keys)
+	})
+	return r, errors.Join(settings.check(len(r.Agents)), r.checkTies())
+}
+
+// checkTies sees that both ends describe each tie alike. A tie to a region
+// that is not in the pool is allowed, and counts as open.
+func (r *Roster) checkTies() error {
+	for _, m := range r.Agents {
+		for _, tie := range m.Territory.Ties {
+			other := r.Member(Agent(tie.Neighbour))
+			if other == nil {
+				continue
+			}
+			theirs, _ := other.Territory.tie(tie.Branch)
+			tie.Neighbour = m.Party.ID // the one field in which the two ends differ
+			if theirs != tie {
+				return fmt.Errorf("%s and %s describe tie %d differently", m.Party, other.Party, tie.Branch)
+			}
+		}
+	}
+	return nil
+}
+
+// checkDistinct sees that no key, bus, generator or branch has two owners.
+func (r *Roster) checkDistinct() error {
+	type thing struct {
+		kind string
+		id   int
+		key  BLSKey
+	}
+	owners := map[thing]Party{}
+	for _, m := range r.Members() {
+		t := &m.Territory
+		var things []thing
+		for _, key := range [][]byte{m.Keys.Message[:], m.Keys.Link[:], m.Keys.Seal[:], m.Keys.Round[:]} {
+			k := thing{kind: "key"}
+			copy(k.key[:], key)
+			if k.key != (BLSKey{}) {
+				things = append(things, k)
+			}
+		}
+		for i, ids := range [][]int{t.Buses, t.Gens, t.Lines} {
+			for _, id := range ids {
+				things = append(things, thing{kind: []string{"bus", "generator", "branch"}[i], id: id})
+			}
+		}
+		for _, tie := range t.Ties {
+			if t.HasBus(tie.From) {
+				things = append(things, thing{kind: "branch", id: tie.Branch})
+			}
+		}
+		for _, th := range things {
+			if first, taken := owners[th]; taken && th.kind == "key" {
+				return fmt.Errorf("%s and %s list the same key", first, m.Party)
+			} else if taken {
+				return fmt.Errorf("%s and %s both claim %s %d", first, m.Party, th.kind, th.id)
+			}
+			owners[th] = m.Party
+		}
+	}
+	return nil
+}
+
+// Members lists the replicas and then the agents.
+func (r *Roster) Members() []*Member { return slices.Concat(r.Replicas, r.Agents) }
+
+// Member returns p's enrolment, or nil if p is not in this roster.
+func (r *Roster) Member(p Party) *Member {
+	if p.IsReplica() && 1 <= p.ID && p.ID <= len(r.Replicas) {
+		return r.Replicas[p.ID-1]
+	}
+	if i, ok := r.position[p.ID]; ok && p.Role == AgentRole {
+		return r.Agents[i]
+	}
+	return nil
+}
+
+// ByLinkKey returns the member that holds this TLS key, or nil.
+func (r *Roster) ByLinkKey(key Key) *Member { return r.byLink[key] }
+
+// Position is a region's place in every bitmap and Merkle tree.
+func (r *Roster) Position(region int) (int, bool) {
+	i, ok := r.position[region]
+	return i, ok
+}
+
+// Region is the region at a position.
+func (r *Roster) Region(position int) int { return r.Agents[position].Party.ID }
+
+// Quorum is how many agents a certificate needs. Any two quorums share
+// 2*Quorum - len(Agents) agents, and the pool is safe while one of those is
+// honest. By default that holds with any number below a third dishonest.
+func (r *Roster) Quorum() int { return cmp.Or(r.Settings.Quorum, r.ConsentsNeeded()) }
+
+// ConsentsNeeded is how many agents must consent to an amendment: more than
+// two thirds, whatever the quorum. A quorum that was lowered to outlast a lost
+// site must not make it easier to take the pool over.
+func (r *Roster) ConsentsNeeded() int { return 2*len(r.Agents)/3 + 1 }
+
+// Majority is more than half of the replicas.
+func (r *Roster) Majority() int { return len(r.Replicas)/2 + 1 }
+
+// MaxAbsent is how many regions a dispatch may leave out. Those who seal it
+// are always a quorum.
+func (r *Roster) MaxAbsent() int { return min(r.Settings.MaxAbsent, len(r.Agents)-r.Quorum()) }
+
+// RoundGroup is the agents' BLS keys, by position.
+func (r *Roster) RoundGroup() (*bls.Group, error) { return r.rounds() }
+
+// SealGroup is the MuSig2 keys of all agents but the absent, which are sorted.
+func (r *Roster) SealGroup(absent []int) (*musig.Group, error) {
+	return r.seals.do(fmt.Sprint(absent), func() (*musig.Group, error) {
+		var keys []musig.PublicKey
+		for _, m := range r.Agents {
+			if _, out := slices.BinarySearch(absent, m.Party.ID); !out {
+				keys = append(keys, musig.PublicKey(m.Keys.Seal))
+			}
+		}
+		return musig.NewGroup(keys)
+	})
+}
+
+// Once runs a costly check unless it has passed lately, so that the agents of
+// one process share the work. The subject must be a digest of every byte that
+// the check reads, signatures included.
+func (r *Roster) Once(subject Hash, check func() error) error {
+	_, err := r.checks.do(string(subject[:]), func() (struct{}, error) { return struct{}{}, check() })
+	return err
+}
+
+// Derive returns what a pure function makes of a roster, and remembers it. Each such function
+// must return a type of its own.
+func Derive[T any](r *Roster, derive func(*Roster) T) T {
+	value, ok := r.derived.Load(reflect.TypeFor[T]())
+	if !ok {
+		value, _ = r.derived.LoadOrStore(reflect.TypeFor[T](), derive(r))
+	}
+	return value.(T)
+}

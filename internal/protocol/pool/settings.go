@@ -1,0 +1,136 @@
+package pool
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Bounds on a pool.
+const (
+	MaxAgents   = 1 << 14
+	MaxReplicas = 9
+
+	maxNameBytes   = 256
+	maxEquipment   = 1 << 20
+	maxMinRounds   = 1000
+	maxWindowCents = 1_000_000
+	maxTimeMs      = 1 << 43 // the year 2248, well within a time.Duration
+)
+
+// Settings are the rules that all parties must share.
+type Settings struct {
+	// Interval 1 opens at StartMs, in Unix milliseconds, and each later one
+	// PeriodMs after the last. With a period of 0 the pool runs on demand: an
+	// interval opens once the last is settled and its inputs have been given.
+	StartMs  int64 `json:"start_ms"`
+	PeriodMs int64 `json:"period_ms"`
+	// DeadlineMs is how long after its opening an interval may be sealed.
+	DeadlineMs int64 `json:"deadline_ms"`
+	// MaxAbsent is how many regions a dispatch may leave out. Whatever it
+	// says, those that remain must be a quorum.
+	MaxAbsent int `json:"max_absent"`
+	// MinRounds keeps the optimisation going after it has converged.
+	MinRounds uint64 `json:"min_rounds,omitempty"`
+	// Quorum is how many agents a certificate needs; 0 means just over two
+	// thirds. With a quorum of q among n, the pool runs with n-q agents away
+	// and is safe against 2q-n-1 dishonest ones, so q must be over half of n.
+	Quorum int `json:"quorum,omitempty"`
+	// PatienceMs is how long a silent agent is waited for, once a quorum of the others
+	// has answered; 0 means the default: see protocol.PatienceOf.
+	PatienceMs int64 `json:"patience_ms,omitempty"`
+	// BeginTogether makes the pool's first dispatch cover every region, so that any
+	// founder can keep the pool from beginning. Without it, a founder that fails to
+	// answer is left undispatched, like a region that joins later.
+	BeginTogether bool `json:"begin_together,omitempty"`
+	// Method is ADMM, or empty for the default, in which regions bid the offers at their price.
+	Method string `json:"method,omitempty"`
+	// WindowCents is how close to that price an offer must be, in cents for each MWh; 0 means 1.
+	WindowCents int `json:"window_cents,omitempty"`
+	// Market has the ramp time, the contingencies, the map of interfaces and the penalty prices.
+	// Without those prices, every limit is hard.
+	Market grid.Market `json:"market,omitzero"`
+}
+
+// ADMM is the method in which no region ever bids.
+const ADMM = "admm"
+
+// Optimiser is the method as the optimiser takes it.
+func (s Settings) Optimiser() admm.Method {
+	return admm.Method{Bids: s.Method != ADMM, Window: float64(max(s.WindowCents, 1)) / 100}
+}
+
+// OnDemand reports whether intervals open on their inputs, not on the clock.
+func (s Settings) OnDemand() bool { return s.PeriodMs == 0 }
+
+// Deadline is DeadlineMs as a duration.
+func (s Settings) Deadline() time.Duration { return time.Duration(s.DeadlineMs) * time.Millisecond }
+
+// Opening is when the clock opens an interval.
+func (s Settings) Opening(interval uint64) time.Time {
+	return time.UnixMilli(s.StartMs + int64(interval-1)*s.PeriodMs)
+}
+
+// IntervalAt is the newest interval that the clock has opened by t, or 0.
+func (s Settings) IntervalAt(t time.Time) uint64 {
+	if s.OnDemand() || t.UnixMilli() < s.StartMs {
+		return 0
+	}
+	return uint64((t.UnixMilli()-s.StartMs)/s.PeriodMs) + 1
+}
+
+// check sees that the settings suit a pool of so many agents.
+func (s Settings) check(agents int) error {
+	switch {
+	case s.StartMs < 0 || s.PeriodMs < 0 || s.MaxAbsent < 0 || s.Quorum < 0 || s.PatienceMs < 0 || s.WindowCents < 0:
+		return errors.New("settings must not be negative")
+	case s.StartMs > maxTimeMs || s.PeriodMs > maxTimeMs:
+		return errors.New("the start or the period is centuries away: both are in milliseconds")
+	case s.DeadlineMs < 500 || s.DeadlineMs > 24*3600*1000:
+		return errors.New("the deadline must be between half a second and a day")
+	case !s.OnDemand() && s.PeriodMs < s.DeadlineMs:
+		return errors.New("the period must be at least as long as the deadline")
+	case s.MinRounds > maxMinRounds:
+		return errors.New("min_rounds must be at most 1000")
+	case s.Quorum != 0 && (s.Quorum <= agents/2 || s.Quorum > agents):
+		return fmt.Errorf("a quorum of %d does not suit %d agents: set it from %d to %d, or to 0 for just over two thirds",
+			s.Quorum, agents, agents/2+1, agents)
+	case s.Method != "" && s.Method != ADMM:
+		return fmt.Errorf("there is no method called %.40q: write %q, or leave it out for bids", s.Method, ADMM)
+	case s.WindowCents > maxWindowCents || s.WindowCents != 0 && s.Method == ADMM:
+		return errors.New("the window must be at most $10,000/MWh, and only a pool that bids has one")
+	case s.PatienceMs > s.DeadlineMs/2:
+		return errors.New("the patience must be at most half of the deadline, to leave time for a dispatch without the absent")
+	}
+	return s.Market.Validate()
+}
+
+func (s *Settings) Code(c *wire.Coder) {
+	wire.Uint(c, &s.StartMs)
+	wire.Uint(c, &s.PeriodMs)
+	wire.Uint(c, &s.DeadlineMs)
+	wire.Uint(c, &s.MaxAbsent)
+	wire.Uint(c, &s.MinRounds)
+	wire.Uint(c, &s.Quorum)
+	wire.Uint(c, &s.PatienceMs)
+	c.Bool(&s.BeginTogether)
+	c.String(&s.Method, maxNameBytes)
+	wire.Uint(c, &s.WindowCents)
+	m := &s.Market
+	for _, v := range []*float64{&m.RampMinutes, &m.ShortagePrice, &m.SurplusPrice, &m.LinePriceCap, &m.ContingencyPriceCap} {
+		c.Float(v)
+	}
+	c.Bool(&m.Contingencies.All)
+	wire.Each(c, &m.Contingencies.Branches, grid.MaxContingencies, wire.Uint[int])
+	wire.Each(c, &m.Interfaces, grid.MaxInterfaces, admm.CodeInterface)
+}
+
+// Equal reports whether two settings are the same.
+func (s Settings) Equal(other Settings) bool {
+	return bytes.Equal(wire.Encode(&s), wire.Encode(&other))
+}

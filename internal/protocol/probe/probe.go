@@ -1,0 +1,130 @@
+// Package probe lets a replica find out that it is up to date. It needs to know
+// that after each start, since it cannot tell whether its disk is old, and before
+// it tells a client or a restarted agent what is newest.
+//
+// A probe is a fresh number, which voters echo along with their position. It has
+// passed once enough voters have echoed it and the replica has caught up with
+// each of them. An outcome is settled by enough voters too, so one sound voter is
+// in both sets, and has shown that outcome or its lock on it. A liar can claim to
+// be behind, which hides nothing, or ahead, which only keeps it from being counted.
+//
+// All the replicas together are enough. So the agents are asked only while a
+// replica is silent, or claims more than it shows.
+package probe
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A Prober numbers one replica's probes, and counts the echoes.
+type Prober struct {
+	first, newest uint64
+	passed        uint64
+	byAgents      uint64 // the newest that a quorum of agents has echoed
+	echoes        map[pool.Party]echo
+
+	// Counting the agents is slow, so it is done only when something has changed.
+	news    bool
+	counted protocol.Position
+
+	waitingSince time.Duration
+	agentsAsked  uint64
+	askAgents    timer.Timer
+}
+
+type echo struct {
+	number   uint64
+	position protocol.Position
+}
+
+// New starts the first probe. Its number must be drawn at random, so that no
+// echo from before this start can pass for a fresh one.
+func New(random uint64) *Prober {
+	first := random>>2 + 1 // which leaves room to count up
+	return &Prober{first: first, newest: first, echoes: map[pool.Party]echo{}}
+}
+
+// Start begins a probe, and returns its number. An echo of a later number
+// answers all earlier ones, so any number of probes share one round trip.
+func (p *Prober) Start() uint64 {
+	p.newest++
+	return p.newest
+}
+
+// Newest is the number for voters to echo.
+func (p *Prober) Newest() uint64 { return p.newest }
+
+// Passed is the newest probe that has passed, or 0.
+func (p *Prober) Passed() uint64 { return p.passed }
+
+// Admits reports whether a probe has got far enough to let in an agent that has just
+// started, if this replica has itself caught up since its own start. A quorum of agents
+// will then do without the other replicas. Any outcome was confirmed either by a quorum
+// too, or by every replica, and so by this one. That lets an agent rejoin while the
+// replicas can reach one another only through their leader.
+func (p *Prober) Admits(number uint64) bool { return max(p.passed, p.byAgents) >= number }
+
+// Heard takes a voter's position, and the newest number that it has echoed.
+func (p *Prober) Heard(from pool.Party, number uint64, position protocol.Position) {
+	if e := (echo{number, position}); p.first <= number && number <= p.newest && e != p.echoes[from] {
+		p.echoes[from], p.news = e, true
+	}
+}
+
+// Count sees which probes have passed, given the replica's own position.
+func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own protocol.Position) {
+	if p.passed == p.newest {
+		p.waitingSince = now
+		return
+	}
+	p.Heard(self, p.newest, own)
+	if !p.news && own == p.counted {
+		return
+	}
+	p.news, p.counted = false, own
+	// echoedBy is the newest number that so many of the members have echoed.
+	echoedBy := func(members []*pool.Member, count int) uint64 {
+		var numbers []uint64
+		for _, m := range members {
+			if e := p.echoes[m.Party]; e.number > p.passed && own.Covers(e.position) {
+				numbers = append(numbers, e.number)
+			}
+		}
+		if slices.Sort(numbers); len(numbers) < count {
+			return 0
+		}
+		return numbers[len(numbers)-count]
+	}
+	passed := echoedBy(r.Replicas, len(r.Replicas))
+	if p.agentsAsked > max(passed, p.passed) {
+		quorum := echoedBy(r.Agents, r.Quorum())
+		passed, p.byAgents = max(passed, min(quorum, echoedBy(r.Replicas, r.Majority()))), max(p.byAgents, quorum)
+	}
+	if passed > p.passed {
+		p.passed, p.waitingSince = passed, now
+	}
+}
+
+// AskAgents reports whether to send the newest number to the agents now. It
+// does not wait for the replicas if one of them is known to be silent. However
+// many clients read, the agents are asked only a few times a second.
+func (p *Prober) AskAgents(now time.Duration, replicaSilent bool) bool {
+	if p.passed == p.newest || !replicaSilent && now-p.waitingSince < protocol.InFlight || !p.askAgents.Due(now, protocol.Retry) {
+		return false
+	}
+	p.agentsAsked, p.news = p.newest, true
+	return true
+}
+
+// ForAgents is the number that the agents were last asked to echo, or 0.
+func (p *Prober) ForAgents() uint64 { return p.agentsAsked }
+
+// Awaits reports whether an agent still owes the echo that it was asked for.
+func (p *Prober) Awaits(agent pool.Party) bool {
+	return p.agentsAsked > p.passed && p.echoes[agent].number < p.agentsAsked
+}

@@ -1,0 +1,88 @@
+package rounds
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+var errNotAsked = errors.New("it answers a round that held no update for it")
+
+// A Problem is a round's inputs, laid out for the optimiser and for a proof.
+type Problem struct {
+	Inputs    []admm.Input
+	Materials protocol.Materials
+}
+
+// LookUp finds what a round's inputs name, or else lists the digests that are
+// missing. saved is the stand-in that a region left in the dispatch in force, or nil.
+// An input that is absent must name that one, or the empty one.
+func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.StandIn) (p Problem, missing []protocol.Hash) {
+	for i, in := range inputs {
+		region, rep := rs.roster.Region(i), rs.byDigest[in.Digest]
+		standIn := saved(region)
+		if in.Absent && in.Digest == protocol.Undispatched(region).StandIn {
+			standIn = admm.EmptyStandIn(region)
+		}
+		switch {
+		case in.Absent && standIn != nil:
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: standIn})
+			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
+		case !in.Absent && rep != nil && rep.Region == region:
+			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Round: rep.Round, Saved: standIn})
+			if lines := rep.Topology().Lines; lines != nil {
+				p.Inputs[len(p.Inputs)-1].Lines = lines.List
+			}
+			p.Materials.Reports, p.Materials.Equivalents = append(p.Materials.Reports, rep.Report), append(p.Materials.Equivalents, rep.Network)
+		default:
+			missing = append(missing, in.Digest)
+		}
+	}
+	for i := 0; i < len(p.Inputs) && len(p.Materials.Reports) > 0; i++ {
+		p.Inputs[i].Interval = p.Materials.Reports[0].Interval
+	}
+	return p, missing
+}
+
+// Topologies indexes the equivalents and the lines of the reports by their digests.
+func (rs *Reports) Topologies() map[protocol.Hash]protocol.Message {
+	index := map[protocol.Hash]protocol.Message{}
+	for _, rep := range rs.byDigest {
+		if index[rep.Equivalent] = rep.Network; rep.NeedsLines() {
+			index[rep.Network.Lines] = rep.Topology().Lines
+		}
+	}
+	return index
+}
+
+// Result finds the report that holds a part's stand-in, or returns nil.
+func (rs *Reports) Result(part *protocol.Part) *protocol.Report {
+	if position, ok := rs.roster.Position(part.Region); ok {
+		for _, rep := range rs.Of(position) {
+			if rep.Result != nil && rep.Part().StandIn == part.StandIn {
+				return rep.Report
+			}
+		}
+	}
+	return nil
+}
+
+// LinkAnswers gives each of a problem's reports the update that it answers, as far as the book has those. It
+// returns the digest of a round that it lacks, or else zero.
+func (b *Book) LinkAnswers(p Problem) (lacking protocol.Hash) {
+	reports := p.Materials.Reports
+	for i := range p.Inputs {
+		if p.Inputs[i].Report == nil {
+			continue
+		}
+		rep := reports[0]
+		reports = reports[1:]
+		if rd := b.Find(rep.Answers); rd != nil && rd.Body != nil {
+			p.Inputs[i].Answered = rd.Body.Update
+		} else if rep.Round > 0 {
+			lacking = rep.Answers
+		}
+	}
+	return lacking
+}

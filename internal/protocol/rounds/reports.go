@@ -1,0 +1,236 @@
+package rounds
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Report is a protocol.Report whose signatures and own figures are in order.
+type Report struct {
+	*protocol.Report
+	Network  *protocol.Equivalent
+	Position int
+	Arrived  time.Duration
+
+	judged bool
+	fault  error
+}
+
+// Later reports whether a is a later report of its agent than b: by life, and
+// then by round.
+func (a *Report) Later(b *Report) bool {
+	if a.Life == b.Life {
+		return a.Round > b.Round
+	}
+	return cmp.Or(cmp.Compare(a.BornMs, b.BornMs), cmp.Compare(a.Life, b.Life)) > 0
+}
+
+// Reports holds the agents' newest reports, for one interval and roster.
+type Reports struct {
+	roster   *pool.Roster
+	agents   []series // by position
+	byDigest map[protocol.Hash]*Report
+}
+
+// A series is what one agent has reported. It is that agent's own share of the store, so no
+// flood of its reports displaces another region's.
+type series struct {
+	life  []*Report // those of its present life, oldest first
+	lives int       // how often it has opened the interval
+	// restarts is the memory taken by the reports that began its later lives, with their
+	// equivalents. Those cannot be let go, since a round may name any of them.
+	restarts int
+	// named are those that a round may name though they are not of that life: the reports of
+	// its earlier lives, and those that were borrowed.
+	named []*Report
+	// loose are the newest few that were neither filed nor borrowed, to compare with later ones.
+	loose []*protocol.Report
+}
+
+// looseKept is how many of those are kept for each agent.
+const looseKept = 4
+
+// NewReports returns an empty store.
+func NewReports(roster *pool.Roster) *Reports {
+	return &Reports{roster: roster, agents: make([]series, len(roster.Agents)), byDigest: map[protocol.Hash]*Report{}}
+}
+
+// Admit checks a report of this interval and roster by itself, and against the
+// agent's others. A report that convicts its agent yields the proof.
+func (rs *Reports) Admit(m *protocol.Report, t protocol.Topology, now time.Duration) (*Report, *protocol.Proof, error) {
+	if err := m.Verify(rs.roster); err != nil {
+		return nil, nil, err
+	}
+	if known := rs.byDigest[m.Digest()]; known != nil {
+		return known, nil, nil
+	}
+	position, _ := rs.roster.Position(m.Region)
+	proof := rs.Compare(m)
+	e := t.Equivalent
+	whole := m.Prepared(t)
+	if whole == nil {
+		err := m.Fits(rs.roster, e)
+		if err == nil {
+			whole, err = m.Whole(rs.roster, t)
+		}
+		if err != nil {
+			return nil, proof, err
+		}
+		if err := whole.Consistent(rs.roster, e); err != nil {
+			return nil, protocol.ProveContradiction(whole, e), err
+		}
+	}
+	return &Report{Report: whole, Network: e, Position: position, Arrived: now}, proof, nil
+}
+
+// Compare sets a verified report of this interval and roster beside all that are held of its
+// agent, and returns a proof if one contradicts it. A report that has been filed or borrowed is
+// compared for as long as a round could use it, whatever else its agent sends.
+func (rs *Reports) Compare(m *protocol.Report) (proof *protocol.Proof) {
+	position, _ := rs.roster.Position(m.Region)
+	s, known := &rs.agents[position], false
+	held := slices.Clone(s.loose)
+	for _, rep := range slices.Concat(s.named, s.life) {
+		held = append(held, rep.Report)
+	}
+	for _, other := range held {
+		known = known || other.Digest() == m.Digest()
+		if m.Contradicts(other) {
+			proof = protocol.ProveDoubleReport(other, m)
+		}
+	}
+	if !known {
+		s.loose = append(s.loose, m)
+		s.loose = slices.Delete(s.loose, 0, protocol.Excess(rs.roster, s.loose, looseKept, func(m *protocol.Report) protocol.Message { return m }))
+	}
+	return proof
+}
+
+// Judge checks a report against the round that it answers, which needs that
+// round's update and the report that the update was based on. It says whether it
+// could tell, and if so what is wrong with the report, if anything.
+func (rs *Reports) Judge(rep *Report, rd *Round) (judged bool, fault error) {
+	if rep.judged || rd == nil || rd.Body == nil {
+		return rep.judged, rep.fault
+	}
+	if rd.Header.Final || rd.LeavesOut(rep.Position) {
+		rep.judged, rep.fault = true, errNotAsked
+	} else if basedOn := rs.byDigest[rd.Body.Inputs[rep.Position].Digest]; basedOn != nil {
+		rep.judged, rep.fault = true, rep.Follows(rs.roster, basedOn.Report, rep.Network, &rd.Body.Update.Slices[rep.Position])
+	}
+	return rep.judged, rep.fault
+}
+
+// File makes a report its agent's newest, if it is, and says whether it begins a
+// new life. A link keeps the order of reports, so a life that the agent itself
+// shows replaces the old even if its clock has gone back. Of a report that a peer
+// passes on, only the numbers can tell.
+func (rs *Reports) File(rep *Report, direct bool) (filed, newLife bool) {
+	s, old := &rs.agents[rep.Position], rs.Newest(rep.Position)
+	newLife = old == nil || old.Life != rep.Life
+	if old != nil && !rep.Later(old) && !(direct && newLife) || newLife && s.lives >= protocol.MaxLives {
+		return false, false
+	}
+	if !newLife && rep.After != old.After {
+		return false, false // or the agent could keep excusing itself from the rounds to come
+	}
+	if newLife && old != nil {
+		cost := wire.Measure(rep.Report).Memory + wire.Measure(rep.Network).Memory
+		if s.restarts > 0 && s.restarts+cost > 2*protocol.PeerShare(rs.roster) {
+			return false, false
+		}
+		s.restarts += cost
+	}
+	if newLife {
+		// The old life's reports stay known by digest, since a round under way
+		// may name one, and no witness could check it otherwise.
+		rs.keepNamed(s, s.life...)
+		s.life, s.lives = nil, s.lives+1
+	}
+	if len(s.life) == protocol.RoundWindow {
+		delete(rs.byDigest, s.life[0].Digest())
+		s.life = slices.Delete(s.life, 0, 1)
+	}
+	s.forget(rep.Digest())
+	s.life, rs.byDigest[rep.Digest()] = append(s.life, rep), rep
+	return true, newLife
+}
+
+// Borrow keeps a report that a round names, though it is not its agent's newest.
+func (rs *Reports) Borrow(rep *Report) {
+	if rs.byDigest[rep.Digest()] != nil {
+		return
+	}
+	s := &rs.agents[rep.Position]
+	s.forget(rep.Digest())
+	rs.byDigest[rep.Digest()] = rep
+	rs.keepNamed(s, rep)
+}
+
+// keepNamed adds to an agent's named reports, and lets the oldest go if there are many.
+func (rs *Reports) keepNamed(s *series, reports ...*Report) {
+	s.named = append(s.named, reports...)
+	for len(s.named) > protocol.RoundWindow {
+		delete(rs.byDigest, s.named[0].Digest())
+		s.named = slices.Delete(s.named, 0, 1)
+	}
+}
+
+// forget takes a report out of the named and the loose, before it is given another place.
+func (s *series) forget(digest protocol.Hash) {
+	s.named = slices.DeleteFunc(s.named, func(rep *Report) bool { return rep.Digest() == digest })
+	s.loose = slices.DeleteFunc(s.loose, func(m *protocol.Report) bool { return m.Digest() == digest })
+}
+
+// Find returns the report with this digest, or nil.
+func (rs *Reports) Find(digest protocol.Hash) *Report { return rs.byDigest[digest] }
+
+// Of lists an agent's reports of its present life, oldest first.
+func (rs *Reports) Of(position int) []*Report { return rs.agents[position].life }
+
+// Newest is the last of those, or nil.
+func (rs *Reports) Newest(position int) *Report {
+	if life := rs.Of(position); len(life) > 0 {
+		return life[len(life)-1]
+	}
+	return nil
+}
+
+// Answer is an agent's report on a round, in its present life, or nil.
+func (rs *Reports) Answer(position int, rd *Round) *Report {
+	for _, rep := range slices.Backward(rs.Of(position)) {
+		if rep.Round == rd.Header.Round && rep.Answers == rd.Digest {
+			return rep
+		}
+	}
+	return nil
+}
+
+// Expects reports whether an agent could answer a round, and has answered neither
+// that one nor a later. It cannot if it has restarted since the report that the
+// round is based on, if that report is very old, or if it may have acted on that
+// number in an earlier life.
+func (rs *Reports) Expects(position int, rd *Round) bool {
+	newest := rs.Newest(position)
+	if newest == nil || rd.Body == nil || rd.LeavesOut(position) || max(newest.Round, newest.After) >= rd.Header.Round {
+		return false
+	}
+	basedOn := rs.byDigest[rd.Body.Inputs[position].Digest]
+	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round >= rs.Of(position)[0].Round)
+}
+
+// Deliverable is the newest certified round of a book that the agent is expected to
+// answer, or nil. This replica could send the agent all that it needs for that.
+func (rs *Reports) Deliverable(position int, book *Book) (newest *Round) {
+	for _, rd := range slices.Backward(book.All()) {
+		if rd.Certificate != nil && !rd.Header.Final && (newest == nil || rd.Header.Round > newest.Header.Round) && rs.Expects(position, rd) {
+			newest = rd
+		}
+	}
+	return newest
+}

@@ -1,0 +1,180 @@
+package rounds
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A bench follows region 1's reports.
+type bench struct {
+	*testing.T
+	*Reports
+	p   *pooltest.Pool
+	run *pooltest.Run
+}
+
+func newBench(t *testing.T) *bench {
+	p := pooltest.New(4, 3)
+	return &bench{t, NewReports(p.Pool.Current()), p, p.Open()}
+}
+
+func (b *bench) admit(change func(*protocol.Report)) *Report {
+	rep, proof, err := b.Admit(b.run.Alter(0, change), b.run.Topologies[0], 0)
+	if proof != nil || err != nil {
+		b.Fatal(proof, err)
+	}
+	return rep
+}
+
+func (b *bench) files(rep *Report, direct bool) bool {
+	filed, _ := b.File(rep, direct)
+	return filed
+}
+
+func life(n uint64) func(*protocol.Report) { return func(rep *protocol.Report) { rep.Life = n } }
+
+// answer plays a round, and returns it with region 1's answer.
+func (b *bench) answer() (*Round, *Report) {
+	body := b.run.Round()
+	b.run.Answer(body)
+	return &Round{Header: body.Header, Digest: body.Header.Digest(), Body: body}, b.admit(func(*protocol.Report) {})
+}
+
+func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
+	b := newBench(t)
+	b.admit(life(1))
+	b.admit(life(2)) // a restart is no lie
+	b.answer()
+	forged, e := pooltest.Copy(b.run.Reports[0]), b.run.Topologies[0]
+	forged.Values.BaseMW[0]++
+	if rep, proof, err := b.Admit(forged, e, 0); rep != nil || proof != nil || err == nil {
+		t.Error("a forged report is admitted, or is proof")
+	}
+	if rep, proof, err := b.Admit(b.run.Reports[1], e, 0); rep != nil || proof != nil || err == nil {
+		t.Error("a report with another's equivalent is admitted, or is proof")
+	}
+	if _, proof, _ := b.Admit(b.run.Alter(0, func(rep *protocol.Report) { rep.Values.BaseMW[0]++ }), e, 0); proof == nil || proof.Verify(b.p.Pool) != nil {
+		t.Error("a second answer to one round is no proof")
+	}
+	lie := b.p.Contradiction()
+	if rep, proof, _ := b.Admit(lie.Reports[0], lie.Reports[0].Topology(), 0); rep != nil || proof == nil || proof.Accused() != pool.Agent(2) {
+		t.Error("figures that contradict one another are no proof")
+	}
+}
+
+func TestAPeerCannotTakeAnAgentBackToAnOldLifeOrRound(t *testing.T) {
+	b := newBench(t)
+	old, opening := b.admit(life(1)), b.admit(life(2))
+	_, answer := b.answer()
+	if !b.files(answer, false) || b.files(opening, true) || b.files(old, false) {
+		t.Error("an old report became the newest")
+	}
+	if !b.files(old, true) || b.Find(answer.Digest()) == nil {
+		t.Error("an agent whose clock has gone back must be heard, and its old reports kept for the round under way")
+	}
+}
+
+func TestNoFloodOfReportsOutgrowsTheStore(t *testing.T) {
+	b := newBench(t)
+	for n := range uint64(100) {
+		if b.files(b.admit(life(n+1)), true) != (n < protocol.MaxLives) {
+			t.Fatalf("life %d", n+1)
+		}
+	}
+	b.admit(life(protocol.MaxLives))
+	b.answer()
+	for round := range uint64(10 * protocol.RoundWindow) {
+		b.File(b.admit(func(rep *protocol.Report) { rep.Round = 2 + round }), true)
+		b.Borrow(b.admit(func(rep *protocol.Report) { rep.Round = 1000 + round }))
+	}
+	if s := b.agents[0]; len(b.byDigest) > 2*protocol.RoundWindow || len(s.loose) > looseKept || b.Find(b.Newest(0).Digest()) == nil {
+		t.Errorf("it holds %d and %d reports, or has lost the newest", len(b.byDigest), len(s.loose))
+	}
+}
+
+func TestAReportIsJudgedOnlyAgainstWhatItsAgentWasSent(t *testing.T) {
+	b := newBench(t)
+	opening := b.admit(life(1))
+	rd, answer := b.answer()
+	for _, lacking := range []*Round{nil, {Header: rd.Header}, rd} {
+		if judged, _ := b.Judge(answer, lacking); judged {
+			t.Fatal("it was judged without the update, or the report that this was based on")
+		}
+	}
+	b.File(opening, true)
+	if judged, fault := b.Judge(answer, rd); !judged || fault != nil {
+		t.Errorf("an honest answer: %t, %v", judged, fault)
+	}
+	again := func() *Report { return &Report{Report: answer.Report, Network: answer.Network} }
+	rd.Body.Inputs[0].Absent = true
+	_, leftOut := b.Judge(again(), rd)
+	rd.Body.Inputs[0].Absent, rd.Header.Final = false, true
+	if _, final := b.Judge(again(), rd); leftOut == nil || final == nil {
+		t.Error("an agent can answer a round that held no update for it")
+	}
+}
+
+func TestARestartedAgentIsNotExpectedToAnswerItsOldLifesRound(t *testing.T) {
+	b := newBench(t)
+	b.File(b.admit(life(1)), true)
+	rd, _ := b.answer()
+	if !b.Expects(0, rd) {
+		t.Error("an agent need not answer")
+	}
+	b.run = b.p.Open()
+	if b.File(b.admit(life(2)), true); b.Expects(0, rd) {
+		t.Error("it is charged for a round that it must not answer")
+	}
+}
+
+func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
+	b := newBench(t)
+	rep := b.admit(life(1))
+	b.File(rep, true)
+	inputs := protocol.Inputs{{Absent: true, Digest: rep.Digest()}, {Digest: rep.Digest()}, {Digest: protocol.Hash{1}}}
+	saved := func(region int) *admm.StandIn { return map[int]*admm.StandIn{3: {}}[region] }
+	if p, missing := b.LookUp(inputs, saved); len(p.Inputs) != 0 || len(missing) != 3 {
+		t.Errorf("it found %+v", p.Inputs)
+	}
+}
+
+func TestAnAgentCannotSkipRoundsInMidLife(t *testing.T) {
+	b := newBench(t)
+	b.File(b.admit(life(1)), true)
+	b.run.Answer(b.run.Round())
+	if b.files(b.admit(func(rep *protocol.Report) { rep.After = 50 }), true) {
+		t.Error("it can excuse itself from answering")
+	}
+}
+
+func TestAResultThatCannotBeRestoredIsGarbage(t *testing.T) {
+	b := newBench(t)
+	spoiled := b.run.Finish().Alter(0, func(rep *protocol.Report) { rep.Result.Boundary.Angles = nil })
+	if rep, proof, err := b.Admit(pooltest.Copy(spoiled), b.run.Topologies[0], 0); rep != nil || proof != nil || err == nil {
+		t.Error("it is admitted, or is proof")
+	}
+}
+
+func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
+	b := newBench(t)
+	opening := b.admit(life(1))
+	filed := 0
+	for n := range uint64(protocol.MaxLives) {
+		heavy := &protocol.Report{Region: 1, Life: n, Values: admm.Report{BaseMW: make([]float64, protocol.PeerShare(b.roster)/9)}}
+		if b.files(&Report{Report: heavy, Network: opening.Network}, true) {
+			filed++
+		}
+	}
+	if filed != 3 {
+		t.Errorf("%d openings of nearly a whole share each were filed", filed)
+	}
+	answer := *b.Newest(0).Report
+	answer.Round++
+	if !b.files(&Report{Report: &answer, Network: opening.Network}, true) {
+		t.Error("its answer counts as another restart")
+	}
+}

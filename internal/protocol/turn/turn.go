@@ -1,0 +1,112 @@
+// Package turn says who leads. The replicas take turns in a fixed order, and a
+// turn ends when a majority of them have signed that they are done with it.
+//
+// A minority therefore can neither end a turn nor prolong one. And a leader that
+// has lost its turn gets another only after all the others have lost theirs, so
+// nobody needs to remember who led badly.
+//
+// Every party has a Tracker, which follows the signatures. A replica also has a
+// Watch, which tells it when to sign.
+package turn
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+const storeKey = "turn"
+
+// A Tracker knows the newest turn that has begun, and holds the signatures that
+// show it. The turn never goes back, and is stored before anyone is told of it.
+type Tracker struct {
+	turn     uint64
+	handover protocol.Handover // its list is replaced, never modified
+}
+
+// Load returns the tracker that earlier outputs stored.
+func Load(stored map[string][]byte) (*Tracker, error) {
+	t := new(Tracker)
+	return t, protocol.Load(stored, storeKey, t)
+}
+
+// Turn is the present turn.
+func (t *Tracker) Turn() uint64 { return t.turn }
+
+// Handover shows another party that the present turn has begun.
+func (t *Tracker) Handover() *protocol.Handover { return new(t.handover) }
+
+// Done is the newest Done that a replica is known to have signed, or nil.
+func (t *Tracker) Done(replica int) *protocol.Done {
+	if i, found := t.find(replica); found {
+		return &t.handover.Done[i]
+	}
+	return nil
+}
+
+// IsDone reports whether a replica has signed that it is done with the present turn.
+func (t *Tracker) IsDone(replica int) bool {
+	d := t.Done(replica)
+	return d != nil && d.Turn >= t.turn
+}
+
+func (t *Tracker) find(replica int) (int, bool) {
+	return slices.BinarySearchFunc(t.handover.Done, replica, func(d protocol.Done, id int) int { return cmp.Compare(d.Replica, id) })
+}
+
+// Add takes signatures from anyone, and moves on to the turn that they show.
+//
+// It keeps none from a roster older than oldest, which is the version of the
+// latest outcome. Otherwise keys that were stolen years apart, and retired, could
+// one day add up to a majority. Replicas sign anew under each roster.
+func (t *Tracker) Add(p *pool.Pool, oldest int, list []protocol.Done, out *protocol.Output) (err error) {
+	version := func(d *protocol.Done) int {
+		if r, err := p.Roster(d.Roster); err == nil && r.Version >= oldest {
+			return r.Version
+		}
+		return 0
+	}
+	for _, d := range list {
+		i, found := t.find(d.Replica)
+		if version(&d) == 0 || found && cmp.Or(cmp.Compare(version(&d), version(&t.handover.Done[i])), cmp.Compare(d.Turn, t.handover.Done[i].Turn)) <= 0 {
+			continue
+		}
+		roster, _ := p.Roster(d.Roster)
+		if bad := d.Verify(roster); bad != nil {
+			err = errors.Join(err, bad)
+			continue
+		}
+		kept := slices.DeleteFunc(slices.Clone(t.handover.Done), func(old protocol.Done) bool { return old.Replica == d.Replica })
+		t.handover.Done = slices.Insert(kept, i, d)
+	}
+	var turns []uint64
+	for _, d := range t.handover.Done {
+		if version(&d) != 0 {
+			turns = append(turns, d.Turn)
+		}
+	}
+	slices.Sort(turns)
+	if spare := len(turns) - p.Current().Majority(); spare >= 0 {
+		t.Reach(turns[spare]+1, out)
+	}
+	return err
+}
+
+// Reach moves on to a turn that is known to have begun. A certificate shows that
+// too, since honest voters sign only in the present turn.
+func (t *Tracker) Reach(turn uint64, out *protocol.Output) {
+	if turn > t.turn {
+		t.turn = turn
+		out.Put(storeKey, t)
+	}
+}
+
+// Code implements wire.Value.
+func (t *Tracker) Code(c *wire.Coder) {
+	wire.Uint(c, &t.turn)
+	t.handover.Code(c)
+}

@@ -1,0 +1,139 @@
+package turn
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func done(p *pooltest.Pool, replica int, turn uint64) protocol.Done {
+	return protocol.NewDone(p.Pool.Current(), turn, replica, p.Secret(pool.Replica(replica)))
+}
+
+// add gives a tracker some signatures, and returns its turn.
+func add(t *Tracker, p *pooltest.Pool, oldest int, list ...protocol.Done) uint64 {
+	_ = t.Add(p.Pool, oldest, list, new(protocol.Output))
+	return t.Turn()
+}
+
+func TestAMinorityCanNeitherEndATurnNorSkipAny(t *testing.T) {
+	p, tracker := pooltest.New(4, 2), new(Tracker)
+	if add(tracker, p, 0, done(p, 3, 1000), done(p, 3, 1001)) != 0 || !tracker.IsDone(3) || tracker.IsDone(1) {
+		t.Error("one replica ended a turn")
+	}
+	if turn := add(tracker, p, 0, done(p, 1, 4)); turn != 5 {
+		t.Errorf("a liar and one that is done with turn 4 began turn %d", turn)
+	}
+}
+
+func TestAForgedSignatureDoesNotCountOrHideTheGoodOnes(t *testing.T) {
+	p, tracker := pooltest.New(4, 2), new(Tracker)
+	forged, stranger := done(p, 1, 2), done(p, 1, 50)
+	forged.Turn, stranger.Roster = 50, protocol.Hash{1}
+	if err := tracker.Add(p.Pool, 0, []protocol.Done{forged, stranger, done(p, 2, 50), done(p, 3, 2)}, new(protocol.Output)); err == nil || tracker.Turn() != 3 {
+		t.Errorf("turn %d, %v", tracker.Turn(), err)
+	}
+}
+
+func TestAReplayedSignatureDoesNotDisplaceANewerOne(t *testing.T) {
+	p, tracker := pooltest.New(4, 2), new(Tracker)
+	if turn := add(tracker, p, 0, done(p, 1, 7), done(p, 1, 2), done(p, 2, 7)); turn != 8 {
+		t.Errorf("turn %d", turn)
+	}
+}
+
+func TestKeysStolenYearsApartDoNotAddUp(t *testing.T) {
+	p := pooltest.New(4, 2)
+	first := done(p, 1, 1000)
+	p.Rotate(pool.Replica(1))
+	kept, fresh := new(Tracker), new(Tracker)
+	add(kept, p, 1, first)
+	if add(kept, p, 2, done(p, 2, 1000)) != 0 || add(fresh, p, 2, first, done(p, 2, 1000)) != 0 || fresh.Done(1) != nil {
+		t.Error("a retired key helped to end a turn")
+	}
+	if turn := add(kept, p, 2, done(p, 1, 3)); turn != 4 {
+		t.Errorf("the thief's signature is in the way of the new key's: turn %d", turn)
+	}
+}
+
+func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
+	p, tracker := pooltest.New(4, 2), new(Tracker)
+	var out protocol.Output
+	_ = tracker.Add(p.Pool, 0, p.Handover(6).Done, &out)
+	restarted, err := Load(out.Store)
+	if restarted.Reach(2, &out); err != nil || restarted.Turn() != 6 || add(new(Tracker), p, 0, restarted.Handover().Done...) != 6 {
+		t.Errorf("turn %d, %v", restarted.Turn(), err)
+	}
+}
+
+var timing = protocol.TimingOf(&pool.Roster{Settings: pool.Settings{DeadlineMs: 60_000}, Replicas: make([]*pool.Member, 3)})
+
+// lasts is how many seconds a leader gets, if each second goes as given.
+func lasts(w *Watch, second func()) (seconds int) {
+	for w.Begin(); w.Expired() == nil && seconds < 1000; seconds++ {
+		second()
+	}
+	return seconds
+}
+
+func TestNoLeaderKeepsAnIntervalForLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		age      time.Duration
+		wait     Wait
+		progress bool
+		want     int
+	}{
+		"leaves the pool idle":                {0, ForLeader, false, 2},
+		"claims to be at work":                {0, Unexplained, false, 8},
+		"makes endless progress":              {0, ForLeader, true, 11},
+		"always has a good excuse":            {0, ForAgents, true, 11},
+		"always has a long solve":             {0, ForSolver, true, 11},
+		"does not refuse when the time is up": {time.Minute, ForAgents, true, 3},
+	} {
+		w, age := NewWatch(timing), c.age
+		if got := lasts(w, func() {
+			w.Run(time.Second, age, c.wait)
+			age += time.Second
+			if c.progress {
+				w.Progress()
+			}
+		}); got != c.want {
+			t.Errorf("a leader that %s gets %d s, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestTimeoutsDoubleWithEachTurnAndStartShortAgainForTheRefusal(t *testing.T) {
+	w := NewWatch(timing)
+	for range 10 {
+		w.Begin() // turns that end between intervals say nothing about the network
+	}
+	for i, want := range []int{2, 4, 6, 6} {
+		if got := lasts(w, func() { w.Run(time.Second, 0, ForLeader) }); got != want {
+			t.Errorf("idle leader %d gets %d s, want %d", i+1, got, want)
+		}
+	}
+	if got := lasts(w, func() { w.Run(time.Second, 0, Unexplained) }); got != 11 {
+		t.Errorf("after many turns a share is %d s, and it must not grow", got)
+	}
+	for i, want := range []int{3, 5, 9, 17, 33, 33} {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, ForAgents) }); got != want {
+			t.Errorf("leader %d gets %d s to refuse, want %d", i+1, got, want)
+		}
+	}
+}
+
+func TestLongSolvesLengthenOnlyTheNextTurn(t *testing.T) {
+	w := NewWatch(timing)
+	for i, c := range []struct {
+		wait Wait
+		want int
+	}{{ForSolver, 11}, {ForAgents, 33}, {ForAgents, 11}} {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Hurry, c.wait) }); got != c.want {
+			t.Errorf("leader %d gets %d s, want %d", i+1, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package vote
+
+import (
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A Tally gathers agents' shares on one digest until a quorum of them are good.
+// Shares are checked together, which costs one pairing when all is well. A bad
+// share proves nothing against its sender, and counts as silence.
+type Tally struct {
+	roster *pool.Roster
+	digest protocol.Hash
+
+	shares    map[int]bls.Share // by position
+	spoiled   map[int]bool
+	aggregate *protocol.Aggregate
+}
+
+// NewTally starts to count the shares of a roster's agents on a digest.
+func NewTally(roster *pool.Roster, digest protocol.Hash) *Tally {
+	return &Tally{roster: roster, digest: digest, shares: map[int]bls.Share{}, spoiled: map[int]bool{}}
+}
+
+// Add takes the share of the agent at a position. An agent whose share was found
+// bad gets no second try, so it cannot keep the tally busy.
+func (t *Tally) Add(position int, share bls.Share) {
+	if !t.spoiled[position] {
+		t.shares[position] = share
+	}
+}
+
+// Received is all that the tally holds, whether it has been checked or not.
+func (t *Tally) Received() *protocol.Recipients {
+	received := &protocol.Recipients{Aggregate: t.aggregate}
+	for _, position := range slices.Sorted(maps.Keys(t.shares)) {
+		received.Shares = append(received.Shares, protocol.SingleShare{Position: position, Share: t.shares[position]})
+	}
+	return received
+}
+
+// Wants reports whether a share from this position would still be of use.
+func (t *Tally) Wants(position int) bool {
+	_, given := t.shares[position]
+	return t.aggregate == nil && !given && !t.spoiled[position]
+}
+
+// Sum adds up the shares that have come from some positions, for a peer to check. It
+// returns nil if there are none.
+func (t *Tally) Sum(positions []int) *protocol.Aggregate {
+	shares := map[int]bls.Share{}
+	for _, position := range positions {
+		if share, ok := t.shares[position]; ok {
+			shares[position] = share
+		}
+	}
+	group, err := t.roster.RoundGroup()
+	if err != nil || len(shares) == 0 {
+		return nil
+	}
+	signature, signers := group.Sum(shares)
+	return &protocol.Aggregate{Signers: signers, Signature: signature}
+}
+
+// Aggregate returns one signature by a quorum, or nil if there is none yet. It
+// also lists the positions whose shares this call has found to be bad.
+//
+// Finding bad shares is slow. So the caller keeps a set of suspects from one
+// tally to the next, and their shares are used only if the rest are too few.
+func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *protocol.Aggregate, bad []int) {
+	if t.aggregate != nil || len(t.shares) < t.roster.Quorum() {
+		return t.aggregate, nil
+	}
+	group, err := t.roster.RoundGroup()
+	if err != nil {
+		return nil, nil // the roster's keys were checked when it was made
+	}
+	trusted := maps.Clone(t.shares)
+	maps.DeleteFunc(trusted, func(position int, _ bls.Share) bool { return suspects[position] })
+	for _, shares := range []map[int]bls.Share{trusted, t.shares} {
+		if len(shares) < t.roster.Quorum() {
+			continue
+		}
+		signature, signers, failed := group.Aggregate(t.digest[:], shares)
+		for _, position := range failed {
+			delete(t.shares, position)
+			t.spoiled[position], suspects[position], bad = true, true, append(bad, position)
+		}
+		if signers.Count() >= t.roster.Quorum() {
+			t.aggregate = &protocol.Aggregate{Signers: signers, Signature: signature}
+			break
+		}
+	}
+	return t.aggregate, bad
+}

@@ -1,0 +1,260 @@
+package document
+
+import (
+	"cmp"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A Dispatch is a saved interval. Its lists are sorted by ID.
+type Dispatch struct {
+	Kind        string               `json:"kind"`
+	Interval    uint64               `json:"interval"`
+	Digest      pool.Hash            `json:"digest"`
+	Previous    pool.Hash            `json:"previous"`
+	OpenedMs    int64                `json:"opened_ms"`
+	CostPerH    float64              `json:"cost"`
+	PenaltyPerH float64              `json:"penalty"`
+	Absent      []int                `json:"absent"`
+	Generators  []Generator          `json:"generators"`
+	Buses       []Bus                `json:"buses"`
+	Constraints []Constraint         `json:"constraints"`
+	Regions     []Region             `json:"regions"`
+	Violations  []protocol.Violation `json:"violations"`
+	Exchanges   []Exchange           `json:"exchanges"`
+	Count
+	Certificate Seal `json:"certificate"`
+}
+
+// A Generator is one unit's set point.
+type Generator struct {
+	Gen    int     `json:"gen"`
+	MW     float64 `json:"mw"`
+	Region int     `json:"region"`
+}
+
+// A Bus is one bus's price in $/MWh.
+type Bus struct {
+	Bus    int     `json:"bus"`
+	LMP    float64 `json:"lmp"`
+	Region int     `json:"region"`
+}
+
+// A Constraint is a binding limit, and the region that published its price. It is a branch's rating,
+// a branch's emergency rating for the loss of another, or an interface's limit.
+type Constraint struct {
+	Branch      int     `json:"branch,omitempty"`
+	Contingency int     `json:"contingency,omitempty"`
+	Interface   int     `json:"interface,omitempty"`
+	ShadowPrice float64 `json:"shadow_price"`
+	Region      int     `json:"region"`
+}
+
+// A Count is of the contingencies in service. One whose loss would split an island is skipped.
+type Count struct {
+	Checked int `json:"checked_contingencies,omitempty"`
+	Skipped int `json:"skipped_contingencies,omitempty"`
+}
+
+// An Exchange is what a region takes from one neighbour, and owes it in $/h.
+type Exchange struct {
+	Region      int     `json:"region"`
+	Neighbour   int     `json:"neighbour"`
+	ImportMW    float64 `json:"import_mw"`
+	PaymentPerH float64 `json:"payment"`
+}
+
+// A Region is the rest of one region's part. SettlementPerH is the sum of its exchanges, and the figure
+// to settle on. Its cost, payment and revenue are its operator's own, and an absent region has only the first.
+type Region struct {
+	Region          int       `json:"region"`
+	Covered         uint64    `json:"covered"`
+	Inputs          uint64    `json:"inputs"`
+	SettlementPerH  float64   `json:"settlement"`
+	CostPerH        float64   `json:"cost"`
+	LoadMW          float64   `json:"load_mw"`
+	LoadPaymentPerH *float64  `json:"load_payment,omitempty"`
+	GenRevenuePerH  *float64  `json:"generator_revenue,omitempty"`
+	Boundary        pool.Hash `json:"boundary"`
+	StandIn         pool.Hash `json:"stand_in"`
+	Count                     // of the branches that it owns
+}
+
+// An Origin names the pool and the roster under which something was signed.
+type Origin struct {
+	Pool    pool.Hash `json:"pool"`
+	Version int       `json:"version"`
+	Roster  pool.Hash `json:"roster"`
+}
+
+func origin(p *pool.Pool, r *pool.Roster) Origin { return Origin{p.Fingerprint(), r.Version, r.Hash} }
+
+// A Seal holds the signatures that make a dispatch saved.
+type Seal struct {
+	Origin
+	Rounds  pool.Hash      `json:"rounds"`
+	Parts   pool.Hash      `json:"parts"`
+	Outages pool.Hash      `json:"outages,omitzero"`
+	SealKey pool.Key       `json:"seal_key"`
+	Seal    pool.Signature `json:"seal"`
+	Votes
+}
+
+// convert maps a list. The result is never nil, so that it is written as [].
+func convert[A, B any](list []A, f func(A) B) []B {
+	out := make([]B, len(list))
+	for i, a := range list {
+		out[i] = f(a)
+	}
+	return out
+}
+
+// CostPerH adds up the regions' costs, in order, so that the sum is the same in every language.
+func CostPerH(parts []protocol.Part) float64 {
+	sum := 0.0
+	for i := range parts {
+		sum += parts[i].Outputs.CostPerH
+	}
+	return admm.RoundedPerH(sum)
+}
+
+// NewDispatch lays out a saved outcome.
+func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
+	r, err := o.Roster(p)
+	if err != nil {
+		return nil, err
+	}
+	h := o.Head
+	group, err := r.SealGroup(h.Absent)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dispatch{
+		Kind: KindDispatch, Interval: h.Interval, Digest: h.Digest(), Previous: h.Previous, OpenedMs: h.OpenedMs,
+		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...), Constraints: []Constraint{}, Exchanges: []Exchange{},
+		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, h.Outages, pool.Key(group.Key()), o.Seal, showVotes(o)},
+	}
+	d.Violations = protocol.Violations(r.Settings.Market.Penalties, o.Parts...)
+	d.PenaltyPerH = protocol.PenaltyPerH(d.Violations)
+	d.reserve(o.Parts)
+	for i := range o.Parts {
+		d.add(&o.Parts[i])
+	}
+	d.Generators, d.Buses = generators.sorted(d.Generators), buses.sorted(d.Buses)
+	slices.SortStableFunc(d.Constraints, func(a, b Constraint) int { return cmp.Or(a.Interface-b.Interface, a.Branch-b.Branch) })
+	return d, nil
+}
+
+func (d *Dispatch) reserve(parts []protocol.Part) {
+	gens, prices := 0, 0
+	for i := range parts {
+		gens, prices = gens+len(parts[i].Outputs.Gens), prices+len(parts[i].Outputs.Prices)
+	}
+	d.Generators, d.Buses, d.Regions = make([]Generator, 0, gens), make([]Bus, 0, prices), make([]Region, 0, len(parts))
+}
+
+func (d *Dispatch) add(part *protocol.Part) {
+	out := &part.Outputs
+	for _, g := range out.Gens {
+		d.Generators = append(d.Generators, Generator{g.Gen, g.MW, part.Region})
+	}
+	for _, b := range out.Prices {
+		d.Buses = append(d.Buses, Bus{b.Bus, b.LMP, part.Region})
+	}
+	for _, c := range out.Constraints {
+		d.Constraints = append(d.Constraints, Constraint{Branch: c.Branch, ShadowPrice: c.Shadow, Region: part.Region})
+	}
+	for _, s := range part.Listing.Sums {
+		d.Constraints = append(d.Constraints, Constraint{s.Branch, s.Contingency, s.Interface, s.Shadow, part.Region})
+	}
+	d.Checked, d.Skipped = d.Checked+part.Listing.Checked, d.Skipped+part.Listing.Skipped
+	for _, x := range part.Exchanges {
+		d.Exchanges = append(d.Exchanges, Exchange{part.Region, x.Neighbour, x.ImportMW, x.PaymentPerH})
+	}
+	region := Region{
+		Region: part.Region, Covered: part.Covered, Inputs: part.Inputs, SettlementPerH: part.Exchanges.SettlementPerH(),
+		CostPerH: out.CostPerH, LoadMW: out.LoadMW, Boundary: part.Boundary, StandIn: part.StandIn, Count: Count(part.Listing.Count),
+	}
+	if part.Covered == d.Interval {
+		region.LoadPaymentPerH, region.GenRevenuePerH = new(out.LoadPaymentPerH), new(out.GenRevenuePerH)
+	}
+	d.Regions = append(d.Regions, region)
+}
+
+func (d *Dispatch) outcome() (*protocol.Outcome, error) {
+	c := &d.Certificate
+	o := &protocol.Outcome{
+		Head: &protocol.Head{
+			Roster: c.Roster, Interval: d.Interval, OpenedMs: d.OpenedMs, Previous: d.Previous,
+			Rounds: c.Rounds, Absent: d.Absent, Parts: c.Parts, Outages: c.Outages,
+		},
+		Seal: c.Seal, Parts: convert(d.Regions, Region.part),
+	}
+	parts := make(map[int]*protocol.Part, len(o.Parts))
+	for i := range o.Parts {
+		parts[o.Parts[i].Region] = &o.Parts[i]
+	}
+	// An entry of an unlisted region is left out here. The document then
+	// differs from the genuine one, and is rejected for that.
+	for _, g := range d.Generators {
+		if p := parts[g.Region]; p != nil {
+			p.Outputs.Gens = append(p.Outputs.Gens, admm.Output{Gen: g.Gen, MW: g.MW})
+		}
+	}
+	for _, b := range d.Buses {
+		if p := parts[b.Region]; p != nil {
+			p.Outputs.Prices = append(p.Outputs.Prices, admm.Price{Bus: b.Bus, LMP: b.LMP})
+		}
+	}
+	overMW := map[[3]int]float64{}
+	for _, v := range d.Violations {
+		overMW[[3]int{v.Branch, v.Contingency, v.Interface}] = v.MW
+	}
+	for _, c := range d.Constraints {
+		switch p := parts[c.Region]; {
+		case p == nil:
+		case c.Contingency == 0 && c.Interface == 0:
+			p.Outputs.Constraints = append(p.Outputs.Constraints, admm.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
+		default:
+			p.Listing.Sums = append(p.Listing.Sums, admm.BindingSum{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface,
+				Shadow: c.ShadowPrice, OverMW: overMW[[3]int{c.Branch, c.Contingency, c.Interface}]})
+		}
+	}
+	for _, v := range d.Violations {
+		switch p := parts[v.Region]; {
+		case p == nil, v.Contingency != 0, v.Interface != 0:
+		case v.Held && v.Kind == protocol.Shortage:
+			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: v.MW})
+		case v.Held:
+			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: -v.MW})
+		case v.Kind == protocol.Shortage:
+			p.Outputs.Shortages = append(p.Outputs.Shortages, admm.Unbalance{Bus: v.Bus, MW: v.MW})
+		case v.Kind == protocol.Surplus:
+			p.Outputs.Surpluses = append(p.Outputs.Surpluses, admm.Unbalance{Bus: v.Bus, MW: v.MW})
+		default:
+			p.Overloads = append(p.Overloads, admm.Overload{Branch: v.Branch, MW: v.MW})
+		}
+	}
+	for i := range o.Parts { // the document lists its shortages before its surpluses
+		slices.SortFunc(o.Parts[i].Curtailed, func(a, b admm.Curtailment) int { return a.Bus - b.Bus })
+	}
+	for _, x := range d.Exchanges {
+		if p := parts[x.Region]; p != nil {
+			p.Exchanges = append(p.Exchanges, admm.Exchange{Neighbour: x.Neighbour, ImportMW: x.ImportMW, PaymentPerH: x.PaymentPerH})
+		}
+	}
+	return o, c.rebuild(o)
+}
+
+func (r Region) part() protocol.Part {
+	out := admm.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW}
+	if r.LoadPaymentPerH != nil && r.GenRevenuePerH != nil {
+		out.LoadPaymentPerH, out.GenRevenuePerH = *r.LoadPaymentPerH, *r.GenRevenuePerH
+	}
+	return protocol.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out,
+		Listing: admm.Listing{Count: secure.Count(r.Count)}, Boundary: r.Boundary, StandIn: r.StandIn}
+}

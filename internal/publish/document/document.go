@@ -1,0 +1,161 @@
+// Package document is the JSON form of dispatches, refusals and proofs.
+//
+// A reader must be able to believe every value in a document that verifies.
+// So reading never trusts the parser: it rebuilds the signed object from the
+// document, verifies that object, writes it out again, and insists that the
+// result says exactly what the document said. A field that no signature covers
+// is thereby either derived from signed ones, or rejected.
+package document
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// The values of a document's "kind".
+const (
+	KindDispatch = "dispatch"
+	KindRefusal  = "refusal"
+	KindProof    = "proof"
+)
+
+// Kind says what a document claims to be. It verifies nothing.
+func Kind(data []byte) (string, error) {
+	for _, kind := range []string{KindDispatch, KindRefusal, KindProof} {
+		if bytes.HasPrefix(data, []byte(`{"kind":"`+kind+`"`)) {
+			return kind, nil // spares a dispatch a second parse
+		}
+	}
+	var top struct {
+		Kind string `json:"kind"`
+	}
+	if err := unmarshal(data, &top); err != nil {
+		return "", err
+	}
+	if top.Kind != KindDispatch && top.Kind != KindRefusal && top.Kind != KindProof {
+		return "", errors.New(`its "kind" is not dispatch, refusal or proof`)
+	}
+	return top.Kind, nil
+}
+
+// WriteOutcome returns the document of a settled outcome, on one line.
+func WriteOutcome(p *pool.Pool, o *protocol.Outcome) ([]byte, error) {
+	if o.Saved() {
+		return write(NewDispatch(p, o))
+	}
+	return write(NewRefusal(p, o))
+}
+
+// WriteProof returns the document of a proof, indented for people to read.
+func WriteProof(p *pool.Pool, proof *protocol.Proof) ([]byte, error) {
+	doc, err := NewProof(p, proof)
+	if err != nil {
+		return nil, err
+	}
+	return json.MarshalIndent(doc, "", "  ")
+}
+
+func write(doc any, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	if d, ok := doc.(*Dispatch); ok {
+		return d.marshal()
+	}
+	return json.Marshal(doc)
+}
+
+func parse(data []byte, doc any) error {
+	if d, ok := doc.(*Dispatch); ok {
+		return d.unmarshal(data)
+	}
+	return unmarshal(data, doc)
+}
+
+// A Verified is an outcome that has passed every check, in both its forms.
+type Verified struct {
+	Outcome  *protocol.Outcome
+	Dispatch *Dispatch // nil if the interval was refused
+	Refusal  *Refusal  // nil if it was saved
+}
+
+// ReadOutcome verifies the document of a dispatch or a refusal.
+func ReadOutcome(p *pool.Pool, data []byte) (*Verified, error) {
+	kind, err := Kind(data)
+	if err != nil {
+		return nil, err
+	}
+	v := &Verified{}
+	switch kind {
+	case KindDispatch:
+		v.Outcome, v.Dispatch, err = read(p, data, (*Dispatch).outcome, NewDispatch)
+	case KindRefusal:
+		v.Outcome, v.Refusal, err = read(p, data, (*Refusal).outcome, NewRefusal)
+	default:
+		err = errors.New("it is a proof, not a dispatch or a refusal")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// ReadProof verifies the document of a proof.
+func ReadProof(p *pool.Pool, data []byte) (*protocol.Proof, error) {
+	proof, _, err := read(p, data, (*Proof).proof, NewProof)
+	return proof, err
+}
+
+// signed is an outcome or a proof.
+type signed[S any] interface {
+	wire.Pointer[S]
+	Verify(*pool.Pool) error
+}
+
+// read is the one way in which a document comes to be believed.
+func read[D, S any, P signed[S]](p *pool.Pool, data []byte, rebuild func(*D) (P, error), show func(*pool.Pool, P) (*D, error)) (P, *D, error) {
+	if countValues(data) > maxValues(p) {
+		return nil, nil, fmt.Errorf("it holds too many values: %w", pool.ErrUnknownRoster)
+	}
+	var claimed D
+	if err := parse(data, &claimed); err != nil {
+		return nil, nil, err
+	}
+	rough, err := rebuild(&claimed)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The encoding is what was signed. Going through it applies its bounds,
+	// and drops whatever it does not carry, such as a seventh decimal.
+	object := P(new(S))
+	if err := wire.Decode(wire.Encode(rough), object); err != nil {
+		return nil, nil, fmt.Errorf("it holds a value that could not have been signed: %w", err)
+	}
+	// Any dispatch that decodes can be written out, so that goes on beside its check.
+	// A proof is explained on the assumption that it holds.
+	verify := sync.OnceValue(func() error { return object.Verify(p) })
+	if _, dispatch := any(&claimed).(*Dispatch); dispatch {
+		go verify()
+	} else if err := verify(); err != nil {
+		return nil, nil, err
+	}
+	doc, err := show(p, object)
+	genuine, err := write(doc, err)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := verify(); err != nil {
+		return nil, nil, err
+	}
+	if err := same(data, genuine); err != nil {
+		return nil, nil, err
+	}
+	return object, doc, nil
+}

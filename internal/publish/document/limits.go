@@ -1,0 +1,109 @@
+package document
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// Two bytes of JSON can make the parser set aside a whole structure. These
+// limits are checked first, so that a lying replica cannot exhaust a reader's
+// memory that way.
+const (
+	// maxShown is how many of a report's numbers a proof shows in the clear.
+	maxShown = 256
+	// maxOtherValues covers all of a document but a dispatch's lists.
+	maxOtherValues = 8192
+	// maxPoolValues is several times what 4,000 regions and 80,000 buses take.
+	maxPoolValues = 1 << 21
+)
+
+// maxValues is the most values that a document of this pool can hold.
+func maxValues(p *pool.Pool) int {
+	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 11
+	total := maxOtherValues
+	count := func(members []*pool.Member) {
+		for _, m := range members {
+			t := &m.Territory
+			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
+			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
+		}
+	}
+	count(p.Founding.Members)
+	for _, a := range p.Amendments {
+		count(a.Enrol)
+	}
+	return total
+}
+
+func countValues(data []byte) int { return bytes.Count(data, []byte(",")) }
+
+func unmarshal(data []byte, v any) error {
+	if err := json.Unmarshal(data, v); err != nil {
+		return fmt.Errorf("it is not Tieline's JSON: %.200s", err)
+	}
+	return nil
+}
+
+// Parse is json.Unmarshal for what a stranger sent, which may hold no more than
+// limit values. It verifies nothing.
+func Parse(data []byte, limit int, v any) error {
+	if countValues(data) > limit {
+		return fmt.Errorf("it is not Tieline's JSON: it holds over %d values", limit)
+	}
+	return unmarshal(data, v)
+}
+
+// No roster bounds an amendment, and its members are too large for a count of
+// values to be enough. So a first pass, which keeps nothing, sees that each
+// entry of each list is at least half as long in JSON as in memory. The keys and
+// signatures of a genuine one make it so.
+type (
+	// A weighed stands for a T in that pass. Lists are the lists inside it.
+	weighed[T, Lists any] struct{}
+
+	amendmentLists struct {
+		Enrol    []weighed[pool.Member, memberLists]
+		Consents []weighed[pool.Consent, struct{}]
+	}
+	memberLists struct {
+		Territory struct{ Ties []weighed[pool.Tie, struct{}] }
+		Names     struct {
+			Buses, Generators, Branches []weighed[grid.Name, struct{}]
+		}
+	}
+)
+
+func (*weighed[T, Lists]) UnmarshalJSON(data []byte) error {
+	if 2*uintptr(len(data)) < reflect.TypeFor[T]().Size() {
+		return errors.New("an entry of a list is too short to be complete")
+	}
+	return json.Unmarshal(data, new(Lists))
+}
+
+// ParseAmendment reads an amendment that a stranger sent. It verifies nothing.
+func ParseAmendment(data []byte) (*pool.Amendment, error) {
+	if err := Parse(data, maxPoolValues, new(amendmentLists)); err != nil {
+		return nil, err
+	}
+	a := new(pool.Amendment)
+	return a, unmarshal(data, a)
+}
+
+// ParseAmendments is ParseAmendment for those in a stranger's pool.json.
+func ParseAmendments(data []byte) ([]*pool.Amendment, error) {
+	var lists struct {
+		Amendments []weighed[pool.Amendment, amendmentLists]
+	}
+	if err := Parse(data, maxPoolValues, &lists); err != nil {
+		return nil, err
+	}
+	var file struct{ Amendments []*pool.Amendment }
+	err := unmarshal(data, &file)
+	return file.Amendments, err
+}
