@@ -66,7 +66,7 @@ func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
 }
 
 // over returns base with the flags that were given.
-func (s *settingsFlags) over(base pool.Settings) pool.Settings {
+func (s *settingsFlags) over(base pool.Settings, branches grid.Index) (_ pool.Settings, err error) {
 	if s.flags.Changed("deadline") {
 		base.DeadlineMs = s.deadline.Milliseconds()
 	}
@@ -89,8 +89,8 @@ func (s *settingsFlags) over(base pool.Settings) pool.Settings {
 	if s.flags.Changed("window-cents") {
 		base.WindowCents = s.windowCents
 	}
-	base.Market = s.market.over(s.flags, base.Market)
-	return base
+	base.Market, err = s.market.over(s.flags, base.Market, branches)
+	return base, err
 }
 
 // methodNamed turns a flag into the setting, in which the default has no name.
@@ -102,7 +102,7 @@ func methodNamed(name string) string {
 }
 
 // founding returns a new pool's settings. The flags change the market that is given.
-func (s *settingsFlags) founding(start time.Time, market grid.Market) (settings pool.Settings, err error) {
+func (s *settingsFlags) founding(start time.Time, market grid.Market, branches grid.Index) (settings pool.Settings, err error) {
 	if s.start != "" {
 		if start, err = time.Parse(time.RFC3339, s.start); err != nil {
 			return settings, errors.New("write --start as a date and time with its zone, such as 2030-01-01T00:00:00Z")
@@ -118,7 +118,7 @@ func (s *settingsFlags) founding(start time.Time, market grid.Market) (settings 
 	return s.over(pool.Settings{
 		StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), DeadlineMs: deadline.Milliseconds(), MaxAbsent: pool.MaxAgents,
 		Market: market,
-	}), nil
+	}, branches)
 }
 
 // A poolReport is what a pool command has to say, to a person or to a script.

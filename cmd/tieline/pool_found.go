@@ -30,14 +30,17 @@ for --hard-limits.`,
 		Example: `  tieline pool assemble enrolments/*.json --out pool.json`,
 		Args:    atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := settings.founding(time.Now().Truncate(settings.period).Add(settings.period), grid.DefaultMarket())
-			if err := cmp.Or(err, needFlags(cmd, "out")); err != nil {
+			if err := needFlags(cmd, "out"); err != nil {
 				return err
 			}
 			if _, err := os.Stat(out); err == nil {
 				return fmt.Errorf("%s exists, and assembling makes a different pool each time: name a new file", out)
 			}
 			name, members, err := readEnrolments("", args)
+			if err != nil {
+				return err
+			}
+			s, err := settings.founding(time.Now().Truncate(settings.period).Add(settings.period), grid.DefaultMarket(), branchNames(members...))
 			if err != nil {
 				return err
 			}

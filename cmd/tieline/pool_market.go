@@ -38,13 +38,13 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	for i, s := range marketSettings(&m.given) {
 		f.Float64Var(s.value, s.flag, 0, fmt.Sprintf("%s (a new pool: %g)", s.usage, *defaults[i].value))
 	}
-	f.Var(&m.contingencies, "contingencies", "the branches whose loss a dispatch must survive: all, none, or numbers such as 12,31 (a new pool: none)")
-	f.Var(&m.interfaces, "interface", "put a signed sum of flows on the map, as in 5=12,-14, or take it off with 5=none; its regions give its limits")
+	f.StringVar((*string)(&m.contingencies), "contingencies", "", "the `branches` whose loss a dispatch must survive: all, none, or numbers or names such as 12,31 (a new pool: none)")
+	f.StringArrayVar((*[]string)(&m.interfaces), "interface", nil, "put a signed sum of flows on the map, as `N=branches` such as 5=12,-14, or take it off with 5=none; its regions give its limits")
 	f.BoolVar(&m.hardLimits, "hard-limits", false, "have no penalty price but those given here, and refuse an interval that is infeasible; =false sets the default prices")
 }
 
 // over returns base with the flags that were given.
-func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market) grid.Market {
+func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, branches grid.Index) (_ grid.Market, err error) {
 	if m.hardLimits {
 		base.Penalties = grid.Penalties{}
 	} else if f.Changed("hard-limits") {
@@ -57,10 +57,12 @@ func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market) grid.Market {
 		}
 	}
 	if f.Changed("contingencies") {
-		base.Contingencies = m.contingencies.Contingencies
+		if base.Contingencies, err = m.contingencies.parse(branches); err != nil {
+			return base, err
+		}
 	}
-	base.Interfaces = m.interfaces.over(base.Interfaces)
-	return base
+	base.Interfaces, err = m.interfaces.over(base.Interfaces, branches)
+	return base, err
 }
 
 func describeMarket(m grid.Market) string {

@@ -8,70 +8,86 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// contingenciesFlag is --contingencies: all, none, or branch numbers with commas between.
-type contingenciesFlag struct{ grid.Contingencies }
+// contingenciesFlag is --contingencies: all, none, or branches with commas between.
+type contingenciesFlag string
 
-func (c *contingenciesFlag) Type() string   { return "branches" }
-func (c *contingenciesFlag) String() string { return "" }
-
-func (c *contingenciesFlag) Set(text string) error {
-	if text == "all" || text == "none" {
-		c.Contingencies = grid.Contingencies{All: text == "all"}
-		return nil
+func (c contingenciesFlag) parse(names grid.Index) (grid.Contingencies, error) {
+	if c == "all" || c == "none" {
+		return grid.Contingencies{All: c == "all"}, nil
 	}
-	branches, err := parseNumbers(text)
-	if err != nil || slices.Min(branches) < 1 {
-		return errors.New("write all, none, or branch numbers such as 12,31")
+	branches, err := parseBranches(string(c), names)
+	if err == nil && slices.Min(branches) < 1 {
+		err = errors.New("a contingency has no sign")
+	}
+	if err != nil {
+		return grid.Contingencies{}, fmt.Errorf("--contingencies takes all, none, or branches such as 12,31: %w", err)
 	}
 	slices.Sort(branches)
-	c.Contingencies = grid.Contingencies{Branches: slices.Compact(branches)}
-	return nil
+	return grid.Contingencies{Branches: slices.Compact(branches)}, nil
 }
 
 // interfacesFlag is --interface, which may be given many times. An entry with no branch takes
 // its interface off the map.
-type interfacesFlag []grid.Interface
-
-func (f *interfacesFlag) Type() string   { return "N=branches" }
-func (f *interfacesFlag) String() string { return "" }
-
-func (f *interfacesFlag) Set(text string) error {
-	number, list, found := strings.Cut(text, "=")
-	id, err := strconv.Atoi(number)
-	var branches []int
-	if err == nil && list != "none" {
-		branches, err = parseNumbers(list)
-	}
-	if !found || err != nil || id < 1 || slices.Contains(branches, 0) {
-		return errors.New("write the interface's number and its branches, such as 5=12,-14, or 5=none")
-	}
-	*f = append(*f, grid.Interface{ID: id, Branches: branches})
-	return nil
-}
+type interfacesFlag []string
 
 // over returns a map with the flag's changes.
-func (f interfacesFlag) over(base []grid.Interface) []grid.Interface {
-	for _, change := range f {
-		base = slices.DeleteFunc(slices.Clone(base), func(old grid.Interface) bool { return old.ID == change.ID })
-		if len(change.Branches) > 0 {
-			base = append(base, change)
+func (f interfacesFlag) over(base []grid.Interface, names grid.Index) ([]grid.Interface, error) {
+	const usage = "--interface takes the interface's number and its branches, such as 5=12,-14, or 5=none"
+	for _, text := range f {
+		number, list, found := strings.Cut(text, "=")
+		id, err := strconv.Atoi(number)
+		if !found || err != nil || id < 1 {
+			return nil, errors.New(usage)
 		}
+		base = slices.DeleteFunc(slices.Clone(base), func(old grid.Interface) bool { return old.ID == id })
+		if list == "none" {
+			continue
+		}
+		branches, err := parseBranches(list, names)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", usage, err)
+		}
+		base = append(base, grid.Interface{ID: id, Branches: branches})
 		slices.SortFunc(base, func(a, b grid.Interface) int { return a.ID - b.ID })
 	}
-	return append([]grid.Interface(nil), base...)
+	return append([]grid.Interface(nil), base...), nil
 }
 
-func parseNumbers(text string) (numbers []int, err error) {
+// parseBranches reads numbers or names with commas between. A minus sign before one is kept.
+func parseBranches(text string, names grid.Index) (branches []int, err error) {
 	for field := range strings.SplitSeq(text, ",") {
-		n, err := strconv.Atoi(strings.TrimSpace(field))
+		field, reversed := strings.CutPrefix(strings.TrimSpace(field), "-")
+		id, err := strconv.Atoi(field)
+		if err != nil {
+			id, err = names.Find(field)
+		} else if id < 1 {
+			err = errors.New("branches are numbered from 1")
+		}
 		if err != nil {
 			return nil, err
 		}
-		numbers = append(numbers, n)
+		if reversed {
+			id = -id
+		}
+		branches = append(branches, id)
 	}
-	return numbers, nil
+	return branches, nil
+}
+
+// branchNames indexes the names in some enrolments. Of two for one party, the later counts.
+func branchNames(members ...*pool.Member) grid.Index {
+	var all grid.Names
+	seen := map[pool.Party]bool{}
+	for _, m := range slices.Backward(members) {
+		if !seen[m.Party] {
+			all.Branches = append(all.Branches, m.Names.Branches...)
+		}
+		seen[m.Party] = true
+	}
+	return all.Directory().Branch
 }
 
 func formatNumbers(numbers []int) string {
