@@ -496,13 +496,16 @@ components:
       type: object
       description: |
         A limit that gave way at its penalty price. A `shortage` is load at a bus that is not served, and a
-        `surplus` is output at a bus that has nowhere to go. An `overload` is a branch's flow beyond its limit.
+        `surplus` is output at a bus that has nowhere to go. An `overload` is a flow beyond its limit: a branch's, that
+        branch's in its worst `contingency`, or an `interface`'s.
       additionalProperties: false
       required: [kind, mw, price, region]
       properties:
         kind: {type: string, enum: [shortage, surplus, overload]}
         bus: {type: integer}
         branch: {type: integer}
+        contingency: {type: integer}
+        interface: {type: integer}
         mw: {type: number, description: Above 0.}
         price: {type: number, description: "The pool's penalty price for this kind, in $/MWh."}
         region: {type: integer, description: "For a tie, the region of its `from` bus."}
@@ -521,6 +524,8 @@ components:
         penalty: {type: number, description: "Of the violations, in $/h. The dispatch has the least sum of cost and penalty."}
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
+        checked_contingencies: {type: integer, description: "How many outages the dispatch survives. Left out if 0."}
+        skipped_contingencies: {type: integer, description: "How many are in service, but would split an island. Left out if 0."}
         generators:
           type: array
           items:
@@ -538,12 +543,14 @@ components:
             properties: {bus: {type: integer}, lmp: {type: number}, region: {type: integer}}
         constraints:
           type: array
-          description: A shadow price is positive if the branch binds from→to.
+          description: |
+            The limits that bind: a `branch`'s rating, its emergency rating for the loss of the branch `contingency`, or an `interface`.
+            A shadow price is positive if the branch binds from→to, or the interface at its upper limit.
           items:
             type: object
             additionalProperties: false
-            required: [branch, shadow_price, region]
-            properties: {branch: {type: integer}, shadow_price: {type: number}, region: {type: integer}}
+            required: [shadow_price, region]
+            properties: {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer}, shadow_price: {type: number}, region: {type: integer}}
         exchanges:
           type: array
           description: |
@@ -571,6 +578,8 @@ components:
               generator_revenue: {type: number, description: "Likewise."}
               boundary: {$ref: "#/components/schemas/Hash"}
               stand_in: {$ref: "#/components/schemas/Hash"}
+              checked_contingencies: {type: integer, description: "Among its lines, and the ties that start in it."}
+              skipped_contingencies: {type: integer}
         certificate:
           type: object
           additionalProperties: false
@@ -581,6 +590,7 @@ components:
             roster: {$ref: "#/components/schemas/Hash"}
             rounds: {$ref: "#/components/schemas/Hash"}
             parts: {$ref: "#/components/schemas/Hash"}
+            outages: {$ref: "#/components/schemas/Hash"}
             seal_key: {$ref: "#/components/schemas/Hash"}
             seal: {$ref: "#/components/schemas/Signature"}
             voters: {$ref: "#/components/schemas/Voters"}

@@ -59,6 +59,7 @@ func writeVectors() {
 	}
 	p.SetMarket(pooltest.Market)
 	outcomes["dispatch-7"] = p.SaveScarce()
+	outcomes["dispatch-8"] = p.SaveSecure()
 	for name, o := range outcomes {
 		var indented bytes.Buffer
 		must(0, json.Indent(&indented, must(document.WriteOutcome(p.Pool, o)), "", "  "))
@@ -99,7 +100,7 @@ func steps() string {
 	show("Leaf", wire.Encode(&leaf))
 	hash("its digest", pool.Digest("leaf", &leaf))
 	hash("parts", o.Head.Parts)
-	show("Head", wire.Encode(o.Head))
+	show("Head", bytes.TrimSuffix(wire.Encode(o.Head), []byte{0})) // what is sent ends with "no outages"
 	hash("its digest", o.Digest())
 	show("seal key", v.Dispatch.Certificate.SealKey[:])
 	hash("confirmation", o.ConfirmationDigest())
@@ -125,7 +126,7 @@ func TestTheVectorsStillVerify(t *testing.T) {
 			t.Errorf("%s: %v\n%s", name, err, changed)
 		}
 	}
-	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5", "dispatch-6", "dispatch-7"} {
+	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5", "dispatch-6", "dispatch-7", "dispatch-8"} {
 		if _, err := document.ReadOutcome(p, vector(name)); err != nil {
 			t.Fatalf("%s: %v\n%s", name, err, changed)
 		}
@@ -193,7 +194,7 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	if !bytes.Contains(must(os.ReadFile("../examples/README.md")), []byte(fingerprint.String())) {
 		t.Error("examples/README.md should give the fingerprint", fingerprint)
 	}
-	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6"), vector("dispatch-7")} {
+	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6"), vector("dispatch-7"), vector("dispatch-8")} {
 		if out, err := run(poolFile, fingerprint, dispatch, ""); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
@@ -215,6 +216,13 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	for _, marker := range []string{`"penalty": `, `"price": `, `"mw": 8.`, `"mw": 0.`, `"mw": 3.`} {
 		if out, err := run(poolFile, fingerprint, flip(vector("dispatch-7"), marker), ""); err == nil || !strings.Contains(out, "REJECTED") {
 			t.Errorf("with violations and another %s %s", marker, out)
+		}
+	}
+	for _, marker := range []string{`"contingency": `, `"interface": `, `"checked_contingencies": `, `"skipped_contingencies": `, `"outages": "`, `"mw": 4.`} {
+		forged := flip(vector("dispatch-8"), marker)
+		_, refused := document.ReadOutcome(must(pool.Parse(poolFile)), forged)
+		if out, err := run(poolFile, fingerprint, forged, ""); refused == nil || err == nil || !strings.Contains(out, "REJECTED") {
+			t.Errorf("with pairs and another %s %v, %s", marker, refused, out)
 		}
 	}
 	for _, marker := range []string{`"seal":"`, `{"region":1,"signature":"`} {

@@ -130,8 +130,11 @@ func (v *verdict) votes(o *protocol.Outcome, voters *pool.Roster) {
 func (v *verdict) dispatch(d *document.Dispatch, t market.Totals, outdated market.Outdated) {
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
-		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding branch", "binding branches"))
+		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
+	if !d.Certificate.Outages.IsZero() {
+		v.say("  secure    against %s; %d skipped, which would split an island", plural(d.Checked, "contingency", "contingencies"), d.Skipped)
+	}
 	for _, line := range violationLines(d.Violations) {
 		v.say("  %-9s %s", line[0], line[1])
 	}

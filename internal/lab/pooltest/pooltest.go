@@ -146,6 +146,9 @@ func (p *Pool) draft(absent []int) (*protocol.Head, []protocol.Part) {
 		Roster: r.Hash, Interval: interval, OpenedMs: r.Settings.Opening(interval).UnixMilli(),
 		Previous: previous, Rounds: protocol.RandomHash(p.random), Absent: absent,
 	}
+	if r.Settings.Market.Contingencies.On() {
+		head.Outages = protocol.RandomHash(p.random)
+	}
 	parts := make([]protocol.Part, len(r.Agents))
 	for i, m := range r.Agents {
 		if head.Covers(m.Party.ID) {

@@ -59,3 +59,22 @@ func (p *Pool) MakeScarce(parts []protocol.Part) {
 	parts[2].Outputs.Constraints = []admm.Constraint{{Branch: line, Shadow: -m.LinePriceCap}}
 	parts[2].Overloads = admm.Overloads{{Branch: line, MW: 3.06}}
 }
+
+// SaveSecure amends the pool to have contingencies and an interface, and saves a made-up dispatch in which
+// the first region's first line is overloaded after either of two outages, and the interface binds.
+func (p *Pool) SaveSecure(absent ...int) *protocol.Outcome {
+	line := func(position int) int { return p.Pool.Current().Agents[position].Territory.Lines[0] }
+	m := Market
+	m.Contingencies.All, m.ContingencyPriceCap = true, 3000
+	m.Interfaces = []grid.Interface{{ID: 1, Branches: []int{line(1), -line(2)}}}
+	p.SetMarket(m)
+	return p.SaveAltered(func(parts []protocol.Part) {
+		parts[0].Listing.Sums = []admm.BindingSum{
+			{Branch: line(0), Contingency: line(1), Shadow: 1750, OverMW: 4.5}, {Branch: line(0), Contingency: line(2), Shadow: 1250},
+		}
+		parts[1].Listing.Sums = []admm.BindingSum{{Interface: 1, Shadow: -12.25}}
+		for i := range parts {
+			parts[i].Listing.Checked, parts[i].Listing.Skipped = 2, i%2
+		}
+	}, absent...)
+}

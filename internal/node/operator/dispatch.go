@@ -109,7 +109,7 @@ type Price struct {
 	LMP  float64 `json:"lmp"`
 }
 
-// A Constraint is a binding branch. Shadow is positive if it binds from→to.
+// A Constraint is a binding rating, pair or interface. Shadow is positive if it binds from→to.
 type Constraint struct {
 	Branch      int     `json:"branch,omitempty"`
 	Contingency int     `json:"contingency,omitempty"` // if the limit is the emergency rating for the loss of this branch
