@@ -105,7 +105,7 @@ func (m *market) auction(warm map[rowKey]float64, factors *shiftFactors) *point 
 		a.measureLifts()
 		if pass == 0 {
 			a.begin(start, kept)
-			if direct := m.work + directWork; direct < limit && !a.iterate(direct, exactMW/20) && a.iterations > 0 {
+			if direct := m.work + m.directWork; direct < limit && !a.iterate(direct, exactMW/20) && a.iterations > 0 {
 				a.soften(limit)
 			}
 		}

@@ -3,8 +3,10 @@ package admm
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
@@ -68,5 +70,34 @@ func TestACrowdedAuctionStopsAtItsBudgetAndIssuesNothingWrong(t *testing.T) {
 		if m.work > budget+2e7 {
 			t.Errorf("a budget of %d allowed work of %d", budget, m.work)
 		}
+	}
+}
+
+// Small markets end long before the stages begin, so here they begin at once. A cap of $30 overloads
+// many pairs, which the stages park.
+func TestEasierMarketsLeadToTheSameAnswer(t *testing.T) {
+	overloaded := 0
+	for seed := range uint64(40) {
+		iv := biddingPool(t).solve(t, secured(gridtest.RandomMarket(seed, 0), seed, 0, 30))
+		in, direct := iv.inputs[iv.final-1], iv.updates[iv.final-1]
+		if iv.disclosed() {
+			continue
+		}
+		leader := NewSolver(iv.leader.Penalties)
+		for _, start := range []string{"cold", "warm"} {
+			m, _ := leader.market(in)
+			m.addSums(pairSums(direct.Pairs, 30))
+			m.directWork = 0
+			staged, err := leader.clear(m)
+			if err != nil || !slices.EqualFunc(staged.Slices, direct.Slices, sameSchedule) {
+				t.Errorf("seed %d, from a %s start: %v, or other prices", seed, start, err)
+			}
+		}
+		for _, b := range iv.boundaries {
+			overloaded += len(slices.DeleteFunc(b.Listing().Sums, func(s BindingSum) bool { return s.OverMW == 0 }))
+		}
+	}
+	if overloaded < 40 {
+		t.Errorf("only %d pairs were overloaded", overloaded)
 	}
 }

@@ -182,7 +182,7 @@ func (m *market) priceDrift(p *point) float64 {
 	if m.factorise() != nil {
 		return math.Inf(1)
 	}
-	x := m.strain(p)
+	x := m.exactStrain(p)
 	x.Solve(m.factor, sparse.Vector{})
 	peak := max(1, largest(p.prices, p.multipliers))
 	return largest(x.Coarse) / (driftError * peak)

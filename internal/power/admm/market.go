@@ -36,6 +36,7 @@ type market struct {
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	budget, work  int64
 	auctionBudget int64 // for all tries at an auction together
+	directWork    int64 // that an auction spends before it turns to easier markets
 }
 
 type row struct {
@@ -60,7 +61,7 @@ type rowKey struct {
 
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	m := &market{network: n, Penalties: penalties, in: in, meter: newMeter(), budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
-	m.auctionBudget = min(auctionBudgets*m.budget, maxAuctionWork)
+	m.auctionBudget, m.directWork = min(auctionBudgets*m.budget, maxAuctionWork), directWork
 	if m.stiff = n.breakers; m.disclosed() || slices.ContainsFunc(in, Input.huge) {
 		m.stiff = slices.Repeat([]bool{true}, len(in))
 	}

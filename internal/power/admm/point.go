@@ -87,9 +87,23 @@ func (m *market) strain(p *point) sparse.Vector {
 	return x
 }
 
+// exactStrain is strain, summed with fine parts. The pulls at a bus all but cancel, and near a series capacitor
+// a solve magnifies the rounding of an ordinary sum beyond the last digits that priceDrift allows.
+func (m *market) exactStrain(p *point) sparse.Vector {
+	x := m.addPull(sparse.NewVector(make([]float64, len(m.island)), true), p.multipliers)
+	x.Drain(m.edges, p.widePrices())
+	if !m.wide {
+		x.Fine = nil
+	}
+	return x
+}
+
 // pull returns how hard the lines' multipliers pull on each bus's price.
 func (m *market) pull(multipliers []float64) sparse.Vector {
-	x := m.newVector()
+	return m.addPull(m.newVector(), multipliers)
+}
+
+func (m *market) addPull(x sparse.Vector, multipliers []float64) sparse.Vector {
 	for j, shadow := range m.net(multipliers) {
 		if r := &m.rows[j]; shadow != 0 {
 			pullOn(x.From(r.start), r.terms, shadow)
@@ -102,11 +116,11 @@ func (m *market) pull(multipliers []float64) sparse.Vector {
 // the correction, twice, which is iterative refinement.
 func (m *market) reprice(p *point) {
 	atRoots := sparse.NewVector(make([]float64, len(m.roots)), m.wide)
-	for range 2 {
+	for _, strain := range []func(*point) sparse.Vector{m.strain, m.exactStrain} {
 		for island, root := range m.roots {
 			atRoots.Set(island, sparse.Wide{Coarse: -p.multipliers[island]}.Minus(p.widePrices().At(root)))
 		}
-		x := m.strain(p)
+		x := strain(p)
 		x.Solve(m.factor, atRoots)
 		p.widePrices().Add(x)
 	}
