@@ -158,6 +158,9 @@ func steering(seed uint64, scaleMW float64) ploy {
 
 // forgetting holds no pair of an earlier round, but for those that it must.
 func forgetting(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	if _, err := s.Pairs(in); err != nil { // the regions take the pool's network from this solver
+		return nil, err
+	}
 	return admm.SolverUnder(grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
 }
 
@@ -358,7 +361,7 @@ func TestLeaderHasNoChoiceOfPricesAmongTwinCircuits(t *testing.T) {
 		c.add(t, twinPool(seed))
 	}
 	for _, kind := range []string{"steered", "held others", "withheld"} {
-		if c.refused > 0 || slices.ContainsFunc(c.gaps[kind], func(x gap) bool { return x.price > 0.01 }) {
+		if c.refused > 0 || kind != "withheld" && c.spoiled[kind] > c.plays[kind]/10 || slices.ContainsFunc(c.gaps[kind], func(x gap) bool { return x.price > 0.01 }) {
 			t.Error(c.refused, "refused;", c.summary(kind))
 		}
 	}
