@@ -149,17 +149,26 @@ func (w *world) strike(f Fault, sender *node) {
 }
 
 // trouble tells the referee that some nodes are hindered, until it is undone.
-func (w *world) trouble(nodes ...*node) (undo func()) {
-	for _, n := range nodes {
-		if n.troubles++; n.troubles == 1 {
-			w.observe(referee.Troubled{Party: n.party, Is: true})
+func (w *world) trouble(nodes ...*node) (undo func()) { return w.delay(0, nodes...) }
+
+// delay is trouble that only makes each answer so late. With 0 it is trouble of any kind.
+func (w *world) delay(by time.Duration, nodes ...*node) (undo func()) {
+	tell := func(n *node) {
+		o := referee.Troubled{Party: n.party, Is: len(n.troubles) > 0}
+		if len(n.troubles) == 1 {
+			o.OnlyLateBy = n.troubles[0]
 		}
+		w.observe(o)
+	}
+	for _, n := range nodes {
+		n.troubles = append(n.troubles, by)
+		tell(n)
 	}
 	return func() {
 		for _, n := range nodes {
-			if n.troubles--; n.troubles == 0 {
-				w.observe(referee.Troubled{Party: n.party})
-			}
+			i := slices.Index(n.troubles, by)
+			n.troubles = slices.Delete(n.troubles, i, i+1)
+			tell(n)
 		}
 	}
 }

@@ -220,7 +220,11 @@ func storm(name string, way Way, model weather) Harm {
 			return from == n.party && outbound[to] || to == n.party && inbound[from]
 		}
 		w.weather = append(w.weather, &c)
-		undo := w.trouble(n)
+		late := c.delay
+		if way != Inbound && way != Outbound {
+			late *= 2 // there and back
+		}
+		undo := w.delay(late, n)
 		return func() {
 			w.weather = slices.DeleteFunc(w.weather, func(other *weather) bool { return other == &c })
 			w.after(c.delay+c.shuffle, undo)

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -114,4 +116,30 @@ func TestRestartedReplicaThatCannotDateTheIntervalJoinsItsRefusal(t *testing.T) 
 			t.Errorf("saved: %v, after %v", it.Outcome.Saved(), it.Took())
 		}
 	})
+}
+
+// This plays the sum in docs/protocol.md: a hostile party, an ordinary fault at any time, and a
+// slow region. Under plain rounds an agent can draw the interval out until the pool hurries.
+func TestHostilePartyFaultAndSlowRegionFitTheDeadline(t *testing.T) {
+	t.Parallel()
+	campaign(t, longtest.Choose[uint64](4, 12), func(seed uint64) Scenario {
+		rng := rand.New(rand.NewPCG(seed, 6))
+		s := inRing(pick(rng, 3, 5), from2(4, Slow(Outbound, protocol.SlowRegion)))
+		if s.Seed = seed; rng.IntN(3) > 0 {
+			s = s.Plain()
+		}
+		s.Settings.DeadlineMs = pick(rng, shortestDeadline(s), time.Minute).Milliseconds()
+		hostile := from2(1, pick(rng, laggard, quibbler, filibuster, manyFaced, procrastinator, timeWaster{
+			restarts: pick(rng, 0, 1, protocol.MaxLives), declines: rng.IntN(2) == 0, prompt: rng.IntN(3) == 0, returns: rng.IntN(4) == 0,
+		}.harm()))
+		if rng.IntN(3) == 0 {
+			hostile = Fault{At: Moment{Interval: 2}, Whom: Next(rng.IntN(3)), What: pick(rng, sluggard, timekeeper, Slowpoke, Squatter, Deserter("Final"))}
+		}
+		s.Faults = append(s.Faults, hostile, Fault{
+			At:   Moment{Interval: 2, Age: time.Duration(rng.IntN(40_000)) * time.Millisecond, Message: pick(rng, "", "Final")},
+			Whom: pick(rng, Agents(2), Agents(2), Leader, Witness), For: pick(rng, respawn, time.Second, 2*time.Second, 4500*time.Millisecond),
+			What: pick(rng, Crash(Killed, KeptDisk), Crash(PowerLost, KeptDisk), Pause, Cut(Both)),
+		})
+		return s
+	}, savedWithin(time.Minute)) // and the referee sees that the slow region is in
 }

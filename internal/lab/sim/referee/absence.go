@@ -40,9 +40,13 @@ func (*absence) check(f *facts, observation any) error {
 }
 
 // mayBeAbsent allows for brief trouble in one case only: a region that was long gone at
-// the opening costs no wait. How late in the interval the trouble came is no excuse.
+// the opening costs no wait. How late in the interval the trouble came is no excuse, and
+// nor is being a little slow, for however long.
 func mayBeAbsent(f *facts, agent pool.Party, interval uint64) bool {
 	opened := f.opened[interval]
+	if f.honest(agent) && len(f.within(f.unfit[agent], opened-aftermath)) == 0 {
+		return false
+	}
 	return !f.honest(agent) || f.faulty(interval)[agent] || slices.ContainsFunc(f.spells[agent], func(s spell) bool {
 		return s.from < opened && opened < s.to+aftermath && s.to-s.from > f.brief()
 	})

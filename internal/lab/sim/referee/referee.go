@@ -78,10 +78,12 @@ type (
 		Replica pool.Party
 		Latest  uint64
 	}
-	// Troubled says that a fault has begun or ceased to hinder a party.
+	// Troubled says that a fault has begun or ceased to hinder a party, or that its faults have changed.
 	Troubled struct {
 		Party pool.Party
 		Is    bool
+		// OnlyLateBy is set if its one trouble is a delay, which makes each answer this late.
+		OnlyLateBy time.Duration
 	}
 	// Leapt says that a party's clock has been put forward.
 	Leapt struct {

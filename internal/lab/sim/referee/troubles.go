@@ -13,6 +13,7 @@ import (
 type troubles struct {
 	spells map[pool.Party][]spell
 	forgot map[pool.Party][]spell // from a start on a harmed disk until it has caught up
+	unfit  map[pool.Party][]spell // those spells, less the time in which it was only a little slow
 	leaps  map[pool.Party][]leap
 	opened map[uint64]time.Duration
 }
@@ -30,7 +31,10 @@ const (
 )
 
 func newTroubles() troubles {
-	return troubles{map[pool.Party][]spell{}, map[pool.Party][]spell{}, map[pool.Party][]leap{}, map[uint64]time.Duration{}}
+	return troubles{
+		spells: map[pool.Party][]spell{}, forgot: map[pool.Party][]spell{}, unfit: map[pool.Party][]spell{},
+		leaps: map[pool.Party][]leap{}, opened: map[uint64]time.Duration{},
+	}
 }
 
 func (f *facts) takeTrouble(observation any) {
@@ -45,6 +49,7 @@ func (f *facts) takeTrouble(observation any) {
 	switch o := observation.(type) {
 	case Troubled:
 		mark(f.spells, o.Party, o.Is)
+		mark(f.unfit, o.Party, o.Is && (o.OnlyLateBy == 0 || o.OnlyLateBy > f.tolerableDelay()))
 	case Started:
 		if o.Forgetful {
 			mark(f.forgot, o.Party, true)
@@ -105,6 +110,12 @@ func (f *facts) hinderedSince(since time.Duration) map[pool.Party]bool {
 // machine that is gone for two seconds, at the usual patience.
 func (f *facts) brief() time.Duration {
 	return min(2*time.Second, protocol.TimingOf(f.Pool().Current()).Patience*2/5)
+}
+
+// tolerableDelay is how late all of a region's answers may be, with no harm to it: a second,
+// unless the deadline is so short that the slack is less.
+func (f *facts) tolerableDelay() time.Duration {
+	return min(time.Second, protocol.TimingOf(f.Pool().Current()).Slack*20/21)
 }
 
 // faulty returns the parties whose trouble in an interval has been more than brief.
