@@ -73,7 +73,7 @@ func hostileAgents() map[string]Harm {
 	harms := map[string]Harm{}
 	for _, harm := range append([]Harm{
 		Decliner, Parrot, Absurd, Shy, Churner, Restless, Inflater, Dawdler, Partisan, FalseConfirmer, Boaster,
-		procrastinator, filibuster, quibbler, laggard, manyFaced,
+		procrastinator, filibuster, quibbler, laggard, manyFaced, manyLived,
 	}, Spoilers...) {
 		harms[harm.name] = harm
 	}

@@ -412,12 +412,13 @@ func TestAgentCannotHideADoubleReportBehindAThird(t *testing.T) {
 	})
 }
 
-// A janus is an agent that draws the rounds out until the pool hurries, as the laggard does, and
-// then starts over once. It gives each replica its own opening of that life, which differ only in
-// After. A replica files only the reports with the After that it was first given, so it can use
+// A janus is an agent that draws the rounds out, as the laggard does, and starts over once it is
+// sent a dispatch. It gives each replica its own opening, which differ only in After, or in their
+// lives too. A replica files only the reports with the After that it was first given, so it can use
 // none that a peer holds, and each new leader must begin again with this region.
 type janus struct {
 	traitor
+	lives    bool // its openings are of different lives, and so are no double report
 	timing   protocol.Timing
 	im       *attack.Impostor
 	opening  *protocol.Report                // its core's
@@ -428,6 +429,10 @@ type janus struct {
 
 var manyFaced = treachery("opens differently at each replica", pool.AgentRole, func(t traitor) plot {
 	return (&janus{traitor: t, timing: protocol.TimingOf(t.w.pool.Current())}).intercept
+})
+
+var manyLived = treachery("is in another life at each replica", pool.AgentRole, func(t traitor) plot {
+	return (&janus{traitor: t, lives: true, timing: protocol.TimingOf(t.w.pool.Current())}).intercept
 })
 
 func (j *janus) intercept(p packet) []packet {
@@ -449,7 +454,7 @@ func (j *janus) intercept(p packet) []packet {
 			j.im.Intercept(carrying(p, &u)[0])
 		}
 	case *protocol.Final: // it never seals
-		if j.after == nil && j.age() > j.timing.Hurry {
+		if j.after == nil {
 			j.w.after(j.slack(), j.startOver)
 		}
 	case *protocol.Certificate, *protocol.Need:
@@ -460,7 +465,7 @@ func (j *janus) intercept(p packet) []packet {
 	return []packet{p}
 }
 
-func (j *janus) slack() time.Duration { return j.timing.Slack }
+func (j *janus) slack() time.Duration { return j.timing.Slack - j.w.Latency }
 
 func (j *janus) begin(opening *protocol.Report) {
 	j.im = attack.NewImpostor(j.party, j.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
@@ -497,11 +502,14 @@ func (j *janus) send(packets []packet) {
 		}
 		rep, delay := *genuine, j.slack()
 		rep.After = j.after[p.To]
+		if j.lives {
+			rep.Life += rep.After
+		}
 		rep.Sign(j.secret(rep.Roster))
 		j.original[rep.Digest()] = genuine.Digest()
 		switch {
-		case j.age() < 8*time.Second:
-			delay = j.timing.Patience * 3 / 4 // which puts off the central solve
+		case j.age() < j.timing.Slack:
+			delay += j.timing.Allowance() / 2 // which puts off the central solve
 		case j.after == nil:
 		case rep.Round == 0:
 			delay = 0
@@ -512,12 +520,11 @@ func (j *janus) send(packets []packet) {
 	}
 }
 
-// With the laggard in its place, the slow region is always in the dispatch.
 func TestAgentWithManyFacesCannotHaveASlowRegionLeftOut(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 2, from2(1, manyFaced), from2(4, Slow(Outbound, time.Second)))
-		s.Data = meshed(s.Regions)
-		play(t, s, carriesOn)
+		slow := from2(4, Slow(Outbound, time.Second))
+		play(t, inRing(replicas, from2(1, manyFaced), slow), carriesOn, namesTheLiars)
+		play(t, inRing(replicas, from2(1, manyLived), slow), carriesOn)
 	})
 }
 

@@ -129,7 +129,7 @@ func TestHostilePartyFaultAndSlowRegionFitTheDeadline(t *testing.T) {
 			s = s.Plain()
 		}
 		s.Settings.DeadlineMs = pick(rng, shortestDeadline(s), time.Minute).Milliseconds()
-		hostile := from2(1, pick(rng, laggard, quibbler, filibuster, manyFaced, procrastinator, timeWaster{
+		hostile := from2(1, pick(rng, laggard, quibbler, filibuster, manyFaced, manyLived, procrastinator, timeWaster{
 			restarts: pick(rng, 0, 1, protocol.MaxLives), declines: rng.IntN(2) == 0, prompt: rng.IntN(3) == 0, returns: rng.IntN(4) == 0,
 		}.harm()))
 		if rng.IntN(3) == 0 {
