@@ -48,6 +48,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [turns](turns.md) | Leaders take turns, and a majority ends one. A witness times a long solve by making it too. Doubling the timeouts helped only the liar. |
 | [round-numbers](round-numbers.md) | Any two headers for one round are proof. A restarted leader stays safe by starting above every earlier turn's numbers. |
 | [tails](tails.md) | Replicas pass each other late shares, a late opener gets no second grace, and the rounds go on while a silent region has its patience. |
+| [time limits](time-limits.md) | Fifteen limits and their sum: a share that nothing excuses, and a chess clock for an agent. It replaces most rules of the next two entries. |
 | [time budget](time-budget.md) | The rounds end before the pool hurries, a wait is charged to one party, silence counts from the last word, and an idle pool changes its leader. |
 | [slow pools](slow-pools.md) | A replica says when it is at work, a starved pool stops changing its leader, and an audit takes one round trip. |
 | [attendance](attendance.md) | A replica charges an agent only for an answer that it has itself made possible. Six first tries at the details were wrong. |

@@ -121,12 +121,13 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 	}
 }
 
-func TestRoundsDoNotWaitForARegionToBeCalledAbsent(t *testing.T) {
+func TestRegionThatDoesNotOpenCostsThePatienceAndNoMore(t *testing.T) {
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
 	patience := protocol.PatienceOf(s.Settings)
-	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+400*time.Millisecond {
-		t.Errorf("it took %v of simulated time; only the final round should follow the patience of %v", took, patience)
+	clean := play(t, punctual(), allSaved).Intervals[2].Took()
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+clean {
+		t.Errorf("it took %v of simulated time; only a clean interval's %v should follow the patience of %v", took, clean, patience)
 	}
 }
 

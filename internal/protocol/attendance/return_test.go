@@ -92,3 +92,40 @@ func TestASealThatIsPaidIsNoLongerOwedAndOneThatIsNotKeepsItsAge(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswersThatARestartOrADeclineRepeatsGetNoSlack(t *testing.T) {
+	for name, setBack := range map[string]func(*bench){
+		"restart": func(b *bench) { b.Reported(slow, 0, true, b.now) },
+		"decline": func(b *bench) { b.Declined(slow) },
+	} {
+		b := opened(4)
+		setBack(b)
+		if b.Owe(slow, 1, b.now); !b.hearing(timing.Allowance() + timing.Slack/2).out("round 1") {
+			t.Errorf("a %s has bought the agent time", name)
+		}
+	}
+}
+
+func TestAnAgentThatComesBackGetsNoNewAllowance(t *testing.T) {
+	b := opened(4)
+	b.Owe(slow, 1, 0)
+	b.hearing(timing.Patience).Heard(slow, b.now)
+	if b.Owe(slow, 2, b.now); b.out("") || !b.hearing(2*timing.Slack).out("round 2") {
+		t.Error("it must be taken back, with little more than its slack")
+	}
+}
+
+func TestAnAgentPaysForOneDelayOnlyOnceWhileTheRoundsRunOn(t *testing.T) {
+	const behind = 12 // rounds, which is a little more than the slack
+	b := opened(4)
+	for round := uint64(1); round <= 200; round++ {
+		b.Owe(slow, round, b.now)
+		b.hearing(protocol.RoundTime)
+		if round >= behind {
+			b.Reported(slow, round-behind+1, false, b.now)
+		}
+	}
+	if b.Agrees(slow) {
+		t.Error("a region that holds nobody up may be left out")
+	}
+}

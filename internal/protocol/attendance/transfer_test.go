@@ -9,10 +9,10 @@ import (
 )
 
 // large returns an open register in which the slow region has enrolled so many lines,
-// ten ties and a hundred generators.
+// ten ties, and a hundred buses and generators.
 func large(lines int) *bench {
 	grown, member := *roster, *roster.Agents[slow]
-	member.Territory = pool.Territory{Buses: make([]int, 10), Gens: make([]int, 100), Lines: make([]int, lines), Ties: make([]pool.Tie, 10)}
+	member.Territory = pool.Territory{Buses: make([]int, 100), Gens: make([]int, 100), Lines: make([]int, lines), Ties: make([]pool.Tie, 10)}
 	grown.Agents = slices.Clone(roster.Agents)
 	grown.Agents[slow] = &member
 	b := opened(4)
