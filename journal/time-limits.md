@@ -7,7 +7,7 @@ watch, and had every interval refused. An agent gave each replica a different op
 honest slow region left out. (Those figures are from the earlier prototype.) Nobody could say why an interval fitted its deadline.
 
 Now there are [fifteen, and a sum](../docs/protocol.md#the-time-limits). All times below are simulated, at a deadline of 60 s and 40 ms round
-trips. `go test ./internal/sim -run NONE -bench . -benchtime 1x` gives the present ones.
+trips. `go test ./internal/lab/sim -run NONE -bench . -benchtime 1x` gives the present ones.
 
 | the longest interval | | aim |
 | --- | --- | --- |
