@@ -15,6 +15,9 @@
 // knows roughly what its prices will be, it bids the offers that are at those prices in
 // place of straight lines, and an interval takes 1 to 4 rounds: see bid.go.
 //
+// A branch's rating, its emergency rating after an outage, and an interface are each a [Sum]
+// of flows with a limit and a price cap: see sum.go.
+//
 // Nobody has to trust the solver. [Solver.Check] tells whether an update
 // follows from the reports, [Solver.CheckInfeasible] whether a refusal is
 // proven, and [CheckResult] whether a region's part of a dispatch is optimal.

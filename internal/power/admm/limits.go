@@ -101,7 +101,7 @@ const (
 
 // An auction's easier markets and its sprints. These only affect how soon it finds its answer.
 const (
-	// Most auctions end within directWork, a tenth of a second, and easier markets would only slow those down.
+	// Most auctions with pairs end within directWork, a tenth of a second, and easier markets would only slow those down.
 	directWork = 2.4e8
 	// The first width is in $/MWh. It is ordinaryWidth where offers lie close together.
 	ordinaryWidth = 1

@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -36,7 +37,7 @@ type market struct {
 	// budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	budget, work  int64
 	auctionBudget int64 // for all tries at an auction together
-	directWork    int64 // that an auction spends before it turns to easier markets
+	directWork    int64 // that an auction spends before it turns to easier markets; only pairs make those pay
 }
 
 type row struct {
@@ -61,7 +62,6 @@ type rowKey struct {
 
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	m := &market{network: n, Penalties: penalties, in: in, meter: newMeter(), budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
-	m.auctionBudget, m.directWork = min(auctionBudgets*m.budget, maxAuctionWork), directWork
 	if m.stiff = n.breakers; m.disclosed() || slices.ContainsFunc(in, Input.huge) {
 		m.stiff = slices.Repeat([]bool{true}, len(in))
 	}
@@ -103,6 +103,9 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 		}
 	}
 	m.firstLine = append(m.firstLine, len(m.rows))
+	// Hundreds of lines may bind inside regions that have few boundary buses.
+	m.auctionBudget = min(auctionBudgets*roundWorkPerBus*int64(max(len(n.island)+len(m.rows), leastBuses)), maxAuctionWork)
+	m.directWork = math.MaxInt64 / 2
 	m.addInterfaces()
 	m.curtail()
 	return m

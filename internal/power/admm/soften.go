@@ -1,6 +1,6 @@
 package admm
 
-// soften clears some easier markets. An auction turns to it when it has not found its answer within
+// soften clears some easier markets. An auction that has pairs turns to it when it has not found its answer within
 // directWork. Nothing else decides that, so no region can switch the stages off by what it bids.
 //
 // A flat offer spans a millionth of a dollar, so a step can make only one of them marginal, and

@@ -141,16 +141,6 @@ func (p *Pricing) group(kind SumKind, group int) (sums []PricedSum) {
 	return sums
 }
 
-// OverMW returns a branch's overload in its worst contingency.
-func (p *Pricing) OverMW(branch int) float64 {
-	for _, s := range p.Sums {
-		if s.Kind == PairSum && s.Group == branch {
-			return s.OverMW
-		}
-	}
-	return 0
-}
-
 // checkGroup sees that the priced sums of one group share one overload, that their shadow prices
 // add up to no more than the cap, and to no less if there is an overload. It returns that overload.
 func checkGroup(sums []PricedSum, priceCap float64) (overMW float64, err error) {
@@ -337,6 +327,7 @@ func (m *market) addSums(sums []Sum) {
 	if m.pairs = sums; len(sums) == 0 {
 		return
 	}
+	m.directWork = directWork
 	rowOf := m.branchRows()
 	for i := range sums {
 		if rows, ok := rowsOfParts(&sums[i], rowOf); ok && len(rows) > 0 {
