@@ -16,6 +16,8 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [optimiser](optimiser.md) | ADMM in price space, with a slope for each generator that adapts, takes 5 to 19 rounds. Textbook ADMM had not converged after 2,000. |
 | [bids](bids.md) | Regions name the offers at their price, and a warm interval takes 1 to 5 rounds. A tiny tilt settles equal offers. Narrow bands proved more private than wide ones. |
 | [auction](auction.md) | Newton's method with an amended factor clears 700 binding lines in a fraction of the time of plain rounds. |
+| [crowded-auctions](crowded-auctions.md) | Sprints on a shortlist, and easier markets first, clear 400 binding pairs in about 2 s. The stages begin by work spent, which no bid can switch off. |
+| [sums](sums.md) | A rating, a pair and an interface are each a bounded sum of flows. Ratings travel with the reports, and twins take their slacks from separate slots. |
 | [privacy](privacy.md) | Generators work from offers that are blurred to $1 until the price comes near. An attack on the reports then finds 2 to 9% of the held offers, not 80%. |
 | [cold-solve](cold-solve.md) | Blocked products, dense fronts and a lazier active set cut the work of a large cold solve to a quarter. |
 | [penalty-prices](penalty-prices.md) | A shortage is a unit that runs from all the load up to none, so an absurd load never enters a sum. Steps cost bids a round, and plain rounds twenty. |

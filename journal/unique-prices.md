@@ -52,6 +52,6 @@ allows each equal offer, added up over thousands of buses.
 
 - With no honest witness, a leader can fake a central solve, which regions take to within a watt for each generator. The survey does not try that.
 - On `8387_pegase` with steps and ramps, every warm interval now falls back to a central solve, and takes 7 s. Before the slack and the one clock it took 0.5 to 1.7 s.
-  We have not traced which of the two is the cause. The survey did not finish on that grid, so it is not among the 58.
+  The cause was [the auction's budget](crowded-auctions.md#two-failures-that-were-not-about-pairs), which has since been mended. The survey did not finish on that grid, so it is not among the 58.
 - The public workloads take the same rounds as at `2c36cc6`. `tieline solve` on six of them took 4.35 s against 4.02 s, as medians of three alternate runs
   whose ranges overlap. That includes other changes of the same day.
