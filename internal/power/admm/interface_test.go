@@ -86,6 +86,10 @@ func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
 	if iv.dispatch.InterfaceShadow[4] <= 0 {
 		t.Fatal("the interface does not bind")
 	}
+	untie := func(b *Boundary) { // as for two regions that share an interface, but no tie
+		*b = Boundary{Region: 7, SlackMW: b.SlackMW, LineCap: b.LineCap, Pricing: Pricing{Sums: b.group(InterfaceSum, 4)},
+			Ratings: Ratings{Interfaces: []grid.LimitedInterface{grid.Interface{ID: 4}.Unlimited()}}, InterfaceLinesMW: []float64{0}}
+	}
 	everywhere := func(change func(*Boundary)) func(map[int]*Boundary) {
 		return func(all map[int]*Boundary) {
 			for _, b := range all {
@@ -100,6 +104,10 @@ func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
 		spoil func(map[int]*Boundary)
 	}{
 		{"priced differently", func(all map[int]*Boundary) { all[2].Sums[0].OverMW = 1 }},
+		{"told different things", func(all map[int]*Boundary) { all[2].SlackMW *= 2 }},
+		{"priced differently", func(all map[int]*Boundary) { all[7] = resend(t, all[2]); all[7].SlackMW *= 2; untie(all[7]) }},
+		{"priced differently", func(all map[int]*Boundary) { all[7] = resend(t, all[2]); all[7].LineCap++; untie(all[7]) }},
+		{"other branches, limits or cap", everywhere(func(b *Boundary) { b.Sums[len(b.Sums)-1].Lister = 9 })},
 		{"over its limit", func(all map[int]*Boundary) { all[2].InterfaceLinesMW[0] += 1e-3 }},
 		{"that far from the limit", func(all map[int]*Boundary) { all[2].InterfaceLinesMW[0] -= 1e-3 }},
 		{"other branches, limits or cap", func(all map[int]*Boundary) { all[2].Ratings.Interfaces[0].MaxMW = grid.NoBound() }},
@@ -180,5 +188,67 @@ func TestRandomHardInterfacesAreKeptOrProvenImpossible(t *testing.T) {
 	}
 	if refused < seeds/10 || refused > seeds*9/10 {
 		t.Errorf("%d of %d were refused, which is too lopsided for this test", refused, seeds)
+	}
+}
+
+func TestMalformedRatingsAreRejected(t *testing.T) {
+	in := newTestPool().solve(t, limited(t, hard, 5)).in[1]
+	unlimited := func(id int) grid.LimitedInterface { return grid.Interface{ID: id}.Unlimited() }
+	eachFails(t, in.Report, func(r *Report) error { return r.Validate(in.Equivalent) },
+		func(r *Report) { r.Ratings.Ties = append(r.Ratings.Ties, Rating{}) },
+		func(r *Report) { r.Ratings.Ties[0].LimitMW = -1 },
+		func(r *Report) { r.Ratings.Ties[0].EmergencyMW = 2 * grid.MaxMW },
+		func(r *Report) { r.Ratings.Interfaces = counted(grid.MaxInterfaces+1, unlimited) },
+		func(r *Report) { r.Ratings.Interfaces = append(r.Ratings.Interfaces, unlimited(1)) },
+		func(r *Report) { r.Ratings.Interfaces[0].MinMW = r.Ratings.Interfaces[0].MaxMW + 1 },
+	)
+	outside := grid.Tie{Branch: grid.Branch{ID: grid.MaxID, InService: true}}
+	open := grid.Tie{Branch: grid.Branch{ID: grid.MaxID}}
+	unrated, rated := Ratings{Ties: []Rating{{}}}, Ratings{Ties: []Rating{{LimitMW: 1}}}
+	if unrated.validate([]grid.Tie{outside}) != nil || unrated.validate([]grid.Tie{open}) == nil || rated.validate([]grid.Tie{outside}) == nil {
+		t.Error("a tie that stands for an outside network must be closed, and have no rating")
+	}
+}
+
+func TestMalformedSumsAreRejected(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, hard, 5))
+	pair := PricedSum{Sum: Sum{PairSum, 4, 3, []Part{{1, 4, 1}}, 10, 0}, Shadow: 1}
+	honest := &Pricing{[]PricedSum{pricedRating(1, 2, 0, 1, 0), pair}, []Meter{{2, 10}, {4, 10}}}
+	eachFails(t, honest, (*Pricing).validate,
+		func(p *Pricing) { slices.Reverse(p.Meters) },
+		func(p *Pricing) { p.Meters[0].FlowMW = 2 * maxBaseMW },
+		func(p *Pricing) { p.Sums[0].Case, p.Sums[0].Parts[0].Weight = 2, 2 },
+		func(p *Pricing) { p.Sums[0].Parts[0].Branch++ },
+		func(p *Pricing) { p.Sums[0].Parts[0].Weight = -1 },
+		func(p *Pricing) { p.Sums[1].Kind = InterfaceSum + 1 },
+		func(p *Pricing) { p.Sums[1].HighMW = 2 * maxMWPerRad },
+		func(p *Pricing) { p.Sums[1].Cap = -1 },
+		func(p *Pricing) { p.Sums[1].Shadow = 0 },
+		func(p *Pricing) { p.Sums[1].Shadow = 2 * maxMultiplier },
+		func(p *Pricing) { p.Sums[1].OverMW = 2 * maxUnitMW },
+		func(p *Pricing) { p.Sums[1].Parts[0].Weight = 2 * maxMWPerRad },
+	)
+	eachFails(t, iv.boundaries[2], (*Boundary).Validate,
+		func(b *Boundary) { b.Sums = append(b.Sums, pair) }, // its line has the number of an interface here
+		func(b *Boundary) { b.price(11, 1); b.Sums[0].Parts[0].Region = 3 },
+	)
+	if _, err := checkGroup([]PricedSum{{Shadow: 1, OverMW: 1}, {Shadow: 1, OverMW: 2}}, 2); err == nil {
+		t.Error("one group had two overloads")
+	}
+	in, u := iv.inputs[iv.final-1], resend(t, iv.updates[iv.final-1])
+	u.Slices[1].Meters = append(u.Slices[1].Meters, Meter{Branch: 99})
+	if NewSolver(hard).Check(in, u) != Contradicts {
+		t.Error("an update metered a branch that is in no sum")
+	}
+}
+
+// A region is shown only those who share its own interfaces, so it cannot judge their others.
+func TestARegionChecksOnlyItsOwnInterfaces(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, hard, 5))
+	far := resend(t, iv.boundaries[2])
+	far.Ratings.Interfaces = append(far.Ratings.Interfaces, grid.LimitedInterface{Interface: grid.Interface{ID: 9}, MinMW: 5, MaxMW: 6})
+	far.InterfaceLinesMW = append(far.InterfaceLinesMW, 0)
+	if err := CheckInterfaces(iv.boundaries[1], map[int]*Boundary{2: far}); err != nil {
+		t.Error(err)
 	}
 }
