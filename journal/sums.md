@@ -37,7 +37,19 @@ No rule on numbers alone can separate all pairs of 10,000 branches into 47 slots
 We took the rule that is certain where it matters: a lattice modulo 47, shuffled by cubing. Twins whose numbers are less than 47 apart never share a slot, and cases number twins together.
 Lines in series with unrelated numbers still share one, once in 47.
 
-SURVEY
+We played 10,000 intervals of small pools with round numbers and twin circuits against dishonest leaders, on seeds that had not been used:
+
+    go test ./internal/lab/solve -v -timeout 0 -run SurveyOfALeaders -choice twins:2500 -choice-from 9200000
+
+| the leader | a bus price moved over a cent | with money | which pair is priced changed |
+| --- | --- | --- | --- |
+| steers its solver, and bends each factor as far as a witness allows | 0 | 0 | 488 |
+| holds other pairs | 0 | 0 | 63 |
+| leaves out a priced pair | 0 | 0 | 488 |
+| leaves one out, **and no witness is honest** | 239 | 106, up to $1.4M an hour | 2,517 |
+
+Another 10,000 intervals had two in which steering moved a price by $15, and no money. Steering also moved up to 1.2 MW between equal offers.
+The last row is the limit that [the promises](../docs/promises.md) state: the seal cannot see a slack, so the choice among a contingency's equally right prices is fixed by the witnesses.
 
 ## What went wrong
 
