@@ -84,11 +84,16 @@ func (p *Proposal) Outcome() *Outcome {
 	return &Outcome{Refusal: p.Refusal, Voters: p.Header.Roster}
 }
 
-// Sign commits the header to the outcome, and signs it.
-func (p *Proposal) Sign(secret *pool.Secret) {
+// Commit binds the header, which has yet to be signed, to the outcome.
+func (p *Proposal) Commit() {
 	o := p.Outcome()
 	p.Header.Final, p.Header.Refuses, p.Header.Update = true, !o.Saved(), o.Digest()
 	p.Header.Inputs = p.grounds()
+}
+
+// Sign commits the header and signs it, whatever it says. An honest leader asks its signer instead.
+func (p *Proposal) Sign(secret *pool.Secret) {
+	p.Commit()
 	p.Header.Sign(secret)
 }
 

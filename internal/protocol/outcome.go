@@ -13,7 +13,7 @@ import (
 // so. It is a dispatch if Head is set, and a refusal if Refusal is.
 //
 // It is settled once enough voters have confirmed it in one ballot. Package
-// vote says why no interval can then have another. A seal alone settles
+// signer says why no interval can then have another. A seal alone settles
 // nothing: an interval may have several, or one and a refusal.
 type Outcome struct {
 	Head  *Head

@@ -23,7 +23,7 @@ type Round struct {
 	// Skeleton names the equivalents of an update's inputs. It is zero in a pool without contingencies.
 	Skeleton Hash
 
-	signed *merkle.Tree // kept by Sign, for Updates
+	signed *merkle.Tree // kept by Commit, for Updates
 }
 
 // Inputs say what an update was computed from, region by region.
@@ -89,10 +89,15 @@ func (r *Round) roots() (inputs, update Hash, tree *merkle.Tree) {
 	})), r.Draft.Head.Digest(), nil
 }
 
-// Sign commits the header to the round's content, and signs it.
-func (r *Round) Sign(secret *pool.Secret) {
+// Commit binds the header, which has yet to be signed, to the round's content.
+func (r *Round) Commit() {
 	r.Header.Final = r.Draft != nil
 	r.Header.Inputs, r.Header.Update, r.signed = r.roots()
+}
+
+// Sign commits the header and signs it, whatever it says. An honest leader asks its signer instead.
+func (r *Round) Sign(secret *pool.Secret) {
+	r.Commit()
 	r.Header.Sign(secret)
 }
 

@@ -1,7 +1,7 @@
 package settling
 
 // This file is the protocol: what an honest voter does, and how many voters are
-// enough. rules_test.go holds it to vote.Voter and protocol.Enough.
+// enough. rules_test.go holds it to signer.Voter and protocol.Enough.
 
 // An outcome is one of the few that may be proposed for the interval.
 type outcome uint8

@@ -6,7 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
-	code "tieline.dev/tieline/internal/protocol/vote"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // The real ballots that the model's ballots 1 to 4 stand for. They differ by turn,
@@ -49,18 +49,18 @@ func TestRulesAreTheRealVoters(t *testing.T) {
 	queue, seen := []twin{{}}, map[string]bool{}
 	for n := 0; n < len(queue); n++ {
 		from := queue[n]
-		step := func(input string, model func(*voter) bool, real func(*code.Voter, *protocol.Output) bool) {
-			v, err := code.Load(from.disk)
+		step := func(input string, model func(*voter) bool, real func(*signer.Voter, *protocol.Output) bool) {
+			v, err := signer.LoadVoter(from.disk)
 			if err != nil {
 				t.Fatal(err)
 			}
 			v.Advance(interval)
 			to, out := from, new(protocol.Output)
 			if want, got := model(&to.model), real(v, out); want != got {
-				t.Fatalf("%+v, %s: the model says %v and vote.Voter says %v", from.model, input, want, got)
+				t.Fatalf("%+v, %s: the model says %v and signer.Voter says %v", from.model, input, want, got)
 			}
 			if want, got := realLock(to.model.lock), v.Lock(); want.Ballot() != got.Ballot() || want != nil && want.Digest() != got.Digest() {
-				t.Fatalf("%+v, %s: the model and vote.Voter have different locks", from.model, input)
+				t.Fatalf("%+v, %s: the model and signer.Voter have different locks", from.model, input)
 			}
 			if to.model = (voter{promised: to.model.promised, lock: to.model.lock}); out.Store != nil {
 				to.disk = out.Store
@@ -73,16 +73,18 @@ func TestRulesAreTheRealVoters(t *testing.T) {
 			for _, earlier := range votes {
 				step(fmt.Sprintf("sign %d with %d", p, earlier),
 					func(v *voter) bool { return c.sign(v, false, p, earlier) },
-					func(v *code.Voter, out *protocol.Output) bool { return v.Sign(realHeader(p), realLock(earlier), out) })
+					func(v *signer.Voter, out *protocol.Output) bool {
+						return v.Sign(realHeader(p), realLock(earlier), out) == nil
+					})
 			}
 			for turn := range uint64(5) {
 				step(fmt.Sprintf("confirm %d in turn %d", p, turn),
 					func(v *voter) bool { return c.confirm(v, false, p, ballots[p.ballot()].Turn == turn) },
-					func(v *code.Voter, out *protocol.Output) bool { return v.Confirm(realLock(p), turn, out) })
+					func(v *signer.Voter, out *protocol.Output) bool { return v.Confirm(realLock(p), turn, out) == nil })
 			}
 			step(fmt.Sprintf("adopt %d", p),
 				func(v *voter) bool { v.adopt(p); return true },
-				func(v *code.Voter, out *protocol.Output) bool { v.Adopt(realLock(p), out); return true })
+				func(v *signer.Voter, out *protocol.Output) bool { v.Adopt(realLock(p), out); return true })
 		}
 	}
 	// Each promise with no lock, and each lock with each promise that is not before it.

@@ -20,6 +20,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -42,16 +43,7 @@ func (w *world) honest() []*node {
 // checkRestarts starts each party from a copy of its disk.
 func (w *world) checkRestarts() error {
 	for _, n := range w.honest() {
-		copied := n.disk.Clone()
-		store, err := disk.OpenStore(copied)
-		switch {
-		case err != nil:
-		case n.agent != nil:
-			_, err = agent.New(agent.Config{Region: n.party.ID, Pool: n.poolFile, Keys: n.keys, Random: w.entropy, Stored: store.All()})
-		default:
-			_, err = coordinator.New(coordinator.Config{ID: n.party.ID, Pool: n.poolFile, Keys: n.keys, Random: w.entropy, Stored: store.All(), History: must(ledger.Open(copied))})
-		}
-		if err != nil {
+		if err := w.startCopy(n); err != nil {
 			return fmt.Errorf("%s: %w", n.party, err)
 		}
 	}
@@ -148,4 +140,25 @@ func (s shown) Record(interval uint64) (*protocol.Record, error) {
 		return record, wire.Decode(stored.Data, record)
 	}
 	return nil, err
+}
+
+// startCopy builds a party's signer and state machine from a copy of its disk, and runs neither.
+func (w *world) startCopy(n *node) error {
+	copied := n.disk.Clone()
+	store, err := disk.OpenStore(copied)
+	if err != nil {
+		return err
+	}
+	if n.party.IsReplica() {
+		s, err := signer.NewReplica(w.signerConfig(n, store))
+		if err == nil {
+			_, err = coordinator.New(coordinator.Config{Signer: s, Stored: store.All(), History: must(ledger.Open(copied))})
+		}
+		return err
+	}
+	s, err := signer.NewAgent(w.signerConfig(n, store))
+	if err == nil {
+		_, err = agent.New(agent.Config{Signer: s, Random: w.entropy, Stored: store.All()})
+	}
+	return err
 }

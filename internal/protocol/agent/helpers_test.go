@@ -12,6 +12,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // Whole pools are played in package sim. These tests hand one agent what no honest
@@ -60,9 +61,12 @@ func readyWithout(t *testing.T, absent ...int) *bench {
 }
 
 func (b *bench) restart() {
-	var err error
+	s, err := signer.NewAgent(signer.Config{ID: 1, Pool: b.p.Pool, Keys: b.keys, Random: rand.Reader, Stored: b.stored})
+	if err != nil {
+		b.Fatal(err)
+	}
 	b.Agent, err = New(Config{
-		Region: 1, Pool: b.p.Pool, Keys: b.keys, Random: rand.Reader, Stored: maps.Clone(b.stored),
+		Signer: s, Random: rand.Reader, Stored: maps.Clone(b.stored),
 		Inputs: func(n uint64) (*grid.Region, uint64) { return b.data, n },
 	})
 	if err != nil {

@@ -195,7 +195,7 @@ func (a *Agent) show(s *protocol.Share) {
 func (a *Agent) onCertificate(from int, c *protocol.Certificate) error {
 	in, h := a.inbox, &c.Header
 	roster, _, err := a.inspect(h)
-	newest, useful := h.Round > in.certified(), !h.Final && a.numbers.mayAct(h)
+	newest, useful := h.Round > in.certified(), !h.Final && a.signer.Fresh(h)
 	if roster == nil || !newest && !useful {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -23,7 +24,6 @@ type interval struct {
 	begun  time.Duration // when the agent took it up, by its running time
 
 	// The agent's present life in this interval: see protocol.Report.
-	life, after  uint64
 	lives        int
 	report       *protocol.Report // the newest
 	abridged     *protocol.Report // the same, as it travels
@@ -112,13 +112,14 @@ func (a *Agent) begin() bool {
 	}
 	a.describe(equivalent)
 	a.warnOfOutlier()
-	it.life, a.bornMs = protocol.RandomNumber(a.cfg.Random), max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
-	it.lives, it.after, it.answered, it.sent, it.offers = it.lives+1, 0, nil, nil, nil
-	if it.number == a.numbers.interval {
-		it.after = a.numbers.acted
-		a.numbers.prepare(0, &a.out)
+	a.bornMs = max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
+	it.lives, it.answered, it.sent, it.offers = it.lives+1, nil, nil, nil
+	report := a.newReport(values)
+	if a.signer.Open(report, &a.out) != nil {
+		a.interval = nil
+		return false
 	}
-	a.sendReport(0, protocol.RandomHash(a.cfg.Random), values, values, nil)
+	a.sendReport(report, values)
 	return true
 }
 
@@ -165,7 +166,7 @@ func (a *Agent) describe(network *admm.Equivalent) {
 
 func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	roster := a.pool.Current()
-	if a.secret() == nil {
+	if a.signer.Ready() == signer.ErrNoKey {
 		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
 	}
 	if territory := pool.TerritoryOf(a.interval.inputs); !territory.Equal(&roster.Member(a.self).Territory) {
@@ -186,22 +187,22 @@ func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
 	return a.optimiser.Open(a.interval.data)
 }
 
-// sendReport signs the values, and sends them. If they are large it sends the abridged ones, which
-// leave out what the replicas hold already.
-func (a *Agent) sendReport(round uint64, answers protocol.Hash, values, abridged *admm.Report, result *protocol.Result) {
+// newReport has all that the signer does not fill in, but for a result.
+func (a *Agent) newReport(values *admm.Report) *protocol.Report {
+	return &protocol.Report{BornMs: a.bornMs, Equivalent: a.topology.Equivalent.Digest(), Skeleton: a.survey.skeleton.Digest(), Values: *values}
+}
+
+// sendReport sends a signed report. If that is large it sends the abridged values, which leave out
+// what the replicas hold already.
+func (a *Agent) sendReport(report *protocol.Report, abridged *admm.Report) {
 	it := a.interval
-	it.report = &protocol.Report{
-		Roster: a.pool.Current().Hash, Interval: it.number, Region: a.self.ID, Life: it.life, BornMs: a.bornMs, After: it.after,
-		Round: round, Answers: answers, Equivalent: a.topology.Equivalent.Digest(), Skeleton: a.survey.skeleton.Digest(),
-		Values: *values, Result: result,
-	}
-	it.report.Sign(a.secret())
+	it.report = report
 	it.reportDigest, it.reportBytes = it.report.Digest(), protocol.Size(it.report)
 	if it.abridged = it.report; a.reportIsLarge() {
 		it.abridged = it.report.WithValues(abridged)
 	}
 	it.reportedAt = a.clock.Running
-	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, round, a.survey.skeleton})
+	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, report.Round, a.survey.skeleton})
 	for _, replica := range a.pool.Current().Replicas {
 		if a.reportIsLarge() {
 			a.sendStanding(replica.Party.ID)
@@ -237,7 +238,7 @@ func (a *Agent) answerable() (c *protocol.Certificate, d *delivery, base uint64)
 		if it == nil || next == nil || c != nil && next.Header.Round <= c.Header.Round {
 			continue
 		}
-		if h := &next.Header; !a.numbers.mayAct(h) || !a.follows(h) {
+		if h := &next.Header; !a.signer.Fresh(h) || a.signer.Follows(h) != nil {
 			continue
 		}
 		held := a.inbox.find(next.Header.Digest())
@@ -253,15 +254,17 @@ func (a *Agent) answerable() (c *protocol.Certificate, d *delivery, base uint64)
 	return c, d, base
 }
 
-// act is the only place where an update reaches the optimiser: once it is
-// certified, and only if its round is later than any acted on before.
+// act is the only place where an update reaches the optimiser, and the signer must allow it: the
+// update must be certified, and its round later than any acted on before.
 func (a *Agent) act() {
 	c, d, base := a.answerable()
 	if c == nil {
 		return
 	}
 	it, h := a.interval, &c.Header
-	a.numbers.act(h.Round, &a.out)
+	if err := a.signer.Act(c, d.update, &a.out); err != nil {
+		return
+	}
 	a.optimiser.Survey(a.survey.use(d.skeleton))
 	values, err := a.optimiser.Step(h.Round, base, &d.update.Slice)
 	if err != nil {
@@ -276,5 +279,9 @@ func (a *Agent) act() {
 		a.withdrawCopies()
 	}
 	a.event(protocol.Event{Kind: protocol.Acted, Round: h.Round, Digest: d.digest})
-	a.sendReport(h.Round, d.digest, values, values.Abridged(a.optimiser.Reported(base), base), a.offer(h))
+	report := a.newReport(values)
+	report.Result = a.offer(h)
+	if err := a.signer.Answer(report); err == nil {
+		a.sendReport(report, values.Abridged(a.optimiser.Reported(base), base))
+	}
 }

@@ -27,11 +27,8 @@ func (a *Agent) inForce() *protocol.Head {
 
 // nextInterval turns to the oldest interval that is not settled.
 func (a *Agent) nextInterval() {
-	a.inbox = &inbox{number: a.latest().Last() + 1}
-	a.numbers.advance(a.inbox.number)
-	if a.voter.Advance(a.inbox.number); a.voter.Interval() == a.inbox.number {
-		a.inbox.lock = a.voter.Lock()
-	}
+	a.signer.Advance(a.latest())
+	a.inbox = &inbox{number: a.latest().Last() + 1, lock: a.signer.Lock()}
 }
 
 // onNotice puts a dispatch in force, or records that the old one stays.
@@ -100,7 +97,7 @@ func (a *Agent) whyLeftOut(number uint64) string {
 	switch {
 	case age < 0:
 		return fmt.Sprintf("this machine's clock is behind: by it the interval opens only in %v", -age)
-	case !a.rejoined() || number != a.inbox.number:
+	case !a.signer.Rejoined() || number != a.inbox.number:
 		return "the agent was not running, or could not reach the replicas"
 	case age >= settings.Deadline():
 		return fmt.Sprintf("this machine's clock is ahead, or the agent was cut off: by that clock the interval opened %v ago", age)
@@ -159,12 +156,12 @@ func (a *Agent) checkSuccession(o *protocol.Outcome) error {
 // onAmendments adopts a newer roster. No dispatch mixes versions, so an open
 // interval starts over under the new one.
 func (a *Agent) onAmendments(m *protocol.Amendments) error {
-	p, err := a.pool.Amend(m.List...)
-	if err != nil || p.Current() == a.pool.Current() {
+	err := a.signer.Amend(m.List, &a.out)
+	p := a.signer.Pool()
+	if err != nil || p == a.pool {
 		return err
 	}
 	a.pool = p
-	a.out.PutPool(p)
 	for i := range a.replicas {
 		if r := &a.replicas[i]; r.proof != nil && !r.proof.Bars(p, p.Current()) {
 			r.proof = nil

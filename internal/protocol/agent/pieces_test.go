@@ -39,7 +39,7 @@ func TestAPieceIsWrittenOnceAndNeverAlone(t *testing.T) {
 		t.Error("the piece caused a write of its own")
 	}
 	for i, want := range []int{2, 1} {
-		out := protocol.Output{Store: map[string][]byte{numbersKey: {}}}
+		out := protocol.Output{Store: map[string][]byte{"rounds": {}}}
 		if in.storePieces(&out); len(out.Store) != want {
 			t.Errorf("write %d has %d keys, want %d", i, len(out.Store), want)
 		}
@@ -53,7 +53,7 @@ func TestLaterTriesDoNotDisplaceTheLockedPiece(t *testing.T) {
 		piece := new(protocol.Piece)
 		piece.Final.Header.Update = protocol.Hash{try}
 		in.pieces = append(in.pieces, piece)
-		in.storePieces(&protocol.Output{Store: map[string][]byte{numbersKey: {}}})
+		in.storePieces(&protocol.Output{Store: map[string][]byte{"rounds": {}}})
 	}
 	if in.stored != [2]*protocol.Piece{in.pieces[4], in.pieces[1]} {
 		t.Error("the disk does not hold the newest piece and the locked one")

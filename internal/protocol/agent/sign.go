@@ -28,37 +28,28 @@ func (a *Agent) attest() {
 	}
 }
 
-// follows reports whether a header builds on the history and the roster that the
-// agent holds.
-func (a *Agent) follows(h *protocol.Header) bool {
-	_, inForce := a.latest().InForce()
-	return h.Previous == inForce && h.Roster == a.pool.Current().Hash
-}
-
-// heeds reports whether a header is by the leader of the present turn, whom the
-// agent has not caught lying, and the agent is fit to answer it.
+// heeds reports whether the signer heeds a header, and the agent has not caught its leader lying.
 func (a *Agent) heeds(h *protocol.Header) bool {
-	return a.rejoined() && h.Turn == a.turns.Turn() && h.InTurn(a.pool.Current()) && a.follows(h) &&
-		a.replicas[h.Leader].proof == nil && a.secret() != nil
+	return a.signer.Heeds(h) == nil && a.replicas[h.Leader].proof == nil
 }
 
-// sign holds the rules that give a certificate its meaning. Above all, an agent
-// signs rising round numbers, whoever leads. Two quorums share an honest agent, so
-// no round can have two certificates. A final round must also pass the voter, and
-// a new dispatch the agent's own check.
+// sign adds the agent's signature to a share, if the signer gives one. It does not ask for a round
+// whose number is far ahead, or a leader could use up the numbers of its turn at once.
 func (a *Agent) sign(d *delivery, share *protocol.Share) {
 	h := &d.header
-	if !a.numbers.maySign(h) || h.Round > protocol.RoundCeiling(h.Turn, a.inbox.certified()) {
+	if h.Round > protocol.RoundCeiling(h.Turn, a.inbox.certified()) {
 		return
 	}
-	switch {
-	case d.final != nil && !(share.Sealed && a.voter.Sign(h, nil, &a.out)):
-		return
-	case d.proposal != nil && !(a.mayPropose(d.proposal) && a.voter.Sign(h, d.proposal.Earlier, &a.out)):
-		return
+	var earlier *protocol.Lock
+	if d.proposal != nil {
+		if !a.mayPropose(d.proposal) {
+			return
+		}
+		earlier = d.proposal.Earlier
 	}
-	a.numbers.sign(h.Round, &a.out)
-	share.Signed, share.Share = true, a.secret().Round.Sign(d.digest[:])
+	if signature, err := a.signer.Sign(h, earlier, &a.out); err == nil {
+		share.Signed, share.Share = true, signature
+	}
 }
 
 // mayPropose checks what an agent can of a proposal. An outcome that comes with a
@@ -71,17 +62,18 @@ func (a *Agent) mayPropose(p *protocol.Proposal) bool {
 	return o.Follows(a.pool, a.latest()) && (p.Earlier != nil || o.Last() <= opened)
 }
 
-// confirm votes for the latest lock, if its leader has asked and the voter's rule
-// allows it.
+// confirm votes for the latest lock, if its leader has asked and the signer allows it.
 func (a *Agent) confirm() {
 	in := a.inbox
 	l := in.lock
-	if l.Ballot() == in.confirmed || l.Ballot() != in.asked || l.Certificate.Header.Roster != a.pool.Current().Hash || a.secret() == nil ||
-		!a.voter.Confirm(l, a.turns.Turn(), &a.out) {
+	if l.Ballot() == in.confirmed || l.Ballot() != in.asked {
 		return
 	}
-	digest := l.Outcome().ConfirmationDigest()
-	in.confirmed, in.vote = l.Ballot(), &protocol.Confirmation{Digest: digest, Share: a.secret().Round.Sign(digest[:])}
+	vote, err := a.signer.Confirm(l, &a.out)
+	if err != nil {
+		return
+	}
+	in.confirmed, in.vote = l.Ballot(), vote
 	a.answer(in.vote)
 	a.event(protocol.Event{Kind: protocol.Confirmed, Interval: in.number, Round: l.Ballot().Round, Digest: l.Digest()})
 }

@@ -10,11 +10,10 @@ import (
 
 // A replica is what the agent holds of one.
 type replica struct {
-	proof    *protocol.Proof    // against it
-	admitted *protocol.Position // where it stood when it repeated the agent's challenge
-	probe    uint64             // its newest
-	told     protocol.Standing  // the last that it was sent
-	posted   protocol.Hash      // the last report that it was sent
+	proof  *protocol.Proof   // against it
+	probe  uint64            // its newest
+	told   protocol.Standing // the last that it was sent
+	posted protocol.Hash     // the last report that it was sent
 
 	// A replica could ask for things until the agent's link was full, and its
 	// region late. So it gets small things only so often, and a report ever
@@ -31,25 +30,10 @@ func (a *Agent) position() protocol.Position {
 	return protocol.Position{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Settled: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
 }
 
-func (a *Agent) rejoined() bool { return a.challenge == 0 }
-
-// rejoin lets the agent take part once it has caught up with a majority of the
-// replicas, each of which made a probe after the agent started. One of them is
-// honest, and so knows of every outcome that was settled by then, or of a lock on
-// it. The agent may have confirmed that lock and forgotten, so it adopts it.
+// rejoin lets the agent take part once the signer finds that it has caught up.
 func (a *Agent) rejoin() {
-	if a.rejoined() {
-		return
-	}
-	count := 0
-	for i := range a.replicas {
-		if p := a.replicas[i].admitted; p != nil && a.position().Covers(*p) {
-			count++
-		}
-	}
-	if count >= a.pool.Current().Majority() {
-		a.challenge = 0
-		a.voter.Adopt(a.inbox.lock, &a.out)
+	rejoined := a.signer.Rejoin(a.inbox.lock, &a.out)
+	if rejoined {
 		a.event(protocol.Event{Kind: protocol.Rejoined, Interval: a.latest().Last()})
 	}
 }
@@ -58,9 +42,8 @@ func (a *Agent) rejoin() {
 // witnesses of a replica's old disk.
 func (a *Agent) onView(id int, v *protocol.View) {
 	r, to, own := &a.replicas[id], pool.Replica(id), a.position()
-	if r.probe = v.Probe; v.Challenge == a.challenge && !a.rejoined() {
-		r.admitted = &v.Position
-	}
+	r.probe = v.Probe
+	a.signer.Heard(id, v.Challenge, v.Position)
 	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, protocol.Heartbeat) {
 		if v.Version < own.Version {
 			a.out.Post(to, &protocol.Amendments{List: a.pool.Since(v.Version)})
@@ -207,7 +190,7 @@ func (a *Agent) greet(id int) {
 func (a *Agent) sendStandings() {
 	wait := protocol.IdleStanding
 	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
-	if a.interval != nil || overdue || a.inbox.lastShown != (protocol.Hash{}) || a.inbox.lock != nil || !a.rejoined() {
+	if a.interval != nil || overdue || a.inbox.lastShown != (protocol.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
 		wait = protocol.NudgeAfter(len(a.pool.Current().Agents))
 	}
 	waiting := a.nudge.Due(a.clock.Running, wait)
@@ -231,9 +214,10 @@ func (a *Agent) sendStanding(id int) {
 
 func (a *Agent) standing(id int) protocol.Standing {
 	s := protocol.Standing{
-		Position: a.position(), Challenge: a.challenge, Echo: a.replicas[id].probe, ClockMs: max(a.clock.Wall.UnixMilli(), 0),
-		Signed: max(a.numbers.signed, a.numbers.acted), Acted: a.numbers.acted, Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
+		Position: a.position(), Challenge: a.signer.Challenge(), Echo: a.replicas[id].probe, ClockMs: max(a.clock.Wall.UnixMilli(), 0),
+		Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
 	}
+	s.Signed, s.Acted = a.signer.Used()
 	if it := a.interval; it != nil {
 		s.Interval, s.AgeMs = it.number, a.clock.Since(it.begun).Milliseconds()
 		s.Report, s.ReportBytes = it.reportDigest, it.reportBytes

@@ -47,7 +47,7 @@ func (b *barrier) step(probeAgents func()) {
 	if b.prober.AskAgents(b.now(), slices.ContainsFunc(b.peers, func(p *peer) bool { return !b.hears(p) })) {
 		probeAgents()
 	}
-	if b.start == nil {
+	if !b.signer.Rejoined() {
 		b.rejoin()
 	}
 	settled := b.chain.Latest().Last()
@@ -67,13 +67,14 @@ func (b *barrier) rejoin() {
 	if !founded || b.prober.Passed() == 0 || b.chain.Ahead() != nil {
 		return
 	}
+	rejoined := b.signer.Rejoin(b.it.lock, &b.out.Output)
+	if !rejoined {
+		return
+	}
+	b.rejoinedAt = b.now()
 	if !b.founded {
 		b.founded = true
 		b.out.Put(foundedKey, pool.Fields(func(c *wire.Coder) { c.Bool(&b.founded) }))
-	}
-	b.start = &start{at: b.now(), turn: b.turns.Turn(), interval: max(b.it.number, b.voter.Interval())}
-	if lock := b.it.lock; lock != nil { // it may have confirmed that, and forgotten
-		b.voter.Adopt(lock, &b.out.Output)
 	}
 	b.event(protocol.Event{Kind: protocol.Rejoined, Interval: b.chain.Latest().Last()})
 }

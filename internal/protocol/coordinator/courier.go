@@ -75,7 +75,7 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 	l.connected, l.standing = true, *m
 	c.agentClocks[region] = agentClock{time.UnixMilli(m.ClockMs), c.now()}
 	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
-	c.past.Saw(pool.Agent(region), m.Position)
+	c.signer.Heard(pool.Agent(region), m.Echo, m.Position)
 	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval != c.it.number {
 		c.it.register.Clock(position, c.it.number, time.UnixMilli(m.ClockMs), c.now())

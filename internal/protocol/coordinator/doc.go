@@ -7,7 +7,7 @@
 // What a replica knows is kept by parts that each own their state, and are tested
 // alone:
 //
-//	vote        its promises about the outcome, on which safety rests
+//	signer      its keys, and every rule for using them, on which safety rests
 //	turn        who leads, and when a leader has had long enough
 //	probe       whether it is up to date, after a start and before a read
 //	rounds      the headers, shares and reports of the open interval

@@ -25,7 +25,7 @@ func (g *gossip) onStatus(p *peer, m *protocol.Status) error {
 	p.status, p.heardAt, p.down = *m, g.now(), false
 	g.timeRoundTrip(p)
 	p.clockAheadMs = m.ClockMs - g.clock.Wall.UnixMilli()
-	g.past.Saw(p.party, m.Position)
+	g.signer.Heard(p.party, m.Echo, m.Position)
 	g.prober.Heard(p.party, m.Echo, m.Position)
 	if before.Position == m.Position && before.Certified == m.Certified && p.help.Due(g.now(), protocol.Retry) {
 		g.help(p)

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // Whole pools are played in package sim. These tests hand one witness what no honest
@@ -68,9 +69,13 @@ func readyWithout(t *testing.T, absent ...int) *bench {
 	return b
 }
 
+func newSigner(p *pooltest.Pool, id int, stored map[string][]byte) *signer.Replica {
+	return must(signer.NewReplica(signer.Config{ID: id, Pool: p.Pool, Keys: pool.Keyring{p.Secret(pool.Replica(id))}, Random: rand.Reader, Stored: stored}))
+}
+
 func (b *bench) restart() {
 	var err error
-	b.Replica, err = New(Config{ID: 3, Pool: b.p.Pool, Keys: pool.Keyring{b.p.Secret(self3)}, Random: rand.Reader, Stored: maps.Clone(b.stored), History: b.ledger, Solve: (*admm.Solver).Solve})
+	b.Replica, err = New(Config{Signer: newSigner(b.p, 3, b.stored), Stored: maps.Clone(b.stored), History: b.ledger, Solve: (*admm.Solver).Solve})
 	if err != nil {
 		b.Fatal(err)
 	}

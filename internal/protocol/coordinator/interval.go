@@ -36,7 +36,6 @@ type lasting struct {
 	watch   *turn.Watch
 
 	certificate *protocol.Certificate // the newest, under any roster
-	signed      uint64                // the highest round that this replica has led
 	lock        *protocol.Lock        // the latest that it knows of, whether it has confirmed it or not
 	lockedAt    time.Duration
 	trace       []Progress

@@ -124,23 +124,15 @@ func (l *leader) header() (protocol.Header, bool) {
 	return h, h.Round != 0
 }
 
-// issue sends a round that the leader has signed. A final round is also the
-// leader's own vote, so it is dropped unless the voter's rule allows that.
+// issue has a round or a proposal signed, and sends it. It returns nil if the signer refuses.
 func (l *leader) issue(h *protocol.Header, body *protocol.Round, proposal *protocol.Proposal, briefs []*secure.Brief) *rounds.Round {
 	it := l.it
-	var earlier *protocol.Lock
-	if proposal != nil {
-		earlier = proposal.Earlier
-	}
-	if h.Final && !l.voter.Sign(h, earlier, &l.out.Output) {
+	if err := l.signer.Sign(h, earlierOf(proposal), l.shelf, &l.out.Output); err != nil {
 		return nil
 	}
 	rd := it.book.Add(h, l.now())
 	rd.Body, rd.Proposal, rd.Briefs, rd.Checked = body, proposal, briefs, true
-	it.signed, l.round, l.issued = h.Round, rd, l.issued+1
-	if h.Final && !h.Refuses {
-		l.shelf.Store(h.Update, &l.out.Output)
-	}
+	l.round, l.issued = rd, l.issued+1
 	l.toPeers(rd.Content())
 	l.repeat.Set(l.now() + protocol.Retry)
 	for position := range it.roster.Agents {
@@ -149,4 +141,12 @@ func (l *leader) issue(h *protocol.Header, body *protocol.Round, proposal *proto
 		}
 	}
 	return rd
+}
+
+// earlierOf is the lock that a proposal puts forward again. It is nil if there is none, or no proposal.
+func earlierOf(p *protocol.Proposal) *protocol.Lock {
+	if p == nil {
+		return nil
+	}
+	return p.Earlier
 }

@@ -213,7 +213,7 @@ func (l *leader) whileLeading(job func(*admm.Solver) (done func())) {
 
 func (l *leader) issueUpdate(inputs protocol.Inputs, update *admm.Update, p rounds.Problem) {
 	body := &protocol.Round{Inputs: inputs, Update: update, Skeleton: l.skeletonOf(p)}
-	if !l.sign(body) {
+	if !l.commit(body) {
 		return
 	}
 	basedOn := map[int]uint64{}
@@ -227,17 +227,19 @@ func (l *leader) issueUpdate(inputs protocol.Inputs, update *admm.Update, p roun
 	l.issue(&body.Header, body, nil, nil)
 }
 
-// sign gives a round the next header, and reports whether there was one.
-func (l *leader) sign(body *protocol.Round) bool {
+// commit gives a round the next header, unsigned, and reports whether there was one.
+func (l *leader) commit(body *protocol.Round) bool {
 	h, ok := l.header()
+	if !ok {
+		return false
+	}
 	if parent := l.it.book.Certified(); parent != nil {
 		h.Parent, body.Parent = parent.Digest, parent.Certificate
 	}
-	if h.Nonces = body.Header.Nonces; ok {
-		body.Header = h
-		body.Sign(l.secret)
-	}
-	return ok
+	h.Nonces = body.Header.Nonces
+	body.Header = h
+	body.Commit()
+	return true
 }
 
 // recoverByMajority carries on from the update that most agents were sent in the

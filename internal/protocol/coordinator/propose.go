@@ -104,7 +104,7 @@ func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p round
 		l.event(protocol.Event{Kind: protocol.Trouble, Detail: "the dispatch failed its check: " + err.Error()})
 		return
 	}
-	if !l.sign(body) {
+	if !l.commit(body) {
 		return
 	}
 	l.shelve(body, p)
@@ -160,7 +160,7 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 // dispatch. Without a quorum of agents that dispatch cannot be settled, whereas the
 // replicas can refuse by themselves, unless one of them is locked on it.
 func (l *leader) abandons(lock *protocol.Lock) bool {
-	return lock.Head != nil && l.voter.Lock() == nil && l.it.overdue(l.clock.Wall) != 0 && !l.it.register.HearsQuorum(l.now())
+	return lock.Head != nil && l.signer.Lock() == nil && l.it.overdue(l.clock.Wall) != 0 && !l.it.register.HearsQuorum(l.now())
 }
 
 // carry sees the outcome of the latest lock through. Some voter may have settled it,
@@ -184,9 +184,9 @@ func (l *leader) carry(lock *protocol.Lock, pending bool) {
 }
 
 func (l *leader) propose(p *protocol.Proposal) {
-	var ok bool
-	if p.Header, ok = l.header(); ok {
-		p.Sign(l.secret)
+	if h, ok := l.header(); ok {
+		p.Header = h
+		p.Commit()
 		l.issue(&p.Header, nil, p, nil)
 	}
 }
@@ -228,7 +228,7 @@ func (l *leader) refuseForTime() {
 			away = append(away, agent.Party.ID)
 		}
 	}
-	if len(away) > 0 && l.clock.Since(l.start.at) < l.it.timing.GoneWait() {
+	if len(away) > 0 && l.clock.Since(l.rejoinedAt) < l.it.timing.GoneWait() {
 		return // they may only have been slower than the rest to find this replica again
 	}
 	switch {

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"tieline.dev/tieline/internal/node/ledger"
@@ -13,16 +12,12 @@ import (
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/probe"
-	"tieline.dev/tieline/internal/protocol/turn"
-	"tieline.dev/tieline/internal/protocol/vote"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // Config is what a replica starts from.
 type Config struct {
-	ID      int
-	Pool    *pool.Pool
-	Keys    pool.Keyring
-	Random  io.Reader
+	Signer  *signer.Replica   // newly made, from the same Stored
 	Stored  map[string][]byte // all that earlier outputs stored, as far as the disk knows
 	History history.Ledger
 	// Solve computes the updates that the replica issues while it leads. A node gives it (*admm.Solver).Solve.
@@ -41,8 +36,7 @@ type Output struct {
 
 // A Replica connects the roles. It is not safe for concurrent use.
 type Replica struct {
-	s    *state
-	keys pool.Keyring
+	s *state
 
 	intake    *intake
 	settler   *settler
@@ -66,24 +60,16 @@ type Replica struct {
 // New starts a replica. It is held back until a probe has shown it what its disk
 // may have forgotten.
 func New(cfg Config) (*Replica, error) {
-	p, err := protocol.StoredPool(cfg.Pool, cfg.Stored)
-	if err != nil {
-		return nil, err
-	}
-	roster, self := p.Current(), pool.Replica(cfg.ID)
-	if roster.Member(self) == nil {
-		return nil, fmt.Errorf("the pool has no %s", self)
-	}
+	p, self := cfg.Signer.Pool(), cfg.Signer.Party()
+	roster := p.Current()
 	s := &state{
-		self: self, pool: p, secret: cfg.Keys.For(roster, self), random: cfg.Random, ledger: cfg.History,
-		chain: new(history.Chain), prober: probe.New(protocol.RandomNumber(cfg.Random)), past: probe.NewPast(),
+		self: self, pool: p, signer: cfg.Signer, turns: cfg.Signer.Turns(), ledger: cfg.History,
+		chain: new(history.Chain), prober: probe.New(cfg.Signer.FirstProbe()),
 		agentClocks: agentClocks{}, peers: newPeers(roster, self), solver: admm.NewSolver(roster.Settings.Market.Penalties), clear: cfg.Solve,
 	}
-	var errs [4]error
+	var errs [2]error
 	s.shelf, errs[0] = history.LoadShelf(cfg.Stored)
-	s.turns, errs[1] = turn.Load(cfg.Stored)
-	s.voter, errs[2] = vote.Load(cfg.Stored)
-	errs[3] = protocol.Load(cfg.Stored, findingKey, &s.finding)
+	errs[1] = protocol.Load(cfg.Stored, findingKey, &s.finding)
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
@@ -91,7 +77,7 @@ func New(cfg Config) (*Replica, error) {
 	s.docket, unreadable = evidence.Load(cfg.Stored, p)
 	spoiled := s.shelf.Vet(p)
 	s.loadChain()
-	r := &Replica{s: s, keys: cfg.Keys, intake: newIntake(s), rotation: &rotation{state: s}, rebuilder: &rebuilder{state: s}, barrier: newBarrier(s, cfg.Stored)}
+	r := &Replica{s: s, intake: newIntake(s), rotation: &rotation{state: s}, rebuilder: &rebuilder{state: s}, barrier: newBarrier(s, cfg.Stored)}
 	r.settler, r.courier, r.exhibitor, r.gossip = newSettler(s), newCourier(s, r.intake.topologies), newExhibitor(s), &gossip{state: s}
 	r.enterInterval()
 	r.enterTurn()
@@ -247,12 +233,10 @@ func (r *Replica) advance() {
 
 func (r *Replica) enterInterval() {
 	s := r.s
-	l := &lasting{number: s.chain.Latest().Last() + 1}
+	s.signer.Advance(s.chain.Latest())
+	l := &lasting{number: s.chain.Latest().Last() + 1, lock: s.signer.Lock()}
 	if s.it != nil && l.number == s.it.number+1 {
 		l.opening.at = r.openNext
-	}
-	if s.voter.Advance(l.number); s.voter.Interval() == l.number {
-		l.lock = s.voter.Lock()
 	}
 	r.openNext, s.jobs = time.Time{}, 0
 	r.startRounds(l)
@@ -279,8 +263,9 @@ func (r *Replica) enterTurn() {
 // as it stands. The others learn of the amendment when they next show their version.
 func (r *Replica) Amend(now time.Time, amendments ...*pool.Amendment) error {
 	s := r.setTime(now)
-	p, err := s.pool.Amend(amendments...)
-	if err != nil || p.Current() == s.roster() {
+	err := s.signer.Amend(amendments, &s.out.Output)
+	p := s.signer.Pool()
+	if err != nil || p == s.pool {
 		return err
 	}
 	// Send it first: once a party's own key has changed, the links that it
@@ -291,8 +276,7 @@ func (r *Replica) Amend(now time.Time, amendments ...*pool.Amendment) error {
 			s.out.Post(m.Party, news)
 		}
 	}
-	s.pool, s.secret = p, r.keys.For(p.Current(), s.self)
-	s.out.PutPool(p)
+	s.pool = p
 	s.docket.Review(p.Current())
 	r.startRounds(s.it.lasting)
 	s.event(protocol.Event{Kind: protocol.Amended, Digest: s.roster().Hash, Detail: fmt.Sprint("version ", s.roster().Version)})

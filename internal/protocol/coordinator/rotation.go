@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -132,12 +133,12 @@ func (r *rotation) objection() error {
 // It is ready when it has seen the agents in turn 0: see takeSeat. So its chance begins
 // only when the agents have come, or when an interval will soon have to be refused without them.
 func (r *rotation) startPool() error {
-	seen := r.past.NeverLedAgents(r.roster(), 1)
+	seen := r.signer.SeenBefore(signer.WithAgents, 1)
 	if !seen && r.it.opening.age(r.clock.Wall) < r.it.timing.Hurry {
 		r.unneededAt = r.now()
 	}
 	ready := r.turns.IsDone(1) || r.self.ID == 1 && seen
-	if ready || r.clock.Since(max(r.start.at, r.unneededAt)) > r.it.timing.Silence {
+	if ready || r.clock.Since(max(r.rejoinedAt, r.unneededAt)) > r.it.timing.Silence {
 		return errNewPool
 	}
 	return nil
@@ -160,6 +161,5 @@ func (r *rotation) done(reason error) {
 }
 
 func (r *rotation) sign(turn uint64) {
-	done := protocol.NewDone(r.roster(), turn, r.self.ID, r.secret)
-	_ = r.turns.Add(r.pool, r.chain.Latest().Version(r.pool), []protocol.Done{done}, &r.out.Output) // its own signature is good
+	_ = r.signer.Done(turn, &r.out.Output) // a replica that is active may always sign that
 }

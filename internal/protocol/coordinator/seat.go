@@ -1,14 +1,12 @@
 package coordinator
 
 import (
-	"errors"
-
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
-// This file keeps an honest leader from signing two headers for one round, which would
-// be proof that it had lied. It writes no round number down, and cannot tell whether
-// its disk is old. model/headers searches these rules.
+// This file finds a leader that the voters follow, and a round number that they will sign. It costs
+// only time if it goes wrong: signer/headers.go keeps the leader from signing a number twice.
 
 // A seat says who has agreed to follow the leader in its turn.
 type seat int
@@ -19,15 +17,12 @@ const (
 	byAgents        // a quorum of them, and a majority of the replicas
 )
 
-var errMayHaveLed = errors.New("it has restarted, and cannot show that it had not led this turn before")
-
 // takeSeat sees whether the leader may start. Enough voters must have said that they
 // are in its turn, and shown it their locks. They confirm nothing more from earlier
 // turns, so the leader knows of any outcome that may be settled.
 //
-// It must also have seen the same kind of set in an earlier turn since it started. Those
-// two sets share a sound voter, so the same kind of set never seats it twice in one turn.
-// If the agents were in its turn before it first saw them, it gives the turn up.
+// The signer will sign only if it has also seen the same kind of set in an earlier turn. So if the
+// agents were in this turn before the leader first saw them, it gives the turn up.
 func (l *leader) takeSeat() error {
 	if l.seat == byAgents {
 		return nil
@@ -54,24 +49,14 @@ func (l *leader) takeSeat() error {
 	refusing := l.it.overdue(l.clock.Wall) != 0 || l.it.lock != nil && l.it.lock.Head == nil
 	withAgents := protocol.Enough(roster, agents >= roster.Quorum(), replicas, false)
 	switch {
-	case withAgents && l.past.NeverLedAgents(roster, own.Turn):
+	case withAgents && l.signer.SeenBefore(signer.WithAgents, own.Turn):
 		l.seat = byAgents
-	case protocol.Enough(roster, false, replicas, refusing) && l.past.NeverLedReplicas(roster, own.Turn):
+	case protocol.Enough(roster, false, replicas, refusing) && l.signer.SeenBefore(signer.ReplicasAlone, own.Turn):
 		l.seat = byReplicas
 	case withAgents:
-		return errMayHaveLed
+		return signer.ErrNoSighting
 	}
 	return nil
-}
-
-// mayHaveLed reports whether the replica may have signed headers for this interval, in
-// an earlier turn, before it started. Its own disk and its probe must rule that out,
-// and so must the agents. Replica k's first turn is turn k.
-func (l *leader) mayHaveLed() bool {
-	it, firstTurn := l.it, uint64(l.self.ID)
-	inForce, _ := l.chain.Latest().InForce()
-	return it.number <= l.start.interval && l.start.turn >= firstTurn ||
-		!l.past.SavedSinceStart(it.roster, inForce) && !l.past.NeverLedAgents(it.roster, firstTurn)
 }
 
 // nextNumber picks the number of the next round. It is past all that the leader
@@ -79,18 +64,15 @@ func (l *leader) mayHaveLed() bool {
 // has no number left.
 func (l *leader) nextNumber() uint64 {
 	it, turn := l.it, l.turns.Turn()
-	used := max(it.certified(), it.signed)
 	if l.seat == byReplicas {
 		// Without the agents it cannot tell what it has signed with them. So it keeps
 		// to the numbers that this turn sets aside, which it never signs with them.
-		if next := max(used, protocol.LastRound(turn-1)) + 1; protocol.SetAside(next) {
+		if next := max(it.certified(), l.signer.Used(signer.ReplicasAlone)) + 1; protocol.SetAside(next) {
 			return next
 		}
 		return 0
 	}
-	if l.mayHaveLed() { // those numbers were all in earlier turns
-		used = max(used, protocol.LastRound(turn-1))
-	}
+	used := max(it.certified(), l.signer.Used(signer.WithAgents))
 	ceiling, skip := protocol.RoundCeiling(turn, it.certified()), used
 	unsure := l.round == nil || l.round.Certificate == nil // of what the agents have signed
 	if unsure {

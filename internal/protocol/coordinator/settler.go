@@ -73,7 +73,7 @@ func (s *settler) step() {
 	s.askForSought()
 }
 
-// confirm signs a receipt for the latest lock, if the voter's rule allows it. For a
+// confirm signs a receipt for the latest lock, if the signer allows it. For a
 // dispatch it first waits for a quorum of agents, and for the content to be at hand.
 // So a receipt says that the replica holds the whole of a dispatch that is settled
 // but for the other receipts.
@@ -98,13 +98,14 @@ func (s *settler) confirm() {
 	// A quorum's confirmation shows that the leader has asked for it.
 	leader := s.peers.find(s.leader())
 	asked := o.Confirmed != nil || !o.Saved() && (leader == nil || leader.status.Position == s.position())
-	if !held || !asked || !s.voter.Confirm(lock, s.turns.Turn(), &s.out.Output) {
+	if !held || !asked {
 		return
 	}
-	if o.Saved() {
-		s.shelf.Store(lock.Digest(), &s.out.Output)
+	receipt, err := s.signer.Confirm(lock, s.shelf, &s.out.Output)
+	if err != nil {
+		return
 	}
-	o.AddReceipt(protocol.NewReceipt(o, s.self.ID, s.secret))
+	o.AddReceipt(receipt)
 	s.votes[s.self.ID] = o
 	s.toPeers(o)
 	s.repeat.Set(s.now() + protocol.Retry)

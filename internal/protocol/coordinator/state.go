@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"io"
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
@@ -11,8 +10,8 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/probe"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/turn"
-	"tieline.dev/tieline/internal/protocol/vote"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -20,8 +19,7 @@ import (
 type state struct {
 	self   pool.Party
 	pool   *pool.Pool
-	secret *pool.Secret // nil if the roster lists none of its keys
-	random io.Reader
+	signer *signer.Replica
 	ledger history.Ledger
 	clock  timer.Clock
 	out    Output
@@ -31,15 +29,13 @@ type state struct {
 	shelf   *history.Shelf
 	docket  *evidence.Docket
 	turns   *turn.Tracker
-	voter   *vote.Voter
 	finding finding
 
-	headers protocol.Archive
-	prober  *probe.Prober
-	past    *probe.Past
-	start   *start // nil while the replica is held back
-	peers   peers
-	it      *interval // the oldest that is not settled
+	headers    protocol.Archive
+	prober     *probe.Prober
+	rejoinedAt time.Duration
+	peers      peers
+	it         *interval // the oldest that is not settled
 
 	agentClocks agentClocks
 
@@ -52,20 +48,12 @@ type state struct {
 	jobs      int           // how many have had it since the last certified round, or the turn's start
 }
 
-// start is what a replica found when it had caught up after its start. If it has
-// kept its disk, this bounds what it may have signed before. Otherwise see probe.Past.
-type start struct {
-	at       time.Duration
-	turn     uint64 // it has led no later turn
-	interval uint64 // and has signed no header for a later interval
-}
-
 func (s *state) roster() *pool.Roster { return s.pool.Current() }
 
 func (s *state) now() time.Duration { return s.clock.Running }
 
 // active reports whether the replica may vote, sign and answer agents.
-func (s *state) active() bool { return s.start != nil && s.secret != nil && !s.docket.Bars(s.self) }
+func (s *state) active() bool { return s.signer.Ready() == nil && !s.docket.Bars(s.self) }
 
 // leader is the replica whose turn it is.
 func (s *state) leader() pool.Party {
@@ -74,9 +62,7 @@ func (s *state) leader() pool.Party {
 
 // leads reports whether the turn is this replica's, and began after it started. In
 // an earlier life it may have signed anything in any other.
-func (s *state) leads() bool {
-	return s.active() && s.leader() == s.self && s.turns.Turn() > s.start.turn
-}
+func (s *state) leads() bool { return s.active() && s.signer.Leads() }
 
 func (s *state) position() protocol.Position {
 	return protocol.Position{Version: s.roster().Version, Turn: s.turns.Turn(), Settled: s.chain.Latest().Last(), Locked: s.it.lock.Ballot()}

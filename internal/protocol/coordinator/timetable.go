@@ -48,5 +48,5 @@ func (s *state) agentsAllowRefusal(last uint64) bool {
 	if early > liars {
 		return false
 	}
-	return opened > liars || s.clock.Since(s.start.at) >= timing.Silence
+	return opened > liars || s.clock.Since(s.rejoinedAt) >= timing.Silence
 }

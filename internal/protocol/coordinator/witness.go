@@ -109,21 +109,13 @@ func (w *witness) repeatSignature(leader *peer, rd *rounds.Round) {
 	}
 }
 
-// countersign signs a round. For a final round that is a vote, which the voter's
-// rule must allow, and for which a dispatch must be on the disk.
+// countersign signs a round, if the signer allows it.
 func (w *witness) countersign(leader *peer, rd *rounds.Round) {
-	h := &rd.Header
-	var earlier *protocol.Lock
-	if rd.Proposal != nil {
-		earlier = rd.Proposal.Earlier
+	signed, err := w.signer.Countersign(&rd.Header, earlierOf(rd.Proposal), w.shelf, &w.out.Output)
+	if err != nil {
+		return // if a lock stands in the way, gossip shows it to the leader
 	}
-	if h.Final && !w.voter.Sign(h, earlier, &w.out.Output) {
-		return // gossip shows the leader the lock that stands in the way
-	}
-	if h.Final && !h.Refuses {
-		w.shelf.Store(h.Update, &w.out.Output)
-	}
-	w.signed = protocol.Countersign(rd.Digest, w.self.ID, w.secret)
+	w.signed = signed
 	rd.Witnesses[w.self.ID] = w.signed
 	if !w.certifiesFirst(rd) || !w.certify(rd) {
 		w.out.Post(leader.party, w.signed)

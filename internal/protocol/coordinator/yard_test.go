@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -135,7 +134,7 @@ func (l *pipe) open() {
 func (y *yard) start(id int) {
 	h := y.hosts[id]
 	h.Replica = must(New(Config{
-		ID: id, Pool: y.p.Pool, Keys: pool.Keyring{y.p.Secret(pool.Replica(id))}, Random: rand.Reader, Stored: maps.Clone(h.stored), History: h,
+		Signer: newSigner(y.p, id, h.stored), Stored: maps.Clone(h.stored), History: h,
 		Solve: (*admm.Solver).Solve,
 	}))
 }

@@ -42,10 +42,9 @@ type echo struct {
 	position protocol.Position
 }
 
-// New starts the first probe. Its number must be drawn at random, so that no
-// echo from before this start can pass for a fresh one.
-func New(random uint64) *Prober {
-	first := random>>2 + 1 // which leaves room to count up
+// New starts the first probe. Its number must be drawn at random, so that no echo from before
+// this start can pass for a fresh one: see signer.Replica.FirstProbe.
+func New(first uint64) *Prober {
 	return &Prober{first: first, newest: first, echoes: map[pool.Party]echo{}}
 }
 

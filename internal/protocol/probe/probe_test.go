@@ -47,7 +47,7 @@ func TestAnEchoCountsOnlyOnceTheReplicaHasCaughtUpWithIt(t *testing.T) {
 	locked := here
 	locked.Locked.Round = 9
 	for _, at := range []protocol.Position{ahead, locked} {
-		p := New(0)
+		p := New(1)
 		if hear(p, p.Newest(), at, peers...); passes(p, here) || !passes(p, at) {
 			t.Errorf("with peers at %+v", at)
 		}
@@ -59,7 +59,7 @@ func TestAMajorityNeedsAQuorumOfAgentsAndTheReverse(t *testing.T) {
 		replicas, agents int
 		want             bool
 	}{{1, 0, false}, {1, 2, false}, {0, 3, false}, {1, 3, true}} {
-		p := New(0)
+		p := New(1)
 		p.AskAgents(0, true)
 		hear(p, p.Newest(), here, peers[:c.replicas]...)
 		if hear(p, p.Newest(), here, quorum[:c.agents]...); passes(p, here) != c.want {
@@ -69,7 +69,7 @@ func TestAMajorityNeedsAQuorumOfAgentsAndTheReverse(t *testing.T) {
 }
 
 func TestAQuorumOfAgentsAdmitsAnAgentButAnswersNoRead(t *testing.T) {
-	p := New(0)
+	p := New(1)
 	p.AskAgents(0, true)
 	if hear(p, p.Newest(), here, quorum[:2]...); passes(p, here) || p.Admits(p.Newest()) {
 		t.Fatal("less than a quorum was enough")
@@ -83,7 +83,7 @@ func TestAQuorumOfAgentsAdmitsAnAgentButAnswersNoRead(t *testing.T) {
 }
 
 func TestALiarThatClaimsToBeAheadOnlyCostsAMoment(t *testing.T) {
-	p := New(0)
+	p := New(1)
 	hear(p, p.Newest(), here, peers[0])
 	hear(p, p.Newest(), ahead, peers[1], pool.Agent(4))
 	if passes(p, here) || p.AskAgents(0, false) || !p.AskAgents(protocol.InFlight, false) || !p.Awaits(quorum[0]) {
@@ -95,7 +95,7 @@ func TestALiarThatClaimsToBeAheadOnlyCostsAMoment(t *testing.T) {
 }
 
 func TestAFloodOfReadsDoesNotFloodTheAgents(t *testing.T) {
-	p, asked := New(0), 0
+	p, asked := New(1), 0
 	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
 		if p.Start(); p.AskAgents(now, true) {
 			asked++
@@ -107,7 +107,7 @@ func TestAFloodOfReadsDoesNotFloodTheAgents(t *testing.T) {
 }
 
 func TestAnEchoOnItsWayAnswersNoLaterRead(t *testing.T) {
-	p := New(0)
+	p := New(1)
 	first := p.Newest()
 	p.Start()
 	if hear(p, first, here, peers...); passes(p, here) || p.Passed() != first {

@@ -1,3 +1,4 @@
+// Package vote counts the agents' shares. The rules for giving a share are in package signer.
 package vote
 
 import (

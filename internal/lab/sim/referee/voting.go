@@ -48,7 +48,7 @@ func showsEnough(r *pool.Roster, o *protocol.Outcome) bool {
 		!o.Saved() && len(o.Receipts) == len(r.Replicas)
 }
 
-// voting checks that each honest voter keeps the two rules of package vote, and
+// voting checks that each honest voter keeps the two rules of signer.Voter, and
 // that an agent signs rising round numbers. It takes several faults at once to
 // turn a broken rule into two outcomes, so this finds a mistake much sooner.
 type voting struct{ voters map[pool.Party]*voter }

@@ -1,4 +1,4 @@
-package vote
+package signer
 
 import (
 	"testing"
@@ -23,7 +23,7 @@ type forgetful struct {
 }
 
 func (f *forgetful) load() *Voter {
-	v, err := Load(f.out.Store)
+	v, err := LoadVoter(f.out.Store)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -32,11 +32,11 @@ func (f *forgetful) load() *Voter {
 }
 
 func (f *forgetful) sign(h *protocol.Header, earlier *protocol.Lock) bool {
-	return f.load().Sign(h, earlier, &f.out)
+	return f.load().Sign(h, earlier, &f.out) == nil
 }
 
 func (f *forgetful) confirm(l *protocol.Lock, turn uint64) bool {
-	return f.load().Confirm(l, turn, &f.out)
+	return f.load().Confirm(l, turn, &f.out) == nil
 }
 
 func TestBallotsAreSignedOnceAndInRisingOrder(t *testing.T) {
@@ -84,7 +84,7 @@ func TestAdoptingALockNeverWeakensAPromise(t *testing.T) {
 			t.Fatalf("the voter has let go of its lock for %v", l.Ballot())
 		}
 	}
-	if v.Sign(final('a', 2, 4), nil, &out) {
+	if v.Sign(final('a', 2, 4), nil, &out) == nil {
 		t.Error("the voter signed a ballot before its lock")
 	}
 }
@@ -93,7 +93,7 @@ func TestAVoterWhoseLedgerHasLostItsEndVotesOnNothing(t *testing.T) {
 	var out protocol.Output
 	v := new(Voter)
 	v.Advance(2)
-	if v.Advance(1); v.Sign(final('a', 1, 1), nil, &out) || v.Confirm(lock('a', 1, 1), 1, &out) {
+	if v.Advance(1); v.Sign(final('a', 1, 1), nil, &out) == nil || v.Confirm(lock('a', 1, 1), 1, &out) == nil {
 		t.Error("the voter went back to an interval whose promises it has forgotten")
 	}
 }
@@ -103,7 +103,7 @@ func TestPromisesEndWithTheirInterval(t *testing.T) {
 	f.confirm(lock('a', 2, 5), 2)
 	v, h := f.load(), final('b', 1, 1)
 	h.Interval = 2
-	if v.Advance(2); !v.Sign(h, nil, &f.out) {
+	if v.Advance(2); v.Sign(h, nil, &f.out) != nil {
 		t.Error("the last interval's lock holds up the next")
 	}
 }

@@ -1,9 +1,12 @@
-package agent
+package signer
 
 import (
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/wire"
 )
+
+// ErrUsed keeps an agent's round numbers rising.
+const ErrUsed Refusal = "the agent has used that round number or a later one"
 
 const numbersKey = "rounds"
 
@@ -53,7 +56,7 @@ func (n *numbers) act(round uint64, out *protocol.Output) {
 	n.prepare(round, out)
 }
 
-// cover writes before anything is sent, if a round has jumped past the block, or if
+// cover extends the block before anything is sent, if a round has jumped past the block, or if
 // the block was extended in this very step and so is not on the disk yet.
 func (n *numbers) cover(round uint64, out *protocol.Output) {
 	if round > n.reserved || out.Prepare[numbersKey] != nil {

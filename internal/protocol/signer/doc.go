@@ -1,0 +1,40 @@
+// Package signer alone holds a party's keys, and every rule for using them. The state machines
+// in packages agent and coordinator decide when to ask for a signature, and a signer decides
+// whether to give it. So a bug in a state machine can cost time, but never a signature.
+//
+// A signer has no clock, socket or disk. Each request returns a signature or a [Refusal], and
+// puts whatever must be remembered into a protocol.Output, which the node makes durable before it
+// sends anything.
+//
+// # What a signer guarantees
+//
+// Whatever it is asked, in whatever order, and however often its party crashes:
+//
+//	voter.go    It never helps to give an interval two outcomes.
+//	headers.go  A replica never signs two headers for one round, which would convict it.
+//	numbers.go  An agent signs rising round numbers, so that no round has two certificates,
+//	            and acts on rising round numbers, so that it never acts on a stale update.
+//	reports.go  An agent never signs two reports for one round, which would convict it.
+//	seal.go     An agent's nonce signs once. A second use would give away its key.
+//	replica.go  A replica votes for a dispatch only together with storing it.
+//
+// A party cannot tell whether its disk is old. So after each start a signer signs nothing until
+// it has rejoined, by catching up with enough of the others: see [Agent.Rejoin] and
+// [Replica.Rejoin]. No proof can then be made against it even if its disk was empty. As a voter
+// it does count among the faulty in the interval that was open, since it may have forgotten a
+// promise, but it never votes against an outcome that had been settled.
+//
+// Read signer.go first, then agent.go and replica.go, and then the rest in the order above. The
+// formal models use the same names: model/settling for voter.go, and model/headers for headers.go.
+//
+// # What a signer takes on trust
+//
+//   - Headers, updates, certificates, locks and outcomes have passed their own checks in package
+//     protocol. The signer does not repeat those.
+//   - The node keeps the contract of protocol.Output.
+//   - A position is what its sender said over an authenticated link, and the outcomes on the
+//     party's disk are passed to [Signer.Advance] before it rejoins. The first matters only with an
+//     old disk, and failing at the second is the same as having one.
+//   - The figures in a report or an update are right. That is mathematics, which package admm
+//     checks before it returns them, and a signer does not look at it.
+package signer

@@ -1,0 +1,52 @@
+package signer
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// replicaOf starts replica 1 with an empty disk.
+func replicaOf(t *testing.T, p *pooltest.Pool) *Replica {
+	r, err := NewReplica(Config{ID: 1, Pool: p.Pool, Keys: pool.Keyring{p.Secret(pool.Replica(1))}, Random: rand.Reader})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestOneKindOfSetSaysNothingOfTheOther(t *testing.T) {
+	r := replicaOf(t, pooltest.New(4, 2))
+	r.Heard(pool.Replica(1), 0, protocol.Position{})
+	r.Heard(pool.Replica(2), 0, protocol.Position{})
+	if r.SeenBefore(ReplicasAlone, 4) {
+		t.Error("one replica, which may be the liar, was enough")
+	}
+	r.Heard(pool.Replica(3), 0, protocol.Position{Turn: 3})
+	if !r.SeenBefore(ReplicasAlone, 4) || r.SeenBefore(ReplicasAlone, 3) || r.SeenBefore(WithAgents, 4) {
+		t.Error("the replicas should vouch for turn 4, not for turn 3, and not for the agents")
+	}
+	for id, turn := range []uint64{0, 3, 4} {
+		r.Heard(pool.Agent(id+1), 0, protocol.Position{Turn: turn})
+	}
+	r.Heard(pool.Agent(1), 0, protocol.Position{Turn: 9}) // it has moved on since
+	if r.SeenBefore(WithAgents, 4) || !r.SeenBefore(WithAgents, 5) {
+		t.Error("the agents should vouch for turn 5, and not for turn 4")
+	}
+}
+
+func TestLockedAgentMayHaveSavedTheNextInterval(t *testing.T) {
+	r := replicaOf(t, pooltest.New(4, 2))
+	r.Heard(pool.Agent(1), 0, protocol.Position{Settled: 6})
+	r.Heard(pool.Agent(2), 0, protocol.Position{Settled: 6})
+	r.Heard(pool.Agent(3), 0, protocol.Position{Settled: 6, Locked: protocol.Ballot{Turn: 1, Round: 5}})
+	for _, interval := range []uint64{7, 8} {
+		r.Advance(&protocol.Outcome{Head: &protocol.Head{Interval: interval}})
+		if r.savedSinceStart() != (interval == 8) {
+			t.Error("interval 7 may have been saved before the start, and interval 8 cannot")
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package signer
+
+import (
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// This file keeps an honest agent from signing two reports for one round, which would convict it:
+// see protocol.Report.Contradicts. Two reports convict if they are of one life and one round
+// number, or if they answer one header.
+//
+// The first cannot happen, because a life is drawn at random, opens once, and answers each round
+// that it acts on once, in rising order. Nor can the second. A header's update is based on one
+// report of the agent, and only the life that signed that report answers it. Neither argument
+// needs the disk, so both hold with an old one.
+
+// These are an agent's refusals to act or to report.
+const (
+	ErrUncertified Refusal = "that is not the certificate of that update"
+	ErrOtherLife   Refusal = "the update is not based on a report of the agent's present life"
+	ErrUnasked     Refusal = "the agent has not acted on a round since its last report"
+)
+
+// A life is a series of reports in one interval. It ends when the agent crashes or starts over.
+type life struct {
+	number  uint64
+	after   uint64                 // see protocol.Report.After
+	reports map[protocol.Hash]bool // the digests of those that it has signed
+	owed    *protocol.Header       // the round that it has acted on and not yet answered, or nil
+	nonces  map[protocol.Hash]nonce
+}
+
+// Open begins a new life in the open interval, and signs rep as its opening report. It fills in
+// the fields that say whose report that is, and of which life and round.
+func (a *Agent) Open(rep *protocol.Report, out *protocol.Output) error {
+	if err := a.Ready(); err != nil {
+		return err
+	}
+	a.life = &life{number: protocol.RandomNumber(a.random), reports: map[protocol.Hash]bool{}, nonces: map[protocol.Hash]nonce{}}
+	if a.numbers.interval == a.interval() {
+		a.life.after = a.numbers.acted
+		a.numbers.prepare(0, out)
+	}
+	a.report(rep, 0, protocol.RandomHash(a.random))
+	return nil
+}
+
+// Fresh reports whether a round is later than any that the agent has acted on.
+func (a *Agent) Fresh(h *protocol.Header) bool { return a.numbers.mayAct(h) }
+
+// Act returns nil if the agent may act on an update. Its round number is then used up, and
+// [Agent.Answer] will sign one report for it.
+func (a *Agent) Act(c *protocol.Certificate, u *protocol.Update, out *protocol.Output) error {
+	h := c.Header
+	if err := a.Follows(&h); err != nil {
+		return err
+	}
+	switch {
+	case u.Header.Digest() != h.Digest():
+		return ErrUncertified
+	case !a.Fresh(&h):
+		return ErrUsed
+	case a.life == nil || !a.life.reports[u.BasedOn]:
+		return ErrOtherLife
+	}
+	a.numbers.act(h.Round, out)
+	a.life.owed = &h
+	return nil
+}
+
+// Answer signs rep as the answer to the round that the agent has just acted on. It fills in the
+// same fields as [Agent.Open], and gives a result its nonce.
+func (a *Agent) Answer(rep *protocol.Report) error {
+	if a.life == nil || a.life.owed == nil {
+		return ErrUnasked
+	}
+	h := a.life.owed
+	if err := a.Follows(h); err != nil {
+		return err
+	}
+	a.life.owed = nil
+	if rep.Result != nil {
+		rep.Result.Nonce = a.drawNonce(h)
+	}
+	a.report(rep, h.Round, h.Digest())
+	return nil
+}
+
+func (a *Agent) report(rep *protocol.Report, round uint64, answers protocol.Hash) {
+	rep.Roster, rep.Interval, rep.Region = a.roster().Hash, a.interval(), a.self.ID
+	rep.Life, rep.After = a.life.number, a.life.after
+	rep.Round, rep.Answers = round, answers
+	a.life.reports[rep.Sign(a.secret())] = true
+}
