@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A witness that refuses a round for its pairs tries to prove that the leader lied: see secure.Evidence.
@@ -83,9 +84,9 @@ func DisproveSecure(in []Input, contingencies grid.Contingencies, boundaries []B
 		return nil
 	}
 	var all Pricing
-	angles := make([][]float64, len(in))
+	angles := make([]sparse.Vector, len(in))
 	for i := range boundaries {
-		angles[i], all.Sums = boundaries[i].Angles, append(all.Sums, boundaries[i].Sums...)
+		angles[i], all.Sums = boundaries[i].angles(), append(all.Sums, boundaries[i].Sums...)
 	}
 	return flawOf(c.Broken(angles, all.give(boundaries[0].SlackMW)))
 }

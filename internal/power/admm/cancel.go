@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -51,7 +52,7 @@ func (n *interior) withoutStranded() []grid.Branch {
 	}
 	pieceOf := func(id int) int {
 		shares := n.sharesOf(n.position(id))
-		return piece[shares[largestTerm(shares)].Bus]
+		return piece[shares[secure.LargestTerm(shares)].Bus]
 	}
 	return slices.DeleteFunc(slices.Clone(n.lines), func(l grid.Branch) bool {
 		from, to := pieceOf(l.From), pieceOf(l.To)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -19,6 +20,7 @@ type interior struct {
 	stiff      bool          // some line is; see stiff.go
 	factor     *sparse.Factor
 	equivalent *Equivalent
+	origins    []int // for each boundary bus, the first that the region's lines join it to
 
 	shares  [][]Term  // see sharesOf
 	bundled []*bundle // see bundles
@@ -63,8 +65,13 @@ func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*inter
 		return nil, err
 	}
 	e := &Equivalent{Region: data.ID, Ties: unratedTies(data.Ties)}
-	for _, bus := range n.factor.Kept {
-		e.Buses = append(e.Buses, n.buses[bus])
+	piece, _ := sparse.Pieces(n.edges, len(n.buses))
+	origins := map[int]int{}
+	for at, bus := range n.factor.Kept {
+		if _, known := origins[piece[bus]]; !known {
+			origins[piece[bus]] = at
+		}
+		e.Buses, n.origins = append(e.Buses, n.buses[bus]), append(n.origins, origins[piece[bus]])
 	}
 	for _, l := range n.factor.Edges {
 		l.From, _ = slices.BinarySearch(n.factor.Kept, l.From)
@@ -134,8 +141,15 @@ func (n *interior) vector(list []float64) sparse.Vector { return sparse.NewVecto
 
 // spread turns x from injections at every bus into angles, given those at the
 // boundary (none for zero), and returns the equivalent injections there.
+//
+// It measures those angles from a bus of the region's own. Whoever chooses where the pool measures
+// them from could otherwise make them so large that rounding hid every flow.
 func (n *interior) spread(x, boundary sparse.Vector) []float64 {
-	return x.Solve(n.factor, boundary).Coarse
+	held := sparse.NewVector(make([]float64, len(boundary.Coarse)), n.stiff)
+	for bus := range held.Coarse {
+		held.Set(bus, boundary.At(bus).Minus(boundary.At(n.origins[bus])))
+	}
+	return x.Solve(n.factor, held).Coarse
 }
 
 // atBoundaryMW is the total size of the equivalent injections of x, which it
@@ -210,7 +224,7 @@ func (n *interior) terms(l int) []Term {
 	if len(terms) < 2 {
 		return nil
 	}
-	terms[largestTerm(terms)].MWPerRad -= sum // so that they cancel, as they must
+	terms[secure.LargestTerm(terms)].MWPerRad -= sum // so that they cancel, as they must
 	return terms
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -158,7 +159,7 @@ func (s *Solver) Briefs(interval uint64, standIns []*StandIn, boundaries []Bound
 	u, priced := &Update{Slices: make([]Slice, len(boundaries))}, make([][]secure.Priced, len(boundaries))
 	for i := range boundaries {
 		b := &boundaries[i]
-		u.Slices[i], priced[i] = Slice{Angles: b.Angles, Pricing: b.Pricing, Signals: Signals{SlackMW: b.SlackMW}}, b.pricedPairs()
+		u.Slices[i], priced[i] = Slice{Angles: b.Angles, FineAngles: b.FineAngles, Pricing: b.Pricing, Signals: Signals{SlackMW: b.SlackMW}}, b.pricedPairs()
 	}
 	flow := s.flowAt(u, views)
 	if grades == nil {
@@ -209,13 +210,13 @@ func OpenBrief(p *secure.Patch, s *StandIn, own *Boundary, neighbours map[int]*B
 		}
 		return mw
 	}
-	standing.Angles = func(region int) []float64 {
+	standing.Angles = func(region int) sparse.Vector {
 		if region == own.Region {
-			return own.Angles
+			return own.angles()
 		} else if b := neighbours[region]; b != nil {
-			return b.Angles
+			return b.angles()
 		}
-		return nil
+		return sparse.Vector{}
 	}
 	return p.Open(standing, brief)
 }

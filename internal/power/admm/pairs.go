@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // This file is the replicas' side of N-1 security: see package secure. An update lists its pairs, and each
@@ -101,9 +102,9 @@ func (s *Solver) survey(m *market) ([]secure.View, error) {
 // flowAt is the flow at an update's angles, with the local flows of some views.
 func (s *Solver) flowAt(u *Update, views []secure.View) *secure.Flow {
 	var all Pricing
-	angles, localMW := make([][]float64, len(views)), make([][]float64, len(views))
+	angles, localMW := make([]sparse.Vector, len(views)), make([][]float64, len(views))
 	for i := range views {
-		angles[i], localMW[i] = u.Slices[i].Angles, views[i].LocalMW
+		angles[i], localMW[i] = u.Slices[i].angles(), views[i].LocalMW
 		all.Sums = append(all.Sums, u.Slices[i].Sums...)
 	}
 	return s.screener.Flow(angles, localMW, all.give(u.Slices[0].SlackMW))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -68,33 +69,12 @@ func (b *Boundary) prices() sparse.Vector { return sparse.Vector{Coarse: b.Price
 // plain is a list as a vector without fine parts.
 func plain(list []float64) sparse.Vector { return sparse.Vector{Coarse: list} }
 
-// largestTerm returns the position of the term from whose bus the others' angles
-// are measured. Terms cancel, so any would do but for rounding. This one's own
-// value then goes unused, and on a breaker it is too large to hold the small
-// part by which it must cancel the others.
-func largestTerm(terms []Term) (at int) {
-	size := 0.0
-	for i, t := range terms {
-		if s := math.Abs(t.MWPerRad); s > size {
-			at, size = i, s
-		}
-	}
-	return at
-}
-
-// flowOf sums terms at the given angles.
-func flowOf(terms []Term, angles sparse.Vector) (mw float64) {
-	origin := largestTerm(terms)
-	for _, t := range terms {
-		mw += float64(t.MWPerRad * angles.Between(t.Bus, terms[origin].Bus)) // see dot
-	}
-	return mw
-}
+func flowOf(terms []Term, angles sparse.Vector) float64 { return secure.FlowAt(terms, angles) }
 
 // pullOn adds a line's pull on the prices of the buses that drive its flow. It
 // is the transpose of flowOf.
 func pullOn(pull sparse.Vector, terms []Term, shadow float64) {
-	origin := largestTerm(terms)
+	origin := secure.LargestTerm(terms)
 	for i, t := range terms {
 		if i != origin {
 			pull.Move(t.Bus, terms[origin].Bus, shadow, t.MWPerRad)

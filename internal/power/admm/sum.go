@@ -415,7 +415,7 @@ func (m *market) net(multipliers []float64) []float64 {
 func (m *market) branchMW(p *point, j int) float64 { return m.flowMW(p, j) + m.rows[j].heldMW }
 
 // sumMW is a sum's value, less its overload. It adds up its branches' flows and not their terms,
-// which cancel only within each branch: see largestTerm.
+// which cancel only within each branch: see secure.LargestTerm.
 func (m *market) sumMW(p *point, s *sumRow) (mw float64) {
 	for k, part := range s.rows {
 		mw += s.Parts[k].Weight * m.branchMW(p, part)

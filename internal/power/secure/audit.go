@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A Priced pair is one that binds in a dispatch.
@@ -19,7 +20,7 @@ type Priced struct {
 type Standing struct {
 	View                           // from its stand-in
 	FixedMW func(line int) float64 // likewise, the flow of a line in its pairs that the boundary cannot move
-	Angles  func(region int) []float64
+	Angles  func(region int) sparse.Vector
 	Give
 	Priced    []Priced // on its own branches
 	Elsewhere bool     // as the region was told; see Flows
@@ -39,14 +40,14 @@ type Audit struct {
 // are true, and that it shows enough. The caller must see that the dispatch commits to that root and
 // those tops. Whoever passed the brief on may have spoiled it, so a failure calls for another copy.
 func (p *Patch) Open(s Standing, b *Brief) (*Audit, error) {
-	regions, angles := p.skeleton.regions, make([]float64, p.skeleton.buses())
+	regions, angles := p.skeleton.regions, sparse.NewVector(make([]float64, p.skeleton.buses()), true)
 	for _, bus := range p.skeleton.ports[p.position] {
 		j := p.skeleton.owner(bus)
 		theirs := s.Angles(regions[j].Region)
-		if len(theirs) != len(regions[j].Buses) {
+		if len(theirs.Coarse) != len(regions[j].Buses) {
 			return nil, fmt.Errorf("region %d's boundary is not that of the pool's network", regions[j].Region)
 		}
-		angles[bus] = theirs[bus-p.skeleton.start[j]]
+		angles.Set(bus, theirs.At(bus-p.skeleton.start[j]))
 	}
 	a := &Audit{Patch: p, Standing: s, brief: b, flowsMW: p.flowsMW(s.LocalMW, angles)}
 	var err error
@@ -183,11 +184,13 @@ func (a *Audit) eachOtherPair(do visit) error {
 func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
 	s := a.skeleton
 	for _, o := range e.Outages {
-		k := s.newBranch(e.Position, o.Line)
+		var k branch
 		if i := slices.IndexFunc(s.ties[e.Position], func(t branch) bool { return t.id == o.Branch }); i >= 0 {
 			k = s.ties[e.Position][i]
 		} else if o.Line.Validate() != nil || slices.ContainsFunc(o.Terms, func(t Term) bool { return t.Bus >= len(s.regions[e.Position].Buses) }) {
 			return nil, fmt.Errorf("the loss of branch %d is not described in the pool's network", o.Branch)
+		} else {
+			k = s.newBranch(e.Position, o.Line)
 		}
 		if e.Position == a.position {
 			k.measure(a.x.through(k.terms, &k), true)

@@ -99,7 +99,7 @@ func (l *suspect) carries(k *suspect) (share, within float64) {
 
 // meshed reports whether no honest party could take the branch for a bridge.
 func (l *suspect) meshed() bool {
-	return math.Abs(l.roundShare)-l.roundError > provenFactor*(1+math.Abs(l.self))
+	return !l.spans && math.Abs(l.roundShare)-l.roundError > provenFactor*(1+math.Abs(l.self))
 }
 
 // suspects finds the two branches. It reports false if the evidence does not fit the skeleton.
@@ -204,10 +204,10 @@ func (k *suspect) plausible(line *suspect, coupling float64) bool {
 
 // Broken says how a dispatch breaks the evidence's pair, or returns "" if an honest leader could have missed that. The
 // views are the stand-ins', and angles has every region's boundary angles, by position.
-func (c *Case) Broken(angles [][]float64, give Give) string {
+func (c *Case) Broken(angles []sparse.Vector, give Give) string {
 	s, both, ok := c.suspects()
-	all := slices.Concat(angles...)
-	if !ok || len(all) != s.buses() {
+	all := concat(angles)
+	if !ok || len(all.Coarse) != s.buses() {
 		return ""
 	}
 	line, lost := both[0], both[1]
@@ -216,9 +216,9 @@ func (c *Case) Broken(angles [][]float64, give Give) string {
 		return ""
 	}
 	share, errorShare := line.carries(lost)
-	factor, lostMW := share/lost.roundShare, flowOf(lost.terms, all)+lost.localMW
+	factor, lostMW := share/lost.roundShare, FlowAt(lost.terms, all)+lost.localMW
 	errorFactor := (errorShare + math.Abs(factor)*lost.roundError) / (math.Abs(lost.roundShare) - lost.roundError)
-	mw := math.Abs(flowOf(line.terms, all) + line.localMW + factor*lostMW)
+	mw := math.Abs(FlowAt(line.terms, all) + line.localMW + factor*lostMW)
 	overMW := mw - line.rateMW - give.OverMW(line.id) - give.SlackMW(line.id, lost.id, factor)
 	if overMW > provenMW*(1+math.Abs(factor))+provenFactor*mw+(2*errorFactor+provenFactor)*math.Abs(lostMW) {
 		return fmt.Sprintf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", line.id, overMW, lost.id)

@@ -33,6 +33,10 @@ const (
 	// Within this ratio of that share, processors may disagree.
 	bridgeDoubt = 100
 
+	// Parts of the pool that only weaker links join count as islands. No outage sends any power to speak of
+	// through such a link. Kept, it would make the angles beyond it so large that rounding hid every LODF there.
+	weakMWPerRad = 0.1
+
 	twinMW = 2e-5 // more than any two slacks differ by
 	sameMW = 1e-9
 )

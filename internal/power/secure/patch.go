@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A branch is a line or a tie, as the skeleton sees it.
@@ -17,6 +18,7 @@ type branch struct {
 	mwPerRad     float64
 	self         float64
 	shiftMW      float64 // of a tie
+	spans        bool    // its terms lie in several of the skeleton's pieces, so it counts as a bridge
 
 	// measure sets these.
 	round  float64 // how much of a transfer between its ends goes round it, in units of what makes a bridge
@@ -30,13 +32,17 @@ func (s *Skeleton) newBranch(position int, l Line) branch {
 	for i := range terms {
 		terms[i].Bus += s.start[position]
 	}
-	return branch{id: l.Branch, position: position, terms: terms, mwPerRad: l.MWPerRad, self: l.Self}
+	spans := slices.ContainsFunc(terms, func(t Term) bool { return s.piece[t.Bus] != s.piece[terms[0].Bus] })
+	return branch{id: l.Branch, position: position, terms: terms, mwPerRad: l.MWPerRad, self: l.Self, spans: spans}
 }
 
 // measure takes the branch's own flow, by way of the skeleton, for 1 MW sent between its ends.
 func (k *branch) measure(throughMW float64, listed bool) {
 	const rounding = 1e-14
 	share := 1 - k.self - throughMW
+	if k.spans {
+		share = 0
+	}
 	k.round, k.gain, k.size, k.listed = math.Abs(share)/(bridgeShare*math.Abs(1-k.self)+rounding), 0, 0, listed
 	if listed && !k.bridge() {
 		k.gain = 1 / share
@@ -153,16 +159,16 @@ func (p *Patch) rateMW(v *View, i int) float64 {
 
 // flowsMW returns each branch's flow, given the angles at the region's ports. Without
 // local flows, those of the lines are not known, and are NaN.
-func (p *Patch) flowsMW(localMW, angles []float64) []float64 {
+func (p *Patch) flowsMW(localMW []float64, angles sparse.Vector) []float64 {
 	mw := make([]float64, len(p.branches))
 	for i := range p.branches {
 		switch b := &p.branches[i]; {
 		case b.tie:
-			mw[i] = float64(b.mwPerRad*(angles[b.terms[0].Bus]-angles[b.terms[1].Bus])) + b.shiftMW
+			mw[i] = FlowAt(b.terms, angles) + b.shiftMW
 		case len(localMW) == 0:
 			mw[i] = math.NaN()
 		default:
-			mw[i] = flowOf(b.terms, angles) + localMW[i]
+			mw[i] = FlowAt(b.terms, angles) + localMW[i]
 		}
 	}
 	return mw

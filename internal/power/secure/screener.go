@@ -9,6 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A Screener is a replica's side. It finds the pairs that no one region can see: those of two
@@ -242,8 +243,8 @@ type Flow struct {
 }
 
 // Flow takes each region's boundary angles and its sheet's local flows, by position.
-func (c *Screener) Flow(angles, localMW [][]float64, give Give) *Flow {
-	all := slices.Concat(angles...)
+func (c *Screener) Flow(angles []sparse.Vector, localMW [][]float64, give Give) *Flow {
+	all := concat(angles)
 	return &Flow{c, give, parallel.Map(len(c.patches), func(i int) []float64 { return c.patches[i].flowsMW(localMW[i], all) })}
 }
 

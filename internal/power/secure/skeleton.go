@@ -1,6 +1,7 @@
 package secure
 
 import (
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -31,6 +32,7 @@ type Skeleton struct {
 	start   []int      // of each region's buses, and one past the last
 	ties    [][]branch // those in service that each region owns, because it has the From end
 	ports   [][]int    // each region's buses, and then the far ends of those ties
+	piece   []int      // of each bus, as the ties and all but the weakest links join them
 	factor  *sparse.Factor
 }
 
@@ -55,6 +57,7 @@ func joined(regions []Equivalent) *Skeleton {
 			s.addTie(i, t)
 		}
 	}
+	s.piece, _ = sparse.Pieces(s.edges(-1), s.buses())
 	return s
 }
 
@@ -78,14 +81,18 @@ func (s *Skeleton) addTie(position int, t grid.Tie) {
 	}
 }
 
-// edges lists the links and ties of all regions but the one at a position.
+// edges lists the links and ties of all regions but the one at a position. It leaves out any weak link
+// between two pieces, and so every weak link until the pieces are known.
 func (s *Skeleton) edges(except int) (edges []sparse.Edge) {
 	for i, e := range s.regions {
 		if i == except {
 			continue
 		}
 		for _, l := range e.Links {
-			edges = append(edges, sparse.Edge{From: s.start[i] + l.From, To: s.start[i] + l.To, Weight: l.Weight})
+			from, to := s.start[i]+l.From, s.start[i]+l.To
+			if math.Abs(l.Weight) >= weakMWPerRad || s.piece != nil && s.piece[from] == s.piece[to] {
+				edges = append(edges, sparse.Edge{From: from, To: to, Weight: l.Weight})
+			}
 		}
 		for _, t := range s.ties[i] {
 			edges = append(edges, sparse.Edge{From: t.terms[0].Bus, To: t.terms[1].Bus, Weight: t.mwPerRad})
@@ -166,4 +173,38 @@ func flowOf(terms []Term, angles []float64) (mw float64) {
 		mw += float64(t.MWPerRad * angles[t.Bus])
 	}
 	return mw
+}
+
+// LargestTerm returns the position of the term from whose bus the others' angles
+// are measured. Terms cancel, so any would do but for rounding. This one's own
+// value then goes unused, and on a breaker it is too large to hold the small
+// part by which it must cancel the others.
+func LargestTerm(terms []Term) (at int) {
+	size := 0.0
+	for i, t := range terms {
+		if s := math.Abs(t.MWPerRad); s > size {
+			at, size = i, s
+		}
+	}
+	return at
+}
+
+// FlowAt sums terms at a dispatch's angles. It takes only their differences, with all their digits, so it
+// does not matter where they are measured from.
+func FlowAt(terms []Term, angles sparse.Vector) (mw float64) {
+	origin := LargestTerm(terms)
+	for _, t := range terms {
+		mw += float64(t.MWPerRad * angles.Between(t.Bus, terms[origin].Bus)) // see flowOf
+	}
+	return mw
+}
+
+// concat puts the regions' angles in one list.
+func concat(angles []sparse.Vector) (all sparse.Vector) {
+	for _, v := range angles {
+		for bus := range v.Coarse {
+			all.Coarse, all.Fine = append(all.Coarse, v.Coarse[bus]), append(all.Fine, v.At(bus).Fine)
+		}
+	}
+	return all
 }
