@@ -1,7 +1,8 @@
 # The journal
 
 Why Tieline is as it is. Each entry gives the problem, the options, what was measured and what we
-guessed wrong. Where an option that lost was built, its code is in the folder of the entry's name.
+guessed wrong. Where an option that lost was built, its code is in the folder of the entry's name, as a
+patch that names its commit, so that nobody has to keep it compiling. An entry's commands are for the commit of its day.
 An entry is true of the day it was written; [docs/](../docs) describes the system as it is now.
 
 Three phrases recur. *The design* is the plan from which the work began; [its
