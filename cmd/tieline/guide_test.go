@@ -35,6 +35,9 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	shell := exec.CommandContext(ctx, "bash", "-euxc", guideScript(t))
 	// Under the race detector each command would otherwise idle for a second at its end.
 	shell.Dir, shell.Env = "../..", append(os.Environ(), "HOME="+home, "no_proxy=*", "GORACE=atexit_sleep_ms=0")
+	if released := os.Getenv("TIELINE_RELEASED"); released != "" { // a folder with another tieline: see scripts/check-release
+		shell.Env = append(shell.Env, "PATH="+released+string(os.PathListSeparator)+os.Getenv("PATH"))
+	}
 	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	output, err := shell.CombinedOutput()
 	if shell.Process != nil {

@@ -44,9 +44,9 @@ func rootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("Try it on one machine:", demoCommand(), upCommand(), solveCommand(), drillCommand(), synthCommand())
+	group("Try it on one machine:", append(labCommands(), upCommand(), solveCommand(), synthCommand())...)
 	group("Run a pool:", poolCommand(), coordinatorCommand(), agentCommand(), backupCommand(), restoreCommand())
 	group("Read and check a pool:", consoleCommand(), statusCommand(), exportCommand(), verifyCommand(), auditCommand())
-	root.AddCommand(versionCommand(), relayCommand())
+	root.AddCommand(versionCommand())
 	return root
 }

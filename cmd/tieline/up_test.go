@@ -141,9 +141,11 @@ func TestAlertsUseRealMetricsAndEachHasARunbookSection(t *testing.T) {
 			t.Errorf("the runbook has no section on %s", alert[1])
 		}
 	}
+	dashboard, err := os.ReadFile("../../deploy/grafana/tieline.json")
+	u.check(err)
 	u.start()
 	u.firstSaved()
-	for _, metric := range regexp.MustCompile(`tieline_\w+`).FindAllString(string(rules), -1) {
+	for _, metric := range regexp.MustCompile(`tieline_\w+`).FindAllString(string(rules)+string(dashboard), -1) {
 		u.await(metric+" is served", func() bool {
 			return strings.Contains(scrapeMetrics(u.addresses[0])+scrapeMetrics(u.addresses[6]), "\n"+metric+"{")
 		})

@@ -23,8 +23,14 @@ func versionLine() string {
 	return fmt.Sprintf("tieline %s %s %s/%s\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
-// version is the tag or commit that the Go tool stamped into the program.
+// releaseVersion is set by scripts/release.
+var releaseVersion string
+
+// version is the release's, or else the tag or commit that the Go tool stamped into the program.
 func version() string {
+	if releaseVersion != "" {
+		return releaseVersion
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}
