@@ -49,7 +49,7 @@ We played 10,000 intervals of small pools with round numbers and twin circuits a
 | leaves one out, **and no witness is honest** | 239 | 106, up to $1.4M an hour | 2,517 |
 
 Another 10,000 intervals had two in which steering moved a price by $15, and no money. Steering also moved up to 1.2 MW between equal offers.
-The last row is the limit that [the promises](../docs/promises.md) state: the seal cannot see a slack, so the choice among a contingency's equally right prices is fixed by the witnesses.
+The last row is the limit that [SECURITY.md](../SECURITY.md) states: the seal cannot see a slack, so the choice among a contingency's equally right prices is fixed by the witnesses.
 
 ## What went wrong
 

@@ -230,8 +230,10 @@ func TestMalformedSumsAreRejected(t *testing.T) {
 	)
 	eachFails(t, iv.boundaries[2], (*Boundary).Validate,
 		func(b *Boundary) { b.Sums = append(b.Sums, pair) }, // its line has the number of an interface here
-		func(b *Boundary) { b.price(11, 1); b.Sums[0].Parts[0].Region = 3 },
 	)
+	tied := resend(t, newTestPool().solve(t, ring()).boundaries[2])
+	tied.price(11, 1)
+	eachFails(t, tied, (*Boundary).Validate, func(b *Boundary) { b.Sums[0].Parts[0].Region = 3 })
 	if _, err := checkGroup([]PricedSum{{Shadow: 1, OverMW: 1}, {Shadow: 1, OverMW: 2}}, 2); err == nil {
 		t.Error("one group had two overloads")
 	}
