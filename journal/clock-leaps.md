@@ -19,11 +19,11 @@ We chose among these by working through the cases below, and built only the last
 | Let the party's time gain on the monotonic clock at a limited rate. | At 1%, an hour of wrong time still moves the pool 36 s, and a true correction of 30 s takes 50 minutes. |
 | Believe any step that lands between intervals. | A step back and its return, either side of an opening, leave the whole pool behind for that interval. |
 | The replicas alone refuse only what they have seen pass. | A replica that was away over one deadline then blocks every later refusal until a quorum of agents is back. |
-| **Take the earlier of the system's time and the party's own reckoning, and correct the reckoning only at an outcome.** | |
+| **Take the earlier of the system's time and the party's own reckoning, and move the reckoning forward only within the newest outcome's period.** | |
 
 The two directions are not alike. A clock that is behind signs nothing that it should not, and costs time only while it is wrong,
-so a step back is followed at once. A step forward is taken only when a new outcome arrives, and only if the system's clock then
-shows that outcome's own period. Such a step opens no interval and ends none. The rule is `pool.Clock`, outside both state machines.
+so a step back is followed at once. A step forward is taken only if the system's clock then shows
+the period of the party's newest outcome. Such a step opens no interval and ends none. The rule is `pool.Clock`, outside both state machines.
 
 ## What that left
 
@@ -32,11 +32,12 @@ and `TestReplicasThatStartTomorrowRefuseNoFuture` refused 4,319 intervals. So ea
 signs no refusal for time while more agents than can be dishonest say that the interval has not opened. If too few agents are up to say,
 it waits a second for them and goes by its own clock.
 
-**A clock that starts behind and is mended.** Its reckoning is then the wrong one. The next outcome proves that, and moves the reckoning to
-halfway through that interval's deadline. We first moved it only to the opening, but a party that had been left out would then be 5 s late,
-and be left out once more.
+**A clock that is behind, and then mended.** Its reckoning is then the wrong one. We first corrected the reckoning only when an outcome came, and
+both ways. One seed in 30,000 (`MixedFaults` 2101498) set an agent's clock back by 2 s for the 170 ms in which its outcome came. The agent kept that
+error, and was left out of the next interval. So a step forward is now taken at any time within the period, and a step back moves the reckoning no further
+than that outcome's deadline. A reckoning that lies before the newest outcome is plainly wrong, and is dropped.
 
 **Two things cannot be had.** If all the replicas and most agents *start* on the same wrong clock, nothing tells that from an outage. And if
-all start on clocks that are more than a period behind, and those are then mended, the pool stays on the old time until it is restarted.
+many start after an outage on clocks that show the time at which it began, and those are then mended, they stay on the old time until they are restarted.
 We prefer that to believing a lasting step, since a restart undoes it and nothing undoes a refusal. Each party says so in its log and in
 `tieline_clock_leap_seconds`, and the systemd units start only after the time has been set.

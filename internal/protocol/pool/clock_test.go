@@ -23,17 +23,23 @@ func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
 		"a leap back costs only its own time": {
 			{0, 0, 0, 0}, {time.Second, -day, 1, -day}, {2 * period, 0, 1, 0},
 		},
-		"a step within the period is taken at the next outcome": {
+		"a step within the period is taken between intervals": {
 			{0, 0, 0, 0}, {time.Second, 100 * time.Second, 0, 0}, {2 * time.Second, 100 * time.Second, 1, 100 * time.Second},
 		},
 		"a start after an outage": {
 			{day, 0, 3, 0},
 		},
 		"a start that was ahead, and a leap after its correction": {
-			{0, day, 0, day}, {time.Second, 0, 0, 0}, {2 * time.Second, 0, 1, 0}, {3 * time.Second, time.Hour, 1, 0},
+			{0, day, 0, day}, {time.Second, 0, 0, 0}, {2 * time.Second, 0, 1, 0}, {3 * time.Second, time.Hour, 1, 58 * time.Second},
 		},
 		"a start that was behind, mended between intervals": {
 			{0, -day, 0, -day}, {6 * time.Second, -day, 1, -day}, {period, 0, 1, 0},
+		},
+		"a start that was behind, mended while the pool is stalled": {
+			{0, -day, 1, -day}, {time.Hour, 0, 1, 0},
+		},
+		"a step back just as an outcome comes": {
+			{0, 0, 0, 0}, {4 * time.Second, -2 * time.Second, 1, -2 * time.Second}, {period, 0, 1, 0},
 		},
 	} {
 		var clock pool.Clock
