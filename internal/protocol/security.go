@@ -175,7 +175,7 @@ func (d *Draft) Grade(r *pool.Roster, solver *admm.Solver, skeleton Hash, m Mate
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil
 	}
-	if d.Grades, briefs, err = solver.Briefs(d.Head.Interval, d.standIns(r, m), d.Boundaries, nil); err == nil {
+	if d.Grades, briefs, err = solver.Briefs(d.Head.Interval, d.standIns(r, m), d.Head.Absent, d.Boundaries, nil); err == nil {
 		d.Head.Outages = OutagesDigest(skeleton, briefs[0])
 	}
 	return briefs, err
@@ -186,7 +186,7 @@ func (d *Draft) CheckGrades(r *pool.Roster, solver *admm.Solver, skeleton Hash, 
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil
 	}
-	_, briefs, err := solver.Briefs(d.Head.Interval, d.standIns(r, m), d.Boundaries, d.Grades)
+	_, briefs, err := solver.Briefs(d.Head.Interval, d.standIns(r, m), d.Head.Absent, d.Boundaries, d.Grades)
 	if err == nil && d.Head.Outages != OutagesDigest(skeleton, briefs[0]) {
 		err = errors.New("its dispatch does not commit to the outages that the regions signed")
 	}
@@ -245,7 +245,7 @@ func (v Vicinity) OpenHeld(r *pool.Roster, head *Head, e *Exhibit, digest Hash, 
 	if err := standsIn(r, e.Region, s); err != nil {
 		return nil, err
 	}
-	patch, err := s.Patch(skeleton, r.Settings.Market.Contingencies)
+	patch, err := s.Patch(skeleton, r.Settings.Market.Contingencies, true)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func TestNoEvidenceConvictsAnHonestLeaderOfAPair(t *testing.T) {
 			standIns, boundaries := make([]admm.Input, len(regions)), make([]admm.Boundary, len(regions))
 			for i, r := range regions {
 				_, standIn, _ := pool.regions[r.ID].Result(uint64(out.Rounds))
-				standIns[i], boundaries[i] = admm.Input{Region: r.ID, StandIn: standIn}, out.Results[i].Boundary
+				standIns[i], boundaries[i] = admm.Input{Region: r.ID, StandIn: standIn, Present: true}, out.Results[i].Boundary
 			}
 			accuse(regions, pool.solver, rng, func(e *secure.Evidence) {
 				if flaw := admm.DisprovePair(inputs, d.market.Contingencies, last, e); flaw != nil {

@@ -28,7 +28,7 @@ func (s *session) checkOutages(final uint64, own []*admm.Result, standIns []*adm
 	for i, result := range own {
 		list[i] = result.Boundary
 	}
-	_, briefs, err := s.solver.Briefs(s.inputs[0].Interval, standIns, list, nil)
+	_, briefs, err := s.solver.Briefs(s.inputs[0].Interval, standIns, nil, list, nil)
 	if err != nil {
 		return err
 	}

@@ -43,15 +43,15 @@ func (iv *interval) checkOutages(fresh map[int]*StandIn) error {
 	for i, in := range iv.in {
 		standIns[i], boundaries[i] = cmp.Or(in.StandIn, fresh[in.Region]), *iv.boundaries[in.Region]
 	}
-	grades, briefs, err := iv.leader.Briefs(0, standIns, boundaries, nil)
+	grades, briefs, err := iv.leader.Briefs(0, standIns, absentOf(iv.in), boundaries, nil)
 	if err != nil {
 		return err
 	}
-	if _, _, err := iv.witness.Briefs(0, standIns, boundaries, grades); err != nil {
+	if _, _, err := iv.witness.Briefs(0, standIns, absentOf(iv.in), boundaries, grades); err != nil {
 		return err
 	}
 	for i, in := range iv.in {
-		patch, err := standIns[i].Patch(iv.leader.Skeleton(), market.Contingencies)
+		patch, err := standIns[i].Patch(iv.leader.Skeleton(), market.Contingencies, in.StandIn != nil)
 		if err != nil {
 			return err
 		}
@@ -128,6 +128,40 @@ func TestRandomMarketsSurviveEachOutage(t *testing.T) {
 	}
 	if priced < 4*int(seeds) {
 		t.Errorf("only %d pairs were priced", priced)
+	}
+}
+
+// Region 1 signs for a bridge with a great flow, and goes silent. Region 2 then closes a loop around that bridge.
+func TestAnAbsentRegionCannotLeaveAnOutageThatFloodsThePool(t *testing.T) {
+	for flowMW, counts := range map[float64]bool{2e3: true, 2e5: false} {
+		regions := func(closed bool) []*grid.Region {
+			branch := func(id, from, to int, mwPerRad, emergencyMW float64) grid.Branch {
+				return grid.Branch{ID: id, From: from, To: to, InService: closed || id != 2, MWPerRad: mwPerRad, EmergencyMW: emergencyMW}
+			}
+			ties := func(neighbour int) []grid.Tie {
+				return []grid.Tie{{Branch: branch(3, 1, 3, 1000, 0), Neighbour: neighbour}, {Branch: branch(4, 4, 2, 1000, 0), Neighbour: neighbour}}
+			}
+			gen := func(id, bus int) grid.Gen {
+				return grid.Gen{ID: id, Bus: bus, InService: true, MaxMW: 100, C1: float64(10 * id)}
+			}
+			data := []*grid.Region{
+				{ID: 1, Buses: []grid.Bus{{ID: 1, ShuntMW: -flowMW}, {ID: 2, ShuntMW: flowMW}}, Lines: []grid.Branch{branch(1, 1, 2, 1e6, 0)}, Ties: ties(2)},
+				{ID: 2, Buses: []grid.Bus{{ID: 3, LoadMW: 30}, {ID: 4, LoadMW: 30}}, Gens: []grid.Gen{gen(1, 3), gen(2, 4)},
+					Lines: []grid.Branch{branch(2, 3, 4, 1000, 500)}, Ties: ties(1)},
+			}
+			for _, r := range data {
+				r.Contingencies.All = true
+				r.Penalties = grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000, ContingencyPriceCap: 2000}
+			}
+			return data
+		}
+		p := newTestPool()
+		p.solve(t, regions(false))
+		p.absent = map[int]bool{1: true}
+		iv := p.solve(t, regions(true))
+		if _, priced := iv.security(iv.data).Shadow[[2]int{2, 1}]; priced != counts {
+			t.Errorf("with %g MW on the absent region's line, its loss has a price: %v", flowMW, priced)
+		}
 	}
 }
 

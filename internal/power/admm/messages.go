@@ -134,6 +134,8 @@ type Input struct {
 	Report     *Report
 	Round      uint64 // the one that Report answers
 	StandIn    *StandIn
+	// Present says that the stand-in is not an absent region's, but what the region leaves in the dispatch that is being checked.
+	Present bool
 	// Saved is the stand-in that a region which is present left in the last saved
 	// dispatch, if any. It only decides whom an *Infeasible or an *Unfit names
 	// (see saved.go), so the leader and the witness of one must be given the same.

@@ -100,13 +100,14 @@ func (s *StandIn) validateScreened() error {
 }
 
 // view is what a valid stand-in shows the screener, but for its ties' ratings.
-func (s *StandIn) view() (v secure.View) {
+func (s *StandIn) view(absent bool) (v secure.View) {
 	if sc := s.Screened; sc != nil {
 		v = secure.View{Sheet: sc.Sheet, Note: secure.Note{LocalMW: make([]float64, len(sc.Sheet)), RatesMW: sc.RatesMW, Pairs: sc.Pairs}}
 		for i, line := range sc.Sheet {
 			v.LocalMW[i] = s.guard(line.Branch).heldMW()
 		}
 	}
+	v.Absent, v.InjectionsMW = absent, s.InjectionsMW
 	return v
 }
 
@@ -124,7 +125,7 @@ func (c Claim) checkScreened(k leeway) error {
 	if c.Contingencies.On() != (c.StandIn.Screened != nil) || c.Result.Boundary.Contingencies != c.StandIn.count() {
 		return errors.New("its stand-in or its count of contingencies does not suit the pool")
 	}
-	note, v := c.Report.Note, c.StandIn.view()
+	note, v := c.Report.Note, c.StandIn.view(false)
 	if note == nil {
 		return nil
 	}
@@ -135,20 +136,15 @@ func (c Claim) checkScreened(k leeway) error {
 	return nil
 }
 
-// standings are the regions' stand-ins in a dispatch, as inputs.
-func standings(interval uint64, standIns []*StandIn) []Input {
+// Briefs returns what each region of a dispatch must be shown of the pool's outages. It takes every region's
+// stand-in and boundary values, which must be valid and for one equivalent, and the regions that are absent.
+// The leader gives no grades, and is given some. A witness gives the leader's, which are checked.
+func (s *Solver) Briefs(interval uint64, standIns []*StandIn, absent []int, boundaries []Boundary, grades [][]secure.Grade) ([][]secure.Grade, []*secure.Brief, error) {
 	in := make([]Input, len(standIns))
 	for i, s := range standIns {
-		in[i] = Input{Region: s.Equivalent.Region, Interval: interval, StandIn: s}
+		in[i] = Input{Region: s.Equivalent.Region, Interval: interval, StandIn: s, Present: !slices.Contains(absent, s.Equivalent.Region)}
 	}
-	return in
-}
-
-// Briefs returns what each region of a dispatch must be shown of the pool's outages. It takes every region's
-// stand-in and boundary values, which must be valid and for one equivalent. The leader gives no grades, and is
-// given some. A witness gives the leader's, which are checked.
-func (s *Solver) Briefs(interval uint64, standIns []*StandIn, boundaries []Boundary, grades [][]secure.Grade) ([][]secure.Grade, []*secure.Brief, error) {
-	m, err := s.market(standings(interval, standIns))
+	m, err := s.market(in)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -180,12 +176,12 @@ func (b *Boundary) pricedPairs() (priced []secure.Priced) {
 }
 
 // Patch measures a valid stand-in's sheet against the pool's network, which must have its equivalent.
-func (s *StandIn) Patch(skeleton *secure.Skeleton, c grid.Contingencies) (*secure.Patch, error) {
+func (s *StandIn) Patch(skeleton *secure.Skeleton, c grid.Contingencies, absent bool) (*secure.Patch, error) {
 	if !skeleton.Has(s.Equivalent.secure()) {
 		return nil, errors.New("the pool's network does not have the stand-in's equivalent")
 	}
 	position, _ := skeleton.Position(s.Equivalent.Region)
-	return skeleton.Patch(position, s.view().Sheet, c), nil
+	return skeleton.Patch(position, new(s.view(absent)), c), nil
 }
 
 // OpenBrief begins the check of a region's branches against every outage in the pool: see secure.Patch.Open.
@@ -202,7 +198,7 @@ func OpenBrief(p *secure.Patch, s *StandIn, own *Boundary, neighbours map[int]*B
 		}
 		ratesMW[tie.ID] = tie.EmergencyMW
 	}
-	standing := secure.Standing{View: s.view(), Give: own.give(own.SlackMW), Priced: own.pricedPairs(), Elsewhere: own.Elsewhere, Absent: absent}
+	standing := secure.Standing{View: s.view(absent), Give: own.give(own.SlackMW), Priced: own.pricedPairs(), Elsewhere: own.Elsewhere}
 	standing.TieRateMW = func(tie int) float64 { return ratesMW[tie] }
 	standing.FixedMW = func(line int) (mw float64) {
 		if g := s.guard(line); g != nil {
@@ -292,7 +288,7 @@ func (c *copies) audit(claims []Claim, boundaries map[int]*Boundary, k leeway) e
 	for i, in := range c.in {
 		standIns[i], list[i] = cmp.Or(in.StandIn, claims[i].StandIn), *boundaries[in.Region]
 	}
-	_, briefs, err := c.solver.Briefs(c.in[0].Interval, standIns, list, nil)
+	_, briefs, err := c.solver.Briefs(c.in[0].Interval, standIns, absentOf(c.in), list, nil)
 	if err != nil {
 		return err
 	}
@@ -305,6 +301,15 @@ func (c *copies) audit(claims []Claim, boundaries map[int]*Boundary, k leeway) e
 		errs[i] = err
 	})
 	return cmp.Or(errs...)
+}
+
+func absentOf(in []Input) (regions []int) {
+	for _, x := range in {
+		if x.StandIn != nil {
+			regions = append(regions, x.Region)
+		}
+	}
+	return regions
 }
 
 func (r *Report) validateNote() error {

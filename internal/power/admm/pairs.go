@@ -61,7 +61,7 @@ func (s *Solver) screens(in []Input) bool {
 func (in *Input) view() (v secure.View, ok bool) {
 	switch {
 	case in.StandIn != nil:
-		return in.StandIn.view(), true
+		return in.StandIn.view(!in.Present), true
 	case in.Report.Note == nil:
 		return v, false
 	}

@@ -24,7 +24,6 @@ type Standing struct {
 	Give
 	Priced    []Priced // on its own branches
 	Elsewhere bool     // as the region was told; see Flows
-	Absent    bool
 }
 
 // An Audit is the check of one region's branches against every outage in the pool.

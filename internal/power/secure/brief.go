@@ -118,6 +118,9 @@ func (k *branch) deserves(g Grade, flowMW, margin float64) bool {
 	if doubt := k.round > 1/bridgeDoubt && k.round < bridgeDoubt; doubt && margin == signedMargin && k.listed && (g == 0 || k.gain == 0) {
 		return true
 	}
+	if margin == signedMargin && k.thrownMW > mostThrownMW/margin && k.thrownMW < mostThrownMW*margin {
+		return true
+	}
 	if k.gain == 0 {
 		return g == 0
 	}

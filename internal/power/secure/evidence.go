@@ -77,10 +77,12 @@ type Case struct {
 // A suspect is one of a case's two branches.
 type suspect struct {
 	branch
-	found   bool // in its region's sheet or among its ties
-	rateMW  float64
-	localMW float64
-	along   []float64
+	found bool // in its region's sheet or among its ties
+	// optional says that it is an absent region's line, whose loss need not count: see mostThrownMW.
+	optional bool
+	rateMW   float64
+	localMW  float64
+	along    []float64
 	// errorRad bounds how far those angles, or the leader's, may be from the true ones. roundShare is how much of
 	// a transfer between its ends goes round it, to within roundError.
 	errorRad, roundShare, roundError float64
@@ -114,7 +116,7 @@ func (c *Case) suspects() (s *Skeleton, both [2]*suspect, ok bool) {
 		k, v := &suspect{branch: branch{id: id, position: position, mwPerRad: 1}, along: c.Along[i]}, &c.Views[i]
 		if at := slices.IndexFunc(v.Sheet, func(l Line) bool { return l.Branch == id }); at >= 0 {
 			k.branch, k.found, k.rateMW = s.newBranch(position, v.Sheet[at]), true, v.RatesMW[at]
-			if len(v.LocalMW) > 0 {
+			if k.optional = v.Absent; len(v.LocalMW) > 0 {
 				k.localMW = v.LocalMW[at]
 			}
 		} else if at := slices.IndexFunc(s.ties[position], func(t branch) bool { return t.id == id }); at >= 0 {
@@ -171,7 +173,7 @@ func (c *Case) Misstated(pairs []Pair) string {
 	}
 	subject := fmt.Sprintf("the limit on branch %d for the loss of branch %d", c.Line, c.Outage)
 	if !listed {
-		if isOwn && c.Outage != 0 && len(pairs) < MaxPairs && line.rateMW > 0 && c.Contingencies.Has(c.Outage) && lost.meshed() && lost.plausible(line, coupling) {
+		if isOwn && c.Outage != 0 && len(pairs) < MaxPairs && !lost.optional && line.rateMW > 0 && c.Contingencies.Has(c.Outage) && lost.meshed() && lost.plausible(line, coupling) {
 			return subject + " is left out, though its region lists it"
 		}
 		return ""
@@ -212,7 +214,7 @@ func (c *Case) Broken(angles []sparse.Vector, give Give) string {
 	}
 	line, lost := both[0], both[1]
 	if !line.found || !lost.found || line.id == lost.id || len(line.terms) == 0 || !line.tie && !lost.outside(line.position) ||
-		line.rateMW == 0 || !c.Contingencies.Has(lost.id) || !line.meshed() || !lost.meshed() || !lost.plausible(line, 0) {
+		line.rateMW == 0 || !c.Contingencies.Has(lost.id) || lost.optional || !line.meshed() || !lost.meshed() || !lost.plausible(line, 0) {
 		return ""
 	}
 	share, errorShare := line.carries(lost)

@@ -107,7 +107,7 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 		return nil, errors.New("the pool's network does not have this region's equivalent")
 	}
 	position, _ := s.Position(in.equivalent.Region)
-	v := &Survey{Patch: s.Patch(position, in.Sheet, in.contingencies), inside: in, factors: make([][]float64, len(in.lines))}
+	v := &Survey{Patch: s.Patch(position, &View{Sheet: in.Sheet}, in.contingencies), inside: in, factors: make([][]float64, len(in.lines))}
 	for l, line := range in.lines {
 		b := &branch{id: line.ID, mwPerRad: line.MWPerRad, self: in.self[l]}
 		if i, exposed := v.line(line.ID); exposed {

@@ -41,6 +41,15 @@ const (
 	sameMW = 1e-9
 )
 
+// An outage that overloads every branch in the pool at once is too much for any solve. A region that is present
+// is then left out. One that is absent cannot be, and could have left such an outage as a bridge that the
+// next switching makes a loop. So the loss of an absent region's line counts only if it throws at most
+// mostThrownMW onto a branch, with the region held and throughMW crossing it. No real line comes near that.
+const (
+	mostThrownMW = 1e5
+	throughMW    = 1e3
+)
+
 // Bounds on messages. The numbers are far beyond any grid's, and keep every product finite.
 const (
 	MaxLines = 1 << 17 // of one region

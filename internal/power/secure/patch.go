@@ -25,6 +25,9 @@ type branch struct {
 	gain   float64 // 0 unless it is a contingency, and no bridge
 	size   float64 // how much of that transfer leaves the region
 	listed bool    // the pool counts it among its contingencies
+
+	// These are 0 but for an absent region's line: see mostThrownMW.
+	heftMW, thrownMW float64
 }
 
 func (s *Skeleton) newBranch(position int, l Line) branch {
@@ -37,9 +40,9 @@ func (s *Skeleton) newBranch(position int, l Line) branch {
 }
 
 // measure takes the branch's own flow, by way of the skeleton, for 1 MW sent between its ends.
-func (k *branch) measure(throughMW float64, listed bool) {
+func (k *branch) measure(carried float64, listed bool) {
 	const rounding = 1e-14
-	share := 1 - k.self - throughMW
+	share := 1 - k.self - carried
 	if k.spans {
 		share = 0
 	}
@@ -73,6 +76,7 @@ type Patch struct {
 	skeleton *Skeleton
 	position int
 	sheet    []Line
+	heldMW   []float64 // only if the region is absent: its local flows, and then its injections
 	under    grid.Contingencies
 	x        columns
 	branches []branch // the sheet's lines, and then the ties
@@ -81,18 +85,18 @@ type Patch struct {
 	reach [][]float32
 }
 
-// Patch measures the valid sheet of the region at a position.
-func (s *Skeleton) Patch(position int, sheet []Line, c grid.Contingencies) *Patch {
+// Patch measures the sheet in a valid view of the region at a position.
+func (s *Skeleton) Patch(position int, v *View, c grid.Contingencies) *Patch {
 	x := make(columns, s.buses())
 	for _, bus := range s.ports[position] {
 		x[bus] = s.column(bus)
 	}
-	return s.patch(x, position, sheet, c)
+	return s.patch(x, position, v, c)
 }
 
-func (s *Skeleton) patch(x columns, position int, sheet []Line, c grid.Contingencies) *Patch {
-	p := &Patch{skeleton: s, position: position, sheet: sheet, under: c, x: x}
-	for _, l := range sheet {
+func (s *Skeleton) patch(x columns, position int, v *View, c grid.Contingencies) *Patch {
+	p := &Patch{skeleton: s, position: position, sheet: v.Sheet, heldMW: v.heldMW(), under: c, x: x}
+	for _, l := range v.Sheet {
 		p.branches = append(p.branches, s.newBranch(position, l))
 	}
 	p.branches = append(p.branches, s.ties[position]...)
@@ -102,7 +106,31 @@ func (s *Skeleton) patch(x columns, position int, sheet []Line, c grid.Contingen
 		b.measure(x.through(b.terms, b), c.Has(b.id))
 		p.reach = append(p.reach, p.reachOf(b, shares))
 	}
+	if !v.Absent {
+		return p
+	}
+	angles, ties := make([]float64, s.buses()), s.tiesAt(position)
+	for bus, mw := range v.InjectionsMW {
+		dense.AddScaled(angles, mw, x[s.start[position]+bus])
+	}
+	for i, localMW := range v.LocalMW {
+		if k := &p.branches[i]; p.reach[i] != nil {
+			p.weigh(k, math.Abs(localMW+flowOf(k.terms, angles))+float64(throughMW*float64(slices.Max(p.reach[i]))), ties)
+		}
+	}
 	return p
+}
+
+// weigh takes an absent region's line off the list of outages, if its loss would throw too much onto a tie.
+func (p *Patch) weigh(k *branch, heftMW float64, ties []branch) {
+	k.heftMW = heftMW
+	for _, tie := range ties {
+		share := p.x.through(k.terms, &tie) * tie.mwPerRad / k.mwPerRad // by reciprocity, which needs only the region's own columns
+		k.thrownMW = max(k.thrownMW, heftMW*math.Abs(k.lodf(share)))
+	}
+	if !(k.thrownMW <= mostThrownMW) {
+		k.gain = 0
+	}
 }
 
 func (p *Patch) reachOf(l *branch, shares []float64) []float32 {
@@ -146,8 +174,17 @@ func (p *Patch) line(id int) (int, bool) {
 type View struct {
 	Sheet []Line
 	Note
+	Absent       bool
+	InjectionsMW []float64 // that an absent region is held at, by boundary bus
 	// TieRateMW is the lower of the emergency ratings that a tie's two ends give.
 	TieRateMW func(tie int) float64
+}
+
+func (v *View) heldMW() []float64 {
+	if v.Absent {
+		return slices.Concat(v.LocalMW, v.InjectionsMW)
+	}
+	return nil
 }
 
 func (p *Patch) rateMW(v *View, i int) float64 {
@@ -195,7 +232,7 @@ func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, gain fl
 	if len(line.terms) == 0 || !line.bridge() {
 		pair.Factor = lost.lodf(p.x.through(line.terms, lost) + own.Coupling)
 	}
-	return pair, lost.gain, pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
+	return pair, lost.gain, pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor) && within(mostThrownMW, pair.Factor*lost.heftMW)
 }
 
 // Give is how far pairs give way in a round.

@@ -61,10 +61,10 @@ func (c *Screener) Use(regions []Equivalent, views []View, contingencies grid.Co
 	}
 	c.views = views
 	patches := parallel.Map(len(views), func(i int) *Patch {
-		if p := c.patches[i]; p != nil && SameSheet(p.sheet, views[i].Sheet) {
+		if p := c.patches[i]; p != nil && SameSheet(p.sheet, views[i].Sheet) && slices.Equal(p.heldMW, views[i].heldMW()) {
 			return p
 		}
-		return c.skeleton.patch(c.x, i, views[i].Sheet, contingencies)
+		return c.skeleton.patch(c.x, i, &views[i], contingencies)
 	})
 	for i, p := range patches {
 		c.workNs += screenNs * len(p.branches) * len(patches) // a round screens them a few times

@@ -81,6 +81,11 @@ func (s *Skeleton) addTie(position int, t grid.Tie) {
 	}
 }
 
+// tiesAt lists those in service that have either end in the region at a position.
+func (s *Skeleton) tiesAt(position int) []branch {
+	return slices.DeleteFunc(slices.Concat(s.ties...), func(t branch) bool { return t.position != position && s.owner(t.terms[1].Bus) != position })
+}
+
 // edges lists the links and ties of all regions but the one at a position. It leaves out any weak link
 // between two pieces, and so every weak link until the pieces are known.
 func (s *Skeleton) edges(except int) (edges []sparse.Edge) {
