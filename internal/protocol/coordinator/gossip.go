@@ -90,31 +90,46 @@ func (g *gossip) onNeed(p *peer, m *protocol.Need) {
 	p.needs = append(p.needs, m.Digests[:min(len(m.Digests), max(room, 0))]...)
 }
 
-// lend sends a peer what it has asked for by digest.
+// lend sends a peer what it has asked for by digest, up to its share. It asks again for the rest.
 func (g *gossip) lend(p *peer) {
 	var m protocol.Materials
-	lent, large := map[protocol.Hash]bool{}, 0
+	lent, large, room := map[protocol.Hash]bool{}, 0, protocol.PeerShare(g.it.roster)
 	topologies := sync.OnceValue(g.it.reports.Topologies)
 	for _, digest := range p.needs {
-		if lent[digest] {
+		if lent[digest] || room <= 0 {
 			continue
 		}
 		lent[digest] = true
 		if rep := g.it.reports.Find(digest); rep != nil {
 			m.Reports = append(m.Reports, rep.Report)
+			room -= rep.Cost().Bytes
 		} else if standIn := g.shelf.StandIn(digest); standIn != nil {
 			m.StandIns = append(m.StandIns, standIn)
+			room -= protocol.Size(standIn)
 		} else if whole := g.whole(digest); whole != nil && large < 2 {
-			g.out.Post(p.party, whole)
+			room -= g.lendTo(p, whole)
 			large++
 		} else if topology := topologies()[digest]; topology != nil {
-			g.out.Post(p.party, topology)
+			room -= g.lendTo(p, topology)
 		}
 	}
 	if p.needs = nil; len(m.Reports)+len(m.StandIns) > 0 {
-		g.out.Post(p.party, &m)
+		g.lendTo(p, &m)
 	}
 }
+
+// lendTo sends a peer the answer to a request, and makes its next wait in proportion to the size.
+// The replica's own loop encodes each answer, whether or not the peer ever reads it.
+func (g *gossip) lendTo(p *peer, m protocol.Message) (bytes int) {
+	const byteTime = 40 * time.Nanosecond // twice the rate of a replica's line
+	bytes = protocol.Size(m)
+	p.lentUntil = max(p.lentUntil, g.now()) + time.Duration(bytes)*byteTime
+	g.out.Post(p.party, m)
+	return bytes
+}
+
+// mayLend reports whether a peer's share allows another answer. A burst of some 2 MB waits for nothing.
+func (g *gossip) mayLend(p *peer) bool { return p.lentUntil <= g.now()+protocol.Heartbeat }
 
 // whole is the dispatch or the round with this digest, or nil.
 func (g *gossip) whole(digest protocol.Hash) protocol.Message {
@@ -143,7 +158,7 @@ func (g *gossip) step(founded bool) {
 	}
 	news = g.heartbeat.Due(g.now(), protocol.Heartbeat)
 	for _, p := range g.peers {
-		if len(p.needs) > 0 && p.lend.Due(g.now(), protocol.Tick) {
+		if len(p.needs) > 0 && g.mayLend(p) && p.lend.Due(g.now(), protocol.Tick) {
 			g.lend(p)
 		}
 		if need := p.requests.need(len(g.it.roster.Agents)); need != nil {

@@ -38,6 +38,8 @@ func (l *leader) closingRound(number uint64) *rounds.Round {
 		}
 		if rep := it.reports.Answer(position, rd); rep == nil || rep.Result == nil {
 			return nil
+		} else if it.reports.Find(rd.Body.Inputs[position].Digest) == nil { // a witness may need to borrow it
+			return nil
 		} else if judged, fault := it.reports.Judge(rep, rd); !judged || fault != nil {
 			return nil
 		}

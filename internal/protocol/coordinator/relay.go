@@ -85,7 +85,7 @@ func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
 	}
 	if rd := it.book.Find(lack.Header); rd != nil {
 		g.relayShares(p, rd, positions)
-	} else if lack.Header.IsZero() && p.party == g.leader() {
+	} else if lack.Header.IsZero() && p.party == g.leader() && g.mayLend(p) {
 		g.relayReports(p, lack.Round, positions)
 	}
 }
@@ -98,7 +98,7 @@ func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
 		}
 	}
 	if len(m.Reports) > 0 {
-		g.out.Post(p.party, &m)
+		g.lendTo(p, &m)
 	}
 }
 

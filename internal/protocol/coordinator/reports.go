@@ -76,7 +76,9 @@ func (in *intake) take(from pool.Party, m *protocol.Report) error {
 	}
 	rep, err := in.admit(m, t)
 	if rep == nil {
-		return err
+		// The agent signed this, and a large report is passed on before it can be read.
+		in.reject(pool.Agent(m.Region), err)
+		return nil
 	}
 	in.consider(rep, !from.IsReplica())
 	if from.IsReplica() && in.peers.find(from).requests.wants(reportKind, rep.Digest()) {
@@ -135,7 +137,7 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 	if !filed {
 		return
 	}
-	it.register.Sending(position, protocol.Size(rep.Report))
+	it.register.Sending(position, rep.Cost().Bytes)
 	if it.register.Reported(position, rep.Round, newLife, in.now()); rd != nil {
 		it.register.Answer(&rd.Answered, position, in.now())
 	}

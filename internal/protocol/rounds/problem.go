@@ -17,7 +17,7 @@ type Problem struct {
 
 // LookUp finds what a round's inputs name, or else lists the digests that are
 // missing. saved is the stand-in that a region left in the dispatch in force, or nil.
-// An input that is absent must name that one, or the empty one.
+// An input that is absent must name that one, or the empty one. The reports count as in use: see trim.
 func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.StandIn) (p Problem, missing []protocol.Hash) {
 	for i, in := range inputs {
 		region, rep := rs.roster.Region(i), rs.byDigest[in.Digest]
@@ -30,6 +30,7 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: standIn})
 			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
 		case !in.Absent && rep != nil && rep.Region == region:
+			rs.agents[i].use(rep)
 			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Round: rep.Round, Saved: standIn})
 			if lines := rep.Topology().Lines; lines != nil {
 				p.Inputs[len(p.Inputs)-1].Lines = lines.List

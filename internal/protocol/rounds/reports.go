@@ -19,6 +19,15 @@ type Report struct {
 
 	judged bool
 	fault  error
+	cost   wire.Cost // zero until it is needed
+}
+
+// Cost is the length of the report's encoding, and the memory that it takes without its topology.
+func (a *Report) Cost() wire.Cost {
+	if a.cost.Bytes == 0 {
+		a.cost = wire.Measure(a.Report)
+	}
+	return a.cost
 }
 
 // Later reports whether a is a later report of its agent than b: by life, and
@@ -50,10 +59,13 @@ type series struct {
 	named []*Report
 	// loose are the newest few that were neither filed nor borrowed, to compare with later ones.
 	loose []*protocol.Report
+	// used are the last few that a round was made of or checked with, or that were borrowed for that.
+	used []*Report
 }
 
-// looseKept is how many of those are kept for each agent.
-const looseKept = 4
+// looseKept and usedKept are how many of those are kept for each agent. A dispatch needs two in
+// use: the result, and the report behind the round that it answers.
+const looseKept, usedKept = 4, 3
 
 // NewReports returns an empty store.
 func NewReports(roster *pool.Roster) *Reports {
@@ -140,7 +152,7 @@ func (rs *Reports) File(rep *Report, direct bool) (filed, newLife bool) {
 		return false, false // or the agent could keep excusing itself from the rounds to come
 	}
 	if newLife && old != nil {
-		cost := wire.Measure(rep.Report).Memory + wire.Measure(rep.Network).Memory
+		cost := rep.Cost().Memory + wire.Measure(rep.Network).Memory
 		if s.restarts > 0 && s.restarts+cost > 2*protocol.PeerShare(rs.roster) {
 			return false, false
 		}
@@ -158,6 +170,7 @@ func (rs *Reports) File(rep *Report, direct bool) (filed, newLife bool) {
 	}
 	s.forget(rep.Digest())
 	s.life, rs.byDigest[rep.Digest()] = append(s.life, rep), rep
+	rs.trim(s)
 	return true, newLife
 }
 
@@ -170,6 +183,44 @@ func (rs *Reports) Borrow(rep *Report) {
 	s.forget(rep.Digest())
 	rs.byDigest[rep.Digest()] = rep
 	rs.keepNamed(s, rep)
+	s.use(rep)
+	rs.trim(s)
+}
+
+// use keeps a report from being let go for its weight, until others have been used.
+func (s *series) use(rep *Report) {
+	s.used = append(slices.DeleteFunc(s.used, func(other *Report) bool { return other == rep }), rep)
+	s.used = slices.Delete(s.used, 0, max(len(s.used)-usedKept, 0))
+}
+
+// trim lets an agent's older reports go once they outweigh its share, as they would when they
+// were many. Its newest stays. So do those in use, or the agent could push out a report while a
+// leader solved with it, and no witness could then check that round.
+func (rs *Reports) trim(s *series) {
+	held, weight := slices.Concat(s.named, s.life), 0
+	newest := held[len(held)-1]
+	for _, rep := range slices.Backward(held) {
+		if rep == newest || slices.Contains(s.used, rep) {
+			continue
+		}
+		if weight += rep.weightBeside(newest); weight > protocol.PeerShare(rs.roster) {
+			delete(rs.byDigest, rep.Digest())
+			s.named = slices.DeleteFunc(s.named, func(other *Report) bool { return other == rep })
+			s.life = slices.DeleteFunc(slices.Clone(s.life), func(other *Report) bool { return other == rep })
+		}
+	}
+}
+
+// weightBeside is the memory that a report takes, with its topology unless another report shares that.
+func (a *Report) weightBeside(other *Report) int {
+	weight := a.Cost().Memory
+	if a.Equivalent != other.Equivalent {
+		weight += wire.Measure(a.Network).Memory
+		if lines := a.Topology().Lines; lines != nil {
+			weight += wire.Measure(lines).Memory
+		}
+	}
+	return weight
 }
 
 // keepNamed adds to an agent's named reports, and lets the oldest go if there are many.

@@ -178,3 +178,22 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 		t.Error("its answer counts as another restart")
 	}
 }
+
+func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
+	b := newBench(t)
+	opening := b.admit(life(1))
+	ballast := make([]float64, protocol.PeerShare(b.roster)/20)
+	var filed []*Report
+	for round := range uint64(8) {
+		heavy := &protocol.Report{Region: 1, Round: round, Values: admm.Report{BaseMW: ballast}}
+		filed = append(filed, &Report{Report: heavy, Network: opening.Network})
+		if b.File(filed[round], true); round == 1 {
+			b.LookUp(protocol.Inputs{{Digest: heavy.Digest()}}, func(int) *admm.StandIn { return nil })
+		}
+	}
+	for round, rep := range filed {
+		if held := b.Find(rep.Digest()) != nil; held != (round == 1 || round >= 5) {
+			t.Errorf("the answer to round %d is held: %t", round, held)
+		}
+	}
+}
