@@ -4,7 +4,7 @@
 //	go build -o tieline ./cmd/tieline && go run ./bench/frames ./tieline
 //
 // The victim is started afresh for each frame, or the heap that earlier frames left would hide
-// the growth. The exit status is 1 if any frame grows it by more than 100 MB.
+// the growth. The exit status is 1 if any frame, or a stream of them, grows it by more than 100 MB.
 package main
 
 import (
@@ -59,7 +59,7 @@ func main() {
 		log.Fatal("usage: frames TIELINE")
 	}
 	worstMB := run(os.Args[1])
-	if fmt.Printf("\nthe most that one frame grew a process: %.0f MB, of %d allowed\n", worstMB, targetMB); worstMB > targetMB {
+	if fmt.Printf("\nthe most that a process grew: %.0f MB, of %d allowed\n", worstMB, targetMB); worstMB > targetMB {
 		os.Exit(1)
 	}
 }
@@ -83,9 +83,7 @@ func run(binary string) (worstMB float64) {
 		for _, v := range volleys(c.pool, b, to) {
 			grewMB := c.measure(from, to, v.frames)
 			fmt.Printf("%-10s %-10s %-34s %9.1f %9.0f  %t\n", from, to, v.name, float64(len(slices.Concat(v.frames...)))/1e6, grewMB, c.hasNamed(to, from))
-			if len(v.frames) == 1 {
-				worstMB = max(worstMB, grewMB)
-			}
+			worstMB = max(worstMB, grewMB)
 		}
 		c.start(from.String())
 	}

@@ -84,7 +84,7 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	if err != nil {
 		return err
 	}
-	started()
+	started(agents.Pool().Current())
 	log.Info("started", "agents", len(parties), "api", fmt.Sprint(agents.APIAddr()))
 	return flags.await(agents, log)
 }

@@ -2,38 +2,58 @@ package main
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// The garbage that a process of agents may build up between collections, as a
-// percentage of what it keeps, and in bytes for each agent.
+// Go lets garbage build up in proportion to what a process keeps. A party keeps so little that it
+// would collect several times an interval, so it asks for a high proportion. But that would also
+// multiply whatever a hostile member makes it keep. So the garbage has a bound in bytes as well.
 const (
-	leastGarbagePercent, mostGarbagePercent = 50, 400
-	garbagePerAgent                         = 8 << 20
+	leastGarbagePercent = 25
+	// sharesOfGarbage is that bound for a small process: 32 MiB at forty regions.
+	sharesOfGarbage = 4
 )
 
-// sizeAgentHeap sets the collector's pace around the start of some agents, unless the
-// operator has. In a small pool they keep so little that Go would collect several
-// times an interval. In a large one the roster alone takes tens of megabytes, and
-// the same percentage would multiply that.
-func sizeAgentHeap(agents int) (started func()) {
+// A garbage is how much a process may build up between collections.
+type garbage struct{ mostPercent, mostBytes int }
+
+// percent is the collector's pace for a process that keeps so many bytes.
+func (g garbage) percent(liveBytes int) int {
+	return min(max(100*g.mostBytes/(liveBytes+1), leastGarbagePercent), g.mostPercent)
+}
+
+// allow sets the collector's pace now and after every collection, unless the operator has set it.
+func (g garbage) allow() {
 	if os.Getenv("GOGC") != "" {
-		return func() {}
+		return
 	}
-	debug.SetGCPercent(leastGarbagePercent)
-	return func() {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(live)
-		percent := 100 * agents * garbagePerAgent / int(live[0].Value.Uint64()+1)
-		debug.SetGCPercent(min(max(percent, leastGarbagePercent), mostGarbagePercent))
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(g.percent(int(live[0].Value.Uint64())))
+	runtime.AddCleanup(new([64]byte), garbage.allow, g) // which the next collection frees
+}
+
+// sizeAgentHeap sets the pace around the start of some agents, which it keeps frugal. In a large
+// pool the roster alone takes tens of megabytes.
+func sizeAgentHeap(agents int) (started func(*pool.Roster)) {
+	const startPercent, mostPercent, bytesPerAgent = 50, 400, 8 << 20
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(startPercent)
+	}
+	return func(r *pool.Roster) {
+		garbage{mostPercent, max(agents*bytesPerAgent, sharesOfGarbage*protocol.PeerShare(r))}.allow()
 	}
 }
 
 // sizeReplicaHeap does the same for a replica, which keeps about 100 kB for each agent.
 // It may take four times that, down to twice in a pool of 6,000.
-func sizeReplicaHeap(agents int) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(min(max(600_000/agents, 100), 300))
-	}
+func sizeReplicaHeap(r *pool.Roster) {
+	const bytesPerAgent = 300_000
+	agents := len(r.Agents)
+	garbage{min(max(600_000/agents, 100), 300), max(agents*bytesPerAgent, sharesOfGarbage*protocol.PeerShare(r))}.allow()
 }

@@ -56,6 +56,9 @@ func startAgents(ctx context.Context, parties []*folder.Party, console Console, 
 	return as, nil
 }
 
+// Pool is the pool as the first of the agents knows it.
+func (as *Agents) Pool() *pool.Pool { return as.nodes[0].pool.Load() }
+
 // APIAddr is where the operator API listens, or nil if there is none.
 func (as *Agents) APIAddr() net.Addr { return as.api }
 
