@@ -61,7 +61,7 @@ var (
 	// requested is how many things one request may name: a round needs two for each region.
 	requested   = ofPool(func(x *pool.Extents) int { return MaxRequested(x.Agents) })
 	allBranches = ofPool(func(x *pool.Extents) int { return x.Total.Lines + x.Total.Ties })
-	allPairs    = ofPool(func(x *pool.Extents) int { return pairsPerBranch * (x.Total.Lines + x.Total.Ties) })
+	allPairs    = ofPool(func(x *pool.Extents) int { return PairsPerBranch * (x.Total.Lines + x.Total.Ties) })
 	// allLimits has each branch in each direction, after the loss of any other or of none, each
 	// interface in each direction, and each island's balance.
 	allLimits = ofPool(func(x *pool.Extents) int {
@@ -82,15 +82,15 @@ var (
 	// columns are those of a report's model: its boundary buses, and the lines that it watches.
 	columns    = ofRegion(func(e pool.Extent) int { return e.Buses + e.Lines })
 	notedPairs = ofRegion(func(e pool.Extent) int { return secure.MaxPerLine * e.Lines })
-	listedSums = ofRegion(func(e pool.Extent) int { return pairsPerBranch*(e.Lines+e.Ties) + grid.MaxInterfaces })
+	listedSums = ofRegion(func(e pool.Extent) int { return PairsPerBranch*(e.Lines+e.Ties) + grid.MaxInterfaces })
 	// units are the pieces of the generators' offers, and a shortage and a surplus at each bus.
 	units = ofRegion(unitsIn)
 	// bids are those units, and as many blocks.
 	bids = ofRegion(func(e pool.Extent) int { return 2 * unitsIn(e) })
 )
 
-// pairsPerBranch are a region's own, those that a round was cleared with, and those found since.
-const pairsPerBranch = 3 * secure.MaxPerLine
+// PairsPerBranch are a region's own, those that a round was cleared with, and those found since.
+const PairsPerBranch = 3 * secure.MaxPerLine
 
 func unitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1) + 2*e.Buses }
 

@@ -74,7 +74,7 @@ func LimitOf(r *pool.Roster, kind byte, from pool.Party) Limit {
 	case reflect.TypeFor[Lines]():
 		most = own / 2
 	case reflect.TypeFor[Proof]():
-		if most = proofLimit(r).Bytes + wrapping; !from.IsReplica() {
+		if most = ProofLimit(r).Bytes + wrapping; !from.IsReplica() {
 			most = SmallProofBytes // an agent can only prove equivocation
 		}
 	default:
@@ -85,9 +85,9 @@ func LimitOf(r *pool.Roster, kind byte, from pool.Party) Limit {
 	return Limit{Bytes: int(min(2*pool.Derive(r, longestFrames)[kind], float64(most))), Memory: memoryPerByte * most}
 }
 
-// proofLimit is the limit on a proof. It has room for two of the largest reports, so an agent cannot
+// ProofLimit is the limit on a proof. It has room for two of the largest reports, so an agent cannot
 // make a double report that is too large to hold against it.
-func proofLimit(r *pool.Roster) Limit {
+func ProofLimit(r *pool.Roster) Limit {
 	// A proof of miscomputation holds a round and all its reports.
 	most := max(2*reportCeiling(&r.Extents), ceiling(&r.Extents)*5/4)
 	most += most / 64
@@ -135,7 +135,7 @@ func CheckRelayed(r *pool.Roster, rep *Report) error {
 // CheckUnfinished sees that a link may hold so many bytes of frames that are still arriving. An
 // honest sender has one in each lane at most, and only one lane carries large proofs.
 func CheckUnfinished(r *pool.Roster, bytes int) error {
-	if most := proofLimit(r).Bytes + 3*ceiling(&r.Extents); bytes > most {
+	if most := ProofLimit(r).Bytes + 3*ceiling(&r.Extents); bytes > most {
 		return fmt.Errorf("it has begun frames of %d bytes at once, and the limit is %d", bytes, most)
 	}
 	return nil

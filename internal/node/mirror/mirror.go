@@ -20,7 +20,6 @@ package mirror
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -126,9 +125,6 @@ func transport() *http.Transport {
 func (m *Mirror) adopt(p *pool.Pool) error {
 	config := m.config.Client
 	config.Pool, config.Fingerprint, config.Unverified = p.Marshal(), p.Fingerprint().String(), m.unverified
-	if len(config.URLs) == 0 {
-		config.URLs = listedURLs(p.Current())
-	}
 	c, err := client.New(config)
 	if err != nil {
 		return err
@@ -150,17 +146,6 @@ func (m *Mirror) adopt(p *pool.Pool) error {
 	}
 	m.client, m.replicas = c, replicas
 	return nil
-}
-
-// listedURLs passes over a replica that has enrolled no usable URL, so that it
-// cannot keep the mirror from reading the others.
-func listedURLs(r *pool.Roster) (urls []string) {
-	for _, member := range r.Replicas {
-		if u, err := url.Parse(member.API); err == nil && u.Host != "" && (u.Scheme == "http" || u.Scheme == "https") {
-			urls = append(urls, member.API)
-		}
-	}
-	return urls
 }
 
 // numberAt goes by the roster. A replica's own word for its number could put

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
 )
 
 // A word is one replica's account of the running interval. Nothing signs it.
@@ -65,6 +65,9 @@ func (m *Mirror) askForWord() {
 			_ = m.follow(c) // if this fails, so will the first read that needs the amendments
 		}
 		snapshot, err := readSnapshot(status.Raw, roster)
+		if status.Version > c.Version() { // or it could have its pool.json read ten times a second
+			snapshot, err = coordinator.Snapshot{}, errors.New("it claims amendments that it does not show")
+		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		w.asking, w.asked, w.from, w.snapshot = false, time.Now(), r, snapshot
@@ -94,14 +97,15 @@ func (m *Mirror) speaker() *replica {
 
 // readSnapshot turns away an account that is too long to be true, or to draw.
 func readSnapshot(status []byte, r *pool.Roster) (none coordinator.Snapshot, err error) {
-	const bytesEach = 512 // for each region, and each round of two intervals
-	if len(status) > bytesEach*(len(r.Agents)+2*protocol.MaxRounds) {
+	const bytesEach, valuesEach = 512, 10 // for each region, and each round of two intervals
+	entries := len(r.Agents) + 2*protocol.MaxRounds
+	if len(status) > bytesEach*entries {
 		return none, errors.New("its status is too long")
 	}
 	var claim struct {
 		Snapshot coordinator.Snapshot `json:"snapshot"`
 	}
-	if err := json.Unmarshal(status, &claim); err != nil {
+	if err := document.Parse(status, valuesEach*entries, &claim); err != nil {
 		return none, err
 	}
 	return claim.Snapshot, nil

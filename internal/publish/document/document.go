@@ -76,7 +76,7 @@ func parse(data []byte, doc any) error {
 	if d, ok := doc.(*Dispatch); ok {
 		return d.unmarshal(data)
 	}
-	return unmarshal(data, doc)
+	return unmarshalWeighed[documentLists](data, doc)
 }
 
 // A Verified is an outcome that has passed every check, in both its forms.
@@ -109,7 +109,7 @@ func ReadOutcome(p *pool.Pool, data []byte) (*Verified, error) {
 
 // ReadProof verifies the document of a proof.
 func ReadProof(p *pool.Pool, data []byte) (*protocol.Proof, error) {
-	proof, _, err := read(p, data, (*Proof).proof, NewProof)
+	proof, _, err := read(p, data, func(d *Proof) (*protocol.Proof, error) { return d.proof(p) }, NewProof)
 	return proof, err
 }
 

@@ -32,7 +32,7 @@ func NewExcerpt(o *protocol.Outcome, region int) *Excerpt {
 // ReadExcerpt verifies the encoding of a region's excerpt.
 func ReadExcerpt(p *pool.Pool, region int, encoding []byte) (*Excerpt, error) {
 	e := new(Excerpt)
-	if err := wire.Decode(encoding, e); err != nil {
+	if err := decode(p, encoding, e); err != nil {
 		return nil, err
 	}
 	if err := e.Outcome.VerifySummary(p); err != nil {

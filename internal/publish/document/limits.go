@@ -2,13 +2,17 @@ package document
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // Two bytes of JSON can make the parser set aside a whole structure. These
@@ -25,13 +29,18 @@ const (
 
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
-	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 11
-	total := maxOtherValues
+	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 13
+	const perPair, perOverloadedPair = 4, 6
+	total, perBranch := maxOtherValues, 0
+	if hasHadContingencies(p) {
+		perBranch = perPair*protocol.PairsPerBranch + perOverloadedPair
+	}
 	count := func(members []*pool.Member) {
 		for _, m := range members {
 			t := &m.Territory
 			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
 			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
+			total += perBranch * (len(t.Lines) + len(t.Ties))
 		}
 	}
 	count(p.Founding.Members)
@@ -39,6 +48,27 @@ func maxValues(p *pool.Pool) int {
 		count(a.Enrol)
 	}
 	return total
+}
+
+func hasHadContingencies(p *pool.Pool) bool {
+	return p.Founding.Settings.Market.Contingencies.On() || slices.ContainsFunc(p.Amendments, func(a *pool.Amendment) bool {
+		return a.Settings != nil && a.Settings.Market.Contingencies.On()
+	})
+}
+
+// MaxBytes is the length of the longest document of this pool, as a replica writes it.
+func MaxBytes(p *pool.Pool) int {
+	const bytesPerValue, besideEvidence = 26, 1 << 20
+	return max(bytesPerValue*maxValues(p), base64.StdEncoding.EncodedLen(protocol.ProofLimit(p.Current()).Bytes)+besideEvidence)
+}
+
+// decode reads the encoding of something signed, in the memory that a proof may take and a little to spare.
+func decode(p *pool.Pool, data []byte, v wire.Value) error {
+	err := wire.DecodeWithin(data, v, protocol.ProofLimit(p.Current()).Memory*9/8)
+	if errors.Is(err, wire.ErrNoRoom) { // a larger pool would have more room
+		return fmt.Errorf("%w: %w", err, pool.ErrUnknownRoster)
+	}
+	return err
 }
 
 func countValues(data []byte) int { return bytes.Count(data, []byte(",")) }
@@ -59,14 +89,25 @@ func Parse(data []byte, limit int, v any) error {
 	return unmarshal(data, v)
 }
 
-// No roster bounds an amendment, and its members are too large for a count of
-// values to be enough. So a first pass, which keeps nothing, sees that each
+// The entries of many lists are too large for a count of values to be enough, and
+// no roster bounds an amendment at all. So a first pass, which keeps nothing, sees that each
 // entry of each list is at least half as long in JSON as in memory. The keys and
 // signatures of a genuine one make it so.
 type (
 	// A weighed stands for a T in that pass. Lists are the lists inside it.
 	weighed[T, Lists any] struct{}
 
+	documentLists struct {
+		Generators  []weighed[Generator, struct{}]
+		Buses       []weighed[Bus, struct{}]
+		Constraints []weighed[Constraint, struct{}]
+		Regions     []weighed[Region, struct{}]
+		Violations  []weighed[protocol.Violation, struct{}]
+		Exchanges   []weighed[Exchange, struct{}]
+		Headers     []weighed[Header, struct{}]
+		Reports     []weighed[Report, struct{}]
+		Certificate struct{ Receipts []weighed[Receipt, struct{}] }
+	}
 	amendmentLists struct {
 		Enrol    []weighed[pool.Member, memberLists]
 		Consents []weighed[pool.Consent, struct{}]
@@ -84,6 +125,14 @@ func (*weighed[T, Lists]) UnmarshalJSON(data []byte) error {
 		return errors.New("an entry of a list is too short to be complete")
 	}
 	return json.Unmarshal(data, new(Lists))
+}
+
+// unmarshalWeighed is unmarshal after that pass.
+func unmarshalWeighed[Lists any](data []byte, v any) error {
+	if err := unmarshal(data, new(Lists)); err != nil {
+		return err
+	}
+	return unmarshal(data, v)
 }
 
 // ParseAmendment reads an amendment that a stranger sent. It verifies nothing.

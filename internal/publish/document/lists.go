@@ -112,20 +112,20 @@ func (d *Dispatch) unmarshal(data []byte) error {
 	s := &scanner{rest: data[start:]}
 	g, b, c, r := s.list(generators.open), s.list(buses.open), s.list(constraintsOpen), s.list(regionsOpen)
 	if s.failed {
-		return unmarshal(data, d)
+		return unmarshalWeighed[documentLists](data, d)
 	}
 	var lists Dispatch
 	var errs [4]error
 	parallel.Do(
 		func() { lists.Generators, errs[0] = readPieces(g, generators.read) },
 		func() { lists.Buses, errs[1] = readPieces(b, buses.read) },
-		func() { errs[2] = json.Unmarshal(slices.Concat([]byte("["), c, []byte("]")), &lists.Constraints) },
-		func() { lists.Regions, errs[3] = readPieces(r, readRegions) },
+		func() { lists.Constraints, errs[2] = readRun[Constraint](c) },
+		func() { lists.Regions, errs[3] = readPieces(r, readRun[Region]) },
 	)
 	if errors.Join(errs[:]...) != nil {
-		return unmarshal(data, d)
+		return unmarshalWeighed[documentLists](data, d)
 	}
-	err := unmarshal(slices.Concat(data[:start], noLists, s.rest), d)
+	err := unmarshalWeighed[documentLists](slices.Concat(data[:start], noLists, s.rest), d)
 	d.Generators, d.Buses, d.Constraints, d.Regions = lists.Generators, lists.Buses, lists.Constraints, lists.Regions
 	return err
 }

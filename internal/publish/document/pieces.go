@@ -2,7 +2,6 @@ package document
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -53,7 +52,8 @@ func readPieces[T any](text []byte, read func(run []byte) ([]T, error)) ([]T, er
 	return slices.Concat(lists...), errors.Join(errs...)
 }
 
-func readRegions(run []byte) (regions []Region, err error) {
-	err = json.Unmarshal(slices.Concat([]byte("["), run, []byte("]")), &regions)
-	return regions, err
+// readRun reads a run of whole entries.
+func readRun[T any](run []byte) (list []T, err error) {
+	err = unmarshalWeighed[[]weighed[T, struct{}]](slices.Concat([]byte("["), run, []byte("]")), &list)
+	return list, err
 }

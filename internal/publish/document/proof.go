@@ -94,23 +94,23 @@ func showReport(rep *protocol.Report) Report {
 	return Report{rep.Interval, rep.Region, rep.Round, rep.Life, rep.Answers, baseMW, rep.Digest(), rep.Signature, wire.Encode(rep)}
 }
 
-func (d *Proof) proof() (*protocol.Proof, error) {
+func (d *Proof) proof(p *pool.Pool) (*protocol.Proof, error) {
 	proof := &protocol.Proof{}
 	var err error
 	switch {
 	case d.Offence == protocol.Equivocation.String() && len(d.Headers) == 2:
 		proof.Offence, proof.Headers = protocol.Equivocation, [2]protocol.Header{protocol.Header(d.Headers[0]), protocol.Header(d.Headers[1])}
 	case d.Offence == protocol.Miscomputation.String():
-		err = wire.Decode(d.Evidence, proof)
+		err = decode(p, d.Evidence, proof)
 	case d.Offence == protocol.DoubleReport.String() && len(d.Reports) == 2:
 		proof.Offence, proof.Reports = protocol.DoubleReport, [2]*protocol.Report{{}, {}}
-		err = errors.Join(wire.Decode(d.Reports[0].Encoding, proof.Reports[0]), wire.Decode(d.Reports[1].Encoding, proof.Reports[1]))
+		err = errors.Join(decode(p, d.Reports[0].Encoding, proof.Reports[0]), decode(p, d.Reports[1].Encoding, proof.Reports[1]))
 	case d.Offence == protocol.Contradiction.String() && len(d.Reports) == 1:
 		proof = protocol.ProveContradiction(&protocol.Report{}, &protocol.Equivalent{})
-		err = errors.Join(wire.Decode(d.Reports[0].Encoding, proof.Reports[0]), wire.Decode(d.Equivalent, proof.Equivalent))
+		err = errors.Join(decode(p, d.Reports[0].Encoding, proof.Reports[0]), decode(p, d.Equivalent, proof.Equivalent))
 		if d.Lines != nil {
 			proof.Lines = new(protocol.Lines)
-			err = errors.Join(err, wire.Decode(d.Lines, proof.Lines))
+			err = errors.Join(err, decode(p, d.Lines, proof.Lines))
 		}
 	default:
 		return nil, errors.New("it is not a proof: its offence is unknown, or it lacks the statements")
