@@ -99,7 +99,8 @@ func (in *inbox) certified() uint64 {
 // it. If it contradicts another, the agent holds the proof and sends it at once.
 // A nil roster with no error means that the header is merely stale.
 func (a *Agent) inspect(h *protocol.Header) (roster *pool.Roster, first bool, err error) {
-	if roster, err = a.pool.Roster(h.Roster); err != nil {
+	roster, err = a.pool.Roster(h.Roster)
+	if err != nil {
 		return nil, false, err
 	}
 	if h.Interval != a.inbox.number || roster.Version < a.latest().Version(a.pool) {
@@ -127,8 +128,9 @@ func (a *Agent) take(from int, d *delivery) error {
 		return err
 	}
 	in := a.inbox
-	if d.digest = d.header.Digest(); in.find(d.digest) != nil {
-		d = in.find(d.digest)
+	d.digest = d.header.Digest()
+	if known := in.find(d.digest); known != nil {
+		d = known
 		a.repeatAnswer(from, d)
 	} else if err := a.checkContent(roster, d); err != nil {
 		if first {
@@ -186,7 +188,8 @@ func (a *Agent) show(s *protocol.Share) {
 		in.showingSince = a.clock.Running
 		clear(in.shown[:])
 	}
-	if in.shown[leader]++; in.shown[leader] <= protocol.MaxShownPerSecond {
+	in.shown[leader]++
+	if in.shown[leader] <= protocol.MaxShownPerSecond {
 		in.lastShown = s.Header.Digest()
 		a.broadcast(s)
 	}

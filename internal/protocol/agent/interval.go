@@ -86,7 +86,9 @@ func (a *Agent) open() {
 		return
 	}
 	if inputs, dated := a.cfg.Inputs(number); inputs != nil {
-		if a.interval = (&interval{number: number, inputs: inputs, dated: min(dated, number), opened: opened, begun: a.clock.Running}); a.begin() {
+		a.interval = &interval{number: number, inputs: inputs, dated: min(dated, number), opened: opened, begun: a.clock.Running}
+		a.begin()
+		if a.interval != nil {
 			a.event(protocol.Event{Kind: protocol.Opened})
 		}
 	}
@@ -99,7 +101,7 @@ func (a *Agent) withdraw(why string) {
 
 // begin starts a life in the open interval, with an opening report. If the
 // agent cannot, it leaves the interval, and its region will be absent.
-func (a *Agent) begin() bool {
+func (a *Agent) begin() {
 	it := a.interval
 	equivalent, values, err := a.openOptimiser()
 	if err != nil {
@@ -108,19 +110,18 @@ func (a *Agent) begin() bool {
 			a.event(protocol.Event{Kind: protocol.Trouble, Detail: "cannot take part: " + err.Error()})
 		}
 		a.interval = nil
-		return false
+		return
 	}
 	a.describe(equivalent)
 	a.warnOfOutlier()
 	a.bornMs = max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
 	it.lives, it.answered, it.sent, it.offers = it.lives+1, nil, nil, nil
 	report := a.newReport(values)
-	if a.signer.Open(report, &a.out) != nil {
+	if err := a.signer.Open(report, &a.out); err != nil {
 		a.interval = nil
-		return false
+		return
 	}
 	a.sendReport(report, values)
-	return true
 }
 
 // warnOfOutlier tells the operator of a figure that may cost the region its place in an
@@ -198,7 +199,8 @@ func (a *Agent) sendReport(report *protocol.Report, abridged *admm.Report) {
 	it := a.interval
 	it.report = report
 	it.reportDigest, it.reportBytes = it.report.Digest(), protocol.Size(it.report)
-	if it.abridged = it.report; a.reportIsLarge() {
+	it.abridged = it.report
+	if a.reportIsLarge() {
 		it.abridged = it.report.WithValues(abridged)
 	}
 	it.reportedAt = a.clock.Running

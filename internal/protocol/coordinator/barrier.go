@@ -4,7 +4,11 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/probe"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/timer"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -19,7 +23,15 @@ func Founded() map[string][]byte { return map[string][]byte{foundedKey: {1}} }
 // has shown that it is. That is every read of what is newest, and after a start it
 // is every vote, signature and answer, since the disk may be old.
 type barrier struct {
-	*state
+	self   *member
+	clock  *timer.Clock
+	it     *interval
+	out    *Output
+	signer *signer.Replica
+	prober *probe.Prober
+	chain  *history.Chain
+	peers  *peers
+
 	founded bool
 
 	asked, served uint64 // the tickets of the newest read, and of the newest served
@@ -28,9 +40,10 @@ type barrier struct {
 	probed, awaited uint64
 }
 
-func newBarrier(s *state, stored map[string][]byte) *barrier {
-	_, founded := stored[foundedKey]
-	return &barrier{state: s, founded: founded}
+// heard takes another voter's position, and the newest probe that it has echoed.
+func (b *barrier) heard(voter pool.Party, echo uint64, at protocol.Position) {
+	b.signer.Heard(voter, echo, at)
+	b.prober.Heard(voter, echo, at)
 }
 
 func (b *barrier) read() uint64 {
@@ -43,8 +56,8 @@ func (b *barrier) step(probeAgents func()) {
 	if b.chain.Unread() != 0 {
 		return
 	}
-	b.prober.Count(b.now(), b.roster(), b.self, b.position())
-	if b.prober.AskAgents(b.now(), slices.ContainsFunc(b.peers, func(p *peer) bool { return !b.hears(p) })) {
+	b.prober.Count(b.clock.Running, b.it.roster, b.self.party, b.self.position())
+	if b.prober.AskAgents(b.clock.Running, slices.ContainsFunc(b.peers.all, func(p *peer) bool { return !b.peers.hears(p) })) {
 		probeAgents()
 	}
 	if !b.signer.Rejoined() {
@@ -52,18 +65,19 @@ func (b *barrier) step(probeAgents func()) {
 	}
 	settled := b.chain.Latest().Last()
 	if b.probed == b.served && b.served < b.asked {
-		if b.probed, b.awaited = b.prober.Passed(), settled; b.it.lock != nil {
+		b.probed, b.awaited = b.prober.Passed(), settled
+		if b.it.lock != nil {
 			b.awaited++
 		}
 	}
-	if b.active() && b.served < b.probed && settled >= b.awaited {
+	if b.self.active() && b.served < b.probed && settled >= b.awaited {
 		b.served, b.out.Read = b.probed, b.probed
 	}
 }
 
 // rejoin ends the holding back when it may.
 func (b *barrier) rejoin() {
-	founded := b.founded || slices.ContainsFunc(b.peers, func(p *peer) bool { return p.status.Founded })
+	founded := b.founded || slices.ContainsFunc(b.peers.all, func(p *peer) bool { return p.status.Founded })
 	if !founded || b.prober.Passed() == 0 || b.chain.Ahead() != nil {
 		return
 	}
@@ -71,10 +85,10 @@ func (b *barrier) rejoin() {
 	if !rejoined {
 		return
 	}
-	b.rejoinedAt = b.now()
+	b.self.rejoinedAt = b.clock.Running
 	if !b.founded {
 		b.founded = true
 		b.out.Put(foundedKey, pool.Fields(func(c *wire.Coder) { c.Bool(&b.founded) }))
 	}
-	b.event(protocol.Event{Kind: protocol.Rejoined, Interval: b.chain.Latest().Last()})
+	b.out.event(protocol.Event{Kind: protocol.Rejoined, Interval: b.chain.Latest().Last()})
 }

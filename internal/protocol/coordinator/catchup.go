@@ -14,8 +14,8 @@ const longBatch = 16
 // The store may be older than the ledger, and honest voters confirm only in a turn that has
 // begun. A replica that stayed in an earlier one could wait for ever for the signatures
 // that ended it, since a peer that has its turn from an outcome holds none.
-func (s *state) loadChain() {
-	s.chain.Load(s.ledger, s.pool)
+func (s *settler) loadChain() {
+	s.chain.Load(s.ledger, s.self.pool())
 	if latest := s.chain.Latest(); latest != nil {
 		s.turns.Reach(latest.Ballot.Turn, &s.out.Output)
 	}
@@ -23,17 +23,17 @@ func (s *state) loadChain() {
 
 // catchUp exchanges outcomes with the peers, and looks for the stand-ins that the replica lacks.
 func (s *settler) catchUp() {
-	if s.chain.Unread() != 0 && s.repeat.Due(s.now(), protocol.Heartbeat) {
+	if s.chain.Unread() != 0 && s.repeat.Due(s.clock.Running, protocol.Heartbeat) {
 		s.loadChain()
 		if unread := s.chain.Unread(); unread != 0 {
 			s.mesh.Damaged(unread)
 		}
 	}
-	peers := make([]history.Peer, len(s.peers))
-	for i, p := range s.peers {
-		peers[i] = history.Peer{ID: p.party.ID, Up: s.hears(p) && p.status.Version > 0, Settled: p.status.Settled}
+	peers := make([]history.Peer, len(s.peers.all))
+	for i, p := range s.peers.all {
+		peers[i] = history.Peer{ID: p.party.ID, Up: s.peers.hears(p) && p.status.Version > 0, Settled: p.status.Settled}
 	}
-	jobs := s.mesh.Step(s.now(), s.pool, peers, keeper{s}, &s.out.Output)
+	jobs := s.mesh.Step(s.clock.Running, s.self.pool(), peers, keeper{s}, &s.out.Output)
 	s.out.Jobs = append(s.out.Jobs, jobs...)
 
 	behind := false
@@ -43,7 +43,8 @@ func (s *settler) catchUp() {
 	if inForce := s.chain.InForce(); inForce != nil && inForce != s.secured && !behind {
 		missing := s.shelf.Gather(inForce.Parts, s.it.reports.Result)
 		s.shelf.StoreStandIns(inForce.Parts, &s.out.Output)
-		if s.seekOut(standInKind, missing...); len(missing) == 0 {
+		s.seekOut(standInKind, missing...)
+		if len(missing) == 0 {
 			s.secured = inForce
 		}
 	}
@@ -60,7 +61,7 @@ func (k keeper) Append(outcomes []*protocol.Outcome) {
 	for i, o := range outcomes {
 		e := k.s.settle(&protocol.Record{Outcome: *o})
 		if len(outcomes) <= longBatch || i == len(outcomes)-1 {
-			k.s.event(e)
+			k.s.out.event(e)
 		}
 	}
 }
@@ -70,4 +71,4 @@ func (k keeper) Replace(o *protocol.Outcome) {
 	k.s.out.Repair = append(k.s.out.Repair, history.Encode(record))
 }
 
-func (k keeper) Reject(peer int, err error) { k.s.reject(pool.Replica(peer), err) }
+func (k keeper) Reject(peer int, err error) { k.s.out.reject(pool.Replica(peer), err) }

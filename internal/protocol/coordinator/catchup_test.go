@@ -99,7 +99,8 @@ func TestALargeProofIsSentOnceAndBehindHistory(t *testing.T) {
 	p.Save()
 	y := newYard(t, p, 1, 0, -1)
 	y.hosts[2].rate = megabit
-	if err := y.hosts[1].setTime(y.epoch).convict(proof); err != nil {
+	y.hosts[1].setTime(y.epoch)
+	if err := y.hosts[1].court.convict(proof); err != nil {
 		t.Fatal(err)
 	}
 	caughtUp := y.catchUp(2, time.Minute)

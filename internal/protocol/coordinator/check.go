@@ -25,7 +25,7 @@ func (w *witness) check(leader *peer, rd *rounds.Round) error {
 		return nil // gossip will show it that the number is taken
 	}
 	switch {
-	case w.busy:
+	case w.worker.busy:
 		return nil
 	case rd.Body == nil && rd.Proposal.Earlier != nil:
 		return w.checkEarlier(rd)
@@ -75,7 +75,8 @@ func (w *witness) checkAdvance(inputs protocol.Inputs) error {
 		if in.Absent {
 			continue
 		}
-		if used[position] = rep; before != nil && before.Life == rep.Life && before.Round > rep.Round {
+		used[position] = rep
+		if before != nil && before.Life == rep.Life && before.Round > rep.Round {
 			return fmt.Errorf("it goes back to an earlier report of region %d", rep.Region)
 		}
 	}
@@ -85,13 +86,13 @@ func (w *witness) checkAdvance(inputs protocol.Inputs) error {
 
 // gather looks up what some inputs name, and asks the leader for what is missing.
 func (w *witness) gather(leader *peer, inputs protocol.Inputs) (p rounds.Problem, ok bool, err error) {
-	holding := w.holding(w.absentFrom(inputs))
+	holding := w.absence.holding(w.it.absentFrom(inputs))
 	for position, in := range inputs {
-		if region := w.it.roster.Region(position); in.Absent && w.heldPart(holding, region).StandIn != in.Digest {
+		if region := w.it.roster.Region(position); in.Absent && w.absence.heldPart(holding, region).StandIn != in.Digest {
 			return p, false, fmt.Errorf("its stand-in for region %d is not the one that the region left", region)
 		}
 	}
-	p, missing := w.problem(inputs)
+	p, missing := w.library.problem(inputs)
 	w.request(leader, missing...)
 	return p, len(missing) == 0, nil
 }
@@ -99,8 +100,8 @@ func (w *witness) gather(leader *peer, inputs protocol.Inputs) (p rounds.Problem
 // request asks the leader for the reports that its round names, and again if they do not come.
 // A stand-in may be among the digests, but that is the settler's to fetch.
 func (w *witness) request(leader *peer, digests ...protocol.Hash) {
-	if len(digests) > 0 && (!leader.requests.wants(reportKind, digests[0]) || w.ask.Due(w.now(), protocol.Retry)) {
-		w.ask.Set(w.now() + protocol.Retry)
+	if len(digests) > 0 && (!leader.requests.wants(reportKind, digests[0]) || w.ask.Due(w.clock.Running, protocol.Retry)) {
+		w.ask.Set(w.clock.Running + protocol.Retry)
 		leader.requests.ask(reportKind, digests...)
 	}
 }
@@ -109,20 +110,22 @@ func (w *witness) request(leader *peer, digests ...protocol.Hash) {
 // the round and its inputs may be a proof. Between what a witness accepts and what it
 // can prove lies a gap, so that rounding never makes a leader look guilty.
 func (w *witness) judge(rd *rounds.Round, p rounds.Problem, check func(*admm.Solver) error, passed func()) {
-	whole := w.pool
+	whole := w.self.pool()
 	w.checking = true
-	w.work(func(solver *admm.Solver) func() {
+	w.worker.run(func(solver *admm.Solver) func() {
 		err := check(solver)
 		var proof *protocol.Proof
 		if err != nil && rd.Body != nil {
 			proof = prove(whole, rd.Body, p.Materials, solver.Suspicions())
 		}
 		return func() {
-			if rd.Checked = err == nil; rd.Checked {
+			rd.Checked = err == nil
+			if rd.Checked {
 				passed()
 			}
-			if w.object(err); proof != nil {
-				_ = w.convict(proof) // it has just been verified
+			w.object(err)
+			if proof != nil {
+				_ = w.court.convict(proof) // it has just been verified
 			}
 		}
 	})
@@ -152,7 +155,7 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 	}
 	closing := it.book.Find(body.Draft.Head.Rounds)
 	if closing == nil || closing.Content() == nil {
-		if w.askClosing.Due(w.now(), protocol.Retry) {
+		if w.askClosing.Due(w.clock.Running, protocol.Retry) {
 			leader.requests.remind(body.Draft.Head.Rounds)
 		}
 		return nil
@@ -172,14 +175,15 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 			return fmt.Errorf("region %d's part of its dispatch is not from the same round as the rest", rep.Region)
 		}
 		if _, fault := it.reports.Judge(rep, closing); fault != nil {
-			w.expel(rep, fault)
+			w.court.expel(rep, fault)
 			return fmt.Errorf("its dispatch holds a result that does not follow from its round: region %d: %w", rep.Region, fault)
 		}
 	}
-	if w.dispatches++; w.dispatches > protocol.MaxDispatchesPerTurn {
+	w.dispatches++
+	if w.dispatches > protocol.MaxDispatchesPerTurn {
 		return errors.New("it issues one dispatch after another")
 	}
-	whole, last, held := w.pool, w.chain.Head(), w.allHeld(body.Draft.Head.Absent)
+	whole, last, held := w.self.pool(), w.chain.Head(), w.absence.allHeld(body.Draft.Head.Absent)
 	var briefs []*secure.Brief
 	w.judge(rd, p, func(solver *admm.Solver) (err error) {
 		if sum, err := musig.SumNonces(nonces(p)); err != nil || sum != h.Nonces {
@@ -200,7 +204,7 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 		briefs, err = body.Draft.CheckGrades(it.roster, solver, closing.Body.Skeleton, p.Materials)
 		return err
 	}, func() {
-		w.shelve(body, p)
+		w.library.shelve(body, p)
 		rd.Briefs = briefs
 		rd.Closing, rd.AuditTime = closing.Header.Round, protocol.AuditTime(it.roster, p.Materials.StandIns)
 		w.object(rd.Seal.Open(it.roster, body, nonces(p)))
@@ -212,10 +216,10 @@ func (w *witness) checkDispatch(leader *peer, rd *rounds.Round, p rounds.Problem
 // it was new. The settler fetches its content, if the witness lacks it.
 func (w *witness) checkEarlier(rd *rounds.Round) error {
 	lock := rd.Proposal.Earlier
-	if !w.chain.Accepts(w.pool, lock.Outcome()) {
+	if !w.chain.Accepts(w.self.pool(), lock.Outcome()) {
 		return errors.New("its proposal does not follow the ledger")
 	}
-	rd.Checked = w.shelved(lock)
+	rd.Checked = w.library.shelved(lock)
 	w.checking = rd.Checked
 	return nil
 }
@@ -224,21 +228,21 @@ func (w *witness) checkEarlier(rd *rounds.Round) error {
 // sees for itself. Otherwise a leader could refuse whatever it disliked.
 func (w *witness) checkRefusal(leader *peer, rd *rounds.Round) error {
 	it, m := w.it, rd.Proposal
-	if m.Refusal.Roster != it.roster.Hash || !w.chain.Accepts(w.pool, m.Outcome()) {
+	if m.Refusal.Roster != it.roster.Hash || !w.chain.Accepts(w.self.pool(), m.Outcome()) {
 		return errors.New("its refusal does not follow the ledger")
 	}
-	timeIsUp := m.Refusal.Last <= it.overdue(w.clock.Wall.Add(it.timing.ClockError())) && w.agentsAllowRefusal(m.Refusal.Last)
+	timeIsUp := m.Refusal.Last <= it.overdue(w.clock.Wall.Add(it.timing.ClockError())) && w.timetable.allowsRefusal(m.Refusal.Last)
 	if timeIsUp || w.majorityRefuses(rd) {
 		rd.Checked, w.checking = true, true
 		return nil
 	}
-	if m.Cause == nil || len(m.Inputs) != len(it.roster.Agents) || w.awaitsReturn(m.Inputs) {
+	if m.Cause == nil || len(m.Inputs) != len(it.roster.Agents) || w.it.awaitsReturn(m.Inputs) {
 		if w.clock.Since(rd.Seen) > it.watch.Scale(it.timing.Objection) {
 			return fmt.Errorf("it refuses interval %d for no reason that this replica sees", m.Refusal.Last)
 		}
 		return nil
 	}
-	if *m.Refusal != *w.refusal(it.number, w.infeasibleReason(m.Inputs, m.Cause)) {
+	if *m.Refusal != *w.it.refusal(w.chain.Latest(), it.number, w.absence.infeasibleReason(m.Inputs, m.Cause)) {
 		return errors.New("its refusal does not say what its proof of infeasibility does")
 	}
 	p, ok, err := w.gather(leader, m.Inputs)
@@ -260,4 +264,22 @@ func (w *witness) checkRefusal(leader *peer, rd *rounds.Round) error {
 func (w *witness) majorityRefuses(rd *rounds.Round) bool {
 	const leader = 1
 	return w.it.roster.Settings.OnDemand() && rd.Proposal.Cause == nil && leader+len(rd.Witnesses) >= w.it.roster.Majority()
+}
+
+// checkSkeleton sees that an update names the skeleton of its inputs. It also reports whether the witness must wait for
+// the round that those answer. It needs that only if the leader says that settled answers break a pair.
+func (w *witness) checkSkeleton(leader *peer, body *protocol.Round, p rounds.Problem) (wait bool, err error) {
+	if body.Skeleton != w.library.skeletonOf(p) {
+		return false, errors.New("its update names another network than that of its reports")
+	}
+	lacking := w.it.book.LinkAnswers(p)
+	if body.Skeleton.IsZero() || lacking.IsZero() || slices.ContainsFunc(p.Materials.Reports, func(rep *protocol.Report) bool {
+		return !rep.Values.Settled() || !rep.Values.Closing || rep.Values.Steps >= body.Update.Slices[0].Step
+	}) {
+		return false, nil
+	}
+	if w.askClosing.Due(w.clock.Running, protocol.Retry) {
+		leader.requests.remind(lacking)
+	}
+	return true, nil
 }

@@ -5,15 +5,28 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/probe"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
 
 // A courier sends agents whatever they lack. Every replica has one, which is why a
 // leader cannot starve an agent into silence.
 type courier struct {
-	*state
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	turns     *turn.Tracker
+	prober    *probe.Prober
+	chain     *history.Chain
+	library   *library
+	timetable *timetable
+	heard     func(voter pool.Party, echo uint64, at protocol.Position)
+
 	topologies *rounds.Topologies // the intake's
 	links      map[int]*link      // by region
 	waiting    []int              // regions whose standing has not been answered
@@ -51,10 +64,6 @@ type reached struct {
 	shown, report protocol.Hash
 }
 
-func newCourier(s *state, topologies *rounds.Topologies) *courier {
-	return &courier{state: s, topologies: topologies, links: map[int]*link{}}
-}
-
 func (c *courier) link(region int) *link {
 	if c.links[region] == nil {
 		c.links[region] = new(link)
@@ -70,15 +79,14 @@ func (c *courier) standing(position int) *protocol.Standing {
 func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 	l := c.link(region)
 	if m.Report != l.standing.Report {
-		l.announcedAt = c.now()
+		l.announcedAt = c.clock.Running
 	}
 	l.connected, l.standing = true, *m
-	c.agentClocks[region] = agentClock{time.UnixMilli(m.ClockMs), c.now()}
+	c.timetable.heard(region, time.UnixMilli(m.ClockMs))
 	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
-	c.signer.Heard(pool.Agent(region), m.Echo, m.Position)
-	c.prober.Heard(pool.Agent(region), m.Echo, m.Position)
+	c.heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval != c.it.number {
-		c.it.register.Clock(position, c.it.number, time.UnixMilli(m.ClockMs), c.now())
+		c.it.register.Clock(position, c.it.number, time.UnixMilli(m.ClockMs), c.clock.Running)
 	} else {
 		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
 		c.it.opening.note(region, c.clock.Wall.Add(-age))
@@ -94,8 +102,8 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 
 // probeAgents asks the agents to echo the replica's probe.
 func (c *courier) probeAgents() {
-	view := &protocol.View{Position: c.position(), Probe: c.prober.ForAgents()}
-	for _, agent := range c.roster().Agents {
+	view := &protocol.View{Position: c.self.position(), Probe: c.prober.ForAgents()}
+	for _, agent := range c.it.roster.Agents {
 		if c.link(agent.Party.ID).connected && c.prober.Awaits(agent.Party) {
 			c.out.Post(agent.Party, view)
 		}
@@ -118,7 +126,7 @@ func (c *courier) step(holds func(position int, report protocol.Hash) bool, unce
 	}
 	c.waiting = still
 	c.followLargeReports(pending)
-	if !c.active() || c.leads() || !c.push.Due(c.now(), protocol.Tick) {
+	if !c.self.active() || c.self.leads() || !c.push.Due(c.clock.Running, protocol.Tick) {
 		return
 	}
 	for position, agent := range it.roster.Agents {
@@ -126,7 +134,7 @@ func (c *courier) step(holds func(position int, report protocol.Hash) bool, unce
 			continue
 		}
 		if l := c.link(agent.Party.ID); l.connected && c.sendRounds(l, position, 0) && uncertified(position) {
-			c.out.Post(agent.Party, &protocol.View{Position: c.position(), Probe: c.prober.ForAgents(), LacksVotes: true})
+			c.out.Post(agent.Party, &protocol.View{Position: c.self.position(), Probe: c.prober.ForAgents(), LacksVotes: true})
 		}
 	}
 }
@@ -134,20 +142,20 @@ func (c *courier) step(holds func(position int, report protocol.Hash) bool, unce
 // answer replies to an agent's newest standing, unless that must wait. An agent is
 // answered only so often, and one that has just started only after a fresh probe.
 func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered bool) {
-	m, to, own := &l.standing, c.agent(position), c.position()
+	m, to, own := &l.standing, c.it.agent(position), c.self.position()
 	starting := m.Challenge != 0
-	admitted := starting && m.Challenge == l.challenge && c.active() && c.prober.Admits(l.probe)
-	if !l.answer.Due(c.now(), protocol.InFlight) && !(admitted && l.probe != 0) {
+	admitted := starting && m.Challenge == l.challenge && c.self.active() && c.prober.Admits(l.probe)
+	if !l.answer.Due(c.clock.Running, protocol.InFlight) && !(admitted && l.probe != 0) {
 		return false
 	}
 	if starting && m.Challenge != l.challenge {
 		l.challenge, l.probe = m.Challenge, c.prober.Start()
 	}
 	if m.Version < own.Version {
-		c.out.Post(to, &protocol.Amendments{List: c.pool.Since(m.Version)})
+		c.out.Post(to, &protocol.Amendments{List: c.self.pool().Since(m.Version)})
 	}
 	view := protocol.View{Position: own, Probe: c.prober.ForAgents()}
-	if c.active() && (!starting || admitted) {
+	if c.self.active() && (!starting || admitted) {
 		c.sendOutcomes(m, to, hasVote)
 		if m.Settled == own.Settled && !starting {
 			c.sendRounds(l, position, c.helpAge())
@@ -160,7 +168,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 	if at := (reached{m.Position, m.Shown, m.Report}); l.reasked != at {
 		l.reasked, l.reask = at, timer.Backoff{}
 	}
-	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote)) && l.reask.Due(c.now(), protocol.Retry)
+	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote)) && l.reask.Due(c.clock.Running, protocol.Retry)
 	if admitted || view.LacksReport || view.LacksVotes || !own.Covers(m.Position) || c.prober.Awaits(to) {
 		c.out.Post(to, &view)
 	}
@@ -169,14 +177,14 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 
 // sendOutcomes sends an agent the turn, the outcome and the lock, if it lacks them.
 func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool) {
-	it, own := c.it, c.position()
+	it, own := c.it, c.self.position()
 	if m.Turn < own.Turn {
 		c.out.Post(to, c.turns.Handover())
 	}
 	if m.Settled < own.Settled {
 		c.out.Post(to, c.chain.Notice(to.ID))
 	}
-	unconfirmed := c.leads() && it.lock != nil && it.lock.Ballot().Turn == own.Turn && !hasVote
+	unconfirmed := c.self.leads() && it.lock != nil && it.lock.Ballot().Turn == own.Turn && !hasVote
 	if (m.LacksLock(own) || unconfirmed) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= protocol.InFlight) {
 		c.out.Post(to, it.lock)
 	}
@@ -187,7 +195,7 @@ func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool
 // If that holds up a whole round, it is quicker to change the leader than to carry each
 // round for it, so the witnesses try that first.
 func (c *courier) helpAge() time.Duration {
-	if c.leads() {
+	if c.self.leads() {
 		return protocol.InFlight
 	}
 	return c.it.timing.Idle + protocol.Retry
@@ -205,14 +213,15 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	}
 	if rd := it.reports.Deliverable(position, it.book); rd != nil && c.clock.Since(rd.CertifiedAt) >= minAge &&
 		!(l.standing.Interval == it.number && l.standing.Acted >= rd.Header.Round && minAge > 0) {
-		send = append(send, rd.Certificate, c.forAgent(rd, position))
-		it.announce = it.announce || c.leads()
+		send = append(send, rd.Certificate, c.library.forAgent(rd, position))
+		it.announce = it.announce || c.self.leads()
 	} else if minAge > 0 && l.standing.Certified < it.certified() &&
 		protocol.RoundCeiling(c.turns.Turn(), l.standing.Certified) <= it.certified()+protocol.MaxRoundJump/2 {
 		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
 	}
 	if rd := it.book.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, position) {
-		if send = append(send, c.forAgent(rd, position)); rd.Header.Final {
+		send = append(send, c.library.forAgent(rd, position))
+		if rd.Header.Final {
 			state[1] = rd.Digest
 		}
 	}
@@ -222,11 +231,11 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	if state != l.resent {
 		l.resent, l.resend = state, timer.Backoff{}
 	}
-	if !l.resend.Due(c.now(), min(it.timing.HelpAfter(), protocol.Retry)) {
+	if !l.resend.Due(c.clock.Running, min(it.timing.HelpAfter(), protocol.Retry)) {
 		return false
 	}
 	for _, m := range send {
-		c.out.Post(c.agent(position), m)
+		c.out.Post(c.it.agent(position), m)
 	}
 	return true
 }

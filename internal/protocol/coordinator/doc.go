@@ -15,13 +15,25 @@
 //	evidence    proofs, and who is barred
 //	history     the ledger's end, the dispatches and stand-ins on disk, and the mesh that copies outcomes
 //
-// What it does is divided among roles, which share those parts (state.go) and
-// keep the rest to themselves. A Replica only passes messages to them:
+// What it does is divided among roles. They share no state but those parts and the open interval
+// (interval.go), and each is given only what it needs, by name, in parts.go. These serve them:
+//
+//	member.go     says who leads, and whether the replica may speak
+//	peers.go      says which other replicas are heard, and sends to them
+//	worker.go     lends out the solver, to one job at a time
+//	court.go      bars a party for a proof, and leaves out a region that is at fault
+//	certify.go    makes certificates and locks
+//	absent.go     says what takes an absent region's place
+//	library.go    finds what a round names by digest
+//	timetable.go  checks the replica's clock against the agents' before a refusal
+//
+// These are the roles. A Replica only passes messages to them:
 //
 //	intake.go     files what agents and peers send, and takes attendance
 //	leader.go     runs the rounds (pace.go), and ends the interval (propose.go)
 //	witness.go    checks the leader's rounds (check.go) and countersigns them
 //	settler.go    confirms an outcome, counts receipts, and appends to the ledger
+//	rebuild.go    gets a locked dispatch back from the agents, if no replica has it
 //	courier.go    sends an agent whatever it lacks
 //	gossip.go     does the same for the other replicas
 //	exhibits.go   shows an agent the absent regions that it audits

@@ -11,7 +11,11 @@ import (
 // An exhibitor shows agents the absent regions that they have drawn to audit. Every
 // replica has one, so a leader cannot make an auditor late by withholding them.
 type exhibitor struct {
-	*state
+	clock   *timer.Clock
+	it      *interval
+	out     *Output
+	absence *absence
+
 	auditors map[int]*auditor // by region
 	waiting  []int            // regions whose inquiries have not all been answered
 }
@@ -21,8 +25,6 @@ type auditor struct {
 	inquiries []*protocol.Inquiry // that could not be answered at once, all about one dispatch
 	excess    timer.Backoff
 }
-
-func newExhibitor(s *state) *exhibitor { return &exhibitor{state: s, auditors: map[int]*auditor{}} }
 
 func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
 	if x.auditors[region] == nil {
@@ -74,10 +76,10 @@ func (x *exhibitor) answer(region int, a *auditor, q *protocol.Inquiry) bool {
 	}
 	if rd.Exhibited[region] < protocol.MostAudited(roster, len(d.Head.Absent), protocol.MaxRounds) {
 		a.excess = timer.Backoff{}
-	} else if !a.excess.Due(x.now(), protocol.Retry) {
+	} else if !a.excess.Due(x.clock.Running, protocol.Retry) {
 		return false
 	}
-	held, ok := x.held(x.holding(d.Head.Absent), q.Region)
+	held, ok := x.absence.held(x.absence.holding(d.Head.Absent), q.Region)
 	if ok {
 		rd.Exhibited[region]++
 		position, _ := roster.Position(q.Region)

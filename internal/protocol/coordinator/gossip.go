@@ -8,13 +8,30 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/probe"
+	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
 
 // gossip keeps the other replicas up to date. Each tells the rest where it stands,
 // in a Status, and is sent whatever that shows it to lack.
 type gossip struct {
-	*state
+	self   *member
+	clock  *timer.Clock
+	it     *interval
+	out    *Output
+	turns  *turn.Tracker
+	prober *probe.Prober
+	chain  *history.Chain
+	shelf  *history.Shelf
+	docket *evidence.Docket
+	peers  *peers
+	worker *worker
+	heard  func(voter pool.Party, echo uint64, at protocol.Position)
+
 	sent      protocol.Status
 	heartbeat timer.Timer
 }
@@ -22,27 +39,26 @@ type gossip struct {
 func (g *gossip) onStatus(p *peer, m *protocol.Status) error {
 	// One status may cross with the news that it lacks, but two in a row do not.
 	before := p.status
-	p.status, p.heardAt, p.down = *m, g.now(), false
+	p.status, p.heardAt, p.down = *m, g.clock.Running, false
 	g.timeRoundTrip(p)
 	p.clockAheadMs = m.ClockMs - g.clock.Wall.UnixMilli()
-	g.signer.Heard(p.party, m.Echo, m.Position)
-	g.prober.Heard(p.party, m.Echo, m.Position)
-	if before.Position == m.Position && before.Certified == m.Certified && p.help.Due(g.now(), protocol.Retry) {
+	g.heard(p.party, m.Echo, m.Position)
+	if before.Position == m.Position && before.Certified == m.Certified && p.help.Due(g.clock.Running, protocol.Retry) {
 		g.help(p)
 	}
 	g.sendProofs(p)
-	return g.turns.Add(g.pool, g.chain.Latest().Version(g.pool), m.Handover.Done, &g.out.Output)
+	return g.turns.Add(g.self.pool(), g.chain.Latest().Version(g.self.pool()), m.Handover.Done, &g.out.Output)
 }
 
 // sendProofs sends a peer the proofs that its status lacks. An honest peer gets each once:
 // it is not sent again until the slowest line could have carried it.
 func (g *gossip) sendProofs(p *peer) {
-	if p.status.Version != g.roster().Version {
+	if p.status.Version != g.it.roster.Version {
 		return
 	}
 	for _, parcel := range g.docket.LackedBy(&p.status) {
 		next := p.proofs[parcel.Key]
-		if next.Due(g.now(), protocol.Retry+protocol.TransferTime(parcel.Bytes)) {
+		if next.Due(g.clock.Running, protocol.Retry+protocol.TransferTime(parcel.Bytes)) {
 			p.proofs[parcel.Key] = next
 			g.out.Post(p.party, parcel.Proof)
 		}
@@ -51,9 +67,9 @@ func (g *gossip) sendProofs(p *peer) {
 
 // help sends a peer the small things that it lacks. History comes through the mesh.
 func (g *gossip) help(p *peer) {
-	it, own := g.it, g.position()
+	it, own := g.it, g.self.position()
 	if p.status.Version < own.Version {
-		g.out.Post(p.party, &protocol.Amendments{List: g.pool.Since(p.status.Version)})
+		g.out.Post(p.party, &protocol.Amendments{List: g.self.pool().Since(p.status.Version)})
 		return
 	}
 	if p.status.Settled != own.Settled {
@@ -71,17 +87,17 @@ func (g *gossip) help(p *peer) {
 // whether that is in line with the other peers'. A replica whose own link is slow
 // finds them all alike.
 func (g *gossip) timeRoundTrip(p *peer) {
-	p.roundTrip = g.now() - time.Duration(min(p.status.YourMs, g.now().Milliseconds()))*time.Millisecond
+	p.roundTrip = g.clock.Running - time.Duration(min(p.status.YourMs, g.clock.Running.Milliseconds()))*time.Millisecond
 	var others []time.Duration
-	for _, q := range g.peers {
-		if q != p && g.hears(q) && q.status.Version > 0 {
+	for _, q := range g.peers.all {
+		if q != p && g.peers.hears(q) && q.status.Version > 0 {
 			others = append(others, q.roundTrip)
 		}
 	}
 	slices.Sort(others)
 	// This replica and enough others must be able to do better without it.
-	if needed := g.roster().Majority() - 1; len(others) < needed || p.roundTrip <= 2*others[needed-1]+protocol.Heartbeat {
-		p.promptAt = g.now()
+	if needed := g.it.roster.Majority() - 1; len(others) < needed || p.roundTrip <= 2*others[needed-1]+protocol.Heartbeat {
+		p.promptAt = g.clock.Running
 	}
 }
 
@@ -113,7 +129,8 @@ func (g *gossip) lend(p *peer) {
 			room -= g.lendTo(p, topology)
 		}
 	}
-	if p.needs = nil; len(m.Reports)+len(m.StandIns) > 0 {
+	p.needs = nil
+	if len(m.Reports)+len(m.StandIns) > 0 {
 		g.lendTo(p, &m)
 	}
 }
@@ -123,13 +140,13 @@ func (g *gossip) lend(p *peer) {
 func (g *gossip) lendTo(p *peer, m protocol.Message) (bytes int) {
 	const byteTime = 40 * time.Nanosecond // twice the rate of a replica's line
 	bytes = protocol.Size(m)
-	p.lentUntil = max(p.lentUntil, g.now()) + time.Duration(bytes)*byteTime
+	p.lentUntil = max(p.lentUntil, g.clock.Running) + time.Duration(bytes)*byteTime
 	g.out.Post(p.party, m)
 	return bytes
 }
 
 // mayLend reports whether a peer's share allows another answer. A burst of some 2 MB waits for nothing.
-func (g *gossip) mayLend(p *peer) bool { return p.lentUntil <= g.now()+protocol.Heartbeat }
+func (g *gossip) mayLend(p *peer) bool { return p.lentUntil <= g.clock.Running+protocol.Heartbeat }
 
 // whole is the dispatch or the round with this digest, or nil.
 func (g *gossip) whole(digest protocol.Hash) protocol.Message {
@@ -146,19 +163,20 @@ func (g *gossip) whole(digest protocol.Hash) protocol.Message {
 // step meets the peers' requests and makes this replica's. It sends a status at
 // each heartbeat, whenever there is news, and in answer to a probe.
 func (g *gossip) step(founded bool) {
-	leader := g.peers.find(g.leader())
+	leader := g.peers.find(g.self.leader())
 	status := protocol.Status{
-		Position: g.position(), Handover: *g.turns.Handover(), Barred: g.docket.Barred(), Probe: g.prober.Newest(),
-		HeldBack: !g.active(), Founded: founded, Follows: leader == nil || g.hears(leader), Working: g.longBusy(),
+		Position: g.self.position(), Handover: *g.turns.Handover(), Barred: g.docket.Barred(), Probe: g.prober.Newest(),
+		HeldBack: !g.self.active(), Founded: founded, Follows: leader == nil || g.peers.hears(leader), Working: g.worker.longBusy(),
 	}
 	status.Retired = g.docket.Retired()
 	news := !reflect.DeepEqual(status, g.sent)
-	if g.sent = status; news {
+	g.sent = status
+	if news {
 		g.heartbeat = 0
 	}
-	news = g.heartbeat.Due(g.now(), protocol.Heartbeat)
-	for _, p := range g.peers {
-		if len(p.needs) > 0 && g.mayLend(p) && p.lend.Due(g.now(), protocol.Tick) {
+	news = g.heartbeat.Due(g.clock.Running, protocol.Heartbeat)
+	for _, p := range g.peers.all {
+		if len(p.needs) > 0 && g.mayLend(p) && p.lend.Due(g.clock.Running, protocol.Tick) {
 			g.lend(p)
 		}
 		if need := p.requests.need(len(g.it.roster.Agents)); need != nil {
@@ -172,7 +190,7 @@ func (g *gossip) step(founded bool) {
 		if news || probed {
 			m := status
 			m.Certified, m.Echo = g.it.certified(), p.echoed
-			m.MyMs, m.YourMs = g.now().Milliseconds(), min(p.status.MyMs, math.MaxInt64/2)+g.clock.Since(p.heardAt).Milliseconds()
+			m.MyMs, m.YourMs = g.clock.Running.Milliseconds(), min(p.status.MyMs, math.MaxInt64/2)+g.clock.Since(p.heardAt).Milliseconds()
 			m.ClockMs = max(g.clock.Wall.UnixMilli(), 0)
 			g.out.Post(p.party, &m)
 		}

@@ -239,7 +239,7 @@ func TestHistoryDoesNotLoseAProof(t *testing.T) {
 		p.Rotate(pool.Replica(1))
 		p.Save()
 		y := newYard(t, p, 3, 3, 1)
-		y.hosts[3-liar].s.docket.File(p.Pool, incident, new(protocol.Output))
+		y.hosts[3-liar].docket.File(p.Pool, incident, new(protocol.Output))
 		y.offering(liar, 2, 50*time.Millisecond, func(r *protocol.Record) { r.Proofs = nil })
 		if y.run(20*time.Second, nil); y.hosts[3].Last() != 3 || len(y.hosts[3].Incidents()) == 0 {
 			t.Errorf("the replica holds %d records, and %d proofs", y.hosts[3].Last(), len(y.hosts[3].Incidents()))

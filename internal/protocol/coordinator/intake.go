@@ -4,8 +4,11 @@ import (
 	"errors"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -14,7 +17,19 @@ import (
 // This file has the headers and signatures, reports.go the reports, and topology.go
 // what those name by digest.
 type intake struct {
-	*state
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	turns     *turn.Tracker
+	chain     *history.Chain
+	shelf     *history.Shelf
+	docket    *evidence.Docket
+	headers   *protocol.Archive
+	peers     *peers
+	court     *court
+	certifier *certifier
+
 	// These are by region, and last from interval to interval.
 	topologies *rounds.Topologies
 	early      map[int]*protocol.Report // for an interval whose turn has not come
@@ -37,10 +52,6 @@ type aheadRound struct {
 	content protocol.Message
 }
 
-func newIntake(s *state) *intake {
-	return &intake{state: s, topologies: rounds.NewTopologies(s.shelf.Topologies()), early: map[int]*protocol.Report{}, ahead: map[*peer]aheadRound{}}
-}
-
 // restart takes up whatever arrived early for the interval that has just begun.
 func (in *intake) restart() {
 	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
@@ -49,10 +60,10 @@ func (in *intake) restart() {
 	in.topologies.Restart(in.it.roster)
 	for _, agent := range in.it.roster.Agents {
 		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.docket.Bars(agent.Party) {
-			in.reject(agent.Party, in.onReport(agent.Party.ID, m))
+			in.out.reject(agent.Party, in.onReport(agent.Party.ID, m))
 		}
 	}
-	for _, p := range in.peers {
+	for _, p := range in.peers.all {
 		p.requests.endInterval()
 	}
 	in.takeUpRounds()
@@ -61,7 +72,7 @@ func (in *intake) restart() {
 // endTurn lets go of what the last leader sent, or had this replica ask for, that nobody
 // else has vouched for.
 func (in *intake) endTurn() {
-	for _, p := range in.peers {
+	for _, p := range in.peers.all {
 		p.requests.endTurn()
 	}
 	in.it.book.Forget(func(rd *rounds.Round) bool { return rd.Header.Turn < in.turns.Turn() })
@@ -69,10 +80,10 @@ func (in *intake) endTurn() {
 
 // takeUpRounds tries again the rounds that came ahead of their interval, roster or turn.
 func (in *intake) takeUpRounds() {
-	for _, p := range in.peers {
+	for _, p := range in.peers.all {
 		if rd, ok := in.ahead[p]; ok && rd.header.Interval <= in.it.number {
 			delete(in.ahead, p)
-			in.reject(p.party, in.onRound(p, rd.header, rd.content))
+			in.out.reject(p.party, in.onRound(p, rd.header, rd.content))
 		}
 	}
 }
@@ -89,7 +100,7 @@ func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
 		it.book.NoteFinal(h, in.turns.Turn())
 		return rd, nil
 	}
-	roster, err := in.pool.Roster(h.Roster)
+	roster, err := in.self.pool().Roster(h.Roster)
 	if err != nil {
 		return nil, err
 	}
@@ -98,24 +109,24 @@ func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
 	}
 	in.headers.Reach(it.number, it.certified())
 	if _, proof := in.headers.Add(roster, h); proof != nil {
-		_ = in.convict(proof) // both signatures have just been checked
+		_ = in.court.convict(proof) // both signatures have just been checked
 	}
 	if h.Interval != it.number || roster != it.roster || !h.InTurn(roster) {
 		return nil, nil
 	}
 	if rival := it.book.Rival(h); rival != nil {
 		// The archive has usually noticed already, unless the leader has flooded it.
-		_ = in.convict(protocol.ProveEquivocation(*rival, *h))
+		_ = in.court.convict(protocol.ProveEquivocation(*rival, *h))
 	}
 	it.book.NoteFinal(h, in.turns.Turn())
-	return it.book.Add(h, in.now()), nil
+	return it.book.Add(h, in.clock.Running), nil
 }
 
 func (in *intake) onProof(from pool.Party, proof *protocol.Proof) error {
 	if !from.IsReplica() && proof.Offence != protocol.Equivocation {
 		return errors.New("an agent can only prove equivocation")
 	}
-	return in.convict(proof)
+	return in.court.convict(proof)
 }
 
 // onRound takes a round's content, only from its leader and only during its turn, whether or
@@ -139,17 +150,19 @@ func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message)
 	defer in.it.book.Trim(h.Leader)
 	switch m := content.(type) {
 	case *protocol.Proposal:
-		if err := m.Verify(in.pool); err != nil {
+		if err := m.Verify(in.self.pool()); err != nil {
 			return err
 		}
-		if rd.Proposal = m; m.Earlier != nil {
+		rd.Proposal = m
+		if m.Earlier != nil {
 			return in.onLock(m.Earlier)
 		}
 	case *protocol.Round:
 		if err := m.Verify(in.it.roster); err != nil {
 			return err
 		}
-		if rd.Body = m; m.Parent != nil {
+		rd.Body = m
+		if m.Parent != nil {
 			return in.onCertificate(m.Parent)
 		}
 	}
@@ -161,7 +174,7 @@ func (in *intake) onContent(p *peer, m *protocol.Content) error {
 	if !p.requests.wants(dispatchKind, m.Head.Digest()) {
 		return nil
 	}
-	err := m.Verify(in.pool)
+	err := m.Verify(in.self.pool())
 	if err == nil {
 		in.shelf.Put(m)
 	}
@@ -177,7 +190,8 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 		rd.Auditing[position] = true // waits and debts count from a quorum's answers, and this is none yet
 		return nil
 	}
-	if in.it.register.Answer(&rd.Shown, position, in.now()); m.Signed && rd.Certificate == nil {
+	in.it.register.Answer(&rd.Shown, position, in.clock.Running)
+	if m.Signed && rd.Certificate == nil {
 		rd.Shares.Add(position, m.Share)
 	}
 	if !rd.Header.Final || rd.LeavesOut(position) {
@@ -214,14 +228,14 @@ func (in *intake) onCertificate(c *protocol.Certificate) error {
 	if err != nil || c.Header.Interval != in.it.number || rd != nil && rd.Certificate != nil {
 		return err
 	}
-	roster, _ := in.pool.Roster(c.Header.Roster)
-	if roster.Version < in.chain.Latest().Version(in.pool) {
+	roster, _ := in.self.pool().Roster(c.Header.Roster)
+	if roster.Version < in.chain.Latest().Version(in.self.pool()) {
 		return nil
 	}
 	if err := c.Verify(roster); err != nil {
 		return err
 	}
-	in.noteCertificate(rd, c)
+	in.certifier.noteCertificate(rd, c)
 	return nil
 }
 
@@ -229,13 +243,13 @@ func (in *intake) onLock(l *protocol.Lock) error {
 	if l.Certificate.Header.Interval != in.it.number || !in.it.lock.Ballot().Before(l.Ballot()) {
 		return nil
 	}
-	if err := l.Verify(in.pool); err != nil {
+	if err := l.Verify(in.self.pool()); err != nil {
 		return err
 	}
-	if !in.chain.Accepts(in.pool, l.Outcome()) {
+	if !in.chain.Accepts(in.self.pool(), l.Outcome()) {
 		return errors.New("the lock's outcome does not follow the ledger")
 	}
-	in.it.lock, in.it.lockedAt = l, in.now()
+	in.it.lock, in.it.lockedAt = l, in.clock.Running
 	return in.onCertificate(&l.Certificate)
 }
 
@@ -245,7 +259,7 @@ func (in *intake) step() {
 	it := in.it
 	for _, party := range in.docket.Barred() {
 		if position, ok := it.roster.Position(party.ID); ok && !party.IsReplica() {
-			it.register.Fault(position, "it is barred, by a proof of "+in.docket.Against(party).Offence.String(), in.now())
+			it.register.Fault(position, "it is barred, by a proof of "+in.docket.Against(party).Offence.String(), in.clock.Running)
 		}
 	}
 	if !it.opening.open { // no turn is timed yet, so none would end
@@ -255,23 +269,23 @@ func (in *intake) step() {
 	in.fileWaiting()
 	in.askForTopologies()
 	for _, rd := range it.book.All() {
-		in.makeLock(rd)
+		in.certifier.makeLock(rd)
 	}
-	if in.tick.Due(in.now(), protocol.Tick) {
+	if in.tick.Due(in.clock.Running, protocol.Tick) {
 		if it.opening.find(it.roster, it.number, in.clock.Wall) {
-			in.event(protocol.Event{Kind: protocol.Opened})
+			in.out.event(protocol.Event{Kind: protocol.Opened})
 		}
 		in.chargeReports()
 		in.chargeSeal()
 		in.excuseTransfers()
-		it.register.Tick(in.now(), it.opening.age(in.clock.Wall))
+		it.register.Tick(in.clock.Running, it.opening.age(in.clock.Wall))
 	}
 	for _, change := range it.register.Changes() {
 		e := protocol.Event{Kind: protocol.Returned, Party: pool.Agent(change.Region), Detail: change.Reason}
 		if change.Out {
 			e.Kind = protocol.Absent
 		}
-		in.event(e)
+		in.out.event(e)
 	}
 }
 
@@ -288,7 +302,7 @@ func (in *intake) chargeReports() {
 	it, update := in.it, in.it.book.Update()
 	for position := range it.roster.Agents {
 		if newest != nil && it.reports.Expects(position, newest) {
-			it.register.Owe(position, in.marked, in.now())
+			it.register.Owe(position, in.marked, in.clock.Running)
 		} else if update != nil && it.register.Owes(position) && !update.LeavesOut(position) && it.reports.Deliverable(position, it.book) == nil {
 			it.register.Forgive(position) // the leader has left it nothing that it could answer
 		}
@@ -301,13 +315,14 @@ func (in *intake) chargeReports() {
 func (in *intake) chargeSeal() {
 	it := in.it
 	rd := it.book.Latest(in.turns.Turn())
-	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.QuorateFor(rd.AuditTime, in.now()) && it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
+	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.QuorateFor(rd.AuditTime, in.clock.Running) &&
+		it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
 	for position := range it.roster.Agents {
 		if due {
-			owes := !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.restarted(position, rd)
-			it.register.OweSeal(position, rd.Header.Round, owes, in.now())
+			owes := !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.it.restarted(position, rd)
+			it.register.OweSeal(position, rd.Header.Round, owes, in.clock.Running)
 		} else {
-			it.register.OweSeal(position, 0, false, in.now())
+			it.register.OweSeal(position, 0, false, in.clock.Running)
 		}
 	}
 }

@@ -67,7 +67,7 @@ func TestStrangersAndBarredPartiesAreNotHeard(t *testing.T) {
 	b := ready(t)
 	b.send(peer2, b.p.Equivocation())
 	for _, from := range []pool.Party{leader1, self3, pool.Replica(4), pool.Agent(9)} {
-		if b.Receive(b.now, from, b.p.Handover(5)); b.s.turns.Turn() == 5 {
+		if b.Receive(b.now, from, b.p.Handover(5)); b.turns.Turn() == 5 {
 			t.Fatalf("the replica listened to %s", from)
 		}
 	}
@@ -152,7 +152,7 @@ func TestTheLeaderCannotBeItsOwnWitness(t *testing.T) {
 	b := ready(t)
 	rd := b.run.Round()
 	b.send(leader1, rd, protocol.Countersign(rd.Header.Digest(), 1, b.p.Secret(leader1)), protocol.Countersign(protocol.Hash{1}, 2, b.p.Secret(peer2)))
-	if witnesses := b.s.it.book.Find(rd.Header.Digest()).Witnesses; len(witnesses) > 0 {
+	if witnesses := b.it.book.Find(rd.Header.Digest()).Witnesses; len(witnesses) > 0 {
 		t.Errorf("it counts %v", witnesses)
 	}
 }
@@ -163,7 +163,7 @@ func TestOnlyContentThatWasAskedForAndFitsItsHeadIsKept(t *testing.T) {
 	o, standIn := run.Save(), &run.Reports[0].Result.StandIn
 	content := &protocol.Content{Head: *o.Head, Parts: o.Parts}
 	b.send(leader1, content, &protocol.Materials{StandIns: append((&protocol.Materials{}).StandIns, standIn)})
-	if b.send(peer2, o.Summary()); b.ledger.Last() != 0 || b.s.shelf.StandIn(o.Parts[0].StandIn) != nil {
+	if b.send(peer2, o.Summary()); b.ledger.Last() != 0 || b.shelf.StandIn(o.Parts[0].StandIn) != nil {
 		t.Fatal("a peer can fill the replica's memory unasked")
 	}
 	b.wait(time.Second)
@@ -180,7 +180,7 @@ func TestCheckedContentCannotBeSwappedForAnother(t *testing.T) {
 	rd := b.run.Round()
 	b.countersigns(rd)
 	b.send(leader1, with(rd, func(rd *protocol.Round) { rd.Parent = nil })) // which the header does not cover
-	if b.s.it.book.Find(rd.Header.Digest()).Body.Parent == nil {
+	if b.it.book.Find(rd.Header.Digest()).Body.Parent == nil {
 		t.Error("the witness would lend its peers a round that it has not checked")
 	}
 }
@@ -191,12 +191,12 @@ func TestAWitnessCannotFillTheReplicasMemoryWithRoundsOrReports(t *testing.T) {
 	for _, turn := range []uint64{2, 5} {
 		rd := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Leader, rd.Header.Turn, rd.Header.Round = 2, turn, turn })
 		b.send(peer2, rd)
-		if kept := b.s.it.book.Find(rd.Header.Digest()); kept != nil && kept.Content() != nil {
+		if kept := b.it.book.Find(rd.Header.Digest()); kept != nil && kept.Content() != nil {
 			t.Errorf("in turn 4 it keeps the content of a round of turn %d", turn)
 		}
 	}
 	old := b.run.Alter(0, func(rep *protocol.Report) { rep.Life = 0 })
-	if b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{old}}); b.s.it.reports.Find(old.Digest()) != nil {
+	if b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{old}}); b.it.reports.Find(old.Digest()) != nil {
 		t.Error("it keeps an old report that it did not ask for")
 	}
 }

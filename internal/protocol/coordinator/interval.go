@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
@@ -102,7 +103,8 @@ func (o *opening) find(roster *pool.Roster, number uint64, now time.Time) bool {
 		for _, at := range o.agents {
 			times = append(times, at)
 		}
-		if slices.SortFunc(times, time.Time.Compare); o.at.IsZero() || times[liars].Before(o.at) {
+		slices.SortFunc(times, time.Time.Compare)
+		if o.at.IsZero() || times[liars].Before(o.at) {
 			o.at = times[liars]
 		}
 	}
@@ -117,4 +119,47 @@ func (o *opening) age(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(o.at)
+}
+
+func (it *interval) agent(position int) pool.Party { return pool.Agent(it.roster.Region(position)) }
+
+// absentFrom lists the regions that some inputs leave out.
+func (it *interval) absentFrom(inputs protocol.Inputs) (regions []int) {
+	for position, in := range inputs {
+		if in.Absent {
+			regions = append(regions, it.roster.Region(position))
+		}
+	}
+	return regions
+}
+
+// awaitsReturn reports whether some inputs leave out a region that may be taken back.
+func (it *interval) awaitsReturn(inputs protocol.Inputs) bool {
+	for position, in := range inputs {
+		if in.Absent && !it.register.AtFault(position) {
+			return true
+		}
+	}
+	return false
+}
+
+// restarted reports whether an agent has begun another life since it gave the
+// result that a checked dispatch holds. It has then lost its nonce.
+func (it *interval) restarted(position int, final *rounds.Round) bool {
+	used, newest := it.reports.Find(final.Body.Inputs[position].Digest), it.reports.Newest(position)
+	return used != nil && newest != nil && used.Life != newest.Life
+}
+
+// awaitsShare reports whether a round's grace is running for an agent.
+func (it *interval) awaitsShare(rd *rounds.Round, position int) bool {
+	return rd.Certificate == nil && !rd.LeavesOut(position) && it.register.InGrace(&rd.Shown, position)
+}
+
+// refusal refuses the intervals from this one to last. latest is the outcome before, or nil.
+func (it *interval) refusal(latest *protocol.Outcome, last uint64, reason string) *protocol.Refusal {
+	inForce, previous := latest.InForce()
+	return &protocol.Refusal{
+		Roster: it.roster.Hash, First: it.number, Last: last, InForce: inForce, Previous: previous,
+		Reason: strings.ToValidUTF8(reason[:min(len(reason), protocol.MaxReasonBytes)], ""),
+	}
 }

@@ -38,7 +38,7 @@ func (in *intake) passOnReport(m, sent *protocol.Report) {
 		return
 	}
 	in.passed[m.Region] = p
-	in.toPeers(&protocol.Materials{Reports: []*protocol.Report{sent}})
+	in.peers.send(&protocol.Materials{Reports: []*protocol.Report{sent}})
 }
 
 // restore makes a report whole. It returns nil if it cannot, and then asks the agent for the
@@ -64,7 +64,7 @@ func (in *intake) restore(from pool.Party, m *protocol.Report) (*protocol.Report
 		return nil, nil
 	}
 	in.restored[sender] = m.Round
-	return m.Restored(in.pool, in.it.roster, held[at].Report)
+	return m.Restored(in.self.pool(), in.it.roster, held[at].Report)
 }
 
 // A restorer is a party that has sent abridged reports of a region.
@@ -79,7 +79,7 @@ func (in *intake) passOnLines(lines *protocol.Lines) {
 	if protocol.Large(in.it.roster, usual) && protocol.Size(lines) <= 2*usual && p.others < 2*protocol.MaxLives {
 		p.others++
 		in.passed[lines.Region] = p
-		in.toPeers(lines)
+		in.peers.send(lines)
 	}
 }
 
@@ -101,32 +101,26 @@ func (in *intake) mayAskForLines(region int, digest protocol.Hash) bool {
 		return true
 	}
 	if w == nil {
-		w = &linesWait{from: in.leader()}
+		w = &linesWait{from: in.self.leader()}
 		in.lines[region] = w
 	}
-	if p := in.peers.find(w.from); p != nil && (!in.hears(p) || p.status.HeldBack || in.docket.Bars(p.party)) {
-		w.from = in.leader()
+	if p := in.peers.find(w.from); p != nil && (!in.peers.hears(p) || p.status.HeldBack || in.docket.Bars(p.party)) {
+		w.from = in.self.leader()
 	}
-	if w.from == in.self {
+	if w.from == in.self.party {
 		return true
 	}
 	if in.topologies.Waiting(region) == nil {
 		return false
 	}
 	if !w.needed {
-		w.needed, w.since = true, in.now()
+		w.needed, w.since = true, in.clock.Running
 	}
-	if w.borrow.Due(in.now(), protocol.Retry) {
+	if w.borrow.Due(in.clock.Running, protocol.Retry) {
 		in.peers.find(w.from).requests.remind(digest)
 	}
 	position, _ := it.roster.Position(region)
-	return it.register.MayAskForLines(position, in.turnsAfter(w.from), in.clock.Since(w.since))
-}
-
-// turnsAfter is how many turns after another replica this one leads.
-func (s *state) turnsAfter(other pool.Party) int {
-	n := len(s.roster().Replicas)
-	return (s.self.ID - other.ID + n) % n
+	return it.register.MayAskForLines(position, in.self.turnsAfter(w.from), in.clock.Since(w.since))
 }
 
 // lacksReport reports whether the agent's newest standing names a report that has not
@@ -139,7 +133,7 @@ func (c *courier) lacksReport(l *link, position int, pending bool) (lacks, ask b
 	if newest := it.reports.Newest(position); newest != nil && newest.Digest() == m.Report {
 		return false, false
 	}
-	return true, it.register.MayAskForReport(position, c.turnsAfter(c.leader()), c.clock.Since(l.announcedAt))
+	return true, it.register.MayAskForReport(position, c.self.turnsAfter(c.self.leader()), c.clock.Since(l.announcedAt))
 }
 
 // followLargeReports asks for each as soon as it is time, rather than at the agent's
@@ -151,14 +145,16 @@ func (c *courier) followLargeReports(pending func(position int) bool) {
 		if !member {
 			return true
 		}
-		l, view := c.link(region), protocol.View{Position: c.position(), Probe: c.prober.ForAgents()}
+		l, view := c.link(region), protocol.View{Position: c.self.position(), Probe: c.prober.ForAgents()}
 		if held := c.newestHeld(position); held != l.held {
-			if l.held = held; l.asked {
+			l.held = held
+			if l.asked {
 				view.HasReport = &held
 			}
 		}
 		lacks, ask := c.lacksReport(l, position, pending(position))
-		if view.LacksReport = ask && (!l.asked || view.HasReport != nil); view.LacksReport || view.HasReport != nil {
+		view.LacksReport = ask && (!l.asked || view.HasReport != nil)
+		if view.LacksReport || view.HasReport != nil {
 			c.out.Post(pool.Agent(region), &view)
 		}
 		l.asked = lacks && (l.asked || ask)

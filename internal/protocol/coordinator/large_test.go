@@ -13,7 +13,7 @@ func TestLinesArePassedOnOnceAndOnlyFromTheirAgent(t *testing.T) {
 		b := started(t, Founded())
 		b.heartbeat()
 		b.run = b.p.Open()
-		b.s.it.roster.Agents[0].Territory.Lines = make([]int, 10_000) // so that the region is large
+		b.it.roster.Agents[0].Territory.Lines = make([]int, 10_000) // so that the region is large
 		b.send(pool.Agent(1), b.run.Equivalents[0], b.run.Reports[0])
 		if b.send(from, b.run.Topologies[0].Lines); (sent[protocol.Lines](b) == nil) != from.IsReplica() {
 			t.Errorf("of lines from %s, it passed on %v", from, sent[protocol.Lines](b))
@@ -38,8 +38,8 @@ func TestAnAbridgedReportIsRestoredOnceAndOtherwiseAskedForWhole(t *testing.T) {
 	since := func(round uint64) *protocol.Report {
 		return whole.WithValues(whole.Values.Abridged(&earlier.Values, round))
 	}
-	held := func() bool { return b.s.it.reports.Find(whole.Digest()) != nil }
-	if since(earlier.Round).Verify(b.s.it.roster) == nil {
+	held := func() bool { return b.it.reports.Find(whole.Digest()) != nil }
+	if since(earlier.Round).Verify(b.it.roster) == nil {
 		t.Error("an abridged report verifies")
 	}
 	b.forget()

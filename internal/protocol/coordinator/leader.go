@@ -7,14 +7,36 @@ import (
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
 
 // A leader runs one interval, in one turn. It holds little that the witnesses do
 // not, so the next leader takes over from the last certified round.
 type leader struct {
-	*state
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	signer    *signer.Replica
+	turns     *turn.Tracker
+	chain     *history.Chain
+	shelf     *history.Shelf
+	docket    *evidence.Docket
+	finding   *finding
+	peers     *peers
+	worker    *worker
+	court     *court
+	certifier *certifier
+	absence   *absence
+	library   *library
+	timetable *timetable
+	clear     func(*admm.Solver, []admm.Input) (*admm.Update, error)
+
 	standing func(position int) *protocol.Standing
 	seat     seat
 	greet    timer.Timer
@@ -52,8 +74,8 @@ func (l *leader) step(filed []filing, standing func(position int) *protocol.Stan
 	refusing := rd != nil && rd.Header.Refuses && (pending || rd.Certificate != nil)
 	// A witness that has missed a round learns of it from the agents' shares, and asks
 	// for it. A refusal may have no shares, so the leader sends proposals again.
-	if pending && rd.Proposal != nil && l.repeat.Due(l.now(), protocol.Retry) {
-		l.toPeers(rd.Proposal)
+	if pending && rd.Proposal != nil && l.repeat.Due(l.clock.Running, protocol.Retry) {
+		l.peers.send(rd.Proposal)
 	}
 	switch {
 	case it.lock != nil && !l.abandons(it.lock):
@@ -62,7 +84,8 @@ func (l *leader) step(filed []filing, standing func(position int) *protocol.Stan
 	case it.overdue(l.clock.Wall) != 0:
 		l.refuseForTime()
 	default:
-		if l.askAround(); !pending && !l.busy {
+		l.askAround()
+		if !pending && !l.worker.busy {
 			l.optimise()
 		}
 	}
@@ -74,17 +97,18 @@ func (l *leader) step(filed []filing, standing func(position int) *protocol.Stan
 // steps in if only the other witness answers, or if agents have been left without.
 func (l *leader) awaitCertificate(rd *rounds.Round) bool {
 	if len(rd.Witnesses) == 0 {
-		l.countersigned = l.now()
+		l.countersigned = l.clock.Running
 	}
-	if rd.Certificate == nil && !rd.Header.Final && l.roster().Majority() == 2 && (len(rd.Witnesses) == 0 || !l.it.announce && l.clock.Since(l.countersigned) < protocol.ShortGrace) {
-		l.shownByAll(rd)
+	patient := len(rd.Witnesses) == 0 || !l.it.announce && l.clock.Since(l.countersigned) < protocol.ShortGrace
+	if rd.Certificate == nil && !rd.Header.Final && l.it.roster.Majority() == 2 && patient {
+		l.certifier.shownByAll(rd)
 		return false
 	}
-	if !l.certify(rd) {
+	if !l.certifier.certify(rd) {
 		return false
 	}
 	if l.it.announce && !rd.Announced {
-		l.announce(rd)
+		l.certifier.announce(rd)
 	}
 	return true
 }
@@ -100,16 +124,17 @@ func (l *leader) hopeless(rd *rounds.Round) bool {
 	if rd.Header.Round > it.certified() && l.clock.Since(rd.Seen) < protocol.LongGrace {
 		return false
 	}
-	if rd.Header.Round <= it.certified() || rd.Shown.ClosedFor(it.timing.Silence, l.now()) && l.aggregate(rd.Shares) == nil && !rd.Header.Refuses {
+	if rd.Header.Round <= it.certified() ||
+		rd.Shown.ClosedFor(it.timing.Silence, l.clock.Running) && l.certifier.aggregate(rd.Shares) == nil && !rd.Header.Refuses {
 		return true
 	}
 	if rd.Body == nil {
-		return rd.Shown.ClosedFor(it.watch.Scale(it.timing.Silence), l.now()) && l.aggregate(rd.Shares) == nil
+		return rd.Shown.ClosedFor(it.watch.Scale(it.timing.Silence), l.clock.Running) && l.certifier.aggregate(rd.Shares) == nil
 	}
 	if rd.Draft() != nil && l.sealFailed(rd) {
 		return true
 	}
-	absent, err := l.absentees()
+	absent, err := l.absence.regions()
 	return l.clock.Since(rd.Seen) > protocol.Retry+protocol.LongGrace && err == nil && slices.ContainsFunc(l.absent, func(region int) bool {
 		return !slices.Contains(absent, region)
 	})
@@ -119,7 +144,7 @@ func (l *leader) hopeless(rd *rounds.Round) bool {
 func (l *leader) header() (protocol.Header, bool) {
 	_, previous := l.chain.Latest().InForce()
 	h := protocol.Header{
-		Roster: l.it.roster.Hash, Interval: l.it.number, Turn: l.turns.Turn(), Round: l.nextNumber(), Leader: l.self.ID, Previous: previous,
+		Roster: l.it.roster.Hash, Interval: l.it.number, Turn: l.turns.Turn(), Round: l.nextNumber(), Leader: l.self.party.ID, Previous: previous,
 	}
 	return h, h.Round != 0
 }
@@ -130,14 +155,14 @@ func (l *leader) issue(h *protocol.Header, body *protocol.Round, proposal *proto
 	if err := l.signer.Sign(h, earlierOf(proposal), l.shelf, &l.out.Output); err != nil {
 		return nil
 	}
-	rd := it.book.Add(h, l.now())
+	rd := it.book.Add(h, l.clock.Running)
 	rd.Body, rd.Proposal, rd.Briefs, rd.Checked = body, proposal, briefs, true
 	l.round, l.issued = rd, l.issued+1
-	l.toPeers(rd.Content())
-	l.repeat.Set(l.now() + protocol.Retry)
+	l.peers.send(rd.Content())
+	l.repeat.Set(l.clock.Running + protocol.Retry)
 	for position := range it.roster.Agents {
-		if m := l.forAgent(rd, position); m != nil {
-			l.out.Post(l.agent(position), m)
+		if m := l.library.forAgent(rd, position); m != nil {
+			l.out.Post(l.it.agent(position), m)
 		}
 	}
 	return rd

@@ -25,10 +25,10 @@ func (l *leader) heard(f filing) {
 
 // optimise runs the rounds, with whoever is present.
 func (l *leader) optimise() {
-	absent, err := l.absentees()
+	absent, err := l.absence.regions()
 	if err != nil || l.obstacle != "" {
-		l.it.register.Recall(l.now())
-		absent, err = l.absentees()
+		l.it.register.Recall(l.clock.Running)
+		absent, err = l.absence.regions()
 	}
 	if err != nil {
 		l.obstacle = err.Error()
@@ -46,34 +46,6 @@ func (l *leader) optimise() {
 		l.weighAfresh(absent)
 	}
 	l.nextRound()
-}
-
-// absentees lists the regions that this replica would run a round without, and says
-// why if the pool cannot do without them.
-func (s *state) absentees() (regions []int, err error) {
-	it := s.it
-	for position, agent := range it.roster.Agents {
-		if out, _ := it.register.Out(position); out {
-			regions = append(regions, agent.Party.ID)
-		}
-	}
-	return regions, s.checkAbsent(regions)
-}
-
-// newestInputs takes each region's newest report, whatever its age, and the
-// stand-ins of the absent. It returns nil if a region has yet to report.
-func (s *state) newestInputs(absent []int) protocol.Inputs {
-	inputs, holding := make(protocol.Inputs, len(s.it.roster.Agents)), s.holding(absent)
-	for position, agent := range s.it.roster.Agents {
-		if _, out := slices.BinarySearch(absent, agent.Party.ID); out {
-			inputs[position] = protocol.Input{Absent: true, Digest: s.heldPart(holding, agent.Party.ID).StandIn}
-		} else if rep := s.it.reports.Newest(position); rep != nil {
-			inputs[position].Digest = rep.Digest()
-		} else {
-			return nil
-		}
-	}
-	return inputs
 }
 
 // weighAfresh starts the stopping rule over from the reports that are held.
@@ -104,7 +76,7 @@ func (l *leader) nextRound() {
 		return
 	}
 	l.news = false
-	inputs := l.newestInputs(l.absent)
+	inputs := l.absence.newestInputs(l.absent)
 	if inputs == nil || l.issued >= protocol.MaxRounds {
 		return
 	}
@@ -113,8 +85,12 @@ func (l *leader) nextRound() {
 		return
 	}
 	if !l.started {
-		if l.started = true; len(it.book.All()) > 0 && l.recoverByMajority() {
-			return
+		l.started = true
+		if len(it.book.All()) > 0 {
+			recovered := l.recoverByMajority()
+			if recovered {
+				return
+			}
 		}
 	}
 	retry := l.round != nil && l.round != last && l.obstacle == ""
@@ -132,12 +108,12 @@ func (l *leader) gathered(last *rounds.Round, resumed bool) bool {
 		return true
 	}
 	expected := func(position int) bool {
-		return (last.Body == nil || it.reports.Expects(position, last)) && !l.barred(position)
+		return (last.Body == nil || it.reports.Expects(position, last)) && !l.docket.Bars(l.it.agent(position))
 	}
-	if it.register.InTransit(&last.Answered, expected, l.now()) {
+	if it.register.InTransit(&last.Answered, expected, l.clock.Running) {
 		return false
 	}
-	if it.register.Close(&last.Answered, expected, l.now()) {
+	if it.register.Close(&last.Answered, expected, l.clock.Running) {
 		return true
 	}
 	if resumed || l.allAnswered(last) {
@@ -169,7 +145,7 @@ func (l *leader) sameAbsent(rd *rounds.Round) bool {
 // solve computes an update. The solver returns none that a witness would not accept,
 // so the leader never signs a header that could be held against it.
 func (l *leader) solve(inputs protocol.Inputs) {
-	p, _ := l.problem(inputs)
+	p, _ := l.library.problem(inputs)
 	l.unused = false
 	l.whileLeading(func(solver *admm.Solver) func() {
 		update, err := l.clear(solver, p.Inputs)
@@ -179,32 +155,22 @@ func (l *leader) solve(inputs protocol.Inputs) {
 			} else if err == nil {
 				l.obstacle = ""
 				l.issueUpdate(inputs, update, p)
-			} else if !l.blame(err) {
+			} else if blamed := l.court.blame(err); !blamed {
 				l.obstacle = "the optimisation failed: " + err.Error()
-				l.event(protocol.Event{Kind: protocol.Trouble, Detail: l.obstacle})
+				l.out.event(protocol.Event{Kind: protocol.Trouble, Detail: l.obstacle})
 			}
 		}
 	})
-}
-
-// blame leaves out the region that a failed solve points at, if it points at one.
-func (s *state) blame(err error) bool {
-	unfit, ok := errors.AsType[*admm.Unfit](err)
-	if ok {
-		position, _ := s.it.roster.Position(unfit.Region)
-		s.it.register.Fault(position, unfit.Error(), s.now())
-	}
-	return ok
 }
 
 // whileLeading hands out a job whose result counts only if the leader has neither
 // lost its turn, nor issued another round, nor learnt of a lock by then.
 func (l *leader) whileLeading(job func(*admm.Solver) (done func())) {
 	turn, round := l.turns.Turn(), l.round
-	l.work(func(solver *admm.Solver) func() {
+	l.worker.run(func(solver *admm.Solver) func() {
 		done := job(solver)
 		return func() {
-			if l.leads() && l.turns.Turn() == turn && l.round == round && l.it.lock == nil {
+			if l.self.leads() && l.turns.Turn() == turn && l.round == round && l.it.lock == nil {
 				done()
 			}
 		}
@@ -212,7 +178,7 @@ func (l *leader) whileLeading(job func(*admm.Solver) (done func())) {
 }
 
 func (l *leader) issueUpdate(inputs protocol.Inputs, update *admm.Update, p rounds.Problem) {
-	body := &protocol.Round{Inputs: inputs, Update: update, Skeleton: l.skeletonOf(p)}
+	body := &protocol.Round{Inputs: inputs, Update: update, Skeleton: l.library.skeletonOf(p)}
 	if !l.commit(body) {
 		return
 	}
@@ -251,17 +217,18 @@ func (l *leader) recoverByMajority() bool {
 	number, reported := it.book.Highest(l.turns.Turn()), 0
 	for _, rd := range it.book.All() {
 		if rd.Header.Round == number && number > it.certified() {
-			if reported += rd.Shown.Count(); best == nil || rd.Shown.Count() > best.Shown.Count() {
+			reported += rd.Shown.Count()
+			if best == nil || rd.Shown.Count() > best.Shown.Count() {
 				best = rd
 			}
 		}
 	}
 	e := protocol.Event{Kind: protocol.Recovered, Round: l.nextNumber(), Detail: "recomputed the update from the signed reports"}
-	defer func() { l.event(e) }()
+	defer func() { l.out.event(e) }()
 	if best == nil || 2*best.Shown.Count() <= reported || !best.Checked || best.Header.Final || !l.sameAbsent(best) {
 		return false
 	}
-	p, missing := l.problem(best.Body.Inputs)
+	p, missing := l.library.problem(best.Body.Inputs)
 	if len(missing) > 0 {
 		return false
 	}

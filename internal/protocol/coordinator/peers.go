@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -31,10 +32,18 @@ type peer struct {
 	proofs                    map[pool.Key]timer.Timer // when it may next be sent the proof against each key
 }
 
-// peers are the other replicas, in order.
-type peers []*peer
+// peers are the other replicas. One that is proven to lie is neither heard nor sent to.
+type peers struct {
+	clock  *timer.Clock
+	it     *interval
+	out    *Output
+	docket *evidence.Docket
 
-func newPeers(roster *pool.Roster, self pool.Party) (list peers) {
+	all []*peer // in order
+}
+
+// others makes an entry for each of a roster's replicas but one.
+func others(roster *pool.Roster, self pool.Party) (list []*peer) {
 	for _, m := range roster.Replicas {
 		if m.Party != self {
 			list = append(list, &peer{party: m.Party, proofs: map[pool.Key]timer.Timer{}})
@@ -44,11 +53,25 @@ func newPeers(roster *pool.Roster, self pool.Party) (list peers) {
 }
 
 // find returns a party's entry, or nil if it is not one of the peers.
-func (list peers) find(party pool.Party) *peer {
-	if i := slices.IndexFunc(list, func(p *peer) bool { return p.party == party }); i >= 0 {
-		return list[i]
+func (ps *peers) find(party pool.Party) *peer {
+	if i := slices.IndexFunc(ps.all, func(p *peer) bool { return p.party == party }); i >= 0 {
+		return ps.all[i]
 	}
 	return nil
+}
+
+// hears reports whether a peer is up, and not proven to lie.
+func (ps *peers) hears(p *peer) bool {
+	return !p.down && ps.clock.Since(p.heardAt) < ps.it.timing.Silence && !ps.docket.Bars(p.party)
+}
+
+// send sends a message to the other replicas, less those proven to lie.
+func (ps *peers) send(m protocol.Message) {
+	for _, p := range ps.all {
+		if !ps.docket.Bars(p.party) {
+			ps.out.Post(p.party, m)
+		}
+	}
 }
 
 // lags reports whether every status of a peer has been slow for a while. One that

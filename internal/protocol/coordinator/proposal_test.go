@@ -141,7 +141,7 @@ func TestOnlyOnDemandIsAMajorityBelievedThatTheTimeIsUp(t *testing.T) {
 	} {
 		b := ready(t)
 		if c.onDemand {
-			b.s.it.roster.Settings.PeriodMs = 0
+			b.it.roster.Settings.PeriodMs = 0
 		}
 		m := b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil)
 		if c.cause {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/admm"
@@ -53,7 +52,7 @@ func (l *leader) closingRound(number uint64) *rounds.Round {
 func (l *leader) draft(closing *rounds.Round) {
 	it, n := l.it, len(l.it.roster.Agents)
 	if it.opening.find(it.roster, it.number, l.clock.Wall) {
-		l.event(protocol.Event{Kind: protocol.Opened})
+		l.out.event(protocol.Event{Kind: protocol.Opened})
 	}
 	if it.opening.at.IsZero() {
 		return
@@ -67,7 +66,7 @@ func (l *leader) draft(closing *rounds.Round) {
 		Parts: make([]protocol.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}
 	body := &protocol.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
-	holding := l.holding(l.absent)
+	holding := l.absence.holding(l.absent)
 	var err error
 	for position := range n {
 		if closing.LeavesOut(position) {
@@ -78,8 +77,8 @@ func (l *leader) draft(closing *rounds.Round) {
 		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
 		body.Inputs[position].Digest = rep.Digest()
 	}
-	p, _ := l.problem(body.Inputs)
-	whole, last, held := l.pool, l.chain.Head(), l.allHeld(l.absent)
+	p, _ := l.library.problem(body.Inputs)
+	whole, last, held := l.self.pool(), l.chain.Head(), l.absence.allHeld(l.absent)
 	l.finalAfter = closing.Header.Round // whatever comes of this try
 	skeleton := closing.Body.Skeleton
 	l.whileLeading(func(solver *admm.Solver) func() {
@@ -103,13 +102,13 @@ func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p round
 	l.news, l.unused = true, true
 	if err != nil {
 		l.obstacle = err.Error()
-		l.event(protocol.Event{Kind: protocol.Trouble, Detail: "the dispatch failed its check: " + err.Error()})
+		l.out.event(protocol.Event{Kind: protocol.Trouble, Detail: "the dispatch failed its check: " + err.Error()})
 		return
 	}
 	if !l.commit(body) {
 		return
 	}
-	l.shelve(body, p)
+	l.library.shelve(body, p)
 	if rd := l.issue(&body.Header, body, nil, briefs); rd != nil {
 		rd.Closing, rd.AuditTime = closing.Header.Round, protocol.AuditTime(l.it.roster, p.Materials.StandIns)
 		_ = rd.Seal.Open(l.it.roster, body, nonces(p)) // if the keys made no group, no agent could seal either
@@ -122,20 +121,6 @@ func nonces(p rounds.Problem) (list []musig.PublicNonce) {
 		list = append(list, rep.Result.Nonce)
 	}
 	return list
-}
-
-// shelve keeps a checked dispatch and its stand-ins, ready to be stored.
-func (s *state) shelve(body *protocol.Round, p rounds.Problem) {
-	s.shelf.Put(&protocol.Content{Head: body.Draft.Head, Parts: body.Draft.Parts})
-	for _, rep := range p.Materials.Reports {
-		s.shelf.PutResult(rep)
-	}
-}
-
-// shelved reports whether the shelf holds an outcome's content and stand-ins.
-func (s *state) shelved(lock *protocol.Lock) bool {
-	content := s.shelf.Dispatch(lock.Digest())
-	return lock.Head == nil || content != nil && len(s.shelf.Gather(content.Parts, s.it.reports.Result)) == 0
 }
 
 // sealFailed reports whether a dispatch lacks a share that is not going to come. No
@@ -151,7 +136,7 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 			continue
 		}
 		out, _ := l.it.register.Out(position)
-		if l.barred(position) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.restarted(position, rd)) {
+		if l.docket.Bars(l.it.agent(position)) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.it.restarted(position, rd)) {
 			return true
 		}
 	}
@@ -162,7 +147,7 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 // dispatch. Without a quorum of agents that dispatch cannot be settled, whereas the
 // replicas can refuse by themselves, unless one of them is locked on it.
 func (l *leader) abandons(lock *protocol.Lock) bool {
-	return lock.Head != nil && l.signer.Lock() == nil && l.it.overdue(l.clock.Wall) != 0 && !l.it.register.HearsQuorum(l.now())
+	return lock.Head != nil && l.signer.Lock() == nil && l.it.overdue(l.clock.Wall) != 0 && !l.it.register.HearsQuorum(l.clock.Running)
 }
 
 // carry sees the outcome of the latest lock through. Some voter may have settled it,
@@ -174,13 +159,15 @@ func (l *leader) carry(lock *protocol.Lock, pending bool) {
 	case rd != nil && rd.Header.Ballot() == lock.Ballot():
 		if l.asked != lock.Ballot() { // this starts the confirming round
 			l.asked = lock.Ballot()
-			l.toPeers(lock)
-			l.toAgents(lock)
+			l.peers.send(lock)
+			for _, agent := range l.it.roster.Agents {
+				l.out.Post(agent.Party, lock)
+			}
 		}
 	case rd != nil && rd.Proposal != nil && lock.Ballot().Before(rd.Header.Ballot()) && (pending || rd.Certificate != nil):
-		// Its certificate will be later than this lock's. Changing horses now could
-		// leave the leader one certificate behind for ever.
-	case l.shelved(lock):
+		// The leader's proposal has a higher ballot than this lock, so let it finish. If the leader
+		// started again for each older lock, a liar could reveal one after every try.
+	case l.library.shelved(lock):
 		l.propose(&protocol.Proposal{Earlier: lock})
 	}
 }
@@ -196,30 +183,21 @@ func (l *leader) propose(p *protocol.Proposal) {
 // onInfeasible refuses an interval that has no dispatch. If that is for want of a
 // region that may yet return, it waits for the region instead.
 func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
-	if l.obstacle = l.infeasibleReason(inputs, cause); l.awaitsReturn(inputs) {
+	l.obstacle = l.absence.infeasibleReason(inputs, cause)
+	if l.it.awaitsReturn(inputs) {
 		l.finding.note(l.it.number, l.obstacle, &l.out.Output)
 	} else {
-		l.propose(&protocol.Proposal{Refusal: l.refusal(l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
+		l.propose(&protocol.Proposal{Refusal: l.it.refusal(l.chain.Latest(), l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
 	}
-}
-
-// awaitsReturn reports whether some inputs leave out a region that may be taken back.
-func (s *state) awaitsReturn(inputs protocol.Inputs) bool {
-	for position, in := range inputs {
-		if in.Absent && !s.it.register.AtFault(position) {
-			return true
-		}
-	}
-	return false
 }
 
 // refuseForTime refuses every interval whose time is up.
 func (l *leader) refuseForTime() {
 	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.finding.about(l.it.number))
-	if !l.agentsAllowRefusal(last) {
+	if !l.timetable.allowsRefusal(last) {
 		return
 	}
-	if _, err := l.absentees(); err != nil && reason == "" {
+	if _, err := l.absence.regions(); err != nil && reason == "" {
 		reason = err.Error() // its turn began too late for it to have tried
 	}
 	// The pool may have spent the time waiting for regions that it cannot do without.
@@ -230,22 +208,25 @@ func (l *leader) refuseForTime() {
 			away = append(away, agent.Party.ID)
 		}
 	}
-	if len(away) > 0 && l.clock.Since(l.rejoinedAt) < l.it.timing.GoneWait() {
+	if len(away) > 0 && l.clock.Since(l.self.rejoinedAt) < l.it.timing.GoneWait() {
 		return // they may only have been slower than the rest to find this replica again
 	}
 	switch {
 	case last > l.it.number || reason == "" && (len(away) > l.it.roster.MaxAbsent() || len(away) == 0 && l.it.certificate == nil):
 		reason = "too few agents or replicas were up"
 	case reason == "":
-		reason = l.withoutRegions(away, "no dispatch was attested in time")
+		reason = l.absence.withoutRegions(away, "no dispatch was attested in time")
 	}
-	l.propose(&protocol.Proposal{Refusal: l.refusal(last, reason)})
+	l.propose(&protocol.Proposal{Refusal: l.it.refusal(l.chain.Latest(), last, reason)})
 }
 
-func (s *state) refusal(last uint64, reason string) *protocol.Refusal {
-	inForce, previous := s.chain.Latest().InForce()
-	return &protocol.Refusal{
-		Roster: s.it.roster.Hash, First: s.it.number, Last: last, InForce: inForce, Previous: previous,
-		Reason: strings.ToValidUTF8(reason[:min(len(reason), protocol.MaxReasonBytes)], ""),
+// hold fills in an absent region's part of a draft.
+func (l *leader) hold(d *protocol.Draft, g *protocol.Holding, position int, slice *admm.Slice) error {
+	part := l.absence.heldPart(g, l.it.roster.Region(position))
+	boundary, err := l.shelf.StandIn(part.StandIn).Boundary(slice)
+	if err != nil {
+		return err
 	}
+	d.Parts[position], d.Boundaries[position] = part.Hold(boundary), *boundary
+	return nil
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -12,7 +13,15 @@ import (
 // and shown it to a client, and would not remember. Rebuilding is safe, because the lock's
 // head commits to every part and stand-in, whoever sends them.
 type rebuilder struct {
-	*state
+	self    *member
+	clock   *timer.Clock
+	it      *interval
+	out     *Output
+	chain   *history.Chain
+	shelf   *history.Shelf
+	absence *absence
+	library *library
+
 	digest protocol.Hash         // of the dispatch that it is asking for
 	parts  map[int]protocol.Part // those that it has so far, by region
 	ask    timer.Backoff
@@ -21,17 +30,17 @@ type rebuilder struct {
 // step asks the agents for their pieces, once the peers have had ample time.
 func (b *rebuilder) step() {
 	lock := b.it.lock
-	if lock == nil || !b.active() || b.clock.Since(b.it.lockedAt) < b.it.timing.Patience || b.shelved(lock) {
+	if lock == nil || !b.self.active() || b.clock.Since(b.it.lockedAt) < b.it.timing.Patience || b.library.shelved(lock) {
 		b.digest, b.parts = protocol.Hash{}, nil
 		return
 	}
 	if b.digest != lock.Digest() {
 		b.digest, b.parts, b.ask = lock.Digest(), map[int]protocol.Part{}, timer.Backoff{}
 	}
-	if !b.ask.Due(b.now(), protocol.Retry) {
+	if !b.ask.Due(b.clock.Running, protocol.Retry) {
 		return
 	}
-	for _, agent := range b.roster().Agents {
+	for _, agent := range b.it.roster.Agents {
 		if _, held := b.parts[agent.Party.ID]; !held && lock.Head.Covers(agent.Party.ID) {
 			b.out.Post(agent.Party, &protocol.Need{Digests: []protocol.Hash{b.digest}})
 		}
@@ -45,7 +54,7 @@ func (b *rebuilder) onPiece(region int, m *protocol.Piece) error {
 	if _, held := b.parts[region]; held || head.Digest() != b.digest || head.Interval != b.it.number {
 		return nil
 	}
-	roster, err := b.pool.Roster(head.Roster)
+	roster, err := b.self.pool().Roster(head.Roster)
 	if err != nil {
 		return err
 	}
@@ -53,7 +62,7 @@ func (b *rebuilder) onPiece(region int, m *protocol.Piece) error {
 	if err != nil {
 		return err
 	}
-	holding, err := protocol.NewHolding(b.pool, roster, b.chain.Head(), head.Absent)
+	holding, err := protocol.NewHolding(b.self.pool(), roster, b.chain.Head(), head.Absent)
 	if err != nil {
 		return err
 	}
@@ -61,7 +70,7 @@ func (b *rebuilder) onPiece(region int, m *protocol.Piece) error {
 	b.shelf.PutStandIn(part.StandIn, &m.StandIn)
 	for _, absent := range head.Absent {
 		if o := opened[absent]; o != nil {
-			held := b.heldPart(holding, absent).Hold(&o.Boundary)
+			held := b.absence.heldPart(holding, absent).Hold(&o.Boundary)
 			held.Exchanges = o.Exchanges
 			b.parts[absent] = held
 		}

@@ -22,26 +22,22 @@ type shortfall struct {
 
 // ask asks the peers for the answers that the replica lacks, once a quorum has answered
 // and the rest have stopped coming in.
-func (f *shortfall) ask(s *state, lack protocol.Lack, lacks func(position int) bool) {
-	roster := s.it.roster
+func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack protocol.Lack, lacks func(position int) bool) {
+	roster := it.roster
 	for position, agent := range roster.Agents {
-		if out, _ := s.it.register.Out(position); !out && lacks(position) {
-			if lack.Regions = append(lack.Regions, agent.Party.ID); len(lack.Regions) > len(roster.Agents)-roster.Quorum() {
+		if out, _ := it.register.Out(position); !out && lacks(position) {
+			lack.Regions = append(lack.Regions, agent.Party.ID)
+			if len(lack.Regions) > len(roster.Agents)-roster.Quorum() {
 				return
 			}
 		}
 	}
 	if lack.Round != f.lack.Round || lack.Header != f.lack.Header || len(lack.Regions) != len(f.lack.Regions) {
-		*f = shortfall{lack: lack, after: s.now() + protocol.ShortGrace}
+		*f = shortfall{lack: lack, after: now + protocol.ShortGrace}
 	}
-	if len(lack.Regions) > 0 && s.now() >= f.after && f.again.Due(s.now(), protocol.Tick) {
-		s.toPeers(&lack)
+	if len(lack.Regions) > 0 && now >= f.after && f.again.Due(now, protocol.Tick) {
+		peers.send(&lack)
 	}
-}
-
-// awaitsShare reports whether a round's grace is running for an agent.
-func (s *state) awaitsShare(rd *rounds.Round, position int) bool {
-	return rd.Certificate == nil && !rd.LeavesOut(position) && s.it.register.InGrace(&rd.Shown, position)
 }
 
 // askAround asks for the reports or the shares that hold up the leader's next step.
@@ -54,19 +50,20 @@ func (l *leader) askAround() {
 	case rd.Certificate == nil || rd.Header.Final:
 		lack.Header = rd.Digest
 		lacks = func(position int) bool {
-			return l.awaitsShare(rd, position) || rd.Draft() != nil && !rd.LeavesOut(position) && !rd.Seal.Has(position)
+			return l.it.awaitsShare(rd, position) || rd.Draft() != nil && !rd.LeavesOut(position) && !rd.Seal.Has(position)
 		}
 	default:
 		lack.Round = rd.Header.Round
 		lacks = func(position int) bool { return it.reports.Expects(position, rd) }
 	}
-	l.shortfall.ask(l.state, lack, lacks)
+	l.shortfall.ask(it, l.clock.Running, l.peers, lack, lacks)
 }
 
 // askAround asks for the shares that hold up the witness's countersignature.
 func (w *witness) askAround() {
 	if rd := w.round; rd != nil {
-		w.shortfall.ask(w.state, protocol.Lack{Interval: w.it.number, Header: rd.Digest}, func(position int) bool { return w.awaitsShare(rd, position) })
+		lacks := func(position int) bool { return w.it.awaitsShare(rd, position) }
+		w.shortfall.ask(w.it, w.clock.Running, w.peers, protocol.Lack{Interval: w.it.number, Header: rd.Digest}, lacks)
 	}
 }
 
@@ -74,7 +71,7 @@ func (w *witness) askAround() {
 // leader needs reports and shares of the seal.
 func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
 	it := g.it
-	if !g.active() || lack.Interval != it.number || !p.relay.Due(g.now(), protocol.ShortGrace) {
+	if !g.self.active() || lack.Interval != it.number || !p.relay.Due(g.clock.Running, protocol.ShortGrace) {
 		return
 	}
 	var positions []int
@@ -85,7 +82,7 @@ func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
 	}
 	if rd := it.book.Find(lack.Header); rd != nil {
 		g.relayShares(p, rd, positions)
-	} else if lack.Header.IsZero() && p.party == g.leader() && g.mayLend(p) {
+	} else if lack.Header.IsZero() && p.party == g.self.leader() && g.mayLend(p) {
 		g.relayReports(p, lack.Round, positions)
 	}
 }
@@ -105,7 +102,7 @@ func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
 func (g *gossip) relayShares(p *peer, rd *rounds.Round, positions []int) {
 	m := protocol.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(positions)}
 	for _, position := range positions {
-		if share, ok := rd.Seal.Share(position); ok && p.party == g.leader() {
+		if share, ok := rd.Seal.Share(position); ok && p.party == g.self.leader() {
 			m.Seals = append(m.Seals, protocol.SealShare{Region: g.it.roster.Region(position), Share: share})
 		}
 	}
@@ -119,8 +116,15 @@ func (g *gossip) relayShares(p *peer, rd *rounds.Round, positions []int) {
 // and is held against neither. But checks are slow, so that peer gets no more for a while.
 func (in *intake) onRelay(p *peer, m *protocol.Relay) {
 	rd := in.it.book.Find(m.Header)
-	if rd != nil && p.borrow.Due(in.now(), 0) && !(in.takeSigners(p, rd, m.Signed) && in.takeSeals(rd, m.Seals)) {
-		p.borrow.Set(in.now() + protocol.Retry)
+	if rd == nil || !p.borrow.Due(in.clock.Running, 0) {
+		return
+	}
+	good := in.takeSigners(p, rd, m.Signed)
+	if good {
+		good = in.takeSeals(rd, m.Seals)
+	}
+	if !good {
+		p.borrow.Set(in.clock.Running + protocol.Retry)
 	}
 }
 
@@ -130,7 +134,7 @@ func (in *intake) onRelay(p *peer, m *protocol.Relay) {
 func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *protocol.Aggregate) (good bool) {
 	var awaited []int
 	for position := range in.it.roster.Agents {
-		if signed != nil && signed.Signers.Has(position) && in.awaitsShare(rd, position) {
+		if signed != nil && signed.Signers.Has(position) && in.it.awaitsShare(rd, position) {
 			awaited = append(awaited, position)
 		}
 	}
@@ -141,9 +145,9 @@ func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *protocol.Aggreg
 	if err != nil || group.Verify(rd.Digest[:], signed.Signers, signed.Signature) != nil {
 		return false
 	}
-	p.borrow.Set(in.now() + protocol.ShortGrace)
+	p.borrow.Set(in.clock.Running + protocol.ShortGrace)
 	for _, position := range awaited {
-		in.it.register.Answer(&rd.Shown, position, in.now())
+		in.it.register.Answer(&rd.Shown, position, in.clock.Running)
 	}
 	return true
 }

@@ -77,7 +77,7 @@ func (in *intake) take(from pool.Party, m *protocol.Report) error {
 	rep, err := in.admit(m, t)
 	if rep == nil {
 		// The agent signed this, and a large report is passed on before it can be read.
-		in.reject(pool.Agent(m.Region), err)
+		in.out.reject(pool.Agent(m.Region), err)
 		return nil
 	}
 	in.consider(rep, !from.IsReplica())
@@ -90,12 +90,12 @@ func (in *intake) take(from pool.Party, m *protocol.Report) error {
 // admit checks a report by itself, and convicts an agent whose own signatures show
 // that it lied.
 func (in *intake) admit(m *protocol.Report, t protocol.Topology) (*rounds.Report, error) {
-	rep, proof, err := in.it.reports.Admit(m, t, in.now())
+	rep, proof, err := in.it.reports.Admit(m, t, in.clock.Running)
 	if proof != nil {
 		if position, _ := in.it.roster.Position(m.Region); err != nil {
-			in.it.register.Fault(position, err.Error(), in.now())
+			in.it.register.Fault(position, err.Error(), in.clock.Running)
 		}
-		_ = in.convict(proof) // if it is too large to keep, the region is still left out
+		_ = in.court.convict(proof) // if it is too large to keep, the region is still left out
 	}
 	return rep, err
 }
@@ -104,7 +104,7 @@ func (in *intake) admit(m *protocol.Report, t protocol.Topology) (*rounds.Report
 // contradicts another.
 func (in *intake) compare(m *protocol.Report) {
 	if proof := in.it.reports.Compare(m); proof != nil {
-		_ = in.convict(proof) // both signatures have been checked
+		_ = in.court.convict(proof) // both signatures have been checked
 	}
 }
 
@@ -113,7 +113,7 @@ func (in *intake) compare(m *protocol.Report) {
 // region is out of the interval, and the peers are shown why.
 func (in *intake) consider(rep *rounds.Report, direct bool) {
 	it, position := in.it, rep.Position
-	if in.barred(position) || it.register.AtFault(position) {
+	if in.docket.Bars(in.it.agent(position)) || it.register.AtFault(position) {
 		return
 	}
 	if rep.Values.Disclosure != nil {
@@ -130,7 +130,7 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 		rd = nil
 	}
 	if _, fault := it.reports.Judge(rep, rd); fault != nil {
-		in.expel(rep, fault)
+		in.court.expel(rep, fault)
 		return
 	}
 	filed, newLife := it.reports.File(rep, direct)
@@ -138,8 +138,9 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 		return
 	}
 	it.register.Sending(position, rep.Cost().Bytes)
-	if it.register.Reported(position, rep.Round, newLife, in.now()); rd != nil {
-		it.register.Answer(&rd.Answered, position, in.now())
+	it.register.Reported(position, rep.Round, newLife, in.clock.Running)
+	if rd != nil {
+		it.register.Answer(&rd.Answered, position, in.clock.Running)
 	}
 	if newLife {
 		it.opening.note(rep.Region, in.clock.Wall)
@@ -166,7 +167,7 @@ func (in *intake) noteDisclosure() {
 	it, rd := in.it, in.it.book.Update()
 	if !it.disclosed && (rd != nil && rd.Discloses() || 3*len(it.disclosing) >= len(it.roster.Agents)) {
 		it.disclosed = true
-		in.event(protocol.Event{Kind: protocol.Disclosed, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
+		in.out.event(protocol.Event{Kind: protocol.Disclosed, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
 	}
 }
 
@@ -197,11 +198,4 @@ func (in *intake) pending(position int, digest protocol.Hash) bool {
 func (in *intake) awaitsCertificate(position int) bool {
 	_, ok := in.waiting[position]
 	return ok
-}
-
-// expel leaves a region out for a report that does not follow from its round.
-func (s *state) expel(rep *rounds.Report, fault error) {
-	s.it.register.Fault(rep.Position, fault.Error(), s.now())
-	s.it.reports.Borrow(rep) // the peers may ask for its topology
-	s.toPeers(&protocol.Materials{Reports: []*protocol.Report{rep.Report}})
 }

@@ -28,10 +28,10 @@ func TestAPeersReportCountsOnlyOnceItsEquivalentHasCome(t *testing.T) {
 	if need := sent[protocol.Need](b); need == nil || !slices.Contains(need.Digests, e.Digest()) {
 		t.Errorf("the replica did not ask for the equivalent: %v", need)
 	}
-	if b.send(peer2, with(e, func(e *protocol.Equivalent) { e.Network.Links[0].Weight++ })); b.s.it.reports.Newest(0) != nil {
+	if b.send(peer2, with(e, func(e *protocol.Equivalent) { e.Network.Links[0].Weight++ })); b.it.reports.Newest(0) != nil {
 		t.Fatal("a report was filed without the equivalent that it names")
 	}
-	if b.send(peer2, e); b.s.it.reports.Newest(0) == nil {
+	if b.send(peer2, e); b.it.reports.Newest(0) == nil {
 		t.Error("the report was not filed when its equivalent came")
 	}
 }
@@ -86,7 +86,7 @@ func TestAnAgentThatBreaksTheRulesIsLeftOutAtOnce(t *testing.T) {
 	}
 }
 
-func (b *bench) newest(position int) *protocol.Report { return b.s.it.reports.Newest(position).Report }
+func (b *bench) newest(position int) *protocol.Report { return b.it.reports.Newest(position).Report }
 
 func TestAnAgentCannotAnswerARoundThatThePoolHasNotReached(t *testing.T) {
 	b := ready(t)

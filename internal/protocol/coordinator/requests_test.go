@@ -20,10 +20,10 @@ func TestWhatALeaderNamesAsAReportIsTakenOnlyAsOne(t *testing.T) {
 		t.Fatalf("the witness asks for %v", need)
 	}
 	b.send(leader1, &protocol.Materials{StandIns: []*admm.StandIn{standIn}}, &protocol.Content{Head: *dispatch.Head, Parts: dispatch.Parts})
-	if b.s.shelf.StandIn(named[0]) != nil || b.s.shelf.Dispatch(named[1]) != nil {
+	if b.shelf.StandIn(named[0]) != nil || b.shelf.Dispatch(named[1]) != nil {
 		t.Error("it has shelved what it asked for as a report")
 	}
-	if b.send(peer2, b.statusOfPeer(2)); b.s.peers.find(leader1).requests.wants(reportKind, named[0]) {
+	if b.send(peer2, b.statusOfPeer(2)); b.peers.find(leader1).requests.wants(reportKind, named[0]) {
 		t.Error("the request has outlasted the leader's turn")
 	}
 }
@@ -47,7 +47,7 @@ func TestAnUncertifiedRoundEndsWithItsTurn(t *testing.T) {
 	b.countersigns(loose)
 	b.send(peer2, b.statusOfPeer(2))
 	b.send(leader1, loose)
-	book := b.s.it.book
+	book := b.it.book
 	if book.Find(certified.Header.Digest()).Content() == nil || book.Find(loose.Header.Digest()).Content() != nil {
 		t.Error("the certified round must stay, and of the other only the header")
 	}
@@ -58,7 +58,7 @@ func TestAnUncertifiedRoundDoesNotOutstayAnIntervalThatHasNotOpened(t *testing.T
 	rd := b.run.Round()
 	b.now = b.now.Add(-time.Hour)
 	b.wait(time.Second).send(leader1, rd)
-	if b.wait(b.s.it.timing.Deadline).s.it.book.Find(rd.Header.Digest()).Content() != nil {
+	if b.wait(b.it.timing.Deadline).it.book.Find(rd.Header.Digest()).Content() != nil {
 		t.Error("the witness still holds it")
 	}
 }
@@ -66,11 +66,11 @@ func TestAnUncertifiedRoundDoesNotOutstayAnIntervalThatHasNotOpened(t *testing.T
 func TestARoundBeyondItsTurnIsOnlyEvidence(t *testing.T) {
 	b := ready(t)
 	far := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = protocol.LastRound(1) + 1 })
-	if b.countersigns(far) || b.wait(time.Second).s.it.book.Find(far.Header.Digest()) != nil || sent[protocol.Need](b) != nil {
+	if b.countersigns(far) || b.wait(time.Second).it.book.Find(far.Header.Digest()) != nil || sent[protocol.Need](b) != nil {
 		t.Error("it is signed, filed or asked for")
 	}
 	b.rejects(peer2, b.p.Certify(far.Header, 4, 2), "may not lead")
-	if b.show(b.changed(far, func(rd *protocol.Round) { rd.Header.Parent[0]++ }).Header); !b.s.docket.Bars(leader1) {
+	if b.show(b.changed(far, func(rd *protocol.Round) { rd.Header.Parent[0]++ }).Header); !b.docket.Bars(leader1) {
 		t.Error("a second header for its number convicts nobody")
 	}
 }
@@ -90,10 +90,10 @@ func TestNoReportOfAnotherLifeHidesADoubleReport(t *testing.T) {
 	for i := range 2 * protocol.RoundWindow {
 		b.send(liar, resigned(answer, func(rep *protocol.Report) { rep.Life, rep.Answers = rep.Life+2+uint64(i), protocol.Hash{1, byte(i)} }))
 	}
-	if b.s.docket.Bars(liar) {
+	if b.docket.Bars(liar) {
 		t.Fatal("the decoys convict it")
 	}
-	if b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{second}}); !b.s.docket.Bars(liar) {
+	if b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{second}}); !b.docket.Bars(liar) {
 		t.Error("its second answer goes unnoticed")
 	}
 }
@@ -104,7 +104,7 @@ func TestWhateverComesIsHeldToItsBoundsAndPutDownToItsSender(t *testing.T) {
 		rep.Result = &protocol.Result{}
 		rep.Result.Boundary.Sums = slices.Repeat([]admm.PricedSum{{Sum: admm.Sum{Parts: make([]admm.Part, 1)}}}, 1<<17)
 	})
-	if err := b.intake.onMaterials(b.s.peers.find(peer2), &protocol.Materials{Reports: []*protocol.Report{heavy}}); err == nil || !strings.Contains(err.Error(), "could not have sent") {
+	if err := b.intake.onMaterials(b.peers.find(peer2), &protocol.Materials{Reports: []*protocol.Report{heavy}}); err == nil || !strings.Contains(err.Error(), "could not have sent") {
 		t.Errorf("a relayed report that is too large for its agent's frame: %v", err)
 	}
 	b.rejects(peer2, &protocol.Lack{Regions: make([]int, 5)}, "its bound is 4")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
@@ -15,7 +16,16 @@ import (
 // following that turn's leader until a majority are done too, so a replica that is
 // mistaken, or merely cut off from the leader, costs the pool nothing.
 type rotation struct {
-	*state
+	self   *member
+	clock  *timer.Clock
+	it     *interval
+	out    *Output
+	signer *signer.Replica
+	turns  *turn.Tracker
+	docket *evidence.Docket
+	peers  *peers
+	worker *worker
+
 	steppedAt time.Duration
 	pause     timer.Timer
 	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
@@ -46,13 +56,13 @@ func (r *rotation) wait(trial bool) turn.Wait {
 	register, rd := r.it.register, r.it.book.Latest(r.turns.Turn())
 	// No leader can get anywhere while too few agents are up. A leader that hears too few
 	// still blames itself, since the fault may be in its own links.
-	deaf := !register.HearsQuorum(r.now())
+	deaf := !register.HearsQuorum(r.clock.Running)
 	switch {
 	case trial || r.longJob() || r.awaitsCheck():
 		return turn.ForSolver
-	case deaf && !r.leads() || register.HeldUp():
+	case deaf && !r.self.leads() || register.HeldUp():
 		return turn.ForAgents
-	case r.busy || r.peerAtWork():
+	case r.worker.busy || r.peerAtWork():
 		return turn.Unexplained
 	case deaf:
 		return turn.ForLeader
@@ -64,14 +74,14 @@ func (r *rotation) wait(trial bool) turn.Wait {
 
 // peerAtWork reports whether another replica says that it is making a long solve or check.
 func (r *rotation) peerAtWork() bool {
-	return slices.ContainsFunc(r.peers, func(p *peer) bool { return r.hears(p) && p.status.Working })
+	return slices.ContainsFunc(r.peers.all, func(p *peer) bool { return r.peers.hears(p) && p.status.Working })
 }
 
 // awaitsCheck reports whether this replica leads, and has good reason to wait for a witness
 // that says it is checking. A check repeats the leader's own solve at most, so the leader
 // allows it twice the time that this took. A lying witness can gain no more.
 func (r *rotation) awaitsCheck() bool {
-	return r.leads() && !r.busy && r.peerAtWork() && r.jobTook > protocol.LongJob && r.clock.Since(r.busySince) < 3*r.jobTook
+	return r.self.leads() && !r.worker.busy && r.peerAtWork() && r.worker.jobTook > protocol.LongJob && r.clock.Since(r.worker.busySince) < 3*r.worker.jobTook
 }
 
 // step times the leader. trial says that the witness is timing the leader's solve.
@@ -84,17 +94,17 @@ func (r *rotation) step(trial bool) {
 			it.watch.Progress()
 		}
 	}
-	r.steppedAt = r.now()
+	r.steppedAt = r.clock.Running
 	// Its own signature helps to show others that the present turn has begun, also
 	// once an amendment has retired the keys of those who began it.
-	own, turn := r.turns.Done(r.self.ID), r.turns.Turn()
+	own, turn := r.turns.Done(r.self.party.ID), r.turns.Turn()
 	switch {
-	case own != nil && own.Roster != r.roster().Hash && own.Turn+1 >= turn:
+	case own != nil && own.Roster != r.it.roster.Hash && own.Turn+1 >= turn:
 		r.sign(own.Turn)
 	case turn > 0 && (own == nil || own.Turn+1 < turn):
 		r.sign(turn - 1)
 	}
-	if !r.turns.IsDone(r.self.ID) {
+	if !r.turns.IsDone(r.self.party.ID) {
 		r.done(r.objection())
 	}
 }
@@ -102,15 +112,15 @@ func (r *rotation) step(trial bool) {
 // longJob reports whether the replica's own solve or check is taking long enough to
 // be held in the leader's favour. Only the first after each certified round is, or a
 // liar could keep its whole share by giving the witnesses one round after another to check.
-func (r *rotation) longJob() bool { return r.longBusy() && r.jobs <= 1 }
+func (r *rotation) longJob() bool { return r.worker.longBusy() && r.worker.jobs <= 1 }
 
 // objection says why the present leader should go, or returns nil.
 func (r *rotation) objection() error {
-	leader := r.peers.find(r.leader())
+	leader := r.peers.find(r.self.leader())
 	switch {
 	case r.turns.Turn() == 0:
 		return r.startPool()
-	case leader == nil && !r.leads():
+	case leader == nil && !r.self.leads():
 		return errors.New("it has restarted")
 	case leader == nil:
 		return r.it.watch.Expired()
@@ -135,10 +145,10 @@ func (r *rotation) objection() error {
 func (r *rotation) startPool() error {
 	seen := r.signer.SeenBefore(signer.WithAgents, 1)
 	if !seen && r.it.opening.age(r.clock.Wall) < r.it.timing.Hurry {
-		r.unneededAt = r.now()
+		r.unneededAt = r.clock.Running
 	}
-	ready := r.turns.IsDone(1) || r.self.ID == 1 && seen
-	if ready || r.clock.Since(max(r.rejoinedAt, r.unneededAt)) > r.it.timing.Silence {
+	ready := r.turns.IsDone(1) || r.self.party.ID == 1 && seen
+	if ready || r.clock.Since(max(r.self.rejoinedAt, r.unneededAt)) > r.it.timing.Silence {
 		return errNewPool
 	}
 	return nil
@@ -149,13 +159,13 @@ var errNewPool = errors.New("the pool is new")
 // done signs off the present turn, unless the reason is nil. It signs off at most
 // one turn in each heartbeat, so that turns cannot spin while no leader can be had.
 func (r *rotation) done(reason error) {
-	if reason == nil || r.turns.IsDone(r.self.ID) || !r.pause.Due(r.now(), protocol.Heartbeat) {
+	if reason == nil || r.turns.IsDone(r.self.party.ID) || !r.pause.Due(r.clock.Running, protocol.Heartbeat) {
 		return
 	}
 	if reason == errNewPool {
 		r.pause = 0
 	} else {
-		r.event(protocol.Event{Kind: protocol.Deposed, Party: r.leader(), Detail: reason.Error()})
+		r.out.event(protocol.Event{Kind: protocol.Deposed, Party: r.self.leader(), Detail: reason.Error()})
 	}
 	r.sign(r.turns.Turn())
 }

@@ -27,21 +27,21 @@ func (l *leader) takeSeat() error {
 	if l.seat == byAgents {
 		return nil
 	}
-	own, roster := l.position(), l.it.roster
+	own, roster := l.self.position(), l.it.roster
 	follows := func(p protocol.Position) bool { return p.Turn == own.Turn && own.Covers(p) }
 	replicas, agents := 1, 0
-	for _, p := range l.peers {
+	for _, p := range l.peers.all {
 		if follows(p.status.Position) && !p.status.HeldBack && !l.docket.Bars(p.party) {
 			replicas++
 		}
 	}
-	greet := l.greet.Due(l.now(), protocol.Retry)
+	greet := l.greet.Due(l.clock.Running, protocol.Retry)
 	handover := l.turns.Handover()
 	for position := range roster.Agents {
 		if p := l.standing(position).Position; follows(p) {
 			agents++
 		} else if greet && p.Turn < own.Turn {
-			l.out.Post(l.agent(position), handover)
+			l.out.Post(l.it.agent(position), handover)
 		}
 	}
 	// Only a refusal can do without the agents. Waiting for them otherwise costs

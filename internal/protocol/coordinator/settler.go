@@ -4,9 +4,12 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/protocol/vote"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -15,7 +18,19 @@ import (
 // seal into a lock, confirms that, and appends the outcome to the ledger once enough
 // voters have confirmed it too. catchup.go has its search for outcomes that it missed.
 type settler struct {
-	*state
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	signer    *signer.Replica
+	turns     *turn.Tracker
+	ledger    history.Ledger
+	chain     *history.Chain
+	shelf     *history.Shelf
+	docket    *evidence.Docket
+	peers     *peers
+	certifier *certifier
+
 	mesh *history.Mesh
 
 	confirmations map[int]*protocol.Confirmation // each region's newest
@@ -30,10 +45,6 @@ type settler struct {
 	seek     timer.Timer
 	seekFrom int
 	secured  *protocol.Outcome // the dispatch in force, once its stand-ins are on disk
-}
-
-func newSettler(s *state) *settler {
-	return &settler{state: s, mesh: history.NewMesh(s.self.ID, s.ledger, s.chain), confirmations: map[int]*protocol.Confirmation{}}
 }
 
 func (s *settler) onConfirmation(region int, m *protocol.Confirmation) {
@@ -54,10 +65,10 @@ func (s *settler) onOutcome(from pool.Party, o *protocol.Outcome) error {
 	if o.Last() <= s.chain.Latest().Last() {
 		return nil
 	}
-	if err := o.VerifySignatures(s.pool); err != nil {
+	if err := o.VerifySignatures(s.self.pool()); err != nil {
 		return err
 	}
-	if o.Settled(s.pool) == nil {
+	if o.Settled(s.self.pool()) == nil {
 		s.chain.Show(o)
 	} else if from.IsReplica() {
 		s.votes[from.ID] = o.Summary()
@@ -66,7 +77,7 @@ func (s *settler) onOutcome(from pool.Party, o *protocol.Outcome) error {
 }
 
 func (s *settler) step() {
-	if s.active() {
+	if s.self.active() {
 		s.confirm()
 	}
 	s.count()
@@ -88,16 +99,16 @@ func (s *settler) confirm() {
 	}
 	digest := o.ConfirmationDigest()
 	o.Confirmed = s.agentsConfirming(digest)
-	own := s.votes[s.self.ID]
+	own := s.votes[s.self.party.ID]
 	if own != nil && own.ConfirmationDigest() == digest && (own.Confirmed != nil || o.Confirmed == nil) {
-		if s.repeat.Due(s.now(), protocol.Retry) {
-			s.toPeers(own)
+		if s.repeat.Due(s.clock.Running, protocol.Retry) {
+			s.peers.send(own)
 		}
 		return
 	}
 	// A quorum's confirmation shows that the leader has asked for it.
-	leader := s.peers.find(s.leader())
-	asked := o.Confirmed != nil || !o.Saved() && (leader == nil || leader.status.Position == s.position())
+	leader := s.peers.find(s.self.leader())
+	asked := o.Confirmed != nil || !o.Saved() && (leader == nil || leader.status.Position == s.self.position())
 	if !held || !asked {
 		return
 	}
@@ -106,10 +117,10 @@ func (s *settler) confirm() {
 		return
 	}
 	o.AddReceipt(receipt)
-	s.votes[s.self.ID] = o
-	s.toPeers(o)
-	s.repeat.Set(s.now() + protocol.Retry)
-	s.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Round: o.Ballot.Round, Digest: lock.Digest()})
+	s.votes[s.self.party.ID] = o
+	s.peers.send(o)
+	s.repeat.Set(s.clock.Running + protocol.Retry)
+	s.out.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Round: o.Ballot.Round, Digest: lock.Digest()})
 }
 
 // agentsConfirming returns a quorum's confirmation, made here or by a peer, or nil.
@@ -127,14 +138,14 @@ func (s *settler) agentsConfirming(digest protocol.Hash) *protocol.Aggregate {
 			return o.Confirmed
 		}
 	}
-	return s.aggregate(s.tally)
+	return s.certifier.aggregate(s.tally)
 }
 
 // count pools the signatures that the replica has seen, and settles the interval
 // if they are enough. That takes no signature, so one that is held back may too.
 func (s *settler) count() {
 	for _, first := range s.votes {
-		if first == nil || !s.chain.Accepts(s.pool, first) {
+		if first == nil || !s.chain.Accepts(s.self.pool(), first) {
 			continue
 		}
 		o, digest := *first, first.ConfirmationDigest()
@@ -149,11 +160,11 @@ func (s *settler) count() {
 				o.Confirmed = other.Confirmed
 			}
 		}
-		if o.Settled(s.pool) == nil {
+		if o.Settled(s.self.pool()) == nil {
 			s.chain.Show(&o)
 		}
 	}
-	if ahead := s.chain.Ahead(); ahead != nil && s.chain.Accepts(s.pool, ahead) {
+	if ahead := s.chain.Ahead(); ahead != nil && s.chain.Accepts(s.self.pool(), ahead) {
 		s.settleHere(*ahead)
 	}
 }
@@ -161,19 +172,20 @@ func (s *settler) count() {
 // settleHere settles the open interval, if the replica holds the outcome's content.
 func (s *settler) settleHere(o protocol.Outcome) {
 	if o.Saved() {
-		if s.secure(o.Digest()); s.shelf.Dispatch(o.Digest()) == nil {
+		s.secure(o.Digest())
+		if s.shelf.Dispatch(o.Digest()) == nil {
 			return
 		}
 		o.Parts = s.shelf.Dispatch(o.Digest()).Parts
 	}
 	e := s.settle(&protocol.Record{Outcome: o, Rounds: uint64(s.it.book.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
-	s.event(e)
-	if !s.active() {
+	s.out.event(e)
+	if !s.self.active() {
 		return
 	}
-	s.toPeers(o.Summary())
-	for i := 0; s.leads() && i < len(s.roster().Agents); i++ {
-		s.out.Post(s.roster().Agents[i].Party, s.chain.Notice(s.roster().Region(i)))
+	s.peers.send(o.Summary())
+	for i := 0; s.self.leads() && i < len(s.it.roster.Agents); i++ {
+		s.out.Post(s.it.roster.Agents[i].Party, s.chain.Notice(s.it.roster.Region(i)))
 	}
 }
 
@@ -184,7 +196,7 @@ func (s *settler) settle(record *protocol.Record) protocol.Event {
 	s.docket.NoteRecipients(s.it.book.Recipients)
 	behind := s.chain.Ahead().Last() > o.Last()
 	record.Proofs = s.docket.Record(o.Last(), behind, &s.out.Output)
-	s.out.Append = append(s.out.Append, s.chain.Append(s.pool, record))
+	s.out.Append = append(s.out.Append, s.chain.Append(s.self.pool(), record))
 	s.turns.Reach(o.Ballot.Turn, &s.out.Output)
 	s.shelf.Gather(o.Parts, s.it.reports.Result)
 	s.shelf.Tidy(o.Last(), s.chain.InForce())
@@ -229,9 +241,9 @@ func (s *settler) seekOut(k kind, digests ...protocol.Hash) {
 // a request to itself, it could take every turn, and keep the replica from ever asking
 // for the dispatch that the voters are locked on.
 func (s *settler) askForSought() {
-	up := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !s.hears(p) })
+	up := slices.DeleteFunc(slices.Clone(s.peers.all), func(p *peer) bool { return !s.peers.hears(p) })
 	dispatches, standIns := s.sought[dispatchKind], s.sought[standInKind]
-	if len(dispatches)+len(standIns) > 0 && len(up) > 0 && s.seek.Due(s.now(), protocol.Retry) {
+	if len(dispatches)+len(standIns) > 0 && len(up) > 0 && s.seek.Due(s.clock.Running, protocol.Retry) {
 		s.seekFrom++
 		p := up[s.seekFrom%len(up)]
 		p.requests.ask(dispatchKind, dispatches...)

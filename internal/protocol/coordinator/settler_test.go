@@ -175,7 +175,7 @@ func TestAReadWaitsForAnOutcomeThatMayBeSettledElsewhere(t *testing.T) {
 func TestNoReplicaLeadsTheTurnInWhichItStarted(t *testing.T) {
 	b := started(t, Founded())
 	b.send(leader1, b.statusOfPeer(3))
-	if !b.wait(time.Second).says(protocol.Deposed, "restarted") || b.s.leads() {
+	if !b.wait(time.Second).says(protocol.Deposed, "restarted") || b.self.leads() {
 		t.Errorf("it may have signed anything in that turn before: %v", b.events)
 	}
 }

@@ -28,7 +28,7 @@ func (b *bench) padded(h protocol.Header) *protocol.Report {
 		rep.Round, rep.Answers = h.Round, h.Digest()
 		v := &rep.Values
 		v.Residuals, v.Watched, v.Slopes, v.Bids = new(admm.Residuals), nil, nil, nil
-		for _, line := range b.s.it.roster.Agents[0].Territory.Lines {
+		for _, line := range b.it.roster.Agents[0].Territory.Lines {
 			v.Watched = append(v.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
 		}
 		v.BaseMW = make([]float64, len(b.run.Equivalents[0].Network.Buses)+len(v.Watched))
@@ -45,15 +45,15 @@ func TestAnAgentCannotFillAReplicaByPaddingItsAnswers(t *testing.T) {
 		h.Sign(b.p.Secret(leader1))
 		b.deliver(leader1, b.run.Certify(h))
 		answer := b.padded(h)
-		if b.send(pool.Agent(1), answer); b.s.it.reports.Find(answer.Digest()) == nil {
+		if b.send(pool.Agent(1), answer); b.it.reports.Find(answer.Digest()) == nil {
 			t.Fatalf("its answer to round %d was not taken: %v", h.Round, b.events)
 		}
 	}
 	held := 0
-	for _, rep := range b.s.it.reports.Of(0) {
+	for _, rep := range b.it.reports.Of(0) {
 		held += wire.Measure(rep.Report).Memory
 	}
-	if share := protocol.PeerShare(b.s.it.roster); held > 2*share {
+	if share := protocol.PeerShare(b.it.roster); held > 2*share {
 		t.Errorf("the replica holds %d bytes of one agent's answers, whose share is %d", held, share)
 	}
 }
@@ -107,7 +107,7 @@ func TestAnAgentsGarbageIsNotPutDownToTheReplicaThatPassesItOn(t *testing.T) {
 	if len(blamed) != 1 || blamed[0] != pool.Agent(1) {
 		t.Errorf("it is put down to %v", blamed)
 	}
-	if b.s.it.reports.Newest(1) == nil {
+	if b.it.reports.Newest(1) == nil {
 		t.Error("the honest report behind it was dropped")
 	}
 }

@@ -104,28 +104,28 @@ func (it *interval) leftOut() []LeftOut {
 }
 
 // HeldBack is that field of the snapshot, which costs nothing to ask for.
-func (r *Replica) HeldBack() bool { return !r.s.active() }
+func (r *Replica) HeldBack() bool { return !r.self.active() }
 
 // Snapshot says where the replica stands. The result shares nothing with it.
 func (r *Replica) Snapshot() Snapshot {
-	s, it := r.s, r.s.it
+	it := r.it
 	snap := Snapshot{
-		Replica: s.self.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Turn: s.turns.Turn(),
-		Settled: s.chain.Latest().Last(), Interval: it.number, Phase: r.phase(), Opened: it.opening.at, Round: it.certified(),
+		Replica: r.self.party.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Turn: r.turns.Turn(),
+		Settled: r.chain.Latest().Last(), Interval: it.number, Phase: r.phase(), Opened: it.opening.at, Round: it.certified(),
 		Progress: append([]Progress{}, it.trace...), LastProgress: append([]Progress{}, r.lastTrace...),
 		Peers: []Peer{}, Late: []int{}, Absent: []int{}, LeftOut: it.leftOut(), Disconnected: []int{}, Clocks: []ClockOffset{},
-		Barred: append([]pool.Party{}, s.docket.Barred()...),
+		Barred: append([]pool.Party{}, r.docket.Barred()...),
 	}
 	if !it.opening.open {
 		snap.LeftOut = append(snap.LeftOut[:0], r.lastLeftOut...)
 	}
-	snap.InForce, _ = s.chain.Latest().InForce()
-	if p := s.peers.find(s.leader()); s.leads() || s.active() && snap.Turn > 0 && p != nil && s.hears(p) && !p.status.HeldBack {
-		snap.Leader = s.leader().ID
+	snap.InForce, _ = r.chain.Latest().InForce()
+	if p := r.peers.find(r.self.leader()); r.self.leads() || r.self.active() && snap.Turn > 0 && p != nil && r.peers.hears(p) && !p.status.HeldBack {
+		snap.Leader = r.self.leader().ID
 	}
-	for _, p := range s.peers {
-		snap.Peers = append(snap.Peers, Peer{p.party.ID, s.hears(p) && p.status.Version > 0, p.status.HeldBack, p.status.Settled})
-		if s.hears(p) && p.status.ClockMs != 0 {
+	for _, p := range r.peers.all {
+		snap.Peers = append(snap.Peers, Peer{p.party.ID, r.peers.hears(p) && p.status.Version > 0, p.status.HeldBack, p.status.Settled})
+		if r.peers.hears(p) && p.status.ClockMs != 0 {
 			snap.Clocks = append(snap.Clocks, ClockOffset{p.party, p.clockAheadMs})
 		}
 	}
@@ -149,8 +149,8 @@ func (r *Replica) Snapshot() Snapshot {
 }
 
 func (r *Replica) phase() Phase {
-	it := r.s.it
-	latest := it.book.Latest(r.s.turns.Turn())
+	it := r.it
+	latest := it.book.Latest(r.turns.Turn())
 	switch {
 	case it.lock != nil && it.lock.Head == nil || it.lock == nil && latest != nil && latest.Header.Refuses:
 		return Refusing

@@ -4,13 +4,28 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/timer"
 )
 
-// agentClocks holds, by region, what each agent's clock last showed.
+// A timetable keeps a replica whose clock is ahead from refusing intervals that have not opened.
 //
 // All the replicas together may refuse without the agents. If they start on a clock that
 // is a day ahead, nothing on their own machines tells that from a day's outage, and they
 // would refuse the coming day for good. The agents' clocks tell them.
+type timetable struct {
+	self  *member
+	clock *timer.Clock
+	it    *interval
+
+	agentClocks agentClocks
+}
+
+// heard takes what an agent's clock shows.
+func (t *timetable) heard(region int, shows time.Time) {
+	t.agentClocks[region] = agentClock{shows, t.clock.Running}
+}
+
+// agentClocks holds, by region, what each agent's clock last showed.
 type agentClocks map[int]agentClock
 
 type agentClock struct {
@@ -34,19 +49,19 @@ func (clocks agentClocks) opinions(roster *pool.Roster, interval uint64, since t
 	return opened, early
 }
 
-// agentsAllowRefusal reports whether the intervals up to last may be refused for time, as far as
+// allowsRefusal reports whether the intervals up to last may be refused for time, as far as
 // the agents' clocks show. It takes more agents than can be dishonest to settle that either way,
 // so a liar can neither block a refusal nor bring one about. If too few are up, the replica goes
 // by its own clock, once the agents have had time to connect.
-func (s *state) agentsAllowRefusal(last uint64) bool {
-	roster, timing := s.it.roster, s.it.timing
+func (t *timetable) allowsRefusal(last uint64) bool {
+	roster, timing := t.it.roster, t.it.timing
 	if roster.Settings.OnDemand() {
 		return true
 	}
 	liars := (len(roster.Agents) - 1) / 3
-	opened, early := s.agentClocks.opinions(roster, last, s.now()-timing.Patience)
+	opened, early := t.agentClocks.opinions(roster, last, t.clock.Running-timing.Patience)
 	if early > liars {
 		return false
 	}
-	return opened > liars || s.clock.Since(s.rejoinedAt) >= timing.Silence
+	return opened > liars || t.clock.Since(t.self.rejoinedAt) >= timing.Silence
 }

@@ -32,10 +32,10 @@ func (in *intake) onLines(from pool.Party, lines *protocol.Lines) error {
 }
 
 // retake tries again with a report that was waiting for its topology.
-func (in *intake) retake(from pool.Party, m *protocol.Report) { in.reject(from, in.take(from, m)) }
+func (in *intake) retake(from pool.Party, m *protocol.Report) { in.out.reject(from, in.take(from, m)) }
 
 func (in *intake) askForTopologies() {
-	in.topologies.Ask(in.now(), func(from pool.Party, digest protocol.Hash, lines bool) bool {
+	in.topologies.Ask(in.clock.Running, func(from pool.Party, digest protocol.Hash, lines bool) bool {
 		switch p := in.peers.find(from); {
 		case p != nil:
 			p.requests.remind(digest)

@@ -6,8 +6,12 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -16,7 +20,24 @@ import (
 // left out, and if no agent has shown it another header. It first judges any round
 // that the leader has dropped on the way, so a lie that is taken back is named too.
 type witness struct {
-	*state
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	signer    *signer.Replica
+	turns     *turn.Tracker
+	chain     *history.Chain
+	shelf     *history.Shelf
+	docket    *evidence.Docket
+	headers   *protocol.Archive
+	peers     *peers
+	worker    *worker
+	court     *court
+	certifier *certifier
+	absence   *absence
+	library   *library
+	timetable *timetable
+
 	round       *rounds.Round // the one that it is dealing with: see rounds.Book.Next
 	checking    bool
 	signed      *protocol.Countersignature
@@ -39,13 +60,13 @@ type forwarding struct {
 
 // step returns a reason to be done with the leader, if there is one.
 func (w *witness) step() error {
-	leader := w.peers.find(w.leader())
+	leader := w.peers.find(w.self.leader())
 	if leader == nil || w.docket.Bars(leader.party) {
 		return nil
 	}
 	if rd := w.it.book.Next(w.turns.Turn()); rd != w.round {
 		w.round, w.checking, w.signed = rd, false, nil
-		w.ask.Set(w.now() + protocol.InFlight)
+		w.ask.Set(w.clock.Running + protocol.InFlight)
 	}
 	if w.round != nil {
 		w.object(w.follow(leader, w.round))
@@ -66,7 +87,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 	case !w.headers.Holds(w.it.roster, &rd.Header):
 		return errors.New("it buries its round under a flood of headers")
 	case rd.Content() == nil:
-		if w.ask.Due(w.now(), protocol.Retry) {
+		if w.ask.Due(w.clock.Running, protocol.Retry) {
 			leader.requests.remind(rd.Digest)
 		}
 		if rd.Certificate == nil && w.clock.Since(rd.Seen) > w.it.watch.Scale(w.it.timing.Objection) {
@@ -79,7 +100,10 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 			return w.check(leader, rd) // the leader has moved on, so this round is judged but not signed
 		}
 	case w.signed != nil:
-		if rd.Certificate == nil && !(w.certifiesFirst(rd) && w.certify(rd)) && w.repeat.Due(w.now(), protocol.Retry) {
+		if rd.Certificate == nil && w.certifiesFirst(rd) {
+			w.certifier.certify(rd)
+		}
+		if rd.Certificate == nil && w.repeat.Due(w.clock.Running, protocol.Retry) {
 			w.repeatSignature(leader, rd)
 		}
 	default:
@@ -90,7 +114,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 		}
 		agreed, err := w.agreeOnAbsent(leader, rd)
 		// A refusal may be certified without the agents, so it waits for them only briefly.
-		shown := w.shownByAll(rd) || rd.Header.Refuses && w.clock.Since(rd.Seen) > protocol.LongGrace
+		shown := w.certifier.shownByAll(rd) || rd.Header.Refuses && w.clock.Since(rd.Seen) > protocol.LongGrace
 		if shown && agreed && rd.Checked && rd.Certificate == nil {
 			w.countersign(leader, rd)
 		}
@@ -103,7 +127,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 // a witness that cannot see the reason, so all are shown it: see majorityRefuses.
 func (w *witness) repeatSignature(leader *peer, rd *rounds.Round) {
 	if rd.Header.Refuses && w.it.roster.Settings.OnDemand() {
-		w.toPeers(w.signed)
+		w.peers.send(w.signed)
 	} else {
 		w.out.Post(leader.party, w.signed)
 	}
@@ -116,10 +140,13 @@ func (w *witness) countersign(leader *peer, rd *rounds.Round) {
 		return // if a lock stands in the way, gossip shows it to the leader
 	}
 	w.signed = signed
-	rd.Witnesses[w.self.ID] = w.signed
-	if !w.certifiesFirst(rd) || !w.certify(rd) {
+	rd.Witnesses[w.self.party.ID] = w.signed
+	if w.certifiesFirst(rd) {
+		w.certifier.certify(rd)
+	}
+	if rd.Certificate == nil {
 		w.out.Post(leader.party, w.signed)
-		w.repeat.Set(w.now() + protocol.Retry)
+		w.repeat.Set(w.clock.Running + protocol.Retry)
 	}
 }
 
@@ -128,11 +155,11 @@ func (w *witness) countersign(leader *peer, rd *rounds.Round) {
 // all the shares; going back through the leader would cost a hop each round. It is
 // the one after the leader, unless that one is out of action.
 func (w *witness) certifiesFirst(rd *rounds.Round) bool {
-	if w.roster().Majority() != 2 || rd.Header.Final {
+	if w.it.roster.Majority() != 2 || rd.Header.Final {
 		return false
 	}
-	next := w.peers.find(pool.Replica(protocol.LeaderOf(w.roster(), w.turns.Turn()+1)))
-	return next == nil || !w.hears(next) || next.lags(w.it.timing) || next.status.HeldBack || !next.status.Follows
+	next := w.peers.find(pool.Replica(protocol.LeaderOf(w.it.roster, w.turns.Turn()+1)))
+	return next == nil || !w.peers.hears(next) || next.lags(w.it.timing) || next.status.HeldBack || !next.status.Follows
 }
 
 // agreeOnAbsent reports whether this replica's own register lets a round leave out
@@ -144,10 +171,11 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 	var forward protocol.Materials
 	for position := 0; rd.Body != nil && position < len(it.roster.Agents); position++ {
 		if !rd.LeavesOut(position) {
-			agreed = agreed && !(rd.Header.Final && w.barred(position)) // the leader will soon hold the proof too
+			agreed = agreed && !(rd.Header.Final && w.docket.Bars(w.it.agent(position))) // the leader will soon hold the proof too
 			continue
 		}
-		if absent++; it.register.Agrees(position) && !w.needsEveryone() {
+		absent++
+		if it.register.Agrees(position) && !w.absence.needsEveryone() {
 			continue
 		}
 		agreed = false
@@ -155,8 +183,9 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 		if rep == nil || it.register.Owes(position) {
 			continue
 		}
-		if w.forward(rep, &forward) && w.try() {
-			continue // the leader's solve may have pointed at it
+		if w.forwarded[position].report != rep {
+			w.forward(rep, &forward)
+			w.try() // the leader's solve may have pointed at it
 		}
 		if !w.trial.running && w.clock.Since(max(rd.Seen, w.forwarded[position].at)) > it.watch.Scale(it.timing.Silence) {
 			err = fmt.Errorf("it calls region %d absent, which this replica hears", rep.Region)
@@ -172,16 +201,15 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 }
 
 // forward adds a report to those for the leader, unless it has been sent already.
-func (w *witness) forward(rep *rounds.Report, to *protocol.Materials) bool {
+func (w *witness) forward(rep *rounds.Report, to *protocol.Materials) {
 	if w.forwarded[rep.Position].report == rep {
-		return false
+		return
 	}
 	if w.forwarded == nil {
 		w.forwarded = map[int]forwarding{}
 	}
-	w.forwarded[rep.Position] = forwarding{rep, w.now()}
+	w.forwarded[rep.Position] = forwarding{rep, w.clock.Running}
 	to.Reports = append(to.Reports, rep.Report)
-	return true
 }
 
 // checkShutOut forwards the reports that an update should have used by now, and
@@ -241,30 +269,25 @@ func (w *witness) tryWhenSlow(leader *peer) {
 	}
 }
 
-// try starts a trial, once after each certified round, and reports whether it has.
-func (w *witness) try() bool {
+// try starts a trial, once after each certified round.
+func (w *witness) try() {
 	if w.trial.running || w.trial.after == w.it.certified()+1 {
-		return false
+		return
 	}
-	absent, err := w.absentees()
+	absent, err := w.absence.regions()
 	if err != nil {
-		return false
+		return
 	}
-	it, inputs := w.it, w.newestInputs(absent)
+	it, inputs := w.it, w.absence.newestInputs(absent)
 	if inputs == nil {
-		return false
+		return
 	}
-	p, _ := w.problem(inputs)
-	w.trial = trial{running: true, since: w.now(), after: it.certified() + 1}
-	solver := w.solver.Trial(it.roster.Settings.Market)
-	solver.TimeLeft = w.timeLeft()
-	w.out.Jobs = append(w.out.Jobs, func() (func(), time.Duration) {
-		_, err := solver.Solve(p.Inputs)
-		return func() {
-			if w.trial.running = false; w.it == it {
-				w.blame(err)
-			}
-		}, solver.Worked()
+	p, _ := w.library.problem(inputs)
+	w.trial = trial{running: true, since: w.clock.Running, after: it.certified() + 1}
+	w.worker.try(p.Inputs, func(err error, stale bool) {
+		w.trial.running = false
+		if !stale {
+			w.court.blame(err)
+		}
 	})
-	return true
 }
