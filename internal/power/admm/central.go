@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -75,18 +76,24 @@ func (s *Solver) playCopies(m *market) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	unfit := c.strangest(m)
-	if unfit != nil { // the pool must be left the time to go on without that region
+	worst := c.strangest(m)
+	if worst.unfit != nil { // the pool must be left the time to go on without that region
 		s.allow(unfitParts)
 	}
-	u, err := c.solve(m, centralBidRounds)
-	if _, failed := errors.AsType[*Failure](err); failed && !m.meter.exhausted() {
-		if c, err = m.copiesUnder(s.Contingencies, Method{}); err == nil {
-			u, err = c.solve(m, maxCentralRounds)
+	watch := func(c *copies, round uint64) {
+		before := worst.unfit
+		if c.burdens(worst, round); before == nil && worst.unfit != nil {
+			m.meter.cut(max(s.TimeLeft/unfitParts, time.Duration(m.disclosedBuses())*ordinaryBusTime))
 		}
 	}
-	if _, failed := errors.AsType[*Failure](err); failed && unfit != nil {
-		return nil, unfit
+	u, err := c.solve(m, centralBidRounds, watch)
+	if _, failed := errors.AsType[*Failure](err); failed && !m.meter.exhausted() {
+		if c, err = m.copiesUnder(s.Contingencies, Method{}); err == nil {
+			u, err = c.solve(m, maxCentralRounds, watch)
+		}
+	}
+	if _, failed := errors.AsType[*Failure](err); failed && worst.unfit != nil {
+		return nil, worst.unfit
 	}
 	return u, err
 }
@@ -97,7 +104,8 @@ func sameData(a, b Input) bool {
 		slices.Equal(a.Equivalent.Buses, b.Equivalent.Buses) && a.Report.Disclosure.equal(b.Report.Disclosure))
 }
 
-func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
+// solve plays at most so many rounds, and calls watch after each.
+func (c *copies) solve(m *market, rounds uint64, watch func(c *copies, round uint64)) (*Update, error) {
 	solver, work := c.solver, int64(0)
 	clear := func(linear *market) (*Update, error) {
 		if proof := solver.refuteCentrally(m, linear); proof != nil {
@@ -133,6 +141,7 @@ func (c *copies) solve(m *market, rounds uint64) (*Update, error) {
 		}); err != nil {
 			return nil, err
 		}
+		watch(c, round)
 		if len(c.unsettled()) == 0 && solver.Secure(c.in) == nil {
 			u = c.schedule(round, u, m.centralSignals())
 			if linear, err := solver.market(c.in); err == nil { // it has the copies' equivalents, which the check will use

@@ -44,6 +44,7 @@ func (m *market) request() *Update {
 // checkRequest judges a request. Whether one is called for can depend on a clock or on
 // rounding, so one that seems not to be proves nothing.
 func (s *Solver) checkRequest(plain *market) Verdict {
+	s.allow(2 * roundParts) // so that it runs out whenever an honest leader did
 	_, err := s.withPairs(plain, func(m *market) (*Update, error) {
 		if u := s.clearWarily(m); u != nil {
 			return u, nil

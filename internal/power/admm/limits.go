@@ -135,6 +135,8 @@ const (
 	// A central solve gets one part in so many of the time that is left, if some region
 	// could be left out for its failure. That is less than a leader may go without a round.
 	unfitParts = 8
+	// An ordinary round gets one part in so many, and then asks for the central solve while there is time for that.
+	roundParts = 4
 
 	// Absurd reports can overload every line at once, and make a market very slow to
 	// clear. An ordinary round gives up after a second or two on a grid of 500 boundary

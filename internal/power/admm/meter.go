@@ -48,6 +48,13 @@ func (s *Solver) allow(parts time.Duration) {
 	}
 }
 
+// cut gives the present call at most so much more work, if it has a limit at all.
+func (g *meter) cut(more time.Duration) {
+	if g.limit != math.MaxInt64 {
+		g.limit = min(g.limit, g.spent+more)
+	}
+}
+
 func (g *meter) add(count int64, eachNs float64) { g.spent += time.Duration(float64(count) * eachNs) }
 
 func (g *meter) exhausted() bool { return g.spent >= g.limit }

@@ -2,6 +2,7 @@ package admm
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,5 +58,82 @@ func TestAnOfferThatOutbidsThePenaltyPricesGetsAShareOfTheTime(t *testing.T) {
 		if _, _, err := r.Open(data[1]); err != nil || strings.Contains(r.Outlier(), "generator 9") != c.outlier {
 			t.Errorf("%+v: its operator is told %q", g, r.Outlier())
 		}
+	}
+}
+
+// opened returns cold regions, and their opening reports as inputs.
+func opened(t *testing.T, data []*grid.Region) (regions []*Region, in []Input) {
+	for _, d := range data {
+		r := NewRegion()
+		e, report, err := r.Open(d)
+		if err != nil {
+			t.Fatal(err)
+		}
+		regions, in = append(regions, r), append(in, Input{Region: d.ID, Equivalent: e, Report: report})
+	}
+	return regions, in
+}
+
+// No one of these figures is unusual, but together they would keep the solver busy until the interval was refused.
+func TestARegionThatFillsHundredsOfLinesGetsAShareOfTheTime(t *testing.T) {
+	t.Parallel()
+	for name, fill := range map[string]func(*grid.Region){
+		"its own": func(r *grid.Region) {
+			for i := range r.Lines {
+				r.Lines[i].LimitMW = 0.01
+			}
+		},
+		"the others'": func(r *grid.Region) {
+			for i := range r.Lines {
+				r.Lines[i].LimitMW = 0
+			}
+			for i := range r.Buses {
+				r.Buses[i].LoadMW = 0
+			}
+			for i := range r.Gens {
+				g := &r.Gens[i]
+				if g.C2, g.C1, g.MinMW, g.MaxMW = 0, -1700, 0, 9e4; i%2 == 0 {
+					g.C1, g.MinMW, g.MaxMW = 5700, -9e4, 0
+				}
+			}
+		},
+	} {
+		data := priced(gridtest.Random(1, 1800, 3).Regions())
+		liar := slices.MaxFunc(data, func(a, b *grid.Region) int { return len(a.Lines) - len(b.Lines) })
+		fill(liar)
+		regions, in := opened(t, data)
+		s := NewSolver(penalties)
+		s.Overdue, s.TimeLeft = true, 4*time.Second
+		request, err := s.Solve(in)
+		for i := 0; i < len(in) && err == nil; i++ {
+			in[i].Report, err = regions[i].Step(1, 0, &request.Slices[i])
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = s.Solve(in)
+		if unfit, _ := errors.AsType[*Unfit](err); unfit == nil || unfit.Region != liar.ID || s.Worked() > s.TimeLeft/2 {
+			t.Errorf("with %s lines full, the solve ended after %v in %v", name, s.Worked(), err)
+		}
+	}
+}
+
+func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
+	t.Parallel()
+	regions, in := opened(t, priced(gridtest.Random(1, 1200, 2).Regions()))
+	liar, s := regions[1], regions[1].states[0]
+	for l := range liar.interior.lines {
+		liar.interior.lines[l].LimitMW = 0.01
+		s.watch = append(s.watch, liar.newWatched(l))
+	}
+	in[1].Report = liar.report(s, coldEps)
+	leader, witness := NewSolver(penalties), NewSolver(penalties)
+	leader.TimeLeft, witness.TimeLeft = 200*time.Millisecond, 200*time.Millisecond
+	u, err := leader.Solve(in)
+	if err != nil || !u.Slices[0].Disclose || leader.Worked() > leader.TimeLeft/2 {
+		t.Fatalf("the round ended after %v in %v", leader.Worked(), err)
+	}
+	if verdict := witness.Check(in, u); verdict != Follows || witness.Worked() > witness.TimeLeft/4 {
+		t.Errorf("after %v the witness says %v", witness.Worked(), verdict)
 	}
 }

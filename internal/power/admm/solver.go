@@ -102,6 +102,7 @@ func (s *Solver) Solve(in []Input) (*Update, error) {
 	if m.disclosed() {
 		return s.solveCentrally(m)
 	}
+	s.allow(roundParts)
 	u, err := s.withPairs(m, s.next)
 	if _, failed := errors.AsType[*Failure](err); failed {
 		return m.request(), nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/power/sparse"
 )
@@ -19,6 +20,12 @@ const (
 	leastMWPerRad    = 1e-1
 	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
 	ordinaryLoopGain = 100 // MW of flow for each MW injected; over 1 only near series capacitors
+
+	// These are of a region in a round of the central solve: see burdens.
+	ordinaryExchangeMW = 1e4
+	ordinaryFullLimits = 400
+	// A large pool may go beyond those two honestly, so its solve still gets three times the usual work for each bus.
+	ordinaryBusTime = 400 * time.Microsecond
 )
 
 // Unfit says that the disclosed data could not be solved, and that one region's
@@ -41,19 +48,51 @@ func (s *Solver) CheckUnfit(in []Input, region int) bool {
 	return ok && unfit.Region == region
 }
 
-// strangest returns the region to leave out should the central solve fail, or nil. A region
-// whose figures are all ordinary is never blamed, whatever the others disclose.
-func (c *copies) strangest(m *market) (unfit *Unfit) {
-	worst := 1.0
+// A culprit is the region to leave out should the central solve fail. A region
+// whose figures are all ordinary is never one, whatever the others disclose.
+type culprit struct {
+	unfit  *Unfit // nil if there is none
+	excess float64
+}
+
+func (c *culprit) consider(region int, o oddity) {
+	if o.excess > max(1, c.excess) {
+		*c = culprit{&Unfit{region, o.figure}, o.excess}
+	}
+}
+
+// strangest finds the culprit by the disclosed figures.
+func (c *copies) strangest(m *market) *culprit {
+	worst := new(culprit)
 	for i, r := range c.regions {
+		if r != nil {
+			worst.consider(r.data.ID, r.strangest(m.in[i].Saved))
+		}
+	}
+	return worst
+}
+
+// burdens looks for a worse one by what the copies do in a round. Figures that are each ordinary can together
+// fill a thousand lines, and the work of a clearing grows with the cube of their number. A region can do that in
+// two ways. It can fill its own lines, and must then watch them. Or it can fill the others', but only by what it puts
+// in and takes out at its boundary, and that is then further from the ordinary than their count of lines is.
+func (c *copies) burdens(worst *culprit, round uint64) {
+	for _, r := range c.regions {
 		if r == nil {
 			continue
 		}
-		if o := r.strangest(m.in[i].Saved); o.excess > worst {
-			worst, unfit = o.excess, &Unfit{r.data.ID, o.figure}
+		s, o, exchangeMW := r.state(round), oddity{}, 0.0
+		for _, mw := range s.promisedMW[:len(s.slice.Prices)] {
+			exchangeMW += math.Abs(mw)
 		}
+		o.note(exchangeMW, ordinaryExchangeMW, "exchange, over %d ties,", len(r.data.Ties))
+		full := len(s.watch) - len(r.pinned)
+		if s.note != nil {
+			full += len(s.note.Pairs)
+		}
+		o.note(float64(full), ordinaryFullLimits, "number of limits that are nearly full, on %d lines,", len(r.data.Lines))
+		worst.consider(r.data.ID, o)
 	}
-	return unfit
 }
 
 // Outlier names the figure for which the region could be left out of the interval that is
