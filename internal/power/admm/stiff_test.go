@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // judgedPU is small enough to stand for zero, and large enough for the
@@ -175,6 +176,30 @@ func TestBreakersAreSolvedCentrallyToo(t *testing.T) {
 		iv, err := p.play(data)
 		if err != nil || !iv.updates[iv.final-1].Slices[0].Disclose {
 			t.Errorf("seed %d: no central solve in %d rounds: %v", seed, iv.round, err)
+		}
+	}
+}
+
+// A breaker between two boundary buses is in its region's sheet. Every party must find the same factors for it.
+func TestBreakersHoldAfterTheLossOfAnyLine(t *testing.T) {
+	t.Parallel()
+	for seed := range longtest.Choose(24, 96) {
+		data, twin := withBreakers(seed, 0)
+		var lines grid.Contingencies
+		for _, r := range data {
+			for _, l := range r.Lines {
+				if !sparse.Stiff(l.MWPerRad) {
+					lines.Branches = append(lines.Branches, l.ID)
+				}
+			}
+		}
+		slices.Sort(lines.Branches)
+		for _, r := range slices.Concat(priced(data), priced(twin)) {
+			secured([]*grid.Region{r}, uint64(seed), 0, 2000)
+			r.Contingencies = lines
+		}
+		if iv, err := judgedAs(twin).play(data); err != nil {
+			t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
 		}
 	}
 }

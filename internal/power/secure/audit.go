@@ -158,7 +158,7 @@ func (a *Audit) eachOwnPair(do visit) error {
 func (a *Audit) eachOtherPair(do visit) error {
 	anyOutage := slices.ContainsFunc(a.brief.Tops, func(g Grade) bool { return g > 0 })
 	for i := len(a.sheet); i < len(a.branches); i++ {
-		if t, rateMW := &a.branches[i], a.rateMW(&a.View, i); t.bridge() && rateMW > 0 && anyOutage {
+		if t, rateMW := &a.branches[i], a.rateMW(&a.View, i); t.radial() && rateMW > 0 && anyOutage {
 			if err := do(Pair{Name: Name{Line: t.id}, RateMW: rateMW}, 0, a.flowsMW[i], 0); err != nil {
 				return err
 			}
@@ -191,8 +191,8 @@ func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
 		} else {
 			k = s.newBranch(e.Position, o.Line)
 		}
-		if e.Position == a.position {
-			k.measure(a.x.through(k.terms, &k), true)
+		if e.Position == a.position || k.shares != nil {
+			k.measure(a.x.through(&k, &k), true)
 		} else {
 			k.measure(flowOf(k.terms, s.along(&k)), true)
 		}
@@ -211,7 +211,7 @@ func (a *Audit) eachOutage(i, position int, outages []ranked, shares []float64, 
 	if !priced && math.Abs(a.flowsMW[i])+float64(a.reach[i][position])*outages[0].strengthMW <= rateMW {
 		return nil
 	}
-	a.x.fill(shares, line.terms, a.skeleton.ports[position])
+	a.x.fill(shares, line, a.skeleton.ports[position])
 	for _, k := range outages {
 		if k.gain == 0 || k.id == line.id || !line.tie && !k.outside(a.position) {
 			continue

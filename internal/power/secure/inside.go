@@ -122,10 +122,14 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 		if lost.gain == 0 || in.coupling[k] == nil {
 			continue
 		}
-		v.x.fill(angles, lost.terms, own)
+		v.x.fill(angles, lost, own)
 		v.factors[k] = make([]float64, len(in.lines))
 		for l, line := range v.lines {
-			if !in.stub[l] && (len(line.terms) == 0 || !line.bridge()) {
+			switch {
+			case in.stub[l] || len(line.terms) > 0 && line.radial():
+			case line.shares != nil:
+				v.factors[k][l] = lost.lodf(v.x.through(line, lost) + in.coupling[k][l])
+			default:
 				v.factors[k][l] = lost.lodf(flowOf(line.terms, angles)/lost.mwPerRad + in.coupling[k][l])
 			}
 		}

@@ -19,6 +19,8 @@ type branch struct {
 	self         float64
 	shiftMW      float64 // of a tie
 	spans        bool    // its terms lie in several of the skeleton's pieces, so it counts as a bridge
+	// shares is nil unless the terms are stiff. It then has, for each bus, how much the branch carries of 1 MW put in there.
+	shares []float64
 
 	// measure sets these.
 	round  float64 // how much of a transfer between its ends goes round it, in units of what makes a bridge
@@ -36,7 +38,7 @@ func (s *Skeleton) newBranch(position int, l Line) branch {
 		terms[i].Bus += s.start[position]
 	}
 	spans := slices.ContainsFunc(terms, func(t Term) bool { return s.piece[t.Bus] != s.piece[terms[0].Bus] })
-	return branch{id: l.Branch, position: position, terms: terms, mwPerRad: l.MWPerRad, self: l.Self, spans: spans}
+	return branch{id: l.Branch, position: position, terms: terms, mwPerRad: l.MWPerRad, self: l.Self, spans: spans, shares: s.stiffShares(terms)}
 }
 
 // measure takes the branch's own flow, by way of the skeleton, for 1 MW sent between its ends.
@@ -57,8 +59,12 @@ func (k *branch) measure(carried float64, listed bool) {
 
 func (k *branch) bridge() bool { return !(k.round > 1) }
 
+// radial reports whether no outage changes the branch's flow. A closed breaker carries all of a transfer between its
+// ends even in a loop, and so looks like a bridge. Its factors are worked out, and are zero if it is one.
+func (k *branch) radial() bool { return k.bridge() && (k.spans || !sparse.Stiff(k.mwPerRad)) }
+
 // unmoved reports whether no outage outside its region changes the branch's flow.
-func (k *branch) unmoved() bool { return len(k.terms) == 0 || k.bridge() }
+func (k *branch) unmoved() bool { return len(k.terms) == 0 || k.radial() }
 
 // strength is how many MW the loss of k moves between its region's ports.
 func (k *branch) strength(flowMW float64) float64 { return math.Abs(k.gain*flowMW) * k.size }
@@ -103,7 +109,7 @@ func (s *Skeleton) patch(x columns, position int, v *View, c grid.Contingencies)
 	shares := make([]float64, s.buses())
 	for i := range p.branches {
 		b := &p.branches[i]
-		b.measure(x.through(b.terms, b), c.Has(b.id))
+		b.measure(x.through(b, b), c.Has(b.id))
 		p.reach = append(p.reach, p.reachOf(b, shares))
 	}
 	if !v.Absent {
@@ -125,7 +131,10 @@ func (s *Skeleton) patch(x columns, position int, v *View, c grid.Contingencies)
 func (p *Patch) weigh(k *branch, heftMW float64, ties []branch) {
 	k.heftMW = heftMW
 	for _, tie := range ties {
-		share := p.x.through(k.terms, &tie) * tie.mwPerRad / k.mwPerRad // by reciprocity, which needs only the region's own columns
+		share := p.x.through(k, &tie) * tie.mwPerRad / k.mwPerRad // by reciprocity, which needs only the region's own columns
+		if tie.shares != nil {
+			share = p.x.through(&tie, k)
+		}
 		k.thrownMW = max(k.thrownMW, heftMW*math.Abs(k.lodf(share)))
 	}
 	if !(k.thrownMW <= mostThrownMW) {
@@ -137,9 +146,13 @@ func (p *Patch) reachOf(l *branch, shares []float64) []float32 {
 	if l.unmoved() {
 		return nil
 	}
-	clear(shares)
-	for _, t := range l.terms {
-		dense.AddScaled(shares, t.MWPerRad, p.x[t.Bus])
+	if l.shares != nil {
+		shares = l.shares
+	} else {
+		clear(shares)
+		for _, t := range l.terms {
+			dense.AddScaled(shares, t.MWPerRad, p.x[t.Bus])
+		}
 	}
 	reach := make([]float32, len(p.skeleton.ports))
 	for i, ports := range p.skeleton.ports {
@@ -229,8 +242,8 @@ func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, gain fl
 	} else {
 		lost.measure(0, p.under.Has(own.Outage))
 	}
-	if len(line.terms) == 0 || !line.bridge() {
-		pair.Factor = lost.lodf(p.x.through(line.terms, lost) + own.Coupling)
+	if len(line.terms) == 0 || !line.radial() {
+		pair.Factor = lost.lodf(p.x.through(line, lost) + own.Coupling)
 	}
 	return pair, lost.gain, pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor) && within(mostThrownMW, pair.Factor*lost.heftMW)
 }

@@ -131,7 +131,7 @@ func (c *Screener) describe(n Name) (pair Pair, gain float64, real bool) {
 	line, lost, p := c.branch(at), c.branch(lostAt), c.patches[at.position]
 	pair = Pair{Name: n, Regions: [2]int{p.region(), c.patches[lostAt.position].region()}, RateMW: p.rateMW(&c.views[at.position], at.index)}
 	if !line.unmoved() {
-		pair.Factor = lost.lodf(c.x.through(line.terms, lost))
+		pair.Factor = lost.lodf(c.x.through(line, lost))
 	}
 	ownRegions := !line.tie && (line.unmoved() || !lost.outside(at.position))
 	return pair, lost.gain, !ownRegions && pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
@@ -303,7 +303,7 @@ func (f *Flow) Screen() []Finding {
 func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, shares []float64) {
 	c := f.c
 	line, flowMW := c.branch(at), f.mw[at.position][at.index]
-	if line.tie && line.bridge() && c.lowest[0] != nil {
+	if line.tie && line.radial() && c.lowest[0] != nil {
 		w.note(c.lowest[0].id, 0, flowMW)
 	}
 	roomMW := float32(w.floorMW - math.Abs(flowMW))
@@ -311,7 +311,7 @@ func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, sh
 		if !(reach*tops[j] > roomMW) {
 			continue
 		}
-		c.x.fill(shares, line.terms, c.skeleton.ports[j])
+		c.x.fill(shares, line, c.skeleton.ports[j])
 		for _, k := range outages[j] {
 			if math.Abs(flowMW)+float64(reach)*k.strengthMW <= w.floorMW {
 				break

@@ -39,8 +39,33 @@ type Skeleton struct {
 // NewSkeleton takes the equivalents in ascending order of region.
 func NewSkeleton(regions []Equivalent) (s *Skeleton, err error) {
 	s = joined(regions)
-	s.factor, err = sparse.Eliminate(s.edges(-1), make([]bool, s.buses()))
-	return s, err
+	if s.factor, err = sparse.Eliminate(s.edges(-1), make([]bool, s.buses())); err != nil {
+		return s, err
+	}
+	for _, ties := range s.ties {
+		for i := range ties {
+			ties[i].shares = s.stiffShares(ties[i].terms)
+		}
+	}
+	return s, nil
+}
+
+// stiffShares returns a branch's shares, or nil if it needs none. The columns of a closed breaker's two ends are equal
+// to the last digit, so its terms would make noise of them, and each party a different noise. A solve with fine parts
+// gives its flow for an injection anywhere, since the network's equations are symmetric.
+func (s *Skeleton) stiffShares(terms []Term) []float64 {
+	origin := LargestTerm(terms)
+	if s.factor == nil || len(terms) == 0 || !sparse.Stiff(terms[origin].MWPerRad) {
+		return nil
+	}
+	x := sparse.NewVector(make([]float64, s.buses()), true)
+	for i, t := range terms {
+		if i != origin {
+			x.Move(terms[origin].Bus, t.Bus, t.MWPerRad, 1)
+		}
+	}
+	x.Solve(s.factor, sparse.Vector{})
+	return x.Coarse
 }
 
 // joined returns a skeleton that is not factored.
@@ -151,20 +176,27 @@ func (s *Skeleton) along(k *branch) []float64 {
 // columns holds the skeleton's columns of some buses.
 type columns [][]float64
 
-// through is the flow that some terms carry when 1 MW is sent between k's ends. It needs the terms' columns.
-func (x columns) through(terms []Term, k *branch) (mw float64) {
-	for _, t := range terms {
+// through is l's flow when 1 MW is sent between k's ends. It needs the columns of l's terms, unless l has its shares.
+func (x columns) through(l, k *branch) (mw float64) {
+	if l.shares != nil {
+		return flowOf(k.terms, l.shares) / k.mwPerRad
+	}
+	for _, t := range l.terms {
 		mw += float64(t.MWPerRad * flowOf(k.terms, x[t.Bus]))
 	}
 	return mw / k.mwPerRad
 }
 
-// fill sets, at some buses, the share that some terms carry of 1 MW put in there.
-func (x columns) fill(shares []float64, terms []Term, buses []int) {
+// fill sets, at some buses, the share that l carries of 1 MW put in there.
+func (x columns) fill(shares []float64, l *branch, buses []int) {
+	if l.shares != nil {
+		copy(shares, l.shares)
+		return
+	}
 	for _, bus := range buses {
 		shares[bus] = 0
 	}
-	for _, t := range terms {
+	for _, t := range l.terms {
 		column := x[t.Bus]
 		for _, bus := range buses {
 			shares[bus] += t.MWPerRad * column[bus]
