@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/protocol"
@@ -145,7 +146,7 @@ func (ls *links) settle(interval uint64) {
 
 // noteRound tells the uplink that rounds are running, if a message shows it.
 func (ls *links) noteRound(m protocol.Message) {
-	if protocol.Route(m).Interval > ls.settled {
+	if outbox.RouteOf(m).Interval > ls.settled {
 		ls.uplink.SetBusy(true)
 	}
 }
@@ -173,7 +174,7 @@ func (ls *links) send(envelopes []protocol.Envelope) {
 				ls.log.complain("not sent", e.To, err)
 				continue
 			}
-			ls.open[e.To].Post(frame, protocol.Route(e.Message))
+			ls.open[e.To].Post(frame, outbox.RouteOf(e.Message))
 		}
 	})
 }

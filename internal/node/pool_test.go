@@ -16,11 +16,11 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/market"
@@ -138,7 +138,7 @@ func TestFilesFeedAPoolOnTheClock(t *testing.T) {
 func TestADeadFeedIsPublishedAsStale(t *testing.T) {
 	p := newPool(t, pool.Settings{StartMs: time.Now().UnixMilli(), PeriodMs: 3000, DeadlineMs: 3000})
 	for _, r := range p.workload.Base()[1:] { // region 1's operator sends nothing
-		unchanged := new(workload.Schedule)
+		unchanged := new(schedule.Schedule)
 		for n := 1; n < 1000; n++ {
 			unchanged.Add(n, grid.Inputs{Loads: []grid.Load{{Bus: r.Buses[0].ID, MW: r.Buses[0].LoadMW}}})
 		}

@@ -68,7 +68,7 @@ func (w *world) newPipe(from, to *node) *pipe {
 func (w *world) post(l *link, frame []byte) {
 	route := outbox.Route{Lane: outbox.Bulk} // for an attacker's rubbish
 	if m, err := protocol.Decode(frame, l.from.party.Role, l.to.party.Role); err == nil {
-		route = protocol.Route(m)
+		route = outbox.RouteOf(m)
 	}
 	if l.outbox.Push(frame, route) != nil {
 		w.result.Counts["outbox full"]++

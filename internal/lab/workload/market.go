@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -18,7 +19,7 @@ const marketFile = "market.json"
 func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
 	m.Interfaces = c.InterfaceMap()
 	path := filepath.Join(dir, marketFile)
-	if !exists(path) {
+	if !csvfile.Exists(path) {
 		return m, nil
 	}
 	data, err := os.ReadFile(path)
@@ -64,7 +65,7 @@ func writeMarket(dir string, m grid.Market) error {
 	path := filepath.Join(dir, marketFile)
 	m.Interfaces = nil
 	if m.Equal(grid.Market{}) {
-		return removeFile(path)
+		return csvfile.RemoveFile(path)
 	}
 	return writeJSON(path, m)
 }

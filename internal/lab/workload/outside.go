@@ -41,14 +41,14 @@ func (w *Workload) outsideInputs(x *grid.Reduction, interval int) (grid.Inputs, 
 		for _, o := range in.Outages {
 			if x.Case.Branch(o.Branch) == nil && o.InService != base.Branch(o.Branch).InService {
 				return grid.Inputs{}, fmt.Errorf("%s switches branch %d, which is outside the pool: the equivalent of that network is fixed, so switch it in the case",
-					outagesCSV.name, o.Branch)
+					"outages.csv", o.Branch)
 			}
 		}
 		network, err := base.With(in)
 		if err != nil {
 			return grid.Inputs{}, err
 		}
-		networks, interchange = append(networks, network), w.Schedule.interchange.appendInForce(interchange, base.ID, interval)
+		networks, interchange = append(networks, network), append(interchange, w.Schedule.Interchange(base.ID, interval)...)
 	}
 	return x.Inputs(networks, interchange)
 }

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+
+	"tieline.dev/tieline/internal/power/csvfile"
 )
 
 // A Report is report.json: what became of each interval.
@@ -78,7 +80,7 @@ var numberedFile = regexp.MustCompile(`^[0-9]+(-[a-z0-9-]+)?\.json$`)
 // proofs from it, since they would pass for this run's. It refuses the folder of a pool or of
 // one of its parties: with another pool.json those would never start again.
 func NewResultFolder(dir string) (*ResultFolder, error) {
-	if exists(filepath.Join(dir, poolFile)) && !exists(filepath.Join(dir, reportFile)) {
+	if csvfile.Exists(filepath.Join(dir, poolFile)) && !csvfile.Exists(filepath.Join(dir, reportFile)) {
 		return nil, fmt.Errorf("%s holds a %s but is not a result folder: choose another folder", dir, poolFile)
 	}
 	if err := os.MkdirAll(filepath.Join(dir, dispatchesDir), 0o777); err != nil {
@@ -90,10 +92,10 @@ func NewResultFolder(dir string) (*ResultFolder, error) {
 			if !numberedFile.MatchString(e.Name()) {
 				continue
 			}
-			if !exists(filepath.Join(dir, reportFile)) {
+			if !csvfile.Exists(filepath.Join(dir, reportFile)) {
 				return nil, fmt.Errorf("%s holds %s but is not a result folder: choose another folder", dir, sub)
 			}
-			if err := removeFile(filepath.Join(dir, sub, e.Name())); err != nil {
+			if err := csvfile.RemoveFile(filepath.Join(dir, sub, e.Name())); err != nil {
 				return nil, err
 			}
 		}
@@ -118,12 +120,12 @@ func (f *ResultFolder) Revise(change func(*Report)) error {
 
 // WriteDispatch stores a saved interval's JSON, byte for byte.
 func (f *ResultFolder) WriteDispatch(interval int, data []byte) error {
-	return replaceFile(filepath.Join(f.dir, dispatchesDir, fmt.Sprintf("%d.json", interval)), data)
+	return csvfile.ReplaceFile(filepath.Join(f.dir, dispatchesDir, fmt.Sprintf("%d.json", interval)), data)
 }
 
 // WritePool stores pool.json.
 func (f *ResultFolder) WritePool(data []byte) error {
-	return replaceFile(filepath.Join(f.dir, poolFile), data)
+	return csvfile.ReplaceFile(filepath.Join(f.dir, poolFile), data)
 }
 
 // WriteProof stores a proof against a party, such as "replica-1", and returns
@@ -136,5 +138,5 @@ func (f *ResultFolder) WriteProof(interval, round int, party string, data []byte
 	if err := os.MkdirAll(filepath.Join(f.dir, proofsDir), 0o777); err != nil {
 		return "", err
 	}
-	return proofsDir + "/" + name, replaceFile(filepath.Join(f.dir, proofsDir, name), data)
+	return proofsDir + "/" + name, csvfile.ReplaceFile(filepath.Join(f.dir, proofsDir, name), data)
 }

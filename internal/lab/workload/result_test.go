@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tieline.dev/tieline/internal/power/csvfile"
 )
 
 func TestAnEarlierRunsFilesDoNotSurvive(t *testing.T) {
@@ -17,7 +19,7 @@ func TestAnEarlierRunsFilesDoNotSurvive(t *testing.T) {
 	must(t, f.WriteDispatch(3, []byte("{}")))
 	must(t, os.WriteFile(filepath.Join(dir, "proofs/notes.json"), nil, 0o666))
 	left := func() []bool {
-		return []bool{exists(filepath.Join(dir, proof)), exists(dir + "/dispatches/3.json"), exists(dir + "/proofs/notes.json")}
+		return []bool{csvfile.Exists(filepath.Join(dir, proof)), csvfile.Exists(dir + "/dispatches/3.json"), csvfile.Exists(dir + "/proofs/notes.json")}
 	}
 	same(t, left(), []bool{true, true, true})
 	_, err = NewResultFolder(dir)
@@ -29,7 +31,7 @@ func TestDispatchesOutsideAResultFolderAreNeverRemoved(t *testing.T) {
 	dir := t.TempDir()
 	must(t, os.Mkdir(dir+"/dispatches", 0o777))
 	must(t, os.WriteFile(dir+"/dispatches/1.json", nil, 0o666))
-	if _, err := NewResultFolder(dir); err == nil || !exists(dir+"/dispatches/1.json") {
+	if _, err := NewResultFolder(dir); err == nil || !csvfile.Exists(dir+"/dispatches/1.json") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -12,7 +12,9 @@ import (
 	"slices"
 	"strings"
 
+	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
 )
 
 const caseFile, rawFile, scenarioFile = "case.m", "case.raw", "scenario.json"
@@ -22,7 +24,7 @@ const caseFile, rawFile, scenarioFile = "case.m", "case.raw", "scenario.json"
 type Workload struct {
 	Case        *grid.Case
 	RegionOf    map[int]int // by bus number
-	Schedule    *Schedule
+	Schedule    *schedule.Schedule
 	Market      grid.Market
 	Scenario    Scenario
 	Coordinates map[int]Point // by bus number; nil if the workload has no map
@@ -35,7 +37,7 @@ type Point struct{ X, Y float64 }
 
 // New returns a workload of one interval in which nothing changes.
 func New(c *grid.Case, regionOf map[int]int) *Workload {
-	return &Workload{Case: c, RegionOf: regionOf, Schedule: new(Schedule), Market: grid.Market{Interfaces: c.InterfaceMap()},
+	return &Workload{Case: c, RegionOf: regionOf, Schedule: new(schedule.Schedule), Market: grid.Market{Interfaces: c.InterfaceMap()},
 		Scenario: DefaultScenario(1), base: c.Split(regionOf)}
 }
 
@@ -68,15 +70,15 @@ func Load(path string, opts Options) (*Workload, error) {
 		}
 		return w.putOutside(opts.Outside)
 	}
-	if err := CheckFileNames(path, optionalFiles()); err != nil {
+	if err := csvfile.CheckNames(path, optionalFiles()); err != nil {
 		return nil, err
 	}
-	if own := filepath.Join(path, regionsCSV.name); opts.Regions == 0 && opts.RegionsFile == "" && exists(own) {
+	if own := filepath.Join(path, regionsCSV.Name); opts.Regions == 0 && opts.RegionsFile == "" && csvfile.Exists(own) {
 		opts.RegionsFile = own
 	}
 	casePath := filepath.Join(path, caseFile)
-	if raw := filepath.Join(path, rawFile); exists(raw) {
-		if exists(casePath) {
+	if raw := filepath.Join(path, rawFile); csvfile.Exists(raw) {
+		if csvfile.Exists(casePath) {
 			return nil, fmt.Errorf("%s has both %s and %s: move one away", path, caseFile, rawFile)
 		}
 		casePath = raw
@@ -88,17 +90,13 @@ func Load(path string, opts Options) (*Workload, error) {
 	if w.Market, err = readMarket(path, w.Case); err != nil {
 		return nil, err
 	}
-	known := equipmentOfCase(w.Case)
-	for _, id := range opts.Outside {
-		known.outside[id] = true
-	}
-	if w.Schedule, err = readSchedule(path, known); err != nil {
+	if w.Schedule, err = schedule.Read(path, w.Case, opts.Outside); err != nil {
 		return nil, err
 	}
 	if w, err = w.putOutside(opts.Outside); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(w.readScenario(path, opts), w.readCoordinates(path, known)); err != nil {
+	if err := cmp.Or(w.readScenario(path, opts), w.readCoordinates(path)); err != nil {
 		return nil, err
 	}
 	return w, nil
@@ -144,7 +142,7 @@ func (w *Workload) CheckPriced() error {
 
 func (w *Workload) readScenario(dir string, opts Options) error {
 	path := filepath.Join(dir, scenarioFile)
-	if !exists(path) {
+	if !csvfile.Exists(path) {
 		w.Scenario = DefaultScenario(max(1, w.Schedule.Last()))
 		return w.Scenario.Validate()
 	}
@@ -159,10 +157,14 @@ func (w *Workload) readScenario(dir string, opts Options) error {
 	return err
 }
 
-func (w *Workload) readCoordinates(dir string, known *equipment) error {
-	return coordinatesCSV.naming(known.names).readOptional(dir, func(row []float64) error {
+func (w *Workload) readCoordinates(dir string) error {
+	known := map[int]bool{}
+	for _, b := range w.Case.Buses {
+		known[b.ID] = true
+	}
+	return coordinatesCSV.Naming(w.Case.Names.Directory()).ReadOptional(dir, func(row []float64) error {
 		bus := int(row[0])
-		if !known.buses[bus] {
+		if !known[bus] {
 			return fmt.Errorf("the case has no bus %d", bus)
 		}
 		if w.Coordinates == nil {
@@ -220,8 +222,8 @@ func (w *Workload) Write(dir string) error {
 			points = append(points, []float64{float64(b.ID), p.X, p.Y})
 		}
 	}
-	return cmp.Or(replaceFile(filepath.Join(dir, caseFile), w.Case.Format()),
-		regionsCSV.write(dir, regions), coordinatesCSV.write(dir, points), w.Schedule.Write(dir),
+	return cmp.Or(csvfile.ReplaceFile(filepath.Join(dir, caseFile), w.Case.Format()),
+		regionsCSV.Write(dir, regions), coordinatesCSV.Write(dir, points), w.Schedule.Write(dir),
 		writeMarket(dir, w.Market), writeJSON(filepath.Join(dir, scenarioFile), w.Scenario))
 }
 
@@ -230,5 +232,5 @@ func writeJSON(path string, v any) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return replaceFile(path, append(data, '\n'))
+	return csvfile.ReplaceFile(path, append(data, '\n'))
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
 )
 
 // Buses 1 and 2 are region 2, bus 3 is region 7, and bus 4 is isolated.
@@ -86,7 +87,7 @@ func TestAWrittenWorkloadReadsBackTheSame(t *testing.T) {
 
 func filesIn(dir string) map[string][]byte {
 	files := map[string][]byte{}
-	for _, name := range ScheduleFiles() {
+	for _, name := range schedule.Files() {
 		files[name], _ = os.ReadFile(filepath.Join(dir, name)) // any may be missing
 	}
 	return files
@@ -97,10 +98,10 @@ func TestARegionsOwnFolderHoldsNothingOfTheOthers(t *testing.T) {
 	w, dir := load(t, whole, Options{}), t.TempDir()
 	r := w.Base()[1]
 	must(t, w.Schedule.Only(r).Write(dir))
-	own, err := ParseSchedule(filesIn(dir), r)
+	own, err := schedule.Parse(filesIn(dir), r)
 	must(t, err)
 	same(t, own.Inputs(r, 3), w.Inputs(7, 3))
-	if _, err := ParseSchedule(filesIn(whole), r); err == nil || !strings.Contains(err.Error(), "loads.csv:2: region 7 has no bus 1") {
+	if _, err := schedule.Parse(filesIn(whole), r); err == nil || !strings.Contains(err.Error(), "loads.csv:2: region 7 has no bus 1") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -197,12 +198,12 @@ func TestBadFilesNameTheirLine(t *testing.T) {
 
 // FuzzCSV checks that whatever Load accepts, Regions can apply.
 func FuzzCSV(f *testing.F) {
-	formats := []format{loadsCSV, offersCSV, outagesCSV, regionsCSV, coordinatesCSV}
+	formats := []string{"loads.csv", "offers.csv", "outages.csv", "regions.csv", "coordinates.csv"}
 	for i, file := range formats {
-		f.Add(uint8(i), sample[file.name])
+		f.Add(uint8(i), sample[file])
 	}
 	f.Fuzz(func(t *testing.T, which uint8, text string) {
-		name := formats[int(which)%len(formats)].name
+		name := formats[int(which)%len(formats)]
 		w, err := Load(folder(t, map[string]string{name: text}), Options{IgnoreFaults: true})
 		if err != nil {
 			return

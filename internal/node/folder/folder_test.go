@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -59,11 +60,11 @@ func TestInitGivesEachPartyItsOwnAndNothingElse(t *testing.T) {
 	for _, r := range w.Base() {
 		party := must(Open(Dir(dir, pool.Agent(r.ID))))
 		files := map[string][]byte{}
-		for _, name := range workload.ScheduleFiles() {
+		for _, name := range schedule.Files() {
 			files[name], _ = os.ReadFile(filepath.Join(party.InputsDir(), name)) // any may be missing
 		}
 		// ParseSchedule refuses any row about another region's equipment.
-		own := must(workload.ParseSchedule(files, party.Region))
+		own := must(schedule.Parse(files, party.Region))
 		if !reflect.DeepEqual(must(party.Region.With(own.Inputs(party.Region, 3))), must(r.With(w.Inputs(r.ID, 3)))) {
 			t.Errorf("region %d's folder does not give its data", r.ID)
 		}

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -31,7 +31,7 @@ type InitOptions struct {
 	Replicas int
 	Settings pool.Settings
 	// Schedule, if not nil, is dealt out to the regions' inputs folders.
-	Schedule *workload.Schedule
+	Schedule *schedule.Schedule
 	// Addresses gives a replica's host:port for links, as it listens and as
 	// the roster lists it, and that of its API. The default is Loopback's.
 	Addresses func(replica int) (listen, public, api string)
@@ -127,7 +127,7 @@ func Assemble(name string, settings pool.Settings, members []*pool.Member) (*poo
 }
 
 // create writes a new party's folder, with a fresh token.
-func (p *Party) create(schedule *workload.Schedule) error {
+func (p *Party) create(inputs *schedule.Schedule) error {
 	if err := makeNew(p.Dir, privateDir); err != nil {
 		return err
 	}
@@ -139,8 +139,8 @@ func (p *Party) create(schedule *workload.Schedule) error {
 		if err := writeJSON(p.Path(RegionFile), p.Region, private); err != nil {
 			return err
 		}
-		if schedule != nil {
-			if err := ownSchedule(schedule, p.Region).Write(p.InputsDir()); err != nil {
+		if inputs != nil {
+			if err := ownSchedule(inputs, p.Region).Write(p.InputsDir()); err != nil {
 				return err
 			}
 		}
@@ -212,7 +212,7 @@ func everyConsent(dir string, r *pool.Roster, digest pool.Hash) ([]pool.Consent,
 // ownSchedule is a region's part of a schedule, with a row for each of the whole's
 // intervals. Where nothing changes in the region it restates one load, so that its
 // agent neither waits for inputs nor publishes them as stale.
-func ownSchedule(whole *workload.Schedule, r *grid.Region) *workload.Schedule {
+func ownSchedule(whole *schedule.Schedule, r *grid.Region) *schedule.Schedule {
 	own := whole.Only(r)
 	for _, n := range whole.Intervals() {
 		if own.LastThrough(n) < n {

@@ -54,7 +54,7 @@ func (l *Ledger) Append(records ...Record) error {
 func chain(h head, records []Record) ([]located, error) {
 	chained, confirmed := make([]located, len(records)), h.last
 	for i, r := range records {
-		if err := r.check(); err != nil {
+		if err := checkRecord(r); err != nil {
 			return nil, err
 		}
 		if r.First != h.last+1 {

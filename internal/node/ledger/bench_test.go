@@ -22,7 +22,7 @@ func BenchmarkSevenYears(b *testing.B) {
 		if n > total-fullSized {
 			sizeBytes = fullBytes
 		}
-		return Record{n, n, append(binary.BigEndian.AppendUint64(nil, n), noise[8:sizeBytes]...)}
+		return Record{First: n, Last: n, Data: append(binary.BigEndian.AppendUint64(nil, n), noise[8:sizeBytes]...)}
 	}
 	dir := must(disk.Open(b.TempDir()))
 	defer dir.Close()

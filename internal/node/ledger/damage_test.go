@@ -113,17 +113,21 @@ func TestACopyWithAnotherRangeReplacesOnlyWhatIsDamaged(t *testing.T) {
 	const far = 1 << 40
 	folder, a, b, c := disktest.New(), []byte("a"), []byte("longer b"), []byte("c")
 	l := must(Open(folder))
-	ok(t, l.Append(Record{1, 1, a}, Record{2, far, a}, Record{far + 1, far + 1, a}, Record{far + 2, far + 2, a}))
+	ok(t, l.Append(Record{First: 1, Last: 1, Data: a}, Record{First: 2, Last: far, Data: a},
+		Record{First: far + 1, Last: far + 1, Data: a}, Record{First: far + 2, Last: far + 2, Data: a}))
 	flip(folder, firstSegment, tableBytes+1)
 	flip(folder, firstSegment, 3*entryBytes)
 	l = must(Open(folder))
 	if d := l.Damaged(); len(d) != maxDamaged || d[0] != 2 {
 		t.Fatalf("%d damaged", len(d))
 	}
-	ok(t, l.Repair(Record{5, 6, b}))
-	ok(t, l.Repair(Record{1, far + 9, c}))
-	ok(t, l.Append(Record{far + 3, far + 3, a}))
-	want := []Record{{1, 1, a}, {2, 4, c}, {5, 6, b}, {7, far, c}, {far + 1, far + 1, a}, {far + 2, far + 2, c}, {far + 3, far + 3, a}}
+	ok(t, l.Repair(Record{First: 5, Last: 6, Data: b}))
+	ok(t, l.Repair(Record{First: 1, Last: far + 9, Data: c}))
+	ok(t, l.Append(Record{First: far + 3, Last: far + 3, Data: a}))
+	want := []Record{
+		{First: 1, Last: 1, Data: a}, {First: 2, Last: 4, Data: c}, {First: 5, Last: 6, Data: b}, {First: 7, Last: far, Data: c},
+		{First: far + 1, Last: far + 1, Data: a}, {First: far + 2, Last: far + 2, Data: c}, {First: far + 3, Last: far + 3, Data: a},
+	}
 	expect(t, l, want)
 	expect(t, must(Open(folder)), want)
 }
@@ -175,7 +179,7 @@ func TestAReplacementTakesOverBothLinks(t *testing.T) {
 	original := must(r.find(records[1].First))
 	r.close()
 	flip(folder, firstSegment, entryBytes)
-	ok(t, l.Repair(Record{records[1].First, records[1].Last, []byte("other receipts")}))
+	ok(t, l.Repair(Record{First: records[1].First, Last: records[1].Last, Data: []byte("other receipts")}))
 	r = l.newReader()
 	defer r.close()
 	if got := must(r.find(records[1].First)); got.previous != original.previous || got.link != original.link || got.sum == original.sum {
@@ -189,7 +193,7 @@ func TestASegmentOfAnotherLedgerBreaksTheChain(t *testing.T) {
 		folders[i] = disktest.New()
 		l := must(Open(folders[i]))
 		for n := uint64(1); n <= slotsPerSegment+1; n++ {
-			ok(t, l.Append(Record{n, n, []byte{byte(i)}}))
+			ok(t, l.Append(Record{First: n, Last: n, Data: []byte{byte(i)}}))
 		}
 	}
 	foreign := make([]byte, tableBytes+slotsPerSegment)

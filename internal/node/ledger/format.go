@@ -101,7 +101,7 @@ func decodeEntry(b []byte) (entry, bool) {
 		sum:       hash(b[64:]),
 		link:      hash(b[96:]),
 	}
-	return e, Record{First: e.first, Last: e.last}.check() == nil && e.confirmed < e.first &&
+	return e, checkRecord(Record{First: e.first, Last: e.last}) == nil && e.confirmed < e.first &&
 		e.offset >= tableBytes && e.offset < segmentBytes && e.length <= maxRecordBytes
 }
 

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/protocol"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // Errors to test for with errors.Is.
 var (
 	ErrNotFound    = errors.New("not in the ledger")
-	ErrDamaged     = errors.New("damaged on this disk; it needs another replica's copy")
+	ErrDamaged     = protocol.ErrDamaged
 	ErrIntact      = errors.New("nothing is damaged there, and an intact record is never replaced")
 	ErrBrokenChain = errors.New("the hash chain breaks, so the folder mixes files of different ledgers; restore a backup or empty it")
 	ErrReadOnly    = errors.New("the ledger was opened read-only")
@@ -32,12 +33,9 @@ var (
 
 // Record is the outcome of the intervals First to Last. Records leave no gaps:
 // the first starts at 1, and each other one just after the one before.
-type Record struct {
-	First, Last uint64
-	Data        []byte
-}
+type Record = protocol.Entry
 
-func (r Record) check() error {
+func checkRecord(r Record) error {
 	if r.First == 0 || r.First > r.Last || r.Last == math.MaxUint64 {
 		return fmt.Errorf("%d to %d is not a range of intervals", r.First, r.Last)
 	}
@@ -108,7 +106,7 @@ func (l *Ledger) Get(interval uint64) (Record, error) {
 	if !found.intact {
 		return Record{}, fmt.Errorf("interval %d: %w", interval, ErrDamaged)
 	}
-	return Record{found.first, found.last, found.data}, nil
+	return Record{First: found.first, Last: found.last, Data: found.data}, nil
 }
 
 // Scrub checks up to n records, from the one that covers the interval from, and

@@ -43,7 +43,7 @@ func same(a, b Record) bool {
 // randomRecords returns n records that follow last. Some cover a range and some are empty.
 func randomRecords(rng *rand.Rand, last uint64, n int) (records []Record) {
 	for range n {
-		r := Record{last + 1, last + 1, bytes.Repeat(fmt.Append(nil, rng.Uint32()), rng.IntN(4))}
+		r := Record{First: last + 1, Last: last + 1, Data: bytes.Repeat(fmt.Append(nil, rng.Uint32()), rng.IntN(4))}
 		if rng.IntN(5) == 0 {
 			r.Last += rng.Uint64N(4)
 		}
@@ -99,15 +99,15 @@ func TestHistoryCannotBeRewrittenOrSkipped(t *testing.T) {
 	_, l, records := filled(t, 1, 3)
 	n := l.Last()
 	for _, bad := range [][]Record{
-		{{n, n + 1, nil}}, {{n + 2, n + 2, nil}}, {{n + 1, n, nil}}, {{n + 1, 1<<64 - 1, nil}},
-		{{n + 1, n + 1, nil}, {n + 3, n + 3, nil}},
+		{{First: n, Last: n + 1, Data: nil}}, {{First: n + 2, Last: n + 2, Data: nil}}, {{First: n + 1, Last: n, Data: nil}}, {{First: n + 1, Last: 1<<64 - 1, Data: nil}},
+		{{First: n + 1, Last: n + 1, Data: nil}, {First: n + 3, Last: n + 3, Data: nil}},
 	} {
 		if l.Append(bad...) == nil {
 			t.Errorf("appended %v after %d", bad, n)
 		}
 	}
-	wantError(t, l.Repair(Record{1, n + 5, []byte("other")}), ErrIntact)
-	wantError(t, l.Repair(Record{n + 1, n + 1, []byte("other")}), ErrNotFound)
+	wantError(t, l.Repair(Record{First: 1, Last: n + 5, Data: []byte("other")}), ErrIntact)
+	wantError(t, l.Repair(Record{First: n + 1, Last: n + 1, Data: []byte("other")}), ErrNotFound)
 	expect(t, l, records)
 }
 
@@ -167,11 +167,11 @@ func TestAFullDiskStillReadsAndLaterAppends(t *testing.T) {
 			folder, l, records := filled(t, 1, n)
 			folder.SetCapacity(folder.UsedBytes() + room)
 			next, data := l.Last()+1, make([]byte, 100)
-			wantError(t, l.Append(Record{next, next, data}, Record{next + 1, next + 1, data}), disktest.ErrFull)
+			wantError(t, l.Append(Record{First: next, Last: next, Data: data}, Record{First: next + 1, Last: next + 1, Data: data}), disktest.ErrFull)
 			expect(t, l, records)
 			expect(t, must(Open(folder)), records)
 			folder.SetCapacity(-1)
-			records = append(records, Record{next, next + 9, []byte("another")})
+			records = append(records, Record{First: next, Last: next + 9, Data: []byte("another")})
 			ok(t, l.Append(records[n]))
 			expect(t, must(Open(folder)), records)
 		}
@@ -212,7 +212,7 @@ func TestABackupNeverMixesTwoLedgers(t *testing.T) {
 	_, l, _ := filled(t, 1, 20)
 	for _, n := range []int{10, 30} {
 		folder, other, records := filled(t, 2, n)
-		records = append(records, Record{other.Last() + 1, other.Last() + 1, []byte("other")})
+		records = append(records, Record{First: other.Last() + 1, Last: other.Last() + 1, Data: []byte("other")})
 		ok(t, other.Append(records[n]))
 		if l.Backup(folder) == nil {
 			t.Fatal("added to another ledger")

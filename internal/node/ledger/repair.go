@@ -17,7 +17,7 @@ func (l *Ledger) Repair(record Record) error {
 	if l.readOnly {
 		return ErrReadOnly
 	}
-	if err := record.check(); err != nil {
+	if err := checkRecord(record); err != nil {
 		return err
 	}
 	l.writing.Lock()

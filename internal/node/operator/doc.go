@@ -2,7 +2,7 @@
 // loads, offers, ramp rates, telemetry, outages, ratings and interface limits go in, and
 // the set points and prices in force come out. Nothing in it talks to the pool.
 //
-// Inputs come from the workload.ScheduleFiles in the region's inputs
+// Inputs come from the schedule.Files in the region's inputs
 // folder, or over HTTP with the region's bearer token:
 //
 //	PUT /v1/regions/{region}/inputs/{interval}[?after={interval}]

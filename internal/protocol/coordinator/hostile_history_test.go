@@ -278,7 +278,7 @@ func repairedByLiar(t *testing.T, p *pooltest.Pool, forge func(*protocol.Repair)
 	y.hosts[1].rate, y.hosts[2].rate = 1000*megabit, 1000*megabit
 	y.plot = func(from, _ int, m protocol.Message) protocol.Message {
 		if answer, ok := m.(*protocol.Repair); ok && from == 1 {
-			y.sendFrame(1, 2, forge(answer), protocol.Route(m))
+			y.sendFrame(1, 2, forge(answer), outbox.RouteOf(m))
 		}
 		return m
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -10,8 +9,8 @@ import (
 // be durable before anything is sent or served.
 type Output struct {
 	protocol.Output
-	Append []ledger.Record
-	Repair []ledger.Record
+	Append []protocol.Entry
+	Repair []protocol.Entry
 	Jobs   []protocol.Job
 	Read   uint64 // reads with tickets up to this may be served
 

@@ -152,7 +152,7 @@ func (y *yard) every(period time.Duration, do func()) {
 
 // send posts a message, which no plot sees. A link whose outbox is full is made anew.
 func (y *yard) send(from, to int, m protocol.Message) {
-	y.sendFrame(from, to, protocol.Encode(m), protocol.Route(m))
+	y.sendFrame(from, to, protocol.Encode(m), outbox.RouteOf(m))
 }
 
 func (y *yard) sendFrame(from, to int, frame []byte, route outbox.Route) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/raftlog"
@@ -156,7 +155,7 @@ func read(l Ledger, first, last uint64) (outcomes []*protocol.Outcome, found rea
 	var taken wire.Cost
 	for next := first; next <= last && len(outcomes) < protocol.FetchRecords; {
 		stored, err := l.Get(next)
-		if errors.Is(err, ledger.ErrDamaged) {
+		if errors.Is(err, protocol.ErrDamaged) {
 			found.damaged = next
 		}
 		if err != nil {

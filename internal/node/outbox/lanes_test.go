@@ -1,4 +1,4 @@
-package protocol_test
+package outbox
 
 import (
 	"testing"
@@ -12,11 +12,11 @@ func TestNothingThatHoldsAHeaderIsReplaced(t *testing.T) {
 		&protocol.Share{}, &protocol.Update{}, &protocol.Final{}, &protocol.Round{}, &protocol.Proposal{},
 		&protocol.Certificate{}, &protocol.Lock{}, &protocol.Proof{Offence: protocol.Equivocation},
 	} {
-		if protocol.Route(m).Topic != 0 {
+		if RouteOf(m).Topic != 0 {
 			t.Errorf("a %s can push out an earlier one", protocol.Name(m))
 		}
 	}
-	if protocol.Route(&protocol.Share{Header: protocol.Header{Interval: 1}}).Interval != 0 {
+	if RouteOf(&protocol.Share{Header: protocol.Header{Interval: 1}}).Interval != 0 {
 		t.Error("a share is dropped when its interval is settled")
 	}
 }

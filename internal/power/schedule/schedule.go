@@ -1,4 +1,6 @@
-package workload
+// Package schedule holds how a grid's inputs change from interval to interval, as an operator's
+// folder or a workload gives them in CSV files.
+package schedule
 
 import (
 	"cmp"
@@ -9,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// A Schedule holds the ScheduleFiles: how a grid's inputs change from interval to
+// A Schedule holds the Files: how a grid's inputs change from interval to
 // interval. The zero value changes nothing.
 type Schedule struct {
 	loads timeline[grid.Load]
@@ -120,6 +122,11 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	return in
 }
 
+// Interchange returns an outside network's interchange in an interval. It is empty if none is given.
+func (s *Schedule) Interchange(network, interval int) []grid.Interchange {
+	return s.interchange.appendInForce(nil, network, interval)
+}
+
 // Last is the newest interval in which something changes, or 0.
 func (s *Schedule) Last() int { return s.LastThrough(grid.MaxID) }
 
@@ -154,18 +161,18 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 	return own
 }
 
-// Write writes the ScheduleFiles into dir, which must exist.
+// Write writes the Files into dir, which must exist.
 func (s *Schedule) Write(dir string) error {
 	return cmp.Or(
-		loadsCSV.write(dir, s.loads.rows(func(_ int, l grid.Load) [][]float64 { return [][]float64{{l.MW}} })),
-		offersCSV.write(dir, s.limits.rows(s.offerRow)),
-		curvesCSV.write(dir, s.costs.rows(curveRows)),
-		rampsCSV.write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
-		telemetryCSV.write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
-		interchangeCSV.write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
-		ratingsCSV.write(dir, s.ratings.rows()),
-		interfacesCSV.write(dir, s.interfaces.rows()),
-		outagesCSV.write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 {
+		loadsCSV.Write(dir, s.loads.rows(func(_ int, l grid.Load) [][]float64 { return [][]float64{{l.MW}} })),
+		offersCSV.Write(dir, s.limits.rows(s.offerRow)),
+		curvesCSV.Write(dir, s.costs.rows(curveRows)),
+		rampsCSV.Write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
+		telemetryCSV.Write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
+		interchangeCSV.Write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
+		ratingsCSV.Write(dir, s.ratings.rows()),
+		interfacesCSV.Write(dir, s.interfaces.rows()),
+		outagesCSV.Write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 {
 			if o.InService {
 				return [][]float64{{1}}
 			}

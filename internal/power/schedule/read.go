@@ -1,54 +1,71 @@
-package workload
+package schedule
 
 import (
 	"fmt"
 	"math"
 
+	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// ScheduleFileCount is how many ScheduleFiles there are.
-const ScheduleFileCount = 9
+var (
+	loadsCSV       = csvfile.Format{Name: "loads.csv", Header: "interval,bus,mw", Whole: 2}
+	offersCSV      = csvfile.Format{Name: "offers.csv", Header: "interval,gen,pmin,pmax,c2,c1", Whole: 2, Blank: 2}
+	curvesCSV      = csvfile.Format{Name: "curves.csv", Header: "interval,gen,mw,price", Whole: 2, Repeats: true}
+	rampsCSV       = csvfile.Format{Name: "ramps.csv", Header: "interval,gen,up,down", Whole: 2}
+	telemetryCSV   = csvfile.Format{Name: "telemetry.csv", Header: "interval,gen,mw", Whole: 2}
+	outagesCSV     = csvfile.Format{Name: "outages.csv", Header: "interval,branch,status", Whole: 2}
+	ratingsCSV     = csvfile.Format{Name: "ratings.csv", Header: "interval,branch,rate_a,rate_c", Whole: 2, Sparse: true}
+	interfacesCSV  = csvfile.Format{Name: "interfaces.csv", Header: "interval,interface,min_mw,max_mw", Whole: 2, Sparse: true, Infinite: true}
+	interchangeCSV = csvfile.Format{Name: "interchange.csv", Header: "interval,network,export_mw", Whole: 2}
+)
 
-// scheduleFormats pairs each file with what takes its rows.
-var scheduleFormats = [ScheduleFileCount]struct {
-	format
-	add func(*scheduleReader, []float64) error
+// FileCount is how many Files there are.
+const FileCount = 9
+
+// formats pairs each file with what takes its rows.
+var formats = [FileCount]struct {
+	csvfile.Format
+	add func(*reader, []float64) error
 }{
-	{loadsCSV, (*scheduleReader).addLoad},
-	{offersCSV, (*scheduleReader).addOffer},
-	{curvesCSV, (*scheduleReader).addPoint},
-	{rampsCSV, (*scheduleReader).addRamp},
-	{telemetryCSV, (*scheduleReader).addTelemetry},
-	{outagesCSV, (*scheduleReader).addOutage},
-	{ratingsCSV, (*scheduleReader).addRating},
-	{interfacesCSV, (*scheduleReader).addInterfaceLimit},
-	{interchangeCSV, (*scheduleReader).addInterchange},
+	{loadsCSV, (*reader).addLoad},
+	{offersCSV, (*reader).addOffer},
+	{curvesCSV, (*reader).addPoint},
+	{rampsCSV, (*reader).addRamp},
+	{telemetryCSV, (*reader).addTelemetry},
+	{outagesCSV, (*reader).addOutage},
+	{ratingsCSV, (*reader).addRating},
+	{interfacesCSV, (*reader).addInterfaceLimit},
+	{interchangeCSV, (*reader).addInterchange},
 }
 
-// ScheduleFiles names the files that make up a schedule.
-func ScheduleFiles() (names []string) {
-	for _, f := range scheduleFormats {
-		names = append(names, f.name)
+// Files names the files that make up a schedule.
+func Files() (names []string) {
+	for _, f := range formats {
+		names = append(names, f.Name)
 	}
 	return names
 }
 
-// ParseSchedule reads one region's own files, given by name; any may be missing.
+// Parse reads one region's own files, given by name; any may be missing.
 // Every row must be valid, and about that region's equipment.
-func ParseSchedule(files map[string][]byte, region *grid.Region) (*Schedule, error) {
-	return newSchedule(equipmentOf(region), func(f format, add func([]float64) error) error { return f.parse(f.name, files[f.name], add) })
+func Parse(files map[string][]byte, region *grid.Region) (*Schedule, error) {
+	return newSchedule(equipmentOf(region), func(f csvfile.Format, add func([]float64) error) error { return f.Parse(f.Name, files[f.Name], add) })
 }
 
-// readSchedule reads whichever of the files are in a workload's folder.
-func readSchedule(dir string, e *equipment) (*Schedule, error) {
-	return newSchedule(e, func(f format, add func([]float64) error) error { return f.readOptional(dir, add) })
+// Read reads whichever of the files are in a folder, for a whole case and some outside networks.
+func Read(dir string, c *grid.Case, outside []int) (*Schedule, error) {
+	e := equipmentOfCase(c)
+	for _, id := range outside {
+		e.outside[id] = true
+	}
+	return newSchedule(e, func(f csvfile.Format, add func([]float64) error) error { return f.ReadOptional(dir, add) })
 }
 
-func newSchedule(e *equipment, read func(f format, add func([]float64) error) error) (*Schedule, error) {
-	r := &scheduleReader{new(Schedule), e, map[curveKey]grid.Curve{}}
-	for _, f := range scheduleFormats {
-		if err := read(f.naming(e.names), func(row []float64) error { return f.add(r, row) }); err != nil {
+func newSchedule(e *equipment, read func(f csvfile.Format, add func([]float64) error) error) (*Schedule, error) {
+	r := &reader{new(Schedule), e, map[curveKey]grid.Curve{}}
+	for _, f := range formats {
+		if err := read(f.Naming(e.names), func(row []float64) error { return f.add(r, row) }); err != nil {
 			return nil, err
 		}
 	}
@@ -115,7 +132,7 @@ func equipmentOfCase(c *grid.Case) *equipment {
 	return e
 }
 
-type scheduleReader struct {
+type reader struct {
 	*Schedule
 	*equipment
 	curves map[curveKey]grid.Curve // the points read so far
@@ -123,7 +140,7 @@ type scheduleReader struct {
 
 type curveKey struct{ interval, gen int }
 
-func (r *scheduleReader) addLoad(row []float64) error {
+func (r *reader) addLoad(row []float64) error {
 	l := grid.Load{Bus: int(row[1]), MW: row[2]}
 	if !r.buses[l.Bus] {
 		return fmt.Errorf("%s has no bus %d", r.owner, l.Bus)
@@ -132,14 +149,14 @@ func (r *scheduleReader) addLoad(row []float64) error {
 	return l.Validate()
 }
 
-func (r *scheduleReader) check(in grid.GenInput) error {
+func (r *reader) check(in grid.GenInput) error {
 	if !r.gens[in.Generator()] {
 		return fmt.Errorf("%s has no generator %d", r.owner, in.Generator())
 	}
 	return in.Validate()
 }
 
-func (r *scheduleReader) addOffer(row []float64) error {
+func (r *reader) addOffer(row []float64) error {
 	o := grid.Offer{Gen: int(row[1]), MinMW: row[2], MaxMW: row[3]}
 	if !math.IsNaN(row[4]) {
 		o.Polynomial = &grid.Polynomial{C2: row[4], C1: row[5]}
@@ -149,25 +166,25 @@ func (r *scheduleReader) addOffer(row []float64) error {
 }
 
 // addPoint checks the curve so far, so that an error names the line of the point at fault.
-func (r *scheduleReader) addPoint(row []float64) error {
+func (r *reader) addPoint(row []float64) error {
 	key := curveKey{int(row[0]), int(row[1])}
 	r.curves[key] = append(r.curves[key], grid.Point{MW: row[2], Price: row[3]})
 	return r.check(grid.OfferCurve{Gen: key.gen, Points: r.curves[key]})
 }
 
-func (r *scheduleReader) addRamp(row []float64) error {
+func (r *reader) addRamp(row []float64) error {
 	ramp := grid.Ramp{Gen: int(row[1]), Up: row[2], Down: row[3]}
 	r.Add(int(row[0]), grid.Inputs{Ramps: []grid.Ramp{ramp}})
 	return r.check(ramp)
 }
 
-func (r *scheduleReader) addTelemetry(row []float64) error {
+func (r *reader) addTelemetry(row []float64) error {
 	t := grid.Telemetry{Gen: int(row[1]), MW: row[2]}
 	r.Add(int(row[0]), grid.Inputs{Telemetry: []grid.Telemetry{t}})
 	return r.check(t)
 }
 
-func (r *scheduleReader) addOutage(row []float64) error {
+func (r *reader) addOutage(row []float64) error {
 	o := grid.Outage{Branch: int(row[1]), InService: row[2] == 1}
 	unusable, known := r.branches[o.Branch]
 	switch {
@@ -192,7 +209,7 @@ func stated[T ~float64](field float64) *T {
 	return new(T(field))
 }
 
-func (r *scheduleReader) addRating(row []float64) error {
+func (r *reader) addRating(row []float64) error {
 	rating := grid.Rating{Branch: int(row[1]), RateA: stated[float64](row[2]), RateC: stated[float64](row[3])}
 	if _, known := r.branches[rating.Branch]; !known {
 		return fmt.Errorf("%s has no branch %d", r.owner, rating.Branch)
@@ -204,7 +221,7 @@ func (r *scheduleReader) addRating(row []float64) error {
 	return rating.Validate()
 }
 
-func (r *scheduleReader) addInterfaceLimit(row []float64) error {
+func (r *reader) addInterfaceLimit(row []float64) error {
 	l := grid.InterfaceLimit{Interface: int(row[1]), MinMW: stated[grid.Bound](row[2]), MaxMW: stated[grid.Bound](row[3])}
 	if _, known := r.equipment.interfaces[l.Interface]; !known {
 		return fmt.Errorf("%s has no interface %d", r.owner, l.Interface)
@@ -213,7 +230,7 @@ func (r *scheduleReader) addInterfaceLimit(row []float64) error {
 	return l.Validate()
 }
 
-func (r *scheduleReader) addInterchange(row []float64) error {
+func (r *reader) addInterchange(row []float64) error {
 	x := grid.Interchange{Network: int(row[1]), ExportMW: row[2]}
 	if !r.outside[x.Network] {
 		return fmt.Errorf("%s has no outside network %d: was it read with --outside %[2]d?", r.owner, x.Network)
@@ -223,7 +240,7 @@ func (r *scheduleReader) addInterchange(row []float64) error {
 }
 
 // checkUncrossed checks the limits that are in force from a row's interval on.
-func (r *scheduleReader) checkUncrossed(row []float64) error {
+func (r *reader) checkUncrossed(row []float64) error {
 	l := grid.InterfaceLimit{Interface: int(row[1])}
 	l.MinMW, l.MaxMW = r.Schedule.interfaces.inForce(l.Interface, int(row[0]))
 	return r.equipment.interfaces[l.Interface].With(l).Validate()

@@ -1,0 +1,166 @@
+// Package internal has only the tests that hold the source to docs/architecture.md.
+package internal
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// tree lists the packages from the top down. A package may import only those before it. A name
+// that ends in a slash stands for all the packages in that folder, which may import one another.
+var tree = []string{
+	"internal/wire", "internal/parallel", "internal/sleep", "internal/timer",
+	"internal/crypto/",
+	"internal/power/",
+	"internal/protocol/pool", "internal/protocol", "internal/protocol/turn", "internal/protocol/signer",
+	"internal/protocol/vote", "internal/protocol/attendance", "internal/protocol/probe", "internal/protocol/rounds",
+	"internal/protocol/evidence", "internal/protocol/raftlog", "internal/protocol/history",
+	"internal/protocol/agent", "internal/protocol/coordinator",
+	"internal/publish/", "docs",
+	"client/",
+	"internal/node/",
+	"internal/lab/",
+	"cmd/",
+}
+
+// labUsers are the only files outside the laboratory that may import it, and what each may import.
+var labUsers = map[string][]string{
+	"cmd/tieline/demo.go":  {"attack", "drill", "synth", "workload"},
+	"cmd/tieline/drill.go": {"drill", "drill/proxy", "workload"},
+	"cmd/tieline/solve.go": {"solve", "workload"},
+	"cmd/tieline/synth.go": {"synth", "workload"},
+	// These read a case or a workload, for those four commands and for 'pool init' and 'pool cut'.
+	"cmd/tieline/args.go":      {"workload"},
+	"cmd/tieline/case.go":      {"workload"},
+	"cmd/tieline/print.go":     {"workload"},
+	"cmd/tieline/pool_init.go": {"synth", "workload"},
+}
+
+// A source is a Go file that is not a test.
+type source struct {
+	*ast.File
+	name, dir string // from the repository's root
+}
+
+var (
+	positions = token.NewFileSet()
+	sources   = sync.OnceValue(func() (all []source) {
+		for _, top := range []string{"client", "cmd", "internal"} {
+			err := filepath.WalkDir("../"+top, func(file string, _ fs.DirEntry, err error) error {
+				if err != nil || !strings.HasSuffix(file, ".go") || strings.HasSuffix(file, "_test.go") {
+					return err
+				}
+				parsed, err := parser.ParseFile(positions, file, nil, parser.SkipObjectResolution)
+				name := strings.TrimPrefix(filepath.ToSlash(file), "../")
+				all = append(all, source{parsed, name, path.Dir(name)})
+				return err
+			})
+			if err != nil {
+				panic(err)
+			}
+		}
+		return all
+	})
+)
+
+// imports returns what a file imports. The project's own packages are named from its root.
+func (s source) imports() (own, others []string) {
+	for _, spec := range s.Imports {
+		name, _ := strconv.Unquote(spec.Path.Value)
+		if dir, ok := strings.CutPrefix(name, "tieline.dev/tieline/"); ok {
+			own = append(own, dir)
+		} else {
+			others = append(others, name)
+		}
+	}
+	return own, others
+}
+
+func place(dir string) int {
+	return slices.IndexFunc(tree, func(entry string) bool {
+		return dir == entry || strings.HasSuffix(entry, "/") && strings.HasPrefix(dir+"/", entry)
+	})
+}
+
+func TestImportsPointOnlyUpwards(t *testing.T) {
+	for _, s := range sources() {
+		if place(s.dir) < 0 {
+			t.Errorf("%s has no place in the tree: give it one here, and in docs/architecture.md", s.dir)
+			continue
+		}
+		own, _ := s.imports()
+		for _, dir := range own {
+			if place(dir) < 0 || place(dir) > place(s.dir) {
+				t.Errorf("%s imports %s, which is not above it", s.name, dir)
+			}
+		}
+	}
+}
+
+func TestNothingInProductionImportsTheLaboratory(t *testing.T) {
+	for _, s := range sources() {
+		own, _ := s.imports()
+		for _, dir := range own {
+			name, inLab := strings.CutPrefix(dir, "internal/lab/")
+			if inLab && !strings.HasPrefix(s.dir, "internal/lab/") && !slices.Contains(labUsers[s.name], name) {
+				t.Errorf("%s imports %s", s.name, dir)
+			}
+		}
+	}
+}
+
+// The packages below internal/protocol make up the state machines, but for the two that define and
+// guard the keys. If none of them can name a secret key or a way to get one, then none can sign.
+// signer's own tests see that it hands out no key.
+func TestOnlyTheSignerNamesASecretKey(t *testing.T) {
+	secrets := []string{
+		"Secret", "NewSecret", "SecretFromSeed", "Keyring", "SecretKey", "NewSecretKey", "SecretNonce", "NewNonce", "PrivateKey",
+		"NewAgent", "NewReplica", // a second signer would not know what the first has signed
+	}
+	for _, s := range sources() {
+		name, below := strings.CutPrefix(s.dir, "internal/protocol/")
+		if !below || name == "pool" || name == "signer" {
+			continue
+		}
+		if _, others := s.imports(); slices.Contains(others, "unsafe") || slices.Contains(others, "os") {
+			t.Errorf("%s could read a key from memory or from the disk", s.name)
+		}
+		ast.Inspect(s.File, func(n ast.Node) bool {
+			if e, ok := n.(*ast.SelectorExpr); ok && slices.Contains(secrets, e.Sel.Name) {
+				t.Errorf("%s names %s: ask the signer instead", positions.Position(e.Pos()), e.Sel.Name)
+			}
+			return true
+		})
+	}
+}
+
+// An if or a switch may begin by declaring a variable, but not by changing something.
+func TestNoConditionBeginsWithASideEffect(t *testing.T) {
+	for _, s := range sources() {
+		if !slices.Contains([]string{"internal/protocol/agent", "internal/protocol/coordinator", "internal/protocol/signer"}, s.dir) {
+			continue
+		}
+		ast.Inspect(s.File, func(n ast.Node) bool {
+			var first ast.Stmt
+			switch n := n.(type) {
+			case *ast.IfStmt:
+				first = n.Init
+			case *ast.SwitchStmt:
+				first = n.Init
+			}
+			if a, ok := first.(*ast.AssignStmt); first != nil && (!ok || a.Tok != token.DEFINE) {
+				t.Errorf("%s: put that statement on a line of its own", positions.Position(first.Pos()))
+			}
+			return true
+		})
+	}
+}
