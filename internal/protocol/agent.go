@@ -66,6 +66,9 @@ type View struct {
 	// HasReport, unless it is nil, names a large report that the replica has asked for,
 	// and has meanwhile got in another way.
 	HasReport *Hash
+	// Life and BornMs are those of the agent's newest report that the replica holds, or zero.
+	// An agent whose clock has gone back learns from them how to date a later life.
+	Life, BornMs uint64
 }
 
 // A Notice tells an agent the newest outcome, and its own part of the dispatch
@@ -125,6 +128,8 @@ func (v *View) Code(c *wire.Coder) {
 	c.Bool(&v.LacksReport)
 	c.Bool(&v.LacksVotes)
 	wire.Optional(c, &v.HasReport)
+	wire.Uint(c, &v.Life)
+	wire.Uint(c, &v.BornMs)
 }
 
 func (n *Notice) Code(c *wire.Coder) {

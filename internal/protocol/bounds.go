@@ -125,7 +125,7 @@ var bounds = map[reflect.Type]fields{
 		"AgeMs":                  {aTime},
 		"ReportBytes":            {atMost(math.MaxInt32)},
 	},
-	reflect.TypeFor[View]():     {"Challenge Probe": {aToken}},
+	reflect.TypeFor[View]():     {"Challenge Probe Life BornMs": {aToken}},
 	reflect.TypeFor[Status]():   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(MaxRetiredKeys)}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
 	reflect.TypeFor[Handover](): {"Done": {replicas}},
 	reflect.TypeFor[Done]():     {"Turn": {aTurn}, "Replica": {replicas}},

@@ -81,7 +81,8 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 // life, and a life has one equivalent. So a failure is the agent's own doing,
 // even if the round itself was wrong.
 func (rep *Report) Follows(r *pool.Roster, basedOn *Report, e *Equivalent, slice *admm.Slice) error {
-	if rep.Life != basedOn.Life || rep.Equivalent != basedOn.Equivalent || e.Digest() != basedOn.Equivalent {
+	sameLife := rep.Life == basedOn.Life && rep.BornMs == basedOn.BornMs && rep.After == basedOn.After
+	if !sameLife || rep.Equivalent != basedOn.Equivalent || e.Digest() != basedOn.Equivalent {
 		return errors.New("its answer is of another life, or for another network, than the report that the round was solved with")
 	}
 	if err := admm.CheckAnswer(&basedOn.Values, slice, &rep.Values); err != nil {

@@ -73,3 +73,36 @@ func TestAgentThatOpenedEarlyOpensAgainOnceItsClockIsRight(t *testing.T) {
 		t.Errorf("it took %v, without %v; the openings were %v", it.Took(), it.Outcome.Head.Absent, openings)
 	}
 }
+
+// A witness takes a step of its clock that stays within the period. By that clock each interval's
+// time is up as it opens, and the leader needs no other witness for a refusal.
+func TestLiarAndAClockThatIsAheadRefuseNoInterval(t *testing.T) {
+	t.Parallel()
+	s := audited(3, 3, Fault{At: Moment{Interval: 1}, Whom: Next(1), What: leap(time.Minute)},
+		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: Refuser})
+	s.Regions, s.Settings.PeriodMs = 4, 75_000
+	play(t, s, allSaved)
+}
+
+// limpet is a leader that sends nothing but heartbeats, and never says that it is done with its turn.
+var limpet = treachery("clings to its turn", pool.ReplicaRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		if genuine, ok := p.Message.(*protocol.Status); ok && p.From == t.party {
+			s := *genuine
+			s.Turn, s.Handover = 1, protocol.Handover{}
+			return carrying(p, &s)
+		} else if p.From == t.party {
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// By one witness's clock the interval has not opened, and it takes that witness to end the turn.
+func TestLiarAndAClockThatIsBehindStopNoInterval(t *testing.T) {
+	t.Parallel()
+	s := audited(3, 2, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Next(1), What: leap(-time.Minute)},
+		Fault{At: Moment{Interval: 2}, Whom: Leader, What: limpet})
+	s.Regions, s.Settings.PeriodMs = 4, 75_000
+	play(t, s, allSaved)
+}

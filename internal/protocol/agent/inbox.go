@@ -40,6 +40,7 @@ type inbox struct {
 
 	lastShown    protocol.Hash
 	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see show
+	signedInVain [pool.MaxReplicas + 1]int // by leader: see maySignAnother
 	showingSince time.Duration
 }
 
@@ -184,14 +185,27 @@ func (a *Agent) show(s *protocol.Share) {
 		a.answer(s)
 		return
 	}
-	if a.clock.Since(in.showingSince) >= time.Second {
-		in.showingSince = a.clock.Running
-		clear(in.shown[:])
-	}
+	in.renewRations(a.clock.Running)
 	in.shown[leader]++
 	if in.shown[leader] <= protocol.MaxShownPerSecond {
 		in.lastShown = s.Header.Digest()
 		a.broadcast(s)
+	}
+}
+
+// maySignAnother rations the headers that the agent signs, for the same reason. A leader has
+// all the round numbers of earlier turns to ask for. Each certificate pays for one signature,
+// so the ration never holds up rounds that get anywhere.
+func (in *inbox) maySignAnother(leader int, now time.Duration) bool {
+	in.renewRations(now)
+	return in.signedInVain[leader] < protocol.MaxSignedInVainPerSecond
+}
+
+func (in *inbox) renewRations(now time.Duration) {
+	if now-in.showingSince >= time.Second {
+		in.showingSince = now
+		clear(in.shown[:])
+		clear(in.signedInVain[:])
 	}
 }
 
@@ -210,6 +224,7 @@ func (a *Agent) onCertificate(from int, c *protocol.Certificate) error {
 	}
 	if newest {
 		in.certificate = c
+		in.signedInVain[h.Leader] = max(in.signedInVain[h.Leader]-1, 0)
 		a.turns.Reach(h.Turn, &a.out)
 	}
 	if d := in.find(h.Digest()); d != nil && d.update != nil {

@@ -18,7 +18,12 @@ func (a *Agent) attest() {
 				if d.final != nil {
 					a.seal(d.final, &share)
 				}
-				a.sign(d, &share)
+				if share.Sealed || a.inbox.maySignAnother(d.header.Leader, a.clock.Running) {
+					a.sign(d, &share)
+				}
+				if share.Signed {
+					a.inbox.signedInVain[d.header.Leader]++
+				}
 			}
 			if d.share == nil || share != *d.share {
 				d.share = new(share)

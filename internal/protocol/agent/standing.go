@@ -14,6 +14,7 @@ type replica struct {
 	probe  uint64            // its newest
 	told   protocol.Standing // the last that it was sent
 	posted protocol.Hash     // the last report that it was sent
+	bornMs uint64            // the latest date of another life that it says it holds
 
 	// A replica could ask for things until the agent's link was full, and its
 	// region late. So it gets small things only so often, and a report ever
@@ -44,6 +45,10 @@ func (a *Agent) onView(id int, v *protocol.View) {
 	r, to, own := &a.replicas[id], pool.Replica(id), a.position()
 	r.probe = v.Probe
 	a.signer.Heard(id, v.Challenge, v.Position)
+	if it := a.interval; it == nil || v.Life != it.report.Life {
+		r.bornMs = max(r.bornMs, v.BornMs)
+		a.outliveEarlierLives()
+	}
 	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, protocol.Heartbeat) {
 		if v.Version < own.Version {
 			a.out.Post(to, &protocol.Amendments{List: a.pool.Since(v.Version)})
@@ -72,6 +77,26 @@ func (a *Agent) onView(id int, v *protocol.View) {
 			r.resent, r.resend = it.reportDigest, timer.Backoff{}
 		}
 		r.wantsCopy = r.wantsCopy || r.resend.Due(a.clock.Running, protocol.RetryOf(a.pool.Current(), it.reportBytes))
+	}
+}
+
+// outliveEarlierLives dates the agent's life after any other that a majority of the replicas hold,
+// and starts over if it must. It has forgotten such a life, and its clock has since gone back. One
+// of the majority is honest, so no liar can make the agent start over, or use up the dates.
+func (a *Agent) outliveEarlierLives() {
+	roster := a.pool.Current()
+	var held []uint64
+	for _, m := range roster.Replicas {
+		held = append(held, a.replicas[m.Party.ID].bornMs)
+	}
+	slices.Sort(held)
+	bornMs := held[len(held)-roster.Majority()]
+	if bornMs == 0 || bornMs < a.bornMs {
+		return
+	}
+	a.bornMs = bornMs
+	if a.interval != nil {
+		a.begin()
 	}
 }
 

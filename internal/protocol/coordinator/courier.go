@@ -52,7 +52,7 @@ type link struct {
 
 	// Rounds are sent again ever more seldom while they get no answer.
 	resend timer.Backoff
-	resent [2]protocol.Hash // the agent's newest report then, and the final round if any
+	resent [3]protocol.Hash // the agent's newest report then, the certified update, and the final round if any
 	// So are requests for its votes, which it may never have been asked to give.
 	reask   timer.Backoff
 	reasked reached
@@ -155,6 +155,9 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 		c.out.Post(to, &protocol.Amendments{List: c.self.pool().Since(m.Version)})
 	}
 	view := protocol.View{Position: own, Probe: c.prober.ForAgents()}
+	if rep := c.it.reports.Newest(position); rep != nil {
+		view.Life, view.BornMs = rep.Life, rep.BornMs
+	}
 	if c.self.active() && (!starting || admitted) {
 		c.sendOutcomes(m, to, hasVote)
 		if m.Settled == own.Settled && !starting {
@@ -207,13 +210,14 @@ func (c *courier) helpAge() time.Duration {
 func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	it := c.it
 	var send []protocol.Message
-	var state [2]protocol.Hash
+	var state [3]protocol.Hash
 	if rep := it.reports.Newest(position); rep != nil {
 		state[0] = rep.Digest()
 	}
 	if rd := it.reports.Deliverable(position, it.book); rd != nil && c.clock.Since(rd.CertifiedAt) >= minAge &&
 		!(l.standing.Interval == it.number && l.standing.Acted >= rd.Header.Round && minAge > 0) {
 		send = append(send, rd.Certificate, c.library.forAgent(rd, position))
+		state[1] = rd.Digest
 		it.announce = it.announce || c.self.leads()
 	} else if minAge > 0 && l.standing.Certified < it.certified() &&
 		protocol.RoundCeiling(c.turns.Turn(), l.standing.Certified) <= it.certified()+protocol.MaxRoundJump/2 {
@@ -222,7 +226,7 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	if rd := it.book.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, position) {
 		send = append(send, c.library.forAgent(rd, position))
 		if rd.Header.Final {
-			state[1] = rd.Digest
+			state[2] = rd.Digest
 		}
 	}
 	if len(send) == 0 {

@@ -77,11 +77,11 @@ func (l *leader) step(filed []filing, standing func(position int) *protocol.Stan
 	if pending && rd.Proposal != nil && l.repeat.Due(l.clock.Running, protocol.Retry) {
 		l.peers.send(rd.Proposal)
 	}
-	switch {
+	switch overdue := it.overdue(l.clock.Wall); {
 	case it.lock != nil && !l.abandons(it.lock):
 		l.carry(it.lock, pending)
 	case refusing:
-	case it.overdue(l.clock.Wall) != 0:
+	case overdue != 0 && l.timetable.allowsRefusal(overdue):
 		l.refuseForTime()
 	default:
 		l.askAround()

@@ -194,9 +194,6 @@ func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
 // refuseForTime refuses every interval whose time is up.
 func (l *leader) refuseForTime() {
 	last, reason := l.it.overdue(l.clock.Wall), cmp.Or(l.obstacle, l.finding.about(l.it.number))
-	if !l.timetable.allowsRefusal(last) {
-		return
-	}
 	if _, err := l.absence.regions(); err != nil && reason == "" {
 		reason = err.Error() // its turn began too late for it to have tried
 	}

@@ -133,9 +133,13 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 		in.court.expel(rep, fault)
 		return
 	}
-	filed, newLife := it.reports.File(rep, direct)
+	opened := it.reports.Newest(position) != nil
+	filed, newLife := it.reports.File(rep)
 	if !filed {
 		return
+	}
+	if opened && newLife && direct {
+		in.passOnRestart(rep.Report)
 	}
 	it.register.Sending(position, rep.Cost().Bytes)
 	it.register.Reported(position, rep.Round, newLife, in.clock.Running)
@@ -149,6 +153,14 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 		delete(in.waiting, position)
 	}
 	in.filed = append(in.filed, filing{rep, newLife})
+}
+
+// passOnRestart shows the peers that an agent has started over. It could otherwise do so at some
+// replicas only, and those would disagree with the rest about what it owes and how many lives it has had.
+func (in *intake) passOnRestart(m *protocol.Report) {
+	if !protocol.LargeReport(in.it.roster, m.Region, protocol.Size(m)) { // or it has been passed on already
+		in.peers.send(&protocol.Materials{Reports: []*protocol.Report{m}})
+	}
 }
 
 // timely reports whether the round numbers in a report are ones that the pool has

@@ -3,15 +3,17 @@ package coordinator
 import (
 	"time"
 
+	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/timer"
 )
 
-// A timetable keeps a replica whose clock is ahead from refusing intervals that have not opened.
+// A timetable keeps a replica whose clock is ahead from refusing intervals whose time is not up.
 //
 // All the replicas together may refuse without the agents. If they start on a clock that
 // is a day ahead, nothing on their own machines tells that from a day's outage, and they
-// would refuse the coming day for good. The agents' clocks tell them.
+// would refuse the coming day for good. The agents' clocks tell them. They also keep one
+// replica whose clock is ahead from giving a liar the majority for a refusal.
 type timetable struct {
 	self  *member
 	clock *timer.Clock
@@ -33,20 +35,21 @@ type agentClock struct {
 	heardAt time.Duration
 }
 
-// opinions counts the agents, heard since some moment, by whose clocks an interval has
-// opened, and those by whose clocks it has not.
-func (clocks agentClocks) opinions(roster *pool.Roster, interval uint64, since time.Duration) (opened, early int) {
+// opinions counts the agents, of those that have been heard lately, by whose clocks an interval's
+// time is up, and those by whose clocks it is not. An agent's clock may be behind by the patience.
+func (clocks agentClocks) opinions(roster *pool.Roster, timing protocol.Timing, interval uint64, now time.Duration) (up, early int) {
 	for _, agent := range roster.Agents {
 		clock, heard := clocks[agent.Party.ID]
+		since := now - clock.heardAt
 		switch {
-		case !heard || clock.heardAt < since:
-		case roster.Settings.IntervalAt(clock.shows) >= interval:
-			opened++
+		case !heard || since > timing.Patience:
+		case roster.Settings.IntervalAt(clock.shows.Add(since+timing.Patience-timing.GiveUp)) >= interval:
+			up++
 		default:
 			early++
 		}
 	}
-	return opened, early
+	return up, early
 }
 
 // allowsRefusal reports whether the intervals up to last may be refused for time, as far as
@@ -59,9 +62,9 @@ func (t *timetable) allowsRefusal(last uint64) bool {
 		return true
 	}
 	liars := (len(roster.Agents) - 1) / 3
-	opened, early := t.agentClocks.opinions(roster, last, t.clock.Running-timing.Patience)
+	up, early := t.agentClocks.opinions(roster, timing, last, t.clock.Running)
 	if early > liars {
 		return false
 	}
-	return opened > liars || t.clock.Since(t.self.rejoinedAt) >= timing.Silence
+	return up > liars || t.clock.Since(t.self.rejoinedAt) >= timing.Silence
 }

@@ -139,17 +139,16 @@ func (rs *Reports) Judge(rep *Report, rd *Round) (judged bool, fault error) {
 }
 
 // File makes a report its agent's newest, if it is, and says whether it begins a
-// new life. A link keeps the order of reports, so a life that the agent itself
-// shows replaces the old even if its clock has gone back. Of a report that a peer
-// passes on, only the numbers can tell.
-func (rs *Reports) File(rep *Report, direct bool) (filed, newLife bool) {
+// new life. Only what the agent has signed decides that, and not who brought the report
+// or when. So replicas that have seen the same reports hold the same life.
+func (rs *Reports) File(rep *Report) (filed, newLife bool) {
 	s, old := &rs.agents[rep.Position], rs.Newest(rep.Position)
 	newLife = old == nil || old.Life != rep.Life
-	if old != nil && !rep.Later(old) && !(direct && newLife) || newLife && s.lives >= protocol.MaxLives {
+	if old != nil && !rep.Later(old) || newLife && s.lives >= protocol.MaxLives {
 		return false, false
 	}
-	if !newLife && rep.After != old.After {
-		return false, false // or the agent could keep excusing itself from the rounds to come
+	if !newLife && (rep.After != old.After || rep.BornMs != old.BornMs) {
+		return false, false // or the agent could keep excusing itself from the rounds to come, or reorder its lives
 	}
 	if newLife && old != nil {
 		cost := rep.Cost().Memory + wire.Measure(rep.Network).Memory

@@ -30,8 +30,8 @@ func (b *bench) admit(change func(*protocol.Report)) *Report {
 	return rep
 }
 
-func (b *bench) files(rep *Report, direct bool) bool {
-	filed, _ := b.File(rep, direct)
+func (b *bench) files(rep *Report) bool {
+	filed, _ := b.File(rep)
 	return filed
 }
 
@@ -70,25 +70,26 @@ func TestAPeerCannotTakeAnAgentBackToAnOldLifeOrRound(t *testing.T) {
 	b := newBench(t)
 	old, opening := b.admit(life(1)), b.admit(life(2))
 	_, answer := b.answer()
-	if !b.files(answer, false) || b.files(opening, true) || b.files(old, false) {
+	if !b.files(answer) || b.files(opening) || b.files(old) {
 		t.Error("an old report became the newest")
 	}
-	if !b.files(old, true) || b.Find(answer.Digest()) == nil {
-		t.Error("an agent whose clock has gone back must be heard, and its old reports kept for the round under way")
+	later := b.admit(func(rep *protocol.Report) { rep.Life, rep.BornMs = 0, answer.BornMs+1 })
+	if !b.files(later) || b.Find(answer.Digest()) == nil {
+		t.Error("a life with a later date must be heard, and the old reports kept for the round under way")
 	}
 }
 
 func TestNoFloodOfReportsOutgrowsTheStore(t *testing.T) {
 	b := newBench(t)
 	for n := range uint64(100) {
-		if b.files(b.admit(life(n+1)), true) != (n < protocol.MaxLives) {
+		if b.files(b.admit(life(n+1))) != (n < protocol.MaxLives) {
 			t.Fatalf("life %d", n+1)
 		}
 	}
 	b.admit(life(protocol.MaxLives))
 	b.answer()
 	for round := range uint64(10 * protocol.RoundWindow) {
-		b.File(b.admit(func(rep *protocol.Report) { rep.Round = 2 + round }), true)
+		b.File(b.admit(func(rep *protocol.Report) { rep.Round = 2 + round }))
 		b.Borrow(b.admit(func(rep *protocol.Report) { rep.Round = 1000 + round }))
 	}
 	if s := b.agents[0]; len(b.byDigest) > 2*protocol.RoundWindow || len(s.loose) > looseKept || b.Find(b.Newest(0).Digest()) == nil {
@@ -105,7 +106,7 @@ func TestAReportIsJudgedOnlyAgainstWhatItsAgentWasSent(t *testing.T) {
 			t.Fatal("it was judged without the update, or the report that this was based on")
 		}
 	}
-	b.File(opening, true)
+	b.File(opening)
 	if judged, fault := b.Judge(answer, rd); !judged || fault != nil {
 		t.Errorf("an honest answer: %t, %v", judged, fault)
 	}
@@ -120,13 +121,13 @@ func TestAReportIsJudgedOnlyAgainstWhatItsAgentWasSent(t *testing.T) {
 
 func TestARestartedAgentIsNotExpectedToAnswerItsOldLifesRound(t *testing.T) {
 	b := newBench(t)
-	b.File(b.admit(life(1)), true)
+	b.File(b.admit(life(1)))
 	rd, _ := b.answer()
 	if !b.Expects(0, rd) {
 		t.Error("an agent need not answer")
 	}
 	b.run = b.p.Open()
-	if b.File(b.admit(life(2)), true); b.Expects(0, rd) {
+	if b.File(b.admit(life(2))); b.Expects(0, rd) {
 		t.Error("it is charged for a round that it must not answer")
 	}
 }
@@ -134,7 +135,7 @@ func TestARestartedAgentIsNotExpectedToAnswerItsOldLifesRound(t *testing.T) {
 func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 	b := newBench(t)
 	rep := b.admit(life(1))
-	b.File(rep, true)
+	b.File(rep)
 	inputs := protocol.Inputs{{Absent: true, Digest: rep.Digest()}, {Digest: rep.Digest()}, {Digest: protocol.Hash{1}}}
 	saved := func(region int) *admm.StandIn { return map[int]*admm.StandIn{3: {}}[region] }
 	if p, missing := b.LookUp(inputs, saved); len(p.Inputs) != 0 || len(missing) != 3 {
@@ -144,9 +145,9 @@ func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 
 func TestAnAgentCannotSkipRoundsInMidLife(t *testing.T) {
 	b := newBench(t)
-	b.File(b.admit(life(1)), true)
+	b.File(b.admit(life(1)))
 	b.run.Answer(b.run.Round())
-	if b.files(b.admit(func(rep *protocol.Report) { rep.After = 50 }), true) {
+	if b.files(b.admit(func(rep *protocol.Report) { rep.After = 50 })) {
 		t.Error("it can excuse itself from answering")
 	}
 }
@@ -165,7 +166,7 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 	filed := 0
 	for n := range uint64(protocol.MaxLives) {
 		heavy := &protocol.Report{Region: 1, Life: n, Values: admm.Report{BaseMW: make([]float64, protocol.PeerShare(b.roster)/9)}}
-		if b.files(&Report{Report: heavy, Network: opening.Network}, true) {
+		if b.files(&Report{Report: heavy, Network: opening.Network}) {
 			filed++
 		}
 	}
@@ -174,7 +175,7 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 	}
 	answer := *b.Newest(0).Report
 	answer.Round++
-	if !b.files(&Report{Report: &answer, Network: opening.Network}, true) {
+	if !b.files(&Report{Report: &answer, Network: opening.Network}) {
 		t.Error("its answer counts as another restart")
 	}
 }
@@ -187,7 +188,7 @@ func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
 	for round := range uint64(8) {
 		heavy := &protocol.Report{Region: 1, Round: round, Values: admm.Report{BaseMW: ballast}}
 		filed = append(filed, &Report{Report: heavy, Network: opening.Network})
-		if b.File(filed[round], true); round == 1 {
+		if b.File(filed[round]); round == 1 {
 			b.LookUp(protocol.Inputs{{Digest: heavy.Digest()}}, func(int) *admm.StandIn { return nil })
 		}
 	}

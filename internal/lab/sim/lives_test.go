@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A backdater is an agent that gives each answer as late as is free, and never settles until it is
+// asked for its data. In place of a seal it then starts over, for the leader only, in a life that is
+// dated before all its others. The witnesses hold a later life, and once charged it nothing.
+var backdater = treachery("starts over in an earlier life", pool.AgentRole, func(t traitor) plot {
+	lives, delay := uint64(0), protocol.TimingOf(t.w.pool.Current()).Slack*9/10
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+		rep.BornMs = 1000 - lives
+		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
+			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
+		}
+	})
+	var turn uint64
+	send := func(packets []packet) (now []packet) {
+		for _, p := range packets {
+			rep, isReport := p.Message.(*protocol.Report)
+			share, isShare := p.Message.(*protocol.Share)
+			switch {
+			case isShare && share.Header.Final:
+			case !isReport:
+				now = append(now, p)
+			case rep.Round > 0:
+				t.later(delay, p)
+			case lives == 0 || p.To == t.w.leader().party:
+				now = append(now, p)
+			}
+		}
+		return now
+	}
+	return func(p packet) []packet {
+		if _, final := p.Message.(*protocol.Final); final && turn != t.w.turn {
+			turn = t.w.turn
+			t.w.after(delay, func() {
+				lives++
+				t.later(0, send(im.Reopen())...)
+			})
+		}
+		return send(im.Intercept(p))
+	}
+})
+
+// If the replicas keep different accounts of an agent, each honest leader in turn waits out its
+// whole allowance, and then loses its turn for leaving it out.
+func TestAgentCannotSetTheReplicasAgainstEachOtherWithBackdatedLives(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := inRing(replicas, from2(1, backdater), from2(4, Slow(Outbound, time.Second)))
+		s.Events = func(witness pool.Party, e protocol.Event) {
+			if e.Kind == protocol.Deposed && !strings.Contains(e.Detail, "its share") {
+				t.Errorf("%s is done with the honest %s: %s", witness, e.Party, e.Detail)
+			}
+		}
+		play(t, s, carriesOn)
+	})
+}
+
+// archivist is a witness that sends the other replicas a region's first opening whenever that
+// region, in a later life, sends anything.
+var archivist = treachery("replays an earlier life", pool.ReplicaRole, func(t traitor) plot {
+	first, newest := map[pool.Party]*protocol.Report{}, map[pool.Party]*protocol.Report{}
+	return func(p packet) []packet {
+		if rep, ok := p.Message.(*protocol.Report); ok {
+			if newest[p.From] = rep; first[p.From] == nil || first[p.From].Interval < rep.Interval {
+				first[p.From] = rep
+			}
+		}
+		if old := first[p.From]; old != nil && old.Life != newest[p.From].Life {
+			t.later(t.w.Latency, t.to(t.w.replicas, &protocol.Materials{Reports: []*protocol.Report{old}})...)
+		}
+		return []packet{p}
+	}
+})
+
+// The agent's second life is dated before its first.
+func TestWitnessCannotRestartAnAgentByReplayingItsEarlierLife(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 2, Fault{At: Moment{Interval: 1}, Whom: Next(2), What: archivist},
+			Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(0), What: startsWithClockOff(-time.Second)})
+		s.Regions = 4
+		play(t, s, allSaved, blamesNobody)
+	})
+}
