@@ -85,6 +85,9 @@ func (c *truth) check(f *facts, observation any) error {
 
 func (c *truth) isSkewed(f *facts, agent pool.Party, u *protocol.Update) bool {
 	right := c.computed[u.Header.Inputs]
+	if !u.Slice.Disclose { // a request says nothing of the right prices, and another start may clear what the leader's could not
+		right = slices.DeleteFunc(slices.Clone(right), func(r *protocol.Round) bool { return r.Update.Slices[0].Disclose && !r.Update.Slices[0].Closing })
+	}
 	return len(right) > 0 && !slices.ContainsFunc(right, func(r *protocol.Round) bool { return !departs(f, agent, u, r) })
 }
 
