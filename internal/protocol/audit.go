@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"math"
 	"slices"
@@ -159,6 +160,9 @@ func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Ex
 func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *admm.StandIn) error {
 	if err := standsIn(r, region, s); err != nil {
 		return err
+	}
+	if !s.HasRoomAt(v[region].Boundary.SlackMW) {
+		return errors.New("limits must give way further than in the dispatch that left the stand-in")
 	}
 	if err := admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {
 		return err

@@ -134,7 +134,7 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m M
 	if err := each(func(i, k int, absent bool) error {
 		b := &d.Boundaries[i]
 		switch {
-		case b.SlackMW != d.Boundaries[0].SlackMW || b.SlackMW != admm.LeastSlackMW(head.Interval) && len(head.Absent) == 0:
+		case b.SlackMW != d.Boundaries[0].SlackMW || !admm.AllowedSlack(b.SlackMW, head.Interval, len(head.Absent) > 0):
 			return errors.New("limits may give way only for the sake of an absent region, and all alike")
 		case absent:
 			return errors.Join(b.Validate(), held[k].StandIn.Validate(), held[k].Opens(holding, &Opening{Leaf: d.Parts[i].Leaf()}))

@@ -44,6 +44,11 @@ const (
 	ChangedOutputs Scheme = "changed outputs"
 	// PhantomStandIn solves as if one of the absent injected more.
 	PhantomStandIn Scheme = "phantom stand-in"
+	// ChosenSlack has limits give way by a little more than they should. Each branch's share follows from the
+	// slack by a hash, so whoever may choose that can make two limits fit exactly, and then choose a price.
+	ChosenSlack Scheme = "chosen slack"
+	// OldSlack has limits give way no further than if nobody were absent.
+	OldSlack Scheme = "old slack"
 	// UnlistedOverloads publishes none of the overloads of one of the absent.
 	UnlistedOverloads Scheme = "unlisted overloads"
 	// ChangedShortage publishes less of the shortage of one of the absent.
@@ -52,7 +57,7 @@ const (
 
 // wrongsTheAbsent reports whether a scheme's dispatch is wrong at an absent region.
 func (s Scheme) wrongsTheAbsent() bool {
-	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, ShiftedPayment, UnlistedOverloads, ChangedShortage}, s)
+	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, ChosenSlack, OldSlack, ShiftedPayment, UnlistedOverloads, ChangedShortage}, s)
 }
 
 // nothingToForge counts the solves that proved the junta's market to have no dispatch.
@@ -212,6 +217,9 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 	if j.scheme == PhantomStandIn {
 		m.StandIns[(j.victim()+j.tries/2)%len(j.absent)].InjectionsMW[0] += []float64{0.05, -0.05}[j.tries%2]
 	}
+	for i := 0; j.scheme == OldSlack && i < len(m.StandIns); i++ {
+		m.StandIns[i].SlackMW -= 2.5e-4 // the step that the solver adds
+	}
 	prices := j.w.penalties()
 	if j.scheme == LoweredCap {
 		prices.LinePriceCap *= 0.99
@@ -219,6 +227,9 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 	var err error
 	if r.Update, err = j.solve(prices, problem(*m)); err != nil {
 		return err
+	}
+	for i := 0; j.scheme == ChosenSlack && i < len(r.Update.Slices); i++ {
+		r.Update.Slices[i].SlackMW += 1e-12
 	}
 	if j.scheme == UnderstatedOverloads {
 		halveOverloads(r.Update)

@@ -206,6 +206,7 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 // examineSchedule judges an update that fits, when every region has disclosed.
 // The optimality conditions leave equal offers open, so a witness also makes the solve itself. That
 // starts from nothing but the disclosures. Processors may round it differently, so a difference is no proof.
+// A witness that cannot finish that solve does not countersign, since a leader could otherwise wait until none can.
 func (s *Solver) examineSchedule(m *market, u *Update) (flaw *Flaw, rest func() Verdict) {
 	c, err := m.copies(Method{})
 	if err != nil {
@@ -221,19 +222,29 @@ func (s *Solver) examineSchedule(m *market, u *Update) (flaw *Flaw, rest func() 
 		if s.Contingencies.On() && m.secureSchedule(s.Contingencies, u) != nil {
 			return Doubtful
 		}
-		if own, err := s.solveCentrally(m); err == nil && !slices.EqualFunc(own.Slices, u.Slices, sameSchedule) {
+		if own, err := s.solveCentrally(m); err != nil || !slices.EqualFunc(own.Slices, u.Slices, sameSchedule) {
 			return Doubtful
 		}
 		return Follows
 	}
 }
 
-// sameSchedule compares two valid slices of a central solve, to 10 kW and a tenth of a cent.
+// sameSchedule compares two valid slices of a central solve, to 10 kW and a tenth of a cent. The shadow
+// prices count too, since the prices inside a region follow from those.
 func sameSchedule(a, b Slice) bool {
 	near := func(bound float64) func(x, y float64) bool {
 		return func(x, y float64) bool { return within(bound+1e-9*math.Abs(x), x-y) }
 	}
-	return slices.EqualFunc(a.Prices, b.Prices, near(1e-3)) && (a.Schedule == nil || slices.EqualFunc(a.Schedule.OutputMW, b.Schedule.OutputMW, near(0.01)))
+	samePrice := near(1e-3)
+	if !slices.EqualFunc(slices.Concat(a.Prices, a.TieShadows, a.LineShadows), slices.Concat(b.Prices, b.TieShadows, b.LineShadows), samePrice) {
+		return false
+	}
+	if a.Schedule == nil {
+		return true
+	}
+	ours, theirs := Boundary{Binding: a.Schedule.Binding}, Boundary{Binding: b.Schedule.Binding}
+	differs := func(c Constraint) bool { return !samePrice(ours.shadow(c.Branch), theirs.shadow(c.Branch)) }
+	return !slices.ContainsFunc(slices.Concat(ours.Binding, theirs.Binding), differs) && slices.EqualFunc(a.Schedule.OutputMW, b.Schedule.OutputMW, near(0.01))
 }
 
 // optimal checks every region's part of the optimality conditions.

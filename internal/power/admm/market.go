@@ -67,14 +67,15 @@ func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	}
 	m.wide = slices.Contains(m.stiff, true)
 	m.firstBid = make([]int, len(in)+1)
+	steps := 0
 	for i := range in {
 		m.firstBid[i+1] = m.firstBid[i] + in[i].bids().count()
-		if s := in[i].StandIn; s != nil && len(s.InjectionsMW) > 0 {
-			m.slackMW = max(m.slackMW, s.SlackMW+slackStepMW)
+		if s := in[i].StandIn; s != nil {
+			steps = max(steps, s.neededSteps())
 		}
 	}
 	if len(in) > 0 {
-		m.slackMW = min(m.slackMW+LeastSlackMW(in[0].Interval), maxSlackMW)
+		m.slackMW = steppedSlackMW(in[0].Interval, steps)
 	}
 	m.ceiling = min(max(probePrice, ceilingStep*m.echo(func(r *Report) float64 { return r.Peak })), maxMultiplier)
 	m.rows = make([]row, 0, len(n.roots)+len(n.ties)+8*len(in))

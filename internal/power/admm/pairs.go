@@ -445,6 +445,11 @@ func (s *Solver) vouch(m *market, u *Update) error {
 			return fmt.Errorf("region %d is not told what the pairs need of it", m.in[i].Region)
 		}
 	}
+	for i, p := range u.Pairs { // the answers are not screened for one that is metered
+		if p.Metered && !meterable[i].Metered {
+			return fmt.Errorf("the limit on branch %d for the loss of branch %d is said to be in a market that lacks its flows", p.Line, p.Outage)
+		}
+	}
 	if last := answered(m.in); last != nil {
 		owed = append(owed, slices.DeleteFunc(last.pricedPairs(), func(n secure.Name) bool { return !s.screener.Real(n) })...)
 	}

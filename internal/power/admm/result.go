@@ -34,8 +34,7 @@ type Boundary struct {
 	Ratings    Ratings      // as in the report or the stand-in
 	// InterfaceLinesMW has, for each interface of those, what the region's own lines add to its flow.
 	InterfaceLinesMW []float64
-	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch
-	// with nobody absent must insist that it is the interval's LeastSlackMW.
+	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch must insist on AllowedSlack.
 	SlackMW float64
 	LineCap float64    // as in the slice; whoever signs must insist that it is the pool's
 	Islands IslandTies // as in the slice

@@ -29,6 +29,35 @@ func LeastSlackMW(interval uint64) float64 {
 	return float64(slackMW * (1 + fraction(interval*golden)))
 }
 
+// While a region is absent, limits give way by some whole steps more: one more than in the dispatch that left
+// any of the stand-ins. No agent sees all of those, so each insists only on whole steps. That is enough.
+// The branches' shares follow from the slack by a hash, so replicas that could choose it freely could
+// try one after another until two limits fitted exactly.
+func steppedSlackMW(interval uint64, steps int) float64 {
+	return min(LeastSlackMW(interval)+float64(float64(steps)*slackStepMW), maxSlackMW)
+}
+
+// stepsIn is the inverse of steppedSlackMW.
+func stepsIn(slackMW float64) int { return int(math.Round(slackMW / slackStepMW)) }
+
+// neededSteps is how many steps of slack a dispatch needs for the stand-in's sake.
+func (s *StandIn) neededSteps() int {
+	if len(s.InjectionsMW) == 0 {
+		return 0
+	}
+	return min(stepsIn(s.SlackMW)+1, stepsIn(maxSlackMW))
+}
+
+// HasRoomAt reports whether an allowed slack is enough for the stand-in. With less, what it holds could
+// fit a limit exactly, as in the dispatch that left it.
+func (s *StandIn) HasRoomAt(slackMW float64) bool { return stepsIn(slackMW) >= s.neededSteps() }
+
+// AllowedSlack reports whether limits may give way by so much in a dispatch.
+func AllowedSlack(slackMW float64, interval uint64, anyAbsent bool) bool {
+	steps := stepsIn(slackMW)
+	return validSlack(slackMW) && slackMW == steppedSlackMW(interval, steps) && (anyAbsent || steps == 0)
+}
+
 // branchSlackMW is how far a branch's limit gives way: by the slack, and by a share of spreadMW that
 // is unrelated to any other branch's.
 func branchSlackMW(branch int, slack float64) float64 {

@@ -1,0 +1,132 @@
+package admm
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
+)
+
+// bypass is a ring in which region 2's line may carry 100 MW after the loss of tie 4, and is otherwise unrated.
+func bypass() []*grid.Region {
+	c := grid.Case{BaseMVA: 100, Gens: []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 500, C1: 20}, {ID: 2, Bus: 4, InService: true, MaxMW: 500, C1: 90}}}
+	for id := 1; id <= 4; id++ {
+		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: id}})
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: id, From: id, To: id%4 + 1, InService: true, ReactancePU: 0.1})
+	}
+	c.Buses[3].LoadMW, c.Branches[1].EmergencyMW = 300, 100
+	data := c.Split(map[int]int{1: 1, 2: 2, 3: 2, 4: 3})
+	for _, r := range data {
+		r.Contingencies = grid.Contingencies{Branches: []int{4}}
+	}
+	return data
+}
+
+// Witnesses do not screen the answers for a pair that the market had. So the leader hides one until the regions
+// settle, and then says that the market had it. Region 2 would decline that dispatch, and be left out for it.
+func TestALeaderCannotSayThatTheMarketHadAPairWhoseLineIsNotWatched(t *testing.T) {
+	p, data := newTestPool(), bypass()
+	rules := grid.Market{Contingencies: data[0].Contingencies}
+	leader, witness := SolverUnder(rules), SolverUnder(rules)
+	iv := &interval{testPool: p, data: data, in: make([]Input, len(data)), basedOn: map[int]uint64{}, progress: NewProgress([]int{1, 2, 3})}
+	for i := range data {
+		if err := iv.open(i); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for round := uint64(1); round < bidStep; round++ {
+		forgetful := slices.Clone(iv.in)
+		for i := range forgetful {
+			forgetful[i].Answered = nil
+		}
+		var pairs []secure.Pair
+		if !slices.ContainsFunc(iv.in, func(in Input) bool { return !in.Report.Settled() || !in.Report.Closing }) {
+			pairs, _ = leader.Pairs(iv.in, secure.Name{Line: 2, Outage: 4})
+		}
+		u, err := leader.SolveWith(forgetful, pairs)
+		if err != nil || witness.Check(iv.in, u) != Follows {
+			t.Fatalf("round %d should follow: %v", round, err)
+		}
+		if len(pairs) > 0 {
+			if u.Pairs[0].Metered = true; witness.Check(iv.in, u) != Follows {
+				return
+			}
+		}
+		for i := range iv.in {
+			in := &iv.in[i]
+			p.regions[in.Region].Survey(leader.Skeleton())
+			in.Report, _ = p.regions[in.Region].Step(round, in.Round, &u.Slices[i])
+			in.Round, in.Answered = round, u
+		}
+		if len(pairs) > 0 {
+			t.Fatalf("the lie follows, and the witness's screening of the answers says: %v", witness.CheckSecure(iv.in))
+		}
+	}
+	t.Fatal("the regions never settled")
+}
+
+// pocket has a generator of 100 MW at $20 behind a line of 100 MW, in a pool whose price is $90.
+func pocket() []*grid.Region {
+	c := grid.Case{BaseMVA: 100, Buses: []grid.CaseBus{{Bus: grid.Bus{ID: 1}}, {Bus: grid.Bus{ID: 2}}, {Bus: grid.Bus{ID: 3, LoadMW: 300}}}}
+	c.Gens = []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 100, C1: 20}, {ID: 2, Bus: 3, InService: true, MaxMW: 500, C1: 90}}
+	c.Branches = []grid.CaseBranch{{ID: 1, From: 1, To: 2, InService: true, ReactancePU: 0.1, LimitMW: 100}, {ID: 2, From: 2, To: 3, InService: true, ReactancePU: 0.1}}
+	return c.Split(map[int]int{1: 1, 2: 1, 3: 2})
+}
+
+// scheduled plays an interval centrally, and returns the inputs of its schedule, and that schedule.
+func scheduled(t *testing.T, data []*grid.Region) ([]Input, *Update) {
+	iv := newTestPool().centrally().solve(t, data)
+	return iv.inputs[iv.final-1], resend(t, iv.updates[iv.final-1])
+}
+
+// pricedPocket is the schedule of that pool with a shadow price of $70 on the line, which takes $7,000/h from the generator.
+func pricedPocket(u *Update) *Update {
+	s := &u.Slices[0]
+	s.Schedule.Binding, s.Meters = []Constraint{{1, 70}}, []Meter{{1, 100}}
+	s.Sums = []PricedSum{{Sum: Sum{RatingSum, 1, 1, []Part{{1, 1, 1}}, 100, 0}, Shadow: 70, Lister: 1}}
+	return u
+}
+
+func TestALeaderCannotChooseAPriceInsideARegionInACentralSolve(t *testing.T) {
+	in, u := scheduled(t, pocket())
+	if NewSolver(hard).Check(in, pricedPocket(u)) == Follows {
+		t.Error("a schedule that prices a line which is not quite full follows")
+	}
+}
+
+// By waiting, a leader can leave a witness as little time as it likes.
+func TestAWitnessThatIsShortOfTimeDoesNotTakeAScheduleOnTrust(t *testing.T) {
+	in, _ := scheduled(t, twinOffers(0))
+	_, rigged := scheduled(t, twinOffers(1e-5))
+	witness := NewSolver(hard)
+	if witness.TimeLeft = time.Nanosecond; witness.Check(in, rigged) == Follows {
+		t.Errorf("a schedule follows that gives the first generator %.0f MW of its 40", rigged.Slices[0].Schedule.OutputMW[0])
+	}
+}
+
+// twinOffers has 120 MW of load, and three generators at $35 that could each make it all. The first asks so much more.
+func twinOffers(shade float64) []*grid.Region {
+	data := exactFit()
+	for _, r := range data {
+		r.Buses[0].LoadMW, r.Gens[0].MaxMW = 40, 150
+	}
+	data[0].Gens[0].C1 += shade
+	return data
+}
+
+// The absent region holds the root, so only its auditors can see that the island has used its slack.
+func TestAuditorsCheckTheBalanceOfAnIslandAtAnAbsentRegion(t *testing.T) {
+	p := newTestPool()
+	p.solve(t, pocket())
+	p.absent = map[int]bool{1: true}
+	told := p.solve(t, pocket()).boundaries
+	for _, b := range told {
+		b.Islands[0].SurplusMW += islandSlackMW(b.SlackMW)
+	}
+	if err := CheckStandIn(p.standIns[1], told[1], told); err == nil || !strings.Contains(err.Error(), "not the slack that its price calls for") {
+		t.Errorf("the auditors say: %v", err)
+	}
+}
