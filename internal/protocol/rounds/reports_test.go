@@ -68,12 +68,12 @@ func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
 
 func TestAPeerCannotTakeAnAgentBackToAnOldLifeOrRound(t *testing.T) {
 	b := newBench(t)
-	old, opening := b.admit(life(1)), b.admit(life(2))
+	later := b.admit(func(rep *protocol.Report) { rep.Life, rep.BornMs = 0, 1 })
+	old, opening := b.admit(func(rep *protocol.Report) { rep.Life, rep.BornMs = 1, 0 }), b.admit(life(2))
 	_, answer := b.answer()
 	if !b.files(answer) || b.files(opening) || b.files(old) {
 		t.Error("an old report became the newest")
 	}
-	later := b.admit(func(rep *protocol.Report) { rep.Life, rep.BornMs = 0, answer.BornMs+1 })
 	if !b.files(later) || b.Find(answer.Digest()) == nil {
 		t.Error("a life with a later date must be heard, and the old reports kept for the round under way")
 	}
