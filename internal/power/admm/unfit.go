@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -77,22 +78,54 @@ func (c *copies) strangest(m *market) *culprit {
 // two ways. It can fill its own lines, and must then watch them. Or it can fill the others', but only by what it puts
 // in and takes out at its boundary, and that is then further from the ordinary than their count of lines is.
 func (c *copies) burdens(worst *culprit, round uint64) {
+	var exchanges, limits []burden
 	for _, r := range c.regions {
 		if r == nil {
 			continue
 		}
-		s, o, exchangeMW := r.state(round), oddity{}, 0.0
+		s, exchangeMW := r.state(round), 0.0
 		for _, mw := range s.promisedMW[:len(s.slice.Prices)] {
 			exchangeMW += math.Abs(mw)
 		}
-		o.note(exchangeMW, ordinaryExchangeMW, "exchange, over %d ties,", len(r.data.Ties))
-		full := len(s.watch) - len(r.pinned)
+		angles, _ := r.powerFlow(s)
+		over := 0 // a region takes up only a few lines in each round
+		for l, line := range r.interior.lines {
+			if math.Abs(r.interior.flowMW(l, angles)) > boundMW(line.LimitMW, 0) {
+				over++
+			}
+		}
+		full := max(len(s.watch)-len(r.pinned), over)
 		if s.note != nil {
 			full += len(s.note.Pairs)
 		}
-		o.note(float64(full), ordinaryFullLimits, "number of limits that are nearly full, on %d lines,", len(r.data.Lines))
-		worst.consider(r.data.ID, o)
+		exchanges = append(exchanges, burden{r.data.ID, exchangeMW, len(r.data.Ties)})
+		limits = append(limits, burden{r.data.ID, float64(full), len(r.data.Lines)})
 	}
+	worst.consider(heaviest(exchanges, ordinaryExchangeMW, "exchange, over %d ties,"))
+	worst.consider(heaviest(limits, ordinaryFullLimits, "number of limits that are nearly full, on %d lines,"))
+}
+
+// A burden is what one region adds to a clearing, over so many branches.
+type burden struct {
+	region   int
+	amount   float64
+	branches int
+}
+
+// heaviest measures the greatest of some burdens. Where the whole grid is congested, or one region is far
+// larger than the rest, no one party is to blame. So twice the next greatest is always ordinary, and so is twice
+// what the other regions have on as many branches.
+func heaviest(list []burden, ordinary float64, figure string) (region int, o oddity) {
+	slices.SortStableFunc(list, func(a, b burden) int { return cmp.Compare(b.amount, a.amount) })
+	if len(list) < 2 {
+		return 0, o
+	}
+	top, amount, branches := list[0], 0.0, 1
+	for _, b := range list[1:] {
+		amount, branches = amount+b.amount, branches+b.branches
+	}
+	o.note(top.amount, max(ordinary, 2*list[1].amount, 2*amount*float64(top.branches)/float64(branches)), figure, top.branches)
+	return top.region, o
 }
 
 // Outlier names the figure for which the region could be left out of the interval that is
