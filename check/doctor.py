@@ -4,15 +4,19 @@ import json
 import random
 import subprocess
 
+import limits
+import markets
 import tally
 import workloads
 from documents import confirmation
 from record import CHECKS, Record
+from tables import write_rows
 
 FAULTS = [{"kind": "equivocate", "agents": [3], "interval": 2, "round": 2},
           {"kind": "kill", "replica": "follower", "interval": 3, "round": 2, "for_s": 0.1, "disk": "old"},
           {"kind": "double_sign", "agents": [2], "interval": 5, "round": 2}]
 INFEASIBLE = 4
+DARK = 3
 
 
 def sound_record(tieline, folder, judge):
@@ -22,6 +26,20 @@ def sound_record(tieline, folder, judge):
     # A pool that bids may be done after one round, and the lies must fall on ordinary rounds for the forgeries to use them.
     (workload / "scenario.json").write_text(json.dumps({"intervals": 6, "min_rounds": 5, "agents_per_process": 1, "faults": FAULTS,
                                                         "network": {"agent_rtt_ms": 40, "replica_rtt_ms": 20}}))
+    subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
+    return lambda: Record(folder / "result", workload, tieline, judge)
+
+
+def sound_market(tieline, folder, judge):
+    """A pool with penalty prices, contingencies and an interface, in which one region goes dark for two intervals."""
+    workload, rng = folder / "workload", random.Random(1)
+    subprocess.run([tieline, "synth", "--force", "--out", workload, "--buses", "300", "--regions", "8", "--intervals", "5"], check=True, stdout=subprocess.DEVNULL)
+    rate_a, ends = limits.branches(workload)
+    market = markets.USUAL_PRICES | {"contingency_price_cap": 200, "contingencies": "all"}
+    (workload / "market.json").write_text(json.dumps(market))
+    write_rows(workload / "ratings.csv", "interval,branch,rate_a,rate_c", [[1, branch, "", mw] for branch, mw in rate_a.items()])
+    limits.add_interfaces(rng, workload, market, rate_a, ends, [], 4)
+    (workload / "scenario.json").write_text(json.dumps({"intervals": 4, "faults": [limits.blackout(rng, workload, ends, [DARK], 4)]}))
     subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
     return lambda: Record(folder / "result", workload, tieline, judge)
 
@@ -122,10 +140,46 @@ def invented_shortage(run):
     run.dispatches[0]["violations"].append({"kind": "shortage", "bus": bus["bus"], "mw": 1, "price": 5000, "region": bus["region"]})
 
 
+def on_disk(forge):
+    """The judge and `tieline verify` read files, so these forgeries are made on disk, and come last."""
+    def forge_and_write(run):
+        forge(run)
+        (run.folder / "dispatches" / "1.json").write_text(json.dumps(run.dispatches[0]))
+    return forge_and_write
+
+
+@on_disk
 def moved_megawatt(run):
-    """The judge and `tieline verify` read files, so this one is made on disk, and comes last."""
     next(g for g in run.dispatches[0]["generators"] if g["mw"] > 1)["mw"] -= 1
-    (run.folder / "dispatches" / "1.json").write_text(json.dumps(run.dispatches[0]))
+
+
+def having(entries, key):
+    return next(entry for entry in entries if entry.get(key))
+
+
+def nudge(entry, key, by):
+    entry[key] = round(entry.get(key, 0) + by, 6)
+
+
+def agreed_on(key, by):
+    """Two neighbours list the same false figure, and settle on it, so the books still balance."""
+    def forge(run):
+        d = run.dispatches[0]
+        pair = d["exchanges"][0]["region"], d["exchanges"][0]["neighbour"]
+        for (a, b), sign in ((pair, 1), (pair[::-1], -1)):
+            nudge(next(x for x in d["exchanges"] if (x["region"], x["neighbour"]) == (a, b)), key, sign * by)
+            nudge(d["regions"][a - 1], "settlement", sign * by * (key == "payment"))
+    return forge
+
+
+def old_price_kept(run):
+    run.dispatches[1]["buses"] += [b for b in run.dispatches[0]["buses"] if b["region"] == DARK]
+
+
+def needless_cut(run):
+    """The exchange gives way in an island that has generation to spare."""
+    bus = min(run.dispatches[1]["buses"], key=lambda b: abs(b["lmp"] - 30))
+    run.dispatches[1]["violations"].append({"kind": "shortage", "bus": bus["bus"], "mw": 1, "price": 5000, "region": DARK, "held": True})
 
 
 FORGERIES = [
@@ -134,7 +188,6 @@ FORGERIES = [
     ("genuine", "one receipt only", lambda r: served(r, "dispatch")["certificate"]["receipts"].__delitem__(slice(1, None))),
     ("genuine", "no agent confirmed it", lambda r: served(r, "dispatch")["certificate"].pop("confirmed")),
     ("genuine", "receipts from another ballot", lambda r: served(r, "dispatch")["certificate"]["ballot"].update(round=999)),
-    ("figures_agree", "settlement understated", lambda r: r.dispatches[0]["regions"][0].update(settlement=-1e7)),
     ("figures_agree", "revenue overstated", lambda r: r.dispatches[0]["regions"][0].update(generator_revenue=1e7)),
     ("figures_agree", "load understated", lambda r: r.dispatches[0]["regions"][0].update(load_mw=-1)),
     ("figures_agree", "a shortage invented", invented_shortage),
@@ -181,18 +234,38 @@ FORGERIES = [
     ("right_answer", "a megawatt moved", lambda r: None),
 ]
 
+MARKET_FORGERIES = [
+    ("genuine", "a pair's price changed", lambda r: nudge(having(r.dispatches[0]["constraints"], "contingency"), "shadow_price", 1)),
+    ("genuine", "an interface's price changed", lambda r: nudge(having(r.dispatches[0]["constraints"], "interface"), "shadow_price", 1)),
+    ("genuine", "a contingency overload changed", lambda r: nudge(having(r.dispatches[0]["violations"], "contingency"), "mw", 1)),
+    ("genuine", "a contingency said to be skipped", lambda r: nudge(r.dispatches[0], "skipped_contingencies", 1)),
+    ("genuine", "other outages under one digest", lambda r: flip(r.dispatches[0]["certificate"], "outages")),
+    ("books_balance", "a settlement understated", lambda r: nudge(r.dispatches[0]["regions"][0], "settlement", -0.01)),
+    ("books_balance", "a region names its own payment", lambda r: nudge(r.dispatches[0]["exchanges"][0], "payment", -1)),
+    ("absent_have_no_prices", "an old price kept", old_price_kept),
+    ("absent_have_no_prices", "an absent region earns", lambda r: r.dispatches[1]["regions"][DARK - 1].update(generator_revenue=1)),
+    ("settlement_follows_flows", "a false payment agreed on", agreed_on("payment", 10)),
+    ("settlement_follows_flows", "a false flow agreed on", agreed_on("import_mw", 0.1)),
+    ("held_exchange_gives_way_last", "an exchange cut by too much", lambda r: nudge(having(r.dispatches[1]["violations"], "held"), "mw", 0.1)),
+    ("held_exchange_gives_way_last", "an exchange cut for no need", needless_cut),
+    ("right_answer", "a contingency overload hidden", on_disk(lambda r: having(r.dispatches[0]["violations"], "contingency").update(mw=0))),
+]
+NEED_THE_JUDGE = "right_answer", "settlement_follows_flows", "held_exchange_gives_way_last"
+
 
 def main(tieline, folder, judge):
-    """Returns whether the sound record passed and every forgery was caught."""
-    load, checks = sound_record(tieline, folder, judge), {function.__name__: function for function, _, _ in CHECKS}
-    counts, complaints = tally.examine(load())
-    print("\n".join([f"the sound record: {tally.summary(counts)}"] + complaints))
-    passed = not tally.broken(counts)
-    for name, story, forge in FORGERIES:
-        if judge or name != "right_answer":
-            run = load()
-            forge(run)
-            complaint = next((complaint for holds, complaint in checks[name](run) if not holds), None)
-            print(f"{story}: " + (f"caught by {name}: {complaint[:90]}" if complaint else f"MISSED by {name}"))
-            passed &= complaint is not None
+    """Returns whether the sound records passed and every forgery was caught."""
+    checks, passed = {function.__name__: function for function, _, _ in CHECKS}, True
+    for play, forgeries in ((sound_record, FORGERIES), (sound_market, MARKET_FORGERIES)):
+        load = play(tieline, folder / play.__name__, judge)
+        counts, complaints = tally.examine(load())
+        print("\n".join([f"the sound record: {tally.summary(counts)}"] + complaints))
+        passed &= not tally.broken(counts)
+        for name, story, forge in forgeries:
+            if judge or name not in NEED_THE_JUDGE:
+                run = load()
+                forge(run)
+                complaint = next((complaint for holds, complaint in checks[name](run) if not holds), None)
+                print(f"{story}: " + (f"caught by {name}: {complaint[:90]}" if complaint else f"MISSED by {name}"))
+                passed &= complaint is not None
     return passed

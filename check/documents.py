@@ -11,6 +11,7 @@ import ed25519
 raw = bytes.fromhex
 NONE = "00" * 32
 PRICES = {"shortage": "shortage_price", "surplus": "surplus_price", "overload": "line_price_cap"}
+COUNTS = "checked_contingencies", "skipped_contingencies"
 
 
 class Invalid(Exception):
@@ -148,8 +149,9 @@ class Pool:
         need(self.rosters[c["voters"]].version >= roster.version, "it is confirmed under an older roster")
         if d["kind"] == "refusal":
             return self.refusal(d)
+        outages = raw(c["outages"]) if roster.settings.get("market", {}).get("contingencies") else b""
         need(d["digest"] == digest("dispatch", raw(c["roster"]), uint(d["interval"], d["opened_ms"]), raw(d["previous"]),
-                                   raw(c["rounds"]), listed(d["absent"]), raw(c["parts"])), "its head does not give its digest")
+                                   raw(c["rounds"]), listed(d["absent"]), raw(c["parts"]), outages), "its head does not give its digest")
         need(len(d["absent"]) <= min(roster.settings["max_absent"], len(roster.regions) - roster.quorum), "too many are absent")
         need(not (d["absent"] and roster.settings.get("begin_together") and not any(raw(d["previous"]))), "the first dispatch must cover every region")
         key = ed25519.seal_key(roster.keys("seal", [r for r in roster.regions if r not in d["absent"]]))
@@ -158,11 +160,12 @@ class Pool:
             need([r["region"] for r in d["regions"]] == roster.regions, "its regions are not the roster's")
             costs = [float(r["cost"]) for r in d["regions"]]
             need(abs(float(d["cost"]) - sum(costs)) <= 5e-5 + 1e-12 * sum(map(abs, costs)), "its cost is not the regions' sum")
+            need(all(d.get(k, 0) == sum(r.get(k, 0) for r in d["regions"]) for k in COUNTS), "its counts of contingencies are not the regions' sums")
             need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
             market, penalty = roster.settings.get("market", {}), 0.0
             for v in d["violations"]:
-                need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == market.get(PRICES[v["kind"]], 0) > 0,
-                     "a violation is not at the pool's price")
+                price = market.get("contingency_price_cap" if v.get("contingency") else PRICES[v["kind"]], 0)
+                need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == price > 0, "a violation is not at the pool's price")
                 penalty += v["mw"] * v["price"]
             need(d["penalty"] == math.floor(penalty * 1e4 + 0.5) / 1e4, "its penalty is not that of its violations")
 
@@ -230,16 +233,35 @@ def doubles(*figures):
     return b"".join(struct.pack(">d", float(x) + 0.0) for x in figures)
 
 
+def limit(entry):
+    return tuple(entry.get(k, 0) for k in ("branch", "contingency", "interface"))
+
+
+def on_a_sum(entry):
+    """Whether a constraint or a violation is of a pair or an interface, which a region's Listing holds."""
+    return any(limit(entry)[1:])
+
+
+def listing(d, r):
+    constraints, overloads = ([e for e in d[name] if e["region"] == r["region"] and on_a_sum(e)] for name in ("constraints", "violations"))
+    over, counts = {limit(v): v["mw"] for v in overloads}, [r.get(k, 0) for k in COUNTS]
+    need(len(over) == len(overloads) and over.keys() <= set(map(limit, constraints)), f"region {r['region']} has an overload that is not sealed")
+    if not constraints and not any(counts):
+        return b""
+    return listed(constraints, lambda c: uint(*limit(c)) + signed_int(steps(c["shadow_price"], 6)) + signed_int(steps(over.get(limit(c), 0), 6))) + uint(*counts)
+
+
 def leaf(d, r, roster):
     region, absent, lists = r["region"], r["region"] in d["absent"], {}
     land = roster.members[f"agent-{region}"]["territory"]
     need(r["covered"] < d["interval"] if absent else r["covered"] == d["interval"], "it misstates who is absent")
     for name, key, field in (("generators", "gen", "mw"), ("buses", "bus", "lmp"), ("constraints", "branch", "shadow_price")):
-        own = [e for e in d[name] if e["region"] == region]
+        own = [e for e in d[name] if e["region"] == region and not on_a_sum(e)]
         need(name == "constraints" or absent or [e[key] for e in own] == land.get(name, []), f"region {region}'s {name} are not its own")
         need(name == "generators" or not absent or not own, f"region {region} is absent, but has prices")
         lists[name] = series(own, key, field, name == "buses")
-    short, dumped, over = ([v for v in d["violations"] if (v["region"], v["kind"]) == (region, kind) and not v.get("held")] for kind in PRICES)
+    plain = [v for v in d["violations"] if v["region"] == region and not v.get("held") and not on_a_sum(v)]
+    short, dumped, over = ([v for v in plain if v["kind"] == kind] for kind in PRICES)
     held = sorted(({"bus": v["bus"], "mw": v["mw"] if v["kind"] == "shortage" else -v["mw"]}
                    for v in d["violations"] if v["region"] == region and v.get("held")), key=lambda v: v["bus"])
     need(not held or absent, f"region {region} is present, and has no held exchange")
@@ -250,7 +272,8 @@ def leaf(d, r, roster):
     digests = (digest("outputs", lists["generators"], series(short, "bus", "mw"), series(dumped, "bus", "mw"),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0))),
-               digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw")), digest("exchanges", uint(len(exchanges)), *exchanges))
+               digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r)),
+               digest("exchanges", uint(len(exchanges)), *exchanges))
     return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))
 
 

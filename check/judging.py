@@ -4,15 +4,22 @@ import importlib.machinery
 import importlib.util
 import math
 
+SHUNT = 4  # the column of a bus's GS, which counts as load in every interval
 
-def without(workload, regions):
-    """The same workload, with some regions' buses out of service. Their generators, loads, lines and ties go with them."""
-    if not regions:
-        return workload
-    rest = copy.copy(workload)
-    rest.live = workload.live & [region not in regions for region in workload.region]
-    rest.watched = set()
-    return rest
+
+def posed(workload, dispatch):
+    """The judge does not know that a held exchange can give way. So what a dispatch marks as `held` is taken out of it,
+    and off the loads of those buses. The rest must then be right by all the usual rules, and money.py checks the amounts.
+    """
+    held = [v for v in dispatch["violations"] if v.get("held")]
+    if not held:
+        return workload, dispatch
+    lessened = copy.copy(workload)
+    lessened.bus = workload.bus.copy()
+    for v in held:
+        lessened.bus[workload.index[v["bus"]], SHUNT] -= v["mw"] if v["kind"] == "shortage" else -v["mw"]
+    return lessened, dispatch | {"violations": [v for v in dispatch["violations"] if not v.get("held")],
+                                 "penalty": dispatch["penalty"] - sum(v["mw"] * v["price"] for v in held)}
 
 
 def in_force(judge, workload, dispatch):
@@ -24,7 +31,7 @@ def in_force(judge, workload, dispatch):
 
 def held_grid(judge, workload, n, last, held):
     """The problem of interval n after the dispatch `last`, with some regions' outputs, shortages and surpluses held."""
-    before = in_force(judge, workload, last)
+    before = in_force(judge, *posed(workload, last))
     grid = judge.Grid(workload, n, {r["region"]: r["covered"] for r in last["regions"] if r["region"] in held}, before)
     limits = judge.np.where(judge.np.isin(workload.region[grid.at], list(held)), before, [grid.low, grid.high])
     (grid.pmin, grid.pmax), (grid.bus_low, grid.bus_high) = limits[:, grid.is_gen], limits[:, ~grid.is_gen]
@@ -35,4 +42,11 @@ def load_judge(path):
     spec = importlib.util.spec_from_loader("judge", importlib.machinery.SourceFileLoader("judge", str(path)))
     judge = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(judge)
+    check_dispatch = judge.check_dispatch
+
+    def check_as_posed(workload, n, dispatch, *rest):
+        workload, dispatch = posed(workload, dispatch)
+        check_dispatch(workload, n, dispatch, *rest)
+
+    judge.check_dispatch = check_as_posed
     return judge

@@ -26,24 +26,19 @@ def genuine(run):
 @check("regions and dispatches", needs="reads")
 def figures_agree(run):
     """No published figure contradicts the others: generation meets load but for the listed shortages and surpluses, each
-    region's revenue is its outputs at its prices, neighbours agree on what they owe each other, and an absent region's
-    outputs, shortages and surpluses are those of the dispatch before.
+    region's revenue is its outputs at its prices, and an absent region's outputs, shortages and surpluses are those of
+    the dispatch before.
     """
     outputs = {d["digest"]: {g["gen"]: g["mw"] for g in d["generators"]} for d in run.dispatches}
-    unbalanced = {d["digest"]: [(v["region"], v["bus"], v["mw"] if v["kind"] == "shortage" else -v["mw"])
+    unbalanced = {d["digest"]: [(v["region"], v["bus"], v.get("held"), v["mw"] if v["kind"] == "shortage" else -v["mw"])
                                 for v in d["violations"] if v["kind"] != "overload"] for d in run.dispatches}
     for d in run.dispatches:
         mw, lmp = outputs[d["digest"]], {b["bus"]: b["lmp"] for b in d["buses"]}
         surplus = sum(mw.values()) + sum(short for *_, short in unbalanced[d["digest"]]) - sum(r["load_mw"] for r in d["regions"])
         yield abs(surplus) <= 0.01, f"in interval {d['interval']}, generation exceeds load by {surplus} MW"
-        exchanges = {(x["region"], x["neighbour"]): (x["import_mw"], x["payment"]) for x in d["exchanges"]}
-        yield (all(exchanges.get((b, a)) == (-flow, -payment) for (a, b), (flow, payment) in exchanges.items()),
-               f"in interval {d['interval']}, two neighbours differ on their exchange")
         for r in d["regions"]:
             land = run.pool.rosters[d["certificate"]["roster"]].members[f"agent-{r['region']}"]["territory"]
             gens, where = land.get("generators", []), f"region {r['region']} in interval {d['interval']}"
-            owed = sum(payment for (region, _), (_, payment) in exchanges.items() if region == r["region"])
-            yield abs(owed - r["settlement"]) <= 0.01 + 1e-12 * abs(owed), f"{where} owes {owed}, but is to settle {r['settlement']}"
             if r["region"] not in d["absent"]:
                 revenue = sum(mw[gen] * lmp[bus] for gen, bus in zip(gens, land.get("generator_buses", [])))
                 yield abs(revenue - r["generator_revenue"]) <= 0.01 + 1e-12 * abs(revenue), f"{where} earns {revenue}, but publishes {r['generator_revenue']}"
@@ -52,7 +47,7 @@ def figures_agree(run):
                 yield not held and not any(gen in mw for gen in gens), f"{where} is undispatched, but has outputs or had some to be held at"
             elif d["previous"] in outputs:
                 yield all(mw[gen] == outputs[d["previous"]][gen] for gen in gens), f"{where} is absent, but its outputs have moved"
-                now, before = ([v for v in unbalanced[digest] if v[0] == r["region"]] for digest in (d["digest"], d["previous"]))
+                now, before = ([v for v in unbalanced[digest] if v[0] == r["region"] and not v[2]] for digest in (d["digest"], d["previous"]))
                 yield now == before, f"{where} is absent, but its shortages or surpluses have moved"
 
 

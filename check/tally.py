@@ -19,6 +19,9 @@ def examine(run):
             counts["looked", function.__name__], counts["broken", function.__name__] = len(verdicts), len(failures)
             complaints += [f"FAILED {function.__name__}: {complaint}" for complaint in failures[:4]]
     counts["replicas", len(run.pool.founding.replicas)] = 1
+    settings = run.pool.founding.settings
+    counts["method", settings.get("method") or "bids"] = 1
+    counts.update(("with", k) for k in ("contingencies", "interfaces") if settings.get("market", {}).get(k))
     for f in {f["started"]["number"]: f for f in run.faults}.values():
         counts["fault", f["kind"] + (f" with an {f['disk']} disk" if f.get("disk") in ("old", "empty") else "")] += 1
     if not run.report:
@@ -53,7 +56,8 @@ def summary(counts):
 def table(counts, title, in_full):
     """With `in_full`, each row spells out its promise; otherwise only those that the drills' table lacks."""
     intervals, faults = (sum(group(counts, name).values()) for name in ("outcome", "fault"))
-    lines = [f"{title}: {spelt(counts, 'replicas', '{n:,} with {key} replicas')}. **{intervals:,} intervals** ({spelt(counts, 'outcome')}) "
+    lines = [f"{title}: {spelt(counts, 'replicas', '{n:,} with {key} replicas')}; {spelt(counts, 'method', '{n:,} under {key}')}; "
+             f"{spelt(counts, 'with', '{n:,} with {key}')}. **{intervals:,} intervals** ({spelt(counts, 'outcome')}) "
              f"and **{faults:,} faults** ({spelt(counts, 'fault')})."]
     if group(counts, "excuse"):
         lines.append(f"Refusals: {spelt(counts, 'excuse', '{key} {n:,}')}. Intervals that were saved or infeasible but took over {SLOW_S} s: {counts['slow']}.")
