@@ -2,7 +2,9 @@ package gridtest
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -95,6 +97,26 @@ func (d Dispatch) Hold(r *grid.Region) *grid.Region {
 	}
 	held.ShortagePrice, held.SurplusPrice = 0, 0
 	return held
+}
+
+// CheckGivenWay checks that a held exchange gave way only as far as it had to. givenMW has,
+// by bus, the import that was not served, or less the export. Every unit in that bus's
+// island, shortages and surpluses included, must already do all that it can to help.
+func (d Dispatch) CheckGivenWay(regions []*grid.Region, givenMW map[int]float64) error {
+	n, mw := assemble(regions), d.injections()
+	for _, bus := range slices.Sorted(maps.Keys(givenMW)) {
+		for _, g := range n.gens {
+			low, high := limits(g)
+			roomMW := high - mw[g.ID]
+			if givenMW[bus] < 0 {
+				roomMW = mw[g.ID] - low
+			}
+			if n.island[n.index[g.Bus]] == n.island[n.index[bus]] && exceeds(roomMW, ToleranceMW) {
+				return fmt.Errorf("the held exchange at bus %d gives way by %g MW, but %s could move by %g MW", bus, givenMW[bus], describe(g.ID), roomMW)
+			}
+		}
+	}
+	return nil
 }
 
 // InMarket returns r with the market's penalties, and with each generator's limits

@@ -53,6 +53,19 @@ func TestEveryWrongViolationIsCaught(t *testing.T) {
 	}
 }
 
+func TestAHeldExchangeGivesWayOnlyWhenNothingElseCan(t *testing.T) {
+	regions, d := scarce()
+	for _, c := range []struct {
+		bus     int
+		givenMW float64
+		must    bool
+	}{{2, 1, false}, {2, -1, false}, {3, 1, false}, {3, -1, true}} { // bus 3 already dumps all that it can
+		if err := d.CheckGivenWay(regions, map[int]float64{c.bus: c.givenMW}); (err == nil) != c.must {
+			t.Errorf("%g MW at bus %d: %v", c.givenMW, c.bus, err)
+		}
+	}
+}
+
 func TestAHeldShortageMayNotMove(t *testing.T) {
 	regions, d := scarce()
 	regions[0] = d.Hold(regions[0])
