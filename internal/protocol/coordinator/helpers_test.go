@@ -265,7 +265,7 @@ func (b *bench) says(kind protocol.EventKind, words string) bool {
 // in for another that has been removed.
 func (b *bench) objects(m protocol.Message, reason string) {
 	b.Helper()
-	if b.countersigns(m) || b.wait(5*time.Second).signed(m) || !b.says(protocol.Deposed, reason) {
+	if b.countersigns(m) || b.wait(3*time.Second).signed(m) || !b.says(protocol.Deposed, reason) {
 		b.Errorf("signed: %t. Want an objection that %q, got %v", b.signed(m), reason, b.events)
 	}
 }

@@ -87,7 +87,8 @@ func (r *rotation) awaitsCheck() bool {
 // step times the leader. trial says that the witness is timing the leader's solve.
 func (r *rotation) step(trial bool) {
 	// The agents' word counts too, or a replica whose clock is behind would never be done with a liar.
-	if it := r.it; it.opening.open || it.register.Opened() {
+	// Turn 0 has no leader, so it is not timed, and its end doubles no timeout.
+	if it := r.it; r.turns.Turn() > 0 && (it.opening.open || it.register.Opened()) {
 		elapsed := min(r.clock.Since(r.steppedAt), protocol.LongestStep)
 		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), r.wait(trial))
 		if seen := r.activity(); seen != r.seen {

@@ -73,7 +73,7 @@ func TestAWitnessWaitsForTheAgentsHeadersAndSoCatchesASplit(t *testing.T) {
 
 func TestAHeaderThatTheWitnessesAreNotShownIsAnObjection(t *testing.T) {
 	b := ready(t)
-	if b.show(b.run.Round().Header); !b.wait(5*time.Second).says(protocol.Deposed, "does not show the witnesses") {
+	if b.show(b.run.Round().Header); !b.wait(3*time.Second).says(protocol.Deposed, "does not show the witnesses") {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -141,7 +141,7 @@ func TestALeaderCannotGoOnIgnoringARegionsReports(t *testing.T) {
 	for _, turn := range []uint64{1, 4, 7} {
 		b.forget()
 		b.send(peer2, b.statusOfPeer(turn))
-		for i := 0; i < 32 && (i <= 3 || !b.says(protocol.Deposed, "")); i++ { // each later leader has twice as long
+		for i := 0; i < 10 && (i <= 3 || !b.says(protocol.Deposed, "")); i++ { // a later leader has longer, up to the patience
 			if i == 3 && b.says(protocol.Deposed, "") || round == 1 && sent[protocol.Materials](b) != nil {
 				t.Fatalf("the leader had no time to use the report: %v", b.events)
 			}
