@@ -99,6 +99,7 @@ func TestLeaderCannotUseUpTheRoundNumbers(t *testing.T) {
 		for _, harm := range []Harm{Leaper, Spendthrift} {
 			s := punctual(byLeader(1, harm))
 			s.Replicas, s.Owed = replicas, true
+			play(t, s, allSaved)
 			s.Settings.DeadlineMs, s.Settings.PeriodMs = 2*s.Settings.DeadlineMs, 2*s.Settings.PeriodMs // so that its share holds enough rounds
 			rounds := play(t, s, allSaved).Intervals[2].Rounds
 			if replicas == 3 && harm.name == Leaper.name && rounds < 2*protocol.MaxRounds/protocol.MaxRoundJump {

@@ -125,9 +125,12 @@ func TestRegionThatDoesNotOpenCostsThePatienceAndNoMore(t *testing.T) {
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
 	patience := protocol.PatienceOf(s.Settings)
-	clean := play(t, punctual(), allSaved).Intervals[2].Took()
-	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+clean {
-		t.Errorf("it took %v of simulated time; only a clean interval's %v should follow the patience of %v", took, clean, patience)
+	rounds := 400 * time.Millisecond
+	if *plainFlag { // the rounds begin when the patience is up, and plain ones are many
+		rounds = play(t, punctual(), allSaved).Intervals[2].Took()
+	}
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+rounds {
+		t.Errorf("it took %v of simulated time; only %v of rounds should follow the patience of %v", took, rounds, patience)
 	}
 }
 

@@ -363,10 +363,11 @@ var glutton = treachery("ignores the price of a shortage", pool.AgentRole, func(
 })
 
 func TestAgentCannotHaveIntervalsRefusedThoughEveryLimitGivesWay(t *testing.T) {
-	t.Parallel()
-	s := audited(3, 4, from2(1, glutton))
-	s.Data, s.Settings.Market.Penalties = meshed(s.Regions), everyPenalty
-	refusals(t, s)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 4, from2(1, glutton))
+		s.Data, s.Settings.Market.Penalties = meshed(s.Regions), everyPenalty
+		refusals(t, s)
+	})
 }
 
 func TestAgentCannotHaveIntervalsRefusedThoughEveryLimitGivesWayOnWestmark(t *testing.T) {

@@ -19,8 +19,8 @@ import (
 // A bazaar is a ring of four regions under the default market. Each has 5,000 MW of load at its
 // first bus, and there a generator at $35 and a peaker of 500 MW at $300. Its second bus is a spur.
 // change alters the case for an interval.
-func bazaar(change func(interval uint64, c *grid.Case)) Scenario {
-	s := audited(3, 2)
+func bazaar(replicas int, change func(interval uint64, c *grid.Case)) Scenario {
+	s := audited(replicas, 2)
 	s.Regions, s.Settings.Market = 4, grid.DefaultMarket()
 	s.Data = func(interval uint64) []*grid.Region {
 		c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
@@ -157,20 +157,24 @@ func wantSameShortages(t *testing.T, honest, rigged []protocol.Part) {
 
 // Load is exactly what the cheap generators can make, so any price from $35 to $300 is a valid dual.
 func TestLeaderCannotChooseAPriceThatIsNotUnique(t *testing.T) {
-	s := bazaar(func(interval uint64, c *grid.Case) {
-		if interval == 2 {
-			c.Buses[0].LoadMW += 400
-		}
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := bazaar(replicas, func(interval uint64, c *grid.Case) {
+			if interval == 2 {
+				c.Buses[0].LoadMW += 400
+			}
+		})
+		honest, rigged := twice(t, s, crooked("starts from a high price", startingFrom(func(_ int, r *admm.Report) { r.BaseMW[0] -= 0.01 })))
+		wantSameMoney(t, honest, rigged)
 	})
-	honest, rigged := twice(t, s, crooked("starts from a high price", startingFrom(func(_ int, r *admm.Report) { r.BaseMW[0] -= 0.01 })))
-	wantSameMoney(t, honest, rigged)
 }
 
 // An outage leaves a generator alone with its minimum output, all of which is surplus. Any price
 // below minus the surplus price is then a valid dual.
 func TestLeaderCannotChooseThePriceOfAGeneratorThatIsCutOff(t *testing.T) {
-	honest, rigged := twice(t, bazaar(cutOff(100, func(uint64, *grid.Case) {})), crooked("starts from a low price", startingFrom(priceOfTheIsland(-4e8))))
-	wantSameMoney(t, honest, rigged)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		honest, rigged := twice(t, bazaar(replicas, cutOff(100, func(uint64, *grid.Case) {})), crooked("starts from a low price", startingFrom(priceOfTheIsland(-4e8))))
+		wantSameMoney(t, honest, rigged)
+	})
 }
 
 // sparing wants region 2's load to be cut first, and region 3's and 4's last. It tries ever
@@ -200,45 +204,53 @@ func sparing(start func(int, *admm.Report)) (wants []func(*admm.Solver, []admm.I
 
 // The allowance for rounding grows with the price, and the tilt that orders equal shortages does not.
 func TestLeaderCannotChooseWhoseLoadIsCut(t *testing.T) {
-	honest, rigged := twice(t, bazaar(shortBy(80)), crooked("shades the shortages", sparing(func(int, *admm.Report) {})...))
-	wantSameShortages(t, honest, rigged)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		honest, rigged := twice(t, bazaar(replicas, shortBy(80)), crooked("shades the shortages", sparing(func(int, *admm.Report) {})...))
+		wantSameShortages(t, honest, rigged)
+	})
 }
 
 // The price of an idle generator that is cut off has no lower bound, and widens every bid's allowance.
 func TestLeaderCannotChooseWhoseLoadIsCutByRaisingAnotherPrice(t *testing.T) {
-	honest, rigged := twice(t, bazaar(cutOff(0, shortBy(2000))), crooked("widens its tolerance", sparing(priceOfTheIsland(-4.9e8))...))
-	wantSameShortages(t, honest, rigged)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		honest, rigged := twice(t, bazaar(replicas, cutOff(0, shortBy(2000))), crooked("widens its tolerance", sparing(priceOfTheIsland(-4.9e8))...))
+		wantSameShortages(t, honest, rigged)
+	})
 }
 
 // One agent says that it has not settled, until it is asked for its data. The check of a central solve
 // does not know of the tilt. So the leader solves as if each load but region 2's were worth a little more.
 func TestLeaderAndOneAgentCannotChooseWhoseLoadIsCut(t *testing.T) {
-	staller := Fault{At: Moment{Interval: 2}, Whom: Agents(3), What: rigging("settles only on a central solve", attack.Yielding(attack.NeverSettled))}
-	honest, rigged := twice(t, bazaar(shortBy(2000)), staller, crooked("rigs the central solve", func(s *admm.Solver, in []admm.Input) *admm.Update {
-		if slices.ContainsFunc(in, func(in admm.Input) bool { return in.Report.Disclosure == nil }) {
-			return nil
-		}
-		return solveDoctored(admm.NewSolver(s.Penalties), in, func(region int, r *admm.Report) {
-			if d := r.Disclosure; region != 2 {
-				d.Gens = append(d.Gens, grid.Gen{ID: 100 + region, Bus: region, InService: true, MinMW: -d.Buses[0].LoadMW, C1: 5000.00001})
-				d.Buses[0].LoadMW = 0
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		staller := Fault{At: Moment{Interval: 2}, Whom: Agents(3), What: rigging("settles only on a central solve", attack.Yielding(attack.NeverSettled))}
+		honest, rigged := twice(t, bazaar(replicas, shortBy(2000)), staller, crooked("rigs the central solve", func(s *admm.Solver, in []admm.Input) *admm.Update {
+			if slices.ContainsFunc(in, func(in admm.Input) bool { return in.Report.Disclosure == nil }) {
+				return nil
 			}
-		})
-	}))
-	wantSameShortages(t, honest, rigged)
+			return solveDoctored(admm.NewSolver(s.Penalties), in, func(region int, r *admm.Report) {
+				if d := r.Disclosure; region != 2 {
+					d.Gens = append(d.Gens, grid.Gen{ID: 100 + region, Bus: region, InService: true, MinMW: -d.Buses[0].LoadMW, C1: 5000.00001})
+					d.Buses[0].LoadMW = 0
+				}
+			})
+		}))
+		wantSameShortages(t, honest, rigged)
+	})
 }
 
 // Region 2 imports 1,000 MW. It sees the price of a shortage in the final round, and says no more.
 // The dispatch then holds its outputs and its imports, and must not hold the price of interval 1 with them.
 func TestAgentCannotKeepItsOldPriceByFallingSilent(t *testing.T) {
-	s := bazaar(func(interval uint64, c *grid.Case) {
-		c.Gens[1].MaxMW, c.Gens[5].MaxMW, c.Gens[2].MaxMW = 4000, 0, 6100
-		if interval == 2 {
-			c.Buses[0].LoadMW += 1810
-		}
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := bazaar(replicas, func(interval uint64, c *grid.Case) {
+			c.Gens[1].MaxMW, c.Gens[5].MaxMW, c.Gens[2].MaxMW = 4000, 0, 6100
+			if interval == 2 {
+				c.Buses[0].LoadMW += 1810
+			}
+		})
+		honest, rigged := twice(t, s, Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), For: 10 * time.Second, What: Crash(Killed, KeptDisk)})
+		wantBalancedBooks(t, honest, rigged)
 	})
-	honest, rigged := twice(t, s, Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), For: 10 * time.Second, What: Crash(Killed, KeptDisk)})
-	wantBalancedBooks(t, honest, rigged)
 }
 
 // wantBalancedBooks demands that the regions pay each other no less than they are paid, on the figures that
@@ -260,61 +272,69 @@ func wantBalancedBooks(t *testing.T, honest, rigged []protocol.Part) {
 // Region 2 has enrolled no phase shifter. It says that its spur must carry between -2,000,000 and
 // -1,000,000 MW, and adds a bid that gives that line a shadow price. The line's rent is then negative.
 func TestAgentCannotPayItselfTheRentOfALine(t *testing.T) {
-	const spur, limitMW, shadow = 6, -1e6, 5000
-	liar := misreporting("a line with a negative limit", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
-		v, line := &rep.Values, admm.Limit{Branch: spur, LowMW: 2 * limitMW, HighMW: limitMW}
-		if v.Bids == nil {
-			return
-		}
-		v.Watched, v.BaseMW = []admm.Limit{line}, append(v.BaseMW, limitMW)
-		for _, list := range [][]admm.Bid{v.Bids.Offers, v.Bids.Blocks} {
-			for k := range list {
-				list[k].Footprint = append(list[k].Footprint, 0)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		const spur, limitMW, shadow = 6, -1e6, 5000
+		liar := misreporting("a line with a negative limit", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+			v, line := &rep.Values, admm.Limit{Branch: spur, LowMW: 2 * limitMW, HighMW: limitMW}
+			if v.Bids == nil {
+				return
 			}
-		}
-		v.Bids.Offers = append(v.Bids.Offers, admm.Bid{LowMW: -1, HighMW: 1, Price: -shadow, Rise: 1, Footprint: []float64{0, 1}})
-		if res := rep.Result; res != nil {
-			sent := im.w.wiretap.rounds[rep.Answers].Update.Slices[1].LineShadows[0]
-			res.Boundary.Binding, res.Priced = []admm.Constraint{{Branch: spur, Shadow: sent}}, []admm.Limit{line}
-			res.Outputs.Constraints = res.Boundary.Constraints()
-			res.Outputs.LoadPaymentPerH = math.Round((res.Outputs.LoadPaymentPerH+sent*limitMW)*1e4) / 1e4
-		}
+			v.Watched, v.BaseMW = []admm.Limit{line}, append(v.BaseMW, limitMW)
+			for _, list := range [][]admm.Bid{v.Bids.Offers, v.Bids.Blocks} {
+				for k := range list {
+					list[k].Footprint = append(list[k].Footprint, 0)
+				}
+			}
+			v.Bids.Offers = append(v.Bids.Offers, admm.Bid{LowMW: -1, HighMW: 1, Price: -shadow, Rise: 1, Footprint: []float64{0, 1}})
+			if res := rep.Result; res != nil {
+				sent := im.w.wiretap.rounds[rep.Answers].Update.Slices[1].LineShadows[0]
+				res.Boundary.Binding, res.Priced = []admm.Constraint{{Branch: spur, Shadow: sent}}, []admm.Limit{line}
+				res.Outputs.Constraints = res.Boundary.Constraints()
+				res.Outputs.LoadPaymentPerH = math.Round((res.Outputs.LoadPaymentPerH+sent*limitMW)*1e4) / 1e4
+			}
+		})
+		honest, rigged := twice(t, bazaar(replicas, func(uint64, *grid.Case) {}), Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: liar})
+		wantBalancedBooks(t, honest, rigged)
 	})
-	honest, rigged := twice(t, bazaar(func(uint64, *grid.Case) {}), Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: liar})
-	wantBalancedBooks(t, honest, rigged)
 }
 
 // Region 2 has enrolled a series capacitor and a phase shifter, both of them out of service.
 func TestAgentCannotNameItsOwnNetPayment(t *testing.T) {
-	s := bazaar(func(_ uint64, c *grid.Case) {
-		c.Gens[5].Bus, c.Gens[5].C1 = 6, 10
-		c.Branches = append(c.Branches, grid.CaseBranch{ID: 9, From: 2, To: 6, ReactancePU: -0.5, ShiftDeg: 1})
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := bazaar(replicas, func(_ uint64, c *grid.Case) {
+			c.Gens[5].Bus, c.Gens[5].C1 = 6, 10
+			c.Branches = append(c.Branches, grid.CaseBranch{ID: 9, From: 2, To: 6, ReactancePU: -0.5, ShiftDeg: 1})
+		})
+		honest, rigged := twice(t, s, Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: altering("its own prices", func(res *protocol.Result) {
+			out := &res.Outputs
+			out.Prices[1].LMP, out.LoadPaymentPerH = 1e8, 0
+			out.GenRevenuePerH = math.Round((out.Gens[0].MW*out.Prices[0].LMP+out.Gens[1].MW*1e8)*1e4) / 1e4
+		})})
+		wantBalancedBooks(t, honest, rigged)
 	})
-	honest, rigged := twice(t, s, Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: altering("its own prices", func(res *protocol.Result) {
-		out := &res.Outputs
-		out.Prices[1].LMP, out.LoadPaymentPerH = 1e8, 0
-		out.GenRevenuePerH = math.Round((out.Gens[0].MW*out.Prices[0].LMP+out.Gens[1].MW*1e8)*1e4) / 1e4
-	})})
-	wantBalancedBooks(t, honest, rigged)
 }
 
 // Loads of 1e8 and -1e8 MW make a payment that has more than 15 digits. The referee holds it to the truth.
 func TestAVastPaymentIsPublishedAsItIs(t *testing.T) {
-	parts := play(t, bazaar(func(_ uint64, c *grid.Case) { c.Buses[0].LoadMW, c.Buses[4].LoadMW = 1e8, -1e8 }), allSaved).Intervals[2].Outcome.Parts
-	if paid := parts[0].Outputs.LoadPaymentPerH; paid < 1e11 {
-		t.Errorf("region 1's loads pay $%g/h", paid)
-	}
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		parts := play(t, bazaar(replicas, func(_ uint64, c *grid.Case) { c.Buses[0].LoadMW, c.Buses[4].LoadMW = 1e8, -1e8 }), allSaved).Intervals[2].Outcome.Parts
+		if paid := parts[0].Outputs.LoadPaymentPerH; paid < 1e11 {
+			t.Errorf("region 1's loads pay $%g/h", paid)
+		}
+	})
 }
 
 // With hard limits, a pool owes a dispatch that needs less than its slack, and refuses one that needs more.
 func TestAHardLimitGivesWayByItsSlackAndNoMore(t *testing.T) {
-	for shortMW, owed := range map[float64]bool{2e-6: true, 8.5e-5: false} {
-		s := bazaar(shortBy(shortMW))
-		s.Settings.Market, s.Owed = grid.Market{}, owed
-		if saved := play(t, s, namesNobody).Intervals[2].Outcome.Saved(); saved != owed {
-			t.Errorf("%g MW short, and saved is %t", shortMW, saved)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for shortMW, owed := range map[float64]bool{2e-6: true, 8.5e-5: false} {
+			s := bazaar(replicas, shortBy(shortMW))
+			s.Settings.Market, s.Owed = grid.Market{}, owed
+			if saved := play(t, s, namesNobody).Intervals[2].Outcome.Saved(); saved != owed {
+				t.Errorf("%g MW short, and saved is %t", shortMW, saved)
+			}
 		}
-	}
+	})
 }
 
 func TestAllReplicasTogetherCannotChooseHowFarLimitsGiveWay(t *testing.T) {
