@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -144,5 +146,26 @@ func TestAFalseReportIsNotTheLeadersSignature(t *testing.T) {
 	}
 	if r.send(victim, witness, genuine)[0].Message != protocol.Message(genuine) {
 		t.Error("it struck twice")
+	}
+}
+
+// A link that was cut delivers old reports when it heals. An impostor that started over for
+// those would sign a second opening, and be named for a lie that it was not told to tell.
+func TestAnOldReportDoesNotMakeAnImpostorOpenTwice(t *testing.T) {
+	p, agent := pooltest.New(4, 3), pool.Agent(1)
+	im := NewImpostor(agent, Loot{
+		Pool: func() *pool.Pool { return p.Pool }, Keys: func(party pool.Party) pool.Keyring { return pool.Keyring{p.Secret(party)} },
+		Data: func(uint64, int) *grid.Region { return p.Regions[0] }, InForce: func(int) *admm.Outputs { return nil }, Random: rand.Reader,
+	}, func(*protocol.Report, *protocol.Equivalent) {})
+	openings := map[protocol.Hash]bool{}
+	for _, interval := range []uint64{2, 1, 2} {
+		for _, sent := range im.Intercept(Packet{agent, leader, &protocol.Report{Roster: p.Pool.Current().Hash, Interval: interval, Region: agent.ID}}) {
+			if rep, ok := sent.Message.(*protocol.Report); ok && rep.Interval == 2 {
+				openings[rep.Digest()] = true
+			}
+		}
+	}
+	if len(openings) != 1 {
+		t.Errorf("it signed %d openings", len(openings))
 	}
 }
