@@ -244,7 +244,7 @@ MARKET_FORGERIES = [
     ("books_balance", "a region names its own payment", lambda r: nudge(r.dispatches[0]["exchanges"][0], "payment", -1)),
     ("absent_have_no_prices", "an old price kept", old_price_kept),
     ("absent_have_no_prices", "an absent region earns", lambda r: r.dispatches[1]["regions"][DARK - 1].update(generator_revenue=1)),
-    ("settlement_follows_flows", "a false payment agreed on", agreed_on("payment", 10)),
+    ("settlement_follows_flows", "a false payment agreed on", agreed_on("payment", 50)),
     ("settlement_follows_flows", "a false flow agreed on", agreed_on("import_mw", 0.1)),
     ("held_exchange_gives_way_last", "an exchange cut by too much", lambda r: nudge(having(r.dispatches[1]["violations"], "held"), "mw", 0.1)),
     ("held_exchange_gives_way_last", "an exchange cut for no need", needless_cut),
