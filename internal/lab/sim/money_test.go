@@ -339,7 +339,7 @@ func TestAHardLimitGivesWayByItsSlackAndNoMore(t *testing.T) {
 
 func TestAllReplicasTogetherCannotChooseHowFarLimitsGiveWay(t *testing.T) {
 	for _, scheme := range []Scheme{ChosenSlack, OldSlack} {
-		s := bazaar(func(uint64, *grid.Case) {})
+		s := bazaar(3, func(uint64, *grid.Case) {})
 		s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(scheme)}}
 		if play(t, s).Counts[string(protocol.Declined)] == 0 {
 			t.Errorf("no agent was shown the dispatch with the %s", scheme)
