@@ -73,8 +73,10 @@ var (
 // Bounds that follow from a region's territory. Outages can make an island, and so a boundary
 // bus, of every bus.
 var (
-	buses    = ofRegion(func(e pool.Extent) int { return e.Buses })
-	busPairs = ofRegion(func(e pool.Extent) int { return e.Buses * e.Buses / 2 })
+	buses = ofRegion(func(e pool.Extent) int { return e.Buses })
+	// terms and links keep small what other agents must be sent of a region: see linkedBuses.
+	terms    = ofRegion(linkedBuses)
+	links    = ofRegion(func(e pool.Extent) int { return linkedBuses(e)*linkedBuses(e)/2 + e.Lines })
 	gens     = ofRegion(func(e pool.Extent) int { return e.Gens })
 	lines    = ofRegion(func(e pool.Extent) int { return e.Lines })
 	ties     = ofRegion(func(e pool.Extent) int { return e.Ties })
@@ -91,6 +93,13 @@ var (
 
 // PairsPerBranch are a region's own, those that a round was cleared with, and those found since.
 const PairsPerBranch = 3 * secure.MaxPerLine
+
+// linkedBuses is how many boundary buses one piece of a region can have. They are the ends of
+// its ties, and the odd bus that cannot be eliminated because its reactances cancel exactly.
+func linkedBuses(e pool.Extent) int {
+	const cancelling = 16
+	return min(e.Buses, e.Ties+cancelling)
+}
 
 func unitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1) + 2*e.Buses }
 
@@ -174,10 +183,10 @@ var bounds = map[reflect.Type]fields{
 
 	// A region's network.
 	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},
-	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {busPairs}, "Ties": {ties}},
+	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {links}, "Ties": {ties}},
 	reflect.TypeFor[sparse.Edge]():     {"From To": {buses}},
-	reflect.TypeFor[secure.Line]():     {"Branch": {anID}, "Terms": {buses}},
-	reflect.TypeFor[admm.Limit]():      {"Branch": {anID}, "Terms": {buses}},
+	reflect.TypeFor[secure.Line]():     {"Branch": {anID}, "Terms": {terms}},
+	reflect.TypeFor[admm.Limit]():      {"Branch": {anID}, "Terms": {terms}},
 	reflect.TypeFor[admm.Term]():       {"Bus": {buses}},
 	reflect.TypeFor[admm.StandIn]():    {"InjectionsMW": {buses}, "Guards": {lines}},
 	reflect.TypeFor[grid.Region]():     {"ID": {anID}, "Buses": {buses}, "Gens": {gens}, "Lines": {lines}, "Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}, "Outside": {enrolled}},

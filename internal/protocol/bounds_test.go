@@ -66,3 +66,16 @@ func TestAProofIsValidOnlyIfItsReceiverCanDecodeIt(t *testing.T) {
 	}
 	t.Error("every proof could be decoded, so this shows nothing")
 }
+
+// A stand-in outlives its author, and agents must fetch it whole to audit the region while it is absent.
+func TestAStandInsGuardsCannotHaveATermForEveryBus(t *testing.T) {
+	p := pooltest.New(4, 500)
+	territory := &p.Pool.Current().Agents[0].Territory
+	s := &admm.StandIn{Equivalent: admm.Equivalent{Region: 1, Buses: territory.Buses}}
+	for _, line := range territory.Lines {
+		s.Guards = append(s.Guards, admm.Limit{Branch: line, Terms: make([]admm.Term, len(territory.Buses))})
+	}
+	if protocol.CheckBounds(p.Pool, s) == nil {
+		t.Errorf("it may have %d bytes, and auditors allow for %d", protocol.Size(s), protocol.ExhibitBytes(p.Pool.Current(), 1))
+	}
+}

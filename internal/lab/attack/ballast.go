@@ -83,6 +83,14 @@ func (b *Ballast) parts(count int) []protocol.Part {
 	return slices.Repeat([]protocol.Part{{Outputs: admm.Outputs{Prices: prices}}}, count)
 }
 
+// widestPart is one such part that is within bounds.
+func (b *Ballast) widestPart() []protocol.Part {
+	widest := slices.MaxFunc(b.Roster.Agents, func(x, y *pool.Member) int { return len(x.Territory.Buses) - len(y.Territory.Buses) })
+	parts := b.parts(1)
+	parts[0].Region = widest.Party.ID
+	return parts
+}
+
 func (b *Ballast) amendments(members int) protocol.Message {
 	member := &pool.Member{Party: pool.Agent(1), Territory: pool.Territory{Buses: make([]int, 1000)}}
 	return &protocol.Amendments{List: []*pool.Amendment{{Version: 1000, Enrol: slices.Repeat([]*pool.Member{member}, members)}}}
@@ -95,7 +103,15 @@ func (b *Ballast) standIn(guards int) *admm.StandIn {
 func (b *Ballast) forReplica() []protocol.Message {
 	round := b.heaviest(mostSums, func(n int) protocol.Message { return b.round(0, n) }).(*protocol.Round)
 	round.Sign(b.Secret)
+	forged := &protocol.Outcome{Head: &protocol.Head{Roster: b.Roster.Hash, Interval: b.Interval, Previous: b.Previous}, Voters: b.Roster.Hash}
+	forged.Parts = slices.Repeat(b.widestPart(), len(b.Roster.Agents))
+	batch := func(number uint64) protocol.Message {
+		return b.heaviest(protocol.FetchRecords, func(n int) protocol.Message {
+			return &protocol.Records{After: 3*b.made + number, Outcomes: slices.Repeat([]*protocol.Outcome{forged}, n)}
+		})
+	}
 	return []protocol.Message{
+		batch(0), batch(1), batch(2), // the first is checked, and the others would wait behind it
 		round,
 		b.accusation(func(*protocol.Round) protocol.Materials { return protocol.Materials{} }),
 		b.heaviest(mostSums, func(n int) protocol.Message { return &protocol.Materials{StandIns: []*admm.StandIn{b.standIn(n)}} }),
@@ -150,8 +166,9 @@ func (b *Ballast) forAgent(region int) []protocol.Message {
 func (b *Ballast) ofAgent() []protocol.Message {
 	t := &b.Roster.Member(b.From).Territory
 	var links []sparse.Edge
-	for from := range t.Buses {
-		for to := from + 1; to < len(t.Buses); to++ {
+	linked := min(len(t.Buses), len(t.Ties)+16) // as many as the bounds allow
+	for from := range linked {
+		for to := from + 1; to < linked; to++ {
 			links = append(links, sparse.Edge{From: from, To: to, Weight: float64(b.made)})
 		}
 	}
