@@ -163,10 +163,10 @@ func split(m Message) (parts []Message) {
 		reports, standIns := batches(m.Reports), batches(m.StandIns)
 		if len(reports)+len(standIns) > 1 {
 			for _, batch := range reports {
-				parts = append(parts, &Materials{Reports: batch})
+				parts = append(parts, &Materials{Reports: batch, lent: m.lent})
 			}
 			for _, batch := range standIns {
-				parts = append(parts, &Materials{StandIns: batch})
+				parts = append(parts, &Materials{StandIns: batch, lent: m.lent})
 			}
 		}
 	case *Amendments:

@@ -152,7 +152,16 @@ type Materials struct {
 	Reports     []*Report
 	Equivalents []*Equivalent
 	StandIns    []*admm.StandIn
+
+	lent bool // see Lent
 }
+
+// Lent returns materials for a peer that has asked for them. It will ask again, so its link
+// need not queue them while much is waiting.
+func Lent() *Materials { return &Materials{lent: true} }
+
+// IsLent reports whether m was made by Lent.
+func (m *Materials) IsLent() bool { return m.lent }
 
 // Problem checks the materials and lays them out as the optimiser takes them.
 // They must be exactly those that the inputs name, in the same order.

@@ -108,7 +108,7 @@ func (g *gossip) onNeed(p *peer, m *protocol.Need) {
 
 // lend sends a peer what it has asked for by digest, up to its share. It asks again for the rest.
 func (g *gossip) lend(p *peer) {
-	var m protocol.Materials
+	m := protocol.Lent()
 	lent, large, room := map[protocol.Hash]bool{}, 0, protocol.PeerShare(g.it.roster)
 	topologies := sync.OnceValue(g.it.reports.Topologies)
 	for _, digest := range p.needs {
@@ -131,7 +131,7 @@ func (g *gossip) lend(p *peer) {
 	}
 	p.needs = nil
 	if len(m.Reports)+len(m.StandIns) > 0 {
-		g.lendTo(p, &m)
+		g.lendTo(p, m)
 	}
 }
 

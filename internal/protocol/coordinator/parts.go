@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -82,15 +81,17 @@ func New(cfg Config) (*Replica, error) {
 		clock: new(timer.Clock), out: new(Output), solve: cfg.Solve, signer: cfg.Signer, turns: cfg.Signer.Turns(),
 		chain: new(history.Chain), finding: new(finding), prober: probe.New(cfg.Signer.FirstProbe()), headers: new(protocol.Archive),
 	}
-	var errs [2]error
-	r.shelf, errs[0] = history.LoadShelf(cfg.Stored)
-	errs[1] = protocol.Load(cfg.Stored, findingKey, r.finding)
-	if err := errors.Join(errs[:]...); err != nil {
+	if err := protocol.Load(cfg.Stored, findingKey, r.finding); err != nil {
 		return nil, err
 	}
+	shelf, lost := history.LoadShelf(cfg.Stored)
+	r.shelf = shelf
 	var unreadable []error
 	r.docket, unreadable = evidence.Load(cfg.Stored, p)
 	spoiled := r.shelf.Vet(p)
+	if lost != nil {
+		spoiled = append(spoiled, lost)
+	}
 	r.makeServices()
 	r.makeRoles(cfg)
 	r.settler.loadChain()

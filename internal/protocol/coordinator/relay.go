@@ -88,14 +88,14 @@ func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
 }
 
 func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
-	var m protocol.Materials
+	m := protocol.Lent()
 	for _, position := range positions {
 		if rep := g.it.reports.Newest(position); rep != nil && rep.Round >= round {
 			m.Reports = append(m.Reports, rep.Report)
 		}
 	}
 	if len(m.Reports) > 0 {
-		g.lendTo(p, &m)
+		g.lendTo(p, m)
 	}
 }
 

@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -22,8 +25,9 @@ func wide(t *testing.T) *bench {
 	return b
 }
 
-// padded is region 1's answer to a round. It watches every line, and takes 4 MB.
-func (b *bench) padded(h protocol.Header) *protocol.Report {
+// padded is region 1's answer to a round. It watches every line, and has so many rows of slopes.
+// A thousand take 4 MB.
+func (b *bench) padded(h protocol.Header, rows int) *protocol.Report {
 	return b.run.Alter(0, func(rep *protocol.Report) {
 		rep.Round, rep.Answers = h.Round, h.Digest()
 		v := &rep.Values
@@ -32,7 +36,7 @@ func (b *bench) padded(h protocol.Header) *protocol.Report {
 			v.Watched = append(v.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
 		}
 		v.BaseMW = make([]float64, len(b.run.Equivalents[0].Network.Buses)+len(v.Watched))
-		for row := range v.BaseMW {
+		for row := range rows {
 			v.Slopes = append(v.Slopes, v.BaseMW[row:])
 		}
 	})
@@ -44,7 +48,7 @@ func TestAnAgentCannotFillAReplicaByPaddingItsAnswers(t *testing.T) {
 	for h.Round = 1; h.Round <= 12; h.Round++ {
 		h.Sign(b.p.Secret(leader1))
 		b.deliver(leader1, b.run.Certify(h))
-		answer := b.padded(h)
+		answer := b.padded(h, 1000)
 		if b.send(pool.Agent(1), answer); b.it.reports.Find(answer.Digest()) == nil {
 			t.Fatalf("its answer to round %d was not taken: %v", h.Round, b.events)
 		}
@@ -69,7 +73,7 @@ func TestAFewBytesOfRequestsCannotKeepAReplicaEncoding(t *testing.T) {
 	for name, request := range requests {
 		b := wide(t)
 		h := b.run.Round().Header
-		large := b.padded(h)
+		large := b.padded(h, 1000)
 		b.deliver(leader1, b.run.Certify(h))
 		b.send(pool.Agent(1), large)
 		b.forget()
@@ -109,5 +113,52 @@ func TestAnAgentsGarbageIsNotPutDownToTheReplicaThatPassesItOn(t *testing.T) {
 	}
 	if b.it.reports.Newest(1) == nil {
 		t.Error("the honest report behind it was dropped")
+	}
+}
+
+// A link drops a frame that it holds already, so the asker shuffles its requests.
+func TestAPeerThatAsksAndNeverReadsCannotFillAQueue(t *testing.T) {
+	b := wide(t)
+	var digests []protocol.Hash
+	h := b.run.Round().Header
+	for h.Round = 1; h.Round <= 20; h.Round++ {
+		h.Sign(b.p.Secret(leader1))
+		b.deliver(leader1, b.run.Certify(h))
+		answer := b.padded(h, 25)
+		b.send(pool.Agent(1), answer)
+		digests = append(digests, answer.Digest())
+	}
+	queued, random := 0, rand.New(rand.NewPCG(1, 2))
+	link := outbox.New(protocol.QueueBytes(b.p.Pool.Current()), func(frame []byte, fate outbox.Fate) {
+		if fate == outbox.Queued {
+			queued += len(frame)
+		}
+	})
+	for range 20 {
+		b.forget()
+		b.now = b.now.Add(protocol.Heartbeat)
+		random.Shuffle(len(digests), func(i, j int) { digests[i], digests[j] = digests[j], digests[i] })
+		b.send(peer2, b.statusOfPeer(1), &protocol.Need{Digests: digests})
+		for _, e := range b.sent {
+			if e.To == peer2 {
+				_ = link.Push(protocol.Encode(e.Message), outbox.RouteOf(e.Message))
+			}
+		}
+	}
+	if queued < megabyte || queued > outbox.SpareBytes+2*megabyte {
+		t.Errorf("%d bytes wait for it", queued)
+	}
+}
+
+func TestAForgerHasNoHistoryHeldWhileItRests(t *testing.T) {
+	b := wide(t)
+	forged := &protocol.Record{Outcome: *b.p.NextDispatch()}
+	batch := offer(slices.Repeat([]*protocol.Record{forged}, protocol.FetchBytes/protocol.Size(&forged.Outcome)-1)...)
+	before := liveHeap()
+	for range 3 {
+		b.send(leader1, batch)
+	}
+	if grown := liveHeap() - before; grown > megabyte || !b.says(protocol.Rejected, "") {
+		t.Errorf("the replica holds %.0f bytes more, and says %v", grown, b.events)
 	}
 }

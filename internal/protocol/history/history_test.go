@@ -157,3 +157,27 @@ func TestWhatIsOnTheShelfGetsAPeersChecks(t *testing.T) {
 		t.Errorf("of a false part and a malformed stand-in, it finds %v", failures)
 	}
 }
+
+// The disk has a stand-in abridged, and a peer then lends the same one whole, which needs no topology.
+func TestAStandInThatComesBackFromAPeerLeavesADiskThatCanBeRead(t *testing.T) {
+	p, out := pooltest.New(4, 12), new(protocol.Output)
+	c := p.Close()
+	rep, err := c.Answers.Reports[0].Whole(p.Pool.Current(), c.Topologies[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	digest := rep.Part().StandIn
+	repeating := func(parts []protocol.Part) { parts[0].StandIn = digest }
+	s, _ := LoadShelf(nil)
+	s.PutResult(rep)
+	s.StoreStandIns(p.SaveAltered(repeating).Parts, out)
+	s.Tidy(2, p.Save())
+	s.Tidy(3, p.SaveAltered(repeating))
+	s.PutStandIn(digest, &rep.Result.StandIn)
+	s.Tidy(4, p.SaveAltered(repeating))
+	s.StoreStandIns(p.Latest().Parts, out)
+	maps.DeleteFunc(out.Store, func(_ string, value []byte) bool { return value == nil })
+	if again, err := LoadShelf(out.Store); err != nil || again.StandIn(digest) == nil {
+		t.Errorf("a restart loses the stand-in: %v", err)
+	}
+}

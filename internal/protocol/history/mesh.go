@@ -17,8 +17,8 @@ import (
 //   - It takes nothing from a peer but outcomes, and hands one on only once it has verified it.
 //   - Each peer has its own budget. One job at a time reads for it, at no more than 100 Mbit/s,
 //     history and repairs together. One of its messages is checked at a time, with a rest after
-//     a forgery. Two of its batches are held at most. What does not fit is dropped, since Raft
-//     and the repairer both ask again.
+//     a forgery. Two of its batches are held at most, and none in that rest. What does not fit is
+//     dropped, since Raft and the repairer both ask again.
 //
 // sending.go has the first half of that budget, and learning.go the second.
 type Mesh struct {

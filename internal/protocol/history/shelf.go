@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -29,20 +30,23 @@ const (
 type Shelf struct {
 	dispatches map[protocol.Hash]*protocol.Content
 	standIns   map[protocol.Hash]*standIn
-	stored     map[string]bool // the keys that are on disk
+	stored     map[string]bool // the keys that are on disk, and whether they can be read
 	garbage    []string        // those that are no longer needed
 }
 
-// LoadShelf returns the shelf that earlier outputs stored.
+// LoadShelf returns the shelf that earlier outputs stored. What cannot be read is passed over, so
+// that it is fetched again if it is needed. The error only says what that was.
 func LoadShelf(stored map[string][]byte) (*Shelf, error) {
 	s := &Shelf{dispatches: map[protocol.Hash]*protocol.Content{}, standIns: map[protocol.Hash]*standIn{}, stored: map[string]bool{}}
-	for key := range stored {
+	var failures []error
+	for _, key := range slices.Sorted(maps.Keys(stored)) {
 		var err error
 		switch {
 		case strings.HasPrefix(key, dispatchPrefix):
 			content := new(protocol.Content)
-			err = protocol.Load(stored, key, content)
-			s.Put(content)
+			if err = protocol.Load(stored, key, content); err == nil {
+				s.Put(content)
+			}
 		case strings.HasPrefix(key, standInPrefix):
 			kept := new(standIn)
 			if err = kept.load(stored, key); err == nil {
@@ -52,11 +56,9 @@ func LoadShelf(stored map[string][]byte) (*Shelf, error) {
 		default:
 			continue
 		}
-		if s.stored[key] = true; err != nil {
-			return nil, err
-		}
+		s.stored[key], failures = err == nil, append(failures, err)
 	}
-	return s, nil
+	return s, errors.Join(failures...)
 }
 
 // Vet gives what was loaded the checks that it would get from a peer. What fails them is taken
@@ -66,13 +68,14 @@ func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
 		if err := cmp.Or(protocol.CheckBounds(p, content), content.Verify(p)); err != nil {
 			failures = append(failures, err)
 			delete(s.dispatches, digest)
-			delete(s.stored, dispatchPrefix+digest.String())
+			s.stored[dispatchPrefix+digest.String()] = false
 		}
 	}
 	for digest, kept := range s.standIns {
 		if err := cmp.Or(protocol.CheckBounds(p, kept.StandIn), kept.Validate()); err != nil {
 			failures = append(failures, err)
 			delete(s.standIns, digest)
+			s.stored[kept.key(digest)] = false
 		}
 	}
 	return failures

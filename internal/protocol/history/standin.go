@@ -28,10 +28,16 @@ func (s *standIn) Code(c *wire.Coder) {
 	}
 }
 
+// key names the topology too. One stand-in may come back in another form, and a copy that is
+// taken to be on disk must need just the entries that are kept for it.
+func (s *standIn) key(digest protocol.Hash) string {
+	return standInPrefix + digest.String() + "/" + s.equivalent.String()
+}
+
 // entries are all that the disk must hold for the stand-in with this digest.
 func (s *standIn) entries(digest protocol.Hash) iter.Seq2[string, wire.Value] {
 	return func(yield func(string, wire.Value) bool) {
-		_ = yield(standInPrefix+digest.String(), s) && !s.equivalent.IsZero() &&
+		_ = yield(s.key(digest), s) && !s.equivalent.IsZero() &&
 			yield(equivalentPrefix+s.equivalent.String(), s.topology.Equivalent) &&
 			yield(linesPrefix+s.topology.Equivalent.Lines.String(), s.topology.Lines)
 	}
