@@ -121,3 +121,17 @@ func TestAwkwardMarketsAreSecureOrRefused(t *testing.T) {
 	}
 	t.Log("refused", refused, "; intervals by rounds", rounds)
 }
+
+// An overloaded line's worst contingencies are all priced, and this one has more of them than a line usually keeps.
+func TestALineWithManyPricedPairsHasRoomForOneMore(t *testing.T) {
+	pool := new(Pool)
+	for interval := range 3 {
+		regions := gridtest.RandomMarket(69, interval)
+		regions = rated(regions, randomRatings(regions, 69, interval))
+		if out := pool.Interval(t.Context(), regions, Options{Method: bids}); out.Refusal != nil {
+			t.Fatal(out.Refusal)
+		} else if err := checkSecure(regions, out); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -2,9 +2,10 @@ package secure
 
 // Which pairs are held. These change how many rounds an interval takes, and never its answer.
 const (
-	nearlyFull = 0.9 // of its rating: a pair is then taken up, and kept for the next interval
-	newPerLine = 2   // pairs that one screening may add for a line
-	MaxPerLine = 8   // beyond which the emptiest that have no price are let go
+	nearlyFull   = 0.9 // of its rating: a pair is then taken up, and kept for the next interval
+	newPerLine   = 2   // pairs that one screening may add for a line
+	usualPerLine = 8   // beyond which the emptiest that have no price are let go
+	MaxPerLine   = 16  // priced or not
 )
 
 // By how much a pair may be over its rating, its slack and its line's overload.

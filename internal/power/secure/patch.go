@@ -313,7 +313,8 @@ func (w *worst) findings(rateMW float64) (found []Finding) {
 	return found
 }
 
-// thin sorts some pairs by name, and lets go of a line's emptiest if it has too many.
+// thin sorts some pairs by name, and lets go of a line's emptiest if it has too many. A priced pair's
+// loading is infinite. However many of those a line has, there must be room for the next that is over.
 func thin(loading map[Name]float64) []Name {
 	names := make([]Name, 0, len(loading))
 	for n := range loading {
@@ -321,9 +322,14 @@ func thin(loading map[Name]float64) []Name {
 	}
 	slices.SortFunc(names, func(a, b Name) int { return cmp.Or(a.Line-b.Line, cmp.Compare(loading[b], loading[a]), a.Compare(b)) })
 	var kept []Name
-	for i, n := range names {
-		if i < MaxPerLine || names[i-MaxPerLine].Line != n.Line {
+	all, unpriced := map[int]int{}, map[int]int{} // by line
+	for _, n := range names {
+		if all[n.Line] < usualPerLine || unpriced[n.Line] < newPerLine && all[n.Line] < MaxPerLine {
 			kept = append(kept, n)
+			all[n.Line]++
+			if !math.IsInf(loading[n], 1) {
+				unpriced[n.Line]++
+			}
 		}
 	}
 	slices.SortFunc(kept, Name.Compare)
