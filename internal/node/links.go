@@ -52,6 +52,7 @@ type links struct {
 	replicaCount, agentCount atomic.Int32 // of open links
 	linkStates               linkStates
 	traffic                  traffic
+	briefings                briefings
 	uplink                   *gate.Uplink
 
 	settled  uint64

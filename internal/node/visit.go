@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"tieline.dev/tieline/internal/node/transport"
@@ -68,7 +69,11 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 	theirs := int(binary.BigEndian.Uint32(frame))
 	// Strangers are not told who is in the pool.
 	if theirs < known.Current().Version && everListed(known, peer, raw.Peer()) {
-		for _, a := range known.Since(theirs) {
+		lacked := ls.briefings.due(peer, known, theirs)
+		if lacked == nil {
+			return
+		}
+		for _, a := range lacked.List {
 			raw.Send(protocol.Encode(&protocol.Amendments{List: []*pool.Amendment{a}}))
 		}
 		_, _ = raw.Receive() // closing now would drop what is still queued
@@ -76,6 +81,25 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 	for known != nil && known.Current().Version < theirs {
 		known = ls.takeAmendment(ctx, raw, peer, known)
 	}
+}
+
+// briefings pace the amendments that each party is sent in visits.
+type briefings struct {
+	mu    sync.Mutex
+	began time.Time
+	of    map[pool.Party]*protocol.Briefing
+}
+
+func (b *briefings) due(peer pool.Party, p *pool.Pool, version int) *protocol.Amendments {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.of == nil {
+		b.of, b.began = map[pool.Party]*protocol.Briefing{}, time.Now()
+	}
+	if b.of[peer] == nil {
+		b.of[peer] = new(protocol.Briefing)
+	}
+	return b.of[peer].Due(time.Since(b.began), p, version)
 }
 
 // takeAmendment passes a visit's next amendment to the loop, and returns the pool that

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
@@ -84,5 +85,36 @@ func TestImpostorAtAReplicasAddressLearnsNothingAndAmendsNothing(t *testing.T) {
 		}
 		h.inbox.serve(func(arrival) { t.Error("a forged amendment reached the loop") })
 		check(l.Close())
+	}
+}
+
+func TestAMemberCannotDrawTheAmendmentsByVisitingAgainAndAgain(t *testing.T) {
+	p := pooltest.New(4, 2000)
+	for range 50 {
+		p.Rotate(pool.Agent(2))
+	}
+	ls, visitor, host := new(links), p.Secret(pool.Agent(1)).Link, p.Secret(pool.Replica(1)).Link
+	ls.pool.Store(p.Pool)
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer l.Close()
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			if link, err := transport.Accept(t.Context(), conn, host, func(transport.Key) bool { return true }, limitsFrom(pool.AgentRole, pool.ReplicaRole)); err == nil {
+				ls.compareRosters(t.Context(), link, pool.Agent(1))
+			}
+		}
+	}()
+	served := 0
+	for range 5 {
+		link := must(transport.Dial(t.Context(), l.Addr().String(), visitor, p.Pool.Current().Replicas[0].Keys.Link, limitsFrom(pool.ReplicaRole, pool.AgentRole)))
+		link.Send(binary.BigEndian.AppendUint32(nil, 1))
+		_, _ = link.Receive() // its version
+		if _, err := link.Receive(); err == nil {
+			served++
+		}
+		link.Close()
+	}
+	if served != 1 {
+		t.Errorf("it was sent them %d times", served)
 	}
 }

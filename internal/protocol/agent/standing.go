@@ -20,6 +20,7 @@ type replica struct {
 	// region late. So it gets small things only so often, and a report ever
 	// more seldom.
 	help      timer.Timer
+	briefing  protocol.Briefing
 	resend    timer.Backoff
 	resent    protocol.Hash    // the last report that it asked for
 	wantsCopy bool             // of that one, and has yet to be sent it
@@ -50,8 +51,8 @@ func (a *Agent) onView(id int, v *protocol.View) {
 		a.outliveEarlierLives()
 	}
 	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, protocol.Heartbeat) {
-		if v.Version < own.Version {
-			a.out.Post(to, &protocol.Amendments{List: a.pool.Since(v.Version)})
+		if lacked := r.briefing.Due(a.clock.Running, a.pool, v.Version); lacked != nil {
+			a.out.Post(to, lacked)
 		}
 		if v.Turn < own.Turn {
 			a.out.Post(to, a.turns.Handover())

@@ -40,6 +40,7 @@ type link struct {
 	standing  protocol.Standing // its newest
 	waiting   bool
 	answer    timer.Timer
+	briefing  protocol.Briefing
 
 	clockAheadMs int64 // see ClockOffset
 
@@ -151,8 +152,8 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 	if starting && m.Challenge != l.challenge {
 		l.challenge, l.probe = m.Challenge, c.prober.Start()
 	}
-	if m.Version < own.Version {
-		c.out.Post(to, &protocol.Amendments{List: c.self.pool().Since(m.Version)})
+	if lacked := l.briefing.Due(c.clock.Running, c.self.pool(), m.Version); lacked != nil {
+		c.out.Post(to, lacked)
 	}
 	view := protocol.View{Position: own, Probe: c.prober.ForAgents()}
 	if rep := c.it.reports.Newest(position); rep != nil {

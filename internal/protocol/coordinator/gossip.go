@@ -69,7 +69,9 @@ func (g *gossip) sendProofs(p *peer) {
 func (g *gossip) help(p *peer) {
 	it, own := g.it, g.self.position()
 	if p.status.Version < own.Version {
-		g.out.Post(p.party, &protocol.Amendments{List: g.self.pool().Since(p.status.Version)})
+		if lacked := p.briefing.Due(g.clock.Running, g.self.pool(), p.status.Version); lacked != nil {
+			g.out.Post(p.party, lacked)
+		}
 		return
 	}
 	if p.status.Settled != own.Settled {

@@ -28,6 +28,7 @@ type peer struct {
 	// A peer's requests are a few bytes, and their answers may be megabytes, so a
 	// liar could keep a replica busy if these did not pace them.
 	lend, help, relay, borrow timer.Timer
+	briefing                  protocol.Briefing
 	lentUntil                 time.Duration            // see gossip.lendTo
 	proofs                    map[pool.Key]timer.Timer // when it may next be sent the proof against each key
 }

@@ -162,3 +162,26 @@ func TestAForgerHasNoHistoryHeldWhileItRests(t *testing.T) {
 		t.Errorf("the replica holds %.0f bytes more, and says %v", grown, b.events)
 	}
 }
+
+func TestNobodyCanFillAReplicasLineByAskingForOldAmendments(t *testing.T) {
+	b := wide(t)
+	for range 20 {
+		b.amend(pool.Agent(2))
+	}
+	for from, claim := range map[pool.Party]protocol.Message{pool.Agent(1): new(protocol.Standing), peer2: new(protocol.Status)} {
+		b.forget()
+		for range 100 {
+			b.now = b.now.Add(protocol.Heartbeat)
+			b.send(from, claim)
+		}
+		bytes := 0
+		for _, e := range b.sent {
+			if _, ok := e.Message.(*protocol.Amendments); ok && e.To == from {
+				bytes += protocol.Size(e.Message)
+			}
+		}
+		if bytes == 0 || protocol.TransferTime(bytes) > 5*time.Second {
+			t.Errorf("in ten seconds %s was sent %d bytes of them", from, bytes)
+		}
+	}
+}
