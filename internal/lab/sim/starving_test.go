@@ -103,3 +103,53 @@ func TestLeaderCannotFillAnAgentsLineWithItsOwnSignatures(t *testing.T) {
 		play(t, s, allSaved, blamesNobody)
 	})
 }
+
+// archaeologist is a leader that bases many rounds on the first agent's opening, and then one on its
+// first answer, which the agent has forgotten by then. It then waits.
+var archaeologist = puppetry("digs up a forgotten report", func(u *puppet) {
+	const forgottenAfter = 260
+	reports, own := u.newest(), u.reports[0]
+	switch {
+	case u.round < forgottenAfter:
+		reports[0] = own[0]
+	case u.round == forgottenAfter:
+		reports[0] = own[1]
+		u.later(3*u.w.Latency, u.to(u.w.replicas, &protocol.Materials{Reports: reports[:1]})...)
+	default:
+		return
+	}
+	u.issue(u.solve(reports))
+})
+
+// The witnesses miss the agent's answers for a moment, and so cannot count how many it has given.
+func TestLeaderCannotAskForAnAnswerThatAnAgentCanNoLongerGive(t *testing.T) {
+	t.Parallel()
+	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: archaeologist},
+		Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(0), For: 2500 * time.Millisecond, What: Cut(ToWitnesses)})
+	s.Regions, s.Latency, s.Jitter = 4, time.Millisecond/2, 0
+	play(t, s, allSaved, blamesNobody)
+}
+
+// waverer is an agent that gives a bad share of each seal, which shows only when the last share is in. It
+// then declines the dispatch, and so has kept nobody waiting.
+var waverer = treachery("spoils a seal, and then declines", pool.AgentRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		share, ok := p.Message.(*protocol.Share)
+		if !ok || !share.Sealed {
+			return []packet{p}
+		}
+		bad := *share
+		bad.Seal[0] ^= 1
+		t.later(2*protocol.SlowRegion, carrying(p, &protocol.Share{Header: share.Header, Declined: true})...)
+		return carrying(p, &bad)
+	}
+})
+
+// An audit takes a slow region two answers: its inquiries, and its share of the seal.
+func TestAgentCannotSpendASlowRegionsAllowanceOnAudits(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := inRing(replicas, from2(0, gone), from2(1, waverer), from2(4, Slow(Outbound, protocol.SlowRegion)))
+		s.Regions, s.Data = 10, meshed(10)
+		play(t, s, onlyAbsent(2, 0, 1))
+	})
+}

@@ -250,7 +250,7 @@ func (c *courier) awaits(rd *rounds.Round, position int) bool {
 	if rd.LeavesOut(position) || c.it.lock.Ballot() == rd.Header.Ballot() {
 		return false
 	}
-	if rd.Auditing[position] && !rd.Shown.Has(position) && !c.it.register.Owes(position) { // it has the round, and is at work
+	if _, audits := rd.Auditing[position]; audits && !rd.Shown.Has(position) && !c.it.register.Owes(position) { // it has the round, and is at work
 		return false
 	}
 	return rd.Certificate == nil && rd.Shares.Wants(position) || rd.Draft() != nil && !rd.Seal.Has(position)

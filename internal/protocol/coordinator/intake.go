@@ -187,8 +187,10 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 		return err
 	}
 	if m.Auditing && rd.Header.Final {
-		rd.Auditing[position] = true // waits and debts count from a quorum's answers, and this is none yet
-		return nil
+		if _, known := rd.Auditing[position]; !known {
+			rd.Auditing[position] = in.clock.Running
+		}
+		return nil // waits and debts count from a quorum's answers, and this is none yet
 	}
 	in.it.register.Answer(&rd.Shown, position, in.clock.Running)
 	if m.Signed && rd.Certificate == nil {
@@ -319,10 +321,18 @@ func (in *intake) chargeSeal() {
 		it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
 	for position := range it.roster.Agents {
 		if due {
-			owes := !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.it.restarted(position, rd)
+			owes := !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.it.restarted(position, rd) && !in.auditing(position, rd)
 			it.register.OweSeal(position, rd.Header.Round, owes, in.clock.Running)
 		} else {
 			it.register.OweSeal(position, 0, false, in.clock.Running)
 		}
 	}
+}
+
+// auditing reports whether an agent has only just begun an audit, so that its debt for the seal starts
+// afresh. Its inquiries were an answer of their own. A slow region would otherwise pay for every dispatch
+// from which another is absent. Once the pool hurries there are few dispatches left, and it does pay.
+func (in *intake) auditing(position int, rd *rounds.Round) bool {
+	begun, audits := rd.Auditing[position]
+	return audits && len(rd.Draft().Head.Absent) > 0 && !in.it.register.Hurried() && in.clock.Since(begun) < rd.AuditTime+2*protocol.Tick
 }

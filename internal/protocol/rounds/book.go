@@ -35,8 +35,8 @@ type Round struct {
 	Briefs    []*secure.Brief // of a checked new dispatch, by position, if the pool has contingencies
 	Exhibited map[int]int     // how many exhibits this replica has sent each region
 
-	Auditing  map[int]bool    // by position: the agents that hold the dispatch, and will answer later
-	Shown     attendance.Roll // the others that have shown the header
+	Auditing  map[int]time.Duration // by position: when an agent said that it holds the dispatch, and will answer later
+	Shown     attendance.Roll       // the others that have shown the header
 	Shares    *vote.Tally
 	Seal      Seal
 	Declined  bool // by some agent
@@ -229,7 +229,7 @@ func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
 	if count >= protocol.RoundWindow {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
 	}
-	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]bool{}, Exhibited: map[int]int{}, Witnesses: map[int]*protocol.Countersignature{}}
+	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]time.Duration{}, Exhibited: map[int]int{}, Witnesses: map[int]*protocol.Countersignature{}}
 	b.rounds = append(b.rounds, rd)
 	return rd
 }

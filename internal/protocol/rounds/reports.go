@@ -271,7 +271,8 @@ func (rs *Reports) Expects(position int, rd *Round) bool {
 		return false
 	}
 	basedOn := rs.byDigest[rd.Body.Inputs[position].Digest]
-	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round >= rs.Of(position)[0].Round)
+	// Age goes by round numbers, since this replica may have missed any number of the agent's answers.
+	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round+protocol.RoundWindow > newest.Round)
 }
 
 // Deliverable is the newest certified round of a book that the agent is expected to
