@@ -58,3 +58,10 @@ func TestPoolGoesOnWhenReplicasGetNewKeysWhileOneIsAway(t *testing.T) {
 			Fault{At: Moment{Interval: 3}, Whom: rekeyed, What: NewKeys}), allSaved)
 	}
 }
+
+// While the leader's site is cut off, a liar and one honest replica pass the lead round and round,
+// and each turn doubles the time that the next has for the overdue refusal. The liar must not inherit all that.
+func TestTurnsLostInAnOutageDoNotLetALiarHoldUpTheRefusal(t *testing.T) {
+	t.Parallel()
+	play(t, Secured(Mixed(2204474)))
+}

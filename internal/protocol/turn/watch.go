@@ -94,13 +94,15 @@ func (w *Watch) Expired() error {
 }
 
 // Scale doubles a timeout for each turn that has ended. While a dispatch is still possible
-// it stops at the patience, so that a silent leader costs no more than a silent region. Under
-// a very short deadline it may still double once.
+// it stops at the patience, so that a silent leader costs no more than a silent region. After
+// that it stops at a turn's share, or the turns that an outage has cost would let a liar hold up
+// the refusal. Under a very short deadline it may still double once.
 func (w *Watch) Scale(timeout time.Duration) time.Duration {
 	const mostDoublings = 4
 	scaled := timeout << min(w.ended, mostDoublings)
+	limit := w.timing.Patience
 	if w.overdue {
-		return scaled
+		limit = w.timing.Turn
 	}
-	return min(scaled, max(w.timing.Patience, 2*timeout))
+	return min(scaled, max(limit, 2*timeout))
 }
