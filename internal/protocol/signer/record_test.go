@@ -1,0 +1,224 @@
+package signer_test
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A record holds every signature that has left a party, and makes of them all that could be made: a
+// certificate, a lock or an outcome exists as soon as enough have signed, counting the liars. So it checks
+// no signature, and knows nothing of the signer's rules. It notes the first promise that is broken.
+type record struct {
+	cast
+	roster *pool.Roster
+	honest []*party // those that have a signer, the replicas first
+	liars  []pool.Party
+
+	rounds  []*round
+	highest map[uint64]uint64 // by interval: the number of the last round that was certified
+	updates []*round          // those that are certified
+	locks   []*protocol.Lock
+	history []*protocol.Outcome // by interval, from 1
+	reports map[pool.Party][]*protocol.Report
+
+	broken  error
+	reached map[string]int
+}
+
+// A kind is what a round carries.
+type kind int
+
+const (
+	update   kind = iota
+	dispatch      // a new one, to be sealed
+	refusal       // a new one
+	again         // the outcome of an earlier lock
+)
+
+type round struct {
+	kind    kind
+	header  protocol.Header
+	basedOn map[int]protocol.Hash // of an update: by region, the report that its slice names
+	outcome *protocol.Outcome     // of any other
+	earlier *protocol.Lock
+
+	signed, sealed, confirmed map[pool.Party]bool
+	certified, byAgents       bool
+	lock                      *protocol.Lock
+}
+
+func newRecord(c cast, roster *pool.Roster) *record {
+	r := &record{cast: c, roster: roster, highest: map[uint64]uint64{}, reports: map[pool.Party][]*protocol.Report{}, reached: map[string]int{}}
+	faults := slices.Concat(c.replicas[:], c.agents[:])
+	for i, m := range slices.Concat(roster.Replicas, roster.Agents) {
+		if faults[i] == lying {
+			r.liars = append(r.liars, m.Party)
+		} else {
+			r.honest = append(r.honest, &party{Party: m.Party, fault: faults[i]})
+		}
+	}
+	return r
+}
+
+// party returns nil for a liar.
+func (r *record) party(name pool.Party) *party {
+	if i := slices.IndexFunc(r.honest, func(p *party) bool { return p.Party == name }); i >= 0 {
+		return r.honest[i]
+	}
+	return nil
+}
+
+// outcomeOf returns nil for interval 0.
+func (r *record) outcomeOf(interval uint64) *protocol.Outcome {
+	if interval == 0 {
+		return nil
+	}
+	return r.history[interval-1]
+}
+
+func (r *record) newest() *protocol.Outcome { return r.outcomeOf(uint64(len(r.history))) }
+
+func (r *record) breaks(format string, args ...any) {
+	if r.broken == nil {
+		r.broken = fmt.Errorf(format, args...)
+	}
+}
+
+// enough reports whether some voters and the liars are enough, and whether their agents are a quorum.
+func (r *record) enough(voters map[pool.Party]bool, refuses bool) (enough, quorum bool) {
+	count := func(members []*pool.Member) (n int) {
+		for _, m := range members {
+			if voters[m.Party] || slices.Contains(r.liars, m.Party) {
+				n++
+			}
+		}
+		return n
+	}
+	quorum = count(r.roster.Agents) >= r.roster.Quorum()
+	return protocol.Enough(r.roster, quorum, count(r.roster.Replicas), refuses), quorum
+}
+
+// issued takes a header from its leader, which is nil if that is a liar.
+func (r *record) issued(leader *party, rd *round) {
+	if leader == nil {
+		r.rounds = append(r.rounds, rd)
+		r.count(rd)
+		return
+	}
+	if leader.forgot {
+		r.reached["header after an old disk"]++
+	}
+	for _, other := range r.signedBy(leader, rd.header.Interval) {
+		if other.header.Slot() == rd.header.Slot() {
+			r.breaks("%s has signed two headers for round %d", leader.Party, rd.header.Round)
+		}
+	}
+	r.rounds = append(r.rounds, rd)
+	r.signed(leader, rd)
+}
+
+// signedBy lists the rounds of an interval that a replica has led, or that an agent has signed.
+func (r *record) signedBy(p *party, interval uint64) []*round {
+	return slices.DeleteFunc(slices.Clone(r.rounds), func(rd *round) bool {
+		return rd.header.Interval != interval || !rd.signed[p.Party] || p.IsReplica() && rd.header.Leader != p.ID
+	})
+}
+
+func (r *record) signed(p *party, rd *round) {
+	h := &rd.header
+	if r.tolerated && h.Final && h.Interval <= p.knew && h.Update != r.outcomeOf(h.Interval).Digest() {
+		r.breaks("%s has voted against the outcome of interval %d, which was settled before it started", p.Party, h.Interval)
+	}
+	for _, other := range r.signedBy(p, h.Interval) {
+		if !p.IsReplica() && !p.forgot && other.header.Round >= h.Round {
+			r.breaks("%s has signed round %d after round %d", p.Party, h.Round, other.header.Round)
+		}
+	}
+	r.checkKept(p, rd)
+	rd.signed[p.Party] = true
+	r.count(rd)
+}
+
+func (r *record) sealed(p *party, rd *round) {
+	rd.sealed[p.Party] = true
+	r.count(rd)
+}
+
+func (r *record) checkKept(p *party, rd *round) {
+	if p.IsReplica() && rd.header.Final && !rd.header.Refuses && p.disk.store[rd.header.Update.String()] == nil {
+		r.breaks("%s has voted for a dispatch that is not on its disk", p.Party)
+	}
+}
+
+// count makes a round's certificate, and then its lock, as soon as it can.
+func (r *record) count(rd *round) {
+	h := &rd.header
+	enough, quorum := r.enough(rd.signed, h.Refuses)
+	if !enough || !h.InTurn(r.roster) {
+		return
+	}
+	rd.byAgents = quorum
+	for _, other := range r.rounds {
+		if r.tolerated && quorum && other.byAgents && other != rd && other.header.Interval == h.Interval && other.header.Round == h.Round {
+			r.breaks("agents have certified two headers for round %d of interval %d", h.Round, h.Interval)
+		}
+	}
+	if !rd.certified {
+		rd.certified, r.highest[h.Interval] = true, h.Round
+		if rd.kind == update {
+			r.updates = append(r.updates, rd)
+		}
+	}
+	unsealed := rd.kind == dispatch && slices.ContainsFunc(r.honest, func(p *party) bool { return !p.IsReplica() && !rd.sealed[p.Party] })
+	if h.Final && rd.lock == nil && !unsealed {
+		rd.lock = &protocol.Lock{Certificate: protocol.Certificate{Header: *h}, Head: rd.outcome.Head, Refusal: rd.outcome.Refusal}
+		r.locks = append(r.locks, rd.lock)
+		r.settle(rd)
+	}
+}
+
+func (r *record) confirmed(p *party, lock *protocol.Lock) {
+	rd := r.rounds[slices.IndexFunc(r.rounds, func(rd *round) bool { return rd.lock == lock })]
+	r.checkKept(p, rd)
+	rd.confirmed[p.Party] = true
+	r.settle(rd)
+}
+
+func (r *record) settle(rd *round) {
+	o := rd.lock.Outcome()
+	switch enough, quorum := r.enough(rd.confirmed, !o.Saved()); {
+	case !enough:
+	case o.Last() <= r.newest().Last():
+		if r.tolerated && o.Digest() != r.outcomeOf(o.Last()).Digest() {
+			r.breaks("interval %d has two outcomes", o.Last())
+		}
+	case o.Saved():
+		r.history = append(r.history, o)
+		r.reached["dispatch"]++
+	case quorum:
+		r.history = append(r.history, o)
+		r.reached["refusal"]++
+	default:
+		r.history = append(r.history, o)
+		r.reached["refusal by the replicas alone"]++
+	}
+}
+
+func (r *record) reported(p *party, rep *protocol.Report) {
+	for _, other := range r.reports[p.Party] {
+		if rep.Contradicts(other) {
+			r.breaks("%s has signed two reports for round %d", p.Party, rep.Round)
+		}
+		stale := rep.Interval < other.Interval || rep.Interval == other.Interval && rep.Round <= other.Round
+		if rep.Round > 0 && other.Round > 0 && stale && !p.forgot {
+			r.breaks("%s has acted on round %d.%d after round %d.%d", p.Party, rep.Interval, rep.Round, other.Interval, other.Round)
+		}
+	}
+	if rep.Round > 0 {
+		r.reached["answer"]++
+	}
+	r.reports[p.Party] = append(r.reports[p.Party], rep)
+}

@@ -1,0 +1,216 @@
+package signer
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"reflect"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// caller_test.go shows that the rules are enough. These tests are for the refusals that it has no
+// use for: those that guard a key, a roster, or the meaning of a signature.
+
+// leadsTo reports whether a value of one type gives access to one of another, by exported fields and methods.
+func leadsTo(from, to reflect.Type, seen map[reflect.Type]bool) bool {
+	if from == to || seen[from] {
+		return from == to
+	}
+	seen[from] = true
+	var next []reflect.Type
+	switch from.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map, reflect.Chan:
+		next = append(next, from.Elem())
+	case reflect.Func:
+		next = slices.AppendSeq(next, from.Outs())
+	case reflect.Struct:
+		next = append(next, reflect.PointerTo(from))
+		for field := range from.Fields() {
+			if field.IsExported() {
+				next = append(next, field.Type)
+			}
+		}
+	}
+	for method := range from.Methods() {
+		next = append(next, method.Type)
+	}
+	return slices.ContainsFunc(next, func(t reflect.Type) bool { return leadsTo(t, to, seen) })
+}
+
+func TestASignerHandsOutNoKey(t *testing.T) {
+	for _, secret := range []any{pool.Secret{}, bls.SecretKey{}, musig.SecretKey{}, musig.SecretNonce{}, ed25519.PrivateKey{}} {
+		for _, holder := range []any{Agent{}, Replica{}} {
+			if leadsTo(reflect.TypeOf(holder), reflect.TypeOf(secret), map[reflect.Type]bool{}) {
+				t.Errorf("whoever has a %T can get a %T", holder, secret)
+			}
+		}
+	}
+	if !leadsTo(reflect.TypeFor[Config](), reflect.TypeFor[bls.SecretKey](), map[reflect.Type]bool{}) {
+		t.Error("the search does not find the keys even where they are")
+	}
+}
+
+// A bench has agent 1 and replica 1 in turn 1 of interval 1, with all the others following.
+type bench struct {
+	*testing.T
+	p   *pooltest.Pool
+	a   *Agent
+	r   *Replica
+	out *protocol.Output
+}
+
+func ready(t *testing.T) *bench {
+	p := pooltest.New(4, 2)
+	a, err := NewAgent(Config{ID: 1, Pool: p.Pool, Keys: pool.Keyring{p.Secret(pool.Agent(1))}, Random: rand.Reader})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := &bench{t, p, a, replicaOf(t, p), new(protocol.Output)}
+	b.want(ErrHeldBack, b.a.Open(new(protocol.Report), b.out), b.r.Done(0, b.out), errorOf(b.a.Confirm(b.lock(), b.out)))
+	for turn := range uint64(2) {
+		for _, m := range p.Pool.Current().Members() {
+			b.r.Heard(m.Party, b.r.FirstProbe(), protocol.Position{Turn: turn})
+			b.a.Heard(m.Party.ID, b.a.Challenge(), protocol.Position{})
+		}
+	}
+	if !b.a.Rejoin(nil, b.out) || !b.r.Rejoin(nil, b.out) || b.a.Rejoin(nil, b.out) || b.r.Rejoin(nil, b.out) || b.a.Challenge() != 0 {
+		t.Fatal("each must rejoin, and only once")
+	}
+	b.a.Turns().Reach(1, b.out)
+	b.r.Turns().Reach(1, b.out)
+	return b
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func (b *bench) want(want error, got ...error) {
+	b.Helper()
+	for i, err := range got {
+		if err != want {
+			b.Errorf("request %d: got %v, want %v", i+1, err, want)
+		}
+	}
+}
+
+func (b *bench) header(round uint64) *protocol.Header {
+	return &protocol.Header{Roster: b.p.Pool.Current().Hash, Interval: 1, Turn: 1, Round: round, Leader: 1}
+}
+
+func (b *bench) lock() *protocol.Lock {
+	return b.p.Lock(b.p.NextDispatch(), protocol.Ballot{Turn: 1, Round: 5})
+}
+
+// act has the agent open the interval, and act on a round.
+func (b *bench) act(h *protocol.Header) error {
+	opening := new(protocol.Report)
+	b.want(nil, b.a.Open(opening, b.out))
+	return b.a.Act(&protocol.Certificate{Header: *h}, &protocol.Update{Header: *h, BasedOn: opening.Digest()}, b.out)
+}
+
+// dispatch has the agent answer round 3 with a result, and returns a dispatch that closes on that.
+func (b *bench) dispatch() (*protocol.Header, *protocol.Head) {
+	answer := &protocol.Report{Result: new(protocol.Result)}
+	b.want(nil, b.act(b.header(3)), b.a.Answer(answer))
+	h, head := b.header(4), &protocol.Head{Roster: answer.Roster, Interval: 1, Rounds: answer.Answers}
+	h.Final, h.Update, h.Nonces = true, head.Digest(), answer.Result.Nonce
+	return h, head
+}
+
+// A bare shelf holds nothing.
+type bare struct{}
+
+func (bare) Dispatch(protocol.Hash) *protocol.Content { return nil }
+
+func (bare) Store(protocol.Hash, *protocol.Output) { panic("there is nothing to store") }
+
+func TestANonceSealsOneDispatchOfItsOwnTurn(t *testing.T) {
+	b := ready(t)
+	h, head := b.dispatch()
+	b.want(ErrUnsealed, errorOf(b.a.Sign(h, nil, b.out)))
+	other, early := *h, *h
+	other.Update[0]++
+	early.Round = 3
+	b.want(ErrOtherDispatch, errorOf(b.a.Seal(&other, head)))
+	b.want(ErrNoNonce, errorOf(b.a.Seal(&early, head)))
+	b.want(nil, errorOf(b.a.Seal(h, head)), errorOf(b.a.Sign(h, nil, b.out)))
+	h.Round++
+	b.want(ErrNoNonce, errorOf(b.a.Seal(h, head)))
+
+	b = ready(t)
+	h, head = b.dispatch()
+	h.Turn, h.Leader = 2, 2
+	b.want(ErrOtherTurn, errorOf(b.a.Seal(h, head)))
+	b.a.Turns().Reach(2, b.out)
+	b.want(ErrNoNonce, errorOf(b.a.Seal(h, head)))
+}
+
+func TestDecliningOrANewLifeErasesTheNonce(t *testing.T) {
+	for _, erase := range []func(*bench, *protocol.Head){
+		func(b *bench, head *protocol.Head) { b.a.Decline(head) },
+		func(b *bench, _ *protocol.Head) { b.want(nil, b.a.Open(new(protocol.Report), b.out)) },
+		func(b *bench, head *protocol.Head) { b.a = ready(t).a; b.a.Decline(head) },
+	} {
+		b := ready(t)
+		h, head := b.dispatch()
+		erase(b, head)
+		b.want(ErrNoNonce, errorOf(b.a.Seal(h, head)))
+	}
+}
+
+func TestAnOldOutcomeEndsNoLife(t *testing.T) {
+	b := ready(t)
+	b.want(nil, b.act(b.header(1)))
+	b.a.Advance(nil)
+	b.want(nil, b.a.Answer(new(protocol.Report)))
+}
+
+func TestNothingIsSignedOnAnotherHistory(t *testing.T) {
+	b := ready(t)
+	h := b.header(1)
+	h.Previous[0]++
+	b.want(ErrNotNext, b.act(h), errorOf(b.a.Sign(h, nil, b.out)), b.r.Sign(h, nil, bare{}, b.out), errorOf(b.r.Countersign(h, nil, bare{}, b.out)))
+}
+
+func TestNothingIsSignedUnderARetiredRoster(t *testing.T) {
+	b := ready(t)
+	h, l := b.header(2), b.lock()
+	b.want(nil, b.act(b.header(1)))
+	amendment := b.p.SetMarket(grid.DefaultMarket())
+	forged := *amendment
+	forged.Consents = nil
+	if b.a.Amend([]*pool.Amendment{&forged}, b.out) == nil || b.a.Pool().Current().Version != 1 {
+		t.Error("the signer took an amendment that nobody consented to")
+	}
+	b.want(nil, b.a.Amend([]*pool.Amendment{amendment}, b.out))
+	b.want(ErrOtherRoster, b.a.Answer(new(protocol.Report)), errorOf(b.a.Sign(h, nil, b.out)), errorOf(b.a.Confirm(l, b.out)))
+	var again protocol.Output
+	if b.a.Amend([]*pool.Amendment{amendment}, &again) != nil || again.Store != nil {
+		t.Error("an amendment that the signer holds cost a write")
+	}
+	b.want(nil, b.a.Amend([]*pool.Amendment{b.p.Rotate(pool.Agent(1))}, b.out))
+	b.want(ErrNoKey, b.a.Open(new(protocol.Report), b.out), errorOf(b.a.Sign(b.header(2), nil, b.out)))
+}
+
+func TestAReplicaVotesOnlyForADispatchThatItHolds(t *testing.T) {
+	b := ready(t)
+	l := b.lock()
+	h := &l.Certificate.Header
+	b.want(ErrNoContent, b.r.Sign(h, nil, bare{}, b.out), errorOf(b.r.Countersign(h, nil, bare{}, b.out)), errorOf(b.r.Confirm(l, bare{}, b.out)))
+	refusal := b.p.Lock(b.p.NextRefusal(1, "late"), l.Ballot())
+	b.want(nil, b.r.Sign(&refusal.Certificate.Header, nil, bare{}, b.out), errorOf(b.r.Confirm(refusal, bare{}, b.out)))
+}
+
+func TestAReplicaLeadsOnlyItsOwnTurns(t *testing.T) {
+	b := ready(t)
+	h := b.header(1)
+	h.Turn, h.Leader = 2, 2
+	b.r.Turns().Reach(2, b.out)
+	b.want(ErrNotLeader, b.r.Sign(h, nil, bare{}, b.out))
+}
