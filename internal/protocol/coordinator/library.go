@@ -5,6 +5,7 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/timer"
 )
 
 // A library finds what a round names by digest: its reports, stand-ins and skeleton, or its
@@ -14,8 +15,10 @@ type library struct {
 	it    *interval
 	chain *history.Chain
 	shelf *history.Shelf
+	clock *timer.Clock
 
 	skeletons rounds.Skeletons
+	surveys   rounds.Surveys
 }
 
 // problem looks up some inputs that this replica holds, with the updates that their reports answer.
@@ -74,7 +77,8 @@ func (lib *library) recallSkeleton() {
 }
 
 // forAgent is a round as the agent at a position gets it, or nil if there is nothing to send. An update brings
-// whatever of its skeleton the agent did not hold when it sent the report that the update is based on.
+// whatever of its skeleton the agent did not hold when it sent the report that the update is based on, unless
+// that is much, and an earlier update is still carrying it.
 func (lib *library) forAgent(rd *rounds.Round, position int) protocol.Message {
 	m := rd.For(lib.it.roster, position)
 	u, isUpdate := m.(*protocol.Update)
@@ -88,6 +92,9 @@ func (lib *library) forAgent(rd *rounds.Round, position int) protocol.Message {
 	}
 	if skeleton, basedOn := lib.skeletons.Find(u.Skeleton), lib.it.reports.Find(u.BasedOn); skeleton != nil && basedOn != nil {
 		u.Survey = skeleton.Since(lib.skeletons.Find(basedOn.Skeleton))
+		if lib.surveys.OnItsWay(basedOn.Report, u, lib.clock.Running, lib.it.timing.Turn) {
+			u.Survey = nil
+		}
 	}
 	return u
 }

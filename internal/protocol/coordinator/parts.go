@@ -117,7 +117,7 @@ func (r *Replica) makeServices() {
 		worker: r.worker,
 	}
 	r.absence = &absence{self: r.self, chain: r.chain, shelf: r.shelf}
-	r.library = &library{chain: r.chain, shelf: r.shelf}
+	r.library = &library{chain: r.chain, shelf: r.shelf, clock: r.clock}
 	r.timetable = &timetable{self: r.self, clock: r.clock, agentClocks: agentClocks{}}
 }
 

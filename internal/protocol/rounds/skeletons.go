@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol"
 )
@@ -32,4 +33,35 @@ func (ss *Skeletons) Find(digest protocol.Hash) *protocol.Skeleton {
 		}
 	}
 	return nil
+}
+
+// manyEquivalents is how many make a survey too large to repeat. A new pool of 400 agents needs 70 MB of
+// them, which takes a replica 6 s at 100 Mbit/s. If every round and every repeat had a copy, the line would never clear.
+const manyEquivalents = 64
+
+// Surveys remembers the large surveys that a replica has sent. The zero value is ready.
+type Surveys struct {
+	sent map[int]survey // by region
+}
+
+type survey struct {
+	skeleton protocol.Hash
+	life     uint64
+	at       time.Duration
+}
+
+// OnItsWay reports whether an update can go without its survey, because the agent that signed basedOn was
+// sent that less than wait ago, in the same life. If not, it notes that the survey is now being sent.
+func (ss *Surveys) OnItsWay(basedOn *protocol.Report, u *protocol.Update, now, wait time.Duration) bool {
+	if len(u.Survey) < manyEquivalents {
+		return false
+	}
+	if last := ss.sent[basedOn.Region]; last.skeleton == u.Skeleton && last.life == basedOn.Life && now-last.at < wait {
+		return true
+	}
+	if ss.sent == nil {
+		ss.sent = map[int]survey{}
+	}
+	ss.sent[basedOn.Region] = survey{u.Skeleton, basedOn.Life, now}
+	return false
 }

@@ -1,0 +1,34 @@
+package rounds
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestALargeSurveyIsNotRepeatedWhileItIsOnItsWay(t *testing.T) {
+	var ss Surveys
+	for _, step := range []struct {
+		what                string
+		region, equivalents int
+		life                uint64
+		skeleton            byte
+		at                  time.Duration
+		leftOut             bool
+	}{
+		{"the first", 1, manyEquivalents, 1, 1, 0, false},
+		{"a repeat", 1, manyEquivalents, 1, 1, 9 * time.Second, true},
+		{"a small one", 1, manyEquivalents - 1, 1, 1, 9 * time.Second, false},
+		{"another agent's", 2, manyEquivalents, 1, 1, 9 * time.Second, false},
+		{"one that must have been lost", 1, manyEquivalents, 1, 1, 10 * time.Second, false},
+		{"after a restart", 1, manyEquivalents, 2, 1, 10 * time.Second, false},
+		{"after switching", 1, manyEquivalents, 2, 2, 10 * time.Second, false},
+	} {
+		u := &protocol.Update{Skeleton: protocol.Hash{step.skeleton}, Survey: make([]admm.Equivalent, step.equivalents)}
+		if got := ss.OnItsWay(&protocol.Report{Region: step.region, Life: step.life}, u, step.at, 10*time.Second); got != step.leftOut {
+			t.Errorf("%s is left out: %v", step.what, got)
+		}
+	}
+}
