@@ -1,0 +1,59 @@
+# N-1 security in the signed rounds
+
+**The problem.** A pool of 10,000 buses has over a hundred million pairs of a branch and an outage. About forty bind. Nobody
+has the whole network, and the seal must show that all of them hold even if every replica lies.
+[The protocol](../docs/protocol.md#contingencies) says what we built.
+
+## Choices
+
+**Who screens.** A region screens its lines against one another, and the replicas screen the rest. The alternative was for regions to
+post their strong outages and ask for each other's flows. That hides more from the replicas, but by our count takes three or four rounds to add one
+pair. Carrying pairs between intervals matters most: 2.3 warm rounds against 3.9, and 2.0 without N-1 (from the earlier prototype).
+
+**One code path.** The prototype wrapped the solver in a guard that only `tieline solve` had. Now the solver and the region screen by themselves, so
+`solve`, the replicas and the central solve run the same code, and a proof of infeasibility needs only the names of its pairs.
+
+**What an agent is shown at the seal.** Every outage with its factors is 0.4 to 1.6 MB for each agent (from the earlier prototype). Instead each region's outages are listed
+by strength, and hashed from the weak end, so one hash stands for all that a bound rules out. The lists are made from the stand-ins, which every region signs in every dispatch anyway.
+So there is no new statement to sign, and one check serves for a region's own agent and for the auditors of one that is absent.
+
+**The skeleton is pushed, as a difference.** The leader could send each agent just its own columns of the inverse. But the agent would have to trust those, and they
+change with every switching anywhere. An agent could ask for the skeleton, but that is a round trip after each switching, and a new way to be late.
+
+At first every update carried whatever its agent had not yet acknowledged. On 10 and 100 Mbit/s a new pool of 400 then sent its 70 MB again with every repeat and
+every round. Its first interval took 11 to 53 s and up to 1.8 GB, and was refused in two runs of six. Now a replica sends a large survey once, and that interval
+took 9.9 to 11.1 s and 198 MB in four runs on a busy machine. In the one whose log we read, the first leader still lost its turn meanwhile. Sharing the sending among the replicas should mend that.
+
+**A proof that solves nothing.** A factor takes a solve of the skeleton. So the accuser brings the angles, and a verifier multiplies them out. What is left over
+bounds their error, by the reactance of a spanning tree. Series capacitors could defeat that bound, so a leader refuses a skeleton that exceeds it tenfold.
+The price is a gap: an error in a factor of under about 10⁻⁶ is refused, and names nobody.
+
+**A region that floods the pool.** One line whose loss throws a great flow outside overloads thousands of branches at once. We gave one region such a line, with
+a shortage price too high to relieve it. Each figure is of one run:
+
+| flow on the line | 40 regions | 400 regions |
+| --- | --- | --- |
+| 10⁶ MW | 1,636 limits bind: saved in 2.5 s | 1,477 bind: 7.1 s, and 8.2 s once the region is absent |
+| 10⁸ MW | the region is left out: saved in 15 s | the same, in 27 to 34 s |
+
+The second row ends in a central solve, so one agent can cost the pool that time and its privacy. An absent region cannot be left out, and could leave
+such a line as a bridge, for the next switching to close a loop around. So an absent region's line is no outage if it would throw over 100,000 MW onto a branch.
+We did not bound a note's flows by its ratings, since those are the same agent's word.
+
+## How it grows
+
+These are drills of `goc2000-40-market`, with no delay, and of `goc10000-400-market` at 40 ms. The latter's times are of six runs on 32 idle cores.
+
+| | 40 agents | 400 agents |
+| --- | --- | --- |
+| boundary buses | 464 | 3,148 |
+| a cold start | 10 rounds, 6 MB, 0.4 s | 10 or 11 rounds, 92 to 129 MB, 3.7 to 5.2 s |
+| a warm interval | 3 or 4 rounds, 2 to 3 MB, 0.15 to 0.27 s | 4 or 5 rounds, 15 to 22 MB, 1.1 s at the median |
+| after switching | | 1.4 to 2.2 s |
+| a replica's peak memory | 96 MB | 481 MB |
+| a process with ten agents | 124 MB | 182 MB |
+
+Rounds hardly grow. What does is the inverse of the skeleton, which each replica keeps whole and works out again after any switching: 79 MB at 400 agents.
+We have not run 4,000. With regions of the same size it would take 8 GB, and a new pool's skeletons 7 GB of traffic. So **N-1 is practical up to about a thousand
+agents** as it stands. Beyond that a replica should keep only the columns that its bounds cannot rule out, and update them for a switching.
+An agent's own tables grow with the square of its lines.
