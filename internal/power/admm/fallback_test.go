@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -46,6 +47,31 @@ func TestBidsThatNeverSettleGiveWayToACentralSolve(t *testing.T) {
 	p.hostile = nil
 	if iv := p.solve(t, w.Regions(2)); !iv.allBid() {
 		t.Error("the next interval did not open with bids")
+	}
+}
+
+func TestBidsThatCannotBeClearedGiveWayToACentralSolve(t *testing.T) {
+	gaveWay := 0
+	for seed := range 40 {
+		p, data, random := biddingPool(t), awkward(5*seed+3), rand.New(rand.NewPCG(uint64(seed), 0))
+		p.solve(t, data)
+		id := data[0].ID
+		wild := Bid{LowMW: -1e7, HighMW: 1e7, Price: wildly(random, 9), Rise: tieRise / neutralMW}
+		for range maxWatched {
+			wild.Footprint = append(wild.Footprint, wildly(random, 7))
+		}
+		p.hostile = map[int]Optimiser{id: meddler{p.regions[id], func(r *Report) {
+			if r.Bids = resend(t, r.Bids); len(r.Bids.Blocks) > 0 {
+				r.Bids.Blocks[0] = wild
+				r.Bids.Blocks[0].Footprint = wild.Footprint[:len(r.BaseMW)]
+			}
+		}}}
+		if iv := p.solve(t, data); iv.disclosed() && iv.round <= centralStep-bidStep {
+			gaveWay++
+		}
+	}
+	if gaveWay == 0 {
+		t.Error("every market cleared, so nothing was tested")
 	}
 }
 
