@@ -1,0 +1,48 @@
+# A second reading of the tests that changed
+
+## The problem
+
+After `2c36cc6` the time limits, the ledger's replication, the prices and the kinds of limit were all rebuilt at once, and many tests
+changed with them. Whoever changes a mechanism is the worst judge of whether its test still bites. So someone who had written none of it read the
+differences in the referee, `check/`, the simulator's and the drill's fault tests, and the tests of the replicas' and agents' timing. Of the optimiser's
+tests only the lines that went, and the figures that changed, were read. The attacks that had been written against `2c36cc6` were compared, function by function, with their originals.
+
+## Looser, and now restored
+
+| test | what had been lost | now |
+| --- | --- | --- |
+| the referee | It took a held exchange that gave way at its word, so a dispatch could cut an absent region's import for no reason. | Every other unit in that island must be at its bound. |
+| `coordinator`: `objects`, `AHeaderThatTheWitnessesAreNotShown...` | They waited 5 s for an objection, not 3. | 3 s again. One then failed: the end of turn 0, which has no leader, doubled the first leader's timeouts. **The system was mended.** |
+| `coordinator`: `ALeaderCannotGoOnIgnoringARegionsReports` | It waited 19 s, not 4.8. | 6 s. It cannot be 4.8, since timeouts now double with each turn, up to the patience. |
+| `sim`: `LeaderCannotUseUpTheRoundNumbers` | Its deadline was doubled, so that the attack got its rounds. | It is played at both deadlines. |
+| `sim`: `RegionThatDoesNotOpenCosts...` | A whole clean interval might follow the patience, and not 400 ms. | 400 ms again under bids. For plain ADMM see below. |
+| `admm`: `BidsThatCannotBeCleared...` | It was deleted with the fallback on plain rounds, and its attack with it. | The same 40 markets must end at the optimum, some by a central solve. |
+| `sim`: the eight attacks on money, and `...ThoughEveryLimitGivesWay` | Nothing, but they ran with three replicas only. | Three and five. |
+
+## Looser, because the design withdrew the demand
+
+| test | the demand that went | why |
+| --- | --- | --- |
+| `sim`: `HonestLeadersLongSolveIsNotAStall`, `LeaderKeepsItsTurnWhileWitnessesMakeLongChecks`; `turn`'s tests | A leader keeps its turn through 20 or 30 s of solving. | No excuse lets a turn outlast its share. The old loads are still played, and must be saved. |
+| `check/run`, `sim`: `RoundsThatLeadNowhere...` | A deadline of 20 s holds a slow region beside other faults. | [It cannot](time-limits.md). They use 52 s. That moved every fourth seed, and not only the three that needed it. |
+| `sim`: `RegionThatDoesNotOpenCosts...` under plain ADMM; five tests of `attendance` | The rounds start before a silent region's patience is up; the slack shrinks. | The chess clock replaced both. A silent region now costs plain ADMM its rounds on top of the patience. |
+| `sim`: `AgentThatBidsOutOfTurnIsLeftOut` under bids, `AgentCannotKeepThePoolBidding` | A staller draws out no region's data. | One clock goes from bids to a central solve, and offers are not promised to be secret from the replicas. |
+| the referee's `biddingIsOver` | A request for data is a lie until 30 s. It is now until 25 s. | The pool hurries at 26 s. |
+| the referee's `Feasible` | An interval that is infeasible by up to 100 W is owed a dispatch. | Limits give way by 20 W at most. Of 6,000 random grids the old rule owed 3,770 a dispatch, and the new one owes 3,769. |
+
+## As strict as before, or stricter
+
+- **The attacks.** Every one exists under its own name, with its assertion. Where notes, proofs or Raft's own bytes can no longer travel, the attack sends
+  them as padding beside a legal frame. The agent with many faces was retimed to stay within the new allowance, without which it would be left out before it struck, and must now be named.
+  `ReplicaCannotDoleOutHistory` starts its watch at the first history sent, which would miss a stall before that, but `HistoryReachesAnEmptyDisk...` times from the restart.
+  That one has five replicas only, since a liar and an empty disk are two faults. The four attacks on all of Westmark have three only, for their cost.
+- **The referee** no longer excuses the absence of a slow region, or trouble late in an interval, and holds every interval of a pool with penalty prices feasible.
+  It now judges a refusal after the faults have ended, which the simulator used to fail even if the interval was infeasible.
+- `WitnessCannotFillTheOthersMemory` allows 64 kB of growth where it allowed 100. `RefusalNamesTheRegion...` demands the reason in both of its cases.
+- The tests of Raft's elections and log went with that use of Raft. The usurper, the pumped turns and the forged fields are still played.
+- `check/` accepts two openings of one life as a double report, and sums that are doubles. Both follow the new formats. It no longer solves anything in the judge's place.
+
+## What is left
+
+In a pool with contingencies the referee checks only the balance, the penalty and the honest regions' accounts of a dispatch that has a liar's own figures in it.
+That is new ground and no loss, but it is less than it checks without contingencies.
