@@ -40,20 +40,24 @@ func TestNoAnswerTakesAHundredMegabytesToRead(t *testing.T) {
 
 	outcome := func() error { _, err := reader.Outcome(c.ctx, 1); return err }
 	proof := func() error { _, err := reader.fetchProof(c.ctx, reader.replicas[0], pool.Hash{}, ""); return err }
+	refresh := func() error { return reader.Refresh(c.ctx) }
 	for name, attack := range map[string]struct {
 		answer func(io.Writer)
 		read   func() error
 	}{
-		"an endless dispatch": {endless, outcome},
-		"an endless proof":    {endless, proof},
-		"endless excerpts":    {endless, func() error { _, err := reader.Excerpts(c.ctx, 1, 1, 1); return err }},
-		"empty regions":       {empty("dispatch", "regions"), outcome},
-		"empty violations":    {empty("dispatch", "violations"), outcome},
-		"empty headers":       {empty("proof", "headers"), proof},
-		"hollow evidence":     {text(`{"kind":"proof","offence":"miscomputation","evidence":"` + evidence + `"}`), proof},
+		"an endless dispatch":      {endless, outcome},
+		"an endless proof":         {endless, proof},
+		"endless excerpts":         {endless, func() error { _, err := reader.Excerpts(c.ctx, 1, 1, 1); return err }},
+		"hollow amendments":        {text(`{"amendments":[{"remove":[` + strings.Repeat("0,", 2_000_000) + `0],"reason":"` + strings.Repeat("x", 27<<20) + `"}]}`), refresh},
+		"short hollow amendments":  {text(`{"amendments":[{"remove":[` + strings.Repeat("0,", 2_000_000) + `0],"reason":"` + strings.Repeat("x", 10<<20) + `"}]}`), refresh},
+		"amendments that just fit": {text(`{"amendments":[{"remove":[` + strings.Repeat("0,", 750_000) + `0],"reason":"` + strings.Repeat("x", 13<<20) + `"}]}`), refresh},
+		"empty regions":            {empty("dispatch", "regions"), outcome},
+		"empty violations":         {empty("dispatch", "violations"), outcome},
+		"empty headers":            {empty("proof", "headers"), proof},
+		"hollow evidence":          {text(`{"kind":"proof","offence":"miscomputation","evidence":"` + evidence + `"}`), proof},
 	} {
 		c.misbehave(func(w http.ResponseWriter, req *http.Request, honest http.Handler) {
-			if req.URL.Path == "/v1/pool" {
+			if req.URL.Path == "/v1/amendments" && !strings.Contains(name, "amendments") {
 				honest.ServeHTTP(w, req)
 			} else {
 				attack.answer(w)
@@ -110,5 +114,24 @@ func TestAReplicaThatEnrolsABadURLKeepsNobodyFromReadingTheOthers(t *testing.T) 
 	})
 	if c, err := New(Config{Pool: p.Pool.Marshal()}); err != nil || len(c.Sources()) != 2 {
 		t.Error(err)
+	}
+}
+
+func TestAClientThatIsYearsBehindGetsTheAmendmentsInPages(t *testing.T) {
+	p := pooltest.New(4, 5000)
+	founded := p.Pool.Marshal()
+	for range 20 {
+		p.Rotate(pool.Agent(2))
+	}
+	c := newCluster(t, p)
+	c.config.Pool, c.config.URLs = founded, c.config.URLs[:1]
+	var pages atomic.Int32
+	c.misbehave(func(w http.ResponseWriter, req *http.Request, honest http.Handler) {
+		pages.Add(1)
+		honest.ServeHTTP(w, req)
+	})
+	reader := c.client()
+	if err := reader.Refresh(c.ctx); err != nil || reader.Version() != 21 || pages.Load() < 3 {
+		t.Errorf("version %d after %d pages: %v", reader.Version(), pages.Load(), err)
 	}
 }

@@ -338,6 +338,24 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/amendments:
+    get:
+      operationId: getAmendments
+      summary: The amendments after a version, a page at a time
+      description: A page has a megabyte at most, or else one amendment. Ask again until one is empty. Each must be verified against the roster before it.
+      parameters:
+        - {name: after, in: query, schema: {type: integer, minimum: 1, default: 1}, description: The version that the reader has.}
+      responses:
+        "200":
+          description: In order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [amendments]
+                properties:
+                  amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: amend
       summary: Submit an amendment that has its consents

@@ -97,6 +97,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/proofs/{digest}/contrast", readers, false, s.contrast},
 		{"GET /v1/proofs/{digest}/recipients", readers, false, s.recipients},
 		{"GET /v1/pool", readers, false, s.pool},
+		{"GET /v1/amendments", readers, false, s.amendments},
 		{"POST /v1/amendments", members, false, s.amend},
 		{"POST /v1/intervals/{n}/open", owner, false, s.open},
 		{"GET /v1/status", readers, true, s.status},

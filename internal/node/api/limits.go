@@ -10,6 +10,8 @@ const (
 	// maxOutcomes and maxPageBytes end a page of history.
 	maxOutcomes  = 100
 	maxPageBytes = 32 << 20
+	// amendmentsPageBytes ends a page of amendments, unless it has only one.
+	amendmentsPageBytes = 1 << 20
 	// maxSpan is the most intervals in any other range: a day's.
 	maxSpan = 288
 	// defaultSummaries is how many of the newest are listed if no range is given.

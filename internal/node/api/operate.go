@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
+	"strconv"
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/node/gate"
@@ -43,6 +45,29 @@ func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
 
 func (s *Server) pool(w http.ResponseWriter, req *http.Request) error {
 	return writeWork(w, req, func() ([]byte, error) { return s.replica.Pool().Marshal(), nil })
+}
+
+// amendments serves a page of those after a version, so that a reader can bound each
+// answer however far behind it is.
+func (s *Server) amendments(w http.ResponseWriter, req *http.Request) error {
+	after, err := strconv.Atoi(cmp.Or(req.URL.Query().Get("after"), "1"))
+	if err != nil || after < 1 {
+		return badRequest("after must be a roster's version, from 1")
+	}
+	return writeWork(w, req, func() ([]byte, error) {
+		page, size := []json.RawMessage{}, 0
+		for _, a := range s.replica.Pool().Since(after) {
+			entry, err := json.Marshal(a)
+			if err != nil {
+				return nil, err
+			}
+			if size += len(entry); size > amendmentsPageBytes && len(page) > 0 {
+				break
+			}
+			page = append(page, entry)
+		}
+		return json.Marshal(map[string]any{"amendments": page})
+	})
 }
 
 // writeWork answers with JSON that is costly to make or to hold.

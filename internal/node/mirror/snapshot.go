@@ -65,7 +65,7 @@ func (m *Mirror) askForWord() {
 			_ = m.follow(c) // if this fails, so will the first read that needs the amendments
 		}
 		snapshot, err := readSnapshot(status.Raw, roster)
-		if status.Version > c.Version() { // or it could have its pool.json read ten times a second
+		if status.Version > c.Version() { // or it could have a false list of them read ten times a second
 			snapshot, err = coordinator.Snapshot{}, errors.New("it claims amendments that it does not show")
 		}
 		m.mu.Lock()

@@ -144,15 +144,18 @@ func ParseAmendment(data []byte) (*pool.Amendment, error) {
 	return a, unmarshal(data, a)
 }
 
-// ParseAmendments is ParseAmendment for those in a stranger's pool.json.
-func ParseAmendments(data []byte) ([]*pool.Amendment, error) {
+// ParseAmendments is ParseAmendment for a stranger's page of those that follow p.
+func ParseAmendments(p *pool.Pool, data []byte) ([]*pool.Amendment, error) {
+	const bytesPerValue = 20 // which leaves the smallest pool room to enrol 80,000 buses at once
 	var lists struct {
 		Amendments []weighed[pool.Amendment, amendmentLists]
 	}
-	if err := Parse(data, maxPoolValues, &lists); err != nil {
+	if err := Parse(data, min(MaxBytes(p)/bytesPerValue, maxPoolValues), &lists); err != nil {
 		return nil, err
 	}
 	var file struct{ Amendments []*pool.Amendment }
-	err := unmarshal(data, &file)
-	return file.Amendments, err
+	if err := unmarshal(data, &file); err != nil {
+		return nil, err
+	}
+	return file.Amendments, protocol.CheckBounds(p, &protocol.Amendments{List: file.Amendments})
 }

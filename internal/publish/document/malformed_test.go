@@ -73,7 +73,7 @@ func TestAStrangersListsAreWeighedAtEveryDepth(t *testing.T) {
 	padded := strings.Replace(genuine, `"ties":[`, `"ties":[{},`, 1)
 	for amendment, good := range map[string]bool{genuine: true, padded: false, `{"version":"two"}`: false} {
 		_, one := ParseAmendment([]byte(amendment))
-		_, list := ParseAmendments([]byte(`{"amendments":[` + amendment + `]}`))
+		_, list := ParseAmendments(pooltest.New(4, 2).Pool, []byte(`{"amendments":[`+amendment+`]}`))
 		if (one == nil) != good || (list == nil) != good {
 			t.Errorf("%.40s: %v, %v", amendment, one, list)
 		}
