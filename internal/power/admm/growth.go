@@ -21,8 +21,8 @@ import (
 // needs it whole, and the region must still not be late.
 const wholeAnswers = 3
 
-// An Abridgement marks a report that leaves out the offers and the watched lines of the same
-// region's report on an earlier round. It is not valid until it has been restored.
+// An Abridgement marks a report that leaves out the offers and the watched lines, or else the disclosure,
+// of the same region's report on an earlier round. It is not valid until it has been restored.
 type Abridgement struct {
 	Since uint64 // that round
 	// Whole is for the sender to fill in with the digest that it signed, for those who only watch a link.
@@ -48,8 +48,13 @@ func (r *Report) Abridgement() *Abridgement {
 }
 
 // Abridged returns r without what it repeats of the region's answer to an earlier round. It
-// returns r itself unless r extends that answer's bids.
+// returns r itself unless r extends that answer's bids, or repeats its disclosure.
 func (r *Report) Abridged(earlier *Report, round uint64) *Report {
+	if r.Disclosure != nil && earlier.Disclosure != nil && r.Disclosure.equal(earlier.Disclosure) {
+		short := *r
+		short.Disclosure, short.Bids = nil, &Bids{Abridged: &Abridgement{Since: round}}
+		return &short
+	}
 	if r.Bids == nil || earlier.Bids == nil || !r.extends(earlier) {
 		return r
 	}
@@ -67,6 +72,11 @@ func (r *Report) Abridged(earlier *Report, round uint64) *Report {
 // Restored undoes Abridged, for a report from a sender who may be hostile. earlier must be valid.
 // The result has yet to be validated.
 func (r *Report) Restored(earlier *Report) (*Report, error) {
+	if earlier.Disclosure != nil {
+		whole := *r
+		whole.Disclosure, whole.Bids = earlier.Disclosure, nil
+		return &whole, nil
+	}
 	errMisfit := errors.New("an abridged report does not fit the report that it adds to")
 	added := len(r.Watched)
 	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > maxFootprints {

@@ -95,3 +95,16 @@ func TestAFewBytesOfTwinsCannotStandForAVastReport(t *testing.T) {
 		t.Error("it decodes")
 	}
 }
+
+func TestTheAnswerToACentralSolveTravelsWithoutTheDataThatItRepeats(t *testing.T) {
+	p := newTestPool().centrally()
+	iv := p.solve(t, ring())
+	disclosure, answer := iv.inputs[iv.final-1][0].Report, p.regions[1].Reported(iv.final)
+	short := resend(t, answer.Abridged(disclosure, iv.final-1))
+	if short.Disclosure != nil || short.Abridgement() == nil {
+		t.Fatal("the data is sent again")
+	}
+	if whole, err := short.Restored(disclosure); err != nil || !bytes.Equal(wire.Encode(whole), wire.Encode(answer)) {
+		t.Errorf("it is restored to something else: %v", err)
+	}
+}

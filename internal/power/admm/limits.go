@@ -6,6 +6,7 @@ const (
 	maxID            = 1<<31 - 1
 	maxEntries       = 1 << 20 // buses or generators in one region
 	maxBoundaryBuses = 1 << 13
+	maxKeptInside    = 32 // see linkedWithoutTies
 	maxLinks         = 1 << 20
 	maxTies          = 1 << 15
 	maxWatched       = 1 << 11

@@ -69,6 +69,12 @@ func TestAMalformedEquivalentIsRejected(t *testing.T) {
 		func(e E) { e.Links[0].To = 2 },
 		func(e E) { e.Links[0].Weight = 0 },
 		func(e E) { e.Links[0].Weight = nan },
+		func(e E) { // it makes boundary buses of those inside, to swell the skeleton
+			for range maxKeptInside + 1 {
+				e.Buses = append(e.Buses, e.Buses[len(e.Buses)-1]+1000)
+				e.Links = append(e.Links, sparse.Edge{From: len(e.Buses) - 2, To: len(e.Buses) - 1, Weight: 1})
+			}
+		},
 		func(e E) {
 			e.Buses, e.Ties, e.Links = counted(1500, func(id int) int { return id }), nil, nil
 			for from := range e.Buses {

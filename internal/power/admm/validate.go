@@ -85,7 +85,24 @@ func (e *Equivalent) Validate() error {
 		}
 		last = l
 	}
+	if e.linkedWithoutTies() > maxKeptInside {
+		return fmt.Errorf("links may join at most %d buses that have no tie", maxKeptInside)
+	}
 	return nil
+}
+
+// linkedWithoutTies counts such buses. An honest region has them only where reactances cancel. Links grow with
+// the square of their number, and in a pool with contingencies every agent must take them all in.
+func (e *Equivalent) linkedWithoutTies() int {
+	linked := map[int]bool{}
+	for _, l := range e.Links {
+		linked[l.From], linked[l.To] = true, true
+	}
+	for i := range e.Ties {
+		at, _ := ownEnd(e.Buses, &e.Ties[i])
+		delete(linked, at)
+	}
+	return len(linked)
 }
 
 // validateLimits also demands that a line's terms lie in one piece and cancel,
