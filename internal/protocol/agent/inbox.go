@@ -112,9 +112,9 @@ func (a *Agent) inspect(h *protocol.Header) (roster *pool.Roster, first bool, er
 	}
 	a.inbox.headers.Reach(a.inbox.number, a.inbox.certified())
 	first, proof := a.inbox.headers.Add(roster, h)
-	if liar := &a.replicas[h.Leader]; proof != nil && liar.proof == nil && proof.Bars(a.pool, a.pool.Current()) {
+	if liar := &a.line.replicas[h.Leader]; proof != nil && liar.proof == nil && proof.Bars(a.pool, a.pool.Current()) {
 		liar.proof = proof
-		a.broadcast(proof)
+		a.line.broadcast(proof)
 		a.event(protocol.Event{Kind: protocol.Proved, Interval: h.Interval, Round: h.Round, Party: proof.Accused(), Digest: proof.Digest()})
 	}
 	return roster, first, nil
@@ -136,7 +136,7 @@ func (a *Agent) take(from int, d *delivery) error {
 	} else if err := a.checkContent(roster, d); err != nil {
 		if first {
 			in.spoilt[from] = &protocol.Share{Header: d.header}
-			a.show(in.spoilt[from])
+			a.line.show(a.inbox, in.spoilt[from])
 		}
 		return err
 	}
@@ -148,7 +148,7 @@ func (a *Agent) take(from int, d *delivery) error {
 	excess := protocol.Excess(roster, list, deliveriesKept, (*delivery).content)
 	for _, old := range list[:excess] {
 		if old.share == nil {
-			a.show(&protocol.Share{Header: old.header})
+			a.line.show(a.inbox, &protocol.Share{Header: old.header})
 		}
 	}
 	in.deliveries[from] = slices.Delete(list, 0, excess)
@@ -165,32 +165,13 @@ func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
 	case d.final != nil:
 		opened, err := d.final.Open(roster, a.self.ID)
 		if err == nil {
-			_, err = a.openBrief(roster, d.final, opened)
+			_, err = a.interval.openBrief(roster, d.final, opened)
 		}
 		return err
 	case !d.update.Opens(roster, position):
 		return errors.New("the slice is not the one that the header holds for this region")
 	}
-	return a.takeSkeleton(roster, d)
-}
-
-// show sends every replica a header, with whatever the agent has signed for it.
-//
-// Headers that it has not signed are rationed. A liar can sign any number, and
-// the agent's reports would queue behind them until its region was absent.
-func (a *Agent) show(s *protocol.Share) {
-	in, leader := a.inbox, s.Header.Leader
-	if s.Signed || s.Auditing || s.Sealed || s.Declined {
-		in.lastShown = s.Header.Digest()
-		a.answer(s)
-		return
-	}
-	in.renewRations(a.clock.Running)
-	in.shown[leader]++
-	if in.shown[leader] <= protocol.MaxShownPerSecond {
-		in.lastShown = s.Header.Digest()
-		a.broadcast(s)
-	}
+	return a.interval.takeSkeleton(roster, a.inbox, d)
 }
 
 // maySignAnother rations the headers that the agent signs, for the same reason. A leader has

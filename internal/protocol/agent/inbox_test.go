@@ -73,7 +73,7 @@ func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
 	b := ready(t)
 	b.play()
 	old := b.run.Round()
-	for i := 0; i < protocol.MaxRounds && b.optimiser.Holds(1); i++ {
+	for i := 0; i < protocol.MaxRounds && b.region.optimiser.Holds(1); i++ {
 		b.play()
 	}
 	old.Header.Round = b.Status().Round + 1

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
@@ -16,6 +15,7 @@ import (
 // An interval is the agent's work on the one that it has open, which is always the
 // oldest unsettled one.
 type interval struct {
+	region int
 	number uint64
 	inputs *grid.Region // as the operator gave them
 	dated  uint64       // the interval that they date from
@@ -86,7 +86,7 @@ func (a *Agent) open() {
 		return
 	}
 	if inputs, dated := a.cfg.Inputs(number); inputs != nil {
-		a.interval = &interval{number: number, inputs: inputs, dated: min(dated, number), opened: opened, begun: a.clock.Running}
+		a.interval = &interval{region: a.self.ID, number: number, inputs: inputs, dated: min(dated, number), opened: opened, begun: a.clock.Running}
 		a.begin()
 		if a.interval != nil {
 			a.event(protocol.Event{Kind: protocol.Opened})
@@ -103,7 +103,7 @@ func (a *Agent) withdraw(why string) {
 // agent cannot, it leaves the interval, and its region will be absent.
 func (a *Agent) begin() {
 	it := a.interval
-	equivalent, values, err := a.openOptimiser()
+	equivalent, values, err := a.openRegion()
 	if err != nil {
 		if a.complained != it.number {
 			a.complained = it.number
@@ -112,8 +112,11 @@ func (a *Agent) begin() {
 		a.interval = nil
 		return
 	}
-	a.describe(equivalent)
-	a.warnOfOutlier()
+	changed := a.region.adopt(equivalent)
+	if changed {
+		a.line.describe(a.region.topology)
+	}
+	a.region.warnOfOutlier()
 	a.bornMs = max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
 	it.lives, it.answered, it.sent, it.offers = it.lives+1, nil, nil, nil
 	report := a.newReport(values)
@@ -124,73 +127,17 @@ func (a *Agent) begin() {
 	a.sendReport(report, values)
 }
 
-// warnOfOutlier tells the operator of a figure that may cost the region its place in an
-// interval. It speaks once for as long as that figure stays the worst.
-func (a *Agent) warnOfOutlier() {
-	figure := a.optimiser.Outlier()
-	if figure != "" && figure != a.outlier {
-		a.event(protocol.Event{Kind: protocol.Trouble, Detail: "the region's " + figure +
-			" is far beyond any real grid's; it is taken at its word, but the region will be left out if the pool cannot solve with it in time"})
-	}
-	a.outlier = figure
-}
-
-// warnOfUnmapped tells the operator, once, of limits that bind nothing because the pool's map lacks their interface.
-func (a *Agent) warnOfUnmapped(mapped []grid.Interface) {
-	var unmapped []int
-	for _, f := range a.interval.inputs.Interfaces {
-		if !slices.ContainsFunc(mapped, func(known grid.Interface) bool { return known.ID == f.ID }) {
-			unmapped = append(unmapped, f.ID)
-		}
-	}
-	if len(unmapped) > 0 && !slices.Equal(unmapped, a.unmapped) {
-		a.event(protocol.Event{Kind: protocol.Trouble, Detail: fmt.Sprintf("interfaces %v are not on the pool's map, so their limits are not kept", unmapped)})
-	}
-	a.unmapped = unmapped
-}
-
-// describe sends the replicas the region's equivalent, if that has changed.
-func (a *Agent) describe(network *admm.Equivalent) {
-	if network == a.network {
-		return
-	}
-	old := a.topology.Equivalent
-	a.network, a.topology = network, protocol.NewTopology(network, a.optimiser)
-	if e := a.topology.Equivalent; e.Verify() == nil && (old == nil || old.Digest() != e.Digest()) {
-		a.broadcast(e)
-		a.linesBytes, a.linesSentBy = protocol.Size(a.topology.Lines), 0
-		for i := range a.replicas {
-			a.replicas[i].lend = [2]timer.Backoff{}
-		}
-	}
-}
-
-func (a *Agent) openOptimiser() (*admm.Equivalent, *admm.Report, error) {
+func (a *Agent) openRegion() (*admm.Equivalent, *admm.Report, error) {
 	roster := a.pool.Current()
 	if a.signer.Ready() == signer.ErrNoKey {
 		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
 	}
-	if territory := pool.TerritoryOf(a.interval.inputs); !territory.Equal(&roster.Member(a.self).Territory) {
-		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
-	}
-	var inForce *admm.Outputs
-	if a.notice != nil && a.notice.Part != nil {
-		inForce = &a.notice.Part.Outputs
-		a.optimiser.Resume(inForce)
-		a.optimiser.ResumePairs(a.notice.Part.Listing.Sums)
-	}
-	a.interval.data = a.interval.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
-	method := roster.Settings.Optimiser()
-	method.AnswerBytes = protocol.AnswerBytes(roster, a.cfg.UplinkMbitS)
-	a.optimiser.Use(method)
-	a.warnOfUnmapped(roster.Settings.Market.Interfaces)
-	a.optimiser.ClaimFrom(roster.Settings.MinRounds)
-	return a.optimiser.Open(a.interval.data)
+	return a.region.open(roster, a.interval, a.notice)
 }
 
 // newReport has all that the signer does not fill in, but for a result.
 func (a *Agent) newReport(values *admm.Report) *protocol.Report {
-	return &protocol.Report{BornMs: a.bornMs, Equivalent: a.topology.Equivalent.Digest(), Skeleton: a.survey.skeleton.Digest(), Values: *values}
+	return &protocol.Report{BornMs: a.bornMs, Equivalent: a.region.topology.Equivalent.Digest(), Skeleton: a.region.survey.skeleton.Digest(), Values: *values}
 }
 
 // sendReport sends a signed report. If that is large it sends the abridged values, which leave out
@@ -200,36 +147,24 @@ func (a *Agent) sendReport(report *protocol.Report, abridged *admm.Report) {
 	it.report = report
 	it.reportDigest, it.reportBytes = it.report.Digest(), protocol.Size(it.report)
 	it.abridged = it.report
-	if a.reportIsLarge() {
+	if a.interval.reportIsLarge(a.pool.Current()) {
 		it.abridged = it.report.WithValues(abridged)
 	}
 	it.reportedAt = a.clock.Running
-	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, report.Round, a.survey.skeleton})
+	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, report.Round, a.region.survey.skeleton})
 	for _, replica := range a.pool.Current().Replicas {
-		if a.reportIsLarge() {
+		if a.interval.reportIsLarge(a.pool.Current()) {
 			a.sendStanding(replica.Party.ID)
 		}
-		a.postReport(replica.Party)
+		a.line.postReport(a.interval, replica.Party)
 	}
-	a.pause()
+	a.line.pause()
 }
 
 // reportIsLarge reports whether the newest report should cross the agent's line only
 // once: see protocol.Large.
-func (a *Agent) reportIsLarge() bool {
-	return protocol.LargeReport(a.pool.Current(), a.self.ID, a.interval.reportBytes)
-}
-
-// postReport sends a replica the newest report, unless the leader is to pass it on.
-func (a *Agent) postReport(to pool.Party) {
-	if !a.reportIsLarge() || to.ID == protocol.LeaderOf(a.pool.Current(), a.turns.Turn()) {
-		a.sendCopy(to)
-	}
-}
-
-func (a *Agent) sendCopy(to pool.Party) {
-	a.replicas[to.ID].posted = a.interval.reportDigest
-	a.out.Post(to, a.interval.abridged)
+func (it *interval) reportIsLarge(roster *pool.Roster) bool {
+	return protocol.LargeReport(roster, it.region, it.reportBytes)
 }
 
 // answerable finds the newest certified update that the agent can answer, and the
@@ -249,7 +184,7 @@ func (a *Agent) answerable() (c *protocol.Certificate, d *delivery, base uint64)
 		}
 		// An update may be based on an earlier life, which may have answered it
 		// already, or on a report so old that the optimiser has forgotten it.
-		if basedOn := it.findSent(held.update.BasedOn); basedOn != nil && a.optimiser.Holds(basedOn.round) {
+		if basedOn := it.findSent(held.update.BasedOn); basedOn != nil && a.region.optimiser.Holds(basedOn.round) {
 			c, d, base = next, held, basedOn.round
 		}
 	}
@@ -267,8 +202,8 @@ func (a *Agent) act() {
 	if err := a.signer.Act(c, d.update, &a.out); err != nil {
 		return
 	}
-	a.optimiser.Survey(a.survey.use(d.skeleton))
-	values, err := a.optimiser.Step(h.Round, base, &d.update.Slice)
+	a.region.optimiser.Survey(a.region.survey.use(d.skeleton))
+	values, err := a.region.optimiser.Step(h.Round, base, &d.update.Slice)
 	if err != nil {
 		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
 		if it.lives < protocol.MaxLives {
@@ -277,13 +212,13 @@ func (a *Agent) act() {
 		return
 	}
 	it.answered = c
-	if a.reportIsLarge() && d.update.BasedOn == it.reportDigest {
+	if a.interval.reportIsLarge(a.pool.Current()) && d.update.BasedOn == it.reportDigest {
 		a.withdrawCopies()
 	}
 	a.event(protocol.Event{Kind: protocol.Acted, Round: h.Round, Digest: d.digest})
 	report := a.newReport(values)
 	report.Result = a.offer(h)
 	if err := a.signer.Answer(report); err == nil {
-		a.sendReport(report, values.Abridged(a.optimiser.Reported(base), base))
+		a.sendReport(report, values.Abridged(a.region.optimiser.Reported(base), base))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // latest is the newest outcome that the agent holds, or nil.
@@ -41,10 +42,10 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	if n.Latest.Saved() {
 		n.InForce = nil
 	}
-	if err := a.checkNotice(n); err != nil {
+	if err := checkNotice(a.pool, a.self.ID, n); err != nil {
 		return err
 	}
-	if err := a.checkSuccession(n.Latest); err != nil {
+	if err := checkSuccession(a.pool, a.latest(), n.Latest); err != nil {
 		return err
 	}
 	if _, inForce := n.Latest.InForce(); a.final == nil || a.final.Header.Update != inForce {
@@ -59,7 +60,7 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	a.notice = n
 	a.turns.Reach(n.Latest.Ballot.Turn, &a.out)
 	a.out.Put(noticeKey, n)
-	a.survey.store(&a.out)
+	a.region.survey.store(&a.out)
 
 	e := protocol.Event{Kind: protocol.Saved, Interval: n.Latest.Last(), Digest: n.Latest.Digest()}
 	if !n.Latest.Saved() {
@@ -70,8 +71,8 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 		a.event(protocol.Event{Kind: protocol.LeftOut, Interval: n.Latest.Last(), Detail: a.whyLeftOut(n.Latest.Last())})
 	}
 	if a.interval != nil {
-		if head := a.inForce(); head != nil && a.offerFor(head) != nil {
-			a.optimiser.Keep(a.offerFor(head).round.Round) // the next interval starts from there
+		if head := a.inForce(); head != nil && a.interval.offerFor(head) != nil {
+			a.region.optimiser.Keep(a.interval.offerFor(head).round.Round) // the next interval starts from there
 		}
 		a.interval = nil
 	}
@@ -79,7 +80,7 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	// cut off, so it shows those once more.
 	for _, s := range a.inbox.uncertified() {
 		if s.Header.Update != n.Latest.Digest() {
-			a.broadcast(&protocol.Share{Header: s.Header})
+			a.line.broadcast(&protocol.Share{Header: s.Header})
 		}
 	}
 	a.nextInterval()
@@ -112,8 +113,8 @@ func (a *Agent) whyLeftOut(number uint64) string {
 
 // checkNotice sees that the outcome is settled, and that the part is the
 // region's own in the dispatch that the outcome leaves in force.
-func (a *Agent) checkNotice(n *protocol.Notice) error {
-	if err := n.Latest.VerifySummary(a.pool); err != nil {
+func checkNotice(p *pool.Pool, region int, n *protocol.Notice) error {
+	if err := n.Latest.VerifySummary(p); err != nil {
 		return err
 	}
 	dispatch := n.Dispatch()
@@ -127,14 +128,14 @@ func (a *Agent) checkNotice(n *protocol.Notice) error {
 		}
 		return nil
 	}
-	if err := dispatch.VerifySummary(a.pool); err != nil {
+	if err := dispatch.VerifySummary(p); err != nil {
 		return err
 	}
-	roster, _ := dispatch.Roster(a.pool)
-	if _, member := roster.Position(a.self.ID); !member && n.Part == nil {
+	roster, _ := dispatch.Roster(p)
+	if _, member := roster.Position(region); !member && n.Part == nil {
 		return nil
 	}
-	if n.Part == nil || n.Part.Region != a.self.ID || !n.Part.Leaf().In(roster, dispatch.Head, n.Path) {
+	if n.Part == nil || n.Part.Region != region || !n.Part.Leaf().In(roster, dispatch.Head, n.Path) {
 		return errors.New("the outputs are not this region's in that dispatch")
 	}
 	return nil
@@ -142,12 +143,12 @@ func (a *Agent) checkNotice(n *protocol.Notice) error {
 
 // checkSuccession refuses an outcome that would undo a dispatch that the agent
 // has seen saved. It takes a majority of bad replicas to sign one.
-func (a *Agent) checkSuccession(o *protocol.Outcome) error {
+func checkSuccession(p *pool.Pool, latest, o *protocol.Outcome) error {
 	first, _ := o.Span()
-	held, digest := a.latest().InForce()
+	held, digest := latest.InForce()
 	inForce, _ := o.InForce()
-	roster, _ := o.Roster(a.pool)
-	if first <= a.latest().Last()+1 && o.Previous() != digest || inForce < held || roster.Version < a.latest().Version(a.pool) {
+	roster, _ := o.Roster(p)
+	if first <= latest.Last()+1 && o.Previous() != digest || inForce < held || roster.Version < latest.Version(p) {
 		return fmt.Errorf("the outcome of interval %d does not follow the dispatch in force", o.Last())
 	}
 	return nil
@@ -162,8 +163,8 @@ func (a *Agent) onAmendments(m *protocol.Amendments) error {
 		return err
 	}
 	a.pool = p
-	for i := range a.replicas {
-		if r := &a.replicas[i]; r.proof != nil && !r.proof.Bars(p, p.Current()) {
+	for i := range a.line.replicas {
+		if r := &a.line.replicas[i]; r.proof != nil && !r.proof.Bars(p, p.Current()) {
 			r.proof = nil
 		}
 	}

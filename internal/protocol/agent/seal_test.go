@@ -198,7 +198,7 @@ func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
 	b.open(3, 5)
 	b.send(1, b.close().final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
 	var exhibits []protocol.Message
-	for _, s := range b.auditOf(b.last.Header.Digest()).open {
+	for _, s := range b.interval.auditOf(b.last.Header.Digest()).open {
 		exhibits = append(exhibits, b.run.Exhibit(b.last, s.Inquiry))
 	}
 	if b.signs(exhibits...) || !b.says("at absent region 3") {
@@ -211,7 +211,7 @@ func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
 	wrong := b.final(numbered(30), func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
 	b.play()
 	b.send(1, wrong, b.final(numbered(31)))
-	exhibit := b.run.Exhibit(b.last, b.auditOf(b.last.Header.Digest()).open[0].Inquiry)
+	exhibit := b.run.Exhibit(b.last, b.interval.auditOf(b.last.Header.Digest()).open[0].Inquiry)
 	if b.send(1, exhibit, exhibit); len(b.events) != 1 || b.events[0].Round != 31 {
 		t.Errorf("the agent must seal round 31 and no other: %v", b.events)
 	}

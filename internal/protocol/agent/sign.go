@@ -27,7 +27,7 @@ func (a *Agent) attest() {
 			}
 			if d.share == nil || share != *d.share {
 				d.share = new(share)
-				a.show(d.share)
+				a.line.show(a.inbox, d.share)
 			}
 		}
 	}
@@ -35,7 +35,7 @@ func (a *Agent) attest() {
 
 // heeds reports whether the signer heeds a header, and the agent has not caught its leader lying.
 func (a *Agent) heeds(h *protocol.Header) bool {
-	return a.signer.Heeds(h) == nil && a.replicas[h.Leader].proof == nil
+	return a.signer.Heeds(h) == nil && a.line.replicas[h.Leader].proof == nil
 }
 
 // sign adds the agent's signature to a share, if the signer gives one. It does not ask for a round
@@ -79,6 +79,6 @@ func (a *Agent) confirm() {
 		return
 	}
 	in.confirmed, in.vote = l.Ballot(), vote
-	a.answer(in.vote)
+	a.line.answer(in.vote)
 	a.event(protocol.Event{Kind: protocol.Confirmed, Interval: in.number, Round: l.Ballot().Round, Digest: l.Digest()})
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tieline.dev/tieline/internal/crypto/musig"
@@ -52,7 +53,11 @@ func TestNoCallerGetsTwoOutcomesOrAProof(t *testing.T) {
 	keys := pooltest.New(4, 2)
 	var mu sync.Mutex
 	reached := map[string]int{}
+	var failed atomic.Bool
 	err := parallel.Each(longtest.Choose(2500, 15000), 4, func(seed int) error {
+		if failed.Load() {
+			return nil
+		}
 		c := newCaller(keys, casts[seed%len(casts)], uint64(seed))
 		for move := 0; move < 40 && c.broken == nil; move++ {
 			c.move()
@@ -63,6 +68,7 @@ func TestNoCallerGetsTwoOutcomesOrAProof(t *testing.T) {
 			reached[what] += count
 		}
 		if c.broken != nil {
+			failed.Store(true)
 			return fmt.Errorf("seed %d, with %s: %w", seed, c.name, c.broken)
 		}
 		return nil

@@ -1,0 +1,166 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A line is the agent's side of its links to the replicas. All of them share one thin uplink, on which
+// the agent's next report must not be kept waiting. So whatever a replica can make the agent send, it is
+// sent only so often, and what is large crosses the uplink once.
+type line struct {
+	clock  *timer.Clock
+	out    *protocol.Output
+	turns  *turn.Tracker
+	roster func() *pool.Roster // the one in force
+
+	replicas [pool.MaxReplicas + 1]replica
+	nudge    timer.Timer // until the agent next tells the replicas that it is kept waiting
+
+	linesBytes  int           // the size of the topology's lines
+	linesSentBy time.Duration // when the slowest link will have carried their last copy
+}
+
+// A replica is what the agent holds of one.
+type replica struct {
+	proof  *protocol.Proof   // against it
+	probe  uint64            // its newest
+	told   protocol.Standing // the last that it was sent
+	posted protocol.Hash     // the last report that it was sent
+	bornMs uint64            // the latest date of another life that it says it holds
+
+	// A replica could ask for things until the agent's link was full, and its
+	// region late. So it gets small things only so often, and a report ever
+	// more seldom.
+	help      timer.Timer
+	briefing  protocol.Briefing
+	resend    timer.Backoff
+	resent    protocol.Hash    // the last report that it asked for
+	wantsCopy bool             // of that one, and has yet to be sent it
+	lend      [2]timer.Backoff // for its equivalent and its lines
+	piece     timer.Backoff    // for its piece of a locked dispatch
+}
+
+func (l *line) broadcast(m protocol.Message) {
+	for _, replica := range l.roster().Replicas {
+		l.out.Post(replica.Party, m)
+	}
+}
+
+// answer broadcasts something that moves the interval on.
+func (l *line) answer(m protocol.Message) {
+	l.broadcast(m)
+	l.pause()
+}
+
+// pause gives the pool a moment before the agent nudges anyone.
+func (l *line) pause() {
+	l.nudge.Set(l.clock.Running + protocol.NudgeAfter(len(l.roster().Agents)))
+}
+
+// describe sends the replicas a new equivalent of the region, which each may then ask for afresh.
+func (l *line) describe(t protocol.Topology) {
+	l.broadcast(t.Equivalent)
+	l.linesBytes, l.linesSentBy = protocol.Size(t.Lines), 0
+	for i := range l.replicas {
+		l.replicas[i].lend = [2]timer.Backoff{}
+	}
+}
+
+// show sends every replica a header, with whatever the agent has signed for it.
+//
+// Headers that it has not signed are rationed. A liar can sign any number, and
+// the agent's reports would queue behind them until its region was absent.
+func (l *line) show(in *inbox, s *protocol.Share) {
+	leader := s.Header.Leader
+	if s.Signed || s.Auditing || s.Sealed || s.Declined {
+		in.lastShown = s.Header.Digest()
+		l.answer(s)
+		return
+	}
+	in.renewRations(l.clock.Running)
+	in.shown[leader]++
+	if in.shown[leader] <= protocol.MaxShownPerSecond {
+		in.lastShown = s.Header.Digest()
+		l.broadcast(s)
+	}
+}
+
+// postReport sends a replica the newest report, unless the leader is to pass it on.
+func (l *line) postReport(it *interval, to pool.Party) {
+	if !it.reportIsLarge(l.roster()) || to.ID == protocol.LeaderOf(l.roster(), l.turns.Turn()) {
+		l.sendCopy(it, to)
+	}
+}
+
+func (l *line) sendCopy(it *interval, to pool.Party) {
+	l.replicas[to.ID].posted = it.reportDigest
+	l.out.Post(to, it.abridged)
+}
+
+// sendCopies sends the newest report to the replicas that have asked for it. A large one first
+// has the line to itself on its way to the leader, for no longer than an honest witness
+// waits anyway. Otherwise witnesses could make the region late by asking at once.
+func (l *line) sendCopies(it *interval) {
+	roster := l.roster()
+	for _, m := range roster.Replicas {
+		r := &l.replicas[m.Party.ID]
+		if !r.wantsCopy || it == nil || r.resent != it.reportDigest {
+			r.wantsCopy = false
+			continue
+		}
+		if !it.reportIsLarge(roster) || l.clock.Since(it.reportedAt) >= protocol.TimingOf(roster).Transfer(it.reportBytes, roster) {
+			r.wantsCopy = false
+			l.sendCopy(it, m.Party)
+		}
+	}
+}
+
+// onNeed sends a replica the region's equivalent, its lines, its piece of the dispatch
+// that the latest lock is on, or the whole of its answer to a round.
+func (l *line) onNeed(it *interval, in *inbox, t protocol.Topology, id int, m *protocol.Need) {
+	if it != nil && it.abridged.Abridged() && slices.Contains(m.Digests, it.report.Answers) &&
+		it.sentWhole[id].Due(l.clock.Running, protocol.TimingOf(l.roster()).Slack) {
+		l.out.Post(pool.Replica(id), it.report)
+	}
+	piece := in.lockedPiece()
+	if piece != nil && slices.Contains(m.Digests, piece.Final.Header.Update) && l.replicas[id].piece.Due(l.clock.Running, protocol.Retry) {
+		l.out.Post(pool.Replica(id), piece)
+	}
+	e := t.Equivalent
+	if e == nil {
+		return
+	}
+	roster, r, now := l.roster(), &l.replicas[id], l.clock.Running
+	if slices.Contains(m.Digests, e.Digest()) && r.lend[0].Due(now, protocol.Retry) {
+		l.out.Post(pool.Replica(id), e)
+	}
+	// Large lines go to one witness at a time, which passes them on. Copies for all at
+	// once would each take as long as all of them.
+	queued := protocol.Large(roster, l.linesBytes) && id != protocol.LeaderOf(roster, l.turns.Turn()) && now < l.linesSentBy
+	if slices.Contains(m.Digests, e.Lines) && !queued && r.lend[1].Due(now, protocol.RetryOf(roster, l.linesBytes)) {
+		l.linesSentBy = now + protocol.TransferTime(l.linesBytes)
+		l.out.Post(pool.Replica(id), t.Lines)
+	}
+}
+
+// repeatVotes sends a replica the agent's small, recent messages again.
+func (l *line) repeatVotes(it *interval, in *inbox, to pool.Party) {
+	if it != nil && it.answered != nil && it.answered != in.certificate {
+		l.out.Post(to, it.answered)
+	}
+	if in.certificate != nil {
+		l.out.Post(to, in.certificate)
+	}
+	for _, s := range in.uncertified() {
+		l.out.Post(to, s)
+	}
+	if in.vote != nil {
+		l.out.Post(to, in.vote)
+	}
+}

@@ -1,0 +1,83 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A region is the agent's optimiser, with what that keeps from one interval to the next. It opens an
+// interval only on inputs that fit the region's enrolment, and tells the operator once of each figure
+// that looks wrong.
+type region struct {
+	self        pool.Party
+	uplinkMbitS float64
+	event       func(protocol.Event)
+
+	optimiser *admm.Region
+	network   *admm.Equivalent // the optimiser's, which is the same until a branch changes
+	topology  protocol.Topology
+	survey    survey
+	outlier   string // the figure that the operator was last warned of
+	unmapped  []int  // likewise, the interfaces
+}
+
+// open starts the optimiser on an interval's inputs. notice has the dispatch in force, and may be nil.
+func (r *region) open(roster *pool.Roster, it *interval, notice *protocol.Notice) (*admm.Equivalent, *admm.Report, error) {
+	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
+		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
+	}
+	var inForce *admm.Outputs
+	if notice != nil && notice.Part != nil {
+		inForce = &notice.Part.Outputs
+		r.optimiser.Resume(inForce)
+		r.optimiser.ResumePairs(notice.Part.Listing.Sums)
+	}
+	it.data = it.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
+	method := roster.Settings.Optimiser()
+	method.AnswerBytes = protocol.AnswerBytes(roster, r.uplinkMbitS)
+	r.optimiser.Use(method)
+	r.warnOfUnmapped(it.inputs, roster.Settings.Market.Interfaces)
+	r.optimiser.ClaimFrom(roster.Settings.MinRounds)
+	return r.optimiser.Open(it.data)
+}
+
+// adopt takes the equivalent that the optimiser has opened with, and reports whether the replicas need it.
+func (r *region) adopt(network *admm.Equivalent) (changed bool) {
+	if network == r.network {
+		return false
+	}
+	old := r.topology.Equivalent
+	r.network, r.topology = network, protocol.NewTopology(network, r.optimiser)
+	e := r.topology.Equivalent
+	return e.Verify() == nil && (old == nil || old.Digest() != e.Digest())
+}
+
+// warnOfOutlier tells the operator of a figure that may cost the region its place in an
+// interval. It speaks once for as long as that figure stays the worst.
+func (r *region) warnOfOutlier() {
+	figure := r.optimiser.Outlier()
+	if figure != "" && figure != r.outlier {
+		r.event(protocol.Event{Kind: protocol.Trouble, Detail: "the region's " + figure +
+			" is far beyond any real grid's; it is taken at its word, but the region will be left out if the pool cannot solve with it in time"})
+	}
+	r.outlier = figure
+}
+
+// warnOfUnmapped tells the operator, once, of limits that bind nothing because the pool's map lacks their interface.
+func (r *region) warnOfUnmapped(inputs *grid.Region, mapped []grid.Interface) {
+	var unmapped []int
+	for _, f := range inputs.Interfaces {
+		if !slices.ContainsFunc(mapped, func(known grid.Interface) bool { return known.ID == f.ID }) {
+			unmapped = append(unmapped, f.ID)
+		}
+	}
+	if len(unmapped) > 0 && !slices.Equal(unmapped, r.unmapped) {
+		r.event(protocol.Event{Kind: protocol.Trouble, Detail: fmt.Sprintf("interfaces %v are not on the pool's map, so their limits are not kept", unmapped)})
+	}
+	r.unmapped = unmapped
+}
