@@ -227,7 +227,7 @@ var bounds = map[reflect.Type]fields{
 
 	// Contingencies.
 	reflect.TypeFor[secure.Note]():     {"LocalMW RatesMW": {lines}, "Pairs": {notedPairs}},
-	reflect.TypeFor[admm.Screened]():   {"Sheet RatesMW": {lines}, "Pairs": {notedPairs}},
+	reflect.TypeFor[admm.Screened]():   {"Sheet RatesMW": {lines}, "Pairs": {notedPairs}, "Kept": {lines, anID}},
 	reflect.TypeFor[secure.Name]():     {"Line Outage": {anID}},
 	reflect.TypeFor[secure.Pair]():     {"Regions": {anID}},
 	reflect.TypeFor[secure.Evidence](): {"Regions": {anID}, "Along": {ofPool(func(x *pool.Extents) int { return x.Total.Buses })}},

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
 )
 
 // These tests are judged by gridtest, which takes each branch out in turn and solves the flows afresh.
@@ -197,4 +198,48 @@ func TestALimitThatGivesWayProvesNothing(t *testing.T) {
 	if NewSolver(grid.Penalties{LinePriceCap: 7000}).CheckInfeasible(iv.in, proof) {
 		t.Error("an interface that may be overloaded had an interval refused")
 	}
+}
+
+// If it could, and left each a hair short of its emergency rating, no later interval could be solved.
+func TestAnAbsentRegionCannotLeaveHundredsOfLinesToBeScreened(t *testing.T) {
+	t.Parallel()
+	regions := func() []*grid.Region {
+		data := priced(gridtest.Random(1, 400, 2).Regions())
+		for _, r := range data {
+			r.Contingencies.All, r.ContingencyPriceCap = true, 2000
+			for i := range r.Lines {
+				r.Lines[i].EmergencyMW = 1e5
+			}
+		}
+		return data
+	}
+	p, data := newTestPool(), regions()
+	iv, liar := p.solve(t, data), data[0].ID
+	claim := *p.regions[liar].state(iv.final).claim
+	claim.StandIn = new(*claim.StandIn)
+	sc := new(*claim.StandIn.Screened)
+	claim.StandIn.Screened, sc.Kept = sc, nil
+	for _, line := range sc.Sheet {
+		sc.Kept = append(sc.Kept, line.Branch)
+	}
+	if claim.checkScreened(1) == nil {
+		t.Errorf("it may keep %d lines", len(sc.Kept))
+	}
+	rated := 0
+	for _, mw := range p.standIns[liar].view(true).RatesMW {
+		if mw > 0 {
+			rated++
+		}
+	}
+	if rated < moreKept/2 || rated > moreKept {
+		t.Errorf("%d of its lines are screened in its absence", rated)
+	}
+	sc.Kept, claim.Result = nil, new(*claim.Result)
+	pair := secure.Pair{Name: secure.Name{Line: sc.Sheet[0].Branch, Outage: sc.Sheet[1].Branch}, Regions: [2]int{liar, liar}, Factor: 1, RateMW: 1}
+	claim.Result.Boundary.Sums = []PricedSum{{Sum: pairSum(pair, 2000)}}
+	if claim.checkScreened(1) == nil {
+		t.Error("it may let go of a line that has a price")
+	}
+	p.absent = map[int]bool{liar: true}
+	p.solve(t, regions())
 }

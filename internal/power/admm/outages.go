@@ -22,7 +22,13 @@ type Screened struct {
 	RatesMW []float64 // by line of the sheet
 	Pairs   []secure.OwnPair
 	Count   secure.Count
+	// Kept are the lines whose emergency ratings still hold while the region is absent, ascending: all that
+	// had a priced pair, and at most moreKept others. A region could otherwise leave a thousand lines that are
+	// each a hair short of full. No solve would get through those, and nobody could be left out for them.
+	Kept []int
 }
+
+const moreKept = 100
 
 // codeAbridged codes all but the sheet.
 func (s *Screened) codeAbridged(c *wire.Coder) {
@@ -34,6 +40,7 @@ func (s *Screened) codeAbridged(c *wire.Coder) {
 		s.RatesMW, s.Pairs = note.RatesMW, note.Pairs
 	}
 	s.Count.Code(c)
+	wire.Each(c, &s.Kept, maxGuards, wire.Uint[int])
 }
 
 // codeScreened codes a stand-in's Screened, after its guards. The sheet's terms are the guards', so they are never coded again.
@@ -80,7 +87,7 @@ func (s *StandIn) validateScreened() error {
 	if err := errors.Join(sc.Sheet.Validate(), note.Validate()); err != nil {
 		return err
 	}
-	ok := note.Fits(sc.Sheet)
+	ok := note.Fits(sc.Sheet) && ascending(sc.Kept, func(id int) int { return id })
 	for i := range sc.Sheet {
 		line, g := &sc.Sheet[i], s.guard(sc.Sheet[i].Branch)
 		ok = ok && line.Validate() == nil && g != nil && slices.Equal(g.Terms, line.Terms)
@@ -106,9 +113,40 @@ func (s *StandIn) view(absent bool) (v secure.View) {
 		for i, line := range sc.Sheet {
 			v.LocalMW[i] = s.guard(line.Branch).heldMW()
 		}
+		if absent {
+			v.RatesMW, v.Pairs = sc.kept()
+		}
 	}
 	v.Absent, v.InjectionsMW = absent, s.InjectionsMW
 	return v
+}
+
+func (s *Screened) keeps(line int) bool {
+	_, found := slices.BinarySearch(s.Kept, line)
+	return found
+}
+
+// kept returns the ratings and the pairs that hold while the region is absent.
+func (s *Screened) kept() (ratesMW []float64, pairs []secure.OwnPair) {
+	ratesMW = make([]float64, len(s.Sheet))
+	for i, line := range s.Sheet {
+		if s.keeps(line.Branch) {
+			ratesMW[i] = s.RatesMW[i]
+		}
+	}
+	return ratesMW, slices.DeleteFunc(slices.Clone(s.Pairs), func(p secure.OwnPair) bool { return !s.keeps(p.Line) })
+}
+
+// pricedLines lists, ascending, those of a region's lines that have a priced pair.
+func (p *Pricing) pricedLines(e *Equivalent) (lines []int) {
+	for i := range p.Sums {
+		pair, ok := p.Sums[i].pair()
+		if _, isTie := findTie(e.Ties, pair.Line); ok && pair.Regions[0] == e.Region && !isTie {
+			lines = append(lines, pair.Line)
+		}
+	}
+	slices.Sort(lines)
+	return slices.Compact(lines)
 }
 
 func (s *StandIn) count() (n secure.Count) {
@@ -124,6 +162,10 @@ func (c Claim) checkScreened(k leeway) error {
 	const roundingMW = 1e-6 // of a guard's bounds, if the line has no rating
 	if c.Contingencies.On() != (c.StandIn.Screened != nil) || c.Result.Boundary.Contingencies != c.StandIn.count() {
 		return errors.New("its stand-in or its count of contingencies does not suit the pool")
+	}
+	if sc, priced := c.StandIn.Screened, c.Result.Boundary.pricedLines(&c.StandIn.Equivalent); sc != nil &&
+		(len(sc.Kept) > len(priced)+moreKept || slices.ContainsFunc(priced, func(line int) bool { return !sc.keeps(line) })) {
+		return errors.New("its stand-in lets go of an emergency rating that has a price, or keeps too many others")
 	}
 	note, v := c.Report.Note, c.StandIn.view(false)
 	if note == nil {

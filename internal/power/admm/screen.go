@@ -342,7 +342,29 @@ func (r *Region) leaveScreened(s *state, guard func(l int, terms []Term)) *Scree
 			}
 		}
 	}
-	return &Screened{Sheet: inside.Sheet, RatesMW: s.note.RatesMW, Pairs: s.note.Pairs, Count: s.survey.Count}
+	return &Screened{Sheet: inside.Sheet, RatesMW: s.note.RatesMW, Pairs: s.note.Pairs, Count: s.survey.Count, Kept: r.keptLines(s)}
+}
+
+// keptLines chooses those of Screened.Kept. The lines of its own pairs and those that it watches are the likeliest to bind.
+func (r *Region) keptLines(s *state) []int {
+	kept := s.slice.pricedLines(r.interior.equivalent)
+	most := len(kept) + moreKept
+	keep := func(id int) {
+		l, _ := r.interior.line(id)
+		if at, found := slices.BinarySearch(kept, id); !found && len(kept) < most && r.screening.ratesMW[l] > 0 {
+			kept = slices.Insert(kept, at, id)
+		}
+	}
+	for _, p := range s.note.Pairs {
+		keep(p.Line)
+	}
+	for _, w := range s.watch {
+		keep(w.limit.Branch)
+	}
+	for _, line := range r.screening.inside.Sheet {
+		keep(line.Branch)
+	}
+	return kept
 }
 
 // checkDisclosedSheet sees that a region's answer to a central solve shows the other regions the very network,
