@@ -111,6 +111,7 @@ func (c *copies) solve(m *market, rounds uint64, watch func(c *copies, round uin
 		if proof := solver.refuteCentrally(m, linear); proof != nil {
 			return nil, proof
 		}
+		linear.central = true
 		linear.budget, linear.auctionBudget = maxDualWork, maxCentralWork-work
 		u, err := solver.clear(linear)
 		work += linear.work

@@ -107,13 +107,14 @@ func TestALeaderCannotForgeARefusal(t *testing.T) {
 	data = ring()
 	shortages["branch 2 (region 2)"](data, -1)
 	data[2].Gens[0].C1 = 2 * probePrice
-	p := newTestPool()
+	p, probed := newTestPool(), false
 	p.before = func(iv *interval) {
+		probed = probed || iv.in[0].Report.Reach != nil
 		if NewSolver(hard).CheckInfeasible(iv.in, proof) {
 			t.Errorf("round %d of a feasible interval was refused", iv.round)
 		}
 	}
-	if iv := p.solve(t, data); iv.in[0].Report.Reach == nil {
+	if p.solve(t, data); !probed {
 		t.Error("the test never came to a probe")
 	}
 }

@@ -30,6 +30,7 @@ type market struct {
 	overloads []overload     // of the sums, whose rows come last; they follow the bids in takenMW
 	groups    map[rowKey]int // each group's position in overloads
 	pairs     []Sum          // as given to addSums, even those that have no row
+	central   bool           // it is a round of a central solve
 	breached  bool           // the answers break a pair that no region can see by itself: see Solver.missed
 	// curtailShares and curtailedMW are by bus, and nil unless a held exchange gives way: see curtail.go.
 	curtailShares, curtailedMW []float64

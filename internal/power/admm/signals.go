@@ -50,9 +50,16 @@ func (m *market) signals(p *point, mismatchMW []float64) Signals {
 		s.Closing = energy <= closingEnergy
 	}
 	if m.anyReport(hasBids) {
-		s.Closing = (s.Closing || !m.anyReport(func(r *Report) bool { return r.Bids == nil })) && !m.blockTaken(p)
+		s.Closing = (s.Closing || !m.anyReport(func(r *Report) bool { return r.Bids == nil })) && !m.blockTaken(p) && !m.leavesAChoice(p)
 	}
 	return s
+}
+
+// leavesAChoice reports whether a point has so high a price that a leader could choose among equal offers. What a
+// witness allows for rounding grows with the pool's highest price, which any region can raise in a corner of its own.
+// Such an interval ends in the central solve, which witnesses repeat.
+func (m *market) leavesAChoice(p *point) bool {
+	return !m.central && largest(p.prices, p.multipliers) >= probePrice
 }
 
 // blockTaken reports whether the point takes any of a block. Some held generator then
