@@ -80,7 +80,7 @@ func (c *copies) strangest(m *market) *culprit {
 func (c *copies) burdens(worst *culprit, round uint64) {
 	var exchanges, limits []burden
 	for _, r := range c.regions {
-		if r == nil {
+		if r == nil || r.state(round).slice == nil { // a copy whose report outgrew the limits has started afresh
 			continue
 		}
 		s, exchangeMW := r.state(round), 0.0
