@@ -14,20 +14,30 @@ type tally struct {
 	surplusMW []float64
 	pull      sparse.Vector
 	stiffness []float64 // the size of the weights behind each pull
-	peak      float64   // the largest price or shadow price at the border, at least ordinaryPrice
+	peak      float64   // the largest shadow price at the border, at least ordinaryPrice
+	highest   float64   // the largest price there
+	dearest   []float64 // and the largest in each bus's piece
 }
 
 // strainAllowed is a multiple of what a witness allows an update whose largest price is
-// at this border. So a huge shadow price on one tie opens no gap for a lie at the others.
+// at this border. So a huge shadow price on one tie opens no gap for a lie at the others, nor
+// a huge price in one piece of the region for a lie in another.
 func (t *tally) strainAllowed(bus int) float64 {
-	return signedStrain * priceError(t.peak, t.peak) * (t.stiffness[bus] + 100)
+	return signedStrain * priceError(max(t.peak, t.highest), max(t.peak, t.dearest[bus])) * (t.stiffness[bus] + 100)
 }
 
 // inside tallies all but the ties: the region's injections, which it uses up, its
 // links and its priced lines.
 func (b *Boundary) inside(e *Equivalent, injectionsMW []float64, priced []Limit) *tally {
 	t := &tally{injectionsMW, sparse.NewVector(make([]float64, len(b.Buses)), e.stiff()),
-		stiffnessOf(e.Links, len(b.Buses)), max(ordinaryPrice, largest(b.Prices, b.TieShadows))}
+		stiffnessOf(e.Links, len(b.Buses)), max(ordinaryPrice, largest(b.TieShadows)), largest(b.Prices), make([]float64, len(b.Buses))}
+	piece, first := e.pieces()
+	for bus, price := range b.Prices {
+		t.dearest[first[piece[bus]]] = max(t.dearest[first[piece[bus]]], math.Abs(price))
+	}
+	for bus := range t.dearest {
+		t.dearest[bus] = t.dearest[first[piece[bus]]]
+	}
 	for _, l := range priced {
 		shadow := b.shadow(l.Branch)
 		pullOn(t.pull, l.Terms, shadow)

@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // bypass is a ring in which region 2's line may carry 100 MW after the loss of tie 4, and is otherwise unrated.
@@ -128,5 +129,15 @@ func TestAuditorsCheckTheBalanceOfAnIslandAtAnAbsentRegion(t *testing.T) {
 	}
 	if err := CheckStandIn(p.standIns[1], told[1], told); err == nil || !strings.Contains(err.Error(), "not the slack that its price calls for") {
 		t.Errorf("the auditors say: %v", err)
+	}
+}
+
+// After a long chain of absences, an absent region's spur can fit its island's slack exactly, and have any price.
+// The last digits of that must not excuse a step in the prices that pass through the rest of the region.
+func TestAPriceOnASpurOpensNoGapInTheRestOfARegion(t *testing.T) {
+	e := &Equivalent{Buses: []int{1, 2, 3}, Links: []sparse.Edge{{From: 0, To: 1, Weight: 1000}}}
+	b := &Boundary{Buses: e.Buses, Angles: make([]float64, 3), Prices: []float64{20, 120, maxPrice}}
+	if tally := b.inside(e, make([]float64, 3), nil); within(tally.strainAllowed(1), tally.pull.Coarse[1]) {
+		t.Error("the ends of a line that has no shadow price may be $100 apart")
 	}
 }
