@@ -46,4 +46,4 @@ finds that the dispatch balances.
 - The replicas learn each region's total room up and down in every interval. Bids' blocks showed that already, and plain rounds did not.
 - A dark region's lines are still guarded, with its outputs as held and the curtailment at its boundary. It may list overloads that nobody could measure.
 - Under hard limits the interval is still refused. The refusal now names the held region, if the island could balance without its exchange.
-  A proof that weighs lines still names whoever has changed most, which can be a neighbour that opened a tie.
+  A proof that weighs lines names whoever has changed most, and a tie that has opened at an absent region counts for that region.

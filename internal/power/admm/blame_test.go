@@ -93,3 +93,18 @@ func TestATypoIsNamedEvenInThePoolsFirstInterval(t *testing.T) {
 		}
 	}
 }
+
+// The absent region's export must now all cross its other tie. The neighbour has only told the truth.
+func TestATieThatTripsAtAnAbsentRegionCountsForThatRegion(t *testing.T) {
+	regions := func(closed bool) []*grid.Region {
+		data := ring()
+		data[0].Ties[0].LimitMW, data[1].Ties[0].LimitMW, data[2].Ties[1].InService = 120, 120, closed
+		return data
+	}
+	p := newTestPool()
+	p.solve(t, regions(true))
+	p.absent = map[int]bool{1: true}
+	if _, proof := p.refuse(t, regions(false)); !slices.Equal(proof.Regions, []int{1}) {
+		t.Error(proof)
+	}
+}

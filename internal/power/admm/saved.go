@@ -118,12 +118,17 @@ func (m *market) measureFromSaved(f *finding, p *point, scale float64) {
 			}
 		}
 	}
-	// A tie's term goes to whichever end has switched it, or changed its limit.
+	// A tie's term goes to whichever end has switched it, or changed its limit. But an absent region cannot
+	// say that its ties have tripped, so a tie that is open there counts for it.
 	for i, e := range m.equivalents {
 		for k, t := range e.Ties {
 			old := slices.Index(then.equivalents[i].Ties, t)
 			if old < 0 || then.in[i].ratings().Ties[old].LimitMW != m.in[i].ratings().Ties[k].LimitMW {
-				f.needMW[e.Region] += max(0, tieMW[t.ID])
+				cause := e.Region
+				if !t.InService && slices.Contains(absentOf(m.in), t.Neighbour) {
+					cause = t.Neighbour
+				}
+				f.needMW[cause] += max(0, tieMW[t.ID])
 			}
 		}
 	}
