@@ -47,6 +47,8 @@ var (
 	aTurn = atMost(maxTurn)
 	// aRound leaves room for the numbers that an agent reserves beyond the last turn's.
 	aRound = atMost(LastRound(maxTurn + 1))
+	// aBitmap has a bit for each agent.
+	aBitmap = ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })
 	// aTime is in milliseconds. It ends in the year 2248, and fits a time.Duration.
 	aTime = atMost(1 << 43)
 	// enrolled is for what an amendment brings, which no roster so far can know of.
@@ -135,7 +137,7 @@ var bounds = map[reflect.Type]fields{
 		"ReportBytes":            {atMost(math.MaxInt32)},
 	},
 	reflect.TypeFor[View]():     {"Challenge Probe Life BornMs": {aToken}},
-	reflect.TypeFor[Status]():   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(MaxRetiredKeys)}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
+	reflect.TypeFor[Status]():   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(MaxRetiredKeys)}, "Awaited": {aBitmap}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
 	reflect.TypeFor[Handover](): {"Done": {replicas}},
 	reflect.TypeFor[Done]():     {"Turn": {aTurn}, "Replica": {replicas}},
 
@@ -146,7 +148,7 @@ var bounds = map[reflect.Type]fields{
 	reflect.TypeFor[Update]():           {"Path": {atMost(maxPathLength)}, "Survey": {agents}},
 	reflect.TypeFor[Countersignature](): {"Witness": {replicas}},
 	reflect.TypeFor[Certificate]():      {"Witnesses": {replicas}},
-	reflect.TypeFor[Aggregate]():        {"Signers": {ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })}},
+	reflect.TypeFor[Aggregate]():        {"Signers": {aBitmap}},
 	reflect.TypeFor[Report]():           {"Interval": {aCount}, "Region": {anID}, "Life BornMs": {aToken}, "Round After": {aRound}},
 	reflect.TypeFor[Result]():           {"Overloads": {branches}, "Inputs": {aCount}},
 	reflect.TypeFor[Lines]():            {"Region": {anID}, "List": {lines}},

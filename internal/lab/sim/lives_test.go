@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -55,12 +54,7 @@ var backdater = treachery("starts over in an earlier life", pool.AgentRole, func
 func TestAgentCannotSetTheReplicasAgainstEachOtherWithBackdatedLives(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := inRing(replicas, from2(1, backdater), from2(4, Slow(Outbound, time.Second)))
-		s.Events = func(witness pool.Party, e protocol.Event) {
-			if e.Kind == protocol.Deposed && !strings.Contains(e.Detail, "its share") {
-				t.Errorf("%s is done with the honest %s: %s", witness, e.Party, e.Detail)
-			}
-		}
-		play(t, s, carriesOn)
+		play(t, leadersKeepTheirShares(t, s), carriesOn)
 	})
 }
 

@@ -82,6 +82,9 @@ func TestLiarAndAClockThatIsAheadRefuseNoInterval(t *testing.T) {
 		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: Refuser})
 	s.Regions, s.Settings.PeriodMs = 4, 75_000
 	play(t, s, allSaved)
+	// Agents that are kept busy with rounds must still say what their clocks show.
+	s.Intervals, s.Settings.MinRounds = 2, 90
+	play(t, s, allSaved)
 }
 
 // limpet is a leader that sends nothing but heartbeats, and never says that it is done with its turn.

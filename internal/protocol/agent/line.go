@@ -20,7 +20,8 @@ type line struct {
 	roster func() *pool.Roster // the one in force
 
 	replicas [pool.MaxReplicas + 1]replica
-	nudge    timer.Timer // until the agent next tells the replicas that it is kept waiting
+	nudge    timer.Timer   // until the agent next tells the replicas that it is kept waiting
+	stoodAt  time.Duration // when the agent last told all the replicas where it stands
 
 	linesBytes  int           // the size of the topology's lines
 	linesSentBy time.Duration // when the slowest link will have carried their last copy

@@ -136,7 +136,13 @@ func (a *Agent) sendStandings() {
 	if a.interval != nil || overdue || a.inbox.lastShown != (protocol.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
 		wait = protocol.NudgeAfter(len(a.pool.Current().Agents))
 	}
-	waiting := a.line.nudge.Due(a.clock.Running, wait)
+	// Answers put that off, but not for ever. A leader could otherwise keep the witnesses from
+	// hearing what the agents' clocks show, and what they lack.
+	longest := max(protocol.PatienceOf(a.pool.Current().Settings)/2, protocol.IdleStanding)
+	waiting := a.line.nudge.Due(a.clock.Running, wait) || a.clock.Since(a.line.stoodAt) > longest
+	if waiting {
+		a.line.stoodAt = a.clock.Running
+	}
 	for _, m := range a.pool.Current().Replicas {
 		if r := &a.line.replicas[m.Party.ID]; waiting || r.told.Echo != r.probe || r.told.Turn != a.turns.Turn() {
 			a.sendStanding(m.Party.ID)

@@ -170,7 +170,7 @@ func (g *gossip) step(founded bool) {
 		Position: g.self.position(), Handover: *g.turns.Handover(), Barred: g.docket.Barred(), Probe: g.prober.Newest(),
 		HeldBack: !g.self.active(), Founded: founded, Follows: leader == nil || g.peers.hears(leader), Working: g.worker.longBusy(),
 	}
-	status.Retired = g.docket.Retired()
+	status.Retired, status.Awaited = g.docket.Retired(), g.it.register.Awaited()
 	news := !reflect.DeepEqual(status, g.sent)
 	g.sent = status
 	if news {

@@ -280,6 +280,7 @@ func (in *intake) step() {
 		in.chargeReports()
 		in.chargeSeal()
 		in.excuseTransfers()
+		in.compareAccounts()
 		it.register.Tick(in.clock.Running, it.opening.age(in.clock.Wall))
 	}
 	for _, change := range it.register.Changes() {
@@ -288,6 +289,25 @@ func (in *intake) step() {
 			e.Kind = protocol.Absent
 		}
 		in.out.event(e)
+	}
+}
+
+// compareAccounts tells the register which regions a majority of the replicas would not leave out.
+// It goes by the peers that are up, and in the same interval.
+func (in *intake) compareAccounts() {
+	own := in.self.position()
+	for position := range in.it.roster.Agents {
+		agreeing, waiting := 1, 0
+		for _, p := range in.peers.all {
+			switch s := &p.status; {
+			case !in.peers.hears(p):
+			case s.Version == own.Version && s.Settled == own.Settled && s.Awaited.Has(position):
+				waiting++
+			default:
+				agreeing++
+			}
+		}
+		in.it.register.Overrule(position, waiting > 0 && agreeing < in.it.roster.Majority())
 	}
 }
 

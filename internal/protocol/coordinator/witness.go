@@ -187,7 +187,7 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 			w.forward(rep, &forward)
 			w.try() // the leader's solve may have pointed at it
 		}
-		if !w.trial.running && w.clock.Since(max(rd.Seen, w.forwarded[position].at)) > it.watch.Scale(it.timing.Silence) {
+		if !w.trial.running && w.clock.Since(max(rd.Seen, w.forwarded[position].at)) > it.timing.Silence {
 			err = fmt.Errorf("it calls region %d absent, which this replica hears", rep.Region)
 		}
 	}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// twoFaced is an agent that tells some replicas, around the opening of interval 2, that by its clock
+// the interval is long over. Those give up on it, at no cost to its allowance with the others.
+func twoFaced(replicas ...int) Harm {
+	return treachery("tells some replicas of a wrong clock", pool.AgentRole, func(t traitor) plot {
+		until := t.w.pool.Current().Settings.Opening(2).Sub(epoch) + 5*time.Second
+		return func(p packet) []packet {
+			if s, ok := p.Message.(*protocol.Standing); ok && slices.Contains(replicas, p.To.ID) && t.w.now < until {
+				return carrying(p, &protocol.Standing{Position: s.Position, ClockMs: 1 << 42})
+			}
+			return []packet{p}
+		}
+	})
+}
+
+// leadersKeepTheirShares fails a test in which any replica is done with a leader before its share is used.
+func leadersKeepTheirShares(t *testing.T, s Scenario) Scenario {
+	s.Events = func(replica pool.Party, e protocol.Event) {
+		if e.Kind == protocol.Deposed && !strings.Contains(e.Detail, "its share") {
+			t.Errorf("%s is done with the honest %s: %s", replica, e.Party, e.Detail)
+		}
+	}
+	return s
+}
+
+// The last minority of the replicas lead once the pool hurries. Each would spend a patience, which
+// the sum of the limits does not have, on a round that the witnesses will not sign.
+func TestLeaderDoesNotInsistOnLeavingOutARegionThatTheOthersWaitFor(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		between := Moment{Interval: 1, Message: "Notice", Delay: time.Second}
+		s := inRing(replicas, from2(4, Slow(Outbound, protocol.SlowRegion)),
+			Fault{At: between, Whom: Agents(1), What: timeWaster{}.harm()},
+			Fault{At: between, Whom: Agents(1), What: twoFaced([]int{replicas, 4}[:replicas/2]...)}).Plain()
+		s.Settings.PeriodMs = 75_000
+		play(t, leadersKeepTheirShares(t, s), carriesOn, savedWithin(42*time.Second))
+	})
+}
