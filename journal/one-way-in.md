@@ -81,8 +81,7 @@ collections in every honest interval. What is kept is small. In a simulated hour
 
 Those were weighed between volleys. With a volley every 10 s, on seven regions, a hostile agent took a replica from 2 to 51 MB.
 
-**Still open.** An agent's answers to the last 32 certified rounds are kept by count, not by weight. Dropping a heavy one could
-leave a leader unable to lend what its round names, and refusing one could leave out an honest region. The attack above does not pad its answers.
+That left two gaps, the stream and an agent's padded answers. [The next attack](attack-stored.md) closed both.
 
 ## Requests
 

@@ -69,12 +69,12 @@ func (ls *links) limits(peer pool.Party) transport.Limits {
 		// A request is a few bytes, so a peer that asks and never reads could fill any queue.
 		lim.Share, lim.MaxQueueBytes = peer.String(), min(lim.MaxQueueBytes, protocol.QueueBytes(ls.pool.Load().Current()))
 	}
-	lim.Admit = func(kind byte, bytes, unfinished int) bool {
+	lim.MaxUnfinishedBytes = func() int { return protocol.UnfinishedBytes(ls.pool.Load().Current()) }
+	lim.Admit = func(kind byte, bytes int) bool {
 		if bytes <= versionBytes { // a visit begins with that, and it is nothing to hold
 			return true
 		}
-		roster := ls.pool.Load().Current()
-		err := cmp.Or(protocol.CheckFrame(roster, kind, bytes, peer, ls.self.Role), protocol.CheckUnfinished(roster, unfinished))
+		err := protocol.CheckFrame(ls.pool.Load().Current(), kind, bytes, peer, ls.self.Role)
 		if err != nil {
 			ls.reject(peer, err)
 			time.Sleep(badFramePause)

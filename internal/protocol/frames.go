@@ -132,14 +132,10 @@ func CheckRelayed(r *pool.Roster, rep *Report) error {
 	return nil
 }
 
-// CheckUnfinished sees that a link may hold so many bytes of frames that are still arriving. An
-// honest sender has one in each lane at most, and only one lane carries large proofs.
-func CheckUnfinished(r *pool.Roster, bytes int) error {
-	if most := ProofLimit(r).Bytes + 3*ceiling(&r.Extents); bytes > most {
-		return fmt.Errorf("it has begun frames of %d bytes at once, and the limit is %d", bytes, most)
-	}
-	return nil
-}
+// UnfinishedBytes is how much a link holds of frames that are still arriving. It leaves room for
+// the largest proof beside a batch of history and one of reports. If an honest sender ever needs
+// more, it loses the proof or the history, and both are sent again.
+func UnfinishedBytes(r *pool.Roster) int { return ProofLimit(r).Bytes + FetchBytes + 2*batchBytes }
 
 // Read decodes a frame from a member, within the limits on that kind of message from that sender.
 func Read(r *pool.Roster, frame []byte, from pool.Party, to pool.Role) (Message, error) {

@@ -79,8 +79,8 @@ func TestAFrameIsHeldToItsKindAndItsSender(t *testing.T) {
 			t.Errorf("a %s of %d bytes from %s: %v", protocol.Name(c.m), c.bytes, c.from, err)
 		}
 	}
-	if protocol.CheckUnfinished(r, 30<<20) != nil || protocol.CheckUnfinished(r, 50<<20) == nil {
-		t.Error("a link has room for a proof and two other frames, and not for five proofs")
+	if room, proof := protocol.UnfinishedBytes(r), protocol.ProofLimit(r).Bytes; room < proof+protocol.FetchBytes || room >= 2*proof {
+		t.Error("a link has room for a proof and a batch of history, and not for two proofs")
 	}
 	for want, frame := range map[string][]byte{"unknown kind": nil, "over its limit": append(protocol.Encode(&protocol.Share{}), make([]byte, 5000)...)} {
 		_, err := protocol.Read(r, frame, agent, pool.ReplicaRole)

@@ -155,8 +155,8 @@ func TestLittleHistoryIsInFlightWhileRoundsRun(t *testing.T) {
 func TestARefusedFrameIsNotHeldAndTheLinkGoesOn(t *testing.T) {
 	const large = 8 << 20
 	var asked []int
-	client, server, _ := pair(t, Limits{MaxFrameBytes: large, MaxQueueBytes: 4 * large, Admit: func(first byte, bytes, unfinished int) bool {
-		asked = append(asked, bytes, unfinished)
+	client, server, _ := pair(t, Limits{MaxFrameBytes: large, MaxQueueBytes: 4 * large, Admit: func(first byte, bytes int) bool {
+		asked = append(asked, bytes)
 		return first == 1
 	}})
 	for _, frame := range [][]byte{make([]byte, large-1), {0}, {1, 2}} {
@@ -164,7 +164,27 @@ func TestARefusedFrameIsNotHeldAndTheLinkGoesOn(t *testing.T) {
 	}
 	go func() { _, _ = client.Receive() }() // for the acknowledgements
 	frame, err := server.Receive()
-	if err != nil || !bytes.Equal(frame, []byte{1, 2}) || fmt.Sprint(asked) != fmt.Sprint([]int{large - 1, large - 1, 1, 1, 2, 2}) {
+	if err != nil || !bytes.Equal(frame, []byte{1, 2}) || fmt.Sprint(asked) != fmt.Sprint([]int{large - 1, 1, 2}) {
 		t.Errorf("it received %d bytes, and asked about %v: %v", len(frame), asked, err)
+	}
+}
+
+func TestAPeerCannotLeaveALargeFrameUnfinishedInEveryLane(t *testing.T) {
+	lanes := []byte{byte(outbox.Evidence), byte(outbox.Background), byte(outbox.Bulk)}
+	var stream []byte
+	for _, lane := range lanes {
+		stream = append(appendHeader(stream, firstChunk|lane, 2*chunkBytes), bytes.Repeat([]byte{lane}, chunkBytes)...)
+	}
+	for _, lane := range lanes {
+		stream = append(appendHeader(stream, nextChunk|lane, 0), make([]byte, chunkBytes)...)
+	}
+	conn := script{says: bytes.NewReader(stream)}
+	link := newLink(conn, conn, Key{}, Limits{MaxUnfinishedBytes: func() int { return 5 * chunkBytes }}, 0)
+	var arrived []byte
+	for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
+		arrived = append(arrived, frame[0])
+	}
+	if !bytes.Equal(arrived, lanes[1:]) {
+		t.Errorf("the frames of lanes %v were held", arrived)
 	}
 }

@@ -59,9 +59,11 @@ type Limits struct {
 	// link. 0 means 4 MiB.
 	MaxFrameBytes int
 	// Admit, if set, is asked about each frame that is not empty, as soon as its first byte is
-	// known. unfinished is the length of all the frames that would then be arriving. A frame
-	// that it refuses is read and thrown away, and the link goes on.
-	Admit func(first byte, bytes, unfinished int) bool
+	// known. A frame that it refuses is read and thrown away, and the link goes on.
+	Admit func(first byte, bytes int) bool
+	// MaxUnfinishedBytes, if set, bounds the frames that are arriving at once. A new frame
+	// that breaks it has the others thrown away as far as need be, the least urgent first.
+	MaxUnfinishedBytes func() int
 	// MaxQueueBytes bounds what has been given to Post but not yet to the
 	// network. An empty queue takes one frame of any size. 0 means 16 MiB.
 	MaxQueueBytes int

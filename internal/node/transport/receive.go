@@ -25,7 +25,7 @@ type reader struct {
 type partial struct {
 	frame  []byte
 	length int // 0 if there is none
-	// skipped is how much has come of a frame that was refused. Its chunks overwrite each other.
+	// skipped is how much has come of a frame that is thrown away. Its chunks overwrite each other.
 	skipped int
 }
 
@@ -79,22 +79,44 @@ func (l *Link) readRecord() ([]byte, error) {
 
 // readFirstChunk begins a frame, and has it judged.
 func (l *Link) readFirstChunk(p *partial) ([]byte, error) {
-	length, unfinished := p.length, 0
-	for _, other := range l.reader.lanes {
-		if other.skipped == 0 {
-			unfinished += other.length
-		}
-	}
+	length := p.length
 	whole, err := l.readChunk(p)
 	start := whole
 	if whole == nil {
 		start = p.frame
 	}
-	if err != nil || length == 0 || l.limits.Admit == nil || l.limits.Admit(start[0], length, unfinished) {
+	if err != nil || length == 0 {
 		return whole, err
 	}
+	if l.limits.Admit != nil && !l.limits.Admit(start[0], length) {
+		p.skip()
+		return nil, nil
+	}
+	if whole == nil && l.limits.MaxUnfinishedBytes != nil {
+		l.makeRoom(p)
+	}
+	return whole, nil
+}
+
+// makeRoom keeps a peer from leaving a large frame unfinished in every lane.
+func (l *Link) makeRoom(newest *partial) {
+	room := l.limits.MaxUnfinishedBytes() - newest.length
+	for lane := range l.reader.lanes {
+		p := &l.reader.lanes[lane]
+		switch {
+		case p == newest || p.skipped > 0 || p.length == 0:
+		case p.length > room:
+			p.skip()
+		default:
+			room -= p.length
+		}
+	}
+}
+
+// skip lets go of what has come of a frame, and has the rest thrown away.
+func (p *partial) skip() {
 	p.skipped = len(p.frame)
-	return nil, nil
+	p.frame = make([]byte, min(chunkBytes, p.length))
 }
 
 func (l *Link) skipChunk(p *partial) error {

@@ -1,0 +1,51 @@
+# Attacking what is stored, fetched and read back
+
+A reader who had not written the code took one party's keys, and went through the bounds, the shares, the ledger's mesh, the client and
+the console. Each finding has a test that failed first. The aims, worst first: (1) a dispatch that cannot be read, or a party that cannot
+start, (2) money moved, (3) an honest party named or left out, (4) an interval lost, (5) memory, bytes or time out of proportion.
+
+## Findings
+
+| aim | what could be done | cause | cure |
+| --- | --- | --- | --- |
+| 1 | A replica that was catching up could write a disk that it could not start from. | A stand-in was on disk abridged, and came back whole from a peer under the same key. Its topology was then deleted as unused. | The key names the form too. Nothing on the shelf stops a start any more: what cannot be read is fetched again. |
+| 1 | A dispatch with many binding pairs verified, but its document "held too many values". | The reader's count had never heard of pairs. | It takes their bound from `bounds.go`. |
+| 1 | A replica that enrolled a bad URL kept every client from starting. | Only the console passed it over. | The client does. |
+| 3 | An agent's garbage was put down to the honest replica that passed it on, and the reports behind it were dropped. | A large report is passed on before it can be read. | What fails after its signature is put down to its signer. |
+| 3, 4 | With contingencies, an agent had 700 kB of made-up links sent to every other agent, at each of its restarts. Its stand-in could have 2.3 MB where auditors allow for 8 kB. | Links and terms were bounded by all its buses. | They are bounded by its ties, and 16 more buses whose reactances cancel. |
+| 5 | Twelve padded answers held 49 MB, and 64 could be kept. | They were kept by count. | They go by weight, but for the newest and the last three that a round used. |
+| 5 | A stream of heavy frames grew a process by 165 to 188 MB. | The collector's percentage multiplied what the sender made it keep. | Garbage has a bound in bytes too. |
+| 5 | With a large frame left unfinished in two lanes, it was still 113 MB. | A link held 35 MB of those. | It holds 16, and drops the least urgent. |
+| 5 | A forger kept 27 MB of history waiting. | Its batches were held while it rested. | None is. |
+| 5 | Requests of a few bytes had a replica's loop encode 137 to 404 MB a second, and queue 54 MB. | They were paced by count. | They are paced by bytes, and nothing is lent while 12 MiB wait. |
+| 5 | Claiming an old roster drew 1 MB a second from an agent's line, and as often as one could visit. | Likewise. | Likewise: `protocol.Briefing`. |
+| 5 | One answer cost a client or a console 150 to 600 MB, and a console runs in its agent's process. | Answers could have 256 MB, three bytes of JSON made a whole entry, and evidence had 64 MB of room. | The roster bounds each answer, every list is weighed first, and amendments come in pages. |
+| 5 | A replica's status could hold 800,000 rounds, which the console kept and served. | Only its bytes were bounded. | Its values are too. |
+| 5 | A replica could redirect a reader to any address in the reader's network. | That is Go's default. | No redirect is followed. |
+
+The first was shown on the shelf alone, and the second with a made-up dispatch: we did not find one party that could bring either about
+at forty regions. The padded stand-in was shown to pass the bounds, and was not played through an audit.
+
+`bench/frames` now fails on a stream as well. Ten of each heavy frame grow a replica by 78 MB from an agent and by 91 MB from a
+replica, and an agent by 85 MB. With two lanes left unfinished (by a sender patched for the purpose) the worst is 89 MB.
+
+## Two choices
+
+**Dropping heavy answers, not refusing them.** An honest large region's answers add up to tens of megabytes, so a cap would leave it out.
+The danger in dropping was that an agent could push out the report that the leader was solving with. So looking a report up for a
+round pins it.
+
+**A bound on garbage, not `GOMEMLIMIT`.** A limit on the whole heap makes a process that honestly outgrows it collect without pause.
+Our first guess for pacing the amendments was wrong too: "no faster than the slowest line" is exactly enough to fill that line.
+
+## Still open
+
+Each share is bounded, but they are not bounded together. By adding them up, a leader that fills all at once (the rounds of its turn,
+one for a later turn, a frame being decoded, three lanes of a queue that it does not read, and the garbage) could take about 150 MB.
+That was not played. The cure is one account for each peer, which all of those draw on.
+
+## What held
+
+The older attacks on the mesh and its fence still fail. The rest was only read: the numbers that reach the Raft library; repairs; that a
+leaf commits to all of a part; the round trip of violations and pairs through JSON; a stored notice, lock, turn and proof at a start;
+the rebuilding of a dispatch from pieces; the client's majorities; and that the console writes no markup from a replica's text.
