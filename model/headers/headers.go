@@ -3,7 +3,7 @@
 // its disk is old. Two such headers would be proof that it had lied.
 //
 // The model follows replica 1 through its turns and restarts, and watches what it
-// signs for one interval. These rules work together:
+// signs for one interval. These rules, which are those of signer/headers.go, work together:
 //
 //   - The handshake. It signs nothing in a turn until enough voters are in that turn:
 //     either a quorum of agents and a majority of replicas, or all the replicas.

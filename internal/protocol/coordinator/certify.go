@@ -96,6 +96,8 @@ func (c *certifier) noteCertificate(rd *rounds.Round, cert *protocol.Certificate
 	}
 }
 
+var errBadSeal = errors.New("its share of the seal is invalid")
+
 // makeLock joins a certified final round to its seal. Every replica can, but only
 // the leader asks the voters to confirm the result.
 func (c *certifier) makeLock(rd *rounds.Round) {

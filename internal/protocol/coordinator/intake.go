@@ -211,8 +211,6 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 	return nil
 }
 
-var errBadSeal = errors.New("its share of the seal is invalid")
-
 func (in *intake) onCountersignature(m *protocol.Countersignature) error {
 	rd := in.it.book.Find(m.Header)
 	if rd == nil || rd.Certificate != nil || m.Witness == rd.Header.Leader || rd.Witnesses[m.Witness] != nil {

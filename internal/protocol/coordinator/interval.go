@@ -163,3 +163,41 @@ func (it *interval) refusal(latest *protocol.Outcome, last uint64, reason string
 		Reason: strings.ToValidUTF8(reason[:min(len(reason), protocol.MaxReasonBytes)], ""),
 	}
 }
+
+// LeftOut says why a replica would leave a region out of the open interval.
+type LeftOut struct {
+	Region int    `json:"region"`
+	Reason string `json:"reason"`
+}
+
+// Progress is how far from the optimum the reports behind one round were.
+type Progress struct {
+	Round      uint64  `json:"round"`
+	MismatchMW float64 `json:"mismatch_mw"`
+	Price      float64 `json:"price"`
+	OverloadMW float64 `json:"overload_mw"`
+}
+
+func (it *interval) noteProgress(round uint64, p rounds.Problem) {
+	point, answered := Progress{Round: round}, false
+	for _, rep := range p.Materials.Reports {
+		if res := rep.Values.Residuals; res != nil {
+			point.MismatchMW += res.MismatchMW
+			point.Price, point.OverloadMW = max(point.Price, res.Price), max(point.OverloadMW, res.OverloadMW)
+			answered = true
+		}
+	}
+	if answered && len(it.trace) < protocol.MaxRounds {
+		it.trace = append(it.trace, point)
+	}
+}
+
+func (it *interval) leftOut() []LeftOut {
+	list := []LeftOut{}
+	for position, agent := range it.roster.Agents {
+		if out, reason := it.register.Out(position); out {
+			list = append(list, LeftOut{agent.Party.ID, reason})
+		}
+	}
+	return list
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // What is large crosses an agent's line once, and the replicas pass it on: see
-// protocol.Large. This file has the passing on, and the asking when that fails.
+// protocol.Large. This file has the passing on. The courier asks the agent when that fails.
 
 // passed is what a replica has passed on for one agent, in one interval. It keeps a
 // hostile agent from filling the replicas' links.
@@ -121,54 +121,4 @@ func (in *intake) mayAskForLines(region int, digest protocol.Hash) bool {
 	}
 	position, _ := it.roster.Position(region)
 	return it.register.MayAskForLines(position, in.self.turnsAfter(w.from), in.clock.Since(w.since))
-}
-
-// lacksReport reports whether the agent's newest standing names a report that has not
-// reached this replica, and if so whether it is time to ask the agent for it.
-func (c *courier) lacksReport(l *link, position int, pending bool) (lacks, ask bool) {
-	it, m := c.it, &l.standing
-	if m.Interval != it.number || m.Version != it.roster.Version || pending || it.register.AtFault(position) {
-		return false, false
-	}
-	if newest := it.reports.Newest(position); newest != nil && newest.Digest() == m.Report {
-		return false, false
-	}
-	return true, it.register.MayAskForReport(position, c.self.turnsAfter(c.self.leader()), c.clock.Since(l.announcedAt))
-}
-
-// followLargeReports asks for each as soon as it is time, rather than at the agent's
-// next standing. Having asked, it tells the agent of each report that arrives, so
-// that a copy which is no longer needed leaves the line.
-func (c *courier) followLargeReports(pending func(position int) bool) {
-	c.announced = slices.DeleteFunc(c.announced, func(region int) bool {
-		position, member := c.it.roster.Position(region)
-		if !member {
-			return true
-		}
-		l, view := c.link(region), protocol.View{Position: c.self.position(), Probe: c.prober.ForAgents()}
-		if held := c.newestHeld(position); held != l.held {
-			l.held = held
-			if l.asked {
-				view.HasReport = &held
-			}
-		}
-		lacks, ask := c.lacksReport(l, position, pending(position))
-		view.LacksReport = ask && (!l.asked || view.HasReport != nil)
-		if view.LacksReport || view.HasReport != nil {
-			c.out.Post(pool.Agent(region), &view)
-		}
-		l.asked = lacks && (l.asked || ask)
-		return !lacks
-	})
-}
-
-// newestHeld is the digest of the agent's newest report here, readable or not.
-func (c *courier) newestHeld(position int) protocol.Hash {
-	if rep := c.topologies.Waiting(c.it.roster.Region(position)); rep != nil {
-		return rep.Digest()
-	}
-	if rep := c.it.reports.Newest(position); rep != nil {
-		return rep.Digest()
-	}
-	return protocol.Hash{}
 }

@@ -168,10 +168,21 @@ func (l *leader) issue(h *protocol.Header, body *protocol.Round, proposal *proto
 	return rd
 }
 
-// earlierOf is the lock that a proposal puts forward again. It is nil if there is none, or no proposal.
-func earlierOf(p *protocol.Proposal) *protocol.Lock {
-	if p == nil {
-		return nil
+// askAround asks for the reports or the shares that hold up the leader's next step.
+func (l *leader) askAround() {
+	it, rd := l.it, l.round
+	lack := protocol.Lack{Interval: it.number}
+	lacks := func(position int) bool { return it.reports.Newest(position) == nil }
+	switch {
+	case rd == nil:
+	case rd.Certificate == nil || rd.Header.Final:
+		lack.Header = rd.Digest
+		lacks = func(position int) bool {
+			return l.it.awaitsShare(rd, position) || rd.Draft() != nil && !rd.LeavesOut(position) && !rd.Seal.Has(position)
+		}
+	default:
+		lack.Round = rd.Header.Round
+		lacks = func(position int) bool { return it.reports.Expects(position, rd) }
 	}
-	return p.Earlier
+	l.shortfall.ask(it, l.clock.Running, l.peers, lack, lacks)
 }

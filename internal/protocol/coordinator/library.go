@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
@@ -97,4 +98,20 @@ func (lib *library) forAgent(rd *rounds.Round, position int) protocol.Message {
 		}
 	}
 	return u
+}
+
+// nonces lists those of the regions that a dispatch covers, in order.
+func nonces(p rounds.Problem) (list []musig.PublicNonce) {
+	for _, rep := range p.Materials.Reports {
+		list = append(list, rep.Result.Nonce)
+	}
+	return list
+}
+
+// earlierOf is the lock that a proposal puts forward again. It is nil if there is none, or no proposal.
+func earlierOf(p *protocol.Proposal) *protocol.Lock {
+	if p == nil {
+		return nil
+	}
+	return p.Earlier
 }

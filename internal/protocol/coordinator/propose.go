@@ -115,14 +115,6 @@ func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p round
 	}
 }
 
-// nonces lists those of the regions that a dispatch covers, in order.
-func nonces(p rounds.Problem) (list []musig.PublicNonce) {
-	for _, rep := range p.Materials.Reports {
-		list = append(list, rep.Result.Nonce)
-	}
-	return list
-}
-
 // sealFailed reports whether a dispatch lacks a share that is not going to come. No
 // honest agent should decline one that has been checked. In case rounding has made one,
 // the interval gets a few more tries, unless it is short of time. Only then does declining

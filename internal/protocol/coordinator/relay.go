@@ -40,33 +40,6 @@ func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack prot
 	}
 }
 
-// askAround asks for the reports or the shares that hold up the leader's next step.
-func (l *leader) askAround() {
-	it, rd := l.it, l.round
-	lack := protocol.Lack{Interval: it.number}
-	lacks := func(position int) bool { return it.reports.Newest(position) == nil }
-	switch {
-	case rd == nil:
-	case rd.Certificate == nil || rd.Header.Final:
-		lack.Header = rd.Digest
-		lacks = func(position int) bool {
-			return l.it.awaitsShare(rd, position) || rd.Draft() != nil && !rd.LeavesOut(position) && !rd.Seal.Has(position)
-		}
-	default:
-		lack.Round = rd.Header.Round
-		lacks = func(position int) bool { return it.reports.Expects(position, rd) }
-	}
-	l.shortfall.ask(it, l.clock.Running, l.peers, lack, lacks)
-}
-
-// askAround asks for the shares that hold up the witness's countersignature.
-func (w *witness) askAround() {
-	if rd := w.round; rd != nil {
-		lacks := func(position int) bool { return w.it.awaitsShare(rd, position) }
-		w.shortfall.ask(w.it, w.clock.Running, w.peers, protocol.Lack{Interval: w.it.number, Header: rd.Digest}, lacks)
-	}
-}
-
 // onLack passes a peer the answers that have reached this replica but not it. Only the
 // leader needs reports and shares of the seal.
 func (g *gossip) onLack(p *peer, lack *protocol.Lack) {

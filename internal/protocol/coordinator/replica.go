@@ -242,3 +242,9 @@ func (r *Replica) Pool() *pool.Pool { return r.self.pool() }
 func (r *Replica) Incidents() []protocol.Incident { return r.docket.Incidents() }
 
 func (r *Replica) setTime(now time.Time) { r.clock.Set(now, protocol.LongestStep) }
+
+// TopologyOf is as much as the replica holds of the topology that a report names. It
+// never changes, so other goroutines may use it: see protocol.Report.Prepare.
+func (r *Replica) TopologyOf(rep *protocol.Report) protocol.Topology {
+	return r.intake.topologies.Find(rep.Region, rep.Equivalent)
+}

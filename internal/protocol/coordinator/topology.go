@@ -5,12 +5,6 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// TopologyOf is as much as the replica holds of the topology that a report names. It
-// never changes, so other goroutines may use it: see protocol.Report.Prepare.
-func (r *Replica) TopologyOf(rep *protocol.Report) protocol.Topology {
-	return r.intake.topologies.Find(rep.Region, rep.Equivalent)
-}
-
 func (in *intake) onEquivalent(from pool.Party, e *protocol.Equivalent) error {
 	if err := e.Verify(); err != nil {
 		return err

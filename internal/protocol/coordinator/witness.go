@@ -291,3 +291,11 @@ func (w *witness) try() {
 		}
 	})
 }
+
+// askAround asks for the shares that hold up the witness's countersignature.
+func (w *witness) askAround() {
+	if rd := w.round; rd != nil {
+		lacks := func(position int) bool { return w.it.awaitsShare(rd, position) }
+		w.shortfall.ask(w.it, w.clock.Running, w.peers, protocol.Lack{Interval: w.it.number, Header: rd.Digest}, lacks)
+	}
+}

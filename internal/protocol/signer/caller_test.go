@@ -54,7 +54,7 @@ func TestNoCallerGetsTwoOutcomesOrAProof(t *testing.T) {
 	var mu sync.Mutex
 	reached := map[string]int{}
 	var failed atomic.Bool
-	err := parallel.Each(longtest.Choose(2500, 15000), 4, func(seed int) error {
+	err := parallel.Each(longtest.Choose(3500, 15000), 4, func(seed int) error {
 		if failed.Load() {
 			return nil
 		}
