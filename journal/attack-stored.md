@@ -11,6 +11,8 @@ start, (2) money moved, (3) an honest party named or left out, (4) an interval l
 | 1 | A replica that was catching up could write a disk that it could not start from. | A stand-in was on disk abridged, and came back whole from a peer under the same key. Its topology was then deleted as unused. | The key names the form too. Nothing on the shelf stops a start any more: what cannot be read is fetched again. |
 | 1 | A dispatch with many binding pairs verified, but its document "held too many values". | The reader's count had never heard of pairs. | It takes their bound from `bounds.go`. |
 | 1 | A replica that enrolled a bad URL kept every client from starting. | Only the console passed it over. | The client does. |
+| 2 | `tieline export` with an older `pool.json` priced every violation at nothing. | It took the pool before it had followed the amendments. | A source follows them when it is made. |
+| 3 | One replica could have `tieline status` call any party barred. | It shows the word of whoever claims to lead the highest turn. | That line takes a majority. |
 | 3 | An agent's garbage was put down to the honest replica that passed it on, and the reports behind it were dropped. | A large report is passed on before it can be read. | What fails after its signature is put down to its signer. |
 | 3, 4 | With contingencies, an agent had 700 kB of made-up links sent to every other agent, at each of its restarts. Its stand-in could have 2.3 MB where auditors allow for 8 kB. | Links and terms were bounded by all its buses. | They are bounded by its ties, and 16 more buses whose reactances cancel. |
 | 5 | Twelve padded answers held 49 MB, and 64 could be kept. | They were kept by count. | They go by weight, but for the newest and the last three that a round used. |

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,10 +20,14 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
 )
 
 // statusPatience leaves a replica without a majority time to say so.
 const statusPatience = 5 * time.Second
+
+// mostStatusValues is ten for each agent of the largest pool, and for each round of two intervals.
+const mostStatusValues = 10 * (pool.MaxAgents + 2*protocol.MaxRounds)
 
 func statusCommand() *cobra.Command {
 	var flags readingFlags
@@ -71,6 +74,8 @@ type poolStatus struct {
 	Reason      string          `json:"reason,omitempty"` // why the latest was refused
 	InForce     *inForceStatus  `json:"in_force,omitempty"`
 	Replicas    []replicaStatus `json:"replicas"`
+
+	majority int // of the pool's replicas
 }
 
 type inForceStatus struct {
@@ -101,7 +106,7 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 	go func() { statuses <- c.Status(ctx) }()
 
 	now, err := c.InForce(ctx)
-	s := &poolStatus{Pool: p.Founding.Name, Fingerprint: p.Fingerprint(), Confirmed: err == nil}
+	s := &poolStatus{Pool: p.Founding.Name, Fingerprint: p.Fingerprint(), Confirmed: err == nil, majority: p.Current().Majority()}
 	if unconfirmed, ok := errors.AsType[*client.UnconfirmedError](err); ok {
 		now = unconfirmed.LastKnown
 	}
@@ -138,7 +143,7 @@ func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
 		return replicaStatus{URL: status.URL, Error: "it does not answer"}
 	case status.Err != nil:
 		return replicaStatus{URL: status.URL, Error: status.Err.Error()}
-	case json.Unmarshal(status.Raw, &answer) != nil || answer.Fingerprint != p.Fingerprint():
+	case document.Parse(status.Raw, mostStatusValues, &answer) != nil || answer.Fingerprint != p.Fingerprint():
 		return replicaStatus{URL: status.URL, Error: "it is not a replica of this pool"}
 	}
 	return replicaStatus{URL: status.URL, Snapshot: &answer.Snapshot}
@@ -174,6 +179,7 @@ func (s *poolStatus) print(out io.Writer) {
 		printRunning(out, now)
 		printClocks(out, now)
 	}
+	s.printBarred(out)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nAPI\treplica\tsettled\tturn\troster\tsync\tstate")
 	for _, r := range s.Replicas {
@@ -209,8 +215,32 @@ func printRunning(out io.Writer, now *coordinator.Snapshot) {
 	printRegions(out, "absent", now.Absent)
 	printReasons(out, now.LeftOut)
 	printRegions(out, "no link", now.Disconnected)
-	if len(now.Barred) > 0 {
-		fmt.Fprintf(out, "barred      %s\n", strings.Trim(fmt.Sprint(now.Barred), "[]"))
+}
+
+// printBarred calls a party barred only if a majority of the replicas do. Any one of them could make that up.
+func (s *poolStatus) printBarred(out io.Writer) {
+	accusers := map[pool.Party][]string{}
+	for _, r := range s.Replicas {
+		for i := 0; r.Snapshot != nil && i < len(r.Snapshot.Barred); i++ {
+			if party := r.Snapshot.Barred[i]; !slices.Contains(accusers[party], r.URL) {
+				accusers[party] = append(accusers[party], r.URL)
+			}
+		}
+	}
+	var barred []string
+	doubtful := map[string]bool{}
+	for _, party := range slices.SortedFunc(maps.Keys(accusers), pool.Party.Compare) {
+		if len(accusers[party]) >= s.majority {
+			barred = append(barred, party.String())
+		} else {
+			doubtful[accusers[party][0]] = true
+		}
+	}
+	if len(barred) > 0 {
+		fmt.Fprintf(out, "barred      %s\n", strings.Join(barred, " "))
+	}
+	for _, url := range slices.Sorted(maps.Keys(doubtful)) {
+		fmt.Fprintf(out, "unconfirmed %s calls a party barred, and no majority does: verify its /v1/proofs\n", url)
 	}
 }
 

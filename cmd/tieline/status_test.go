@@ -30,3 +30,13 @@ func TestStatusBlamesTheClocksThatDifferFromMostEvenIfOneIsTheLeaders(t *testing
 		t.Errorf("got %q, want %q", &out, want)
 	}
 }
+
+func TestOneReplicaCannotHaveStatusCallAnybodyBarred(t *testing.T) {
+	honest := &coordinator.Snapshot{Replica: 2, Leader: 2, Turn: 2, Barred: []pool.Party{pool.Agent(4)}}
+	liar := &coordinator.Snapshot{Replica: 1, Leader: 1, Turn: 1000, Barred: []pool.Party{pool.Replica(2), pool.Replica(2)}}
+	s := &poolStatus{majority: 2, Replicas: []replicaStatus{{URL: "one", Snapshot: liar}, {URL: "two", Snapshot: honest}, {URL: "three", Snapshot: honest}}}
+	var out strings.Builder
+	if s.print(&out); !strings.Contains(out.String(), "barred      agent-4\n") || strings.Contains(out.String(), "barred      replica-2") {
+		t.Errorf("got %s", &out)
+	}
+}
