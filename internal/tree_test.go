@@ -24,7 +24,7 @@ var tree = []string{
 	"internal/protocol/pool", "internal/protocol", "internal/protocol/turn", "internal/protocol/signer",
 	"internal/protocol/vote", "internal/protocol/attendance", "internal/protocol/probe", "internal/protocol/rounds",
 	"internal/protocol/evidence", "internal/protocol/raftlog", "internal/protocol/history",
-	"internal/protocol/agent", "internal/protocol/coordinator",
+	"internal/protocol/agent", "internal/protocol/replica",
 	"internal/publish/", "docs",
 	"client/",
 	"internal/node/",
@@ -146,7 +146,7 @@ func TestOnlyTheSignerNamesASecretKey(t *testing.T) {
 // An if or a switch may begin by declaring a variable, but not by changing something.
 func TestNoConditionBeginsWithASideEffect(t *testing.T) {
 	for _, s := range sources() {
-		if !slices.Contains([]string{"internal/protocol/agent", "internal/protocol/coordinator", "internal/protocol/signer"}, s.dir) {
+		if !slices.Contains([]string{"internal/protocol/agent", "internal/protocol/replica", "internal/protocol/signer"}, s.dir) {
 			continue
 		}
 		ast.Inspect(s.File, func(n ast.Node) bool {

@@ -87,4 +87,8 @@ from the earlier survey. Our count of that commit gives 9,729 lines of code, and
 - The figure of 48 flatters us. Nearly every part of a replica is given the open `interval`, so about 230 methods can still reach
   its rounds, reports and attendance. None of that is a key or a promise, but it is shared.
 - The agent's 12 files still form one loop, as do 28 of the 37 in `internal/protocol`.
+- `internal/protocol` is not split into `signed` and `message`. Following the references from headers, locks, outcomes, reports and proofs
+  reaches most of the package. An outcome or a proof is verified against the table of bounds, which names every message, and against the
+  limits on frames. So the split would cut that table and the one file of limits in two, and `signed` would still have over 3,000 lines.
+  The signer and the six files that it rests on are about 2,350 lines, and [architecture.md](../docs/architecture.md#an-auditors-afternoon) names those.
 - A timer's `Due` sets the timer, and still stands in many conditions. The test forbids only a statement at the head of an `if`.

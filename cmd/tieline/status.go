@@ -18,8 +18,8 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -94,9 +94,9 @@ type inForceStatus struct {
 }
 
 type replicaStatus struct {
-	URL      string                `json:"url"`
-	Error    string                `json:"error,omitempty"`
-	Snapshot *coordinator.Snapshot `json:"snapshot,omitempty"`
+	URL      string            `json:"url"`
+	Error    string            `json:"error,omitempty"`
+	Snapshot *replica.Snapshot `json:"snapshot,omitempty"`
 }
 
 func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus {
@@ -133,8 +133,8 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 
 func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
 	var answer struct {
-		Fingerprint pool.Hash            `json:"fingerprint"`
-		Snapshot    coordinator.Snapshot `json:"snapshot"`
+		Fingerprint pool.Hash        `json:"fingerprint"`
+		Snapshot    replica.Snapshot `json:"snapshot"`
 	}
 	switch network, unreachable := errors.AsType[*net.OpError](status.Err); {
 	case unreachable:
@@ -193,7 +193,7 @@ func (s *poolStatus) print(out io.Writer) {
 }
 
 // bestInformed is the leader's snapshot, or else that of any active replica.
-func (s *poolStatus) bestInformed() (best *coordinator.Snapshot) {
+func (s *poolStatus) bestInformed() (best *replica.Snapshot) {
 	for _, r := range s.Replicas {
 		if now := r.Snapshot; now != nil && !now.HeldBack && (best == nil || now.Leader == now.Replica && now.Turn >= best.Turn) {
 			best = now
@@ -202,9 +202,9 @@ func (s *poolStatus) bestInformed() (best *coordinator.Snapshot) {
 	return best
 }
 
-func printRunning(out io.Writer, now *coordinator.Snapshot) {
+func printRunning(out io.Writer, now *replica.Snapshot) {
 	switch wait := time.Until(now.Opened).Round(time.Second); {
-	case now.Phase != coordinator.Idle:
+	case now.Phase != replica.Idle:
 		fmt.Fprintf(out, "running     interval %d, %s, round %d, with %d agents\n", now.Interval, strings.Trim(strconv.Quote(string(now.Phase)), `"`), now.Round, now.Reported)
 		printRegions(out, "late", now.Late)
 	case wait >= 0:
@@ -246,9 +246,9 @@ func (s *poolStatus) printBarred(out io.Writer) {
 
 // printClocks names the parties whose clocks are far from the pool's, which is the median of all
 // that the replica hears. Measured against its own, a wrong replica would blame everyone else.
-func printClocks(out io.Writer, now *coordinator.Snapshot) {
+func printClocks(out io.Writer, now *replica.Snapshot) {
 	const closeEnoughMs, mostNamed = 1000, 10
-	clocks := append([]coordinator.ClockOffset{{Party: pool.Replica(now.Replica)}}, now.Clocks...)
+	clocks := append([]replica.ClockOffset{{Party: pool.Replica(now.Replica)}}, now.Clocks...)
 	var aheadMs []float64
 	for _, c := range clocks {
 		aheadMs = append(aheadMs, float64(c.AheadMs))
@@ -276,7 +276,7 @@ func printClocks(out io.Writer, now *coordinator.Snapshot) {
 
 // printReasons says why regions are left out. A reason is one replica's word, so
 // it is quoted, and regions with the same reason share a line.
-func printReasons(out io.Writer, leftOut []coordinator.LeftOut) {
+func printReasons(out io.Writer, leftOut []replica.LeftOut) {
 	regions := map[string][]int{}
 	for _, l := range leftOut {
 		regions[l.Reason] = append(regions[l.Reason], l.Region)
@@ -308,7 +308,7 @@ func describeUndispatched(regions []int) string {
 		plural(len(regions), "region", "regions"), listSome(regions))
 }
 
-func roleOf(now *coordinator.Snapshot) string {
+func roleOf(now *replica.Snapshot) string {
 	switch {
 	case now.HeldBack:
 		return "held back"

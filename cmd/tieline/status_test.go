@@ -4,13 +4,13 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 func TestStatusSaysWhyRegionsAreLeftOutAndQuotesTheReplicasWords(t *testing.T) {
 	var out strings.Builder
-	printRunning(&out, &coordinator.Snapshot{Phase: coordinator.Optimising, LeftOut: []coordinator.LeftOut{
+	printRunning(&out, &replica.Snapshot{Phase: replica.Optimising, LeftOut: []replica.LeftOut{
 		{Region: 2, Reason: "it is silent"}, {Region: 3, Reason: "x\x1b[2J"}, {Region: 5, Reason: "it is silent"},
 	}})
 	if want := "left out    2, 5: \"it is silent\"\nleft out    3: \"x\\x1b[2J\"\n"; !strings.Contains(out.String(), want) {
@@ -21,7 +21,7 @@ func TestStatusSaysWhyRegionsAreLeftOutAndQuotesTheReplicasWords(t *testing.T) {
 func TestStatusBlamesTheClocksThatDifferFromMostEvenIfOneIsTheLeaders(t *testing.T) {
 	const dayMs = 86_400_000
 	var out strings.Builder
-	printClocks(&out, &coordinator.Snapshot{Replica: 1, Clocks: []coordinator.ClockOffset{
+	printClocks(&out, &replica.Snapshot{Replica: 1, Clocks: []replica.ClockOffset{
 		{Party: pool.Replica(2), AheadMs: dayMs}, {Party: pool.Replica(3), AheadMs: dayMs - 20},
 		{Party: pool.Agent(1), AheadMs: dayMs}, {Party: pool.Agent(2), AheadMs: dayMs + 70_000},
 	}})
@@ -32,8 +32,8 @@ func TestStatusBlamesTheClocksThatDifferFromMostEvenIfOneIsTheLeaders(t *testing
 }
 
 func TestOneReplicaCannotHaveStatusCallAnybodyBarred(t *testing.T) {
-	honest := &coordinator.Snapshot{Replica: 2, Leader: 2, Turn: 2, Barred: []pool.Party{pool.Agent(4)}}
-	liar := &coordinator.Snapshot{Replica: 1, Leader: 1, Turn: 1000, Barred: []pool.Party{pool.Replica(2), pool.Replica(2)}}
+	honest := &replica.Snapshot{Replica: 2, Leader: 2, Turn: 2, Barred: []pool.Party{pool.Agent(4)}}
+	liar := &replica.Snapshot{Replica: 1, Leader: 1, Turn: 1000, Barred: []pool.Party{pool.Replica(2), pool.Replica(2)}}
 	s := &poolStatus{majority: 2, Replicas: []replicaStatus{{URL: "one", Snapshot: liar}, {URL: "two", Snapshot: honest}, {URL: "three", Snapshot: honest}}}
 	var out strings.Builder
 	if s.print(&out); !strings.Contains(out.String(), "barred      agent-4\n") || strings.Contains(out.String(), "barred      replica-2") {

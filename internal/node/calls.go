@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // Why a replica cannot answer now. Another may, or this one later.
@@ -107,7 +107,7 @@ func (r *Replica) Sync(ctx context.Context) (latest uint64, err error) {
 
 // A view is the machine as of one step.
 type view struct {
-	snapshot  coordinator.Snapshot
+	snapshot  replica.Snapshot
 	incidents []protocol.Incident
 }
 
@@ -129,7 +129,7 @@ func (r *Replica) freshView() *view {
 
 // Snapshot is the replica's own account of the pool. Its slices are shared, and
 // must not be changed.
-func (r *Replica) Snapshot() coordinator.Snapshot {
+func (r *Replica) Snapshot() replica.Snapshot {
 	s := r.freshView().snapshot
 	s.SyncMs = float64(r.syncs.usual().Microseconds()) / 1000
 	return s
@@ -185,7 +185,7 @@ func (r *Replica) Amend(ctx context.Context, a *pool.Amendment) error {
 func (r *Replica) awaitBoundary(ctx context.Context) {
 	_, grown := r.Settled()
 	last, movedAt := r.Snapshot(), time.Now()
-	for s := last; s.Phase != coordinator.Idle && !s.HeldBack && ctx.Err() == nil; last, s = s, r.Snapshot() {
+	for s := last; s.Phase != replica.Idle && !s.HeldBack && ctx.Err() == nil; last, s = s, r.Snapshot() {
 		if s.Round != last.Round {
 			movedAt = time.Now()
 		}

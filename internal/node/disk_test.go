@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 func TestEmptyDisksCatchUpAndTakePart(t *testing.T) {
@@ -122,7 +122,7 @@ func TestUnwrittenAcknowledgementMakesNoMajority(t *testing.T) {
 	p.full[full].Store(true)
 	p.give(2)
 	p.until("the replica had started over", func() bool {
-		return slices.ContainsFunc(p.replicas[leader].Snapshot().Peers, func(peer coordinator.Peer) bool {
+		return slices.ContainsFunc(p.replicas[leader].Snapshot().Peers, func(peer replica.Peer) bool {
 			return peer.Replica == full.ID && peer.HeldBack
 		})
 	})

@@ -1,5 +1,5 @@
 // Package node puts sockets, clocks and disks around the state machines of
-// packages agent and coordinator. It makes no decision of the protocol.
+// packages agent and replica. It makes no decision of the protocol.
 //
 // Each machine is owned by one goroutine, its loop:
 //

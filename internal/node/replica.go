@@ -17,9 +17,9 @@ import (
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -44,9 +44,9 @@ type Replica struct {
 	reads, views batcher
 
 	// These belong to the loop.
-	machine  *coordinator.Replica // nil after a failed write
-	stepping []*call              // wait for this step's write
-	reading  []*call              // wait at the read barrier, in the order of their tickets
+	machine  *replica.Replica // nil after a failed write
+	stepping []*call          // wait for this step's write
+	reading  []*call          // wait at the read barrier, in the order of their tickets
 }
 
 // StartReplica runs the replica of this folder until ctx ends.

@@ -9,7 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/market"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -77,7 +77,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	}
 	s.flag("held_back", "1 from a start until the party has caught up.", v.HeldBack)
 	s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(v.Round))
-	s.flag("interval_running", "1 while an interval is open.", v.Phase != coordinator.Idle)
+	s.flag("interval_running", "1 while an interval is open.", v.Phase != replica.Idle)
 	s.gauge("leader", "The number of the replica that leads; 0 if none does.", float64(v.Leader))
 	s.gauge("turn", "The present turn, which rises with each change of leader.", float64(v.Turn))
 	s.gauge("agent_links", "Links to agents that are up.", float64(r.agentCount.Load()))

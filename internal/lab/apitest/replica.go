@@ -11,8 +11,8 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // A Replica shows the API whatever history a test gives it. That lets a test
@@ -63,12 +63,12 @@ func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistr
 func (r *Replica) HeldBack() bool                 { return r.now().HeldBack }
 func (r *Replica) Open(uint64) error              { return nil }
 
-func (r *Replica) Snapshot() coordinator.Snapshot {
+func (r *Replica) Snapshot() replica.Snapshot {
 	latest, _ := r.Settled()
-	return coordinator.Snapshot{
-		HeldBack: r.HeldBack(), Settled: latest, Interval: latest + 1, Phase: coordinator.Idle,
-		Peers: []coordinator.Peer{}, Progress: []coordinator.Progress{}, LastProgress: []coordinator.Progress{},
-		Late: []int{}, Absent: []int{}, LeftOut: []coordinator.LeftOut{}, Disconnected: []int{}, Barred: []pool.Party{},
+	return replica.Snapshot{
+		HeldBack: r.HeldBack(), Settled: latest, Interval: latest + 1, Phase: replica.Idle,
+		Peers: []replica.Peer{}, Progress: []replica.Progress{}, LastProgress: []replica.Progress{},
+		Late: []int{}, Absent: []int{}, LeftOut: []replica.LeftOut{}, Disconnected: []int{}, Barred: []pool.Party{},
 	}
 }
 

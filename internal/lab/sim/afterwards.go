@@ -18,8 +18,8 @@ import (
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/agent"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -122,7 +122,7 @@ func (s *site) browse(dispatch uint64, incidents []protocol.Incident) error {
 
 // shown is a simulated replica as the API sees it, up to some interval.
 type shown struct {
-	*coordinator.Replica
+	*replica.Replica
 	ledger *ledger.Ledger
 	upTo   uint64
 }
@@ -152,7 +152,7 @@ func (w *world) startCopy(n *node) error {
 	if n.party.IsReplica() {
 		s, err := signer.NewReplica(w.signerConfig(n, store))
 		if err == nil {
-			_, err = coordinator.New(coordinator.Config{Signer: s, Stored: store.All(), History: must(ledger.Open(copied))})
+			_, err = replica.New(replica.Config{Signer: s, Stored: store.All(), History: must(ledger.Open(copied))})
 		}
 		return err
 	}

@@ -8,8 +8,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // A Fault is something that goes wrong at a moment of the protocol.
@@ -107,7 +107,7 @@ func (w *world) reached(m *Moment) bool {
 }
 
 // watch starts the faults whose moment has come with this output.
-func (w *world) watch(sender *node, out *coordinator.Output) {
+func (w *world) watch(sender *node, out *replica.Output) {
 	for i := 0; i < len(w.waiting) && len(out.Send) > 0; i++ {
 		f := w.waiting[i]
 		if !w.reached(&f.At) || !slices.ContainsFunc(out.Send, func(e protocol.Envelope) bool { return w.matches(&f.At, e) }) {

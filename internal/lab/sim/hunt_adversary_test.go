@@ -15,8 +15,8 @@ import (
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -402,7 +402,7 @@ func (a *adversary) split(r rule) func() {
 		}
 		var tick func()
 		tick = func() {
-			var out coordinator.Output
+			var out replica.Output
 			if w.calm {
 				return
 			} else if p.replica != nil {

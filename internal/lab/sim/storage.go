@@ -10,11 +10,11 @@ import (
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // write makes an output durable. If that fails, the process starts afresh.
-func (w *world) write(n *node, out *coordinator.Output) bool {
+func (w *world) write(n *node, out *replica.Output) bool {
 	if len(out.Append)+len(out.Repair)+len(out.Store) == 0 {
 		return true
 	}
@@ -41,12 +41,12 @@ func (w *world) prepare(n *node, changes map[string][]byte) bool {
 		doom.strike()
 		return false
 	}
-	var out coordinator.Output
+	var out replica.Output
 	out.Store = changes
 	return w.write(n, &out)
 }
 
-func (n *node) persist(out *coordinator.Output) error {
+func (n *node) persist(out *replica.Output) error {
 	if n.readOnly {
 		return errors.New("the disk takes no writes")
 	}

@@ -19,14 +19,14 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // A Replica is what the API serves. Its methods are safe for concurrent use.
 type Replica interface {
 	Pool() *pool.Pool
-	Snapshot() coordinator.Snapshot
+	Snapshot() replica.Snapshot
 	// HeldBack is the snapshot's field, without the wait for a snapshot.
 	HeldBack() bool
 	Incidents() []protocol.Incident

@@ -9,8 +9,8 @@ import (
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/node/gate"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -25,8 +25,8 @@ type status struct {
 	Turn        uint64    `json:"turn"`
 	Settled     uint64    `json:"settled"`
 	// LastKnown is what this replica's own ledger ends on. It is unconfirmed.
-	LastKnown *standing            `json:"last_known,omitempty"`
-	Snapshot  coordinator.Snapshot `json:"snapshot"`
+	LastKnown *standing        `json:"last_known,omitempty"`
+	Snapshot  replica.Snapshot `json:"snapshot"`
 	// Verified is given only by a mirror.
 	Verified *Findings `json:"verified,omitempty"`
 }

@@ -17,8 +17,8 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 const (
@@ -40,15 +40,15 @@ type stage struct {
 	nowMs atomic.Int64
 }
 
-func (s *stage) Snapshot() coordinator.Snapshot {
+func (s *stage) Snapshot() replica.Snapshot {
 	latest, _ := s.Settled()
-	return coordinator.Snapshot{
+	return replica.Snapshot{
 		Replica: 1, HeldBack: s.Replica.Snapshot().HeldBack, Leader: 1, Settled: latest, Interval: latest + 1,
-		Peers: []coordinator.Peer{{Replica: 2, Up: true, Settled: latest}, {Replica: 3}},
-		Phase: coordinator.Optimising, Opened: time.UnixMilli(s.nowMs.Load()), Round: 3,
-		Progress: []coordinator.Progress{{Round: 2, MismatchMW: 800}, {Round: 3, MismatchMW: 12.5}}, LastProgress: []coordinator.Progress{},
+		Peers: []replica.Peer{{Replica: 2, Up: true, Settled: latest}, {Replica: 3}},
+		Phase: replica.Optimising, Opened: time.UnixMilli(s.nowMs.Load()), Round: 3,
+		Progress: []replica.Progress{{Round: 2, MismatchMW: 800}, {Round: 3, MismatchMW: 12.5}}, LastProgress: []replica.Progress{},
 		Late: []int{5}, Absent: []int{8, 9, 11}, Disconnected: []int{}, Barred: []pool.Party{pool.Agent(2)},
-		Turn: 4, LeftOut: []coordinator.LeftOut{{Region: 8, Reason: "it is silent"}, {Region: 9, Reason: "it is silent"}, {Region: 11, Reason: hostile}},
+		Turn: 4, LeftOut: []replica.LeftOut{{Region: 8, Reason: "it is silent"}, {Region: 9, Reason: "it is silent"}, {Region: 11, Reason: hostile}},
 	}
 }
 

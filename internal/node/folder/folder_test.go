@@ -15,8 +15,8 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/schedule"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 var settings = pool.Settings{PeriodMs: 300_000, DeadlineMs: 60_000, MaxAbsent: 1}
@@ -74,7 +74,7 @@ func TestInitGivesEachPartyItsOwnAndNothingElse(t *testing.T) {
 		if len(party.Keys) != 1 || party.Keys.For(must(party.LoadPool()).Current(), m.Party) == nil || must(os.Stat(party.Dir)).Mode().Perm() != privateDir {
 			t.Errorf("%s lacks its key, or its folder is open", m.Party)
 		}
-		if m.Party.IsReplica() && !reflect.DeepEqual(stored(party), coordinator.Founded()) {
+		if m.Party.IsReplica() && !reflect.DeepEqual(stored(party), replica.Founded()) {
 			t.Errorf("%s is not founded", m.Party)
 		}
 	}
@@ -185,7 +185,7 @@ func TestHistoryIsFoundedOnceAndNeverByAReplacement(t *testing.T) {
 	dir := Dir(root, pool.Replica(1))
 	refused(t, must(Open(dir)).Confirm(p, Unstated), "add --found")
 	ok(must(Open(dir)).Confirm(p, Found))
-	if !reflect.DeepEqual(stored(must(Open(dir))), coordinator.Founded()) {
+	if !reflect.DeepEqual(stored(must(Open(dir))), replica.Founded()) {
 		t.Error("the history was not founded")
 	}
 	ok(os.RemoveAll(filepath.Join(dir, dataDir)))

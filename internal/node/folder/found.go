@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"tieline.dev/tieline/internal/node/disk"
-	"tieline.dev/tieline/internal/protocol/coordinator"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // found marks a replica's data folder as the start of the pool's history. A
@@ -24,5 +24,5 @@ func (p *Party) found() error {
 	if err != nil {
 		return err
 	}
-	return store.Write(disk.Changes(coordinator.Founded()))
+	return store.Write(disk.Changes(replica.Founded()))
 }

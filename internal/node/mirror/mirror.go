@@ -74,7 +74,7 @@ type Mirror struct {
 	mu       sync.Mutex
 	pool     *pool.Pool
 	client   *client.Client
-	replicas []*replica
+	replicas []*upstream
 	answered chan struct{} // closed when a replica has answered, or failed to
 
 	latest  *protocol.Record // the newest that any replica has shown
@@ -90,8 +90,8 @@ type Mirror struct {
 
 var _ api.Mirror = (*Mirror)(nil)
 
-// A replica is what the mirror has seen of one. The mirror's lock guards it.
-type replica struct {
+// An upstream is what the mirror has seen of one replica. The mirror's lock guards it.
+type upstream struct {
 	source client.Source
 	number int // 0 if the roster lists no replica at its URL
 
@@ -132,12 +132,12 @@ func (m *Mirror) adopt(p *pool.Pool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.pool = p
-	if slices.EqualFunc(m.replicas, c.Sources(), func(r *replica, s client.Source) bool { return r.source.URL() == s.URL() }) {
+	if slices.EqualFunc(m.replicas, c.Sources(), func(r *upstream, s client.Source) bool { return r.source.URL() == s.URL() }) {
 		return nil // the old client keeps what it has seen, and learns the amendments by itself
 	}
-	var replicas []*replica
+	var replicas []*upstream
 	for _, s := range c.Sources() {
-		r := &replica{source: s, number: numberAt(p.Current(), s.URL())}
+		r := &upstream{source: s, number: numberAt(p.Current(), s.URL())}
 		r.view = api.Source{Replica: r.number, URL: s.URL(), State: api.Asking}
 		if old := m.replicaAt(s.URL()); old != nil {
 			r.view.Wrong = old.view.Wrong
@@ -159,8 +159,8 @@ func numberAt(r *pool.Roster, address string) int {
 	return 0
 }
 
-func (m *Mirror) replicaAt(address string) *replica {
-	if i := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.source.URL() == address }); i >= 0 {
+func (m *Mirror) replicaAt(address string) *upstream {
+	if i := slices.IndexFunc(m.replicas, func(r *upstream) bool { return r.source.URL() == address }); i >= 0 {
 		return m.replicas[i]
 	}
 	return nil

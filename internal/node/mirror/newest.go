@@ -75,7 +75,7 @@ func (m *Mirror) awaitAnswer(ctx context.Context) error {
 }
 
 // ask puts the question to a replica, unless it has one already.
-func (m *Mirror) ask(r *replica) {
+func (m *Mirror) ask(r *upstream) {
 	if !r.asked.IsZero() {
 		return
 	}
@@ -133,7 +133,7 @@ func (m *Mirror) keepNewest(c *client.Client, f *client.InForce) error {
 // Only two things count as wrong, and no honest replica does either: a document
 // that does not verify, and calling an outcome the newest after a later one was
 // settled. A replica that is slow, cut off or catching up is merely shown as such.
-func (m *Mirror) judge(r *replica, f *client.InForce, err error, settled uint64) bool {
+func (m *Mirror) judge(r *upstream, f *client.InForce, err error, settled uint64) bool {
 	r.view.Detail = ""
 	switch code := client.Code(err); {
 	case err == nil && f.Settled() >= settled:
@@ -154,7 +154,7 @@ func (m *Mirror) judge(r *replica, f *client.InForce, err error, settled uint64)
 	return false
 }
 
-func (r *replica) blame(kind api.Fault, detail string) {
+func (r *upstream) blame(kind api.Fault, detail string) {
 	r.view.Wrong = &api.WrongAnswer{Kind: kind, Detail: detail, AtMs: time.Now().UnixMilli()}
 }
 

@@ -63,7 +63,7 @@ func (m *Mirror) listedSince(since time.Time) bool {
 
 // askForProofs reads a replica's list again, unless it has just been read. A proof
 // may be large, so the answer to Sync does not wait for this.
-func (m *Mirror) askForProofs(r *replica) {
+func (m *Mirror) askForProofs(r *upstream) {
 	d := &r.docket
 	if d.asking || time.Since(d.asked) < proofsEvery {
 		return

@@ -7,15 +7,15 @@ import (
 
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/protocol/coordinator"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
 // A word is one replica's account of the running interval. Nothing signs it.
 type word struct {
-	from     *replica // nil while no replica gives one
-	snapshot coordinator.Snapshot
+	from     *upstream // nil while no replica gives one
+	snapshot replica.Snapshot
 
 	next   int // the place of the replica to ask, which moves on when that one fails
 	asking bool
@@ -24,7 +24,7 @@ type word struct {
 
 // Snapshot returns the last account that the mirror was given, and asks for the
 // next. Whatever in it can be known from signed documents is taken from those.
-func (m *Mirror) Snapshot() coordinator.Snapshot {
+func (m *Mirror) Snapshot() replica.Snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.askForWord()
@@ -34,7 +34,7 @@ func (m *Mirror) Snapshot() coordinator.Snapshot {
 		s.InForce = m.inForce.Outcome.Last()
 	}
 	if m.word.from == nil {
-		s.Interval, s.Phase = s.Settled+1, coordinator.Idle
+		s.Interval, s.Phase = s.Settled+1, replica.Idle
 	}
 	s.Peers, s.Progress, s.LastProgress, s.LeftOut = list(s.Peers), list(s.Progress), list(s.LastProgress), list(s.LeftOut)
 	s.Late, s.Absent, s.Disconnected = list(s.Late), list(s.Absent), list(s.Disconnected)
@@ -52,7 +52,7 @@ func (m *Mirror) askForWord() {
 	}
 	r := m.speaker()
 	if r != w.from {
-		w.from, w.snapshot = nil, coordinator.Snapshot{}
+		w.from, w.snapshot = nil, replica.Snapshot{}
 	}
 	if r == nil {
 		return
@@ -66,7 +66,7 @@ func (m *Mirror) askForWord() {
 		}
 		snapshot, err := readSnapshot(status.Raw, roster)
 		if status.Version > c.Version() { // or it could have a false list of them read ten times a second
-			snapshot, err = coordinator.Snapshot{}, errors.New("it claims amendments that it does not show")
+			snapshot, err = replica.Snapshot{}, errors.New("it claims amendments that it does not show")
 		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -79,7 +79,7 @@ func (m *Mirror) askForWord() {
 
 // speaker chooses whose word to show: a replica that has never been caught out,
 // if there is one, and otherwise any that is answering rightly now.
-func (m *Mirror) speaker() *replica {
+func (m *Mirror) speaker() *upstream {
 	barred := m.barred()
 	for _, spotless := range []bool{true, false} {
 		for i := range m.replicas {
@@ -96,14 +96,14 @@ func (m *Mirror) speaker() *replica {
 }
 
 // readSnapshot turns away an account that is too long to be true, or to draw.
-func readSnapshot(status []byte, r *pool.Roster) (none coordinator.Snapshot, err error) {
+func readSnapshot(status []byte, r *pool.Roster) (none replica.Snapshot, err error) {
 	const bytesEach, valuesEach = 512, 10 // for each region, and each round of two intervals
 	entries := len(r.Agents) + 2*protocol.MaxRounds
 	if len(status) > bytesEach*entries {
 		return none, errors.New("its status is too long")
 	}
 	var claim struct {
-		Snapshot coordinator.Snapshot `json:"snapshot"`
+		Snapshot replica.Snapshot `json:"snapshot"`
 	}
 	if err := document.Parse(status, valuesEach*entries, &claim); err != nil {
 		return none, err

@@ -1,5 +1,5 @@
 // Package signer alone holds a party's keys, and every rule for using them. The state machines
-// in packages agent and coordinator decide when to ask for a signature, and a signer decides
+// in packages agent and replica decide when to ask for a signature, and a signer decides
 // whether to give it. So a bug in a state machine can cost time, but never a signature.
 //
 // A signer has no clock, socket or disk. Each request returns a signature or a [Refusal], and

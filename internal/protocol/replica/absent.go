@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/history"
+)
+
+// An absence says what takes the place of the regions that an interval goes on without. A leader and
+// its witnesses all go by the dispatch in force, so they come to the same parts and the same words.
+// It keeps nothing: package attendance decides who is absent.
+type absence struct {
+	self  *member
+	it    *interval
+	chain *history.Chain
+	shelf *history.Shelf
+}
+
+// regions lists the regions that this replica would run a round without, and says
+// why if the pool cannot do without them.
+func (a *absence) regions() (regions []int, err error) {
+	it := a.it
+	for position, agent := range it.roster.Agents {
+		if out, _ := it.register.Out(position); out {
+			regions = append(regions, agent.Party.ID)
+		}
+	}
+	return regions, a.check(regions)
+}
+
+// newestInputs takes each region's newest report, whatever its age, and the
+// stand-ins of the absent. It returns nil if a region has yet to report.
+func (a *absence) newestInputs(absent []int) protocol.Inputs {
+	inputs, holding := make(protocol.Inputs, len(a.it.roster.Agents)), a.holding(absent)
+	for position, agent := range a.it.roster.Agents {
+		if _, out := slices.BinarySearch(absent, agent.Party.ID); out {
+			inputs[position] = protocol.Input{Absent: true, Digest: a.heldPart(holding, agent.Party.ID).StandIn}
+		} else if rep := a.it.reports.Newest(position); rep != nil {
+			inputs[position].Digest = rep.Digest()
+		} else {
+			return nil
+		}
+	}
+	return inputs
+}
+
+// needsEveryone reports whether the founders chose to begin together, and have yet to.
+func (a *absence) needsEveryone() bool {
+	return a.it.roster.Settings.BeginTogether && a.chain.InForce() == nil
+}
+
+// holding says which of some absent regions keep their part of the dispatch in force.
+func (a *absence) holding(absent []int) *protocol.Holding {
+	g, _ := protocol.NewHolding(a.self.pool(), a.it.roster, a.chain.Head(), absent) // the chain takes no outcome of an unknown roster
+	return g
+}
+
+// heldPart is an absent region's part as the last dispatch left it. protocol.Part.Hold
+// makes that into its part of the next.
+func (a *absence) heldPart(g *protocol.Holding, region int) protocol.Part {
+	part := protocol.Undispatched(region)
+	if g.Keeps(region) {
+		part = *a.chain.Part(region)
+	}
+	a.shelf.Gather([]protocol.Part{part}, a.it.reports.Result)
+	return part
+}
+
+// check says why this replica cannot run a round without some regions.
+func (a *absence) check(regions []int) error {
+	if allowed := a.it.roster.MaxAbsent(); len(regions) > allowed {
+		return fmt.Errorf("%d regions are absent, such as region %d, and the pool allows %d", len(regions), regions[0], allowed)
+	}
+	g := a.holding(regions)
+	for _, region := range regions {
+		if a.needsEveryone() {
+			return fmt.Errorf("region %d is absent, and the pool has chosen to begin with every region", region)
+		}
+		if a.shelf.StandIn(a.heldPart(g, region).StandIn) == nil {
+			return fmt.Errorf("region %d is absent, and its stand-in has not been found", region)
+		}
+	}
+	return nil
+}
+
+// held shows that an absent region is kept as the dispatch in force left it. It
+// reports false if the replica lacks the stand-in.
+func (a *absence) held(g *protocol.Holding, region int) (held protocol.Held, ok bool) {
+	part := a.heldPart(g, region)
+	standIn := a.shelf.StandIn(part.StandIn)
+	if standIn == nil {
+		return held, false
+	}
+	held.StandIn = *standIn
+	if g.Keeps(region) {
+		held.Before, held.Path = part.Leaf(), a.chain.Path(region)
+	}
+	return held, true
+}
+
+// allHeld is held for each of some absent regions, as far as the replica has them.
+func (a *absence) allHeld(absent []int) (all []protocol.Held) {
+	g := a.holding(absent)
+	for _, region := range absent {
+		if held, ok := a.held(g, region); ok {
+			all = append(all, held)
+		}
+	}
+	return all
+}
+
+// infeasibleReason words the refusal of an infeasible interval. Witnesses insist on
+// these words, so the leader cannot blame another region.
+func (a *absence) infeasibleReason(inputs protocol.Inputs, cause *admm.Infeasible) string {
+	return a.withoutRegions(a.it.absentFrom(inputs), cause.Error())
+}
+
+// withoutRegions begins a refusal's reason with the regions that were absent, if any.
+func (a *absence) withoutRegions(absent []int, reason string) string {
+	var held, undispatched []int
+	g := a.holding(absent)
+	for _, region := range absent {
+		if a.heldPart(g, region).Covered == 0 {
+			undispatched = append(undispatched, region)
+		} else {
+			held = append(held, region)
+		}
+	}
+	if len(held) > 0 {
+		reason = fmt.Sprintf("with regions %s held at their last outputs, %s", listed(held), reason)
+	}
+	if len(undispatched) > 0 {
+		reason = fmt.Sprintf("with the ties to undispatched regions %s open, %s", listed(undispatched), reason)
+	}
+	return reason
+}
+
+// listed names as many regions as leave room in a refusal for its cause.
+func listed(regions []int) string {
+	const mostNamed = 32
+	if len(regions) > mostNamed {
+		return fmt.Sprintf("%v and %d more", regions[:mostNamed], len(regions)-mostNamed)
+	}
+	return fmt.Sprint(regions)
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func (b *bench) storesDispatch() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(b.stored)), func(key string) bool { return strings.HasPrefix(key, "dispatch/") })
+}
+
+func TestAnHonestDispatchIsOnDiskBeforeItIsSigned(t *testing.T) {
+	b := ready(t).close()
+	if b.storesDispatch() || !b.countersigns(b.run.Final()) || !b.storesDispatch() {
+		t.Errorf("stored: %t; %v", b.storesDispatch(), b.events)
+	}
+}
+
+func TestADispatchIsCheckedInFull(t *testing.T) {
+	for reason, change := range map[string]func(*bench, *protocol.Round){
+		"dispatch and its header disagree": func(_ *bench, rd *protocol.Round) { rd.Draft.Head.Previous[0]++ },
+		"sum of the agents' nonces":        func(b *bench, rd *protocol.Round) { rd.Header.Nonces = b.run.Reports[0].Result.Nonce },
+		"misstates when":                   func(_ *bench, rd *protocol.Round) { rd.Draft.Head.OpenedMs++ },
+		"not from the same round":          func(b *bench, rd *protocol.Round) { rd.Inputs[1] = b.run.Last.Inputs[1] },
+		"one of its own earlier rounds": func(b *bench, rd *protocol.Round) {
+			b.send(leader1, rd)
+			rd.Draft.Head.Rounds, rd.Header.Round = rd.Header.Digest(), rd.Header.Round+1
+		},
+	} {
+		b := ready(t).close()
+		b.objects(b.changed(b.run.Final(), func(rd *protocol.Round) { change(b, rd) }), reason)
+	}
+}
+
+func TestADispatchThatNoRegionEndorsedIsProof(t *testing.T) {
+	b := ready(t).close()
+	if b.objects(b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Draft.Parts[1].Outputs.CostPerH = 1 }), "barred"); !b.bars(leader1) {
+		t.Error("the leader is not barred")
+	}
+}
+
+func TestADispatchCannotCloseOnAnotherTurnsRound(t *testing.T) {
+	b := ready(t).close()
+	b.send(peer2, b.statusOfPeer(4))
+	b.run.Turn = 4
+	b.objects(b.run.Final(), "one of its own earlier rounds")
+}
+
+func TestADispatchWaitsForItsClosingRound(t *testing.T) {
+	b := ready(t).close()
+	unseen := b.changed(b.run.Last, func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 }).Header
+	for i := range uint64(2) { // first it is unknown, and then only its header is
+		b.forget()
+		final := b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Draft.Head.Rounds, rd.Header.Round = unseen.Digest(), 20+i })
+		if b.countersigns(final) || b.wait(time.Second).says(protocol.Deposed, "") || sent[protocol.Need](b) == nil {
+			t.Errorf("the witness must ask for the round, and blame nobody: %v", b.events)
+		}
+		b.show(unseen)
+	}
+}
+
+// The leader lends a report that the witness would not have filed.
+func TestAResultMustAnswerTheClosingRoundAndFollowFromIt(t *testing.T) {
+	for _, c := range []struct {
+		reason string
+		change func(*protocol.Report)
+	}{
+		{"not from the same round", func(rep *protocol.Report) { rep.Life, rep.Answers = 2, protocol.Hash{1} }},
+		{"not from the same round", func(rep *protocol.Report) { rep.Round += 7 }},
+		{"does not follow from its round", func(rep *protocol.Report) { rep.Values.Steps++ }},
+	} {
+		b := ready(t)
+		b.closeUnheard()
+		for i := range b.run.Reports {
+			b.run.Alter(i, c.change)
+		}
+		final := b.run.Final()
+		b.countersigns(final)
+		_, lent := b.run.Inputs()
+		b.send(leader1, &lent)
+		b.objects(final, c.reason)
+	}
+}
+
+func TestADispatchWaitsForTheReportsThatItsClosingRoundWasSolvedWith(t *testing.T) {
+	b := ready(t)
+	var basedOn protocol.Materials
+	for !b.run.Closed() {
+		_, basedOn = b.run.Inputs()
+		b.run.Answer(b.run.Round())
+	}
+	final := b.run.Final()
+	b.send(leader1, b.run.Last, final)
+	if b.report(); b.countersigns(final) {
+		t.Fatal("the witness signed for results that it could not judge")
+	}
+	if b.send(leader1, &basedOn); !b.signed(final) {
+		t.Errorf("it did not sign once it could: %v", b.events)
+	}
+}
+
+func TestADispatchCannotCloseOnARoundWithoutResults(t *testing.T) {
+	b := ready(t).play()
+	inputs, _ := b.run.Inputs()
+	first := b.run.Last.Header.Digest()
+	b.objects(b.changed(b.close().run.Final(), func(rd *protocol.Round) { rd.Inputs, rd.Draft.Head.Rounds = inputs, first }), "not from the same round")
+}
+
+// closeUnheard is close, but the witness does not get the answers to the last round.
+func (b *bench) closeUnheard() {
+	for {
+		rd := b.run.Round()
+		b.countersigns(rd)
+		b.run.Answer(rd)
+		if b.send(leader1, b.run.Certificate); b.run.Closed() {
+			return
+		}
+		b.report()
+	}
+}
+
+func TestAnAbsentRegionsPricesAreThoseOfTheClosingRound(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	b.objects(b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Draft.Boundaries[2].RoundingMW = 1e-6 }), "not from the same round")
+}
+
+func TestABarredRegionIsNotInADispatch(t *testing.T) {
+	b := ready(t).close()
+	if b.send(peer2, b.p.DoubleReport()); b.countersigns(b.run.Final()) {
+		t.Error("the witness signed a dispatch that holds a proven liar's result")
+	}
+}
+
+func TestALeaderCannotFillTheDiskWithDispatches(t *testing.T) {
+	b := ready(t).close()
+	numbered := func(round uint64) *protocol.Round {
+		return b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Header.Round = 20 + round })
+	}
+	for i := range uint64(protocol.MaxDispatchesPerTurn) {
+		if !b.countersigns(numbered(i)) {
+			t.Fatalf("dispatch %d is not signed: %v", i, b.events)
+		}
+	}
+	b.objects(numbered(protocol.MaxDispatchesPerTurn), "one dispatch after another")
+}
+
+func TestALeaderCannotGoBackToARegionsEarlierReport(t *testing.T) {
+	b := ready(t)
+	first := b.run.Round()
+	b.countersigns(first)
+	b.answer(first).play()
+	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs, rd.Update = first.Inputs, first.Update }), "region 1")
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A court acts against a party that has done what no honest one would. It bars a party only for a
+// proof that it has verified. For less it only leaves a region out of the open interval.
+type court struct {
+	self   *member
+	clock  *timer.Clock
+	it     *interval
+	out    *Output
+	turns  *turn.Tracker
+	docket *evidence.Docket
+	peers  *peers
+}
+
+// convict bars the party that a proof names, if the proof holds, and tells the
+// other replicas. If that party leads, the next step ends its turn.
+func (c *court) convict(proof *protocol.Proof) error {
+	if err := proof.Verify(c.self.pool()); err != nil {
+		return err
+	}
+	_, interval, round := proof.When()
+	incident := protocol.NewIncident(proof)
+	incident.DetectedRound, incident.DetectedMs = round, max(c.clock.Wall.UnixMilli(), 0)
+	if interval == c.it.number {
+		incident.DetectedRound = max(round, c.it.book.Highest(c.turns.Turn()))
+	}
+	if !c.docket.File(c.self.pool(), incident, &c.out.Output) {
+		return nil
+	}
+	// The peers have often found the same lie themselves, so a large proof waits for their statuses.
+	if protocol.Size(proof) <= protocol.SmallProofBytes {
+		c.peers.send(proof)
+	}
+	for _, p := range c.peers.all {
+		p.proofs[proof.Key(c.self.pool())] = timer.Timer(c.clock.Running + protocol.Retry)
+	}
+	if c.peers.find(proof.Accused()) != nil {
+		c.out.Post(proof.Accused(), proof) // so that its operator learns that its key is abused
+	}
+	c.out.event(protocol.Event{
+		Kind: protocol.Proved, Interval: interval, Round: round, Party: proof.Accused(), Digest: incident.Digest(), Detail: proof.Offence.String(),
+	})
+	return nil
+}
+
+// expel leaves a region out for a report that does not follow from its round.
+func (c *court) expel(rep *rounds.Report, fault error) {
+	c.it.register.Fault(rep.Position, fault.Error(), c.clock.Running)
+	c.it.reports.Borrow(rep) // the peers may ask for its topology
+	c.peers.send(&protocol.Materials{Reports: []*protocol.Report{rep.Report}})
+}
+
+// blame leaves out the region that a failed solve points at, if it points at one.
+func (c *court) blame(err error) bool {
+	unfit, ok := errors.AsType[*admm.Unfit](err)
+	if ok {
+		position, _ := c.it.roster.Position(unfit.Region)
+		c.it.register.Fault(position, unfit.Error(), c.clock.Running)
+	}
+	return ok
+}

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func TestAnInquiryThatOvertakesItsDispatchIsAnsweredButNotWithoutEnd(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	final := b.run.Final()
+	inquiry := &protocol.Inquiry{Final: final.Header.Digest(), Region: 3}
+	b.send(pool.Agent(1), inquiry)
+	if b.send(leader1, final); sent[protocol.Exhibit](b) == nil {
+		t.Fatal("the witness did not answer once it held the dispatch")
+	}
+	b.sent = nil
+	for range 50 {
+		b.send(pool.Agent(1), inquiry)
+		b.send(pool.Agent(2), &protocol.Inquiry{Final: inquiry.Final, Region: 99})
+	}
+	exhibits := 0
+	for _, e := range b.sent {
+		if _, ok := e.Message.(*protocol.Exhibit); ok {
+			exhibits++
+		}
+	}
+	if exhibits > 1 {
+		t.Errorf("an agent drew %d more exhibits in no time", exhibits)
+	}
+}
+
+// Were it otherwise, a slow link at the replicas would make the whole pool late.
+func TestNobodyOwesASealWhileMostAreAuditing(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	final := b.run.Final()
+	b.send(leader1, final)
+	for _, region := range []int{1, 2, 4} {
+		b.send(pool.Agent(region), &protocol.Share{Header: final.Header, Auditing: true})
+	}
+	if b.wait(6*time.Second).says(protocol.Absent, "share of the seal") {
+		t.Errorf("got %v", b.events)
+	}
+}

@@ -1,0 +1,356 @@
+package replica
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// An intake files what agents and peers send about the open interval, and takes
+// attendance from it. It signs nothing, so it runs while the replica is held back.
+// This file has the headers and signatures, reports.go the reports, and topology.go
+// what those name by digest.
+type intake struct {
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	turns     *turn.Tracker
+	chain     *history.Chain
+	shelf     *history.Shelf
+	docket    *evidence.Docket
+	headers   *protocol.Archive
+	peers     *peers
+	court     *court
+	certifier *certifier
+
+	// These are by region, and last from interval to interval.
+	topologies *rounds.Topologies
+	early      map[int]*protocol.Report // for an interval whose turn has not come
+
+	ahead   map[*peer]aheadRound
+	waiting map[int]waitingReport // by position: it answers a round not known to be certified
+	filed   []filing              // since the last step
+	marked  uint64                // the newest round that the agents have been charged for
+	tick    timer.Timer
+
+	// These are by region: see large.go.
+	passed   map[int]passed
+	restored map[restorer]uint64 // the newest round for which each has had one restored
+	lines    map[int]*linesWait
+}
+
+// An aheadRound is a peer's round for an interval, a roster or a turn that may come next.
+type aheadRound struct {
+	header  *protocol.Header
+	content protocol.Message
+}
+
+// restart takes up whatever arrived early for the interval that has just begun.
+func (in *intake) restart() {
+	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
+	in.restored = map[restorer]uint64{}
+	in.passed, in.lines = map[int]passed{}, map[int]*linesWait{}
+	in.topologies.Restart(in.it.roster)
+	for _, agent := range in.it.roster.Agents {
+		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.docket.Bars(agent.Party) {
+			in.out.reject(agent.Party, in.onReport(agent.Party.ID, m))
+		}
+	}
+	for _, p := range in.peers.all {
+		p.requests.endInterval()
+	}
+	in.takeUpRounds()
+}
+
+// endTurn lets go of what the last leader sent, or had this replica ask for, that nobody
+// else has vouched for.
+func (in *intake) endTurn() {
+	for _, p := range in.peers.all {
+		p.requests.endTurn()
+	}
+	in.it.book.Forget(func(rd *rounds.Round) bool { return rd.Header.Turn < in.turns.Turn() })
+}
+
+// takeUpRounds tries again the rounds that came ahead of their interval, roster or turn.
+func (in *intake) takeUpRounds() {
+	for _, p := range in.peers.all {
+		if rd, ok := in.ahead[p]; ok && rd.header.Interval <= in.it.number {
+			delete(in.ahead, p)
+			in.out.reject(p.party, in.onRound(p, rd.header, rd.content))
+		}
+	}
+}
+
+// observe is where every header that reaches a replica, by whatever way, is
+// compared with the others. It returns the header's round, or nil if the header is
+// not for the open interval and roster.
+//
+// A header that its signer had no right to is evidence, and nothing more. It has no round, so
+// nobody asks for its content or signs it, and it uses up no round number.
+func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
+	it := in.it
+	if rd := it.book.Holding(h); rd != nil {
+		it.book.NoteFinal(h, in.turns.Turn())
+		return rd, nil
+	}
+	roster, err := in.self.pool().Roster(h.Roster)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.Verify(roster); err != nil {
+		return nil, err
+	}
+	in.headers.Reach(it.number, it.certified())
+	if _, proof := in.headers.Add(roster, h); proof != nil {
+		_ = in.court.convict(proof) // both signatures have just been checked
+	}
+	if h.Interval != it.number || roster != it.roster || !h.InTurn(roster) {
+		return nil, nil
+	}
+	if rival := it.book.Rival(h); rival != nil {
+		// The archive has usually noticed already, unless the leader has flooded it.
+		_ = in.court.convict(protocol.ProveEquivocation(*rival, *h))
+	}
+	it.book.NoteFinal(h, in.turns.Turn())
+	return it.book.Add(h, in.clock.Running), nil
+}
+
+func (in *intake) onProof(from pool.Party, proof *protocol.Proof) error {
+	if !from.IsReplica() && proof.Offence != protocol.Equivocation {
+		return errors.New("an agent can only prove equivocation")
+	}
+	return in.court.convict(proof)
+}
+
+// onRound takes a round's content, only from its leader and only during its turn, whether or
+// not it was asked for. This shows only that the content is what was signed.
+func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message) error {
+	rd, err := in.observe(h)
+	if err != nil && !errors.Is(err, pool.ErrUnknownRoster) {
+		return err
+	}
+	switch turn := in.turns.Turn(); {
+	case h.Interval < in.it.number || rd != nil && rd.Content() != nil:
+		return nil
+	case h.Leader != p.party.ID || !h.InTurn(in.it.roster):
+		return errors.New("it sent a round that is not its own to lead")
+	case rd == nil || h.Turn > turn:
+		in.ahead[p] = aheadRound{h, content}
+		return nil
+	case h.Turn < turn:
+		return nil
+	}
+	defer in.it.book.Trim(h.Leader)
+	switch m := content.(type) {
+	case *protocol.Proposal:
+		if err := m.Verify(in.self.pool()); err != nil {
+			return err
+		}
+		rd.Proposal = m
+		if m.Earlier != nil {
+			return in.onLock(m.Earlier)
+		}
+	case *protocol.Round:
+		if err := m.Verify(in.it.roster); err != nil {
+			return err
+		}
+		rd.Body = m
+		if m.Parent != nil {
+			return in.onCertificate(m.Parent)
+		}
+	}
+	return nil
+}
+
+// onContent takes a dispatch that this replica has asked for.
+func (in *intake) onContent(p *peer, m *protocol.Content) error {
+	if !p.requests.wants(dispatchKind, m.Head.Digest()) {
+		return nil
+	}
+	err := m.Verify(in.self.pool())
+	if err == nil {
+		in.shelf.Put(m)
+	}
+	return err
+}
+
+func (in *intake) onShare(position int, m *protocol.Share) error {
+	rd, err := in.observe(&m.Header)
+	if rd == nil {
+		return err
+	}
+	if m.Auditing && rd.Header.Final {
+		if _, known := rd.Auditing[position]; !known {
+			rd.Auditing[position] = in.clock.Running
+		}
+		return nil // waits and debts count from a quorum's answers, and this is none yet
+	}
+	in.it.register.Answer(&rd.Shown, position, in.clock.Running)
+	if m.Signed && rd.Certificate == nil {
+		rd.Shares.Add(position, m.Share)
+	}
+	if !rd.Header.Final || rd.LeavesOut(position) {
+		return nil
+	}
+	if m.Declined && !rd.Declined && rd.Checked {
+		rd.Declined, in.it.declined = true, in.it.declined+1
+		if !in.it.book.Rivalled(rd, rd.Closing) { // or the leader may have used up the agent's nonce
+			in.it.register.Declined(position)
+		}
+	}
+	if m.Sealed && !rd.Seal.Add(position, m.Seal, false) {
+		return errBadSeal
+	}
+	return nil
+}
+
+func (in *intake) onCountersignature(m *protocol.Countersignature) error {
+	rd := in.it.book.Find(m.Header)
+	if rd == nil || rd.Certificate != nil || m.Witness == rd.Header.Leader || rd.Witnesses[m.Witness] != nil {
+		return nil
+	}
+	if err := m.Verify(in.it.roster); err != nil {
+		return err
+	}
+	rd.Witnesses[m.Witness] = m
+	return nil
+}
+
+func (in *intake) onCertificate(c *protocol.Certificate) error {
+	rd, err := in.observe(&c.Header)
+	if err != nil || c.Header.Interval != in.it.number || rd != nil && rd.Certificate != nil {
+		return err
+	}
+	roster, _ := in.self.pool().Roster(c.Header.Roster)
+	if roster.Version < in.chain.Latest().Version(in.self.pool()) {
+		return nil
+	}
+	if err := c.Verify(roster); err != nil {
+		return err
+	}
+	in.certifier.noteCertificate(rd, c)
+	return nil
+}
+
+func (in *intake) onLock(l *protocol.Lock) error {
+	if l.Certificate.Header.Interval != in.it.number || !in.it.lock.Ballot().Before(l.Ballot()) {
+		return nil
+	}
+	if err := l.Verify(in.self.pool()); err != nil {
+		return err
+	}
+	if !in.chain.Accepts(in.self.pool(), l.Outcome()) {
+		return errors.New("the lock's outcome does not follow the ledger")
+	}
+	in.it.lock, in.it.lockedAt = l, in.clock.Running
+	return in.onCertificate(&l.Certificate)
+}
+
+// step files the reports whose rounds have been certified since they came. Many
+// times a second it also finds out whether the interval has opened, and who is late.
+func (in *intake) step() {
+	it := in.it
+	for _, party := range in.docket.Barred() {
+		if position, ok := it.roster.Position(party.ID); ok && !party.IsReplica() {
+			it.register.Fault(position, "it is barred, by a proof of "+in.docket.Against(party).Offence.String(), in.clock.Running)
+		}
+	}
+	if !it.opening.open { // no turn is timed yet, so none would end
+		it.book.Forget(func(rd *rounds.Round) bool { return in.clock.Since(rd.Seen) > it.timing.Deadline/2 })
+	}
+	in.noteDisclosure()
+	in.fileWaiting()
+	in.askForTopologies()
+	for _, rd := range it.book.All() {
+		in.certifier.makeLock(rd)
+	}
+	if in.tick.Due(in.clock.Running, protocol.Tick) {
+		if it.opening.find(it.roster, it.number, in.clock.Wall) {
+			in.out.event(protocol.Event{Kind: protocol.Opened})
+		}
+		in.chargeReports()
+		in.chargeSeal()
+		in.excuseTransfers()
+		in.compareAccounts()
+		it.register.Tick(in.clock.Running, it.opening.age(in.clock.Wall))
+	}
+	for _, change := range it.register.Changes() {
+		e := protocol.Event{Kind: protocol.Returned, Party: pool.Agent(change.Region), Detail: change.Reason}
+		if change.Out {
+			e.Kind = protocol.Absent
+		}
+		in.out.event(e)
+	}
+}
+
+// compareAccounts tells the register which regions a majority of the replicas would not leave out.
+// It goes by the peers that are up, and in the same interval.
+func (in *intake) compareAccounts() {
+	own := in.self.position()
+	for position := range in.it.roster.Agents {
+		agreeing, waiting := 1, 0
+		for _, p := range in.peers.all {
+			switch s := &p.status; {
+			case !in.peers.hears(p):
+			case s.Version == own.Version && s.Settled == own.Settled && s.Awaited.Has(position):
+				waiting++
+			default:
+				agreeing++
+			}
+		}
+		in.it.register.Overrule(position, waiting > 0 && agreeing < in.it.roster.Majority())
+	}
+}
+
+// chargeReports notes who has not answered the newest round that a quorum has. It
+// counts only a round whose update and certificate this replica holds. The courier
+// can then send them, so a leader cannot make an agent late by withholding them.
+func (in *intake) chargeReports() {
+	var newest *rounds.Round
+	for _, rd := range in.it.book.All() {
+		if rd.Header.Round > in.marked && rd.Answered.Quorate() && rd.Body != nil && rd.Certificate != nil {
+			newest, in.marked = rd, rd.Header.Round
+		}
+	}
+	it, update := in.it, in.it.book.Update()
+	for position := range it.roster.Agents {
+		if newest != nil && it.reports.Expects(position, newest) {
+			it.register.Owe(position, in.marked, in.clock.Running)
+		} else if update != nil && it.register.Owes(position) && !update.LeavesOut(position) && it.reports.Deliverable(position, it.book) == nil {
+			it.register.Forgive(position) // the leader has left it nothing that it could answer
+		}
+	}
+}
+
+// chargeSeal notes who owes a share of the seal. An agent owes one only for a
+// dispatch that this replica has checked, because an honest agent approves any such.
+// So declining a dispatch for a reason that a witness can see is never silence.
+func (in *intake) chargeSeal() {
+	it := in.it
+	rd := it.book.Latest(in.turns.Turn())
+	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.QuorateFor(rd.AuditTime, in.clock.Running) &&
+		it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
+	for position := range it.roster.Agents {
+		if due {
+			owes := !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.it.restarted(position, rd) && !in.auditing(position, rd)
+			it.register.OweSeal(position, rd.Header.Round, owes, in.clock.Running)
+		} else {
+			it.register.OweSeal(position, 0, false, in.clock.Running)
+		}
+	}
+}
+
+// auditing reports whether an agent has only just begun an audit, so that its debt for the seal starts
+// afresh. Its inquiries were an answer of their own. A slow region would otherwise pay for every dispatch
+// from which another is absent. Once the pool hurries there are few dispatches left, and it does pay.
+func (in *intake) auditing(position int, rd *rounds.Round) bool {
+	begun, audits := rd.Auditing[position]
+	return audits && len(rd.Draft().Head.Absent) > 0 && !in.it.register.Hurried() && in.clock.Since(begun) < rd.AuditTime+2*protocol.Tick
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/attendance"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/turn"
+)
+
+// An interval is what a replica holds, in memory only, of the one under way.
+type interval struct {
+	*lasting
+
+	// No dispatch mixes rosters, so an amendment starts these over.
+	roster     *pool.Roster
+	timing     protocol.Timing
+	book       *rounds.Book
+	reports    *rounds.Reports
+	register   *attendance.Register
+	suspects   map[int]bool // the positions that have sent bad shares
+	defended   map[int]int  // by position: how many leaders it has objected to for ignoring that agent
+	disclosing map[int]bool // the positions that have disclosed their data
+	disclosed  bool         // they were asked to
+	declined   int          // how many checked dispatches some agent has declined
+	announce   bool         // an agent has gone without a witness's certificate
+}
+
+// lasting is the part of an interval that outlasts an amendment.
+type lasting struct {
+	number  uint64
+	opening opening
+	watch   *turn.Watch
+
+	certificate *protocol.Certificate // the newest, under any roster
+	lock        *protocol.Lock        // the latest that it knows of, whether it has confirmed it or not
+	lockedAt    time.Duration
+	trace       []Progress
+	// optimisingSince is when the first round that could have been the last was certified.
+	optimisingSince time.Duration
+}
+
+func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Duration) *interval {
+	var register *attendance.Register
+	if before != nil {
+		register = before.register
+	}
+	it := &interval{
+		lasting: l, roster: roster, timing: protocol.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{}, disclosing: map[int]bool{},
+		book: rounds.NewBook(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
+	}
+	if l.watch == nil {
+		l.watch = turn.NewWatch(it.timing)
+	}
+	return it
+}
+
+// certified is the number of the newest certified round, or 0.
+func (it *interval) certified() uint64 {
+	if it.certificate == nil {
+		return 0
+	}
+	return it.certificate.Header.Round
+}
+
+// overdue is the newest interval whose time is up at a given moment, or 0. It is
+// later than this one if the pool has been down.
+func (it *interval) overdue(now time.Time) uint64 {
+	if it.opening.age(now) < it.timing.GiveUp {
+		return 0
+	}
+	return max(it.number, it.roster.Settings.IntervalAt(now.Add(-it.timing.GiveUp)))
+}
+
+// An opening finds out when an interval opened.
+type opening struct {
+	at     time.Time         // zero until an on-demand interval opens
+	open   bool              // that time has come
+	agents map[int]time.Time // when each region opened it, by this replica's clock
+}
+
+// note records that a region had opened the interval by some time.
+func (o *opening) note(region int, at time.Time) {
+	if o.agents == nil {
+		o.agents = map[int]time.Time{}
+	}
+	if known, ok := o.agents[region]; !ok || at.Before(known) {
+		o.agents[region] = at
+	}
+}
+
+// find works out the time, and reports whether the interval has just opened. On
+// demand, that is when more agents had opened it than can be dishonest.
+func (o *opening) find(roster *pool.Roster, number uint64, now time.Time) bool {
+	if settings, liars := roster.Settings, (len(roster.Agents)-1)/3; !settings.OnDemand() {
+		o.at = settings.Opening(number)
+	} else if len(o.agents) > liars {
+		times := make([]time.Time, 0, len(o.agents))
+		for _, at := range o.agents {
+			times = append(times, at)
+		}
+		slices.SortFunc(times, time.Time.Compare)
+		if o.at.IsZero() || times[liars].Before(o.at) {
+			o.at = times[liars]
+		}
+	}
+	was := o.open
+	o.open = !o.at.IsZero() && !now.Before(o.at)
+	return o.open && !was
+}
+
+// age is how long the interval has been open.
+func (o *opening) age(now time.Time) time.Duration {
+	if !o.open {
+		return 0
+	}
+	return now.Sub(o.at)
+}
+
+func (it *interval) agent(position int) pool.Party { return pool.Agent(it.roster.Region(position)) }
+
+// absentFrom lists the regions that some inputs leave out.
+func (it *interval) absentFrom(inputs protocol.Inputs) (regions []int) {
+	for position, in := range inputs {
+		if in.Absent {
+			regions = append(regions, it.roster.Region(position))
+		}
+	}
+	return regions
+}
+
+// awaitsReturn reports whether some inputs leave out a region that may be taken back.
+func (it *interval) awaitsReturn(inputs protocol.Inputs) bool {
+	for position, in := range inputs {
+		if in.Absent && !it.register.AtFault(position) {
+			return true
+		}
+	}
+	return false
+}
+
+// restarted reports whether an agent has begun another life since it gave the
+// result that a checked dispatch holds. It has then lost its nonce.
+func (it *interval) restarted(position int, final *rounds.Round) bool {
+	used, newest := it.reports.Find(final.Body.Inputs[position].Digest), it.reports.Newest(position)
+	return used != nil && newest != nil && used.Life != newest.Life
+}
+
+// awaitsShare reports whether a round's grace is running for an agent.
+func (it *interval) awaitsShare(rd *rounds.Round, position int) bool {
+	return rd.Certificate == nil && !rd.LeavesOut(position) && it.register.InGrace(&rd.Shown, position)
+}
+
+// refusal refuses the intervals from this one to last. latest is the outcome before, or nil.
+func (it *interval) refusal(latest *protocol.Outcome, last uint64, reason string) *protocol.Refusal {
+	inForce, previous := latest.InForce()
+	return &protocol.Refusal{
+		Roster: it.roster.Hash, First: it.number, Last: last, InForce: inForce, Previous: previous,
+		Reason: strings.ToValidUTF8(reason[:min(len(reason), protocol.MaxReasonBytes)], ""),
+	}
+}
+
+// LeftOut says why a replica would leave a region out of the open interval.
+type LeftOut struct {
+	Region int    `json:"region"`
+	Reason string `json:"reason"`
+}
+
+// Progress is how far from the optimum the reports behind one round were.
+type Progress struct {
+	Round      uint64  `json:"round"`
+	MismatchMW float64 `json:"mismatch_mw"`
+	Price      float64 `json:"price"`
+	OverloadMW float64 `json:"overload_mw"`
+}
+
+func (it *interval) noteProgress(round uint64, p rounds.Problem) {
+	point, answered := Progress{Round: round}, false
+	for _, rep := range p.Materials.Reports {
+		if res := rep.Values.Residuals; res != nil {
+			point.MismatchMW += res.MismatchMW
+			point.Price, point.OverloadMW = max(point.Price, res.Price), max(point.OverloadMW, res.OverloadMW)
+			answered = true
+		}
+	}
+	if answered && len(it.trace) < protocol.MaxRounds {
+		it.trace = append(it.trace, point)
+	}
+}
+
+func (it *interval) leftOut() []LeftOut {
+	list := []LeftOut{}
+	for position, agent := range it.roster.Agents {
+		if out, reason := it.register.Out(position); out {
+			list = append(list, LeftOut{agent.Party.ID, reason})
+		}
+	}
+	return list
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// What is large crosses an agent's line once, and the replicas pass it on: see
+// protocol.Large. This file has the passing on. The courier asks the agent when that fails.
+
+// passed is what a replica has passed on for one agent, in one interval. It keeps a
+// hostile agent from filling the replicas' links.
+type passed struct {
+	round  uint64 // the newest that a report answered
+	others int    // opening reports and lines
+}
+
+// passOnReport sends the peers a large report that has come from its own agent. It
+// need not be readable yet: its lines may take seconds, and meanwhile the peers would
+// ask the agent for copies. It goes on as it was sent, which may be abridged.
+func (in *intake) passOnReport(m, sent *protocol.Report) {
+	it, bytes := in.it, protocol.Size(m)
+	if !protocol.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
+		return
+	}
+	p := in.passed[m.Region]
+	switch rd := it.book.Find(m.Answers); {
+	case m.Round == 0 && p.others < 2*protocol.MaxLives:
+		p.others++
+	case m.Round > p.round && rd != nil && rd.Header.Round == m.Round:
+		p.round = m.Round
+	default:
+		return
+	}
+	in.passed[m.Region] = p
+	in.peers.send(&protocol.Materials{Reports: []*protocol.Report{sent}})
+}
+
+// restore makes a report whole. It returns nil if it cannot, and then asks the agent for the
+// whole report if that would help.
+//
+// A few bytes can stand for a large report, which then has to be hashed before its signature is
+// known to be good. So each sender may have one restored for each round that has been issued.
+func (in *intake) restore(from pool.Party, m *protocol.Report) (*protocol.Report, error) {
+	if !m.Abridged() {
+		return m, nil
+	}
+	position, member := in.it.roster.Position(m.Region)
+	rd, sender := in.it.book.Find(m.Answers), restorer{from, m.Region}
+	if !member || rd == nil || rd.Header.Round != m.Round {
+		return nil, nil
+	}
+	held := in.it.reports.Of(position)
+	at := slices.IndexFunc(held, func(rep *rounds.Report) bool { return rep.Life == m.Life && rep.Round == m.Values.Abridgement().Since })
+	if at < 0 || m.Round <= in.restored[sender] {
+		if !from.IsReplica() && in.it.reports.Answer(position, rd) == nil {
+			in.out.Post(from, &protocol.Need{Digests: []protocol.Hash{m.Answers}})
+		}
+		return nil, nil
+	}
+	in.restored[sender] = m.Round
+	return m.Restored(in.self.pool(), in.it.roster, held[at].Report)
+}
+
+// A restorer is a party that has sent abridged reports of a region.
+type restorer struct {
+	from   pool.Party
+	region int
+}
+
+// passOnLines does the same for lines that this replica has asked the agent for.
+func (in *intake) passOnLines(lines *protocol.Lines) {
+	p, usual := in.passed[lines.Region], protocol.LinesBytes(in.it.roster, lines.Region)
+	if protocol.Large(in.it.roster, usual) && protocol.Size(lines) <= 2*usual && p.others < 2*protocol.MaxLives {
+		p.others++
+		in.passed[lines.Region] = p
+		in.peers.send(lines)
+	}
+}
+
+// A linesWait is a replica's wait for a large region's lines.
+type linesWait struct {
+	// from is the replica that fetches them: the one that led when the wait began. A
+	// new leader leaves it to finish, since a second copy would halve its speed.
+	from   pool.Party
+	needed bool // a result has overtaken them
+	since  time.Duration
+	borrow timer.Backoff
+}
+
+// mayAskForLines reports whether this replica should ask an agent for its lines now.
+// Until then it asks the replica that should have them, once a result needs them.
+func (in *intake) mayAskForLines(region int, digest protocol.Hash) bool {
+	it, w := in.it, in.lines[region]
+	if !protocol.Large(it.roster, protocol.LinesBytes(it.roster, region)) {
+		return true
+	}
+	if w == nil {
+		w = &linesWait{from: in.self.leader()}
+		in.lines[region] = w
+	}
+	if p := in.peers.find(w.from); p != nil && (!in.peers.hears(p) || p.status.HeldBack || in.docket.Bars(p.party)) {
+		w.from = in.self.leader()
+	}
+	if w.from == in.self.party {
+		return true
+	}
+	if in.topologies.Waiting(region) == nil {
+		return false
+	}
+	if !w.needed {
+		w.needed, w.since = true, in.clock.Running
+	}
+	if w.borrow.Due(in.clock.Running, protocol.Retry) {
+		in.peers.find(w.from).requests.remind(digest)
+	}
+	position, _ := it.roster.Position(region)
+	return it.register.MayAskForLines(position, in.self.turnsAfter(w.from), in.clock.Since(w.since))
+}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A library finds what a round names by digest: its reports, stand-ins and skeleton, or its
+// dispatch. Whatever it returns has the digest that was asked for, so it does not matter who sent it.
+// Skeletons are only for a pool with contingencies: see protocol/security.go.
+type library struct {
+	it    *interval
+	chain *history.Chain
+	shelf *history.Shelf
+	clock *timer.Clock
+
+	skeletons rounds.Skeletons
+	surveys   rounds.Surveys
+}
+
+// problem looks up some inputs that this replica holds, with the updates that their reports answer.
+func (lib *library) problem(inputs protocol.Inputs) (p rounds.Problem, missing []protocol.Hash) {
+	p, missing = lib.it.reports.LookUp(inputs, lib.savedStandIn)
+	if len(missing) == 0 {
+		lib.it.book.LinkAnswers(p)
+	}
+	return p, missing
+}
+
+// savedStandIn is the stand-in that a region left in the dispatch in force, or nil.
+func (lib *library) savedStandIn(region int) *admm.StandIn {
+	if part := lib.chain.Part(region); part != nil {
+		return lib.shelf.StandIn(part.StandIn)
+	}
+	return nil
+}
+
+// shelve keeps a checked dispatch and its stand-ins, ready to be stored.
+func (lib *library) shelve(body *protocol.Round, p rounds.Problem) {
+	lib.shelf.Put(&protocol.Content{Head: body.Draft.Head, Parts: body.Draft.Parts})
+	for _, rep := range p.Materials.Reports {
+		lib.shelf.PutResult(rep)
+	}
+}
+
+// shelved reports whether the shelf holds an outcome's content and stand-ins.
+func (lib *library) shelved(lock *protocol.Lock) bool {
+	content := lib.shelf.Dispatch(lock.Digest())
+	return lock.Head == nil || content != nil && len(lib.shelf.Gather(content.Parts, lib.it.reports.Result)) == 0
+}
+
+// skeletonOf returns the digest of a problem's skeleton, and keeps that for the agents.
+func (lib *library) skeletonOf(p rounds.Problem) protocol.Hash {
+	skeleton := protocol.SkeletonOf(lib.it.roster, p.Inputs)
+	if skeleton != nil && lib.skeletons.Find(skeleton.Digest()) == nil {
+		lib.recallSkeleton()
+	}
+	lib.skeletons.Add(skeleton)
+	return skeleton.Digest()
+}
+
+// recallSkeleton keeps the one that the dispatch in force was solved on. The agents hold that, and
+// this replica may have started since.
+func (lib *library) recallSkeleton() {
+	var equivalents []admm.Equivalent
+	for _, agent := range lib.it.roster.Agents {
+		if standIn := lib.savedStandIn(agent.Party.ID); standIn != nil {
+			equivalents = append(equivalents, standIn.Equivalent)
+		}
+	}
+	if len(equivalents) > 0 {
+		lib.skeletons.Add(protocol.NewSkeleton(equivalents))
+	}
+}
+
+// forAgent is a round as the agent at a position gets it, or nil if there is nothing to send. An update brings
+// whatever of its skeleton the agent did not hold when it sent the report that the update is based on, unless
+// that is much, and an earlier update is still carrying it.
+func (lib *library) forAgent(rd *rounds.Round, position int) protocol.Message {
+	m := rd.For(lib.it.roster, position)
+	u, isUpdate := m.(*protocol.Update)
+	if !isUpdate || u.Skeleton.IsZero() {
+		return m
+	}
+	if lib.skeletons.Find(u.Skeleton) == nil { // the round was certified before this replica could check it
+		if p, missing := lib.problem(rd.Body.Inputs); len(missing) == 0 {
+			lib.skeletonOf(p)
+		}
+	}
+	if skeleton, basedOn := lib.skeletons.Find(u.Skeleton), lib.it.reports.Find(u.BasedOn); skeleton != nil && basedOn != nil {
+		u.Survey = skeleton.Since(lib.skeletons.Find(basedOn.Skeleton))
+		if lib.surveys.OnItsWay(basedOn.Report, u, lib.clock.Running, lib.it.timing.Turn) {
+			u.Survey = nil
+		}
+	}
+	return u
+}
+
+// nonces lists those of the regions that a dispatch covers, in order.
+func nonces(p rounds.Problem) (list []musig.PublicNonce) {
+	for _, rep := range p.Materials.Reports {
+		list = append(list, rep.Result.Nonce)
+	}
+	return list
+}
+
+// earlierOf is the lock that a proposal puts forward again. It is nil if there is none, or no proposal.
+func earlierOf(p *protocol.Proposal) *protocol.Lock {
+	if p == nil {
+		return nil
+	}
+	return p.Earlier
+}

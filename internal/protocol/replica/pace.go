@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/rounds"
+)
+
+// heard tells the stopping rule of a report.
+func (l *leader) heard(f filing) {
+	if _, out := slices.BinarySearch(l.absent, f.Region); l.progress == nil || out {
+		return
+	}
+	if f.newLife && f.Round > 0 {
+		l.progress = nil // its opening was missed, so nothing else says that it restarted
+	} else {
+		l.progress.Heard(f.Region, f.Round, &f.Values)
+	}
+	l.news, l.unused = true, true
+}
+
+// optimise runs the rounds, with whoever is present.
+func (l *leader) optimise() {
+	absent, err := l.absence.regions()
+	if err != nil || l.obstacle != "" {
+		l.it.register.Recall(l.clock.Running)
+		absent, err = l.absence.regions()
+	}
+	if err != nil {
+		l.obstacle = err.Error()
+		return
+	}
+	if rd := l.round; rd != nil && rd.Draft() != nil && l.finalAfter < rd.Header.Round {
+		if rd.Certificate != nil && !l.sealFailed(rd) {
+			return // a region that has returned too late does not undo a dispatch
+		}
+		// Nobody can be locked on a dispatch that has no seal, so the leader may go
+		// back to the rounds, and make a second one in the same interval.
+		l.finalAfter, l.news, l.unused = rd.Header.Round, true, true
+	}
+	if l.progress == nil || !slices.Equal(absent, l.absent) {
+		l.weighAfresh(absent)
+	}
+	l.nextRound()
+}
+
+// weighAfresh starts the stopping rule over from the reports that are held.
+func (l *leader) weighAfresh(absent []int) {
+	var present []int
+	for _, agent := range l.it.roster.Agents {
+		if _, out := slices.BinarySearch(absent, agent.Party.ID); !out {
+			present = append(present, agent.Party.ID)
+		}
+	}
+	l.absent, l.progress, l.news, l.unused = absent, admm.NewProgress(present), true, true
+	for position := range l.it.roster.Agents {
+		for _, rep := range l.it.reports.Of(position) {
+			l.progress.Heard(rep.Region, rep.Round, &rep.Values)
+		}
+	}
+}
+
+// nextRound issues the dispatch if the optimisation has converged, and otherwise
+// another update once there is something new to base it on.
+func (l *leader) nextRound() {
+	it := l.it
+	last := it.book.Certified()
+	resumed := l.round == nil || l.round != last || last.Header.Final // nothing of its own is being answered
+	// However the optimiser would pace them, rounds do not stop for long.
+	overdue := resumed || l.unused && l.clock.Since(last.CertifiedAt) > it.timing.Objection
+	if !l.gathered(last, resumed) || !l.news && !overdue {
+		return
+	}
+	l.news = false
+	inputs := l.absence.newestInputs(l.absent)
+	if inputs == nil || l.issued >= protocol.MaxRounds {
+		return
+	}
+	if number, ok := l.progress.Converged(func(n uint64) bool { return l.closingRound(n) != nil }); ok {
+		l.draft(l.closingRound(number))
+		return
+	}
+	if !l.started {
+		l.started = true
+		if len(it.book.All()) > 0 {
+			recovered := l.recoverByMajority()
+			if recovered {
+				return
+			}
+		}
+	}
+	retry := l.round != nil && l.round != last && l.obstacle == ""
+	required := overdue || it.certified() < it.roster.Settings.MinRounds || !l.sameAbsent(last) || l.allAnswered(last)
+	if retry || l.unused && (required || l.progress.Worthwhile()) {
+		l.solve(inputs)
+	}
+}
+
+// gathered reports whether the wait for answers to the last certified round is over.
+// It ends in any case, because those who restart never answer that round.
+func (l *leader) gathered(last *rounds.Round, resumed bool) bool {
+	it := l.it
+	if last == nil || last.Header.Final {
+		return true
+	}
+	expected := func(position int) bool {
+		return (last.Body == nil || it.reports.Expects(position, last)) && !l.docket.Bars(l.it.agent(position))
+	}
+	if it.register.InTransit(&last.Answered, expected, l.clock.Running) {
+		return false
+	}
+	if it.register.Close(&last.Answered, expected, l.clock.Running) {
+		return true
+	}
+	if resumed || l.allAnswered(last) {
+		return l.clock.Since(last.CertifiedAt) > protocol.LongGrace
+	}
+	return l.clock.Since(last.CertifiedAt) > it.timing.Objection
+}
+
+// allAnswered reports whether there is nobody left to wait for.
+func (l *leader) allAnswered(rd *rounds.Round) bool {
+	for position := range l.it.roster.Agents {
+		if l.it.reports.Expects(position, rd) {
+			return false
+		}
+	}
+	return true
+}
+
+// sameAbsent reports whether a round leaves out just whom the leader would now.
+func (l *leader) sameAbsent(rd *rounds.Round) bool {
+	for position, agent := range l.it.roster.Agents {
+		if _, out := slices.BinarySearch(l.absent, agent.Party.ID); out != rd.LeavesOut(position) {
+			return false
+		}
+	}
+	return true
+}
+
+// solve computes an update. The solver returns none that a witness would not accept,
+// so the leader never signs a header that could be held against it.
+func (l *leader) solve(inputs protocol.Inputs) {
+	p, _ := l.library.problem(inputs)
+	l.unused = false
+	l.whileLeading(func(solver *admm.Solver) func() {
+		update, err := l.clear(solver, p.Inputs)
+		return func() {
+			if cause, infeasible := errors.AsType[*admm.Infeasible](err); infeasible {
+				l.onInfeasible(inputs, cause)
+			} else if err == nil {
+				l.obstacle = ""
+				l.issueUpdate(inputs, update, p)
+			} else if blamed := l.court.blame(err); !blamed {
+				l.obstacle = "the optimisation failed: " + err.Error()
+				l.out.event(protocol.Event{Kind: protocol.Trouble, Detail: l.obstacle})
+			}
+		}
+	})
+}
+
+// whileLeading hands out a job whose result counts only if the leader has neither
+// lost its turn, nor issued another round, nor learnt of a lock by then.
+func (l *leader) whileLeading(job func(*admm.Solver) (done func())) {
+	turn, round := l.turns.Turn(), l.round
+	l.worker.run(func(solver *admm.Solver) func() {
+		done := job(solver)
+		return func() {
+			if l.self.leads() && l.turns.Turn() == turn && l.round == round && l.it.lock == nil {
+				done()
+			}
+		}
+	})
+}
+
+func (l *leader) issueUpdate(inputs protocol.Inputs, update *admm.Update, p rounds.Problem) {
+	body := &protocol.Round{Inputs: inputs, Update: update, Skeleton: l.library.skeletonOf(p)}
+	if !l.commit(body) {
+		return
+	}
+	basedOn := map[int]uint64{}
+	for _, rep := range p.Materials.Reports {
+		basedOn[rep.Region] = rep.Round
+	}
+	if l.progress != nil {
+		l.progress.Issued(body.Header.Round, basedOn)
+	}
+	l.it.noteProgress(body.Header.Round, p)
+	l.issue(&body.Header, body, nil, nil)
+}
+
+// commit gives a round the next header, unsigned, and reports whether there was one.
+func (l *leader) commit(body *protocol.Round) bool {
+	h, ok := l.header()
+	if !ok {
+		return false
+	}
+	if parent := l.it.book.Certified(); parent != nil {
+		h.Parent, body.Parent = parent.Digest, parent.Certificate
+	}
+	h.Nonces = body.Header.Nonces
+	body.Header = h
+	body.Commit()
+	return true
+}
+
+// recoverByMajority carries on from the update that most agents were sent in the
+// round that the last leader left unfinished, if this replica has checked it against
+// the signed reports. It gets a new round number.
+func (l *leader) recoverByMajority() bool {
+	it := l.it
+	var best *rounds.Round
+	number, reported := it.book.Highest(l.turns.Turn()), 0
+	for _, rd := range it.book.All() {
+		if rd.Header.Round == number && number > it.certified() {
+			reported += rd.Shown.Count()
+			if best == nil || rd.Shown.Count() > best.Shown.Count() {
+				best = rd
+			}
+		}
+	}
+	e := protocol.Event{Kind: protocol.Recovered, Round: l.nextNumber(), Detail: "recomputed the update from the signed reports"}
+	defer func() { l.out.event(e) }()
+	if best == nil || 2*best.Shown.Count() <= reported || !best.Checked || best.Header.Final || !l.sameAbsent(best) {
+		return false
+	}
+	p, missing := l.library.problem(best.Body.Inputs)
+	if len(missing) > 0 {
+		return false
+	}
+	e.Detail = fmt.Sprintf("took up the update that %d of %d agents reported for round %d", best.Shown.Count(), reported, number)
+	l.issueUpdate(best.Body.Inputs, best.Body.Update, p)
+	return true
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// These tests build one part at a time, with no Replica, and hold it to what its comment guarantees.
+
+// A kit has what several parts are given, for replica 3 in turn 1 of interval 1. It stands in for the signer too.
+type kit struct {
+	p      *pooltest.Pool
+	clock  *timer.Clock
+	out    *Output
+	it     *interval
+	self   *member
+	peers  *peers
+	signer error // what its Ready returns
+}
+
+func (k *kit) Pool() *pool.Pool { return k.p.Pool }
+func (k *kit) Ready() error     { return k.signer }
+func (k *kit) Leads() bool      { return true }
+
+func newKit() *kit {
+	k := &kit{p: pooltest.New(4, 3), clock: new(timer.Clock), out: new(Output)}
+	roster := k.p.Pool.Current()
+	docket, _ := evidence.Load(nil, k.p.Pool)
+	k.it = newInterval(&lasting{number: 1}, roster, nil, 0)
+	k.self = &member{it: k.it, turns: new(turn.Tracker), chain: new(history.Chain), docket: docket, party: self3, signer: k}
+	k.self.turns.Reach(1, new(protocol.Output))
+	k.peers = &peers{clock: k.clock, it: k.it, out: k.out, docket: docket, all: others(roster, self3)}
+	return k
+}
+
+func (k *kit) court() *court {
+	return &court{self: k.self, clock: k.clock, it: k.it, out: k.out, turns: k.self.turns, docket: k.self.docket, peers: k.peers}
+}
+
+func (k *kit) worker() *worker {
+	return &worker{self: k.self, clock: k.clock, it: k.it, out: k.out, solver: admm.NewSolver(k.it.roster.Settings.Market.Penalties)}
+}
+
+func TestAMemberMaySpeakOnlyIfItsSignerIsReadyAndItIsNotBarred(t *testing.T) {
+	k := newKit()
+	k.self.party, k.signer = leader1, errors.New("held back")
+	if k.self.active() || k.self.leads() {
+		t.Error("it speaks without its signer")
+	}
+	k.signer = nil
+	if !k.self.leads() {
+		t.Error("it does not lead its turn")
+	}
+	must(0, k.court().convict(k.p.Equivocation()))
+	if k.self.active() || k.self.leads() {
+		t.Error("it speaks although it is barred")
+	}
+}
+
+func TestACourtBarsOnlyForAProofThatHoldsAndThePeersThenShunTheLiar(t *testing.T) {
+	k := newKit()
+	liar, honest := k.peers.find(leader1), k.peers.find(peer2)
+	forged := k.p.Equivocation()
+	forged.Headers[1].Signature[0]++
+	if k.court().convict(forged) == nil || !k.peers.hears(liar) || len(k.out.Send) > 0 {
+		t.Fatal("a forgery had an effect")
+	}
+	must(0, k.court().convict(k.p.Equivocation()))
+	k.out.Send = nil
+	k.peers.send(new(protocol.Need))
+	if k.peers.hears(liar) || !k.peers.hears(honest) || len(k.out.Send) != 1 || k.out.Send[0].To != peer2 {
+		t.Errorf("the liar is still heard, or is sent to: %v", k.out.Send)
+	}
+	k.clock.Running += k.it.timing.Silence
+	if k.peers.hears(honest) {
+		t.Error("a silent peer is still heard")
+	}
+}
+
+func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
+	for _, movesOn := range []bool{false, true} {
+		k, taken := newKit(), false
+		w := k.worker()
+		w.run(func(*admm.Solver) func() { return func() { taken = true } })
+		k.clock.Running += 2 * protocol.LongJob
+		if !w.longBusy() {
+			t.Error("the job does not hold the solver")
+		}
+		if movesOn {
+			w.it = newInterval(&lasting{number: 2}, k.it.roster, k.it, 0)
+		}
+		k.out.Jobs[0].RunNow()
+		if taken == movesOn || w.busy {
+			t.Errorf("the interval has moved on: %t, the result is taken: %t, the solver is busy: %t", movesOn, taken, w.busy)
+		}
+	}
+}
+
+func TestACertifierNeverGoesBackToAnEarlierCertificate(t *testing.T) {
+	k := newKit()
+	c := &certifier{self: k.self, clock: k.clock, it: k.it, out: k.out, turns: k.self.turns, worker: k.worker()}
+	for _, b := range []protocol.Ballot{ballot(2, 7), ballot(1, 5)} {
+		c.noteCertificate(nil, &k.p.Lock(k.p.NextRefusal(1, "late"), b).Certificate)
+	}
+	if k.it.certified() != 7 || k.self.turns.Turn() != 2 {
+		t.Errorf("round %d is the newest certified, in turn %d", k.it.certified(), k.self.turns.Turn())
+	}
+}
+
+func TestAnAbsenceAllowsNoMoreThanThePoolDoes(t *testing.T) {
+	k := newKit()
+	a := &absence{self: k.self, it: k.it, chain: k.self.chain, shelf: must(history.LoadShelf(nil))}
+	if err := a.check([]int{2}); err != nil {
+		t.Error(err)
+	}
+	if a.check([]int{2, 3}) == nil {
+		t.Error("half of the regions may be absent")
+	}
+	if reason := a.withoutRegions([]int{2}, "late"); !strings.Contains(reason, "undispatched regions [2]") {
+		t.Errorf("a region that was never dispatched is said to be held: %s", reason)
+	}
+}
+
+func TestALibraryHoldsADispatchOnlyWithItsStandIns(t *testing.T) {
+	k := newKit()
+	lib := &library{it: k.it, chain: k.self.chain, shelf: must(history.LoadShelf(nil))}
+	o := k.p.NextDispatch()
+	lib.shelf.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+	if lib.shelved(k.p.Lock(o, ballot(1, 5))) || !lib.shelved(k.p.Lock(k.p.NextRefusal(1, "late"), ballot(1, 5))) {
+		t.Error("a dispatch needs its stand-ins, and a refusal needs nothing")
+	}
+}
+
+func TestATimetableForgetsTheClocksOfAgentsThatHaveFallenSilent(t *testing.T) {
+	k := newKit()
+	table := &timetable{self: k.self, clock: k.clock, it: k.it, agentClocks: agentClocks{}}
+	k.clock.Running = time.Minute
+	for region := 1; region <= 2; region++ {
+		table.heard(region, k.it.roster.Settings.Opening(1).Add(-time.Second))
+	}
+	if table.allowsRefusal(1) {
+		t.Error("two agents say that the interval has not opened")
+	}
+	k.clock.Running += 2 * k.it.timing.Patience
+	if !table.allowsRefusal(1) {
+		t.Error("agents that are gone hold up the refusal for ever")
+	}
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// Every step of an interval waits for all the agents that keep up, and with hundreds of
+// agents some link is always slow. But an agent sends each answer to every replica, and
+// rarely are all of its links slow. So the replicas pass each other the last few answers.
+
+// A shortfall is what a replica is waiting for at the present step.
+type shortfall struct {
+	lack  protocol.Lack
+	after time.Duration // it asks only from then on
+	again timer.Backoff
+}
+
+// ask asks the peers for the answers that the replica lacks, once a quorum has answered
+// and the rest have stopped coming in.
+func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack protocol.Lack, lacks func(position int) bool) {
+	roster := it.roster
+	for position, agent := range roster.Agents {
+		if out, _ := it.register.Out(position); !out && lacks(position) {
+			lack.Regions = append(lack.Regions, agent.Party.ID)
+			if len(lack.Regions) > len(roster.Agents)-roster.Quorum() {
+				return
+			}
+		}
+	}
+	if lack.Round != f.lack.Round || lack.Header != f.lack.Header || len(lack.Regions) != len(f.lack.Regions) {
+		*f = shortfall{lack: lack, after: now + protocol.ShortGrace}
+	}
+	if len(lack.Regions) > 0 && now >= f.after && f.again.Due(now, protocol.Tick) {
+		peers.send(&lack)
+	}
+}
+
+// onLack passes a peer the answers that have reached this replica but not it. Only the
+// leader needs reports and shares of the seal.
+func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
+	it := g.it
+	if !g.self.active() || lack.Interval != it.number || !p.relay.Due(g.clock.Running, protocol.ShortGrace) {
+		return
+	}
+	var positions []int
+	for position, agent := range it.roster.Agents {
+		if _, lacking := slices.BinarySearch(lack.Regions, agent.Party.ID); lacking {
+			positions = append(positions, position)
+		}
+	}
+	if rd := it.book.Find(lack.Header); rd != nil {
+		g.relayShares(p, rd, positions)
+	} else if lack.Header.IsZero() && p.party == g.self.leader() && g.mayLend(p) {
+		g.relayReports(p, lack.Round, positions)
+	}
+}
+
+func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
+	m := protocol.Lent()
+	for _, position := range positions {
+		if rep := g.it.reports.Newest(position); rep != nil && rep.Round >= round {
+			m.Reports = append(m.Reports, rep.Report)
+		}
+	}
+	if len(m.Reports) > 0 {
+		g.lendTo(p, m)
+	}
+}
+
+func (g *gossip) relayShares(p *peer, rd *rounds.Round, positions []int) {
+	m := protocol.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(positions)}
+	for _, position := range positions {
+		if share, ok := rd.Seal.Share(position); ok && p.party == g.self.leader() {
+			m.Seals = append(m.Seals, protocol.SealShare{Region: g.it.roster.Region(position), Share: share})
+		}
+	}
+	if m.Signed != nil || len(m.Seals) > 0 {
+		g.out.Post(p.party, &m)
+	}
+}
+
+// onRelay takes the shares that a peer has passed on. The link does not show that they are
+// the agents' own, so they are checked. A bad one may be the agent's doing or the peer's,
+// and is held against neither. But checks are slow, so that peer gets no more for a while.
+func (in *intake) onRelay(p *peer, m *protocol.Relay) {
+	rd := in.it.book.Find(m.Header)
+	if rd == nil || !p.borrow.Due(in.clock.Running, 0) {
+		return
+	}
+	good := in.takeSigners(p, rd, m.Signed)
+	if good {
+		good = in.takeSeals(rd, m.Seals)
+	}
+	if !good {
+		p.borrow.Set(in.clock.Running + protocol.Retry)
+	}
+}
+
+// takeSigners ends the grace of the agents whose signatures on a round a peer has shown.
+// The grace is there to catch a leader that sends some agent another header. That agent
+// would not have signed this one, so a lying peer cannot cut its grace short.
+func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *protocol.Aggregate) (good bool) {
+	var awaited []int
+	for position := range in.it.roster.Agents {
+		if signed != nil && signed.Signers.Has(position) && in.it.awaitsShare(rd, position) {
+			awaited = append(awaited, position)
+		}
+	}
+	if len(awaited) == 0 {
+		return true
+	}
+	group, err := in.it.roster.RoundGroup()
+	if err != nil || group.Verify(rd.Digest[:], signed.Signers, signed.Signature) != nil {
+		return false
+	}
+	p.borrow.Set(in.clock.Running + protocol.ShortGrace)
+	for _, position := range awaited {
+		in.it.register.Answer(&rd.Shown, position, in.clock.Running)
+	}
+	return true
+}
+
+// takeSeals fills the gaps in a checked dispatch's seal.
+func (in *intake) takeSeals(rd *rounds.Round, shares []protocol.SealShare) (good bool) {
+	for _, s := range shares {
+		if position, ok := in.it.roster.Position(s.Region); ok && rd.Checked && !rd.Seal.Add(position, s.Share, true) {
+			return false
+		}
+	}
+	return true
+}

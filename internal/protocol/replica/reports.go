@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+)
+
+// A filing is a report that has become its agent's newest.
+type filing struct {
+	*rounds.Report
+	newLife bool
+}
+
+type waitingReport struct {
+	*rounds.Report
+	direct bool // it came from its own agent
+}
+
+// onReport takes a report from its own agent.
+func (in *intake) onReport(region int, m *protocol.Report) error {
+	if m.Region != region {
+		return errors.New("it sent another region's report")
+	}
+	if m.Interval > in.it.number {
+		in.early[region] = m
+		return nil
+	}
+	delete(in.early, region) // if there was one, the agent's clock was ahead
+	return in.take(pool.Agent(region), m)
+}
+
+// onMaterials takes what a peer lends or forwards. A report that is not its agent's
+// newest is kept only if this replica asked for it, and so is a stand-in.
+func (in *intake) onMaterials(p *peer, m *protocol.Materials) error {
+	for _, sent := range m.Reports {
+		if err := protocol.CheckRelayed(in.it.roster, sent); err != nil {
+			return err
+		}
+		if err := in.take(p.party, sent); err != nil {
+			return err
+		}
+	}
+	for _, standIn := range m.StandIns {
+		if digest := protocol.StandInDigest(standIn); p.requests.wants(standInKind, digest) && standIn.Validate() == nil {
+			in.shelf.PutStandIn(digest, standIn)
+		}
+	}
+	return nil
+}
+
+// take files a report, as soon as this replica holds the topology that it names.
+func (in *intake) take(from pool.Party, m *protocol.Report) error {
+	if m.Interval != in.it.number || m.Roster != in.it.roster.Hash {
+		return nil
+	}
+	sent := m
+	m, err := in.restore(from, sent)
+	if m == nil || err != nil {
+		return err
+	}
+	if err := m.Verify(in.it.roster); err != nil {
+		return err
+	}
+	if !from.IsReplica() {
+		in.passOnReport(m, sent)
+	}
+	t, enough := in.topologies.For(from, m)
+	if !enough {
+		in.compare(m)
+		return nil
+	}
+	rep, err := in.admit(m, t)
+	if rep == nil {
+		// The agent signed this, and a large report is passed on before it can be read.
+		in.out.reject(pool.Agent(m.Region), err)
+		return nil
+	}
+	in.consider(rep, !from.IsReplica())
+	if from.IsReplica() && in.peers.find(from).requests.wants(reportKind, rep.Digest()) {
+		in.it.reports.Borrow(rep)
+	}
+	return nil
+}
+
+// admit checks a report by itself, and convicts an agent whose own signatures show
+// that it lied.
+func (in *intake) admit(m *protocol.Report, t protocol.Topology) (*rounds.Report, error) {
+	rep, proof, err := in.it.reports.Admit(m, t, in.clock.Running)
+	if proof != nil {
+		if position, _ := in.it.roster.Position(m.Region); err != nil {
+			in.it.register.Fault(position, err.Error(), in.clock.Running)
+		}
+		_ = in.court.convict(proof) // if it is too large to keep, the region is still left out
+	}
+	return rep, err
+}
+
+// compare convicts an agent if a report that cannot be filed yet, or could not when it came,
+// contradicts another.
+func (in *intake) compare(m *protocol.Report) {
+	if proof := in.it.reports.Compare(m); proof != nil {
+		_ = in.court.convict(proof) // both signatures have been checked
+	}
+}
+
+// consider files an admitted report if it opens the interval, or answers a certified
+// round as an honest agent would. If it answers one as no honest agent would, the
+// region is out of the interval, and the peers are shown why.
+func (in *intake) consider(rep *rounds.Report, direct bool) {
+	it, position := in.it, rep.Position
+	if in.docket.Bars(in.it.agent(position)) || it.register.AtFault(position) {
+		return
+	}
+	if rep.Values.Disclosure != nil {
+		it.disclosing[position] = true
+	}
+	if !in.timely(rep) {
+		if old, ok := in.waiting[position]; !ok || direct || rep.Later(old.Report) {
+			in.waiting[position] = waitingReport{rep, direct}
+		}
+		return
+	}
+	rd := it.book.Find(rep.Answers)
+	if rep.Round == 0 {
+		rd = nil
+	}
+	if _, fault := it.reports.Judge(rep, rd); fault != nil {
+		in.court.expel(rep, fault)
+		return
+	}
+	opened := it.reports.Newest(position) != nil
+	filed, newLife := it.reports.File(rep)
+	if !filed {
+		return
+	}
+	if opened && newLife && direct {
+		in.passOnRestart(rep.Report)
+	}
+	it.register.Sending(position, rep.Cost().Bytes)
+	it.register.Reported(position, rep.Round, newLife, in.clock.Running)
+	if rd != nil {
+		it.register.Answer(&rd.Answered, position, in.clock.Running)
+	}
+	if newLife {
+		it.opening.note(rep.Region, in.clock.Wall)
+	}
+	if old, ok := in.waiting[position]; ok && (direct || !old.Later(rep)) {
+		delete(in.waiting, position)
+	}
+	in.filed = append(in.filed, filing{rep, newLife})
+}
+
+// passOnRestart shows the peers that an agent has started over. It could otherwise do so at some
+// replicas only, and those would disagree with the rest about what it owes and how many lives it has had.
+func (in *intake) passOnRestart(m *protocol.Report) {
+	if !protocol.LargeReport(in.it.roster, m.Region, protocol.Size(m)) { // or it has been passed on already
+		in.peers.send(&protocol.Materials{Reports: []*protocol.Report{m}})
+	}
+}
+
+// timely reports whether the round numbers in a report are ones that the pool has
+// reached. A made-up round would let an agent seem to answer, and escape judgement.
+// And one region's disclosure, unasked, must not draw the request for the others'.
+func (in *intake) timely(rep *rounds.Report) bool {
+	it := in.it
+	reachable := protocol.RoundCeiling(in.turns.Turn(), it.certified()) + 2*protocol.RoundsReserved + protocol.MaxRoundJump
+	return rep.After <= reachable && (rep.Values.Disclosure == nil || it.disclosed) &&
+		(rep.Round == 0 || it.book.Certifies(rep.Answers, rep.Round))
+}
+
+// noteDisclosure sees whether a certified round has asked the regions for their data.
+// A replica that has missed that round can tell from how many have answered it.
+func (in *intake) noteDisclosure() {
+	it, rd := in.it, in.it.book.Update()
+	if !it.disclosed && (rd != nil && rd.Discloses() || 3*len(it.disclosing) >= len(it.roster.Agents)) {
+		it.disclosed = true
+		in.out.event(protocol.Event{Kind: protocol.Disclosed, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
+	}
+}
+
+func (in *intake) fileWaiting() {
+	if len(in.waiting) == 0 {
+		return
+	}
+	for _, position := range slices.Sorted(maps.Keys(in.waiting)) {
+		if w := in.waiting[position]; in.timely(w.Report) {
+			delete(in.waiting, position)
+			in.compare(w.Report.Report)
+			in.consider(w.Report, w.direct)
+		}
+	}
+}
+
+// pending reports whether the agent's report with this digest is here, and is waiting for a
+// certificate or for its topology. No other report counts. A peer could pass on an old one that
+// will wait for ever, and this replica would then never ask the agent for its newest.
+func (in *intake) pending(position int, digest protocol.Hash) bool {
+	early, ok := in.waiting[position]
+	unread := in.topologies.Waiting(in.it.roster.Region(position))
+	return ok && early.Digest() == digest || unread != nil && unread.Digest() == digest
+}
+
+// awaitsCertificate reports whether some report of an agent is waiting for a certificate,
+// which the agent may hold.
+func (in *intake) awaitsCertificate(position int) bool {
+	_, ok := in.waiting[position]
+	return ok
+}

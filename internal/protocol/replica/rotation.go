@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A rotation signs that this replica is done with a turn. The replica goes on
+// following that turn's leader until a majority are done too, so a replica that is
+// mistaken, or merely cut off from the leader, costs the pool nothing.
+type rotation struct {
+	self   *member
+	clock  *timer.Clock
+	it     *interval
+	out    *Output
+	signer *signer.Replica
+	turns  *turn.Tracker
+	docket *evidence.Docket
+	peers  *peers
+	worker *worker
+
+	steppedAt time.Duration
+	pause     timer.Timer
+	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
+	seen      activity
+
+	unneededAt time.Duration // when a new pool last had no use for a leader
+}
+
+// An activity changes whenever an interval gets any further, even by one agent's share.
+type activity struct {
+	certified uint64
+	locked    protocol.Ballot
+	round     protocol.Hash
+	answers   int
+}
+
+func (r *rotation) activity() activity {
+	a := activity{certified: r.it.certified(), locked: r.it.lock.Ballot()}
+	if rd := r.it.book.Latest(r.turns.Turn()); rd != nil {
+		a.round, a.answers = rd.Digest, rd.Shown.Count()+len(rd.Auditing)+rd.Answered.Count()
+	}
+	return a
+}
+
+// wait says why the pool is standing still, if it is. trial says that the witness is timing
+// the leader's solve. Whatever a liar can make of these reasons, its turn ends with its share.
+func (r *rotation) wait(trial bool) turn.Wait {
+	register, rd := r.it.register, r.it.book.Latest(r.turns.Turn())
+	// No leader can get anywhere while too few agents are up. A leader that hears too few
+	// still blames itself, since the fault may be in its own links.
+	deaf := !register.HearsQuorum(r.clock.Running)
+	switch {
+	case trial || r.longJob() || r.awaitsCheck():
+		return turn.ForSolver
+	case deaf && !r.self.leads() || register.HeldUp():
+		return turn.ForAgents
+	case r.worker.busy || r.peerAtWork():
+		return turn.Unexplained
+	case deaf:
+		return turn.ForLeader
+	case register.Awaits() || rd != nil && (!rd.Checked || rd.AwaitsAudit()):
+		return turn.Unexplained
+	}
+	return turn.ForLeader
+}
+
+// peerAtWork reports whether another replica says that it is making a long solve or check.
+func (r *rotation) peerAtWork() bool {
+	return slices.ContainsFunc(r.peers.all, func(p *peer) bool { return r.peers.hears(p) && p.status.Working })
+}
+
+// awaitsCheck reports whether this replica leads, and has good reason to wait for a witness
+// that says it is checking. A check repeats the leader's own solve at most, so the leader
+// allows it twice the time that this took. A lying witness can gain no more.
+func (r *rotation) awaitsCheck() bool {
+	return r.self.leads() && !r.worker.busy && r.peerAtWork() && r.worker.jobTook > protocol.LongJob && r.clock.Since(r.worker.busySince) < 3*r.worker.jobTook
+}
+
+// step times the leader. trial says that the witness is timing the leader's solve.
+func (r *rotation) step(trial bool) {
+	// The agents' word counts too, or a replica whose clock is behind would never be done with a liar.
+	// Turn 0 has no leader, so it is not timed, and its end doubles no timeout.
+	if it := r.it; r.turns.Turn() > 0 && (it.opening.open || it.register.Opened()) {
+		elapsed := min(r.clock.Since(r.steppedAt), protocol.LongestStep)
+		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), r.wait(trial))
+		if seen := r.activity(); seen != r.seen {
+			r.seen = seen
+			it.watch.Progress()
+		}
+	}
+	r.steppedAt = r.clock.Running
+	// Its own signature helps to show others that the present turn has begun, also
+	// once an amendment has retired the keys of those who began it.
+	own, turn := r.turns.Done(r.self.party.ID), r.turns.Turn()
+	switch {
+	case own != nil && own.Roster != r.it.roster.Hash && own.Turn+1 >= turn:
+		r.sign(own.Turn)
+	case turn > 0 && (own == nil || own.Turn+1 < turn):
+		r.sign(turn - 1)
+	}
+	if !r.turns.IsDone(r.self.party.ID) {
+		r.done(r.objection())
+	}
+}
+
+// longJob reports whether the replica's own solve or check is taking long enough to
+// be held in the leader's favour. Only the first after each certified round is, or a
+// liar could keep its whole share by giving the witnesses one round after another to check.
+func (r *rotation) longJob() bool { return r.worker.longBusy() && r.worker.jobs <= 1 }
+
+// objection says why the present leader should go, or returns nil.
+func (r *rotation) objection() error {
+	leader := r.peers.find(r.self.leader())
+	switch {
+	case r.turns.Turn() == 0:
+		return r.startPool()
+	case leader == nil && !r.self.leads():
+		return errors.New("it has restarted")
+	case leader == nil:
+		return r.it.watch.Expired()
+	case r.docket.Bars(leader.party):
+		return errors.New("it is barred")
+	case leader.down || r.clock.Since(leader.heardAt) >= r.it.watch.Scale(r.it.timing.Silence):
+		return errors.New("it is silent")
+	case leader.status.HeldBack:
+		return errors.New("it has restarted")
+	case r.turns.IsDone(leader.party.ID):
+		return errors.New("it has resigned")
+	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number:
+		r.lagged = r.it.number // only once, in case every leader looks slow from here
+		return errors.New("its link is far slower than the other replicas'")
+	}
+	return r.it.watch.Expired()
+}
+
+// startPool ends turn 0, once replica 1 is ready for its turn or has had its chance.
+// It is ready when it has seen the agents in turn 0: see takeSeat. So its chance begins
+// only when the agents have come, or when an interval will soon have to be refused without them.
+func (r *rotation) startPool() error {
+	seen := r.signer.SeenBefore(signer.WithAgents, 1)
+	if !seen && r.it.opening.age(r.clock.Wall) < r.it.timing.Hurry {
+		r.unneededAt = r.clock.Running
+	}
+	ready := r.turns.IsDone(1) || r.self.party.ID == 1 && seen
+	if ready || r.clock.Since(max(r.self.rejoinedAt, r.unneededAt)) > r.it.timing.Silence {
+		return errNewPool
+	}
+	return nil
+}
+
+var errNewPool = errors.New("the pool is new")
+
+// done signs off the present turn, unless the reason is nil. It signs off at most
+// one turn in each heartbeat, so that turns cannot spin while no leader can be had.
+func (r *rotation) done(reason error) {
+	if reason == nil || r.turns.IsDone(r.self.party.ID) || !r.pause.Due(r.clock.Running, protocol.Heartbeat) {
+		return
+	}
+	if reason == errNewPool {
+		r.pause = 0
+	} else {
+		r.out.event(protocol.Event{Kind: protocol.Deposed, Party: r.self.leader(), Detail: reason.Error()})
+	}
+	r.sign(r.turns.Turn())
+}
+
+func (r *rotation) sign(turn uint64) {
+	_ = r.signer.Done(turn, &r.out.Output) // a replica that is active may always sign that
+}

@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/protocol/vote"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A settler runs the confirming round. It joins a final round's certificate and
+// seal into a lock, confirms that, and appends the outcome to the ledger once enough
+// voters have confirmed it too. catchup.go has its search for outcomes that it missed.
+type settler struct {
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	signer    *signer.Replica
+	turns     *turn.Tracker
+	ledger    history.Ledger
+	chain     *history.Chain
+	shelf     *history.Shelf
+	docket    *evidence.Docket
+	peers     *peers
+	certifier *certifier
+
+	mesh *history.Mesh
+
+	confirmations map[int]*protocol.Confirmation // each region's newest
+	tally         *vote.Tally                    // of those that are for the latest lock
+	tallied       protocol.Hash
+	// votes holds each replica's newest receipt, this one's too, with the outcome
+	// and whatever other signatures came with it.
+	votes  [pool.MaxReplicas + 1]*protocol.Outcome
+	repeat timer.Timer
+
+	sought   [kinds][]protocol.Hash // the dispatches and stand-ins that this step has found missing
+	seek     timer.Timer
+	seekFrom int
+	secured  *protocol.Outcome // the dispatch in force, once its stand-ins are on disk
+}
+
+func (s *settler) onConfirmation(region int, m *protocol.Confirmation) {
+	s.confirmations[region] = m
+	if position, ok := s.it.roster.Position(region); ok && s.tally != nil && m.Digest == s.tallied {
+		s.tally.Add(position, m.Share)
+	}
+}
+
+// hasVote reports whether an agent's confirmation of the latest lock is in.
+func (s *settler) hasVote(position int) bool {
+	m := s.confirmations[s.it.roster.Region(position)]
+	return m != nil && m.Digest == s.tallied
+}
+
+// onOutcome takes a peer's receipt, or anyone's evidence that an interval is settled.
+func (s *settler) onOutcome(from pool.Party, o *protocol.Outcome) error {
+	if o.Last() <= s.chain.Latest().Last() {
+		return nil
+	}
+	if err := o.VerifySignatures(s.self.pool()); err != nil {
+		return err
+	}
+	if o.Settled(s.self.pool()) == nil {
+		s.chain.Show(o)
+	} else if from.IsReplica() {
+		s.votes[from.ID] = o.Summary()
+	}
+	return nil
+}
+
+func (s *settler) step() {
+	if s.self.active() {
+		s.confirm()
+	}
+	s.count()
+	s.askForSought()
+}
+
+// confirm signs a receipt for the latest lock, if the signer allows it. For a
+// dispatch it first waits for a quorum of agents, and for the content to be at hand.
+// So a receipt says that the replica holds the whole of a dispatch that is settled
+// but for the other receipts.
+func (s *settler) confirm() {
+	lock := s.it.lock
+	if lock == nil {
+		return
+	}
+	o, held := lock.Outcome(), lock.Head == nil || s.secure(lock.Digest())
+	if o.Voters != s.it.roster.Hash {
+		return // the leader will put it forward again under the new roster
+	}
+	digest := o.ConfirmationDigest()
+	o.Confirmed = s.agentsConfirming(digest)
+	own := s.votes[s.self.party.ID]
+	if own != nil && own.ConfirmationDigest() == digest && (own.Confirmed != nil || o.Confirmed == nil) {
+		if s.repeat.Due(s.clock.Running, protocol.Retry) {
+			s.peers.send(own)
+		}
+		return
+	}
+	// A quorum's confirmation shows that the leader has asked for it.
+	leader := s.peers.find(s.self.leader())
+	asked := o.Confirmed != nil || !o.Saved() && (leader == nil || leader.status.Position == s.self.position())
+	if !held || !asked {
+		return
+	}
+	receipt, err := s.signer.Confirm(lock, s.shelf, &s.out.Output)
+	if err != nil {
+		return
+	}
+	o.AddReceipt(receipt)
+	s.votes[s.self.party.ID] = o
+	s.peers.send(o)
+	s.repeat.Set(s.clock.Running + protocol.Retry)
+	s.out.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Round: o.Ballot.Round, Digest: lock.Digest()})
+}
+
+// agentsConfirming returns a quorum's confirmation, made here or by a peer, or nil.
+func (s *settler) agentsConfirming(digest protocol.Hash) *protocol.Aggregate {
+	if s.tallied != digest {
+		s.tally, s.tallied = vote.NewTally(s.it.roster, digest), digest
+		for position, agent := range s.it.roster.Agents {
+			if s.hasVote(position) {
+				s.tally.Add(position, s.confirmations[agent.Party.ID].Share)
+			}
+		}
+	}
+	for _, o := range s.votes {
+		if o != nil && o.Confirmed != nil && o.ConfirmationDigest() == digest {
+			return o.Confirmed
+		}
+	}
+	return s.certifier.aggregate(s.tally)
+}
+
+// count pools the signatures that the replica has seen, and settles the interval
+// if they are enough. That takes no signature, so one that is held back may too.
+func (s *settler) count() {
+	for _, first := range s.votes {
+		if first == nil || !s.chain.Accepts(s.self.pool(), first) {
+			continue
+		}
+		o, digest := *first, first.ConfirmationDigest()
+		for _, other := range s.votes {
+			if other == nil || other.ConfirmationDigest() != digest {
+				continue
+			}
+			for _, receipt := range other.Receipts {
+				o.AddReceipt(receipt)
+			}
+			if o.Confirmed == nil {
+				o.Confirmed = other.Confirmed
+			}
+		}
+		if o.Settled(s.self.pool()) == nil {
+			s.chain.Show(&o)
+		}
+	}
+	if ahead := s.chain.Ahead(); ahead != nil && s.chain.Accepts(s.self.pool(), ahead) {
+		s.settleHere(*ahead)
+	}
+}
+
+// settleHere settles the open interval, if the replica holds the outcome's content.
+func (s *settler) settleHere(o protocol.Outcome) {
+	if o.Saved() {
+		s.secure(o.Digest())
+		if s.shelf.Dispatch(o.Digest()) == nil {
+			return
+		}
+		o.Parts = s.shelf.Dispatch(o.Digest()).Parts
+	}
+	e := s.settle(&protocol.Record{Outcome: o, Rounds: uint64(s.it.book.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
+	s.out.event(e)
+	if !s.self.active() {
+		return
+	}
+	s.peers.send(o.Summary())
+	for i := 0; s.self.leads() && i < len(s.it.roster.Agents); i++ {
+		s.out.Post(s.it.roster.Agents[i].Party, s.chain.Notice(s.it.roster.Region(i)))
+	}
+}
+
+// settle appends an outcome that follows the ledger, and returns the event that says so.
+// Nothing ever removes it.
+func (s *settler) settle(record *protocol.Record) protocol.Event {
+	o := &record.Outcome
+	s.docket.NoteRecipients(s.it.book.Recipients)
+	behind := s.chain.Ahead().Last() > o.Last()
+	record.Proofs = s.docket.Record(o.Last(), behind, &s.out.Output)
+	s.out.Append = append(s.out.Append, s.chain.Append(s.self.pool(), record))
+	s.turns.Reach(o.Ballot.Turn, &s.out.Output)
+	s.shelf.Gather(o.Parts, s.it.reports.Result)
+	s.shelf.Tidy(o.Last(), s.chain.InForce())
+	for id, v := range s.votes {
+		if v.Last() <= o.Last() {
+			s.votes[id] = nil
+		}
+	}
+	e := protocol.Event{Kind: protocol.Saved, Interval: o.Last(), Round: record.Rounds, Digest: o.Digest()}
+	if !o.Saved() {
+		e.Kind, e.Detail = protocol.Refused, o.Refusal.Reason
+	}
+	return e
+}
+
+// secure reports whether the shelf holds a dispatch and all its stand-ins. If not,
+// it looks among the rounds and reports, and then asks the peers in turn.
+func (s *settler) secure(digest protocol.Hash) bool {
+	if s.shelf.Dispatch(digest) == nil {
+		all := s.it.book.All()
+		i := slices.IndexFunc(all, func(rd *rounds.Round) bool { return rd.Draft() != nil && rd.Header.Update == digest })
+		if i < 0 {
+			s.seekOut(dispatchKind, digest)
+			return false
+		}
+		s.shelf.Put(&protocol.Content{Head: all[i].Draft().Head, Parts: all[i].Draft().Parts})
+	}
+	missing := s.shelf.Gather(s.shelf.Dispatch(digest).Parts, s.it.reports.Result)
+	s.seekOut(standInKind, missing...)
+	return len(missing) == 0
+}
+
+// seekOut notes dispatches or stand-ins to ask a peer for at the end of the step.
+// The step notes the least urgent first, so later ones go to the front: a peer
+// serves only so many at a time.
+func (s *settler) seekOut(k kind, digests ...protocol.Hash) {
+	s.sought[k] = slices.Concat(digests, s.sought[k])
+}
+
+// askForSought asks the next peer for all that is missing, in one request. Something
+// that no peer will lend, such as an old stand-in, may be missing for ever. If it had
+// a request to itself, it could take every turn, and keep the replica from ever asking
+// for the dispatch that the voters are locked on.
+func (s *settler) askForSought() {
+	up := slices.DeleteFunc(slices.Clone(s.peers.all), func(p *peer) bool { return !s.peers.hears(p) })
+	dispatches, standIns := s.sought[dispatchKind], s.sought[standInKind]
+	if len(dispatches)+len(standIns) > 0 && len(up) > 0 && s.seek.Due(s.clock.Running, protocol.Retry) {
+		s.seekFrom++
+		p := up[s.seekFrom%len(up)]
+		p.requests.ask(dispatchKind, dispatches...)
+		p.requests.ask(standInKind, standIns...)
+	}
+	clear(s.sought[:])
+}

@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// confirm has some agents confirm a lock.
+func (b *bench) confirm(l *protocol.Lock, regions ...int) {
+	digest := l.Outcome().ConfirmationDigest()
+	for _, region := range regions {
+		b.send(pool.Agent(region), &protocol.Confirmation{Digest: digest, Share: b.p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
+	}
+}
+
+func (b *bench) receipted() bool { return b.says(protocol.Receipted, "") }
+
+// locked returns a witness that has checked a dispatch, and holds the lock on it.
+func locked(t *testing.T) (*bench, *protocol.Lock) {
+	b := ready(t).close()
+	final := b.run.Final()
+	lock := b.run.Lock(final)
+	b.countersigns(final)
+	b.send(leader1, lock)
+	return b, lock
+}
+
+func TestADispatchIsSavedOnlyByAQuorumAndAMajorityInOneBallot(t *testing.T) {
+	b, lock := locked(t)
+	b.confirm(b.p.Lock(lock.Outcome(), ballot(1, 50)), 3, 4)
+	if b.confirm(lock, 1, 2); b.wait(time.Second).receipted() {
+		t.Fatal("the replica gave its receipt before a quorum had confirmed")
+	}
+	if b.confirm(lock, 3); !b.receipted() || b.ledger.Last() != 0 {
+		t.Fatalf("the replica must give its receipt, and wait for another: %v", b.events)
+	}
+	b.send(pool.Agent(2), b.p.Confirm(lock.Outcome(), lock.Ballot(), 0, 1))
+	if b.send(peer2, b.p.Confirm(lock.Outcome(), ballot(1, 50), 3, 2)); b.ledger.Last() != 0 {
+		t.Fatal("a receipt of another ballot, or one that an agent passed on, was counted")
+	}
+	if b.send(leader1, b.p.Confirm(lock.Outcome(), lock.Ballot(), 0, 1)); b.ledger.Last() != 1 {
+		t.Errorf("the dispatch is not saved: %v", b.events)
+	}
+}
+
+func TestAQuorumForAnotherBallotIsNoQuorum(t *testing.T) {
+	b, lock := locked(t)
+	if b.send(peer2, b.p.Confirm(lock.Outcome(), ballot(1, 50), 3, 2)); b.receipted() {
+		t.Error("the replica gave its receipt")
+	}
+}
+
+func TestNoReceiptIsGivenForADispatchThatIsNotAtHand(t *testing.T) {
+	b := ready(t)
+	lock := b.p.Lock(b.p.NextDispatch(), ballot(1, 9))
+	b.send(leader1, lock)
+	if b.confirm(lock, 1, 2, 3); b.receipted() {
+		t.Error("the replica gave its receipt")
+	}
+}
+
+func TestNoReceiptIsGivenOnceTheTurnOrTheRosterHasChanged(t *testing.T) {
+	b, lock := locked(t)
+	b.send(peer2, b.statusOfPeer(2))
+	if b.confirm(lock, 1, 2, 3); b.receipted() {
+		t.Error("the replica confirmed behind the new leader's back")
+	}
+	b, lock = locked(t)
+	b.amend(peer2)
+	if b.confirm(lock, 1, 2, 3); b.receipted() {
+		t.Error("the replica confirmed under the old roster")
+	}
+}
+
+func TestARefusalIsConfirmedOnlyOnceTheLeaderHoldsIt(t *testing.T) {
+	b := ready(t)
+	if b.send(peer2, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 9))); b.receipted() {
+		t.Error("a witness can have the replica lock on what the leader has given up")
+	}
+	if b.heartbeat(); !b.receipted() {
+		t.Error("the replica gave no receipt")
+	}
+}
+
+func TestAnOutcomeOfAnotherHistoryIsNotAppended(t *testing.T) {
+	b := ready(t)
+	forked := b.p.NextRefusal(1, "late")
+	forked.Refusal.Previous[0]++
+	if b.send(peer2, b.p.Confirm(forked, ballot(1, 9), 3, 1, 2)); b.ledger.Last() != 0 {
+		t.Error("it is in the ledger")
+	}
+}
+
+// fetching returns a replica that lacks the pool's history.
+func fetching(t *testing.T) *bench {
+	b := ready(t)
+	for range 40 {
+		b.p.Refuse(1, "late")
+	}
+	return b
+}
+
+func TestNothingFromAForgedRecordOnIsAppended(t *testing.T) {
+	for name, forge := range map[string]func(*bench, *protocol.Record){
+		"nothing":       nil,
+		"its reason":    func(_ *bench, r *protocol.Record) { r.Outcome.Refusal.Reason = "forged" },
+		"its receipts":  func(_ *bench, r *protocol.Record) { r.Outcome.Receipts = r.Outcome.Receipts[:1] },
+		"its place":     func(b *bench, r *protocol.Record) { *r = *b.p.Records[3] },
+		"its aggregate": func(b *bench, r *protocol.Record) { r.Outcome.Confirmed = b.p.Records[3].Outcome.Confirmed },
+	} {
+		b, want := fetching(t), uint64(40)
+		records := slices.Clone(b.p.Records)
+		if forge != nil {
+			records[20], want = with(records[20], func(r *protocol.Record) { forge(b, r) }), 20
+		}
+		batch := offer(records...)
+		if b.send(peer2, batch); b.ledger.Last() != want || b.bars(leader1) {
+			t.Errorf("with %s forged in record 21, the ledger ends at %d", name, b.ledger.Last())
+		}
+	}
+}
+
+func TestAReplicaIsHeldBackUntilEnoughVotersHaveEchoedItsProbe(t *testing.T) {
+	b := started(t, Founded())
+	b.run = b.p.Open()
+	b.send(leader1, b.statusOfPeer(1))
+	for i, e := range b.run.Equivalents {
+		b.send(pool.Agent(i+1), e, b.run.Reports[i], b.run.Topologies[i].Lines)
+	}
+	ticket, rd := b.Read(), b.run.Round()
+	if b.countersigns(rd) || b.served >= ticket || !b.status.HeldBack {
+		t.Fatal("one peer's word let the replica in")
+	}
+	if b.heartbeat(); !b.signed(rd) || b.served < ticket {
+		t.Errorf("both peers' echoes did not: %v", b.events)
+	}
+}
+
+func TestEmptyDisksDoNotStartASecondHistory(t *testing.T) {
+	b := started(t, map[string][]byte{})
+	ticket := b.Read()
+	if b.step(); !b.wait(time.Second).status.HeldBack || b.served >= ticket {
+		t.Fatal("three empty disks founded a pool")
+	}
+	founded := b.statusOfPeer(0)
+	founded.Founded = true
+	if b.send(peer2, founded); b.status.HeldBack {
+		t.Error("a replica with an empty disk cannot join a founded peer")
+	}
+}
+
+func TestAReplicaThatHasBeenShownALaterOutcomeStaysHeldBack(t *testing.T) {
+	b := started(t, Founded())
+	if b.send(pool.Agent(1), b.p.Save().Summary()); !b.wait(time.Second).status.HeldBack {
+		t.Error("it votes with a ledger that it knows to be old")
+	}
+}
+
+func TestAReadWaitsForAnOutcomeThatMayBeSettledElsewhere(t *testing.T) {
+	b, _ := locked(t)
+	ticket := b.Read()
+	if b.step(); b.wait(time.Second).served >= ticket {
+		t.Fatal("the read was served while the replica held a lock")
+	}
+	if b.settle(b.run.Save()); b.wait(time.Second).served < ticket {
+		t.Error("the read is not served, though the interval is settled")
+	}
+}
+
+func TestNoReplicaLeadsTheTurnInWhichItStarted(t *testing.T) {
+	b := started(t, Founded())
+	b.send(leader1, b.statusOfPeer(3))
+	if !b.wait(time.Second).says(protocol.Deposed, "restarted") || b.self.leads() {
+		t.Errorf("it may have signed anything in that turn before: %v", b.events)
+	}
+}
+
+func TestAReplicaThatCannotReadItsLedgerStaysHeldBack(t *testing.T) {
+	b := started(t, Founded())
+	if err := b.ledger.Append(ledger.Record{First: 1, Last: 1, Data: []byte("garbage")}); err != nil {
+		t.Fatal(err)
+	}
+	if b.restart(); !b.wait(time.Second).status.HeldBack {
+		t.Error("it votes as if its ledger were empty")
+	}
+}

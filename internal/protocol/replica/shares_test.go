@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/outbox"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// wide returns a witness that holds the opening reports of four regions of a thousand buses.
+func wide(t *testing.T) *bench {
+	b := started(t, Founded())
+	b.p = pooltest.New(4, 1000)
+	b.restart()
+	b.heartbeat()
+	b.send(leader1, b.statusOfPeer(1))
+	b.open()
+	return b
+}
+
+// padded is region 1's answer to a round. It watches every line, and has so many rows of slopes.
+// A thousand take 4 MB.
+func (b *bench) padded(h protocol.Header, rows int) *protocol.Report {
+	return b.run.Alter(0, func(rep *protocol.Report) {
+		rep.Round, rep.Answers = h.Round, h.Digest()
+		v := &rep.Values
+		v.Residuals, v.Watched, v.Slopes, v.Bids = new(admm.Residuals), nil, nil, nil
+		for _, line := range b.it.roster.Agents[0].Territory.Lines {
+			v.Watched = append(v.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
+		}
+		v.BaseMW = make([]float64, len(b.run.Equivalents[0].Network.Buses)+len(v.Watched))
+		for row := range rows {
+			v.Slopes = append(v.Slopes, v.BaseMW[row:])
+		}
+	})
+}
+
+func TestAnAgentCannotFillAReplicaByPaddingItsAnswers(t *testing.T) {
+	b := wide(t)
+	h := b.run.Round().Header
+	for h.Round = 1; h.Round <= 12; h.Round++ {
+		h.Sign(b.p.Secret(leader1))
+		b.deliver(leader1, b.run.Certify(h))
+		answer := b.padded(h, 1000)
+		if b.send(pool.Agent(1), answer); b.it.reports.Find(answer.Digest()) == nil {
+			t.Fatalf("its answer to round %d was not taken: %v", h.Round, b.events)
+		}
+	}
+	held := 0
+	for _, rep := range b.it.reports.Of(0) {
+		held += wire.Measure(rep.Report).Memory
+	}
+	if share := protocol.PeerShare(b.it.roster); held > 2*share {
+		t.Errorf("the replica holds %d bytes of one agent's answers, whose share is %d", held, share)
+	}
+}
+
+// A replica encodes what it lends in its own loop, and the asker need not even read it.
+func TestAFewBytesOfRequestsCannotKeepAReplicaEncoding(t *testing.T) {
+	requests := map[string]func(*protocol.Report) protocol.Message{
+		"by digest": func(rep *protocol.Report) protocol.Message {
+			return &protocol.Need{Digests: []protocol.Hash{rep.Digest()}}
+		},
+		"by region": func(*protocol.Report) protocol.Message { return &protocol.Lack{Interval: 1, Regions: []int{1}} },
+	}
+	for name, request := range requests {
+		b := wide(t)
+		h := b.run.Round().Header
+		large := b.padded(h, 1000)
+		b.deliver(leader1, b.run.Certify(h))
+		b.send(pool.Agent(1), large)
+		b.forget()
+		for range 100 {
+			b.now = b.now.Add(10 * time.Millisecond)
+			b.send(leader1, b.statusOfPeer(1), request(large))
+		}
+		lent := 0
+		for _, e := range b.sent {
+			if _, ok := e.Message.(*protocol.Materials); ok && e.To == leader1 {
+				lent += protocol.Size(e.Message)
+			}
+		}
+		if lent == 0 || lent > 35*megabyte {
+			t.Errorf("requests %s drew %d bytes in a second", name, lent)
+		}
+	}
+}
+
+// A large report is passed on before it can be read, so whoever does that cannot answer for it.
+func TestAnAgentsGarbageIsNotPutDownToTheReplicaThatPassesItOn(t *testing.T) {
+	b := started(t, Founded())
+	b.heartbeat()
+	b.run = b.p.Open()
+	b.send(pool.Agent(1), b.run.Equivalents[0])
+	b.send(pool.Agent(2), b.run.Equivalents[1])
+	garbage := b.run.Alter(0, func(rep *protocol.Report) { rep.Values.BaseMW = nil })
+	b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{garbage, b.run.Reports[1]}})
+	var blamed []pool.Party
+	for _, e := range b.events {
+		if e.Kind == protocol.Rejected {
+			blamed = append(blamed, e.Party)
+		}
+	}
+	if len(blamed) != 1 || blamed[0] != pool.Agent(1) {
+		t.Errorf("it is put down to %v", blamed)
+	}
+	if b.it.reports.Newest(1) == nil {
+		t.Error("the honest report behind it was dropped")
+	}
+}
+
+// A link drops a frame that it holds already, so the asker shuffles its requests.
+func TestAPeerThatAsksAndNeverReadsCannotFillAQueue(t *testing.T) {
+	b := wide(t)
+	var digests []protocol.Hash
+	h := b.run.Round().Header
+	for h.Round = 1; h.Round <= 20; h.Round++ {
+		h.Sign(b.p.Secret(leader1))
+		b.deliver(leader1, b.run.Certify(h))
+		answer := b.padded(h, 25)
+		b.send(pool.Agent(1), answer)
+		digests = append(digests, answer.Digest())
+	}
+	queued, random := 0, rand.New(rand.NewPCG(1, 2))
+	link := outbox.New(protocol.QueueBytes(b.p.Pool.Current()), func(frame []byte, fate outbox.Fate) {
+		if fate == outbox.Queued {
+			queued += len(frame)
+		}
+	})
+	for range 20 {
+		b.forget()
+		b.now = b.now.Add(protocol.Heartbeat)
+		random.Shuffle(len(digests), func(i, j int) { digests[i], digests[j] = digests[j], digests[i] })
+		b.send(peer2, b.statusOfPeer(1), &protocol.Need{Digests: digests})
+		for _, e := range b.sent {
+			if e.To == peer2 {
+				_ = link.Push(protocol.Encode(e.Message), outbox.RouteOf(e.Message))
+			}
+		}
+	}
+	if queued < megabyte || queued > outbox.SpareBytes+2*megabyte {
+		t.Errorf("%d bytes wait for it", queued)
+	}
+}
+
+func TestAForgerHasNoHistoryHeldWhileItRests(t *testing.T) {
+	b := wide(t)
+	forged := &protocol.Record{Outcome: *b.p.NextDispatch()}
+	batch := offer(slices.Repeat([]*protocol.Record{forged}, protocol.FetchBytes/protocol.Size(&forged.Outcome)-1)...)
+	before := liveHeap()
+	for range 3 {
+		b.send(leader1, batch)
+	}
+	if grown := liveHeap() - before; grown > megabyte || !b.says(protocol.Rejected, "") {
+		t.Errorf("the replica holds %.0f bytes more, and says %v", grown, b.events)
+	}
+}
+
+func TestNobodyCanFillAReplicasLineByAskingForOldAmendments(t *testing.T) {
+	b := wide(t)
+	for range 20 {
+		b.amend(pool.Agent(2))
+	}
+	for from, claim := range map[pool.Party]protocol.Message{pool.Agent(1): new(protocol.Standing), peer2: new(protocol.Status)} {
+		b.forget()
+		for range 100 {
+			b.now = b.now.Add(protocol.Heartbeat)
+			b.send(from, claim)
+		}
+		bytes := 0
+		for _, e := range b.sent {
+			if _, ok := e.Message.(*protocol.Amendments); ok && e.To == from {
+				bytes += protocol.Size(e.Message)
+			}
+		}
+		if bytes == 0 || protocol.TransferTime(bytes) > 5*time.Second {
+			t.Errorf("in ten seconds %s was sent %d bytes of them", from, bytes)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func TestAgentsClocksHoldUpARefusalOnlyIfTooManyToBeLying(t *testing.T) {
+	for early, signs := range []bool{true, true, false} { // of four agents, one may be dishonest
+		b := ready(t)
+		before := b.p.Pool.Current().Settings.Opening(1).Add(-time.Second)
+		b.now = b.now.Add(55 * time.Second)
+		b.wait(time.Second)
+		for region := 1; region <= early; region++ {
+			b.deliver(pool.Agent(region), &protocol.Standing{ClockMs: before.UnixMilli()})
+		}
+		if b.countersigns(b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil)) != signs {
+			t.Errorf("with %d agents' clocks before the opening, the witness signs: %t", early, !signs)
+		}
+	}
+}
+
+func TestReplicaThatHasJustStartedRefusesOnlyWithTheAgentsWord(t *testing.T) {
+	b := ready(t)
+	b.now = b.now.Add(56 * time.Second)
+	refusal := b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil)
+	for region := 1; region <= 2; region++ {
+		if b.countersigns(refusal) {
+			t.Fatalf("the witness signed on the word of %d agents", region-1)
+		}
+		b.deliver(pool.Agent(region), &protocol.Standing{ClockMs: b.now.UnixMilli()})
+	}
+	if !b.countersigns(refusal) {
+		t.Errorf("the witness did not sign, though two agents agree on the time: %v", b.events)
+	}
+}
+
+func TestWitnessJudgesARoundThatItsLeaderHasDropped(t *testing.T) {
+	b := ready(t)
+	honest := b.run.Round()
+	lie := b.changed(honest, func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0] += 10 })
+	b.deliver(leader1, lie)
+	if b.countersigns(b.changed(honest, func(rd *protocol.Round) { rd.Header.Round++ })) || !b.wait(time.Second).bars(leader1) {
+		t.Errorf("the leader took its lie back unnamed: %v", b.events)
+	}
+}

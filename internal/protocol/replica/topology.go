@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func (in *intake) onEquivalent(from pool.Party, e *protocol.Equivalent) error {
+	if err := e.Verify(); err != nil {
+		return err
+	}
+	in.topologies.PutEquivalent(from, e)
+	in.topologies.Retry(e.Network.Region, in.retake)
+	return nil
+}
+
+func (in *intake) onLines(from pool.Party, lines *protocol.Lines) error {
+	if err := lines.Verify(); err != nil {
+		return err
+	}
+	if in.topologies.PutLines(from, lines) && !from.IsReplica() {
+		in.passOnLines(lines)
+	}
+	in.topologies.Retry(lines.Region, in.retake)
+	return nil
+}
+
+// retake tries again with a report that was waiting for its topology.
+func (in *intake) retake(from pool.Party, m *protocol.Report) { in.out.reject(from, in.take(from, m)) }
+
+func (in *intake) askForTopologies() {
+	in.topologies.Ask(in.clock.Running, func(from pool.Party, digest protocol.Hash, lines bool) bool {
+		switch p := in.peers.find(from); {
+		case p != nil:
+			p.requests.remind(digest)
+		case lines && !in.mayAskForLines(from.ID, digest):
+			return false
+		default:
+			in.out.Post(from, &protocol.Need{Digests: []protocol.Hash{digest}})
+		}
+		return true
+	})
+}
+
+// excuseTransfers gives time to an agent whose result has overtaken its lines.
+func (in *intake) excuseTransfers() {
+	for _, region := range in.topologies.Overtaken() {
+		position, _ := in.it.roster.Position(region)
+		in.it.register.Excuse(position)
+	}
+}

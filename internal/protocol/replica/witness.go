@@ -1,0 +1,301 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A witness follows the leader of one turn, through one interval. It countersigns the
+// leader's latest round if the content is right (check.go), if it agrees on who is
+// left out, and if no agent has shown it another header. It first judges any round
+// that the leader has dropped on the way, so a lie that is taken back is named too.
+type witness struct {
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	signer    *signer.Replica
+	turns     *turn.Tracker
+	chain     *history.Chain
+	shelf     *history.Shelf
+	docket    *evidence.Docket
+	headers   *protocol.Archive
+	peers     *peers
+	worker    *worker
+	court     *court
+	certifier *certifier
+	absence   *absence
+	library   *library
+	timetable *timetable
+
+	round       *rounds.Round // the one that it is dealing with: see rounds.Book.Next
+	checking    bool
+	signed      *protocol.Countersignature
+	ask, repeat timer.Timer
+	askClosing  timer.Timer // for the round that a dispatch closes on
+	objection   error       // something that an honest leader would not have done
+	dispatches  int         // how many it has signed
+
+	used      []*rounds.Report   // by position: the inputs of the last update that it checked
+	forwarded map[int]forwarding // by position
+	trial     trial
+	shortfall shortfall
+}
+
+// A forwarding is a report that the witness has sent to a leader that had not used it.
+type forwarding struct {
+	report *rounds.Report
+	at     time.Duration
+}
+
+// step returns a reason to be done with the leader, if there is one.
+func (w *witness) step() error {
+	leader := w.peers.find(w.self.leader())
+	if leader == nil || w.docket.Bars(leader.party) {
+		return nil
+	}
+	if rd := w.it.book.Next(w.turns.Turn()); rd != w.round {
+		w.round, w.checking, w.signed = rd, false, nil
+		w.ask.Set(w.clock.Running + protocol.InFlight)
+	}
+	if w.round != nil {
+		w.object(w.follow(leader, w.round))
+	}
+	w.askAround()
+	w.tryWhenSlow(leader)
+	return w.objection
+}
+
+func (w *witness) object(err error) {
+	if w.objection == nil {
+		w.objection = err
+	}
+}
+
+func (w *witness) follow(leader *peer, rd *rounds.Round) error {
+	switch {
+	case !w.headers.Holds(w.it.roster, &rd.Header):
+		return errors.New("it buries its round under a flood of headers")
+	case rd.Content() == nil:
+		if w.ask.Due(w.clock.Running, protocol.Retry) {
+			leader.requests.remind(rd.Digest)
+		}
+		if rd.Certificate == nil && w.clock.Since(rd.Seen) > w.it.watch.Scale(w.it.timing.Objection) {
+			return errors.New("it sends agents a header that it does not show the witnesses")
+		}
+	case rd.Header.Turn != w.turns.Turn():
+		// Either this replica is about to learn of that turn, or the leader will stall.
+	case rd != w.it.book.Latest(w.turns.Turn()):
+		if !w.checking {
+			return w.check(leader, rd) // the leader has moved on, so this round is judged but not signed
+		}
+	case w.signed != nil:
+		if rd.Certificate == nil && w.certifiesFirst(rd) {
+			w.certifier.certify(rd)
+		}
+		if rd.Certificate == nil && w.repeat.Due(w.clock.Running, protocol.Retry) {
+			w.repeatSignature(leader, rd)
+		}
+	default:
+		if !w.checking {
+			if err := w.check(leader, rd); err != nil {
+				return err
+			}
+		}
+		agreed, err := w.agreeOnAbsent(leader, rd)
+		// A refusal may be certified without the agents, so it waits for them only briefly.
+		shown := w.certifier.shownByAll(rd) || rd.Header.Refuses && w.clock.Since(rd.Seen) > protocol.LongGrace
+		if shown && agreed && rd.Checked && rd.Certificate == nil {
+			w.countersign(leader, rd)
+		}
+		return err
+	}
+	return nil
+}
+
+// repeatSignature sends a countersignature again. That of a refusal may be waiting for
+// a witness that cannot see the reason, so all are shown it: see majorityRefuses.
+func (w *witness) repeatSignature(leader *peer, rd *rounds.Round) {
+	if rd.Header.Refuses && w.it.roster.Settings.OnDemand() {
+		w.peers.send(w.signed)
+	} else {
+		w.out.Post(leader.party, w.signed)
+	}
+}
+
+// countersign signs a round, if the signer allows it.
+func (w *witness) countersign(leader *peer, rd *rounds.Round) {
+	signed, err := w.signer.Countersign(&rd.Header, earlierOf(rd.Proposal), w.shelf, &w.out.Output)
+	if err != nil {
+		return // if a lock stands in the way, gossip shows it to the leader
+	}
+	w.signed = signed
+	rd.Witnesses[w.self.party.ID] = w.signed
+	if w.certifiesFirst(rd) {
+		w.certifier.certify(rd)
+	}
+	if rd.Certificate == nil {
+		w.out.Post(leader.party, w.signed)
+		w.repeat.Set(w.clock.Running + protocol.Retry)
+	}
+}
+
+// certifiesFirst reports whether this witness makes the certificate of an update. Of
+// three replicas, the leader and one witness are a majority, and that witness has
+// all the shares; going back through the leader would cost a hop each round. It is
+// the one after the leader, unless that one is out of action.
+func (w *witness) certifiesFirst(rd *rounds.Round) bool {
+	if w.it.roster.Majority() != 2 || rd.Header.Final {
+		return false
+	}
+	next := w.peers.find(pool.Replica(protocol.LeaderOf(w.it.roster, w.turns.Turn()+1)))
+	return next == nil || !w.peers.hears(next) || next.lags(w.it.timing) || next.status.HeldBack || !next.status.Follows
+}
+
+// agreeOnAbsent reports whether this replica's own register lets a round leave out
+// the regions that it does. While one is only beginning to look late, it cannot tell
+// yet. If one is answering, the leader is sent its report, and had better use it.
+func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, err error) {
+	it, absent := w.it, 0
+	agreed = true
+	var forward protocol.Materials
+	for position := 0; rd.Body != nil && position < len(it.roster.Agents); position++ {
+		if !rd.LeavesOut(position) {
+			agreed = agreed && !(rd.Header.Final && w.docket.Bars(w.it.agent(position))) // the leader will soon hold the proof too
+			continue
+		}
+		absent++
+		if it.register.Agrees(position) && !w.absence.needsEveryone() {
+			continue
+		}
+		agreed = false
+		rep := it.reports.Newest(position)
+		if rep == nil || it.register.Owes(position) {
+			continue
+		}
+		if w.forwarded[position].report != rep {
+			w.forward(rep, &forward)
+			w.try() // the leader's solve may have pointed at it
+		}
+		if !w.trial.running && w.clock.Since(max(rd.Seen, w.forwarded[position].at)) > it.timing.Silence {
+			err = fmt.Errorf("it calls region %d absent, which this replica hears", rep.Region)
+		}
+	}
+	if len(forward.Reports) > 0 {
+		w.out.Post(leader.party, &forward)
+	}
+	if absent > it.roster.MaxAbsent() {
+		return false, errors.New("it leaves out more regions than the pool allows")
+	}
+	return agreed, err
+}
+
+// forward adds a report to those for the leader, unless it has been sent already.
+func (w *witness) forward(rep *rounds.Report, to *protocol.Materials) {
+	if w.forwarded[rep.Position].report == rep {
+		return
+	}
+	if w.forwarded == nil {
+		w.forwarded = map[int]forwarding{}
+	}
+	w.forwarded[rep.Position] = forwarding{rep, w.clock.Running}
+	to.Reports = append(to.Reports, rep.Report)
+}
+
+// checkShutOut forwards the reports that an update should have used by now, and
+// objects if the leader goes on ignoring them.
+func (w *witness) checkShutOut(leader *peer, body *protocol.Round) (err error) {
+	it := w.it
+	var forward protocol.Materials
+	for position, in := range body.Inputs {
+		used, sent := it.reports.Find(in.Digest), w.forwarded[position]
+		if in.Absent || used == nil {
+			continue
+		}
+		if sent.report != nil && sent.report.Later(used) {
+			if w.clock.Since(sent.at) > it.watch.Scale(it.timing.Objection) && it.defended[position] < it.roster.Majority() {
+				// An agent could play the replicas off against each other, so each
+				// defends it only against as many leaders as might be dishonest.
+				it.defended[position]++
+				delete(w.forwarded, position)
+				err = fmt.Errorf("it ignores the reports of region %d", used.Region)
+			}
+			continue
+		}
+		for _, rep := range it.reports.Of(position) {
+			if rep.Later(used) && w.clock.Since(rep.Arrived) > it.timing.Silence {
+				w.forward(it.reports.Newest(position), &forward)
+				break
+			}
+		}
+	}
+	if len(forward.Reports) > 0 {
+		w.out.Post(leader.party, &forward)
+	}
+	return err
+}
+
+// A trial is a witness's own run of the solve that the leader should be making. It
+// shows how long that takes, so that the leader is allowed as long, and whether it
+// fails in a way that points at a region.
+type trial struct {
+	running bool
+	since   time.Duration
+	after   uint64 // the certified round that the last one followed, plus one
+}
+
+// working reports whether a trial is under way, and taking long.
+func (w *witness) working() bool {
+	return w.trial.running && w.clock.Since(w.trial.since) > protocol.LongJob
+}
+
+// tryWhenSlow starts a trial if the leader is taking a good while over its next round.
+// It waits until the leader says that it is at work. By then both hold the same reports,
+// and a trial on earlier ones would say nothing about how long the leader needs.
+func (w *witness) tryWhenSlow(leader *peer) {
+	it, rd := w.it, w.round
+	if leader.status.Working && it.lock == nil && (rd == nil || rd.Certificate != nil && !rd.Header.Final) {
+		w.try()
+	}
+}
+
+// try starts a trial, once after each certified round.
+func (w *witness) try() {
+	if w.trial.running || w.trial.after == w.it.certified()+1 {
+		return
+	}
+	absent, err := w.absence.regions()
+	if err != nil {
+		return
+	}
+	it, inputs := w.it, w.absence.newestInputs(absent)
+	if inputs == nil {
+		return
+	}
+	p, _ := w.library.problem(inputs)
+	w.trial = trial{running: true, since: w.clock.Running, after: it.certified() + 1}
+	w.worker.try(p.Inputs, func(err error, stale bool) {
+		w.trial.running = false
+		if !stale {
+			w.court.blame(err)
+		}
+	})
+}
+
+// askAround asks for the shares that hold up the witness's countersignature.
+func (w *witness) askAround() {
+	if rd := w.round; rd != nil {
+		lacks := func(position int) bool { return w.it.awaitsShare(rd, position) }
+		w.shortfall.ask(w.it, w.clock.Running, w.peers, protocol.Lack{Interval: w.it.number, Header: rd.Digest}, lacks)
+	}
+}
