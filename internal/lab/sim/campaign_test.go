@@ -63,5 +63,7 @@ func TestPoolGoesOnWhenReplicasGetNewKeysWhileOneIsAway(t *testing.T) {
 // and each turn doubles the time that the next has for the overdue refusal. The liar must not inherit all that.
 func TestTurnsLostInAnOutageDoNotLetALiarHoldUpTheRefusal(t *testing.T) {
 	t.Parallel()
-	play(t, Secured(Mixed(2204474)))
+	if r := Run(traced(Secured(Mixed(2204474)))); r.Failure != nil {
+		t.Error(r.Failure)
+	}
 }
