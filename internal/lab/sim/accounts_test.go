@@ -46,3 +46,24 @@ func TestLeaderDoesNotInsistOnLeavingOutARegionThatTheOthersWaitFor(t *testing.T
 		play(t, leadersKeepTheirShares(t, s), carriesOn, savedWithin(42*time.Second))
 	})
 }
+
+// abstainer is an agent that shows each header at once, and signs none.
+var abstainer = treachery("shows headers without signing", pool.AgentRole, func(traitor) plot {
+	return func(p packet) []packet {
+		if genuine, ok := p.Message.(*protocol.Share); ok {
+			s := *genuine
+			s.Signed = false
+			return carrying(p, &s)
+		}
+		return []packet{p}
+	}
+})
+
+// A quorum has shown each round, but it takes the slow region's share to certify one.
+func TestAgentCannotMakeTheLeaderDropEveryRoundBeforeASlowRegionSigns(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 2, from2(0, abstainer), from2(1, Slow(Outbound, protocol.SlowRegion+30*time.Millisecond)))
+		s.Regions = 4
+		play(t, s, allSaved)
+	})
+}

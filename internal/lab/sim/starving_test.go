@@ -153,3 +153,39 @@ func TestAgentCannotSpendASlowRegionsAllowanceOnAudits(t *testing.T) {
 		play(t, s, onlyAbsent(2, 0, 1))
 	})
 }
+
+// echoer is a witness that sends the large region headers of its own, and the leader's old updates
+// over and over. The agent shows such headers to every replica, ahead of its reports.
+var echoer = treachery("has an agent show headers without end", pool.ReplicaRole, func(t traitor) plot {
+	var old []protocol.Message
+	var number uint64
+	var tick func()
+	tick = func() {
+		if t.w.calm {
+			return
+		}
+		number++
+		roster := t.w.pool.Current().Hash
+		h := protocol.Header{Roster: roster, Interval: t.w.referee.Settled() + 1, Round: number, Leader: t.party.ID, Final: true}
+		h.Sign(t.secret(roster))
+		to := packet{From: t.party, To: largeRegion}
+		t.later(0, carrying(to, &protocol.Update{Header: h})...)
+		if len(old) > 0 {
+			t.later(0, carrying(to, old[number%uint64(len(old))])...)
+		}
+		t.w.after(30*time.Millisecond, tick)
+	}
+	tick()
+	return func(p packet) []packet {
+		if r, ok := p.Message.(*protocol.Round); ok && r.Update != nil {
+			old = append(old, r.Updates()(0))
+		}
+		return []packet{p}
+	}
+})
+
+func TestWitnessCannotFillALargeRegionsLineWithHeadersToShow(t *testing.T) {
+	t.Parallel()
+	s := withLargeRegion(5, 1, Fault{At: Moment{Interval: 1}, Whom: Next(2), What: echoer})
+	t.Log(play(t, s.Plain(), allSaved, blamesNobody).Intervals[1].Took())
+}

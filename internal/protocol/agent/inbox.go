@@ -49,6 +49,9 @@ type inbox struct {
 type delivery struct {
 	header protocol.Header
 	digest protocol.Hash
+	// first says that the header was news. One that was not is shown only with a signature,
+	// or any replica could have the agent show the leader's old headers over and over.
+	first bool
 
 	update   *protocol.Update
 	final    *protocol.Final
@@ -129,7 +132,7 @@ func (a *Agent) take(from int, d *delivery) error {
 		return err
 	}
 	in := a.inbox
-	d.digest = d.header.Digest()
+	d.digest, d.first = d.header.Digest(), first
 	if known := in.find(d.digest); known != nil {
 		d = known
 		a.repeatAnswer(from, d)
@@ -147,7 +150,7 @@ func (a *Agent) take(from int, d *delivery) error {
 	list = append(list, d)
 	excess := protocol.Excess(roster, list, deliveriesKept, (*delivery).content)
 	for _, old := range list[:excess] {
-		if old.share == nil {
+		if old.share == nil && old.first {
 			a.line.show(a.inbox, &protocol.Share{Header: old.header})
 		}
 	}

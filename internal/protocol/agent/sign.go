@@ -27,7 +27,9 @@ func (a *Agent) attest() {
 			}
 			if d.share == nil || share != *d.share {
 				d.share = new(share)
-				a.line.show(a.inbox, d.share)
+				if d.first || share != (protocol.Share{Header: d.header}) {
+					a.line.show(a.inbox, d.share)
+				}
 			}
 		}
 	}
