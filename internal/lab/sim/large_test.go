@@ -56,6 +56,16 @@ func TestColdStartOfALargeRegionFitsAThinLine(t *testing.T) {
 	})
 }
 
+// A round waits for a large report, but 150 waits of a second do not fit the deadline.
+func TestLargeRegionThatIsSlowDoesNotKeepThePoolFromItsRounds(t *testing.T) {
+	longtest.Only(t)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := withLargeRegion(replicas, 2, from2(0, Slow(Outbound, protocol.SlowRegion)))
+		s.Bandwidth, s.Settings.MinRounds, s.Owed = Bandwidth{}, 150, true
+		play(t, s, allSaved)
+	})
+}
+
 // swallows is a replica that takes what the large region sends, and passes none of it on.
 func swallows(kind string) Harm {
 	return treachery("swallows "+kind, pool.ReplicaRole, func(t traitor) plot {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
@@ -110,7 +111,7 @@ func (l *leader) gathered(last *rounds.Round, resumed bool) bool {
 	expected := func(position int) bool {
 		return (last.Body == nil || it.reports.Expects(position, last)) && !l.docket.Bars(l.it.agent(position))
 	}
-	if it.register.InTransit(&last.Answered, expected, l.clock.Running) {
+	if !l.behindOnRounds() && it.register.InTransit(&last.Answered, expected, l.clock.Running) {
 		return false
 	}
 	if it.register.Close(&last.Answered, expected, l.clock.Running) {
@@ -120,6 +121,15 @@ func (l *leader) gathered(last *rounds.Round, resumed bool) bool {
 		return l.clock.Since(last.CertifiedAt) > protocol.LongGrace
 	}
 	return l.clock.Since(last.CertifiedAt) > it.timing.Objection
+}
+
+// behindOnRounds reports whether the rounds that the pool is held to would, at their pace so far,
+// last until after it hurries. A round then waits for a large report no more than for a small one.
+// That wait is meant to save rounds, and these cannot be saved.
+func (l *leader) behindOnRounds() bool {
+	it := l.it
+	done, owed := it.certified(), it.roster.Settings.MinRounds
+	return done < owed && it.opening.age(l.clock.Wall)*time.Duration(owed) > it.timing.Hurry*time.Duration(done)
 }
 
 // allAnswered reports whether there is nobody left to wait for.
