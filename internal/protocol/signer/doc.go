@@ -20,9 +20,10 @@
 //
 // A party cannot tell whether its disk is old. So after each start a signer signs nothing until
 // it has rejoined, by catching up with enough of the others: see [Agent.Rejoin] and
-// [Replica.Rejoin]. No proof can then be made against it even if its disk was empty. As a voter
-// it does count among the faulty in the interval that was open, since it may have forgotten a
-// promise, but it never votes against an outcome that had been settled.
+// [Replica.Rejoin]. With an old disk the party counts among the faulty voters of the interval that
+// was open, since it may have forgotten a promise. But as long as the others keep within the pool's
+// assumptions, it never votes against an outcome that had been settled, and never signs a second
+// header or report for a round.
 //
 // Read signer.go first, then agent.go and replica.go, and then the rest in the order above. The
 // formal models use the same names: model/settling for voter.go, and model/headers for headers.go.
@@ -30,7 +31,7 @@
 // # What a signer takes on trust
 //
 //   - Headers, updates, certificates, locks and outcomes have passed their own checks in package
-//     protocol. The signer does not repeat those.
+//     protocol, and are not changed afterwards. The signer does not repeat those checks.
 //   - The node keeps the contract of protocol.Output.
 //   - A position is what its sender said over an authenticated link, and the outcomes on the
 //     party's disk are passed to [Signer.Advance] before it rejoins. The first matters only with an
