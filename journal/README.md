@@ -50,7 +50,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [settling](settling.md) | A seal binds nobody, and a quorum confirms it, so no one party can stall the pool. CometBFT decides in 57 to 68 ms, but not with one site of three lost. |
 | [turns](turns.md) | Leaders take turns, and a majority ends one. A witness times a long solve by making it too. Doubling the timeouts helped only the liar. |
 | [round-numbers](round-numbers.md) | Any two headers for one round are proof. A restarted leader stays safe by starting above every earlier turn's numbers. |
-| [signer](signer.md) | One package of 1,011 lines holds the keys and every rule for using them. A caller that asks for anything breaks none, and notices each of 41 that is removed. A uniformly random one missed 11. |
+| [signer](signer.md) | One package of about 1,000 lines holds the keys and every rule for using them. A caller that asks for anything breaks none, and notices each of 41 that is removed. A uniformly random one missed 11. |
 | [tails](tails.md) | Replicas pass each other late shares, a late opener gets no second grace, and the rounds go on while a silent region has its patience. |
 | [time limits](time-limits.md) | Fifteen limits and their sum: a share that nothing excuses, and a chess clock for an agent. It replaces most rules of the next two entries. |
 | [time budget](time-budget.md) | The rounds end before the pool hurries, a wait is charged to one party, silence counts from the last word, and an idle pool changes its leader. |

@@ -9,7 +9,7 @@ every timer of both state machines.
 
 ## What we chose
 
-[`internal/protocol/signer`](../internal/protocol/signer/doc.go) holds the keys and those rules, in 1,011 lines. The node makes
+[`internal/protocol/signer`](../internal/protocol/signer/doc.go) holds the keys and those rules, in about 1,000 lines. The node makes
 the signer and hands it to the state machine, which never sees a key. Four choices were open. None was raced, since none
 differs in speed by enough to measure, so these are reasons and not figures.
 

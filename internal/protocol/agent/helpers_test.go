@@ -108,6 +108,7 @@ func (b *bench) send(from int, messages ...protocol.Message) {
 	maps.Copy(b.stored, out.Prepare)
 	b.sent, b.events = nil, out.Events
 	for _, e := range out.Send {
+		protocol.Size(e.Message) // a link would crash on what the signer has refused to make
 		if e.To == pool.Replica(1) {
 			b.sent = append(b.sent, e.Message)
 		}

@@ -90,6 +90,9 @@ func (b *bench) step() {
 	if err := b.ledger.Append(out.Append...); err != nil {
 		b.Fatal(err)
 	}
+	for _, e := range out.Send {
+		protocol.Size(e.Message) // a link would crash on what the signer has refused to make
+	}
 	b.sent, b.events, b.served = append(b.sent, out.Send...), append(b.events, out.Events...), max(b.served, out.Read)
 	if status := sent[protocol.Status](b); status != nil {
 		b.status = *status

@@ -64,6 +64,18 @@ func TestNoReceiptIsGivenForADispatchThatIsNotAtHand(t *testing.T) {
 	}
 }
 
+// The signer looks only for the dispatch. Without its stand-ins no region of it could ever be held.
+func TestNoReceiptIsGivenForADispatchWhoseStandInsAreNotAtHand(t *testing.T) {
+	b := ready(t)
+	o := b.p.NextDispatch()
+	lock := b.p.Lock(o, ballot(1, 9))
+	b.shelf.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+	b.send(leader1, lock)
+	if b.confirm(lock, 1, 2, 3); b.receipted() {
+		t.Error("the replica gave its receipt")
+	}
+}
+
 func TestNoReceiptIsGivenOnceTheTurnOrTheRosterHasChanged(t *testing.T) {
 	b, lock := locked(t)
 	b.send(peer2, b.statusOfPeer(2))

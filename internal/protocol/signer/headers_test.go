@@ -50,3 +50,13 @@ func TestLockedAgentMayHaveSavedTheNextInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestAVotersLeastClaimCounts(t *testing.T) {
+	least, all := protocol.Position{Settled: 6, Locked: protocol.Ballot{Turn: 1, Round: 5}}, sightings{}
+	for _, at := range []protocol.Position{{Settled: 9}, least, {Settled: 7}, {Settled: 6, Locked: protocol.Ballot{Turn: 2, Round: 1}}} {
+		all.add(pool.Agent(1), at)
+	}
+	if got := all[pool.Agent(1)].earliest; got != least {
+		t.Errorf("a voter that has moved on is taken to have begun at %+v", got)
+	}
+}

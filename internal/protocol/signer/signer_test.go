@@ -213,4 +213,37 @@ func TestAReplicaLeadsOnlyItsOwnTurns(t *testing.T) {
 	h.Turn, h.Leader = 2, 2
 	b.r.Turns().Reach(2, b.out)
 	b.want(ErrNotLeader, b.r.Sign(h, nil, bare{}, b.out))
+	heldBack := replicaOf(t, b.p)
+	heldBack.Turns().Reach(1, b.out)
+	if heldBack.Leads() {
+		t.Error("it leads before it has rejoined")
+	}
+}
+
+func TestADispatchThatCoversNobodyIsNotSealed(t *testing.T) {
+	b := ready(t)
+	h, head := b.dispatch()
+	head.Absent = []int{1, 2, 3, 4}
+	h.Update = head.Digest()
+	if errorOf(b.a.Seal(h, head)) == nil {
+		t.Error("the agent sealed it")
+	}
+	b.want(ErrUnsealed, errorOf(b.a.Sign(h, nil, b.out)))
+}
+
+func TestALockCountsOnlyInItsOwnInterval(t *testing.T) {
+	b := ready(t)
+	b.a.Advance(b.p.Refuse(1, "late"))
+	later := b.lock()
+	b.want(nil, errorOf(b.a.Confirm(later, b.out)))
+	a, err := NewAgent(Config{ID: 1, Pool: b.p.Pool, Random: rand.Reader, Stored: b.out.Store}) // it has lost that outcome
+	if err != nil || a.Lock() != nil {
+		t.Fatalf("interval 2's lock passes for interval 1's: %v", err)
+	}
+	for id := 1; id <= 3; id++ {
+		a.Heard(id, a.Challenge(), protocol.Position{Locked: later.Ballot()})
+	}
+	if a.Rejoin(later, b.out) {
+		t.Error("the agent has rejoined without the lock that the replicas hold")
+	}
 }
