@@ -84,6 +84,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [processor-time](processor-time.md) | On one machine most processor time went on waking threads, not on signatures. Batches of Ed25519 would save 6 ms of one core a round, and are not worth a second rule. |
 | [visits](visits.md) | Parties that have missed a change of keys cannot link, so they pass on amendments over a connection that needs no trust. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
+| [attack-time](attack-time.md) | Ordinary figures could fill a thousand lines and have the interval refused, and so could a stand-in or a closed breaker. A central solve now measures what each region does. |
 | [audits](audits.md) | Each agent checks at most 14 absent regions, which it draws in secret once the digest is fixed. With 26 of 400 absent on thin links, an interval fell from 36 s to 9. |
 | [sending-once](sending-once.md) | What depends only on the topology is sent and stored once, and results go in half as many rounds. A large region's result fell from 61 kB to 6. An agent in a pool of 4,000 takes 48 MB, where it took 106. |
 | [outbox](outbox.md) | A link drops copies, replaces old news and lets heartbeats pass. It redials when TCP backs off: 0.15 s at worst after a blackout, where it was 1.5 s. |

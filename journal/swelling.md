@@ -40,4 +40,4 @@ additions, and every proof would then have had to carry the chain.
 - **With N-1, 1 Mbit/s is not enough for that region.** We gave the market every contingency, at 1.5 times each rating, and ran it once each way. The liar got only its opening report in.
   On 10 Mbit/s the region stayed in, where without the limit it was left out. On 1 Mbit/s its answers were cut short until the pool had to hurry. Its answer to the central solve,
   which repeats its 144 kB of data beside the result, was then late, and the interval was refused. Without the limit the interval was saved, but without the region, and so was the honest cold start before it.
-  Abridging that repeated data is the next thing to try.
+  That data is [now abridged](attack-time.md).

@@ -80,9 +80,9 @@ func (s *Solver) playCopies(m *market) (*Update, error) {
 	if worst.unfit != nil { // the pool must be left the time to go on without that region
 		s.allow(unfitParts)
 	}
-	watch := func(c *copies, round uint64) {
+	watch := func(c *copies, round uint64, u *Update) {
 		before := worst.unfit
-		if c.burdens(worst, round); before == nil && worst.unfit != nil {
+		if c.burdens(worst, round, u); before == nil && worst.unfit != nil {
 			m.meter.cut(max(s.TimeLeft/unfitParts, time.Duration(m.disclosedBuses())*ordinaryBusTime))
 		}
 	}
@@ -105,7 +105,7 @@ func sameData(a, b Input) bool {
 }
 
 // solve plays at most so many rounds, and calls watch after each.
-func (c *copies) solve(m *market, rounds uint64, watch func(c *copies, round uint64)) (*Update, error) {
+func (c *copies) solve(m *market, rounds uint64, watch func(c *copies, round uint64, u *Update)) (*Update, error) {
 	solver, work := c.solver, int64(0)
 	clear := func(linear *market) (*Update, error) {
 		if proof := solver.refuteCentrally(m, linear); proof != nil {
@@ -142,7 +142,7 @@ func (c *copies) solve(m *market, rounds uint64, watch func(c *copies, round uin
 		}); err != nil {
 			return nil, err
 		}
-		watch(c, round)
+		watch(c, round, u)
 		if len(c.unsettled()) == 0 && solver.Secure(c.in) == nil {
 			u = c.schedule(round, u, m.centralSignals())
 			if linear, err := solver.market(c.in); err == nil { // it has the copies' equivalents, which the check will use

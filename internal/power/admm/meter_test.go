@@ -137,3 +137,19 @@ func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
 		t.Errorf("after %v the witness says %v", witness.Worked(), verdict)
 	}
 }
+
+func TestOnlyARegionThatStandsOutIsABurden(t *testing.T) {
+	for name, c := range map[string]struct {
+		list    []burden
+		unusual bool
+	}{
+		"alone":                      {[]burden{{1, 50, 100}, {2, 900, 100}, {3, 60, 100}}, true},
+		"in a grid that is all full": {[]burden{{1, 500, 100}, {2, 900, 100}, {3, 60, 1000}}, false},
+		"large":                      {[]burden{{1, 50, 100}, {2, 900, 1000}, {3, 60, 100}}, false},
+		"in a quiet grid":            {[]burden{{1, 5, 100}, {2, 90, 100}, {3, 6, 100}}, false},
+	} {
+		if region, o := heaviest(c.list, 400, "%d"); region != 2 || o.excess > 1 != c.unusual {
+			t.Errorf("%s: region %d has %g times the ordinary", name, region, o.excess)
+		}
+	}
+}

@@ -25,7 +25,8 @@ const (
 	// These are of a region in a round of the central solve: see burdens.
 	ordinaryExchangeMW = 1e4
 	ordinaryFullLimits = 400
-	// A large pool may go beyond those two honestly, so its solve still gets three times the usual work for each bus.
+	ordinaryOverloads  = 40
+	// A large pool may go beyond those honestly, so its solve still gets three times the usual work for each bus.
 	ordinaryBusTime = 400 * time.Microsecond
 )
 
@@ -77,32 +78,54 @@ func (c *copies) strangest(m *market) *culprit {
 // fill a thousand lines, and the work of a clearing grows with the cube of their number. A region can do that in
 // two ways. It can fill its own lines, and must then watch them. Or it can fill the others', but only by what it puts
 // in and takes out at its boundary, and that is then further from the ordinary than their count of lines is.
-func (c *copies) burdens(worst *culprit, round uint64) {
-	var exchanges, limits []burden
-	for _, r := range c.regions {
-		if r == nil || r.state(round).slice == nil { // a copy whose report outgrew the limits has started afresh
-			continue
+//
+// An absent region cannot be left out. But if it is the worst, its victims are not either.
+func (c *copies) burdens(worst *culprit, round uint64, u *Update) {
+	var exchanges, limits, overloads []burden
+	for i, in := range c.in {
+		var injectionsMW []float64
+		var lines, full int
+		if r := c.regions[i]; r != nil {
+			s := r.state(round)
+			injectionsMW, lines, full = s.promisedMW[:len(s.slice.Prices)], len(r.data.Lines), r.fullLimits(s)
+		} else {
+			injectionsMW, lines = in.StandIn.InjectionsMW, len(in.StandIn.Guards)
 		}
-		s, exchangeMW := r.state(round), 0.0
-		for _, mw := range s.promisedMW[:len(s.slice.Prices)] {
+		exchangeMW, paid, ties := 0.0, 0, len(in.equivalent().Ties)
+		for _, mw := range injectionsMW {
 			exchangeMW += math.Abs(mw)
 		}
-		angles, _ := r.powerFlow(s)
-		over := 0 // a region takes up only a few lines in each round
-		for l, line := range r.interior.lines {
-			if math.Abs(r.interior.flowMW(l, angles)) > boundMW(line.LimitMW, 0) {
-				over++
+		for _, sum := range u.Slices[i].Sums {
+			if sum.OverMW > 0 && (sum.Kind == RatingSum || sum.Lister == in.Region) { // a tie's rating counts for both its ends
+				paid++
 			}
 		}
-		full := max(len(s.watch)-len(r.pinned), over)
-		if s.note != nil {
-			full += len(s.note.Pairs)
-		}
-		exchanges = append(exchanges, burden{r.data.ID, exchangeMW, len(r.data.Ties)})
-		limits = append(limits, burden{r.data.ID, float64(full), len(r.data.Lines)})
+		exchanges = append(exchanges, burden{in.Region, exchangeMW, ties})
+		limits = append(limits, burden{in.Region, float64(full), lines})
+		overloads = append(overloads, burden{in.Region, float64(paid), lines + ties})
 	}
 	worst.consider(heaviest(exchanges, ordinaryExchangeMW, "exchange, over %d ties,"))
 	worst.consider(heaviest(limits, ordinaryFullLimits, "number of limits that are nearly full, on %d lines,"))
+	worst.consider(heaviest(overloads, ordinaryOverloads, "number of overloads, on %d branches,"))
+	if worst.unfit != nil && slices.Contains(absentOf(c.in), worst.unfit.Region) {
+		worst.unfit = nil
+	}
+}
+
+// fullLimits counts the lines that a state watches, or has yet to, and its pairs.
+func (r *Region) fullLimits(s *state) int {
+	angles, _ := r.powerFlow(s)
+	over := 0
+	for l, line := range r.interior.lines {
+		if math.Abs(r.interior.flowMW(l, angles)) > boundMW(line.LimitMW, 0) {
+			over++
+		}
+	}
+	full := max(len(s.watch)-len(r.pinned), over)
+	if s.note != nil {
+		full += len(s.note.Pairs)
+	}
+	return full
 }
 
 // A burden is what one region adds to a clearing, over so many branches.

@@ -1,0 +1,41 @@
+# An attack on the time that a solve takes
+
+One party's keys, against promises 8 and 9. Times are the solver's own meter, on Westmark with every contingency unless said.
+Aims are: 2 a wrong dispatch, 3 an honest region left out or blamed, 4 a feasible interval refused.
+
+## Found and mended
+
+| aim | attack | cause | cure |
+| --- | --- | --- | --- |
+| 4 | A region rates its lines at 0.01 MW, or offers 90,000 MW each way just inside the penalty prices, or shifts every phase. The central solve ran for all 45 s that were left, with N-1 on or off, and the simulator refused the interval. | The work grows with the cube of the limits that bind. Only a region with an unusual *figure* could be left out, and each of these was ordinary. | Each round of the central solve measures what a region does: its exchange, its nearly full limits and its overloads. One that stands out starts the short clock, and is left out after 6 to 8 s. |
+| 4 | The same ratings in the rounds. One round could take the time that the central solve needed. | A round's only limit was the deadline. | It gets a quarter of the time that is left, and a witness an eighth. |
+| 4 | A stand-in whose 1,500 lines are all near their emergency ratings. No solve ended while its region stayed away. | Every such rating was kept, and an absent region cannot be left out. | It keeps those that had a price, and 100 more. The solve takes 12 to 13 s. We built the stand-in by hand, and did not have it saved first. |
+| 2, 4 | A closed breaker between two boundary buses, with N-1. Even an honest pool failed: the central solve never ended, or breakers were far over their emergency ratings. | Its terms of 10¹⁸ made noise of the skeleton's columns, and it was taken for a bridge. | Such a branch's shares come from a solve with fine parts, and it is screened like any other. |
+| 3 | A region makes boundary buses of 440 inside, and links them all. Every agent was sent that, 117 MB in all, and an honest one on 1 Mbit/s was left out. | Any bus could be a boundary bus. | At most 32 buses without a tie may have links. |
+| 3 | Under hard limits, a refusal named a neighbour that had opened its tie to an absent region. | The tie counted for the end that switched it. | It counts for the absent region. A neighbour can so open a tie without being named, as it already could when an island was cut off. |
+
+The answer to a central solve now travels without the data that it repeats, which saves 1.2 s on 1 Mbit/s. The refusal in [swelling](swelling.md) did not come
+back in one run, with or without that. The simulator's impostor now goes on answering in a pool with contingencies.
+
+## What we guessed wrong
+
+- **That a fixed bound on a region's exchange would do.** A cold start of PGLib's 8387_pegase is a central solve of 39 s by the meter, in which twenty regions
+  exchange over 10,000 MW, and one of them was left out. So a region must also have twice what the next has, and twice the others' for as many branches.
+- **That the count of full limits would do.** 160 lines and all its ties at 0.01 MW stayed under it, and took 19 s. So overloads are counted too.
+- **That the auction could simply be made faster.** Parking overloaded rows throughout its stages did not let the stand-in above be solved.
+
+## Held
+
+- False flows of 10³, 10⁵ and 10¹² MW in every note: a central solve, and saved within 6 s on seven regions.
+- A leader that holds eight real pairs for every line: saved in under 4 s on seven regions. With one for each line on 1 Mbit/s it took 17.5 s, and the regions had to disclose their data.
+- Six regions each tried six ways to have the measures above blame another. Each solve ended within 8.3 s, or blamed the attacker.
+
+## Still open
+
+- **A stand-in's normal ratings must all hold.** With 1,500 lines a hair short of those, a central solve takes 7 to 9 s, and nothing bounds that for a larger region.
+  The cure is for such a stand-in to lapse, on evidence that agents can check.
+- **The opening of a closed breaker is skipped** as if it split an island, even in a loop. Its factors are a ratio of two numbers near 10⁻¹⁵.
+- The measures are no proof. An honest region that stands out is left out if a central solve is slow, and a pool that is congested all over gives a liar more room.
+- If every job takes 7 s, the first turn's work is thrown away, and the second turn ends 3 s before its dispatch is checked.
+
+Only read: a large region can grade all its outages as strong, so that every brief holds its whole sheet. That is some 700 kB, or 5.6 s on 1 Mbit/s.
