@@ -132,3 +132,4 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | [large-reports](large-reports.md) | A large report goes to the leader alone, which passes it on. A cold start on 1.5 Mbit/s that was refused takes 6 s. |
 | [swelling](swelling.md) | One false load made an honest report late. Sending only what is new was not enough: an answer must also be cut to fit the agent's line. |
 | [market-checks](market-checks.md) | The checks of curves, ramps and penalties were written from the specification, and agree with the outside judge on 259 random markets. Absurd inputs overflowed two published sums. |
+| [attack-money](attack-money.md) | One agent's weak link hid an honest region's overload, and switched N-1 off for half the pool. Ten findings are mended, and four are open. |

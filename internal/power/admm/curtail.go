@@ -24,7 +24,8 @@ import (
 // Witnesses work out the share again. Agents pin it down without the reports: neighbours must
 // have been told the same share (checkCurtailShares), an absent region must be curtailed by just
 // that share (StandIn.curtailed), and a region that is told of any share must be doing all that
-// it can (Claim.checkExhausted). Only one share then balances the island.
+// it can (Claim.checkExhausted). Only one share then balances the island, to within a few kW. The price depends on
+// the last watts, so the island's tree also adds up the bounds, and its root sees that they cancel (checkBounds).
 
 // exhaustedMW is how far from its bound a region may be while a held exchange is curtailed. It
 // covers the slack of an island's balance, all of which may fall to one region.
@@ -265,5 +266,54 @@ func (c Claim) checkExhausted(k leeway) error {
 			return fmt.Errorf("it accepts that a held exchange gives way, though it could do more itself at bus %d", b.Buses[bus])
 		}
 	}
-	return nil
+	return b.Islands.checkBounds(&c.StandIn.Equivalent, c.StandIn.Equivalent.boundsMW(b.Curtail, c.Report.Exports), k)
+}
+
+// boundsMW is what a region adds to that sum, by boundary bus. For one that is present, that is the bound
+// of each piece that is told a share. It is nil if there is no share.
+func (e *Equivalent) boundsMW(shares []float64, exports []Span) []float64 {
+	if len(shares) == 0 {
+		return nil
+	}
+	_, first := e.pieces()
+	mw := make([]float64, len(e.Buses))
+	for piece, can := range exports[:min(len(exports), len(first))] {
+		if bus := first[piece]; shares[bus] > 0 {
+			mw[bus] = can.LeastMW
+		} else if shares[bus] < 0 {
+			mw[bus] = can.MostMW
+		}
+	}
+	return mw
+}
+
+// boundsMW is that of an absent region: what is left of its held exchange.
+func (s *StandIn) boundsMW(shares []float64) []float64 {
+	return s.Equivalent.boundsMW(shares, s.Equivalent.exchanges(s.curtailed(shares)))
+}
+
+func (m *market) boundsMW(i int) []float64 {
+	if s := m.in[i].StandIn; s != nil {
+		return s.boundsMW(m.sharesOf(i))
+	}
+	return m.equivalents[i].boundsMW(m.sharesOf(i), m.in[i].Report.Exports)
+}
+
+// checkBounds checks a region's share of that sum. If held exchanges gave way by the island's slack less
+// than they should, every unit would be at its bound, and the price could be anything.
+func (list IslandTies) checkBounds(e *Equivalent, boundsMW []float64, k leeway) error {
+	if boundsMW == nil {
+		return nil
+	}
+	list = slices.Clone(list)
+	for i := range list {
+		list[i].SurplusMW = list[i].BoundMW
+	}
+	roots, err := list.check(e, boundsMW, summedMW, k)
+	for _, root := range roots {
+		if !within(k*(signedMismatchMW+summedShare*root.sizeMW), root.surplusMW) {
+			return fmt.Errorf("in the island of bus %d, held exchanges give way by %.3g MW more or less than they must", e.Buses[root.bus], math.Abs(root.surplusMW))
+		}
+	}
+	return err
 }

@@ -28,6 +28,8 @@ type IslandTie struct {
 	FromBelow bool // the lower end of an edge is the tie's From end
 	// SurplusMW is all that is injected below an edge.
 	SurplusMW float64
+	// BoundMW is that sum with each present region at its bound. It is 0 unless held exchanges give way: see curtail.go.
+	BoundMW float64
 }
 
 // IslandTies has one entry for each of a region's ties, in a round that may be the last.
@@ -47,6 +49,7 @@ func (list *IslandTies) Code(c *wire.Coder) {
 		if t.Depth != 0 {
 			c.Bool(&t.FromBelow)
 			c.Float(&t.SurplusMW)
+			codeMostlyZero(c, &t.BoundMW)
 		}
 		last = *t
 	})
@@ -54,7 +57,7 @@ func (list *IslandTies) Code(c *wire.Coder) {
 
 func (list IslandTies) valid(ties int) bool {
 	return (len(list) == 0 || len(list) == ties) && !slices.ContainsFunc(list, func(t IslandTie) bool {
-		return t.Depth < 0 || t.Depth > maxID || !within(maxAngle, t.SurplusMW) || t.Depth == 0 && (t.FromBelow || t.SurplusMW != 0)
+		return t.Depth < 0 || t.Depth > maxID || !within(maxAngle, t.SurplusMW, t.BoundMW) || t.Depth == 0 && (t.FromBelow || t.SurplusMW != 0 || t.BoundMW != 0)
 	})
 }
 
@@ -174,16 +177,18 @@ func (m *market) sumIslands(u *Update) {
 		up, depth int   // the edge to its parent, and its distance from the root
 		reached   bool
 		surplusMW float64
+		boundMW   float64
 	}
 	var vertices []vertex
 	vertexOf := make([]int, len(m.island))
 	for i, e := range m.equivalents {
 		piece, nodes := IslandTies(nil).nodesOf(e, m.injectionsMW(i, &u.Slices[i]))
+		_, bounds := IslandTies(nil).nodesOf(e, m.boundsMW(i))
 		for bus, k := range piece {
 			vertexOf[m.start[i]+bus] = len(vertices) + k
 		}
-		for _, n := range nodes {
-			vertices = append(vertices, vertex{surplusMW: n.surplusMW})
+		for k, n := range nodes {
+			vertices = append(vertices, vertex{surplusMW: n.surplusMW, boundMW: bounds[k].surplusMW})
 		}
 		u.Slices[i].Islands = append(IslandTies(nil), make(IslandTies, len(e.Ties))...)
 	}
@@ -214,8 +219,9 @@ func (m *market) sumIslands(u *Update) {
 		v := &vertices[child]
 		from, to := ends(v.up)
 		vertices[from+to-child].surplusMW += v.surplusMW
+		vertices[from+to-child].boundMW += v.boundMW
 		edge := &placed[v.up]
-		edge.Depth, edge.FromBelow, edge.SurplusMW = v.depth, child == from, v.surplusMW
+		edge.Depth, edge.FromBelow, edge.SurplusMW, edge.BoundMW = v.depth, child == from, v.surplusMW, v.boundMW
 	}
 	for k, t := range m.ties {
 		for _, end := range t.ends {
@@ -233,6 +239,9 @@ func (m *market) islandsSummed(u *Update) bool {
 	for i, e := range m.equivalents {
 		s := &u.Slices[i]
 		if _, err := s.Islands.check(e, m.injectionsMW(i, s), m.in[i].Report.summedToleranceMW(), followsLeeway); err != nil {
+			return false
+		}
+		if s.Islands.checkBounds(e, m.boundsMW(i), followsLeeway) != nil {
 			return false
 		}
 		for _, t := range s.Islands {

@@ -141,3 +141,39 @@ func TestAPriceOnASpurOpensNoGapInTheRestOfARegion(t *testing.T) {
 		t.Error("the ends of a line that has no shadow price may be $100 apart")
 	}
 }
+
+// The replicas lower the share by the island's slack, so that no unit is marginal, and the price runs away.
+// They tell each region its own true bound, or the one that they solved with.
+func TestAgentsRejectACurtailmentThatLeavesThePriceOpen(t *testing.T) {
+	for _, trueSums := range []bool{false, true} {
+		p := biddingPool(t)
+		iv := fallingLoad(t, p, 100)
+		truth := iv.inputs[iv.final-1]
+		in := slices.Clone(truth)
+		in[1].Report = resend(t, in[1].Report)
+		in[1].Report.Exports[0].LeastMW -= islandSlackMW(iv.boundaries[1].SlackMW) + 5e-7
+		s := NewSolver(penalties)
+		m, _ := s.market(in)
+		m.central = true // so that it may close at any price
+		u, err := s.clear(m)
+		if err != nil || u.Slices[1].Prices[0] > -1e4 {
+			t.Fatal("the price should run away:", err)
+		}
+		if m.in = truth; trueSums {
+			m.sumIslands(u)
+		}
+		held, _ := p.standIns[1].Boundary(&u.Slices[0])
+		told := map[int]*Boundary{1: held}
+		for i, x := range in[1:] {
+			r := p.regions[x.Region]
+			u.Slices[1+i].ErrorMW = 0
+			_, _ = r.Step(iv.round+1, iv.final-1, &u.Slices[1+i])
+			if result, _, settled := r.Result(iv.round + 1); settled {
+				told[x.Region] = &result.Boundary
+			}
+		}
+		if len(told) == 3 && CheckStandIn(p.standIns[1], held, told) == nil {
+			t.Errorf("all would seal a price of $%.0f", told[2].Prices[0])
+		}
+	}
+}

@@ -1,0 +1,42 @@
+# An attack on prices, shortages and pairs
+
+One reader who had not written the code looked for ways to move a dollar or a megawatt: as one leader, as one agent, as both, and as all the
+replicas together. The aims are numbered from the worst: 2 is money or power moved in a saved dispatch, 3 an honest region left out, and 4 an interval lost.
+The tests are in `admm/angles_test.go`, `admm/rigged_test.go` and `sim/money_test.go`.
+
+## Found and mended
+
+| aim | who | what | cause | cure |
+| --- | --- | --- | --- | --- |
+| 2 | one agent | An honest region signed 300 MW on its line of 100 MW, with no overload listed. | A link of 1e-17 MW a radian put everyone's angles near 1e17. Borders were checked with the angles' fine parts, but lines and pairs without, so every flow looked like 0. | A region measures angles from a bus of its own, and screening takes differences with all their digits. |
+| 2 | one agent | N-1 was off for half the pool: a tie of 100 MW would carry 200. | Beyond such a link, rounding hid every LODF. | The skeleton leaves out a link under 0.1 MW a radian that alone joins two of its parts. |
+| 2 | a leader and an agent | 52 MW of shortage moved between regions ($259,000/h). | A witness's allowance grows with the highest price, and a true offer of $900,000 on a spur raised that. | No round of bids with a price of $100,000 is the last. |
+| 2 | a leader, in a central solve | A generator as large as its line was paid $20 for $90. | Witnesses compared only boundary prices and outputs with their own solve. | They compare shadow prices too. |
+| 2 | a leader, in a central solve | Any split of equal offers. | A witness that ran out of time for its own solve took the leader's. | It does not countersign. |
+| 3 | a leader | Witnesses passed answers that broke a pair, so that its region would have to decline the dispatch. | The answers are not screened for a pair that the market had, and the leader could say that of any. | A witness checks that the reports have both flows. |
+| 2 | all replicas | A price of -$100,000 for $0, where a held export gave way. | Agents fixed the share to 2 kW. With 25 W less, no unit was marginal. | The island's tree also adds up the regions' bounds. |
+| 2 | all replicas | Any slack up to 5 kW was sealed, once they had called a region absent. Each branch's share is a hash of it, so they could search for an exact fit. | Agents checked only its range. | It comes in whole steps, and auditors insist on one more than the stand-in's. |
+| 2 | all replicas | A step of $100 across an absent region passed the check of its prices. We showed that of the check alone, and did not seal one. | A price of 1e16 on a spur widened the allowance for the whole region. | The allowance follows each piece's own prices. |
+| 4 | one agent | Wild disclosed figures crashed the central solve. | A copy that had started afresh has no slice. | It is passed over. |
+
+We first had the leader ask for the central solve as soon as a price was that high. But prices also run away in an interval that is infeasible,
+and each of those would then have cost the regions their privacy. We also weighed refusing a weak link. But reactances that cancel make one honestly.
+
+The simulator once said that a skewed update could be certified, and the referee was wrong. The leader's own state machine had asked for the regions' data, and the referee took
+that request's zeros for the right prices. With that mended, the seed passes on the commit where it failed.
+
+## Found and open
+
+- **With no honest witness, a faked central solve moves a price** wherever something fits exactly. A region checks a schedule to 300 W, which cannot see a slack. It could check one as finely
+  as it does bids. But the central solve falls back on plain rounds, which do not come that close, and huge flows need that fallback.
+- **With no honest witness, about one interval in 10,000 has two slacks closer than the regions can tell.** In the two that we traced, a bid was 0.08 and 0.19 W from its limit, and regions
+  allow 0.1 W on a line and 0.3 W on a tie. A witness allows 0.04 W, so no tolerance would make the chance nil.
+- **Twins whose numbers differ by a multiple of 47 share a slack.** The slots are already as close as a witness can tell apart, so more would need a wider spread.
+- **The loss of a closed breaker is not screened,** with nobody lying. With a reactance of 1e-9 p.u. it was taken for a bridge, and a line of 100 MW was left to carry 300. At 1e-6 it was right.
+  The skeleton's columns would need fine parts.
+
+## What held, and what was only read
+
+The survey of 10,000 intervals with no witness was run on two ranges of seeds, and left one interval open in each. The rest was only read: that no region can drop a tie from an
+interface, that priced sums cannot cancel to hide one, that a brief commits to every outage, that exchanges follow from the boundary values, and that a false bound on a region's exports can
+only bring on a central solve.
