@@ -38,5 +38,5 @@ that request's zeros for the right prices. With that mended, the seed passes on 
 ## What held, and what was only read
 
 The survey of 10,000 intervals with no witness was run on two ranges of seeds, and left one interval open in each. The rest was only read: that no region can drop a tie from an
-interface, that priced sums cannot cancel to hide one, that a brief commits to every outage, that exchanges follow from the boundary values, and that a false bound on a region's exports can
-only bring on a central solve.
+interface, that priced sums cannot cancel to hide one, that a brief commits to every outage, that exchanges follow from the boundary values, and that a false bound on a region's exports does
+no more than an offer could.

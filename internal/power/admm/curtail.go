@@ -266,7 +266,7 @@ func (c Claim) checkExhausted(k leeway) error {
 			return fmt.Errorf("it accepts that a held exchange gives way, though it could do more itself at bus %d", b.Buses[bus])
 		}
 	}
-	return b.Islands.checkBounds(&c.StandIn.Equivalent, c.StandIn.Equivalent.boundsMW(b.Curtail, c.Report.Exports), k)
+	return b.Islands.checkBounds(&c.StandIn.Equivalent, c.StandIn.Equivalent.boundsMW(b.Curtail, c.Report.Exports), b.SlackMW, k)
 }
 
 // boundsMW is what a region adds to that sum, by boundary bus. For one that is present, that is the bound
@@ -300,8 +300,8 @@ func (m *market) boundsMW(i int) []float64 {
 }
 
 // checkBounds checks a region's share of that sum. If held exchanges gave way by the island's slack less
-// than they should, every unit would be at its bound, and the price could be anything.
-func (list IslandTies) checkBounds(e *Equivalent, boundsMW []float64, k leeway) error {
+// than they should, every unit would be at its bound, and the price could be anything. Half that slack is left for rounding.
+func (list IslandTies) checkBounds(e *Equivalent, boundsMW []float64, slackMW float64, k leeway) error {
 	if boundsMW == nil {
 		return nil
 	}
@@ -311,7 +311,7 @@ func (list IslandTies) checkBounds(e *Equivalent, boundsMW []float64, k leeway) 
 	}
 	roots, err := list.check(e, boundsMW, summedMW, k)
 	for _, root := range roots {
-		if !within(k*(signedMismatchMW+summedShare*root.sizeMW), root.surplusMW) {
+		if !within(k*islandSlackMW(slackMW)/2, root.surplusMW) {
 			return fmt.Errorf("in the island of bus %d, held exchanges give way by %.3g MW more or less than they must", e.Buses[root.bus], math.Abs(root.surplusMW))
 		}
 	}

@@ -241,7 +241,7 @@ func (m *market) islandsSummed(u *Update) bool {
 		if _, err := s.Islands.check(e, m.injectionsMW(i, s), m.in[i].Report.summedToleranceMW(), followsLeeway); err != nil {
 			return false
 		}
-		if s.Islands.checkBounds(e, m.boundsMW(i), followsLeeway) != nil {
+		if s.Islands.checkBounds(e, m.boundsMW(i), m.slackMW, followsLeeway) != nil {
 			return false
 		}
 		for _, t := range s.Islands {

@@ -158,7 +158,7 @@ func (s *StandIn) check(own *Boundary, k leeway, neighbours map[int]*Boundary) e
 		return errors.New("the held exchange does not give way by the share that its island was told")
 	}
 	return cmp.Or(own.checkBorder(&s.Equivalent, s.curtailed(own.Curtail), priced, 0, k, neighbours),
-		own.checkIslands(&s.Equivalent, s.curtailed(own.Curtail), summedMW, k), own.Islands.checkBounds(&s.Equivalent, s.boundsMW(own.Curtail), k))
+		own.checkIslands(&s.Equivalent, s.curtailed(own.Curtail), summedMW, k), own.Islands.checkBounds(&s.Equivalent, s.boundsMW(own.Curtail), own.SlackMW, k))
 }
 
 // priced picks out the lines that have a shadow price, in order of their IDs.
