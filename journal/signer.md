@@ -32,6 +32,9 @@ We played 25 seeds of each of four campaigns (mixed faults, saving against refus
 crash) with every frame logged, which is about 460,000 lines. They were the same, byte for byte, before and after each of the
 three large steps: the signer, the replica's parts and the agent's parts.
 
+A hundred calm simulated pools took 2.31 s at d216997 and 2.28 s with the signer, at 3a03bbe (medians of five, alternately, on 32
+cores). Processor time rose from 44.8 s to 45.5 s. We did not time real processes.
+
 ## A caller that asks for anything
 
 `caller_test.go` gives seven parties' real signers to a caller that asks for headers, votes, seals and reports in any order,
