@@ -39,7 +39,9 @@ func liveHeap() float64 {
 
 // The liar says that its disk is empty, again and again, and acknowledges what it has not been sent.
 func TestHistoryIsNotResentWithoutLimit(t *testing.T) {
+	t.Parallel()
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		t.Parallel()
 		y := newYard(t, longHistory[replicas](), all, all, all)
 		y.plot = func(from, _ int, m protocol.Message) protocol.Message {
 			if _, status := m.(*protocol.Status); from == 1 && !status {
@@ -329,6 +331,7 @@ func TestHistoryCannotHaveAnUnreadableRecordPlanted(t *testing.T) {
 
 // The liar sends just enough new history to look generous, just before it would be given up on.
 func TestHistoryIsNotDoledOutInHalfBatches(t *testing.T) {
+	t.Parallel()
 	honest := map[int]time.Duration{}
 	withEitherLiar(t, func(t *testing.T, replicas, liar int) {
 		if honest[replicas] == 0 {
@@ -345,21 +348,24 @@ func TestHistoryIsNotDoledOutInHalfBatches(t *testing.T) {
 
 // No replica lies. Each line has the time to catch up, and the bytes sent for each that was needed.
 func TestHistoryOnThinLinesAndSlowMachines(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range longtest.Choose([]int{3}, []int{3, 5}) {
 		for _, c := range []struct {
 			mbits, behind int
 			jobTime       time.Duration
 		}{{100, all - 1, 0}, {100, all - 1, 150 * time.Millisecond}, {100, all - 1, 1500 * time.Millisecond}, {10, 288, 0}, {2, 100, 0}} {
-			held := slices.Repeat([]int{all}, replicas)
-			held[1] = all - c.behind
-			y := newYard(t, longHistory[replicas](), held...)
-			y.hosts[2].rate, y.hosts[2].jobTime = c.mbits*megabit, c.jobTime
-			took := y.catchUp(2, 280*time.Second)
-			needed := float64(c.behind * len(wire.Encode(y.p.Record(1))))
-			name := fmt.Sprintf("%d replicas, %d Mbit/s, checks of %v, %d records", replicas, c.mbits, c.jobTime, c.behind)
-			if t.Logf("%s: %v, %.1f times the bytes", name, took, float64(y.received(2))/needed); y.hosts[2].Last() != all {
-				t.Errorf("%s: it has reached only %d", name, y.hosts[2].Last())
-			}
+			t.Run(fmt.Sprintf("%d replicas, %d Mbit/s, checks of %v, %d records", replicas, c.mbits, c.jobTime, c.behind), func(t *testing.T) {
+				t.Parallel()
+				held := slices.Repeat([]int{all}, replicas)
+				held[1] = all - c.behind
+				y := newYard(t, longHistory[replicas](), held...)
+				y.hosts[2].rate, y.hosts[2].jobTime = c.mbits*megabit, c.jobTime
+				took := y.catchUp(2, 280*time.Second)
+				needed := float64(c.behind * len(wire.Encode(y.p.Record(1))))
+				if t.Logf("%v, %.1f times the bytes", took, float64(y.received(2))/needed); y.hosts[2].Last() != all {
+					t.Errorf("it has reached only %d", y.hosts[2].Last())
+				}
+			})
 		}
 	}
 }
