@@ -347,7 +347,8 @@ components:
             type: object
             additionalProperties: false
             required: [shadow_price]
-            properties: {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer}, name: {type: string}, shadow_price: {type: number}}
+            properties: {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer}, name: {type: string},
+                         shadow_price: {type: number}, overload_mw: {type: number}}
         violations:
           type: array
           description: |
@@ -359,7 +360,7 @@ components:
             required: [kind, mw, price, region]
             properties:
               {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
-               mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean}}
+               contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean}}
         penalty: {type: number, description: "Of those, in $/h."}
 
     Totals:
@@ -372,7 +373,7 @@ components:
       type: object
       description: A figure that the agent does not have is left out. It forgets the previous dispatch, the ramp windows, the ties' flows and the rejections when it stops.
       additionalProperties: false
-      required: [region, caught_up, connected, in_force, latest, inputs, previous_interval, generators, buses, ties, links, majority, inputs_turned_away]
+      required: [region, caught_up, connected, in_force, latest, inputs, previous_interval, generators, buses, ties, lines, headroom, links, majority, inputs_turned_away]
       properties:
         <<: *dispatch
         previous_interval: {type: integer, description: "That of the dispatch in force before, or 0."}
@@ -407,6 +408,26 @@ components:
             properties:
               {branch: {type: integer}, neighbour: {type: integer}, in_service: {type: boolean}, limit_mw: {type: number},
                export_mw: {type: number}, shadow_price: {type: number}, lmp: {type: number}, far_lmp: {type: number}}
+        lines:
+          type: array
+          description: The branches inside the region, with the ratings and outages that it was dispatched on.
+          items:
+            type: object
+            additionalProperties: false
+            required: [branch, from, to, in_service, mw_per_rad]
+            properties:
+              {branch: {type: integer}, from: {type: integer}, to: {type: integer}, in_service: {type: boolean},
+               mw_per_rad: {type: number}, shift_mw: {type: number}, limit_mw: {type: number}, emergency_mw: {type: number}}
+        headroom:
+          type: array
+          description: What the region's generators offered beyond their set points, in each of the last 48 dispatches that covered it since the agent started.
+          items:
+            type: object
+            additionalProperties: false
+            required: [interval, opened_ms, mw]
+            properties:
+              {interval: {type: integer}, opened_ms: {type: integer}, mw: {type: number},
+               in_reach_mw: {type: number, description: The part within the interval's ramp limits.}}
         links:
           type: array
           items:

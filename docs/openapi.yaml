@@ -227,16 +227,20 @@ paths:
           `Energy` (the load-weighted mean price of the regions present), `Congestion` (`LMP` less
           `Energy`) and `Loss` (0). An absent region has no rows.
         - `setpoints`: `Generator` and `MW`.
-        - `constraints`: `Branch`, `Direction` and `Shadow Price`.
-        - `violations`: `Kind`, `Bus` or `Branch`, `MW`, the penalty `Price`, and `Penalty` in $/h.
+        - `constraints`: `Branch`, `Contingency` (the branch for whose loss it binds) or else `Interface`, `Direction`
+          (`from-to`, `to-from`, `at-maximum` or `at-minimum`), `Shadow Price` and `Overload MW`.
+        - `violations`: `Kind`, `Bus`, `Branch`, `Contingency`, `Interface`, `Held` (true for an absent
+          region's held exchange that gave way), `MW`, the penalty `Price`, and `Penalty` in $/h.
         - `regions`: `Generation MW`, `Load MW`, `Net Interchange MW` (positive if
           it exports), `Mean LMP`, and in $/h `Settlement`, which is what it owes its neighbours and the figure
           to settle on. Then its operator's `Own Cost`, `Own Load Payment` and `Own Generator Revenue`,
-          `Shortage MW` and `Surplus MW`. An absent region's price, payment and revenue are empty.
+          `Shortage MW`, `Surplus MW`, `Contingencies Checked` and `Contingencies Skipped`.
+          An absent region's price, payment and revenue are empty.
         - `exchanges`: `Neighbour`, `Import MW` and the `Payment` that the region owes it, in $/h.
 
         After all those come the roster's names, where it has any: `Region Name`, and
-        then `Location Name`, `Generator Name`, `Branch Name` or `Name`. One that a spreadsheet
+        then `Location Name`, `Generator Name`, `Constraint Name` or `Name`. The last two are in words,
+        such as "branch 12, for the loss of branch 31". One that a spreadsheet
         would take for a formula has `'` before it.
       parameters:
         - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges]}}
@@ -796,7 +800,9 @@ components:
         min_lmp: {type: number}
         mean_lmp: {type: number, description: "Weighted by the load that is served, if there is any."}
         max_lmp: {type: number}
-        constraints: {type: integer}
+        constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
+        checked_contingencies: {type: integer}
+        skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
         shortage_mw: {type: number}
         surplus_mw: {type: number}
         overload_mw: {type: number}
@@ -816,8 +822,11 @@ components:
               type: array
               items:
                 type: object
-                required: [branch, shadow_price]
-                properties: {branch: {type: integer}, shadow_price: {type: number}}
+                description: A branch's rating, its emergency rating for the loss of the branch `contingency`, or an interface.
+                required: [shadow_price, region]
+                properties:
+                  {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer},
+                   shadow_price: {type: number}, overload_mw: {type: number}, region: {type: integer}}
 
     Amendment:
       type: object

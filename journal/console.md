@@ -33,6 +33,18 @@ a routine refresh 2 ms.
   now labels only large cells, and more as one zooms in.
 - A list of absent regions showed 7 of 50. It now joins runs: 151–200.
 
+## For a control room
+
+- **Fixed colours.** The first scale ran from the median region outwards, which showed congestion well on any day. But it made $38 the
+  hottest colour of a calm day and $3,147 blue in scarcity, and an operator reads a colour before a legend. The fixed scale gives up detail for that:
+  the demo's regions, from $29 to $49, now take four colours of twelve.
+- **Alarms are kept in the browser.** Keeping acknowledgements at the agent would share them between desks, but would make the console
+  write, where it now only reads, and `tieline console` has no disk. The price is that each desk acknowledges its own.
+- **An acknowledgement covers causes, not figures.** MW change in every interval, so an alarm that followed them would sound every five minutes. One that
+  followed only its kind would let a new overload hide behind an old one. So it remembers its causes: for one's own region each line, and for others each region and kind.
+- **Headroom is one's own.** A dispatch has set points and no limits, so the pool's headroom would need a new signed figure from every
+  region, which nobody could check and which tells rivals when a region is pivotal. The agent keeps its own for 48 dispatches.
+
 ## Argued, not measured
 
 - **It polls, and does not follow the stream.** A quiet stream shows that it is alive every 15 s. A

@@ -23,7 +23,7 @@ import (
 // kind of outcome and proof: as files, as the folder data, and at $API and $API2. The
 // replica at $ALONE has no majority, the one at $FRAMING has forged a proof, and
 // the one at $REMOTE is behind TLS and takes nobody for a local user. The one at $SCARCE
-// is of another history, whose dispatch has violations.
+// is of another history, whose dispatch has violations. The one at $SECURE has the next dispatch too, with N-1.
 func TestReadingScripts(t *testing.T) {
 	p := pooltest.New(4, 2)
 	files := map[string][]byte{"founding.json": p.Pool.Marshal()}
@@ -70,7 +70,17 @@ func TestReadingScripts(t *testing.T) {
 	t.Cleanup(short.Close)
 	short2 := httptest.NewServer(short.Config.Handler)
 	t.Cleanup(short2.Close)
+	secured := scarce.SaveSecure()
+	files["secure.json"], errs[6] = document.WriteOutcome(scarce.Pool, secured)
+	if files["secure-pool.json"] = scarce.Pool.Marshal(); errs[6] != nil {
+		t.Fatal(errs[6])
+	}
+	secure := httptest.NewServer(api.New(api.Config{Replica: apitest.NewReplica(scarce), ID: 1}))
+	t.Cleanup(secure.Close)
+	secure2 := httptest.NewServer(secure.Config.Handler)
+	t.Cleanup(secure2.Close)
 	urls := []string{
+		"SECURE=" + secure.URL, "SECURE2=" + secure2.URL,
 		"SCARCE=" + short.URL,
 		"API=" + serve(func(*apitest.State) {}), "ALONE=" + serve(func(s *apitest.State) { s.Alone = true }),
 		"API2=" + serve(func(*apitest.State) {}), "SCARCE2=" + short2.URL, "FRAMING=" + serve(framing), "REMOTE=" + remote.URL,

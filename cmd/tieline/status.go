@@ -21,6 +21,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
+	"tieline.dev/tieline/internal/publish/market"
 )
 
 // statusPatience leaves a replica without a majority time to say so.
@@ -51,7 +52,7 @@ replicas' own word. The exit status is 1 unless a majority confirms what is in f
 			if flags.json {
 				err = printIndented(cmd.OutOrStdout(), s)
 			} else {
-				s.print(cmd.OutOrStdout())
+				s.print(cmd.OutOrStdout(), p.Current())
 			}
 			if len(s.Replicas) == 0 {
 				return errors.New("the pool's file lists no replica's API: give --url")
@@ -89,8 +90,19 @@ type inForceStatus struct {
 
 	Undispatched []int `json:"undispatched"`
 
-	PenaltyPerH float64              `json:"penalty"`
-	Violations  []protocol.Violation `json:"violations"`
+	limits
+}
+
+func limitsOf(d *client.Outcome) limits {
+	l := limits{d.Checked, d.Skipped, []market.Binding{}, d.PenaltyPerH, []protocol.Violation{}}
+	for _, c := range d.Constraints {
+		limit := market.Limit{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface}
+		l.Binding = append(l.Binding, market.Binding{Limit: limit, ShadowPrice: c.ShadowPrice, OverloadMW: d.OverloadMW(c), Region: c.Region})
+	}
+	for _, v := range d.Violations {
+		l.Violations = append(l.Violations, protocol.Violation(v))
+	}
+	return l
 }
 
 type replicaStatus struct {
@@ -118,10 +130,7 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 		if d := now.Dispatch; d != nil {
 			s.InForce = &inForceStatus{
 				d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale, d.Undispatched,
-				d.PenaltyPerH, []protocol.Violation{},
-			}
-			for _, v := range d.Violations {
-				s.InForce.Violations = append(s.InForce.Violations, protocol.Violation(v))
+				limitsOf(d),
 			}
 		}
 	}
@@ -149,7 +158,7 @@ func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
 	return replicaStatus{URL: status.URL, Snapshot: &answer.Snapshot}
 }
 
-func (s *poolStatus) print(out io.Writer) {
+func (s *poolStatus) print(out io.Writer, names *pool.Roster) {
 	fmt.Fprintf(out, "pool        %q (%s)\n", s.Pool, s.Fingerprint.Short())
 	heading := "in force  "
 	if !s.Confirmed {
@@ -163,8 +172,8 @@ func (s *poolStatus) print(out io.Writer) {
 	default:
 		fmt.Fprintf(out, "%s  interval %d, %s, opened %s ago, $%.2f/h\n", heading, d.Interval,
 			strings.ReplaceAll(string(s.State), "_", " "), (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
-		for _, line := range violationLines(d.Violations) {
-			fmt.Fprintf(out, "%-11s %s\n", line[0], line[1])
+		for _, line := range d.lines(names) {
+			fmt.Fprintf(out, "%-11s %s\n", line.label, line.text)
 		}
 		printLag(out, "held", d.Held)
 		if len(d.Undispatched) > 0 {

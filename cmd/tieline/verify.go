@@ -109,7 +109,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	voters, _ := p.Roster(o.Voters)
 	v.Interval, v.Digest = o.Last(), o.Digest()
 	if o.Saved() {
-		v.dispatch(read.Dispatch, market.Sum(o.Parts...), market.OutdatedIn(o))
+		v.dispatch(read.Dispatch, o, roster)
 	} else {
 		v.refusal(o, roster)
 	}
@@ -127,16 +127,15 @@ func (v *verdict) votes(o *protocol.Outcome, voters *pool.Roster) {
 		agents, len(voters.Agents), len(o.Receipts), len(voters.Replicas), o.Ballot.Turn, o.Ballot.Round)
 }
 
-func (v *verdict) dispatch(d *document.Dispatch, t market.Totals, outdated market.Outdated) {
+func (v *verdict) dispatch(d *document.Dispatch, o *protocol.Outcome, names *pool.Roster) {
+	t, outdated := market.Sum(o.Parts...), market.OutdatedIn(o)
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
-	if !d.Certificate.Outages.IsZero() {
-		v.say("  secure    against %s; %d skipped, which would split an island", plural(d.Checked, "contingency", "contingencies"), d.Skipped)
-	}
-	for _, line := range violationLines(d.Violations) {
-		v.say("  %-9s %s", line[0], line[1])
+	l := limits{d.Checked, d.Skipped, market.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
+	for _, line := range l.lines(names) {
+		v.say("  %-9s %s", line.label, line.text)
 	}
 	v.say("  digest    %s", d.Digest)
 	if !d.Previous.IsZero() {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/publish/market"
 )
@@ -74,6 +75,19 @@ func (s scrape) scarcity(sums []market.Scarcity) {
 	}
 }
 
+// ownScarcity sums up a region's violations by kind and price. It has the usual
+// three even if they are 0, so that an operator can draw them.
+func ownScarcity(part *protocol.Part, prices grid.Penalties) []market.Scarcity {
+	sums := market.ScarcityOf(protocol.Violations(prices, *part))
+	usual := map[string]float64{protocol.Shortage: prices.ShortagePrice, protocol.Surplus: prices.SurplusPrice, protocol.Overload: prices.LinePriceCap}
+	for kind, price := range usual {
+		if !slices.ContainsFunc(sums, func(s market.Scarcity) bool { return s.Kind == kind && s.Price == price }) {
+			sums = append(sums, market.Scarcity{Kind: kind, Region: part.Region, Price: price})
+		}
+	}
+	return sums
+}
+
 // collect writes the figures that replicas and agents share.
 func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *protocol.Head) scrape {
 	s := scrape{out, h.self.String()}
@@ -118,12 +132,7 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))
 		if inForce != nil && state.Notice.Part != nil {
 			s.gauge("inputs_age_intervals", "How much older this region's inputs are than the dispatch in force.", float64(inForce.Interval-state.Notice.Part.Inputs))
-			own, prices := market.Sum(*state.Notice.Part), state.Penalties
-			s.scarcity([]market.Scarcity{ // even if they are 0, so that an operator can draw them
-				{Kind: protocol.Shortage, Region: n.self.ID, MW: own.ShortageMW, Price: prices.ShortagePrice},
-				{Kind: protocol.Surplus, Region: n.self.ID, MW: own.SurplusMW, Price: prices.SurplusPrice},
-				{Kind: protocol.Overload, Region: n.self.ID, MW: own.OverloadMW, Price: prices.LinePriceCap},
-			})
+			s.scarcity(ownScarcity(state.Notice.Part, state.Penalties))
 		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")

@@ -92,13 +92,8 @@ type regionSummary struct {
 	Covered uint64 `json:"covered"`
 	Inputs  uint64 `json:"inputs"`
 	market.Totals
-	Binding    []binding            `json:"binding"`
+	Binding    []market.Binding     `json:"binding"`
 	Violations []protocol.Violation `json:"violations"`
-}
-
-type binding struct {
-	Branch      int     `json:"branch"`
-	ShadowPrice float64 `json:"shadow_price"`
 }
 
 // regions sums up, region by region, the dispatch in force after an interval.
@@ -119,13 +114,10 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 	}
 	list, prices := []regionSummary{}, record.Outcome.Penalties(s.replica.Pool())
 	for _, part := range record.Outcome.Parts {
-		region := regionSummary{
-			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs, market.Sum(part), []binding{}, protocol.Violations(prices, part),
-		}
-		for _, c := range part.Outputs.Constraints {
-			region.Binding = append(region.Binding, binding{c.Branch, c.Shadow})
-		}
-		list = append(list, region)
+		list = append(list, regionSummary{
+			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs,
+			market.Sum(part), market.BindingIn(part), protocol.Violations(prices, part),
+		})
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": list})
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/drill"
 	"tieline.dev/tieline/internal/lab/synth"
@@ -22,7 +24,7 @@ const liveRegions = 7
 // startPool runs real processes, whose leader lies in interval 2. It returns
 // the addresses of a verified console and of region 3's, and a function that stops them all.
 func startPool(t *testing.T, binary string) (url, ownURL string, stop func()) {
-	w, err := synth.Generate(synth.Options{Buses: 140, Regions: liveRegions, Seed: 1, AgentsPerProcess: 4})
+	w, err := synth.Generate(synth.Options{Buses: 140, Regions: liveRegions, Seed: 1, AgentsPerProcess: 4, Secure: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +73,9 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 		t.Errorf("the prices are not a heading and a row for each bus:\n%.300s", csv)
 	}
 
+	b.shows("#standing", "Contingencies", "checked")
 	b.shows("nav .count", "1")
+	b.shows("#alarms", "A lie is proven")
 	b.click(`nav a[href="#/intervals"]`)
 	b.shows("tbody tr", "signed two updates")
 	b.click("a.incident")
@@ -92,6 +96,12 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	operator.open(ownURL)
 	operator.shows("#own", "Fresh", "MW offered")
 	operator.shows("#generators tbody tr", "Generator ")
+	operator.shows("#limits", "of your own contingencies")
+	operator.shows("#headroom .plot .line")
+	operator.shows("#lines tbody tr", "Branch ")
+	line := evaluate[string](operator, `document.querySelector('#lines tbody td').textContent`)
+	operator.do(chromedp.SendKeys(chromedp.CSS(".title input"), strings.TrimPrefix(line, "Branch ")))
+	operator.shows("#lines", line, " match")
 	operator.shows("#links", "3 of 3 up")
 	operator.shows("#source", "Verified here", "Live")
 	// The flows come from boundary values, and the net export from set points and loads.

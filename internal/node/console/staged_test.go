@@ -146,27 +146,32 @@ func TestNeitherALoadingPageNorStaleInputsLookFresh(t *testing.T) {
 	b.shows("main", "Inputs of interval 1")
 }
 
-func TestScarcityIsOnEveryPageUntilItEnds(t *testing.T) {
+func TestScarcityIsOnEveryPageUntilItHasEndedAndIsAcknowledged(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	s.pool.SetMarket(pooltest.Market)
 	s.pool.SaveScarce()
 	s.pool.Refuse(1, "late")
 	s.show(2)
 	b.open(s.url)
-	b.shows("#banner", "Shortage of 8.10 MW at $5,000/MWh in Region 1 · "+hostile+" (Bus 49).",
+	b.shows("#alarms", "Shortage of 8.10 MW at $5,000/MWh in Region 1 · "+hostile+" (Bus 49).",
 		"Surplus of 0.25 MW at $1,000/MWh in Region 2", "Overload of 3.06 MW at $7,000/MWh in Region 3")
 	b.shows("#binding", "penalty $62,170/h", "ShortageRegion 1 · "+hostile+" · Bus 498.10$5,000")
 	b.counts(`[data-layer="violations"] .violated`, 3)
 	b.do(chromedp.SendKeys(chromedp.CSS(".map input[type=search]"), "3"))
 	b.shows(".card", "Overload3.06 MW at $7,000")
-	b.click("#banner a")
+	b.click("#alarms a")
 	b.shows("#violations tr", "Surplus", "Bus 50", "Region 2", "0.25$1,000$250")
-	if csv := b.download(`a[href^="v1/market/violations"]`); !strings.Contains(csv, "shortage,49,,8.1,5000,40500,1,") {
+	if csv := b.download(`a[href^="v1/market/violations"]`); !strings.Contains(csv, "shortage,49,,,,false,8.1,5000,40500,1,") {
 		t.Errorf("the download is %s", csv)
 	}
 	s.pool.Save()
 	s.show(3)
-	b.counts("#banner *", 0)
+	b.shows(".alarm", "Ended", "Shortage of 8.10 MW")
+	b.shows(".alarm", "Ended", "Interval 2 was refused")
+	b.click(".alarm" + acknowledge)
+	b.counts(".alarm", 1)
+	b.click(".alarm" + acknowledge)
+	b.counts("#banner *, #alarms *", 0)
 
 	// The scarce dispatch stayed in force through the refusal, so both intervals are marked.
 	b.open(s.url + "/#/history?region=1")

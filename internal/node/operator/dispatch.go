@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/market"
 )
 
 // State is where an agent stands, as far as its disk has it too.
@@ -21,7 +22,8 @@ type State struct {
 	Replicas  []Link
 	Previous  *protocol.Notice // of the dispatch that was in force before, or nil
 	Data      *grid.Region     // that the region's part was computed from, or nil
-	News      <-chan struct{}  // closed when there is a new outcome, or Rejoined changes
+	Headroom  Headrooms
+	News      <-chan struct{} // closed when there is a new outcome, or Rejoined changes
 }
 
 // Ready reports whether the agent can take part in an interval.
@@ -115,6 +117,7 @@ type Constraint struct {
 	Contingency int     `json:"contingency,omitempty"` // if the limit is the emergency rating for the loss of this branch
 	Interface   int     `json:"interface,omitempty"`   // in place of a branch
 	Shadow      float64 `json:"shadow_price"`
+	OverloadMW  float64 `json:"overload_mw,omitempty"`
 	Name        string  `json:"name,omitempty"` // of Branch
 }
 
@@ -166,12 +169,8 @@ func describeInForce(n *protocol.Notice, names *grid.Names, prices grid.Penaltie
 	for _, p := range outputs.Prices {
 		f.Buses = append(f.Buses, Price{p.Bus, names.Buses.Of(p.Bus), p.LMP})
 	}
-	for _, c := range outputs.Constraints {
-		f.Constraints = append(f.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow, Name: names.Branches.Of(c.Branch)})
-	}
-	for _, s := range n.Part.Listing.Sums {
-		f.Constraints = append(f.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface,
-			Shadow: s.Shadow, Name: names.Branches.Of(s.Branch)})
+	for _, b := range market.BindingIn(*n.Part) {
+		f.Constraints = append(f.Constraints, Constraint{b.Branch, b.Contingency, b.Interface, b.ShadowPrice, b.OverloadMW, names.Branches.Of(b.Branch)})
 	}
 	return f
 }

@@ -47,11 +47,14 @@ type Totals struct {
 	// SettlementPerH is what is owed to other regions, and so is 0 for a whole pool.
 	SettlementPerH float64 `json:"settlement"`
 	CostPerH       float64 `json:"cost"`
-	Constraints    int     `json:"constraints"`
+	Constraints    int     `json:"constraints"` // binding ratings, pairs and interfaces
 	ShortageMW     float64 `json:"shortage_mw"`
 	SurplusMW      float64 `json:"surplus_mw"`
 	OverloadMW     float64 `json:"overload_mw"`
-	*Prices                // nil if all the regions are absent
+	// These count the contingencies in service. One whose loss would split an island is skipped.
+	Checked int `json:"checked_contingencies,omitempty"`
+	Skipped int `json:"skipped_contingencies,omitempty"`
+	*Prices     // nil if all the regions are absent
 }
 
 // Prices sum up the regions that are present. An absent one has no price, which is not a price of zero.
@@ -126,10 +129,15 @@ func (t *Totals) add(part *protocol.Part) {
 	for _, v := range part.Overloads {
 		t.OverloadMW += v.MW
 	}
+	for _, s := range part.Listing.Sums {
+		t.OverloadMW += s.OverMW
+	}
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH
 	t.SettlementPerH += part.Exchanges.SettlementPerH()
-	t.Constraints += len(out.Constraints)
+	t.Constraints += len(out.Constraints) + len(part.Listing.Sums)
+	t.Checked += part.Listing.Checked
+	t.Skipped += part.Listing.Skipped
 }
 
 // round drops the noise that adding decimals in binary leaves behind. Adding

@@ -16,74 +16,80 @@ import (
 type Table struct {
 	Name    string
 	columns []string
-	rows    func(part *protocol.Part, d *dispatched, emit func(...any))
+	rows    func(part *protocol.Part, d *dispatched, emit emitter)
 	// named is the heading for the names of what the rows are about, if that is equipment.
 	named string
-	name  func(names *grid.Names, row []any) string
 }
+
+// An emitter takes a row's own values, and the name of what the row is about.
+type emitter func(about string, values ...any)
 
 // dispatched is what a part's rows need of the whole dispatch.
 type dispatched struct {
 	energy    float64
 	penalties grid.Penalties
+	roster    *pool.Roster // for its names
+}
+
+// member is a region's entry in the roster, which is empty if the region has left since.
+func (d *dispatched) member(region int) *pool.Member {
+	return cmp.Or(d.roster.Member(pool.Agent(region)), new(pool.Member))
+}
+
+// id leaves a cell empty where a row is about no such equipment.
+func id(n int) any {
+	if n == 0 {
+		return nil
+	}
+	return n
 }
 
 // Tables are all that there are. The columns of prices are gridstatus's.
 var Tables = []Table{
 	{"prices", []string{"Market", "Location", "Location Type", "LMP", "Energy", "Congestion", "Loss"},
-		func(part *protocol.Part, d *dispatched, emit func(...any)) {
+		func(part *protocol.Part, d *dispatched, emit emitter) {
+			names := d.member(part.Region).Names.Buses
 			for _, p := range part.Outputs.Prices {
-				emit("REAL_TIME_5_MIN", p.Bus, "Node", p.LMP, d.energy, round(p.LMP-d.energy, 1e6), 0)
+				emit(names.Of(p.Bus), "REAL_TIME_5_MIN", p.Bus, "Node", p.LMP, d.energy, round(p.LMP-d.energy, 1e6), 0)
 			}
-		}, "Location Name", func(n *grid.Names, row []any) string { return n.Buses.Of(row[1].(int)) }},
+		}, "Location Name"},
 	{"setpoints", []string{"Generator", "MW"},
-		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
+		func(part *protocol.Part, d *dispatched, emit emitter) {
+			names := d.member(part.Region).Names.Gens
 			for _, g := range part.Outputs.Gens {
-				emit(g.Gen, g.MW)
+				emit(names.Of(g.Gen), g.Gen, g.MW)
 			}
-		}, "Generator Name", func(n *grid.Names, row []any) string { return n.Gens.Of(row[0].(int)) }},
-	{"constraints", []string{"Branch", "Direction", "Shadow Price"},
-		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
-			for _, c := range part.Outputs.Constraints {
-				direction := "from-to"
-				if c.Shadow < 0 {
-					direction = "to-from"
-				}
-				emit(c.Branch, direction, c.Shadow)
+		}, "Generator Name"},
+	{"constraints", []string{"Branch", "Contingency", "Interface", "Direction", "Shadow Price", "Overload MW"},
+		func(part *protocol.Part, d *dispatched, emit emitter) {
+			for _, b := range BindingIn(*part) {
+				emit(d.roster.WithNames(b.Limit.String()), id(b.Branch), id(b.Contingency), id(b.Interface), b.Direction(), b.ShadowPrice, b.OverloadMW)
 			}
-		}, "Branch Name", func(n *grid.Names, row []any) string { return n.Branches.Of(row[0].(int)) }},
-	{"violations", []string{"Kind", "Bus", "Branch", "MW", "Price", "Penalty"},
-		func(part *protocol.Part, d *dispatched, emit func(...any)) {
+		}, "Constraint Name"},
+	{"violations", []string{"Kind", "Bus", "Branch", "Contingency", "Interface", "Held", "MW", "Price", "Penalty"},
+		func(part *protocol.Part, d *dispatched, emit emitter) {
 			for _, v := range protocol.Violations(d.penalties, *part) {
-				var bus, branch any = v.Bus, nil
-				if v.Kind == protocol.Overload {
-					bus, branch = nil, v.Branch
-				}
-				emit(v.Kind, bus, branch, v.MW, v.Price, round(v.MW*v.Price, 1e4))
+				emit(d.roster.WithNames(Place(v)), v.Kind, id(v.Bus), id(v.Branch), id(v.Contingency), id(v.Interface), v.Held, v.MW, v.Price, round(v.MW*v.Price, 1e4))
 			}
-		}, "Name", func(n *grid.Names, row []any) string {
-			if bus, ok := row[1].(int); ok {
-				return n.Buses.Of(bus)
-			}
-			return n.Branches.Of(row[2].(int))
-		}},
+		}, "Name"},
 	// Settlement is the sum of a region's exchanges. The Own columns are its operator's word.
 	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Settlement", "Own Cost", "Own Load Payment",
-		"Own Generator Revenue", "Shortage MW", "Surplus MW"},
-		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
+		"Own Generator Revenue", "Shortage MW", "Surplus MW", "Contingencies Checked", "Contingencies Skipped"},
+		func(part *protocol.Part, _ *dispatched, emit emitter) {
 			t := Sum(*part)
 			var meanLMP, payment, revenue any
 			if t.Prices != nil {
 				meanLMP, payment, revenue = t.MeanLMP, t.LoadPaymentPerH, t.GenRevenuePerH
 			}
-			emit(t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.SettlementPerH, t.CostPerH, payment, revenue, t.ShortageMW, t.SurplusMW)
-		}, "", nil},
+			emit("", t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.SettlementPerH, t.CostPerH, payment, revenue, t.ShortageMW, t.SurplusMW,
+				t.Checked, t.Skipped)
+		}, ""},
 	{"exchanges", []string{"Neighbour", "Import MW", "Payment"},
-		func(part *protocol.Part, _ *dispatched, emit func(...any)) {
+		func(part *protocol.Part, _ *dispatched, emit emitter) {
 			for _, x := range part.Exchanges {
-				emit(x.Neighbour, x.ImportMW, x.PaymentPerH)
+				emit("", x.Neighbour, x.ImportMW, x.PaymentPerH)
 			}
-		}, "", nil},
+		}, ""},
 }
 
 // Lookup finds a table by its name.
@@ -105,7 +111,8 @@ func Lookup(name string) (*Table, error) {
 // offers behind those values date. An undispatched region has a row only among the
 // regions, with the State "undispatched".
 //
-// Names come last. They are the roster's, and empty where it has none.
+// Names come last. They are the roster's, and empty where it has none. A limit or a violation
+// is always named in words, such as "branch 12, for the loss of branch 31".
 func (t *Table) Columns() []string {
 	columns := slices.Concat([]string{"Interval Start", "Interval End"}, t.columns,
 		[]string{"Region", "Interval", "State", "Source Interval", "Inputs Interval", "Region Name"})
@@ -147,19 +154,19 @@ func (t *Table) Walk(p *pool.Pool, from, to uint64, get func(uint64) (*protocol.
 func (t *Table) interval(p *pool.Pool, n uint64, o, dispatch *protocol.Outcome, emit func([]any) error) (err error) {
 	r := p.Current()
 	start, end := span(r.Settings, n, o)
-	d, state := &dispatched{Sum(dispatch.Parts...).MeanLMP, dispatch.Penalties(p)}, string(StateAfter(o))
+	d, state := &dispatched{Sum(dispatch.Parts...).MeanLMP, dispatch.Penalties(p), r}, string(StateAfter(o))
 	var row []any
 	for i := range dispatch.Parts {
 		part, state := &dispatch.Parts[i], state
 		if part.Covered == 0 {
 			state = "undispatched"
 		}
-		member := cmp.Or(r.Member(pool.Agent(part.Region)), new(pool.Member)) // it may have left since
-		t.rows(part, d, func(values ...any) {
+		member := d.member(part.Region)
+		t.rows(part, d, func(about string, values ...any) {
 			if err == nil {
 				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered, part.Inputs, name(member.Name))
-				if t.name != nil {
-					row = append(row, name(t.name(&member.Names, values)))
+				if t.named != "" {
+					row = append(row, name(about))
 				}
 				err = emit(row)
 			}

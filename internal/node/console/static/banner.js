@@ -1,17 +1,16 @@
-// What every page says about how far it can be believed, and about scarcity.
+// What every page says about how far it can be believed.
 
 import { now, ownRegion } from './api.js';
 import { foreign, h } from './dom.js';
 import { clock, duration } from './format.js';
 import { sourceName, wrongs } from './panels/replicas.js';
-import { sentences, sums, violationsIn } from './panels/violations.js';
 import { known, trust, verified } from './watch.js';
 
 // A replica that has mended its ways stays in the banner for this long, and in
 // the table of replicas for as long as the console runs.
 const wrongShownMs = 15 * 60 * 1000;
 
-const since = () => (known.heardMs ? ` This is the last known state, from ${clock(known.heardMs)} UTC, ${duration(now() - known.heardMs)} ago.` : '');
+const since = () => (known.heardMs ? ` This is the last known state, from ${clock(known.heardMs)}, ${duration(now() - known.heardMs)} ago.` : '');
 
 function atReplica() {
   const self = known.status ? `Replica ${known.status.replica}` : 'This server';
@@ -36,31 +35,21 @@ function atHome({ sources, majority, forked }) {
   }[trust()];
 }
 
-let scarce = {}; // a dispatch may have thousands of violations, and the banner is drawn often
-
-function scarcity() {
-  const { market } = known;
-  if (scarce.market !== market) scarce = { market, sums: sums(violationsIn(market)) };
-  return scarce.sums?.length > 0 && h('div.bad.scarcity',
-    h('p', h('strong', 'Limits give way in the dispatch in force.'), sentences(scarce.sums)),
-    h('a', { href: `#/intervals/${market.summary.interval}` }, 'List them'));
-}
-
 // alarming is whether there is any banner.
-export const alarming = () => warnings().length > 0 || Boolean(scarcity());
+export const alarming = () => warnings().length > 0;
 
 // warnings are [tone, title, detail], the gravest first.
 function warnings() {
   const caught = (verified()?.sources ?? []).filter((s) => s.wrong && now() - s.wrong.at_ms < wrongShownMs).map((s) =>
-    ['bad', `${sourceName(s)} ${wrongs[s.wrong.kind]}.`, ` Last seen at ${clock(s.wrong.at_ms)} UTC. That answer was not used. Tell the site that runs it.`]);
+    ['bad', `${sourceName(s)} ${wrongs[s.wrong.kind]}.`, ` Last seen at ${clock(s.wrong.at_ms)}. That answer was not used. Tell the site that runs it.`]);
   return [verified() ? atHome(verified()) : atReplica(), ...caught].filter(Boolean);
 }
 
 export function banner() {
   const peers = verified() ? [] : known.status?.snapshot.peers ?? [];
   const others = peers.map((p) => [p.replica, known.roster?.consoleOf(p.replica)]).filter(([, href]) => href);
-  return [...warnings().map(([tone, title, detail]) =>
-    h(`div.${tone}`, h('p', h('strong', title), detail), others.map(([n, href]) => h('a', { href }, `Try replica ${n}`)))), scarcity()];
+  return warnings().map(([tone, title, detail]) =>
+    h(`div.${tone}`, h('p', h('strong', title), detail), others.map(([n, href]) => h('a', { href }, `Try replica ${n}`))));
 }
 
 // caveat is for a page that a replica serves. Of course a replica that lies can leave it out.

@@ -1,5 +1,5 @@
-// Numbers, times and names as the console writes them. All times are UTC, since
-// a pool spans time zones.
+// Numbers, times and names as the console writes them. Times are the desk's own, and
+// each names its zone, since a pool spans several and an hour repeats every autumn.
 
 const formats = [0, 1, 2].map((digits) => new Intl.NumberFormat('en-US', {
   minimumFractionDigits: digits, maximumFractionDigits: digits, signDisplay: 'negative',
@@ -16,8 +16,15 @@ export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 
 // A leader chooses an interval's time, and it may be one that no Date can hold.
 const iso = (ms) => new Date(ms).toJSON() ?? '';
-export const clock = (ms) => iso(ms).slice(11, 19);
-export const moment = (ms) => `${iso(ms).slice(0, 10)} ${clock(ms)}`;
+const zones = new Intl.DateTimeFormat('en-US', { timeZoneName: 'short' });
+const zone = (ms) => (iso(ms) ? zones.formatToParts(ms).find((part) => part.type === 'timeZoneName').value : '');
+// aheadMs is how far the desk's time is ahead of UTC, and local is that time with its date but no zone.
+export const aheadMs = (ms) => -60000 * new Date(ms).getTimezoneOffset();
+export const local = (ms) => iso(ms + aheadMs(ms)).slice(0, 19).replace('T', ' ');
+export const clock = (ms) => `${local(ms).slice(11)} ${zone(ms)}`;
+export const moment = (ms) => `${local(ms)} ${zone(ms)}`;
+// utcClock is for a desk in another zone, since logs and exports are in UTC.
+export const utcClock = (ms) => aheadMs(ms) !== 0 && `${iso(ms).slice(11, 16)} UTC`;
 
 export const seconds = (ms) => `${number(ms / 1000, 2)} s`;
 

@@ -1,9 +1,10 @@
-// The frame around every page: the header, the warning banner and the routes.
+// The frame around every page: the header, the warning banner, the alarms and the routes.
 
+import { alarms, listenForAcknowledgements, noteAlarms, unacknowledged } from './alarms.js';
 import { now, ownRegion } from './api.js';
 import { alarming, banner, caveat } from './banner.js';
 import { foreign, h, patch, tag } from './dom.js';
-import { clock } from './format.js';
+import { clock, utcClock } from './format.js';
 import { history } from './pages/history.js';
 import { incident, incidents } from './pages/incident.js';
 import { interval } from './pages/interval.js';
@@ -48,13 +49,15 @@ function refresh() {
   const { status, proofs } = known;
   const show = (id, ...content) => patch(document.getElementById(id), content);
   const link = (section, ...text) => h('a', { href: `#/${section}`, 'aria-current': section === page.section && 'page' }, text);
+  noteAlarms();
   document.body.dataset.trust = trust();
   document.body.dataset.verified = Boolean(verified());
-  document.title = `${alarming() ? '(!) ' : ''}${status ? `${status.pool} · ` : ''}Tieline`;
+  document.title = `${alarming() || unacknowledged().length > 0 ? '(!) ' : ''}${status ? `${status.pool} · ` : ''}Tieline`;
   show('pool', status && [foreign(status.pool), h('code', { title: `The pool's fingerprint: ${status.fingerprint}` }, status.fingerprint.slice(0, 8))]);
   show('nav', ownRegion && link('region', 'My region'), link('', 'Overview'), link('history', 'History'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
-  show('source', origin(), tag(...trustTags[trust()]), h('time', `${clock(now())} UTC`));
+  show('source', origin(), tag(...trustTags[trust()]), h('time', clock(now())), utcClock(now()));
   show('banner', banner());
+  show('alarms', alarms());
   show('caveat', caveat());
   page.refresh();
 }
@@ -71,6 +74,7 @@ function startTheme() {
 addEventListener('hashchange', navigate);
 addEventListener('refresh', refresh);
 setInterval(refresh, 500); // ages go on rising while a request hangs
+listenForAcknowledgements(document.getElementById('alarms'));
 navigate();
 watch();
 startTheme();

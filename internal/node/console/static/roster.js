@@ -82,6 +82,18 @@ export class Roster {
     return this.#called('branches', 'Branch', id, ends?.every(Boolean) && [foreign(ends[0]), ' – ', foreign(ends[1])]);
   }
 
+  // limit names a rating, an interface, or a pair: one branch for the loss of another.
+  limit({ branch, contingency, interface: id }) {
+    return id ? `Interface ${id}` : [this.branch(branch), contingency ? [', for the loss of ', this.branch(contingency)] : []];
+  }
+
+  // touches is whether a limit is on one of a region's lines or ties, or on an interface that has one.
+  touches(region, { branch, interface: id }) {
+    const { lines, ties } = this.#territory(region) ?? {};
+    const branches = id ? this.settings.market?.interfaces?.find((f) => f.interface === id)?.branches?.map(Math.abs) ?? [] : [branch];
+    return branches.some((b) => lines?.includes(b) || ties?.some((tie) => tie.branch === b));
+  }
+
   // consoleOf is a replica's own console, if it has enrolled a web address.
   consoleOf(replica) {
     const address = this.members.get(`replica-${replica}`)?.api;
@@ -94,7 +106,7 @@ export class Roster {
     return period_ms ? start_ms + (interval - 1) * period_ms : undefined;
   }
 
-  // binding lists a dispatch's binding lines, dearest first. A tie has a flow:
+  // binding lists a dispatch's binding limits, dearest first. A tie has a flow:
   // the regions that the power goes from and to.
   binding(regions) {
     return regions.flatMap(({ region, binding }) => binding.map((line) => {

@@ -7,7 +7,7 @@ import { atlas } from './atlas.js';
 import { card } from './card.js';
 import { height, width } from './land.js';
 import { Marks, diamond, signs } from './marks.js';
-import { priceScale } from './scale.js';
+import { priceClass, priceLegend } from './scale.js';
 import { Zoom } from './zoom.js';
 
 const maxLinksShown = 2500; // more would hide the prices, so they start switched off
@@ -88,13 +88,12 @@ export class MapPanel {
 
   #colour() {
     const { roster, market, figures } = this.#shown;
-    const scale = market && priceScale(market.regions.filter(priced).map((r) => r.mean_lmp));
     [...this.#layers.cells.children].forEach((path, i) => {
       const region = figures.get(roster.regions[i].id);
-      path.setAttribute('class', priced(region) ? scale.classOf(region.mean_lmp) : '');
+      path.setAttribute('class', priced(region) ? priceClass(region.mean_lmp) : '');
     });
     patch(this.#title, market && `Interval ${market.summary.interval} · load-weighted, $/MWh · `, 'placed by ties, not by geography');
-    patch(this.#legend, scale?.legend(), h('div.keys', violationKeys(new Set(violationsIn(market).map((v) => v.kind))), keys()));
+    patch(this.#legend, market && priceLegend(), h('div.keys', violationKeys(new Set(violationsIn(market).map((v) => v.kind))), keys()));
     this.#drawMarks();
   }
 
@@ -122,9 +121,8 @@ export class MapPanel {
       .map(([from, to]) => marks.arrow(from, to)).join('');
     const arrows = arrowsOf(binding);
     const violated = [...figures.values()].filter((r) => r.violations.length > 0 && this.#cell(r.region));
-    const overloaded = new Set(violated.flatMap((r) => r.violations.map((v) => v.branch)));
-    const inside = [...new Set(binding.filter((line) => !line.flow && figures.get(line.region).violations.length === 0).map((line) => this.#cell(line.region)))].filter(Boolean);
-    patch(this.#layers.violations, svg('path.overloaded', { d: arrowsOf(binding.filter((line) => overloaded.has(line.branch))) }),
+    const inside = [...new Set(binding.filter((line) => line.branch && !line.flow && figures.get(line.region).violations.length === 0).map((line) => this.#cell(line.region)))].filter(Boolean);
+    patch(this.#layers.violations, svg('path.overloaded', { d: arrowsOf(binding.filter((line) => line.overload_mw > 0)) }),
       violated.map((r) => svg('path.violated', { d: marks.violated(this.#cell(r.region), [...new Set(r.violations.map((v) => v.kind))]) })));
     patch(this.#layers.binding, svg('path.casing', { d: arrows }), svg('path.binding', { d: arrows }),
       svg('path.inside', { d: inside.map((cell) => marks.inside(cell)).join('') }));

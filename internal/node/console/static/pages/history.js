@@ -35,7 +35,7 @@ function summary(points, incidents, shown, pending) {
   const marked = (name, kind, n, note) => figure([h(`span.swatch.${kind}`), name], number(n), note);
   const state = shown.refused ? tag('bad', 'Refused') : shown.absent ? tag('warn', 'Absent') : shown.stale && tag('warn', 'Stale inputs');
   return [
-    figure('Reading', [h('a', { href: `#/intervals/${shown.interval}` }, `Interval ${span(shown)}`), state], [`${moment(shown.fromMs)} UTC`, ...shown.violated ? scarcities(shown.totals) : ['point for another']].join('; ')),
+    figure('Reading', [h('a', { href: `#/intervals/${shown.interval}` }, `Interval ${span(shown)}`), state], [moment(shown.fromMs), ...shown.violated ? scarcities(shown.totals) : ['point for another']].join('; ')),
     figure('Shown', duration(points.at(-1).toMs - points[0].fromMs), pending ?? `${count(intervals(), 'interval')}${points.length >= mostPoints ? ', the most at once' : ''}`),
     marked('Refused', 'refused', intervals('refused'), 'the last dispatch held'),
     marked('Region absent', 'absent', intervals('absent'), 'held at its last outputs'),

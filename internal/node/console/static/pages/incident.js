@@ -26,7 +26,7 @@ export function incidents(main) {
   return () => patch(list,
     heading('Proven by the party’s own signatures', 'Silence, tampering and bad shares prove nothing, and are not listed'),
     !(known.proofs?.length > 0) ? none() : table([
-      { title: 'Detected, UTC', cell: (p) => moment(p.detected_ms), kind: 'unsigned' },
+      { title: 'Detected', cell: (p) => moment(p.detected_ms), kind: 'unsigned' },
       { title: 'Finding', cell: (p) => incidentLink(p), kind: 'wide' },
       { title: 'Interval', cell: (p) => h('a', { href: `#/intervals/${p.interval}` }, p.interval), kind: 'figure' },
       { title: 'Round', cell: (p) => p.round, kind: 'figure' },
@@ -89,7 +89,7 @@ export function incident(main, digest, filedIn) {
     patch(strip,
       figure('Named', [proof.party, standing], [name && [foreign(name), ' · '], terms]),
       figure('Lied in', `Round ${proof.round}`, `of interval ${proof.interval}`),
-      figure(unsigned('Caught in'), `Round ${note.detected_round}`, `at ${moment(note.detected_ms)} UTC`),
+      figure(unsigned('Caught in'), `Round ${note.detected_round}`, `at ${moment(note.detected_ms)}`),
       aftermath(proof, outcome().value));
     patch(statements, heading('The two statements', `${contrast.rows.filter((r) => r.differs).length} of ${count(contrast.rows.length, 'field')} differ`),
       h('div.body.finding', h('p', h('strong', contrast.finding)), h('p.quiet', meanings[proof.offence])), sideBySide(contrast));

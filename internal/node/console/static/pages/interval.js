@@ -33,7 +33,7 @@ function record(s) {
   return [
     heading('Record'),
     facts(
-      s.opened_ms && ['Opened', `${moment(s.opened_ms)} UTC`],
+      s.opened_ms && ['Opened', moment(s.opened_ms)],
       s.reason && ['Reason', foreign(s.reason)],
       ['In force after', s.in_force ? h('a', { href: `#/intervals/${s.in_force}` }, `Interval ${s.in_force}`) : 'No dispatch'],
       s.absent.length > 0 && ['Absent', h('span.chips', regionList(s.absent, 60))],
@@ -78,7 +78,7 @@ export function interval(main, n) {
     patch(strip,
       figure('Outcome', [s.status === 'saved' ? 'Dispatch' : s.in_force ? `Interval ${s.in_force} holds` : 'No dispatch', outcomeTag(s)], explanation(s)),
       figure(unsigned('Took'), s.elapsed_ms ? seconds(s.elapsed_ms) : '–', s.rounds > 0 && count(s.rounds, 'round')),
-      marketFigures(market, known.roster));
+      marketFigures(market));
     patch(about, record(s));
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
     drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);

@@ -6,6 +6,8 @@ import { empty, foreign, h, heading, loading, patch, tag } from '../dom.js';
 import { count, dollars, duration, megawatts, number, priced, signed } from '../format.js';
 import { inputs, links, payments } from '../panels/agent.js';
 import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
+import { headroom, headroomTrend } from '../panels/headroom.js';
+import { limitColumns, lineColumns, matching, outageColumns, outages, ownLimits, withLimits } from '../panels/lines.js';
 import { sortable } from '../panels/sortable.js';
 import { figure, unit } from '../panels/standing.js';
 import { violationColumns } from '../panels/violations.js';
@@ -34,25 +36,33 @@ function strip(d, answers) {
   const [tone, label, why] = state(d, answers);
   const standing = figure('Set points in force', [d.in_force ? h('a', { href: `#/intervals/${d.in_force.interval}` }, `Interval ${d.in_force.interval}`) : 'None yet', tag(tone, label)], why);
   const [t, before] = [d.totals, d.previous_totals];
-  if (!t) return [standing, ['Generation', 'Load', 'Net export', 'Mean price'].map((name) => figure(name, '–'))];
+  if (!t) return [standing, ['Generation', 'Load', 'Net export', 'Your headroom', 'Mean price'].map((name) => figure(name, '–'))];
   const change = (key, digits) => before && `${signed(t[key] - before[key], digits)} since interval ${d.previous_interval}`;
   const capacityMW = d.generators.filter((g) => g.in_service).reduce((sum, g) => sum + g.pmax, 0);
+  const spare = d.headroom.find((p) => p.interval === d.in_force.interval);
   return [
     standing,
     figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered${t.surplus_mw > 0 ? `; ${megawatts(t.surplus_mw)} MW is surplus` : ''}`),
     figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served` : change('load_mw', 1)),
     figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
+    spare ? figure('Your headroom', [number(spare.mw), unit('MW')], headroomTrend(d.headroom)) : figure('Your headroom', '–'),
     priced(t) ? figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`)
       : figure('Mean price', '–', 'none while absent'),
   ];
 }
 
 export function region(main) {
-  const title = h('div.title');
-  const boxes = Object.fromEntries(['own', 'violations', 'generators', 'ties', 'buses', 'inputs', 'links', 'payments'].map((id) => [id, h('section.panel', { id })]));
+  const name = h('h1');
+  const find = h('input', { type: 'search', placeholder: 'Find a line, bus or generator', 'aria-label': 'Find equipment by number or name', size: 30 });
+  const title = h('div.title', name, h('span.quiet', 'No other page shows these loads and offers'), find);
+  const [left, right] = [['violations', 'limits', 'generators', 'ties', 'lines', 'buses'], ['headroom', 'outages', 'inputs', 'links', 'payments']];
+  const boxes = Object.fromEntries(['own', ...left, ...right].map((id) => [id, h('section.panel', { id })]));
   boxes.own.classList.add('strip');
   const tables = {
     violations: sortable(boxes.violations, violationColumns.filter((c) => c.name !== 'Region'), { by: 2, most: 5 }),
+    limits: sortable(boxes.limits, limitColumns, { by: 4, most: 6 }),
+    lines: sortable(boxes.lines, lineColumns, { by: 5, most: 8 }),
+    outages: sortable(boxes.outages, outageColumns, { by: 2, most: 6 }),
     generators: sortable(boxes.generators, generatorColumns, { by: 2, most: 10 }),
     ties: sortable(boxes.ties, tieColumns, { by: 3, most: 8 }),
     buses: sortable(boxes.buses, busColumns, { by: 4, most: 8 }),
@@ -70,10 +80,20 @@ export function region(main) {
 
   function drawTables(d) {
     const since = d.previous_interval > 0 && `changes are since interval ${d.previous_interval}`;
-    const draw = (id, name, none, aside) => (d[id].length > 0 ? tables[id](heading(name, aside), d[id]) : patch(boxes[id], heading(name), empty(none)));
+    const limits = ownLimits(d);
+    const rows = { ...d, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
+    const draw = (id, label, none, aside) => {
+      const found = matching(find.value, rows[id]);
+      if (found.length > 0) tables[id](heading(label, found.length < rows[id].length ? `${number(found.length)} of ${number(rows[id].length)} match` : aside), found);
+      else patch(boxes[id], heading(label, aside), empty(rows[id].length > 0 ? 'None matches the search.' : none));
+    };
     const violated = d.in_force?.violations ?? [];
     boxes.violations.hidden = violated.length === 0;
     tables.violations(heading('Violations', 'the set points take these for granted, and only you can act on them'), violated);
+    const [checked, skipped] = [d.totals?.checked_contingencies ?? 0, d.totals?.skipped_contingencies ?? 0];
+    draw('limits', 'Binding limits', 'None of your limits binds.', checked + skipped > 0 && `of your own contingencies, ${number(checked)} were checked and ${number(skipped)} skipped`);
+    draw('lines', 'Lines', 'The region has no line inside it.', count(d.lines.length, 'line'));
+    draw('outages', 'Outages', 'Everything is in service.', 'as dispatched');
     draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), ' · in MW and $/MWh', since && ` · ${since}`]);
     draw('ties', 'Ties', 'The region has no tie.', d.totals && d.ties.some((t) => t.in_service && t.export_mw === undefined)
       ? 'flows come with the next dispatch that this agent seals' : 'a positive flow is an export');
@@ -82,13 +102,16 @@ export function region(main) {
     draw('buses', 'Prices and loads', '', `${number(d.buses.length)} ${d.buses.length === 1 ? 'bus' : 'buses'}`);
   }
 
+  find.oninput = () => detail && drawTables(detail);
+
   return () => {
     if (performance.now() >= dueMs) read();
-    patch(title, h('h1', known.roster?.title(ownRegion) ?? `Region ${ownRegion}`), h('span.quiet', 'No other page shows these loads and offers'));
+    patch(name, known.roster?.title(ownRegion) ?? `Region ${ownRegion}`);
     if (!detail) return patch(boxes.own, error ? empty(`The region cannot be shown: ${error.message}.`) : loading());
-    if (!drawn) main.append(h('div.stack', boxes.violations, boxes.generators, boxes.ties, boxes.buses), h('div.stack', boxes.inputs, boxes.links, boxes.payments));
+    if (!drawn) main.append(...[left, right].map((ids) => h('div.stack', ids.map((id) => boxes[id]))));
     patch(boxes.own, strip(detail, !error));
     for (const [id, panel] of Object.entries({ inputs, links, payments })) patch(boxes[id], panel(detail));
+    patch(boxes.headroom, headroom(detail, boxes.headroom.clientWidth));
     if (drawn?.detail !== detail || drawn.roster !== known.roster) drawTables(detail);
     drawn = { detail, roster: known.roster };
   };

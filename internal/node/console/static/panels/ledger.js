@@ -1,7 +1,7 @@
 // Tables of settled intervals, of binding lines, and of what can be downloaded.
 
 import { empty, foreign, h, heading, loading, table, tag } from '../dom.js';
-import { clock, dollars, lags, moment, number, scarcities, seconds, span } from '../format.js';
+import { clock, dollars, lags, megawatts, moment, number, scarcities, seconds, span } from '../format.js';
 import { known, proofsIn, trust, verified } from '../watch.js';
 
 export function outcomeTag(summary) {
@@ -33,7 +33,7 @@ export function intervalTable(summaries, long) {
   const opened = (s) => s.opened_ms ?? known.roster?.opensMs(s.first_interval);
   return table([
     { title: 'Interval', cell: (s) => h('a', { href: `#/intervals/${s.interval}` }, span(s)) },
-    { title: 'Opened, UTC', cell: (s) => (opened(s) ? (long ? moment : clock)(opened(s)) : '–') },
+    { title: 'Opened', cell: (s) => (opened(s) ? (long ? moment : clock)(opened(s)) : '–') },
     { title: 'Outcome', cell: outcomeTag },
     { title: 'Took', kind: 'figure unsigned', cell: (s) => (s.elapsed_ms ? seconds(s.elapsed_ms) : '–') },
     { title: 'Rounds', kind: 'figure unsigned', cell: (s) => s.rounds || '–' },
@@ -60,21 +60,21 @@ const whole = (...content) => {
 };
 
 export function bindingLines(market, most) {
-  if (!market || !known.roster) return [heading('Binding lines'), trust() === 'connecting' || market ? loading() : empty('No dispatch is known.')];
+  if (!market || !known.roster) return [heading('Binding limits'), trust() === 'connecting' || market ? loading() : empty('No dispatch is known.')];
   const lines = known.roster.binding(market.regions);
   const where = (l) => h('span', { title: (l.flow ?? [l.region]).map((id) => known.roster.plainTitle(id)).join(' → ') },
-    l.flow ? `Tie ${l.flow.join(' → ')}` : `In region ${l.region}`);
+    l.flow ? `Tie ${l.flow.join(' → ')}` : l.interface ? `At ${l.shadow_price > 0 ? 'maximum' : 'minimum'}` : `Region ${l.region}`);
   return [
-    heading('Binding lines', lines.length > most && `the dearest ${most} of ${number(lines.length)}`),
-    lines.length === 0 ? empty('No line is at its limit.') : table([
-      { title: 'Branch', cell: (l) => whole(known.roster.branch(l.branch)), kind: 'wide' },
+    heading('Binding limits', lines.length > most && `the dearest ${most} of ${number(lines.length)}`),
+    lines.length === 0 ? empty('No limit binds.') : table([
+      { title: 'Limit', cell: (l) => whole(known.roster.limit(l), l.overload_mw > 0 && [' ', tag('bad', `${megawatts(l.overload_mw)} MW over`)]), kind: 'wide wraps' },
       { title: 'Where', cell: where },
       { title: 'Shadow price', cell: (l) => dollars(Math.abs(l.shadow_price)), kind: 'figure' },
     ], lines.slice(0, most)),
   ];
 }
 
-const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding lines', violations: 'Violations', regions: 'Regions', exchanges: 'Exchanges' };
+const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding limits', violations: 'Violations', regions: 'Regions', exchanges: 'Exchanges' };
 
 export const downloads = (from, to) => h('span.downloads', 'CSV', Object.entries(tables).map(([name, title]) =>
   h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}`, download: '' }, title)));

@@ -1,7 +1,7 @@
 // A figure over time, drawn as steps, since a dispatch holds until the next replaces it.
 
 import { svg } from '../dom.js';
-import { moment, number } from '../format.js';
+import { aheadMs, local, number } from '../format.js';
 
 const [left, right, top, bottom] = [64, 16, 16, 24];
 const [second, minute, hour, day] = [1000, 60000, 3600000, 86400000];
@@ -24,8 +24,9 @@ export class Frame {
 
   ticks() {
     const step = timeSteps.find((s) => (this.toMs - this.fromMs) / s <= this.widthPx / 110);
-    const label = (ms) => (ms % day === 0 ? moment(ms).slice(0, 10) : moment(ms).slice(11, step < minute ? 19 : 16));
-    return step ? multiples(step, this.fromMs, this.toMs).map((ms) => [this.x(ms), label(ms)]) : [];
+    const label = (ms) => (local(ms).endsWith('00:00:00') ? local(ms).slice(0, 10) : local(ms).slice(11, step < minute ? 19 : 16));
+    const shiftMs = aheadMs(this.toMs); // so that ticks fall on the desk's own hours and days
+    return step ? multiples(step, this.fromMs + shiftMs, this.toMs + shiftMs).map((ms) => [this.x(ms - shiftMs), label(ms - shiftMs)]) : [];
   }
 }
 

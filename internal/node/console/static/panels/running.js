@@ -6,9 +6,10 @@ import { duration, number } from '../format.js';
 import { known, trust } from '../watch.js';
 import { speaker, unheard, word } from './replicas.js';
 
+// These are the optimiser's errors. The second is flow beyond a limit that is not yet paid for, and no overload of the dispatch.
 const series = [
   ['mismatch_mw', 'Imbalance', 'MW'],
-  ['overload_mw', 'Overload', 'MW'],
+  ['overload_mw', 'Limit gap', 'MW'],
   ['price', 'Price gap', '$/MWh'],
 ];
 const plot = { left: 38, right: 392, top: 8, bottom: 122 };

@@ -8,40 +8,46 @@ const kinds = { shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload' }
 
 export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r.violations);
 
-const place = (v) => (v.branch ? known.roster?.branch(v.branch) ?? `Branch ${v.branch}` : known.roster?.bus(v.bus) ?? `Bus ${v.bus}`);
+function place(v) {
+  if (v.kind === 'overload') return known.roster?.limit(v) ?? (v.interface ? `Interface ${v.interface}` : `Branch ${v.branch}`);
+  return [v.held ? 'Held exchange, at ' : '', known.roster?.bus(v.bus) ?? `Bus ${v.bus}`];
+}
+
+const kindOf = (v) => kinds[v.kind] + (v.held ? ' of held exchange' : '');
 
 const regionOf = (v) => known.roster?.title(v.region) ?? `Region ${v.region}`;
 
 export const violationColumns = [
-  { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kinds[v.kind] + (v.held ? ' of held exchange' : '')) },
-  { name: 'Where', value: (v) => -(v.bus ?? v.branch), kind: 'wide major', cell: place },
+  { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kindOf(v)) },
+  { name: 'Where', value: (v) => -(v.bus ?? v.branch ?? v.interface), kind: 'wide major wraps', cell: place },
   { name: 'Region', value: (v) => -v.region, kind: 'wide minor', cell: regionOf },
   { name: 'MW', value: (v) => v.mw, kind: 'figure', cell: (v) => megawatts(v.mw) },
   { name: 'Price, $/MWh', value: (v) => v.price, kind: 'figure', cell: (v) => dollars(v.price, 0) },
   { name: 'Penalty, $/h', value: (v) => v.mw * v.price, kind: 'figure', cell: (v) => dollars(v.mw * v.price, 0) },
 ];
 
-// sums adds up some violations by kind and region, and puts the largest first.
-export const sums = (violations) => [...Map.groupBy(violations, (v) => `${v.kind} ${v.region}`).values()]
+// sums adds up some violations by kind, price and region, and puts the largest first.
+export const sums = (violations) => [...Map.groupBy(violations, (v) => `${kindOf(v)} ${v.price} ${v.region}`).values()]
   .map((list) => ({ ...list[0], places: list.length, mw: list.reduce((mw, v) => mw + v.mw, 0) })).sort((a, b) => b.mw - a.mw);
 
-// sentences has one for each kind among some sums, with its MW, price and place.
-export const sentences = (all) => Object.keys(kinds).map((kind) => all.filter((s) => s.kind === kind)).filter((list) => list.length > 0)
+// sentences has one for each kind and price among some sums, with its MW and place.
+export const sentences = (all) => Object.keys(kinds)
+  .flatMap((kind) => [...Map.groupBy(all.filter((s) => s.kind === kind), (s) => `${s.held} ${s.price}`).values()])
   .map((list) => {
     const [first] = list;
-    const where = list.length > 1 ? count(list.length, 'region') : [regionOf(first), first.places === 1 && [' (', place(first), ')']];
+    const where = list.length > 1 ? count(list.length, 'region') : [regionOf(first), first.places === 1 && !first.held && [' (', place(first), ')']];
     const worst = list.length > 1 && [', most in ', regionOf(first)];
-    return [` ${kinds[first.kind]} of ${megawatts(list.reduce((mw, s) => mw + s.mw, 0))} MW at ${dollars(first.price, 0)}/MWh in `, where, worst, '.'];
+    return [` ${kinds[first.kind]} of ${megawatts(list.reduce((mw, s) => mw + s.mw, 0))} MW at ${dollars(first.price, 0)}/MWh in ${first.held ? 'the held exchange of ' : ''}`, where, worst, '.'];
   });
 
 // regionFacts are for one region's card.
 export const regionFacts = (violations) =>
-  sums(violations).map((s) => [h('strong.violated', kinds[s.kind]), `${megawatts(s.mw)} MW at ${dollars(s.price, 0)}`]);
+  sums(violations).map((s) => [h('strong.violated', kindOf(s)), `${megawatts(s.mw)} MW at ${dollars(s.price, 0)}`]);
 
 // worstViolations lists the regions that are worst off.
 export function worstViolations(market, most) {
   const all = sums(violationsIn(market));
-  const several = (s) => (s.branch ? `${s.places} branches` : `${s.places} buses`);
+  const several = (s) => (s.kind === 'overload' ? `${s.places} limits` : `${s.held ? 'Held exchange, at ' : ''}${s.places} buses`);
   return [
     heading(h('a', { href: `#/intervals/${market.summary.interval}` }, 'Violations'), all.length > most && `the largest ${most} of ${all.length} · `, `penalty ${dollars(market.summary.penalty, 0)}/h`),
     table([

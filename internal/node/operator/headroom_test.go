@@ -1,0 +1,29 @@
+package operator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestHeadroomCountsOnlyUnitsInServiceAndDispatchesThatCoverTheRegion(t *testing.T) {
+	notice := func(interval uint64, absent ...int) *protocol.Notice {
+		return &protocol.Notice{
+			Latest: &protocol.Outcome{Head: &protocol.Head{Interval: interval, Absent: absent}},
+			Part:   &protocol.Part{Region: 7, Covered: interval, Outputs: admm.Outputs{Gens: []admm.Output{{Gen: 1, MW: 60}, {Gen: 2}}}},
+		}
+	}
+	upTo := func(mw float64) *grid.Region {
+		return &grid.Region{Gens: []grid.Gen{{ID: 1, InService: true, MaxMW: mw}, {ID: 2, MaxMW: 500}}}
+	}
+	var list Headrooms
+	for n := range uint64(keptHeadrooms + 2) {
+		list = list.With(notice(n+1), upTo(100), upTo(75))
+	}
+	list = list.With(notice(99, 7), upTo(100), nil).With(notice(100), nil, nil)
+	if last := list[len(list)-1]; len(list) != keptHeadrooms || last.Interval != keptHeadrooms+2 || last.MW != 40 || *last.InReachMW != 15 {
+		t.Errorf("there are %d, and the last is %+v", len(list), last)
+	}
+}
