@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/market"
 )
 
 // demoLie is what the demo's leader does. It lies in the first round, since a later
@@ -32,14 +34,15 @@ func demoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Run a whole pool on this machine, and watch it catch a liar",
 		Long: `Run the synthetic Westmark pool: 9,000 buses, 3 replicas and 40 agents, each a
-process with its own keys and disk, on a fast clock. In the second interval an
-attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
+process with its own keys and disk, on a fast clock. Each dispatch survives the loss
+of any one line (N-1). In the second interval an attacker takes over the leader and
+lies to two regions. It runs until Ctrl-C.`,
 		Args: exactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if demo.Intervals < 0 || demo.Period < time.Second {
 				return errors.New("--intervals must not be negative, and --period must be 1s or more")
 			}
-			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1, Ramps: true})
+			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1, Ramps: true, Secure: true})
 			if err != nil {
 				return err
 			}
@@ -63,7 +66,7 @@ attacker takes over the leader and lies to two regions. It runs until Ctrl-C.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.IntVar(&demo.Intervals, "intervals", 0, "stop after this many intervals")
-	f.DurationVar(&demo.Period, "period", 6*time.Second, "the time from one interval to the next")
+	f.DurationVar(&demo.Period, "period", 10*time.Second, "the time from one interval to the next")
 	f.StringVar(&demo.Out, "out", "", "the `folder` for proofs and logs (default a new temporary one)")
 	return cmd
 }
@@ -90,13 +93,14 @@ func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 		slices.Sort(prices)
 		fmt.Fprintf(out, "interval %d  saved in %.2f s  %2d rounds  $%.0f/h  prices %.2f to %.2f $/MWh, median %.2f  digest %.8s\n",
 			n, elapsed.Seconds(), rounds, o.CostPerH, prices[0], prices[len(prices)-1], prices[len(prices)/2], o.Digest)
+		fmt.Fprintf(out, "            %s\n", describePairs(o))
 	}
 	demo.Caught = func(s drill.Story) {
 		fmt.Fprintf(out, `
   That interval had a liar in it. In round %d the leader, %s, used its real key to sign
   two updates: the true one, and for regions %s one with prices $%.4f/MWh higher.
   It was caught in round %d, %v later, before any agent had acted on the lie.
-  Another replica was leading %v after the lie, and finished the interval.
+  Another replica was leading %v after the lie, and took the interval over.
   The proof is the liar's own two signatures. Anyone can check it:
 
     tieline verify --pool %s %s
@@ -107,4 +111,15 @@ func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 	demo.Readmitted = func(party pool.Party, version int) {
 		fmt.Fprintf(out, "  %s's key is barred for good. The agents have readmitted it with a new one (version %d of pool.json).\n\n", party, version)
 	}
+}
+
+// describePairs counts a dispatch's contingencies and binding pairs, and names the dearest pair.
+func describePairs(o *client.Outcome) string {
+	pairs := slices.DeleteFunc(limitsOf(o).Binding, func(b market.Binding) bool { return b.Contingency == 0 })
+	text := fmt.Sprintf("N-1: %d contingencies checked, %d skipped; %s", o.Checked, o.Skipped, plural(len(pairs), "pair binds", "pairs bind"))
+	if len(pairs) > 0 {
+		dearest := market.DearestFirst(pairs)[0]
+		text += fmt.Sprintf(", led by %s ($%.2f/MWh)", dearest.Limit, math.Abs(dearest.ShadowPrice))
+	}
+	return text
 }

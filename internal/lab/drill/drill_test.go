@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -194,14 +196,19 @@ func TestTheDemoCatchesItsLiarOnTheWallClock(t *testing.T) {
 		Ready: func(*pool.Pool, func(int) string) error { events = append(events, "ready"); return nil },
 		Settled: func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
 			t.Logf("interval %d, after %d rounds and %v: %s", n, rounds, elapsed, cmp.Or(o.Reason, "saved"))
-			if o.Saved && n > 1 { // on a busy machine the first may open before the pool is up
+			if o.Saved && o.Checked > 0 && n > 1 { // on a busy machine the first may open before the pool is up
 				events = append(events, "saved")
 			}
 		},
 		Caught:     func(s Story) { events = append(events, "caught") },
 		Readmitted: func(pool.Party, int) { events = append(events, "readmitted") },
 	}
-	if err := demo.Run(t.Context(), small(t, 2, scripted{Kind: workload.Equivocate, Interval: 2, Round: 2, Agents: regions{3}})); err != nil {
+	w, err := synth.Generate(synth.Options{Buses: 140, Regions: 7, Intervals: 2, Seed: 1, AgentsPerProcess: 2, Ramps: true, Secure: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Scenario.Faults, w.Scenario.Method = []scripted{{Kind: workload.Equivocate, Interval: 2, Round: 2, Agents: regions{3}}}, pooltest.Method()
+	if err := demo.Run(t.Context(), w); err != nil {
 		t.Fatal(err)
 	}
 	if want := []string{"ready", "saved", "caught", "readmitted", "saved"}; !slices.Equal(events, want) {

@@ -27,7 +27,9 @@ type Options struct {
 
 	// Ramps adds ramp rates, and the default market with its penalty prices.
 	Ramps bool
-	// Market adds those too, with offers of ten steps, telemetry, a tight hour and N-1 security.
+	// Secure adds N-1 security, with emergency ratings at which tens of pairs bind.
+	Secure bool
+	// Market adds both of those, with offers of ten steps, telemetry and a tight hour.
 	Market bool
 
 	// These go into the scenario, and change nothing else. Zero is the default.
@@ -99,6 +101,8 @@ func build(opts Options) (*builder, error) {
 		b.addTightHour()
 		b.addTelemetry()
 		b.offerInSteps()
+	}
+	if opts.Secure || opts.Market {
 		market.Contingencies.All = true
 		if err := b.rateForOutages(); err != nil {
 			return nil, err
