@@ -52,7 +52,7 @@ replicas' own word. The exit status is 1 unless a majority confirms what is in f
 			if flags.json {
 				err = printIndented(cmd.OutOrStdout(), s)
 			} else {
-				s.print(cmd.OutOrStdout(), p.Current())
+				s.print(cmd.OutOrStdout())
 			}
 			if len(s.Replicas) == 0 {
 				return errors.New("the pool's file lists no replica's API: give --url")
@@ -75,6 +75,8 @@ type poolStatus struct {
 	Reason      string          `json:"reason,omitempty"` // why the latest was refused
 	InForce     *inForceStatus  `json:"in_force,omitempty"`
 	Replicas    []replicaStatus `json:"replicas"`
+
+	names *pool.Roster
 
 	majority int // of the pool's replicas
 }
@@ -118,7 +120,7 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 	go func() { statuses <- c.Status(ctx) }()
 
 	now, err := c.InForce(ctx)
-	s := &poolStatus{Pool: p.Founding.Name, Fingerprint: p.Fingerprint(), Confirmed: err == nil, majority: p.Current().Majority()}
+	s := &poolStatus{Pool: p.Founding.Name, Fingerprint: p.Fingerprint(), Confirmed: err == nil, names: p.Current(), majority: p.Current().Majority()}
 	if unconfirmed, ok := errors.AsType[*client.UnconfirmedError](err); ok {
 		now = unconfirmed.LastKnown
 	}
@@ -158,7 +160,7 @@ func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
 	return replicaStatus{URL: status.URL, Snapshot: &answer.Snapshot}
 }
 
-func (s *poolStatus) print(out io.Writer, names *pool.Roster) {
+func (s *poolStatus) print(out io.Writer) {
 	fmt.Fprintf(out, "pool        %q (%s)\n", s.Pool, s.Fingerprint.Short())
 	heading := "in force  "
 	if !s.Confirmed {
@@ -172,7 +174,7 @@ func (s *poolStatus) print(out io.Writer, names *pool.Roster) {
 	default:
 		fmt.Fprintf(out, "%s  interval %d, %s, opened %s ago, $%.2f/h\n", heading, d.Interval,
 			strings.ReplaceAll(string(s.State), "_", " "), (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
-		for _, line := range d.lines(names) {
+		for _, line := range d.lines(s.names) {
 			fmt.Fprintf(out, "%-11s %s\n", line.label, line.text)
 		}
 		printLag(out, "held", d.Held)

@@ -64,7 +64,7 @@ func TestAnAlarmSaysWhoseItIsAndStaysUntilAcknowledged(t *testing.T) {
 	s.pool.Save()
 	s.show(7)
 	b.open(url)
-	b.shows(".alarm.own", "Ended", "Left out", "interval 4")
+	b.shows(".alarm.own", "Ended", "Left out", "intervals 4 to 6")
 	b.shows(".alarm.pool", "Ended", "Interval 5–6 was refused: late")
 	b.counts(".alarm", 2)
 }

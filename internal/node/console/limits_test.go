@@ -16,7 +16,7 @@ func TestPairsInterfacesAndHeldExchangesAreNamed(t *testing.T) {
 	pair := fmt.Sprintf("Branch %d, for the loss of Branch %d", sums[0].Branch, sums[0].Contingency)
 	b.open(s.url)
 	b.shows("#standing", "2 pairs, 1 interface", "24checked", "6 skipped")
-	b.shows("#alarms", "Overload of 4.50 MW at $3,000/MWh", pair)
+	b.shows("#alarms", "Contingency overload of 4.50 MW at $3,000/MWh", pair)
 	b.click("#alarms a")
 	b.shows("#violations tr", pair, "4.50$3,000")
 	b.shows("tbody tr", pair, "4.50 MW over", "$1,750.00")

@@ -33,7 +33,7 @@ function raise({ content, causes, ...trouble }) {
   const lasts = old && !old.ended;
   book.alarms[trouble.id] = {
     ...trouble, text: h('span', content).textContent,
-    first: old?.first ?? trouble.last,
+    first: old?.first ?? trouble.first,
     causes: [...new Set([...(lasts ? old.causes : []), ...causes])],
     acknowledged: Boolean(lasts && old.acknowledged && causes.every((cause) => old.causes.includes(cause))),
   };
@@ -53,6 +53,18 @@ function noteNewest(summary, troubles) {
   Object.values(book.alarms).filter((a) => !a.proven && !troubles.some((t) => t.id === a.id)).forEach(end);
 }
 
+// notePast enters a trouble of an earlier interval. An alarm that is up already stands for it too.
+function notePast(trouble) {
+  const alarm = book.alarms[trouble.id];
+  if (!alarm) {
+    raise(trouble);
+    end(book.alarms[trouble.id]);
+  } else {
+    alarm.first = Math.min(alarm.first, trouble.first);
+    alarm.acknowledged &&= trouble.causes.every((cause) => alarm.causes.includes(cause));
+  }
+}
+
 // A page that was closed, asleep or cut off has missed intervals. A trouble that came and went in them is an alarm too.
 let nextReadMs = 0;
 
@@ -63,10 +75,7 @@ async function readMissed() {
   try {
     const { summary, regions } = await get(`v1/intervals/${n}/regions`);
     change(() => {
-      for (const trouble of troublesIn(summary, regions).filter((t) => !book.alarms[t.id])) {
-        raise(trouble);
-        end(book.alarms[trouble.id]);
-      }
+      troublesIn(summary, regions).forEach(notePast);
       book.missed = book.missed.map(([from, to]) => [from, to === n ? summary.first_interval - 1 : to]).filter(([from, to]) => from <= to);
     });
     nextReadMs = 0;

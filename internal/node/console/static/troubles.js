@@ -1,6 +1,6 @@
 // What deserves an alarm, and whose trouble it is.
 //
-// A trouble has an id, a scope, a title and content, the interval in which it was `last` seen, and its
+// A trouble has an id, a scope, a title and content, its `first` and `last` interval, and its
 // causes. The scope is "own" or "other" on an agent's console, and "pool" for what concerns everyone alike.
 
 import { ownRegion } from './api.js';
@@ -42,13 +42,13 @@ const refusals = (summary) => (summary.status !== 'refused' ? [] : [{
 
 // troublesIn finds those of a settled interval, given the regions of the dispatch in force after it.
 export const troublesIn = (summary, regions) => [...violations(regions), ...absences(regions), ...staleInputs(regions), ...refusals(summary)]
-  .map(({ kind, ...t }) => ({ ...t, id: `${t.scope} ${kind}`, last: summary.interval, href: `#/intervals/${summary.interval}` }));
+  .map(({ kind, ...t }) => ({ ...t, id: `${t.scope} ${kind}`, first: summary.first_interval, last: summary.interval, href: `#/intervals/${summary.interval}` }));
 
 // lies are everyone's concern. A proof against the operator's own key is graver still: it has been barred.
 export const lies = (proofs) => [...Map.groupBy(proofs, (p) => (p.party === `agent-${ownRegion}` ? 'own' : 'pool'))].map(([scope, list]) => {
   const newest = list.reduce((a, b) => (b.interval >= a.interval ? b : a));
   return {
-    id: `${scope} lie`, scope, proven: true, title: 'A lie is proven.', causes: list.map((p) => p.digest), last: newest.interval,
+    id: `${scope} lie`, scope, proven: true, title: 'A lie is proven.', causes: list.map((p) => p.digest), first: newest.interval, last: newest.interval,
     content: ` In interval ${newest.interval}, ${deed(newest)}. The key that it used is barred.${list.length > 1 ? ` There are ${list.length} proofs in all.` : ''}`,
     href: list.length > 1 ? '#/incidents' : `#/incidents/${newest.digest}`,
   };

@@ -12,8 +12,6 @@ import { violationColumns, violationsIn } from '../panels/violations.js';
 import { known, proofsIn } from '../watch.js';
 import { historyOf } from './history.js';
 
-const rowsAtOnce = 100;
-
 const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => (r.covered > 0 && value(r) !== undefined ? show(value(r)) : '–') });
 const price = (x) => number(x, 2);
 const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
@@ -82,7 +80,7 @@ export function interval(main, n) {
     patch(about, record(s));
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
     drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);
-    patch(binding, bindingLines(market, rowsAtOnce));
+    patch(binding, bindingLines(market, Infinity));
     drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions ?? []);
     map.show(known.roster, market, new Map(), 'No dispatch was in force.');
   };

@@ -13,7 +13,8 @@ function place(v) {
   return [v.held ? 'Held exchange, at ' : '', known.roster?.bus(v.bus) ?? `Bus ${v.bus}`];
 }
 
-const kindOf = (v) => kinds[v.kind] + (v.held ? ' of held exchange' : '');
+const noun = (v) => (v.contingency ? 'Contingency overload' : kinds[v.kind]);
+const kindOf = (v) => noun(v) + (v.held ? ' of held exchange' : '');
 
 const regionOf = (v) => known.roster?.title(v.region) ?? `Region ${v.region}`;
 
@@ -26,18 +27,18 @@ export const violationColumns = [
   { name: 'Penalty, $/h', value: (v) => v.mw * v.price, kind: 'figure', cell: (v) => dollars(v.mw * v.price, 0) },
 ];
 
-// sums adds up some violations by kind, price and region, and puts the largest first.
-export const sums = (violations) => [...Map.groupBy(violations, (v) => `${kindOf(v)} ${v.price} ${v.region}`).values()]
+// sums adds up some violations by kind and region, and puts the largest first.
+export const sums = (violations) => [...Map.groupBy(violations, (v) => `${kindOf(v)} ${v.region}`).values()]
   .map((list) => ({ ...list[0], places: list.length, mw: list.reduce((mw, v) => mw + v.mw, 0) })).sort((a, b) => b.mw - a.mw);
 
-// sentences has one for each kind and price among some sums, with its MW and place.
+// sentences has one for each kind among some sums, with its MW, price and place.
 export const sentences = (all) => Object.keys(kinds)
-  .flatMap((kind) => [...Map.groupBy(all.filter((s) => s.kind === kind), (s) => `${s.held} ${s.price}`).values()])
+  .flatMap((kind) => [...Map.groupBy(all.filter((s) => s.kind === kind), kindOf).values()])
   .map((list) => {
     const [first] = list;
     const where = list.length > 1 ? count(list.length, 'region') : [regionOf(first), first.places === 1 && !first.held && [' (', place(first), ')']];
     const worst = list.length > 1 && [', most in ', regionOf(first)];
-    return [` ${kinds[first.kind]} of ${megawatts(list.reduce((mw, s) => mw + s.mw, 0))} MW at ${dollars(first.price, 0)}/MWh in ${first.held ? 'the held exchange of ' : ''}`, where, worst, '.'];
+    return [` ${noun(first)} of ${megawatts(list.reduce((mw, s) => mw + s.mw, 0))} MW at ${dollars(first.price, 0)}/MWh in ${first.held ? 'the held exchange of ' : ''}`, where, worst, '.'];
   });
 
 // regionFacts are for one region's card.
