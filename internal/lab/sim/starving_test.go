@@ -189,3 +189,38 @@ func TestWitnessCannotFillALargeRegionsLineWithHeadersToShow(t *testing.T) {
 	s := withLargeRegion(5, 1, Fault{At: Moment{Interval: 1}, Whom: Next(2), What: echoer})
 	t.Log(play(t, s.Plain(), allSaved, blamesNobody).Intervals[1].Took())
 }
+
+// sprinter is a leader that issues round after round, faster than the large region's agent would send
+// a witness a copy of its report. It passes on the opening, and later reports to some witnesses only.
+func sprinter(favoured ...int) Harm {
+	return puppetry("outruns a large region's copies", func(u *puppet) {
+		interval, opening := u.interval, u.newest()[0]
+		var beat func()
+		beat = func() {
+			if u.w.referee.Settled() >= interval || !u.leads() {
+				return
+			}
+			reports := u.newest()
+			if reports[0] = u.w.wiretap.reports[reports[0].Digest()]; len(favoured) == 0 {
+				reports[0] = opening
+			}
+			u.later(0, u.to(Replicas(favoured...)(u.w, nil), &protocol.Materials{Reports: reports[:1]})...)
+			u.issue(u.solve(reports))
+			u.w.after(600*time.Millisecond, beat)
+		}
+		if u.round == 0 {
+			u.later(time.Second, u.to(u.w.replicas, &protocol.Materials{Reports: []*protocol.Report{opening}})...)
+			u.w.after(time.Second, beat)
+		}
+	})
+}
+
+func TestLeaderCannotOutrunTheCopiesOfALargeReport(t *testing.T) {
+	t.Parallel()
+	for _, favoured := range [][]int{nil, {2}} {
+		t.Run(fmt.Sprint("passed on to ", favoured), func(t *testing.T) {
+			t.Parallel()
+			play(t, withLargeRegion(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: sprinter(favoured...)}), allSaved, blamesNobody)
+		})
+	}
+}

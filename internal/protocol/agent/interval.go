@@ -29,7 +29,7 @@ type interval struct {
 	abridged     *protocol.Report // the same, as it travels
 	reportDigest protocol.Hash
 	reportBytes  int
-	reportedAt   time.Duration
+	unusedSince  time.Duration                       // from when on no round has been based on its newest report: see line.sendCopies
 	answered     *protocol.Certificate               // of the round that it answers
 	sent         []sentReport                        // those that an update may be based on
 	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
@@ -124,6 +124,7 @@ func (a *Agent) begin() {
 		a.interval = nil
 		return
 	}
+	it.unusedSince = a.clock.Running
 	a.sendReport(report, values)
 }
 
@@ -150,7 +151,6 @@ func (a *Agent) sendReport(report *protocol.Report, abridged *admm.Report) {
 	if a.interval.reportIsLarge(a.pool.Current()) {
 		it.abridged = it.report.WithValues(abridged)
 	}
-	it.reportedAt = a.clock.Running
 	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, report.Round, a.region.survey.skeleton})
 	for _, replica := range a.pool.Current().Replicas {
 		if a.interval.reportIsLarge(a.pool.Current()) {
@@ -212,6 +212,9 @@ func (a *Agent) act() {
 		return
 	}
 	it.answered = c
+	if d.update.BasedOn == it.reportDigest {
+		it.unusedSince = a.clock.Running
+	}
 	if a.interval.reportIsLarge(a.pool.Current()) && d.update.BasedOn == it.reportDigest {
 		a.withdrawCopies()
 	}

@@ -107,6 +107,8 @@ func (l *line) sendCopy(it *interval, to pool.Party) {
 // sendCopies sends the newest report to the replicas that have asked for it. A large one first
 // has the line to itself on its way to the leader, for no longer than an honest witness
 // waits anyway. Otherwise witnesses could make the region late by asking at once.
+// That time starts afresh only when a round has used the report. Otherwise a leader could keep
+// every report from the witnesses, by asking for the next one sooner.
 func (l *line) sendCopies(it *interval) {
 	roster := l.roster()
 	for _, m := range roster.Replicas {
@@ -115,7 +117,7 @@ func (l *line) sendCopies(it *interval) {
 			r.wantsCopy = false
 			continue
 		}
-		if !it.reportIsLarge(roster) || l.clock.Since(it.reportedAt) >= protocol.TimingOf(roster).Transfer(it.reportBytes, roster) {
+		if !it.reportIsLarge(roster) || l.clock.Since(it.unusedSince) >= protocol.TimingOf(roster).Transfer(it.reportBytes, roster) {
 			r.wantsCopy = false
 			l.sendCopy(it, m.Party)
 		}

@@ -326,6 +326,9 @@ func (in *intake) chargeReports() {
 		} else if update != nil && it.register.Owes(position) && !update.LeavesOut(position) && it.reports.Deliverable(position, it.book) == nil {
 			it.register.Forgive(position) // the leader has left it nothing that it could answer
 		}
+		if it.register.Owes(position) && it.reports.Withheld(position, it.book.Certified()) {
+			it.register.Forgive(position)
+		}
 	}
 }
 

@@ -275,6 +275,16 @@ func (rs *Reports) Expects(position int, rd *Round) bool {
 	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round+protocol.RoundWindow > newest.Round)
 }
 
+// Withheld reports whether a certified round may have used a report of the agent that this replica has not
+// been shown. Its own account is then no guide: a large report goes to the leader alone, and the agent sends
+// no copies of one that a round has used. rd may be nil.
+func (rs *Reports) Withheld(position int, rd *Round) bool {
+	if rd == nil || rd.Header.Final || rd.LeavesOut(position) {
+		return false
+	}
+	return rd.Body == nil || rs.byDigest[rd.Body.Inputs[position].Digest] == nil
+}
+
 // Deliverable is the newest certified round of a book that the agent is expected to
 // answer, or nil. This replica could send the agent all that it needs for that.
 func (rs *Reports) Deliverable(position int, book *Book) (newest *Round) {
