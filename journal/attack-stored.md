@@ -38,6 +38,9 @@ The danger in dropping was that an agent could push out the report that the lead
 round pins it.
 
 **A bound on garbage, not `GOMEMLIMIT`.** A limit on the whole heap makes a process that honestly outgrows it collect without pause.
+In three alternate drills of Westmark on a busy machine, the bound cost the replicas 1 to 7% more processor time and took their peak
+from 123 to 90 MB. The median interval was 214 ms with it and without.
+
 Our first guess for pacing the amendments was wrong too: "no faster than the slowest line" is exactly enough to fill that line.
 
 ## Still open

@@ -1,11 +1,15 @@
 package document
 
 import (
+	"encoding/base64"
+	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/wire"
 )
 
 func TestADispatchWithAllThePairsThatItsBoundsAllowCanBeRead(t *testing.T) {
@@ -24,5 +28,38 @@ func TestADispatchWithAllThePairsThatItsBoundsAllowCanBeRead(t *testing.T) {
 	data := must(WriteOutcome(p.Pool, must(o, o.Verify(p.Pool))))
 	if _, err := ReadOutcome(p.Pool, data); err != nil || len(data) > MaxBytes(p.Pool) {
 		t.Errorf("%d bytes: %v", len(data), err)
+	}
+}
+
+func TestOnlyAPoolThatHasHadContingenciesHasRoomForPairs(t *testing.T) {
+	p := pooltest.New(4, 100)
+	founded := maxValues(p.Pool)
+	if p.SetMarket(pooltest.Market); maxValues(p.Pool) != founded {
+		t.Error("penalty prices make room for pairs")
+	}
+}
+
+func TestWhatWouldTakeMuchMemoryIsTurnedAwayBeforeItIsBuilt(t *testing.T) {
+	p := pooltest.New(4, 2).Pool
+	slice := admm.Slice{Pricing: admm.Pricing{Sums: make([]admm.PricedSum, 1<<17)}}
+	hollow := protocol.ProveMiscomputation(protocol.Round{Update: &admm.Update{Slices: slices.Repeat([]admm.Slice{slice}, 3)}}, protocol.Materials{})
+	for want, data := range map[string]string{
+		"too many values":          `{"kind":"proof","reports":[` + strings.Repeat("0,", maxValues(p)+1) + `0]}`,
+		"too short to be complete": `{"kind":"proof","headers":[{}]}`,
+		"memory: it belongs":       `{"kind":"proof","offence":"miscomputation","evidence":"` + base64.StdEncoding.EncodeToString(wire.Encode(hollow)) + `"}`,
+	} {
+		if _, err := ReadProof(p, []byte(data)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
+func TestAPageOfAmendmentsIsHeldToItsTypesAndBounds(t *testing.T) {
+	p := pooltest.New(4, 2).Pool
+	for want, reason := range map[string]string{"not Tieline's JSON": "7", "its bound is": `"` + strings.Repeat("x", 2<<20) + `"`} {
+		page := `{"amendments":[{"reason":` + reason + strings.Repeat(" ", 500) + `}]}`
+		if _, err := ParseAmendments(p, []byte(page)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
 	}
 }
