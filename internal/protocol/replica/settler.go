@@ -99,9 +99,12 @@ func (s *settler) confirm() {
 	}
 	digest := o.ConfirmationDigest()
 	o.Confirmed = s.agentsConfirming(digest)
-	own := s.votes[s.self.party.ID]
-	if own != nil && own.ConfirmationDigest() == digest && (own.Confirmed != nil || o.Confirmed == nil) {
-		if s.repeat.Due(s.clock.Running, protocol.Retry) {
+	if own := s.votes[s.self.party.ID]; own != nil && own.ConfirmationDigest() == digest {
+		if own.Confirmed == nil && o.Confirmed != nil {
+			// The receipt for a refusal came first. To join the two takes no signature, so the turn may be over.
+			o.Receipts = own.Receipts
+			s.vote(o)
+		} else if s.repeat.Due(s.clock.Running, protocol.Retry) {
 			s.peers.send(own)
 		}
 		return
@@ -117,10 +120,15 @@ func (s *settler) confirm() {
 		return
 	}
 	o.AddReceipt(receipt)
+	s.vote(o)
+	s.out.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Round: o.Ballot.Round, Digest: lock.Digest()})
+}
+
+// vote keeps an outcome that has the replica's receipt, and sends it to the peers.
+func (s *settler) vote(o *protocol.Outcome) {
 	s.votes[s.self.party.ID] = o
 	s.peers.send(o)
 	s.repeat.Set(s.clock.Running + protocol.Retry)
-	s.out.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Round: o.Ballot.Round, Digest: lock.Digest()})
 }
 
 // agentsConfirming returns a quorum's confirmation, made here or by a peer, or nil.

@@ -99,6 +99,18 @@ func TestARefusalIsConfirmedOnlyOnceTheLeaderHoldsIt(t *testing.T) {
 	}
 }
 
+// Slow agents' confirmations may come after the turn has ended. Another ballot would then miss the deadline.
+func TestARefusalIsSettledByConfirmationsThatOutlastItsTurn(t *testing.T) {
+	b := ready(t)
+	lock := b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 9))
+	b.send(leader1, lock, b.p.Confirm(lock.Outcome(), lock.Ballot(), 0, 1))
+	b.heartbeat()
+	b.send(peer2, b.statusOfPeer(2))
+	if b.confirm(lock, 1, 2, 3); b.ledger.Last() != 1 {
+		t.Errorf("a quorum and a majority have confirmed one ballot, but it is not settled: %v", b.events)
+	}
+}
+
 func TestAnOutcomeOfAnotherHistoryIsNotAppended(t *testing.T) {
 	b := ready(t)
 	forked := b.p.NextRefusal(1, "late")
