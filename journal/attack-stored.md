@@ -21,6 +21,7 @@ start, (2) money moved, (3) an honest party named or left out, (4) an interval l
 | 5 | A forger kept 27 MB of history waiting. | Its batches were held while it rested. | None is. |
 | 5 | Requests of a few bytes had a replica's loop encode 137 to 404 MB a second, and queue 54 MB. | They were paced by count. | They are paced by bytes, and nothing is lent while 12 MiB wait. |
 | 5 | Claiming an old roster drew 1 MB a second from an agent's line, and as often as one could visit. | Likewise. | Likewise: `protocol.Briefing`. |
+| 5 | A barred replica could stop each honest one's loop for 100 ms a frame, for good. | Proofs were taken from anyone, and it can sign any number against itself. | Only amendments and equivocations are taken from the barred. |
 | 5 | One answer cost a client or a console 150 to 600 MB, and a console runs in its agent's process. | Answers could have 256 MB, three bytes of JSON made a whole entry, and evidence had 64 MB of room. | The roster bounds each answer, every list is weighed first, and amendments come in pages. |
 | 5 | A replica's status could hold 800,000 rounds, which the console kept and served. | Only its bytes were bounded. | Its values are too. |
 | 5 | A replica could redirect a reader to any address in the reader's network. | That is Go's default. | No redirect is followed. |

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/power/admm"
@@ -183,5 +184,20 @@ func TestNobodyCanFillAReplicasLineByAskingForOldAmendments(t *testing.T) {
 		if bytes == 0 || protocol.TransferTime(bytes) > 5*time.Second {
 			t.Errorf("in ten seconds %s was sent %d bytes of them", from, bytes)
 		}
+	}
+}
+
+// It can sign any number of proofs against itself, and each took the loop a tenth of a second.
+func TestABarredReplicaCannotKeepTheLoopReadingItsProofs(t *testing.T) {
+	b := wide(t)
+	ballast := &attack.Ballast{Roster: b.p.Pool.Current(), From: leader1, Secret: b.p.Secret(leader1), Interval: 1, Turn: 1}
+	if b.send(leader1, ballast.Confession()); !b.bars(leader1) {
+		t.Fatal("it is not barred")
+	}
+	again := ballast.Confession()
+	again.Round.Header.Signature[0]++ // so that reading it would show
+	b.forget()
+	if b.send(leader1, again); b.says(protocol.Rejected, "") {
+		t.Error("its next proof was read")
 	}
 }
