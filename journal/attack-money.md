@@ -31,12 +31,14 @@ that request's zeros for the right prices. With that mended, the seed passes on 
   as it does bids. But the central solve falls back on plain rounds, which do not come that close, and huge flows need that fallback.
 - **With no honest witness, about one interval in 10,000 has two slacks closer than the regions can tell.** In the two that we traced, a bid was 0.08 and 0.19 W from its limit, and regions
   allow 0.1 W on a line and 0.3 W on a tie. A witness allows 0.04 W, so no tolerance would make the chance nil.
-- **Twins whose numbers differ by a multiple of 47 share a slack.** The slots are already as close as a witness can tell apart, so more would need a wider spread.
+- **Twins whose numbers differ by a multiple of 47 share a slack.** With every branch so numbered, a leader moved a price in 4 of 600 intervals of the survey of twins, for up to $90,000/h,
+  though the witness was honest. The slots are already as close as a witness can tell apart, so more would need a wider spread.
 - **The loss of a closed breaker is not screened,** with nobody lying. With a reactance of 1e-9 p.u. it was taken for a bridge, and a line of 100 MW was left to carry 300. At 1e-6 it was right.
   The skeleton's columns would need fine parts.
 
 ## What held, and what was only read
 
-The survey of 10,000 intervals with no witness was run on two ranges of seeds, and left one interval open in each. The rest was only read: that no region can drop a tie from an
+The survey of 10,000 intervals with no witness was run on two ranges of seeds, and left one interval open in each. After the cures, with absent regions and an honest witness,
+no price moved in 10,000 (seeds 80001 to 82500). The rest was only read: that no region can drop a tie from an
 interface, that priced sums cannot cancel to hide one, that a brief commits to every outage, that exchanges follow from the boundary values, and that a false bound on a region's exports does
 no more than an offer could.
