@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // seals sends messages, and any exhibit that the agent then asks for. It reports
@@ -40,6 +41,27 @@ func TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined(t *testing.T) {
 		} else if b.send(1); b.says(reason) {
 			t.Errorf("the agent took up a spent offer again, after %q", reason)
 		}
+	}
+}
+
+// In a pool that runs on demand the agent keeps an interval open past its deadline.
+func TestNoDispatchPassesAfterItsDeadline(t *testing.T) {
+	b := ready(t).close()
+	roster, f := b.p.Pool.Current(), b.final()
+	deadline := b.interval.opened.Add(roster.Settings.Deadline())
+	if b.interval.checkFinal(roster, f, deadline.Add(-1)) != nil || b.interval.checkFinal(roster, f, deadline) == nil {
+		t.Error("a dispatch must pass until the deadline, and not from then on")
+	}
+}
+
+func TestADispatchThatMisstatesWhatTheRegionOwesIsDeclined(t *testing.T) {
+	b := ready(t).close()
+	roster, rd := b.p.Pool.Current(), b.run.Final()
+	rd.Draft.Parts[0].Exchanges[0].PaymentPerH += 100
+	rd.Draft.Head.Parts = protocol.PartsTree(rd.Draft.Parts).Root()
+	rd.Sign(b.p.Secret(pool.Replica(1)))
+	if b.seals(rd.Finals(roster)(0)) || !b.says("exchanges are not its tie flows") {
+		t.Errorf("the agent did not decline: %v", b.events)
 	}
 }
 
