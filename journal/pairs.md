@@ -54,6 +54,16 @@ These are drills of `goc2000-40-market`, with no delay, and of `goc10000-400-mar
 | a process with ten agents | 124 MB | 182 MB |
 
 Rounds hardly grow. What does is the inverse of the skeleton, which each replica keeps whole and works out again after any switching: 79 MB at 400 agents.
-We have not run 4,000. With regions of the same size it would take 8 GB, and a new pool's skeletons 7 GB of traffic. So **N-1 is practical up to about a thousand
+
+A second series drilled `synth --market --seed 12` for four intervals, with every party on one machine of 8 cores and 32 GB, and no delay. It was not judged.
+
+| agents, buses | rounds: cold; warm | MB sent: cold; warm | seconds: cold; warm | a replica's peak MB |
+| --- | --- | --- | --- | --- |
+| 40, 9,000 | 10; 5 to 7 | 19; 7 to 10 | 0.8; 0.3 to 0.8 | 121 |
+| 400, 9,000 | 11; 4 to 6 | 85; 17 to 27 | 2.8; 0.7 to 1.2 | 292 |
+| 1,000, 20,000 | 14; 4 to 6 | 791; 44 to 67 | 15.6; 1.6 to 4.4 | 1,226 |
+| 4,000, 80,000 | nothing was saved | | | |
+
+At 4,000 agents, with regions of the same size it would take 8 GB, and a new pool's skeletons 7 GB of traffic. So **N-1 is practical up to about a thousand
 agents** as it stands. Beyond that a replica should keep only the columns that its bounds cannot rule out, and update them for a switching.
 An agent's own tables grow with the square of its lines.
