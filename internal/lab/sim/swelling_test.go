@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -69,5 +70,22 @@ func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 	}
 	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || !it.Outcome.Head.Covers(largeRegion.ID) || abridged == 0 && !*plainFlag {
 		t.Errorf("after %d abridged reports, the outcome is %+v", abridged, it.Outcome.Head)
+	}
+}
+
+// The stand-in takes longer on the line than an agent usually waits before it asks another replica. Three copies
+// at once would take three times as long, and the interval would be refused.
+func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
+	t.Parallel()
+	w := lopsidedMarket()
+	s, copies := withLargeRegion(3, 2, from2(0, gone)), map[pool.Party]int{}
+	s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
+	s.Tap = func(_, to pool.Party, frame []byte) {
+		if protocol.PeekName(frame) == "Exhibit" {
+			copies[to]++
+		}
+	}
+	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || len(copies) == 0 || slices.Max(slices.Collect(maps.Values(copies))) > 1 {
+		t.Errorf("after %v, the agents have been sent %v copies", it.Took(), copies)
 	}
 }
