@@ -210,7 +210,7 @@ Half of the seeds now draw plain ADMM, and `--thin` caps the lines.
 | `c532cb0` | 100,160 more; 98 runs of `check/run` | 3; 6 |
 | `d41907e` | 100,160 more; 57 runs, of which 40 were new seeds | 3; 8, of which 3 were new |
 
-[docs/promises.md](../docs/promises.md#what-failed) lists what still failed at `d41907e`. These had been mended by then, and their seeds passed:
+Seeds 602, 715, 723, 738, 817, 823 and 2107 still failed at `d41907e`. These had been mended by then, and their seeds passed:
 
 | seeds | what happened | whose fault |
 | --- | --- | --- |
@@ -237,6 +237,28 @@ Half of the seeds now draw plain ADMM, and `--thin` caps the lines.
 | Two tests of the agent no longer open a later interval early. | Together with the rest, yes. One now passes with the check of a header's interval removed, but another test then fails. |
 | A malformed guard is refused with another error. | Stricter: a second case reaches the check of who owns the line. |
 | With bids, the drill's lasting attacker need forge only one report. | No, but the pool's outcome is asserted as before, and plain rounds keep the old bound. |
+
+## After the time limits, the prices and N-1
+
+The checker was brought up to date from the documents by someone who had written none of these. Promise 10 got four checks. A region's
+settlement is held to the judge's power flow of the whole grid, so it rests on nothing that the pool says of its ties. From seed 5001 on, the workloads
+draw contingencies, ratings that change, interfaces and regional blackouts. The judge does not know that a held exchange can give way. We did not waive
+such intervals: the amounts are checked here, and the judge is given the rest with those loads lessened.
+
+Seeds 5001 to 5144 were played, the last 24 on thin lines, on a machine at a load of 40 to 130 on 32 cores. None broke a promise of safety or about money. Eight failed:
+
+| seeds | what happened | whose fault | the mend |
+| --- | --- | --- | --- |
+| 5044 | **A feasible interval was refused.** With contingencies a report is large, and a round waits for a large report. One region was 1 s slow and the pool was held to 150 rounds, of which 52 fitted. | the pool's | A pool that is behind with its `min_rounds` does not wait. The interval now takes 34 s. |
+| 5081 | **Two refusals came 1.2 and 1.4 s after the deadline.** A whole quorum was 1 s slow, so its confirmations came after the turn had ended. Replicas had given their receipts already, but joined the two only by signing again, which the turn forbade. | the pool's | Joining them takes no signature. The refusals now come at 58 and 59 s. |
+| 5015 | Spoilers were named for two openings. They had signed both: a healed link delivered an old report, and the drill's impostor started over. | the drill's | It ignores old reports. |
+| 5019, 5026, 5031, 5032, 5036 | With contingencies the impostor lacked the skeleton, and was left out before it had told its lie. | the drill's | It keeps one. |
+
+Each passed once, after its mend. So did 602, 715, 723, 738, 817 and 823, and 2107 on thin lines with public grids of 2,000 and 10,000 buses. Seed 723 passed at its old deadline
+of 20 s too. In the simulator, `RiggedBids` 503402 and 808033 and `MixedFaults` 806374 and 724732 pass.
+
+Two things are left. By the arithmetic of 5081, a refusal can still be late if a whole quorum is 1 s slow and the turn changes just as the refusal falls due: the new
+leader needs three slow answers, and has 2 s for the first two. No run has shown that. And on a line of 1 Mbit/s the simulator's large region does not get through 150 cold rounds with five replicas, with or without the wait.
 
 ## What it does not show
 
