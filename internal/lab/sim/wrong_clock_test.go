@@ -109,3 +109,12 @@ func TestLiarAndAClockThatIsBehindStopNoInterval(t *testing.T) {
 	s.Regions, s.Settings.PeriodMs = 4, 75_000
 	play(t, s, allSaved)
 }
+
+// A pool that runs on demand takes its clocks as they are, so a leap ages the open interval.
+func TestLiarAndALeapRefuseNoIntervalOnDemand(t *testing.T) {
+	t.Parallel()
+	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: Refuser},
+		Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Next(1), For: 20 * time.Second, What: leap(time.Minute)})
+	s.Regions = 4
+	play(t, s, allSaved)
+}

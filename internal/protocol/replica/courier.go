@@ -83,7 +83,7 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 		l.announcedAt = c.clock.Running
 	}
 	l.connected, l.standing = true, *m
-	c.timetable.heard(region, time.UnixMilli(m.ClockMs))
+	c.timetable.heard(region, m)
 	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
 	c.heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval != c.it.number {

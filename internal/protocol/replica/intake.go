@@ -272,6 +272,9 @@ func (in *intake) step() {
 		in.certifier.makeLock(rd)
 	}
 	if in.tick.Due(in.clock.Running, protocol.Tick) {
+		if !it.opening.open {
+			it.opening.shutAt = in.clock.Running
+		}
 		if it.opening.find(it.roster, it.number, in.clock.Wall) {
 			in.out.event(protocol.Event{Kind: protocol.Opened})
 		}

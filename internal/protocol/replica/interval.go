@@ -80,6 +80,7 @@ func (it *interval) overdue(now time.Time) uint64 {
 type opening struct {
 	at     time.Time         // zero until an on-demand interval opens
 	open   bool              // that time has come
+	shutAt time.Duration     // the running time at which it last had not
 	agents map[int]time.Time // when each region opened it, by this replica's clock
 }
 

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -55,16 +53,15 @@ func (in *intake) restore(from pool.Party, m *protocol.Report) (*protocol.Report
 	if !member || rd == nil || rd.Header.Round != m.Round {
 		return nil, nil
 	}
-	held := in.it.reports.Of(position)
-	at := slices.IndexFunc(held, func(rep *rounds.Report) bool { return rep.Life == m.Life && rep.Round == m.Values.Abridgement().Since })
-	if at < 0 || m.Round <= in.restored[sender] {
+	earlier := in.it.reports.Earlier(position, m.Life, m.Values.Abridgement().Since)
+	if earlier == nil || m.Round <= in.restored[sender] {
 		if !from.IsReplica() && in.it.reports.Answer(position, rd) == nil {
 			in.out.Post(from, &protocol.Need{Digests: []protocol.Hash{m.Answers}})
 		}
 		return nil, nil
 	}
 	in.restored[sender] = m.Round
-	return m.Restored(in.self.pool(), in.it.roster, held[at].Report)
+	return m.Restored(in.self.pool(), in.it.roster, earlier.Report)
 }
 
 // A restorer is a party that has sent abridged reports of a region.

@@ -147,7 +147,7 @@ func TestATimetableForgetsTheClocksOfAgentsThatHaveFallenSilent(t *testing.T) {
 	table := &timetable{self: k.self, clock: k.clock, it: k.it, agentClocks: agentClocks{}}
 	k.clock.Running = time.Minute
 	for region := 1; region <= 2; region++ {
-		table.heard(region, k.it.roster.Settings.Opening(1).Add(-time.Second))
+		table.heard(region, &protocol.Standing{ClockMs: k.it.roster.Settings.Opening(1).Add(-time.Second).UnixMilli()})
 	}
 	if table.allowsRefusal(1) {
 		t.Error("two agents say that the interval has not opened")

@@ -243,7 +243,18 @@ func (rs *Reports) Find(digest protocol.Hash) *Report { return rs.byDigest[diges
 // Of lists an agent's reports of its present life, oldest first.
 func (rs *Reports) Of(position int) []*Report { return rs.agents[position].life }
 
-// Newest is the last of those, or nil.
+// Earlier is an agent's report on a round in some life, whether filed or borrowed, or nil.
+func (rs *Reports) Earlier(position int, life, round uint64) *Report {
+	s := &rs.agents[position]
+	for _, rep := range slices.Concat(s.life, s.named) {
+		if rep.Life == life && rep.Round == round {
+			return rep
+		}
+	}
+	return nil
+}
+
+// Newest is the last report of an agent's present life, or nil.
 func (rs *Reports) Newest(position int) *Report {
 	if life := rs.Of(position); len(life) > 0 {
 		return life[len(life)-1]

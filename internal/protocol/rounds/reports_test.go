@@ -198,3 +198,15 @@ func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
 		}
 	}
 }
+
+// The leader chooses which report an answer extends, and may choose one that the replica has only borrowed.
+func TestABorrowedReportCanBeExtended(t *testing.T) {
+	b := newBench(t)
+	opening := b.admit(life(1))
+	_, answer := b.answer()
+	b.File(answer)
+	b.Borrow(opening)
+	if b.Earlier(0, 1, 0) != opening || b.Earlier(0, 2, 0) != nil {
+		t.Error("it does not find the report, or takes another life's")
+	}
+}
