@@ -157,3 +157,14 @@ func TestATimetableForgetsTheClocksOfAgentsThatHaveFallenSilent(t *testing.T) {
 		t.Error("agents that are gone hold up the refusal for ever")
 	}
 }
+
+func TestAnAgentsClockSaysThatTimeIsUpOnlyNearTheEnd(t *testing.T) {
+	k := newKit()
+	timing, timed, onDemand := k.it.timing, k.it.roster.Settings, pool.Settings{}
+	for _, age := range []time.Duration{time.Second, timing.GiveUp} {
+		clock, want := agentClock{shows: timed.Opening(1).Add(age), open: 1, age: age}, age == timing.GiveUp
+		if clock.timeIsUp(timed, timing, 1, 0) != want || clock.timeIsUp(onDemand, timing, 1, 0) != want || clock.timeIsUp(onDemand, timing, 2, 0) {
+			t.Errorf("it is wrong %v after the opening", age)
+		}
+	}
+}

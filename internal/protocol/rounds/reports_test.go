@@ -210,3 +210,19 @@ func TestABorrowedReportCanBeExtended(t *testing.T) {
 		t.Error("it does not find the report, or takes another life's")
 	}
 }
+
+func TestAnAnswerKeepsTheDateAndTheStartOfItsLife(t *testing.T) {
+	for _, change := range []func(*protocol.Report){
+		func(rep *protocol.Report) { rep.BornMs++ },
+		func(rep *protocol.Report) { rep.After++ },
+	} {
+		b := newBench(t)
+		b.File(b.admit(life(1)))
+		body := b.run.Round()
+		b.run.Answer(body)
+		answer := b.admit(change)
+		if _, fault := b.Judge(answer, &Round{Header: body.Header, Body: body}); fault == nil || b.files(answer) {
+			t.Error("an agent can move its life among its others, or excuse itself from answering")
+		}
+	}
+}
