@@ -45,6 +45,21 @@ a routine refresh 2 ms.
 - **Headroom is one's own.** A dispatch has set points and no limits, so the pool's headroom would need a new signed figure from every
   region, which nobody could check and which tells rivals when a region is pivotal. The agent keeps its own for 48 dispatches.
 
+From navigation to a coloured map, at 400 regions and 9,000 buses with N-1 on, a newly started Chromium took 0.8 to 1.6 s
+(median 1.0 s of ten), on 32 cores with a load of about 45. With a load of 116, one load of an agent's console took 2.15 s.
+
+## The demo's period
+
+With N-1 on, the demo's first interval takes 4 to 5 s on two cores, and later ones under 2 s. We guessed that a period of 10 s would do.
+But a leader's turn is then 3 s, so each leader was deposed before it had finished. These are runs of that first interval on two cores, with nine
+demos at once on a 32-core machine:
+
+| period | 10 s | 15 s | 20 s | 30 s |
+| --- | --- | --- | --- | --- |
+| saved | 0 of 6 | 4 of 6 | 5 of 6 | 6 of 6 |
+
+So the default period goes by the cores: 30 s on two, and 10 s on six or more.
+
 ## Argued, not measured
 
 - **It polls, and does not follow the stream.** A quiet stream shows that it is alive every 15 s. A

@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -27,6 +28,12 @@ import (
 // demoLie is what the demo's leader does. It lies in the first round, since a later
 // one may already be the final round, which carries a dispatch and no update.
 var demoLie = workload.Fault{Kind: workload.Equivocate, Interval: 2, Round: 1, Agents: []int{3, 12}}
+
+// demoPeriod leaves a small machine time for the first interval. That one studies every contingency
+// from nothing, which takes the 43 processes about 9 s of one core, and a leader's turn is only a part of a period.
+func demoPeriod(cores int) time.Duration {
+	return time.Duration(min(max(60/cores, 10), 30)) * time.Second
+}
 
 func demoCommand() *cobra.Command {
 	demo := drill.Demo{Name: "Westmark"}
@@ -66,7 +73,7 @@ lies to two regions. It runs until Ctrl-C.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.IntVar(&demo.Intervals, "intervals", 0, "stop after this many intervals")
-	f.DurationVar(&demo.Period, "period", 10*time.Second, "the time from one interval to the next")
+	f.DurationVar(&demo.Period, "period", demoPeriod(runtime.GOMAXPROCS(0)), "the time from one interval to the next; the default is longer on few cores")
 	f.StringVar(&demo.Out, "out", "", "the `folder` for proofs and logs (default a new temporary one)")
 	return cmd
 }
