@@ -185,7 +185,11 @@ func TestNoAbsenceHasAnIntervalRefused(t *testing.T) {
 // Nobody can be left out for what a stand-in says, so whatever a region gets saved must be harmless.
 func TestWildFiguresLeaveNoStandInThatStopsAMarket(t *testing.T) {
 	t.Parallel()
+	seeds := []int{600} // in which a copy starts afresh during the central solve
 	for seed := range *markets {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		p, random, data := newTestPool(), rand.New(rand.NewPCG(uint64(seed), 7)), Simulated(seed, 1)
 		next, liar, prices := Simulated(seed, 2), data[seed%len(data)], gridtest.RandomPenalties(random)
 		for _, r := range slices.Concat(data, next) {

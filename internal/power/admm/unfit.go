@@ -87,6 +87,9 @@ func (c *copies) burdens(worst *culprit, round uint64, u *Update) {
 		var lines, full int
 		if r := c.regions[i]; r != nil {
 			s := r.state(round)
+			if s.slice == nil { // its report outgrew the limits, so the copy has started afresh
+				continue
+			}
 			injectionsMW, lines, full = s.promisedMW[:len(s.slice.Prices)], len(r.data.Lines), r.fullLimits(s)
 		} else {
 			injectionsMW, lines = in.StandIn.InjectionsMW, len(in.StandIn.Guards)
