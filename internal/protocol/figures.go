@@ -157,15 +157,6 @@ func (d *Draft) Check(p *pool.Pool, r *pool.Roster, last *Head, held []Held, m M
 	}); err != nil {
 		return err
 	}
-	if len(r.Settings.Market.Interfaces) > 0 {
-		all := make(map[int]*admm.Boundary, len(d.Boundaries))
-		for i := range d.Boundaries {
-			all[r.Region(i)] = &d.Boundaries[i]
-		}
-		if err := admm.CheckAllInterfaces(all); err != nil {
-			return err
-		}
-	}
 	return cmp.Or(d.checkSums(r), head.CheckSums(r, d.Parts))
 }
 
