@@ -42,6 +42,7 @@ func TestAHeadIsForOneRosterAndItsRegions(t *testing.T) {
 	eachSpoiled(t, p.NextDispatch().Head, func(h head) error { return h.Check(p.Pool.Current()) }, []spoiler[head]{
 		{"not for this roster", func(h head) { h.Roster[0]++ }},
 		{"not for this roster", func(h head) { h.Interval = 0 }},
+		{"the pool's outages", func(h head) { h.Outages[0]++ }},
 		{"unknown, repeated", func(h head) { h.Absent = []int{9} }},
 		{"unknown, repeated", func(h head) { h.Absent = []int{2, 2} }},
 		{"unknown, repeated", func(h head) { h.Absent = []int{3, 2} }},
@@ -58,6 +59,12 @@ func TestAPartSpeaksForItsOwnTerritoryAndInterval(t *testing.T) {
 		{"out of place", func(o outcome) { o.Parts[2].Covered = 3 }},
 		{"out of place", func(o outcome) { o.Parts[2].Covered = 2 }},
 		{"out of place", func(o outcome) { o.Parts[0].Covered, o.Parts[0].Inputs = 1, 1 }},
+		{"is undispatched", func(o outcome) { o.Parts[2] = protocol.Undispatched(3); o.Parts[2].Listing.Checked = 1 }},
+		{"is not held", func(o outcome) {
+			o.Parts[2] = protocol.Undispatched(3)
+			o.Parts[2].Curtailed = make(admm.Curtailments, 1)
+		}},
+		{"binding pairs", func(o outcome) { o.Parts[0].Listing.Sums = []admm.BindingSum{{Interface: 1}} }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Gens = o.Parts[1].Outputs.Gens }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Prices = o.Parts[1].Outputs.Prices }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Constraints = o.Parts[1].Outputs.Constraints }},
@@ -124,6 +131,7 @@ func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
 		{"region's outputs are not", recommitted(func(d *protocol.Draft) { d.Head.Absent = []int{1} })},
 		{"region's outputs are not", recommitted(func(d *protocol.Draft) { d.Parts[0].Covered-- })},
 		{"region's outputs are not", func(f final) { f.Outputs.CostPerH = 1 }},
+		{"region's outputs are not", func(f final) { f.Outputs.Prices[0].LMP = 1 }},
 		{"not those that it signed", recommitted(func(d *protocol.Draft) { d.Parts[0].Outputs.CostPerH = 1 })},
 	}...)
 }

@@ -80,6 +80,8 @@ func TestAnAnswerMustFollowFromItsRound(t *testing.T) {
 	for about, lie := range map[string]func(*protocol.Report, *protocol.Equivalent){
 		"":                nil,
 		"another life":    func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Life++ },
+		"of another life": func(rep *protocol.Report, _ *protocol.Equivalent) { rep.BornMs++ },
+		"is of another":   func(rep *protocol.Report, _ *protocol.Equivalent) { rep.After++ },
 		"miscounted":      func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Values.Steps++ },
 		"shows no result": func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Result = nil },
 		"does not repeat": func(rep *protocol.Report, _ *protocol.Equivalent) { rep.Result.Boundary.Prices = []float64{1, 2} },
@@ -126,6 +128,9 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 	wantError(t, check(result, func(d *protocol.Draft) { d.Head.OpenedMs++ }), "opened")
 	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Outputs.CostPerH++ }), "not the result that it signed")
 	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Inputs = 1 }), "not the result that it signed")
+	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Listing.Checked++ }), "not the result that it signed")
+	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Curtailed = make(admm.Curtailments, 1) }), "not the result that it signed")
+	wantError(t, check(result, func(d *protocol.Draft) { d.Parts[1].Exchanges = nil }), "at region 2")
 	wantError(t, check(inRegion2(func(res *protocol.Result) { res.Inputs = 2 }), draft), "yet to come")
 	wantError(t, check(result, func(d *protocol.Draft) { d.Head.Absent = []int{2} }), "a result or a stand-in")
 	wantError(t, check(func(res *protocol.Result) { res.Boundary.SlackMW, res.StandIn.SlackMW = 1e-3, 1e-3 }, draft), "give way")
@@ -138,6 +143,7 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 func TestAReaderRejectsWrongSumsThatEveryoneSigned(t *testing.T) {
 	for about, alter := range map[string]func([]protocol.Part){
 		"out of place":             func(parts []protocol.Part) { parts[1].Inputs++ },
+		"the pool does not have":   func(parts []protocol.Part) { parts[1].Listing.Sums = []admm.BindingSum{{Interface: 1, Shadow: 1}} },
 		"generators earn":          func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
 		"generation less its load": func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
 	} {
@@ -199,4 +205,11 @@ func TestAPoolThatBidsTakesNoResultOfAPlainRound(t *testing.T) {
 	}
 	roster.Settings.Method = ""
 	wantError(t, c.Answers.Reports[1].Follows(&roster, c.BasedOn[1], c.Answers.Equivalents[1], &c.Update.Slices[1]), "for a plain round")
+}
+
+func TestARegionCannotInsistOnImportsWhereLoadMayBeShed(t *testing.T) {
+	p := pooltest.NewStrained()
+	run := p.Open()
+	rep := run.Alter(0, func(rep *protocol.Report) { rep.Values.Exports[0] = admm.Span{LeastMW: -2, MostMW: -1} })
+	wantError(t, rep.Consistent(p.Pool.Current(), run.Equivalents[0]), "must import")
 }

@@ -173,3 +173,12 @@ func TestNoResultIsOwedBeforeThePoolsLeastNumberOfRounds(t *testing.T) {
 	expect(t, "too soon", silent.Follows(early, basedOn, run.Equivalents[0], &run.Last.Update.Slices[0]), "")
 	expect(t, "in time", silent.Follows(p.Pool.Current(), basedOn, run.Equivalents[0], &run.Last.Update.Slices[0]), "shows no result")
 }
+
+func TestTwoRegionsReportsCannotChangePlaces(t *testing.T) {
+	p, run := running()
+	run.Reports[0], run.Reports[1] = run.Reports[1], run.Reports[0]
+	run.Equivalents[0], run.Equivalents[1] = run.Equivalents[1], run.Equivalents[0]
+	inputs, m := run.Inputs()
+	_, err := m.Problem(p.Pool.Current(), 2, inputs)
+	wantError(t, err, "is not its own")
+}

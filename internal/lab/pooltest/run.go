@@ -6,6 +6,7 @@ import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -21,11 +22,15 @@ type Run struct {
 	Last        *protocol.Round       // the newest round that has been answered
 	Certificate *protocol.Certificate // of that round
 
+	// Blind has the leader ignore every emergency rating, in a pool with contingencies.
+	Blind bool
+
 	p       *Pool
 	absent  []int
 	regions []*admm.Region
 	nonces  []*musig.SecretNonce
 	solver  *admm.Solver
+	briefs  []*secure.Brief // of the newest final round
 }
 
 // Copy returns a value that shares no memory with v, and remembers no check of it.
@@ -132,8 +137,29 @@ func (r *Run) Sign(rd *protocol.Round) *protocol.Round {
 
 // Solve solves the newest reports. It fails with the proof if they are infeasible.
 func (r *Run) Solve() (*admm.Update, error) {
+	problem := r.problem()
+	if r.solver.Contingencies = r.p.Pool.Current().Settings.Market.Contingencies; !r.Blind {
+		return r.solver.Solve(problem)
+	}
+	r.solver.Contingencies = grid.Contingencies{}
+	u := must(r.solver.Solve(problem))
+	for i := range u.Slices {
+		u.Slices[i].Elsewhere = true
+	}
+	return u, nil
+}
+
+func (r *Run) problem() []admm.Input {
 	inputs, m := r.Inputs()
 	problem := must(m.Problem(r.p.Pool.Current(), r.p.header().Interval, inputs))
+	for i, rep := range r.Reports {
+		if rep != nil && rep.Values.Note != nil {
+			problem[i].Lines = r.Topologies[i].Lines.List
+			if r.Last != nil {
+				problem[i].Answered = r.Last.Update
+			}
+		}
+	}
 	if interval, _ := r.p.Latest().InForce(); interval > 0 {
 		for i, part := range r.inForce().Parts {
 			if problem[i].Report != nil {
@@ -141,13 +167,13 @@ func (r *Run) Solve() (*admm.Update, error) {
 			}
 		}
 	}
-	return r.solver.Solve(problem)
+	return problem
 }
 
 // Round is the honest leader's next update.
 func (r *Run) Round() *protocol.Round {
 	rd := r.next()
-	rd.Update = must(r.Solve())
+	rd.Update, rd.Skeleton = must(r.Solve()), r.Skeleton().Digest()
 	return r.Sign(rd)
 }
 
@@ -165,6 +191,9 @@ func (r *Run) Answer(rd *protocol.Round) {
 		if region == nil {
 			continue
 		}
+		if !rd.Skeleton.IsZero() {
+			region.Survey(must(r.Skeleton().Factor()))
+		}
 		r.Alter(i, func(rep *protocol.Report) {
 			rep.Values = *must(region.Step(rd.Header.Round, rep.Round, &rd.Update.Slices[i]))
 			rep.Round, rep.Answers, rep.Result = rd.Header.Round, rd.Header.Digest(), nil
@@ -181,9 +210,9 @@ func (r *Run) Closed() bool {
 	return !slices.ContainsFunc(r.Reports, func(rep *protocol.Report) bool { return rep != nil && rep.Result == nil })
 }
 
-// Finish plays the rounds that remain until the run is Closed.
+// Finish plays the rounds that remain until the run is Closed, and no pair is broken.
 func (r *Run) Finish() *Run {
-	for !r.Closed() {
+	for !r.Closed() || r.solver.Contingencies.On() && r.solver.Secure(r.problem()) != nil {
 		r.Answer(r.Round())
 	}
 	return r
@@ -213,6 +242,7 @@ func (r *Run) Final() *protocol.Round {
 		d.Parts[i], d.Boundaries[i] = parts[i].Hold(b), *b
 	}
 	d.Commit(r.p.Pool.Current())
+	r.grade(d)
 	rd.Draft, h.Nonces = Copy(d), must(musig.SumNonces(nonces))
 	return r.Sign(rd)
 }
@@ -222,7 +252,9 @@ func (r *Run) Exhibit(final *protocol.Round, q *protocol.Inquiry) *protocol.Exhi
 	roster, parts := r.p.Pool.Current(), r.inForce().Parts
 	i, _ := roster.Position(q.Region)
 	held := protocol.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)}
-	return Copy(q.Answer(roster, final.Header.Interval, held, final.Draft.Openings()))
+	e := q.Answer(roster, final.Header.Interval, held, final.Draft.Openings())
+	e.Brief = r.Brief(i)
+	return Copy(e)
 }
 
 // SealShare is an agent's share of a final round's seal. It uses up the nonce.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 	"testing"
+
+	"tieline.dev/tieline/internal/power/secure"
 )
 
 func TestEachKindOfMisconductIsNamed(t *testing.T) {
@@ -80,5 +82,20 @@ func TestClearingStopsAtItsBudget(t *testing.T) {
 	}
 	if p.solve(t, flatAndTight(t, 300)); p.before != nil {
 		t.Error("no market took enough work to test")
+	}
+}
+
+func TestItIsMisconductToRerateALineOrNotToBid(t *testing.T) {
+	rated := func(mw float64) *secure.Note { return &secure.Note{RatesMW: []float64{mw}} }
+	for i, c := range []struct {
+		want            string
+		basedOn, answer Report
+	}{
+		{"emergency ratings changed", Report{Note: rated(1)}, Report{Note: rated(2)}},
+		{"would not bid", Report{Bids: new(Bids)}, Report{}},
+		{"would not bid", Report{Steps: bidStep}, Report{Steps: bidStep}},
+	} {
+		c.answer.Residuals = new(Residuals)
+		wantReason(t, i, CheckAnswer(&c.basedOn, new(Slice), &c.answer), c.want)
 	}
 }

@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +35,9 @@ func TestRegionsAcceptOnlyATrueSumOfTheirIsland(t *testing.T) {
 		{"do not add up", func(ties *[4]IslandTie, mw *float64) { ties[1].SurplusMW += 5e-7 }},
 		{"no one way", func(ties *[4]IslandTie, _ *float64) { ties[2].Depth, ties[2].FromBelow = 2, true }},
 		{"no one way", func(ties *[4]IslandTie, _ *float64) { ties[1].RootRegion, ties[1].RootBus = 3, 3 }},
+		{"no one way", func(ties *[4]IslandTie, _ *float64) { ties[1].RootRegion, ties[1].RootBus = 3, 1 }},
+		{"no one way", func(ties *[4]IslandTie, _ *float64) { ties[1].RootRegion, ties[1].RootBus = 2, 2 }},
+		{"out of place", func(ties *[4]IslandTie, _ *float64) { ties[2].RootRegion = 2 }},
 		{"out of place", func(ties *[4]IslandTie, _ *float64) { ties[2].RootBus = 2 }},
 		{"out of place", func(ties *[4]IslandTie, _ *float64) { ties[1].Depth = 2 }},
 		{"out of place", func(ties *[4]IslandTie, _ *float64) { ties[3] = ties[2] }}, // region 3 would be a second root
@@ -114,5 +118,48 @@ func TestAWitnessChecksACentralSolveAgainstItsOwnTrial(t *testing.T) {
 	}
 	if witness.schedules.last.update != tried {
 		t.Error("the witness made the solve again")
+	}
+}
+
+func TestAnIslandsTreeMustFitItsRegion(t *testing.T) {
+	c := honest(t)
+	e, injectionsMW, ties := &c.StandIn.Equivalent, c.StandIn.InjectionsMW, c.Result.Boundary.Islands
+	_, err := ties.check(e, injectionsMW[1:], summedMW, 1)
+	wantReason(t, 0, err, "not for its buses and ties")
+	_, err = ties[1:].check(e, injectionsMW, summedMW, 1)
+	wantReason(t, 1, err, "not for its buses and ties")
+	for i := range ties {
+		if ties[i].Depth > 0 {
+			ties[i].SurplusMW++
+		}
+	}
+	wantReason(t, 2, c.Consistent(&c.outline), "do not add up")
+}
+
+func TestOnlyAnIslandsRootIsAllowedTheRoundingOfAllItsBuses(t *testing.T) {
+	p := newTestPool()
+	iv := p.solve(t, ring())
+	for region, bus := range map[int]int{1: 1, 2: 0} { // the root is region 1's first
+		b, s := resend(t, iv.boundaries[region]), p.standIns[region]
+		b.Prices[bus] += 1e-5
+		err := b.checkBorder(&s.Equivalent, slices.Clone(s.InjectionsMW), nil, 0, 1, iv.boundaries)
+		wantReason(t, region, err, fmt.Sprintf("the price at bus %d does not follow", b.Buses[bus]))
+	}
+}
+
+func TestAnIslandIsSummedOverClosedTiesAndOnlyInARoundThatMayBeTheLast(t *testing.T) {
+	data := ring()
+	data[0].Ties[0].InService = false
+	iv := newTestPool().solve(t, data)
+	in, u := iv.inputs[len(iv.inputs)-1], resend(t, iv.updates[len(iv.updates)-1])
+	m, err := NewSolver(hard).market(in)
+	if err != nil || !m.islandsSummed(u) {
+		t.Fatal("the honest trees fail:", err)
+	}
+	if u.Slices[0].Islands[0] = (IslandTie{RootRegion: 1, RootBus: 1}); m.islandsSummed(u) {
+		t.Error("an open tie has a place in the tree, so its regions would not sign")
+	}
+	if u.Slices[0].ErrorMW = 1; !m.islandsSummed(u) {
+		t.Error("a round that admits to an imbalance needs trees")
 	}
 }

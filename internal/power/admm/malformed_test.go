@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -106,6 +107,7 @@ func TestAMalformedStandInIsRejected(t *testing.T) {
 		func(s S) { s.Guards[0].Terms = []Term{{0, maxMWPerRad}, {1, -maxMWPerRad}} },
 		func(s S) { s.Equivalent.Links[0].Weight, s.Guards[0].Terms = 1e20, []Term{{0, 1e30}, {1, -1e30}} },
 		func(s S) { s.Equivalent.Links = nil },
+		func(s S) { s.Screened = &Screened{Kept: []int{2, 1}} },
 	)
 }
 
@@ -143,12 +145,14 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 		func(r R) { r.Exports = append(r.Exports, Span{}) },
 		func(r R) { r.Exports[0].LeastMW = nan },
 		func(r R) { r.Exports[0].MostMW = nan },
+		func(r R) { r.Note = &secure.Note{LocalMW: []float64{0}, RatesMW: []float64{-1}} },
 	)
 	_, fresh := newTestPool().centrally().close(t, congested(), 1)
 	eachFails(t, fresh().basedOn, valid,
 		func(r R) { r.BaseMW[0] = 1 },
 		func(r R) { r.Slopes = [][]float64{{1}} },
-		func(r R) { r.Reach = c.Report.Reach },
+		func(r R) { r.Reach, r.Exports = c.Report.Reach, c.Report.Exports },
+		func(r R) { r.Note = new(secure.Note) },
 		func(r R) { r.Disclosure.Region.Ties = nil },
 	)
 }
@@ -176,7 +180,35 @@ func TestAMalformedSliceIsRejected(t *testing.T) {
 		func(s S) { s.Peak = nan },
 		func(s S) { s.Eps = 0 },
 		func(s S) { s.SlackMW = 1 },
+		func(s S) { s.Curtail = []float64{2, 2} },
+		func(s S) { s.Islands = make(IslandTies, 9) },
+		func(s S) { s.Step = -1 },
 	)
+}
+
+// The check of net shadow prices would catch most of these too, but only by reading them.
+func TestMalformedBoundaryValuesAreRejectedBeforeTheyAreUsed(t *testing.T) {
+	type B = *Boundary
+	good := &honest(t).Result.Boundary
+	for i, change := range []func(B){
+		func(b B) { b.TieShadows[0] = nan },
+		func(b B) { b.InterfaceLinesMW = []float64{1} },
+		func(b B) {
+			b.Ratings.Interfaces, b.InterfaceLinesMW = []grid.LimitedInterface{grid.Interface{ID: 4}.Unlimited()}, []float64{nan}
+		},
+		func(b B) { b.Islands = make(IslandTies, 9) },
+		func(b B) { b.Binding = append(b.Binding, b.Binding[0]) },
+		func(b B) { b.Binding[0].Shadow = 0 },
+		func(b B) { b.Binding[0].Shadow = nan },
+	} {
+		b := resend(t, good)
+		change(b)
+		wantReason(t, i, b.Validate(), "must be sane")
+	}
+	eachFails(t, good, B.Validate, func(b B) { slices.Reverse(b.Buses) }, func(b B) { b.Ratings.Ties[0].LimitMW = -1 })
+	e := &honest(t).StandIn.Equivalent
+	e.Links = make([]sparse.Edge, maxLinks+1)
+	wantReason(t, 0, e.Validate(), "may have at most")
 }
 
 func TestAMalformedResultIsRejected(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
 )
 
 // wantReason checks that err mentions want. Naming the reason keeps one check from
@@ -226,5 +227,83 @@ func TestASpoiledMissIsCaughtEvenIfTheCauseRepeatsIt(t *testing.T) {
 	proof.MissMW *= 2
 	if proof.Cause = found.cause(proof.MissMW, proof.Regions); NewSolver(hard).CheckInfeasible(iv.in, proof) {
 		t.Error("the leader can publish any figure")
+	}
+}
+
+func TestASpoiledUpdateInventsNoPairAndNoCurtailment(t *testing.T) {
+	iv := newTestPool().solve(t, congested())
+	in, honest := iv.inputs[0], iv.updates[0]
+	eachFails(t, honest, contradicts(in),
+		func(u *Update) { u.Pairs = make([]secure.Pair, 1) },
+		func(u *Update) { u.Slices[0].Curtail = []float64{0.5, 0.5} },
+	)
+	u := resend(t, honest)
+	if u.Slices[0].Elsewhere = true; NewSolver(hard).Check(in, u) == Follows {
+		t.Error("a region may be told of outages in a pool that has no contingencies")
+	}
+	NewSolver(hard).Check(nil, new(Update)) // with no region at all, it must not panic
+}
+
+func TestASpoiledScheduleThatIgnoresAnInterfaceIsProof(t *testing.T) {
+	loose := newTestPool().centrally().solve(t, limited(t, hard, -1000))
+	tight := newTestPool().centrally().solve(t, limited(t, hard, 1))
+	if v := NewSolver(hard).Check(tight.inputs[tight.final-1], loose.updates[loose.final-1]); v != Contradicts {
+		t.Errorf("the schedule %v", v)
+	}
+}
+
+// securedRing is congested, with every branch a contingency.
+func securedRing() []*grid.Region {
+	data := congested()
+	for _, r := range data {
+		r.Contingencies.All = true
+	}
+	return data
+}
+
+func TestASpoiledScheduleThatARegionWouldNotSealIsDoubted(t *testing.T) {
+	p := newTestPool().centrally()
+	iv := p.solve(t, securedRing())
+	u := resend(t, iv.updates[iv.final-1])
+	if u.Slices[0].Elsewhere = false; p.witness.Check(iv.inputs[iv.final-1], u) == Follows {
+		t.Error("a region may be told that the pool has no contingency outside it")
+	}
+}
+
+func TestASpoiledSheetIsNotThatOfTheDisclosedData(t *testing.T) {
+	_, fresh := newTestPool().centrally().close(t, securedRing(), 1)
+	c := fresh()
+	c.StandIn.Screened.RatesMW[0]++
+	wantReason(t, 0, c.Follows(c.basedOn, c.slice), "its sheet")
+}
+
+func TestASpoiledClaimStatesOtherLimitsOrSignalsThanItsRound(t *testing.T) {
+	_, fresh := newTestPool().close(t, congested(), 1)
+	for i, spoil := range []func(*Boundary){
+		func(b *Boundary) { b.Elsewhere = true },
+		func(b *Boundary) { b.Curtail = []float64{0.5, 0.5} },
+		func(b *Boundary) { b.Islands[0].SurplusMW++ },
+	} {
+		c := fresh()
+		spoil(&c.Result.Boundary)
+		wantReason(t, i, c.Follows(c.basedOn, c.slice), "does not repeat")
+	}
+	c := fresh()
+	c.Result.Boundary.Contingencies.Checked++
+	wantReason(t, 0, c.Consistent(&c.outline), "count of contingencies")
+	c.Report.Watched[0].LowMW++
+	wantReason(t, 1, c.Report.Consistent(&c.StandIn.Equivalent, &c.outline, 3), "another limit each way")
+}
+
+func TestASpoiledBoundaryIsNotThatOfItsStandIn(t *testing.T) {
+	p := newTestPool()
+	iv := p.solve(t, congested())
+	for i, spoil := range []func(*Boundary){
+		func(b *Boundary) { b.Ties[0].MWPerRad++ },
+		func(b *Boundary) { b.Contingencies.Checked++ },
+	} {
+		b := resend(t, iv.boundaries[2])
+		spoil(b)
+		wantReason(t, i, CheckStandIn(p.standIns[2], b, iv.boundaries), "do not list the stand-in's")
 	}
 }

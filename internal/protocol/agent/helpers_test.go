@@ -134,13 +134,18 @@ func (b *bench) signs(messages ...protocol.Message) bool {
 // acts sends messages from replica 1, and reports whether the agent acts on an update.
 func (b *bench) acts(messages ...protocol.Message) bool {
 	b.send(1, messages...)
-	return slices.ContainsFunc(b.events, func(e protocol.Event) bool { return e.Kind == protocol.Acted })
+	return b.notes(protocol.Acted)
 }
 
 // confirms sends messages, and reports whether the agent confirms a lock.
 func (b *bench) confirms(from int, messages ...protocol.Message) bool {
 	b.send(from, messages...)
-	return sent[protocol.Confirmation](b) != nil
+	return sent[protocol.Confirmation](b) != nil || b.notes(protocol.Confirmed)
+}
+
+// notes reports whether there has just been an event of some kind.
+func (b *bench) notes(kind protocol.EventKind) bool {
+	return slices.ContainsFunc(b.events, func(e protocol.Event) bool { return e.Kind == kind })
 }
 
 // says reports whether the agent has just given a reason that mentions some words.
@@ -154,7 +159,16 @@ func (b *bench) update(changes ...func(*protocol.Round)) *protocol.Update {
 	for _, change := range changes {
 		change(rd)
 	}
-	return b.run.Sign(rd).Updates()(0)
+	return b.surveyed(b.run.Sign(rd))
+}
+
+// surveyed is the agent's share of a round, with the whole skeleton if the pool has contingencies.
+func (b *bench) surveyed(rd *protocol.Round) *protocol.Update {
+	u := rd.Updates()(0)
+	if s := b.run.Skeleton(); s != nil {
+		u.Survey = s.Equivalents
+	}
+	return u
 }
 
 func numbered(round uint64) func(*protocol.Round) {
@@ -169,7 +183,7 @@ func inTurn(turn uint64, leader int) func(*protocol.Round) {
 func (b *bench) play() {
 	rd := b.run.Round()
 	b.run.Answer(rd)
-	if !b.acts(rd.Updates()(0), b.run.Certificate) {
+	if !b.acts(b.surveyed(rd), b.run.Certificate) {
 		b.Fatalf("the agent did not act on honest round %d: %v", rd.Header.Round, b.events)
 	}
 	b.run.Reports[0] = sent[protocol.Report](b)
@@ -190,7 +204,9 @@ func (b *bench) final(changes ...func(*protocol.Round)) *protocol.Final {
 		change(rd)
 	}
 	b.last = b.run.Sign(rd)
-	return pooltest.Copy(b.last.Finals(b.p.Pool.Current())(0))
+	f := b.last.Finals(b.p.Pool.Current())(0)
+	f.Brief = b.run.Brief(0)
+	return pooltest.Copy(f)
 }
 
 func notice(o *protocol.Outcome, position int) *protocol.Notice {

@@ -152,3 +152,13 @@ func TestAnAgentThatHasLeftThePoolSignsNothingAndStillLearnsOutcomes(t *testing.
 		t.Errorf("got %v", b.events)
 	}
 }
+
+func TestOnlyAnAbsentRegionTellsItsOperatorThatItWasLeftOut(t *testing.T) {
+	for absent, leftOut := range map[int]bool{1: true, 3: false} {
+		b := ready(t)
+		b.settle(b.p.Save())
+		if b.settle(b.p.Save(absent)); b.notes(protocol.LeftOut) != leftOut {
+			t.Errorf("without region %d, agent 1 says %v", absent, b.events)
+		}
+	}
+}

@@ -262,3 +262,12 @@ func TestALockedAgentSignsNothingElseEvenAfterLosingItsDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateForAnotherHistoryDoesNotHideOneThatCanBeAnswered(t *testing.T) {
+	b := ready(t)
+	other := b.update(inTurn(2, 2), numbered(9), func(rd *protocol.Round) { rd.Header.Previous[0]++ })
+	b.send(2, other, b.run.Certify(other.Header))
+	if u := b.update(); !b.acts(u, b.run.Certify(u.Header)) {
+		t.Errorf("the agent did not act: %v", b.events)
+	}
+}

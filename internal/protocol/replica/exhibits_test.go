@@ -44,3 +44,23 @@ func TestNobodyOwesASealWhileMostAreAuditing(t *testing.T) {
 		t.Errorf("got %v", b.events)
 	}
 }
+
+func TestAnAgentsDebtForTheSealStartsAfreshWhenItBeginsItsAudit(t *testing.T) {
+	lateAfter := func(audits bool) (waited time.Duration) {
+		b := readyWithout(t, 3).wait(5 * time.Second).close()
+		final := b.run.Final()
+		b.countersigns(final)
+		for _, i := range []int{0, 1} {
+			b.send(pool.Agent(i+1), &protocol.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
+		}
+		b.now = b.wait(time.Second).now.Add(protocol.Heartbeat) // so that a tick is due
+		b.send(pool.Agent(4), &protocol.Share{Header: final.Header, Auditing: audits})
+		for ; waited < 20*time.Second && !b.says(protocol.Absent, "share of the seal"); waited += protocol.Heartbeat {
+			b.wait(protocol.Heartbeat)
+		}
+		return waited
+	}
+	if silent, auditing := lateAfter(false), lateAfter(true); auditing <= silent {
+		t.Errorf("a silent agent is late after %v, and one that audits after %v", silent, auditing)
+	}
+}

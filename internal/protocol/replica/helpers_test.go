@@ -41,7 +41,11 @@ type bench struct {
 
 // started returns a replica that is held back, just after interval 1 has opened.
 func started(t *testing.T, stored map[string][]byte) *bench {
-	b := &bench{T: t, p: pooltest.New(4, 3), stored: stored}
+	return startedIn(t, pooltest.New(4, 3), stored)
+}
+
+func startedIn(t *testing.T, p *pooltest.Pool, stored map[string][]byte) *bench {
+	b := &bench{T: t, p: p, stored: stored}
 	b.now = b.p.Pool.Current().Settings.Opening(1).Add(time.Second)
 	var err error
 	if b.ledger, err = ledger.Open(disktest.New()); err != nil {
@@ -52,8 +56,10 @@ func started(t *testing.T, stored map[string][]byte) *bench {
 }
 
 // ready returns a witness of turn 1 that holds every region's opening report.
-func ready(t *testing.T) *bench {
-	b := started(t, Founded())
+func ready(t *testing.T) *bench { return readyIn(t, pooltest.New(4, 3)) }
+
+func readyIn(t *testing.T, p *pooltest.Pool) *bench {
+	b := startedIn(t, p, Founded())
 	b.heartbeat()
 	b.send(leader1, b.statusOfPeer(1))
 	b.open()

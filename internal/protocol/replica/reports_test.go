@@ -142,6 +142,10 @@ func TestOnlyASealThatAnHonestAgentWouldGiveIsOwed(t *testing.T) {
 			b.show(final.Header)
 			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Header.Round++ }))
 		}, false},
+		"the second of two that are checked": {func(b *bench, final *protocol.Round) {
+			b.countersigns(final)
+			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Header.Round++ }))
+		}, false},
 		"sealed already": {func(b *bench, final *protocol.Round) {
 			b.countersigns(final)
 			b.send(leader1, b.run.Lock(final))

@@ -213,3 +213,25 @@ func TestAReplicaThatCannotReadItsLedgerStaysHeldBack(t *testing.T) {
 		t.Error("it votes as if its ledger were empty")
 	}
 }
+
+func TestNoReceiptIsGivenForADispatchWithoutItsStandIns(t *testing.T) {
+	b := ready(t)
+	final := b.run.Finish().Final()
+	lock := b.run.Lock(final)
+	b.send(leader1, final, lock)
+	if b.confirm(lock, 1, 2, 3); b.receipted() {
+		t.Error("the replica vouched for a dispatch that it could not hold an absent region to")
+	}
+}
+
+func TestAReplicaThatIsBehindThoseWhoEchoDoesNotSayThatItHasRejoined(t *testing.T) {
+	b := started(t, Founded())
+	for _, peer := range []pool.Party{leader1, peer2} {
+		ahead := b.statusOfPeer(0)
+		ahead.Settled = 5
+		b.send(peer, ahead)
+	}
+	if b.says(protocol.Rejoined, "") {
+		t.Errorf("got %v", b.events)
+	}
+}

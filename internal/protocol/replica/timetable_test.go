@@ -47,3 +47,17 @@ func TestWitnessJudgesARoundThatItsLeaderHasDropped(t *testing.T) {
 		t.Errorf("the leader took its lie back unnamed: %v", b.events)
 	}
 }
+
+func TestOnDemandARefusalDoesNotWaitForTheAgentsClocks(t *testing.T) {
+	b := ready(t)
+	if b.it.roster.Settings.PeriodMs = 0; !b.timetable.allowsRefusal(1) {
+		t.Error("a replica that has just started holds the refusal up, though no clock says when an interval opens")
+	}
+}
+
+func TestALeaderCannotEscapeAnObjectionByDroppingItsRound(t *testing.T) {
+	b := ready(t)
+	honest := b.run.Round()
+	b.deliver(leader1, b.changed(honest, func(rd *protocol.Round) { rd.Header.Previous[0]++ }))
+	b.objects(b.changed(honest, func(rd *protocol.Round) { rd.Header.Round++ }), "does not build on")
+}

@@ -202,3 +202,30 @@ func TestTwoChecksNeverShareTheSolver(t *testing.T) {
 		t.Errorf("%d checks are running", jobs)
 	}
 }
+
+func TestACheckFromAnEndedTurnStillHoldsTheSolver(t *testing.T) {
+	b := ready(t)
+	b.deliver(leader1, b.run.Round())
+	jobs := len(b.Step(b.now).Jobs)
+	b.deliver(peer2, b.statusOfPeer(2))
+	jobs += len(b.Step(b.now).Jobs)
+	b.run.Turn = 2
+	b.deliver(peer2, b.run.Round())
+	if jobs += len(b.Step(b.now).Jobs); jobs != 1 {
+		t.Errorf("%d checks are running", jobs)
+	}
+}
+
+func TestAWitnessWhoseSignerRefusesSendsNothingInPlaceOfASignature(t *testing.T) {
+	b := ready(t).close()
+	final := b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Header.Round = 31 })
+	b.send(leader1, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 30)))
+	b.heartbeat()
+	b.forget()
+	b.countersigns(final)
+	for _, e := range b.sent {
+		if _, ok := e.Message.(*protocol.Countersignature); ok {
+			t.Errorf("it sent %v to %v", e.Message, e.To)
+		}
+	}
+}

@@ -226,3 +226,12 @@ func TestAnAnswerKeepsTheDateAndTheStartOfItsLife(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundMayBeLookedUpBeforeAnyOfItsReportsHasCome(t *testing.T) {
+	b := newBench(t)
+	inputs, _ := b.run.Inputs()
+	inputs[0] = protocol.Input{Absent: true, Digest: protocol.Undispatched(1).StandIn}
+	if _, missing := b.LookUp(inputs, func(int) *admm.StandIn { return nil }); len(missing) != len(inputs)-1 {
+		t.Errorf("%d reports are missing", len(missing))
+	}
+}

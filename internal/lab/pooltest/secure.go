@@ -1,0 +1,43 @@
+package pooltest
+
+import (
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+// NewSecure founds a pool of four Regions in which every branch is a contingency. Regions 1 and 3,
+// which are not neighbours, share an interface over their first lines. Nothing has a limit yet.
+func NewSecure() *Pool {
+	p := New(4, 3)
+	m := grid.Market{Interfaces: []grid.Interface{{ID: 1, Branches: []int{p.Regions[0].Lines[0].ID, p.Regions[2].Lines[0].ID}}}}
+	m.Contingencies.All = true
+	p.SetMarket(m)
+	return p
+}
+
+// Skeleton is that of the newest reports, or nil if the pool has no contingencies.
+func (r *Run) Skeleton() *protocol.Skeleton {
+	if roster := r.p.Pool.Current(); roster.Settings.Market.Contingencies.On() {
+		return protocol.SkeletonOf(roster, r.problem())
+	}
+	return nil
+}
+
+// grade commits a draft to the pool's outages, if it has contingencies.
+func (r *Run) grade(d *protocol.Draft) {
+	roster := r.p.Pool.Current()
+	solver := admm.NewSolver(roster.Settings.Market.Penalties)
+	solver.Contingencies = roster.Settings.Market.Contingencies
+	_, m := r.Inputs()
+	r.briefs = must(d.Grade(roster, solver, r.Skeleton().Digest(), m))
+}
+
+// Brief is that of the region at a position in the newest final round, or nil if the pool has no contingencies.
+func (r *Run) Brief(position int) *secure.Brief {
+	if r.briefs == nil {
+		return nil
+	}
+	return r.briefs[position]
+}

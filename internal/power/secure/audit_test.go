@@ -1,0 +1,149 @@
+package secure_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// Whole markets are solved and judged in package admm. These tests are of the checks
+// that an agent makes at the seal, and show it what no honest leader would.
+
+// A seal is what region 1 holds of a dispatch. The pool is a ring, and the region's
+// tie to region 2 is at its emergency rating after the loss of region 2's first line.
+type seal struct {
+	secure.Standing
+	patch *secure.Patch
+	brief *secure.Brief
+}
+
+const rateMW = 21
+
+// sealed returns a maker of copies of the honest seal.
+func sealed(t *testing.T) func() *seal {
+	p := pooltest.NewSecure()
+	tie := slices.IndexFunc(p.Regions[0].Ties, func(tie grid.Tie) bool { return tie.Neighbour == 2 })
+	p.Regions[0].Ties[tie].EmergencyMW = rateMW
+	roster, run := p.Pool.Current(), p.Open().Finish()
+	opened, err := run.Final().Finals(roster)(0).Open(roster, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	skeleton, err := run.Skeleton().Factor()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return func() *seal {
+		standIn, brief := pooltest.Copy(&run.Reports[0].Result.StandIn), pooltest.Copy(run.Brief(0))
+		patch, err := standIn.Patch(skeleton, roster.Settings.Market.Contingencies, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		audit, err := admm.OpenBrief(patch, standIn, &opened[1].Boundary, opened.Around(roster, 1), false, brief)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(audit.Priced) != 1 {
+			t.Fatalf("one pair should have a price: %+v", audit.Priced)
+		}
+		return &seal{audit.Standing, patch, brief}
+	}
+}
+
+// rate gives the tie another emergency rating.
+func (s *seal) rate(mw float64) {
+	tie := s.Priced[0].Line
+	s.TieRateMW = func(id int) float64 { return map[int]float64{tie: mw}[id] }
+}
+
+// hide leaves out the outages of the region at a position. The rest is still true to the dispatch.
+func (s *seal) hide(position int) {
+	s.brief.Excerpts = slices.DeleteFunc(s.brief.Excerpts, func(e secure.Excerpt) bool { return e.Position == position })
+}
+
+type spoiler struct {
+	want  string // in the error; none if it is empty
+	spoil func(*seal)
+}
+
+func eachSpoiled(t *testing.T, spoilers []spoiler) {
+	fresh := sealed(t)
+	for i, c := range spoilers {
+		s := fresh()
+		c.spoil(s)
+		audit, err := s.patch.Open(s.Standing, s.brief)
+		if err == nil {
+			err = audit.Check(1)
+		}
+		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("case %d: got %v, want %q", i, err, c.want)
+		}
+	}
+}
+
+func TestABriefShowsJustWhatTheDispatchCommitsTo(t *testing.T) {
+	const own, others = "own outages are not", "another region's outages are not"
+	eachSpoiled(t, []spoiler{
+		{"", func(*seal) {}},
+		{"boundary is not that of", func(s *seal) { s.Angles = func(int) sparse.Vector { return sparse.Vector{} } }},
+		{"not all graded", func(s *seal) { s.brief.Grades = s.brief.Grades[1:] }},
+		{"hidden, invented or misgraded", func(s *seal) { s.brief.Grades[0] = 0 }},
+		{own, func(s *seal) { s.brief.Tops = nil }},
+		{own, func(s *seal) { s.brief.Tops[0]++ }},
+		{own, func(s *seal) { s.brief.Root[0]++ }},
+		{others, func(s *seal) { s.brief.Excerpts[0].Outages[0].FlowMW = 0 }},
+		{others, func(s *seal) { s.brief.Excerpts[0].Position = 4 }},
+		{others, func(s *seal) { s.brief.Excerpts = slices.Insert(s.brief.Excerpts, 0, s.brief.Excerpts[0]) }},
+	})
+}
+
+func TestABriefHidesNoOutageThatMattersOrHasAPrice(t *testing.T) {
+	eachSpoiled(t, []spoiler{
+		{"of region 2 that matter here", func(s *seal) { s.hide(1) }},
+		{"has a price, but is not shown", func(s *seal) { s.rate(1000); s.hide(1) }},
+	})
+}
+
+func TestABranchMustHoldAfterEveryOutage(t *testing.T) {
+	eachSpoiled(t, []spoiler{
+		{"over its emergency rating", func(s *seal) { s.rate(rateMW - 0.001) }},
+		{"no contingency outside it", func(s *seal) { s.Elsewhere = false }},
+		{"", func(s *seal) { s.Elsewhere, s.Absent = false, true }},
+	})
+}
+
+func TestOnlyARealPairAtItsLimitMayHaveAPrice(t *testing.T) {
+	const unproven = "is not real or not reached"
+	eachSpoiled(t, []spoiler{
+		{unproven, func(s *seal) { s.rate(rateMW + 0.001); s.Priced[0].RateMW += 0.001 }},
+		{unproven, func(s *seal) { s.Priced[0].RateMW++ }},
+		{unproven, func(s *seal) { s.Priced[0].Line = s.Sheet[0].Branch }},
+		{unproven, func(s *seal) { s.Priced[0].Outage = s.Sheet[0].Branch }},
+		{unproven, func(s *seal) { s.Priced[0].Reverse = !s.Priced[0].Reverse }},
+		{unproven, func(s *seal) { s.Priced[0].Regions[1] = 3 }},
+		{unproven, func(s *seal) { s.Priced[0].Factor += 1e-4 }},
+		{unproven, func(s *seal) { s.Priced[0].Factor = 0 }},
+	})
+}
+
+// Once the region's second line is lost, its first carries the 10 MW of the bus between them.
+func TestALineMustHoldAfterTheLossOfAnotherOfItsRegion(t *testing.T) {
+	s := sealed(t)()
+	audit, err := s.patch.Open(s.Standing, s.brief)
+	if err != nil {
+		t.Fatal(err)
+	}
+	name := secure.Name{Line: s.Sheet[0].Branch, Outage: s.Sheet[1].Branch}
+	audit.RatesMW[0], audit.Pairs = 9, []secure.OwnPair{{Name: name, Coupling: -0.5}}
+	want := fmt.Sprintf("1 MW over its emergency rating after the loss of branch %d", name.Outage)
+	if err := audit.Check(1); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestAnUpdateMustNameTheSkeletonOfItsReports(t *testing.T) {
+	b := readyIn(t, pooltest.NewSecure())
+	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Skeleton[0]++ }), "names another network")
+}
+
+func TestAWitnessSignsNoDispatchThatAnOutageWouldOverload(t *testing.T) {
+	p := pooltest.NewSecure()
+	p.Regions[0].Ties[0].EmergencyMW = 1
+	b := readyIn(t, p)
+	b.run.Blind = true
+	if final := b.close().run.Final(); b.countersigns(final) || !b.wait(3*time.Second).says(protocol.Deposed, "") {
+		t.Errorf("the witness did not object: %v", b.events)
+	}
+}
+
+// Only the round that the regions settled on shows whether their answers break a pair.
+func TestAStepForABrokenPairIsNotJudgedWithoutTheRoundThatWasAnswered(t *testing.T) {
+	b := readyIn(t, pooltest.NewSecure())
+	b.run.Finish()
+	next := b.changed(b.run.Round(), func(rd *protocol.Round) {
+		for i := range rd.Update.Slices {
+			rd.Update.Slices[i].Step++
+		}
+	})
+	b.countersigns(next)
+	_, lent := b.run.Inputs()
+	b.send(leader1, &lent)
+	if b.report(); b.wait(time.Second).says(protocol.Deposed, "") || b.signed(next) {
+		t.Errorf("the witness did not wait: %v", b.events)
+	}
+}

@@ -1,0 +1,108 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol"
+)
+
+func TestAReportsNoteAndInterfacesAreThoseOfItsRegionInThePool(t *testing.T) {
+	p := pooltest.NewSecure()
+	r, run := p.Pool.Current(), p.Open()
+	type report = *protocol.Report
+	eachSpoiled(t, run.Reports[0], func(rep report) error {
+		if err := rep.Fits(r, run.Equivalents[0]); err != nil {
+			return err
+		}
+		_, err := rep.Whole(r, run.Topologies[0])
+		return err
+	}, []spoiler[report]{
+		{"part of the pool's map", func(rep report) { rep.Values.Ratings.Interfaces = nil }},
+		{"needs a note", func(rep report) { rep.Values.Note = nil }},
+		{"its own lines only", func(rep report) {
+			rep.Values.Note.Pairs = []secure.OwnPair{{Name: secure.Name{Line: p.Regions[1].Lines[0].ID}, RateMW: 1}}
+		}},
+		{"for another sheet", func(rep report) { rep.Values.Note = &secure.Note{RatesMW: make([]float64, 9)} }},
+	}...)
+}
+
+func TestARegionCannotPublishAnotherListingThanItsBoundaryValuesHave(t *testing.T) {
+	p := pooltest.New(4, 3)
+	answers := p.Close().Answers
+	answers.Reports[0].Result.Listing.Checked++
+	wantError(t, answers.Reports[0].Consistent(p.Pool.Current(), answers.Equivalents[0]), "not those of its boundary values")
+}
+
+func TestAnAgentIsShownTheRegionsThatShareItsInterface(t *testing.T) {
+	p := pooltest.NewSecure()
+	r := p.Pool.Current()
+	type final = *protocol.Final
+	eachSpoiled(t, p.Open().Finish().Final().Finals(r)(0), func(f final) error { _, err := f.Open(r, 1); return err },
+		spoiler[final]{"is not shown", func(f final) { f.Partners = nil }})
+}
+
+func TestAWitnessPassesNoDispatchThatOverloadsAnInterface(t *testing.T) {
+	p := pooltest.NewSecure()
+	run := p.Open().Finish()
+	run.Alter(0, func(rep *protocol.Report) {
+		for _, ratings := range []*admm.Ratings{&rep.Values.Ratings, &rep.Result.Boundary.Ratings, &rep.Result.StandIn.Ratings} {
+			ratings.Interfaces[0].MaxMW = 1
+		}
+	})
+	_, m := run.Inputs()
+	wantError(t, run.Final().Draft.Check(p.Pool, p.Pool.Current(), nil, nil, m), "interface 1")
+}
+
+func TestAnAuditorChecksAnAbsentRegionsInterfaceAndSlack(t *testing.T) {
+	p := pooltest.NewSecure()
+	last := p.Open().Save().Head
+	r, run := p.Pool.Current(), p.Open(3)
+	final := run.Finish().Final()
+	head := &final.Draft.Head
+	holding, _ := protocol.NewHolding(p.Pool, r, last, head.Absent)
+	q := protocol.Vicinity{}.Inquiries(r, final.Header.Digest(), head.Absent)[0]
+	taken := func() (protocol.Vicinity, *admm.StandIn) {
+		v, e := protocol.Vicinity{}, run.Exhibit(final, q)
+		expect(t, "the exhibit", v.Take(r, head, holding, q, e), "")
+		expect(t, "the region", v.CheckHeld(r, head, 3, &e.Held.StandIn), "")
+		return v, &e.Held.StandIn
+	}
+	v, standIn := taken()
+	v[1].Boundary.Ratings.Interfaces[0].MaxMW = 1
+	wantError(t, v.CheckHeld(r, head, 3, standIn), "interface 1")
+
+	v, standIn = taken()
+	standIn.SlackMW = 0.004
+	wantError(t, v.CheckHeld(r, head, 3, standIn), "must give way further")
+
+	e := run.Exhibit(final, q)
+	e.Partners = nil
+	wantError(t, protocol.Vicinity{}.Take(r, head, holding, q, e), "is not shown")
+}
+
+func TestAStandInLapsesOnlyIfEmergencyRatingsGiveWayDifferently(t *testing.T) {
+	for contingencies, keeps := range map[bool]bool{false: true, true: false} {
+		p := pooltest.New(4, 2)
+		m := grid.Market{Contingencies: grid.Contingencies{All: contingencies}}
+		p.SetMarket(m)
+		last := p.Save().Head
+		m.ContingencyPriceCap = 3000
+		p.SetMarket(m)
+		if holding, _ := protocol.NewHolding(p.Pool, p.Pool.Current(), last, []int{2}); holding.Keeps(2) != keeps {
+			t.Errorf("contingencies: %t. After a first cap on their prices, the stand-in is kept: %t", contingencies, !keeps)
+		}
+	}
+}
+
+func TestAProofAboutAnUpdateCannotBeDressedAsOneAboutAPair(t *testing.T) {
+	p := pooltest.New(4, 3)
+	type proof = *protocol.Proof
+	eachSpoiled(t, p.Miscomputation(), func(m proof) error { return m.Verify(p.Pool) }, []spoiler[proof]{
+		{"more than it needs", func(m proof) { m.Sheets = []*protocol.Lines{{Region: 1}} }},
+		{"lacks the sheet", func(m proof) { m.Pair = &secure.Evidence{Regions: [2]int{1, 2}} }},
+	}...)
+}
