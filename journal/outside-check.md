@@ -245,7 +245,7 @@ settlement is held to the judge's power flow of the whole grid, so it rests on n
 draw contingencies, ratings that change, interfaces and regional blackouts. The judge does not know that a held exchange can give way. We did not waive
 such intervals: the amounts are checked here, and the judge is given the rest with those loads lessened.
 
-Seeds 5001 to 5144 were played, the last 24 on thin lines, on a machine at a load of 40 to 130 on 32 cores. None broke a promise of safety or about money. Eight failed:
+Seeds 5001 to 5168 were played, 24 of them on thin lines, on a machine at a load of 40 to 130 on 32 cores. In none did the pool break a promise of safety or about money. Nine failed:
 
 | seeds | what happened | whose fault | the mend |
 | --- | --- | --- | --- |
@@ -253,6 +253,7 @@ Seeds 5001 to 5144 were played, the last 24 on thin lines, on a machine at a loa
 | 5081 | **Two refusals came 1.2 and 1.4 s after the deadline.** A whole quorum was 1 s slow, so its confirmations came after the turn had ended. Replicas had given their receipts already, but joined the two only by signing again, which the turn forbade. | the pool's | Joining them takes no signature. The refusals now come at 58 and 59 s. |
 | 5015 | Spoilers were named for two openings. They had signed both: a healed link delivered an old report, and the drill's impostor started over. | the drill's | It ignores old reports. |
 | 5019, 5026, 5031, 5032, 5036 | With contingencies the impostor lacked the skeleton, and was left out before it had told its lie. | the drill's | It keeps one. |
+| 5161 | Restarted agents seemed to vote before they had caught up. The frames were their last process's, on a link that a paused replica took only later. | the record's | A link dates from its caller's handshake. |
 
 Each passed once, after its mend. So did 602, 715, 723, 738, 817 and 823, and 2107 on thin lines with public grids of 2,000 and 10,000 buses. Seed 723 passed at its old deadline
 of 20 s too. In the simulator, `RiggedBids` 503402 and 808033 and `MixedFaults` 806374 and 724732 pass.

@@ -195,6 +195,7 @@ func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 	if front.IsVisit() {
 		return // it must not pass for a link, and the drill hands out amendments itself
 	}
+	called := time.Now() // a paused replica may answer only when the caller is long gone
 	caller, callee := keys.holders[front.Peer()], pool.Replica(replica)
 	back, err := transport.Client(ctx, behind, caller.key, transport.KeyOf(keys.replicas[replica-1]), limits)
 	if err != nil {
@@ -209,13 +210,13 @@ func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 	p.add(up, down)
 	defer p.remove(up, down)
 	var both sync.WaitGroup
-	both.Go(func() { p.pump(back, behind, down) })
-	p.pump(front, ahead, up)
+	both.Go(func() { p.pump(back, behind, down, time.Now()) })
+	p.pump(front, ahead, up, called)
 	both.Wait()
 }
 
 // pump reads one end of a link until that ends, and then has the other closed.
-func (p *Proxy) pump(in *transport.Link, beneath *socket, l *lane) {
+func (p *Proxy) pump(in *transport.Link, beneath *socket, l *lane, linked time.Time) {
 	forward := func(f Frame) {
 		if f.From == l.from && f.To == l.to {
 			l.push(f)
@@ -223,7 +224,7 @@ func (p *Proxy) pump(in *transport.Link, beneath *socket, l *lane) {
 			other.push(f)
 		}
 	}
-	for linked := time.Now(); ; {
+	for {
 		data, err := in.Receive()
 		if err != nil {
 			l.hangUp()

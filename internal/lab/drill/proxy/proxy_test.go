@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,11 +27,14 @@ type rig struct {
 	testing.TB
 	agentKey ed25519.PrivateKey
 	crash    context.CancelFunc // ends the replica
+	paused   *sync.RWMutex      // while it is locked, the replica finishes no handshake
 }
 
 func anyKey(transport.Key) bool { return true }
 
-func newRig(t testing.TB, network workload.Network) *rig {
+func newRig(t testing.TB, network workload.Network) *rig { return newTappedRig(t, network, nil) }
+
+func newTappedRig(t testing.TB, network workload.Network, tap func(Frame, func(Frame))) *rig {
 	keyrings := map[pool.Party]pool.Keyring{}
 	for _, party := range []pool.Party{agent, replica} {
 		secret, err := pool.NewSecret(rand.Reader)
@@ -51,19 +55,25 @@ func newRig(t testing.TB, network workload.Network) *rig {
 		t.Fatal(err)
 	}
 	ctx, crash := context.WithCancel(t.Context())
-	go transport.Serve(ctx, l, transport.NewLobby(64), func() ed25519.PrivateKey { return keys.replicas[0] }, anyKey,
+	paused := new(sync.RWMutex)
+	key := func() ed25519.PrivateKey {
+		paused.RLock()
+		defer paused.RUnlock()
+		return keys.replicas[0]
+	}
+	go transport.Serve(ctx, l, transport.NewLobby(64), key, anyKey,
 		func(transport.Key) transport.Limits { return limits }, func(link *transport.Link) {
 			for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
 				link.Send(frame)
 			}
 		})
-	p, err := Start(Config{Fronts: ports.Addresses[:1], Backends: ports.Addresses[1:], Network: network,
+	p, err := Start(Config{Fronts: ports.Addresses[:1], Backends: ports.Addresses[1:], Network: network, Tap: tap,
 		Agents: 400, WiresFile: filepath.Join(t.TempDir(), "wires")}, keys)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(p.Close)
-	return &rig{p, t, keyrings[agent][0].Link, crash}
+	return &rig{p, t, keyrings[agent][0].Link, crash, paused}
 }
 
 func (r *rig) dial() (*transport.Link, error) {
@@ -82,6 +92,20 @@ func (r *rig) link() *transport.Link {
 func (r *rig) expect(link *transport.Link, want byte) {
 	if frame, err := link.Receive(); err != nil || frame[0] != want {
 		r.Fatalf("got %v (%v), not frame %d", frame, err, want)
+	}
+}
+
+// The caller may have been restarted by the time that a paused replica takes its link.
+func TestALinkDatesFromItsCallersHandshake(t *testing.T) {
+	linked := make(chan time.Time, 1)
+	r := newTappedRig(t, workload.Network{}, func(f Frame, _ func(Frame)) { linked <- f.Linked })
+	r.paused.Lock()
+	r.link().Send([]byte{1})
+	time.Sleep(200 * time.Millisecond)
+	resumed := time.Now()
+	r.paused.Unlock()
+	if at := <-linked; at.After(resumed) {
+		t.Errorf("the link is dated %v after the replica resumed", at.Sub(resumed))
 	}
 }
 
