@@ -26,6 +26,8 @@ took 9.9 to 11.1 s and 198 MB in four runs on a busy machine. In the one whose l
 
 **A proof that solves nothing.** A factor takes a solve of the skeleton. So the accuser brings the angles, and a verifier multiplies them out. What is left over
 bounds their error, by the reactance of a spanning tree. Series capacitors could defeat that bound, so a leader refuses a skeleton that exceeds it tenfold.
+That refused an honest pool once in a campaign of 67,000 seeds (0.65 rad/MW against a bound of 0.12). A skeleton with a capacitor may now reach 10 rad/MW, as one with
+the weakest link that counts already could. One that cancels more closely still is refused as before.
 The price is a gap: an error in a factor of under about 10⁻⁶ is refused, and names nobody.
 
 **A region that floods the pool.** One line whose loss throws a great flow outside overloads thousands of branches at once. We gave one region such a line, with

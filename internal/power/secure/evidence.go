@@ -34,6 +34,9 @@ const (
 
 // angleBound is in radians for each MW. With positive reactances, no two buses of an island are further apart
 // than the sum of the reactances in a tree that spans it. This takes the tree of the strongest edges.
+//
+// Capacitors that nearly cancel the lines beside them leave a weak link, however strong each edge is. A skeleton
+// that has any may therefore be as weak as the weakest link that counts, which costs a proof no more than that link would.
 func (s *Skeleton) angleBound() (radPerMW float64) {
 	edges, parent := s.edges(-1), make([]int, s.buses())
 	slices.SortStableFunc(edges, func(a, b sparse.Edge) int { return cmp.Compare(math.Abs(b.Weight), math.Abs(a.Weight)) })
@@ -51,6 +54,9 @@ func (s *Skeleton) angleBound() (radPerMW float64) {
 		if a, b := root(e.From), root(e.To); a != b {
 			parent[a], radPerMW = b, radPerMW+1/math.Abs(e.Weight)
 		}
+	}
+	if slices.ContainsFunc(edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
+		return max(resonance*radPerMW, 1/weakMWPerRad)
 	}
 	return resonance * radPerMW
 }
