@@ -103,11 +103,11 @@ func (n *network) shares(b grid.Branch) []float64 {
 // fixed with Hold. It lacks the shadow prices of the branches in unpriced, which
 // may have one only if they are full. The branches in unseen may have any.
 func CheckOptimalInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool) error {
-	return CheckPulledInPart(regions, d, unpriced, unseen, nil)
+	return CheckPulledInPart(regions, d, unpriced, unseen, Pulls{})
 }
 
 // CheckPulledInPart is to CheckOptimalInPart what CheckPulled is to CheckOptimal.
-func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool, pulls map[int]float64) error {
+func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[int]bool, pulls Pulls) error {
 	n := assemble(regions)
 	flowMW, err := n.feasible(d)
 	if err != nil {
@@ -139,9 +139,9 @@ func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[
 		effects = append(effects, n.shares(b))
 	}
 	for _, b := range n.branches {
-		if pulls[b.ID] != 0 {
+		if pulls.shadow[b.ID] != 0 {
 			for i, share := range n.shares(b) {
-				known[i] -= share * pulls[b.ID]
+				known[i] -= share * pulls.shadow[b.ID]
 			}
 		}
 	}
@@ -165,7 +165,7 @@ func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[
 	var conditions []condition
 	for i, b := range n.buses {
 		if lmp, listed := d.LMP[b.ID]; listed && priced[n.island[i]] {
-			c := condition{span: around(lmp-known[i], TolerancePrice)}
+			c := condition{span: around(lmp-known[i], pulls.tolerance(b.ID))}
 			for _, effect := range effects {
 				c.weights = append(c.weights, effect[i])
 			}

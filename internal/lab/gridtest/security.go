@@ -59,9 +59,23 @@ func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
 	return CheckPulled(regions, d, pulls)
 }
 
-// Pulls checks the pairs, and returns what their prices add to each branch's shadow price.
-func (s Security) Pulls(regions []*grid.Region, d Dispatch) (map[int]float64, error) {
-	whole, pulls := assemble(regions), map[int]float64{}
+// A dispatch gives its prices to six decimals, so each may be halfStep from the right one. An outage that leaves a
+// capacitor all but cancelling a line magnifies the rounding of a pair's price, and the exact optimum could then fail
+// once it was written down. Only where that rounding exceeds TolerancePrice does it take that tolerance's place.
+const halfStep = 5e-7
+
+// Pulls is what the pairs do to the prices.
+type Pulls struct {
+	shadow   map[int]float64 // what they add to each branch's shadow price
+	rounding map[int]float64 // how far the rounding of their shadow prices can move each bus's price
+}
+
+// tolerance is that of a bus's price.
+func (p Pulls) tolerance(bus int) float64 { return max(TolerancePrice, p.rounding[bus]+2*halfStep) }
+
+// Pulls checks the pairs, and returns what they do to the prices.
+func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
+	whole, pulls := assemble(regions), Pulls{map[int]float64{}, map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
 	skipped, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network) error {
 		flowMW, _ := n.flows(d.injections())
@@ -74,41 +88,45 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (map[int]float64, er
 					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
 				}
 				shares := n.shares(b)
-				pulls[b.ID], sums[b.ID], priced = pulls[b.ID]+shadow, sums[b.ID]+math.Abs(shadow), priced+1
-				pulls[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
+				sums[b.ID], priced = sums[b.ID]+math.Abs(shadow), priced+1
+				pulls.shadow[b.ID] += shadow
+				pulls.shadow[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
+				for i, bus := range n.buses {
+					pulls.rounding[bus.ID] += halfStep * math.Abs(shares[i]-shares[whole.island[i]])
+				}
 			}
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return Pulls{}, err
 	}
 	if skipped != s.Skipped && len(s.Optional) == 0 || priced != len(s.Shadow) {
-		return nil, fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
+		return Pulls{}, fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
 	}
 	for _, b := range whole.branches {
 		if rateMW := s.RatesMW[b.ID]; rateMW > 0 && exceeds(worstMW[b.ID]-rateMW-s.OverMW[b.ID], ToleranceMW) {
-			return nil, fmt.Errorf("branch %d would carry %g MW of %g after an outage", b.ID, worstMW[b.ID], rateMW)
+			return Pulls{}, fmt.Errorf("branch %d would carry %g MW of %g after an outage", b.ID, worstMW[b.ID], rateMW)
 		}
 		if gap := sums[b.ID] - cmp.Or(s.Cap, math.Inf(1)); gap > TolerancePrice+1e-9*s.OverMW[b.ID] || s.OverMW[b.ID] > 0 && gap < -TolerancePrice {
-			return nil, fmt.Errorf("branch %d's pairs are priced at %g, with an overload of %g MW", b.ID, sums[b.ID], s.OverMW[b.ID])
+			return Pulls{}, fmt.Errorf("branch %d's pairs are priced at %g, with an overload of %g MW", b.ID, sums[b.ID], s.OverMW[b.ID])
 		}
 	}
 	return pulls, nil
 }
 
 // CheckPulled is CheckOptimal where other limits add to the branches' shadow prices.
-func CheckPulled(regions []*grid.Region, d Dispatch, pulls map[int]float64) error {
+func CheckPulled(regions []*grid.Region, d Dispatch, pulls Pulls) error {
 	n, net := assemble(regions), d
 	flowMW, err := n.feasible(d)
 	if err != nil {
 		return err
 	}
 	net.Shadow = maps.Clone(d.Shadow)
-	for branch, pull := range pulls {
+	for branch, pull := range pulls.shadow {
 		net.Shadow[branch] += pull
 	}
-	return cmp.Or(n.pricesFollowShadows(net), n.shadowsFitFlows(d, flowMW, func(int) bool { return false }), n.bestResponses(d))
+	return cmp.Or(n.pricesFollowShadows(net, pulls), n.shadowsFitFlows(d, flowMW, func(int) bool { return false }), n.bestResponses(d))
 }
 
 func without(regions []*grid.Region, branch int) (rest []*grid.Region) {
