@@ -25,6 +25,7 @@ type truth struct {
 	skewed   map[hash]bool       // by header
 	requests map[hash]bool       // the skewed ones that only ask for the regions' data
 	shown    map[hash]pool.Party // a liar's headers, and a witness that was sent their content
+	begun    uint64              // the latest turn that any replica has entered
 }
 
 // The least changes that count as a lie: of a price, and of what is taken of a bid.
@@ -36,7 +37,7 @@ const (
 )
 
 func newTruth() *truth {
-	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}}
+	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}, 0}
 }
 
 func (c *truth) check(f *facts, observation any) error {
@@ -52,6 +53,13 @@ func (c *truth) check(f *facts, observation any) error {
 	case Logged:
 		if o.Event.Kind == protocol.Amended {
 			c.versions[o.Party] = f.roster(o.Event.Digest).Version
+		}
+		if o.Event.Kind == protocol.Following {
+			var turn uint64
+			if _, err := fmt.Sscanf(o.Event.Detail, "turn %d", &turn); err != nil {
+				return fmt.Errorf("%s does not say which turn it follows: %w", o.Party, err)
+			}
+			c.begun = max(c.begun, turn)
 		}
 	case Heard:
 		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
@@ -75,6 +83,7 @@ func (c *truth) check(f *facts, observation any) error {
 		h := f.headers[header]
 		if at, liar := (place{h.Interval, h.Round}), pool.Replica(h.Leader); f.movedOn(at) {
 			void := f.roster(h.Roster).Version < c.versions[witness] // an amendment starts the rounds over
+			void = void || h.Turn > max(c.begun, f.turn)             // and nobody leads a turn that has not begun
 			if delete(c.shown, header); c.skewed[header] && !c.requests[header] && !void && !f.named[liar] && f.keptUp(at.interval, witness) {
 				return fmt.Errorf("%s showed %s a skewed update in %v, and was not named in that round", liar, witness, at)
 			}
