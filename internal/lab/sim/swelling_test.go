@@ -78,11 +78,15 @@ func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 	t.Parallel()
 	w := lopsidedMarket()
-	s, copies := withLargeRegion(3, 2, from2(0, gone)), map[pool.Party]int{}
+	type audit struct { // each dispatch is audited afresh, and plain rounds take so long that a second leader makes one
+		auditor pool.Party
+		final   protocol.Hash
+	}
+	s, copies := withLargeRegion(3, 2, from2(0, gone)), map[audit]int{}
 	s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
-	s.Tap = func(_, to pool.Party, frame []byte) {
+	s.Tap = func(from, to pool.Party, frame []byte) {
 		if protocol.PeekName(frame) == "Exhibit" {
-			copies[to]++
+			copies[audit{to, must(protocol.Decode(frame, from.Role, to.Role)).(*protocol.Exhibit).Final}]++
 		}
 	}
 	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || len(copies) == 0 || slices.Max(slices.Collect(maps.Values(copies))) > 1 {
