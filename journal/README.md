@@ -108,6 +108,7 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 | entry | conclusion |
 | --- | --- |
 | [simulator](simulator.md) | Seeded faults at steps of the protocol found bugs that need several at once. Random mutants did not replace reading. |
+| [unkind-simulator](unkind-simulator.md) | Jobs take the time that their work would, and every run ends with a restart and a real client's read. |
 | [referee](referee.md) | Progress is due while a fault lasts, and a linear program of its own judges refusals and prices. Five planted bugs showed attackers that stopped halfway. |
 | [scripts](scripts.md) | Scripts direct the real simulator with its random delays at zero, and name digests, so a transcript is short and the same for any keys. |
 | [simulated-lines](simulated-lines.md) | A third of the seeds have thin lines and real outboxes. On thinner lines still, asking again for votes starved an election. |

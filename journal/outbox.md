@@ -9,7 +9,7 @@ kept a link dead for almost as long again.
 
 Repeating a message whenever a peer lacks it is what makes the protocol simple, so the cure is below
 it: a pure [outbox](../internal/node/outbox/doc.go) for each link, and one table of how each message may be
-treated ([lanes.go](../internal/protocol/lanes.go)).
+treated ([lanes.go](../internal/node/outbox/lanes.go)).
 
 All figures are from one 32-core machine that other work kept at a load average of 25 to 100. They are
 single runs unless they say otherwise, and the protocol is still that of the baseline.
