@@ -34,6 +34,6 @@ the bounds too, so it convicts nobody. We had the referee treat the two alike.
 
 ## What seeds are good for
 
-During these changes, about 130,000 seeds on five commits gave twelve failures, of which seven came from two of our own new rules ([a clock's correction](clock-leaps.md), and
-timeouts that doubled without a limit once a refusal was overdue). In the same hours, four readings found fifty attacks:
+During these changes, about 150,000 seeds on four commits gave twelve failures, of which seven came from two of our own new rules ([a clock's correction](clock-leaps.md), and
+timeouts that doubled without a limit once a refusal was overdue). In the same hours, four readings found over fifty attacks:
 [on rounds](attack-rounds.md), [on what is stored](attack-stored.md), [for money](attack-money.md) and [for time](attack-time.md). Seeds find our slips, and reading finds a liar's openings.
