@@ -13,6 +13,7 @@ The tests are in `admm/angles_test.go`, `admm/rigged_test.go` and `sim/money_tes
 | 2 | a leader and an agent | 52 MW of shortage moved between regions ($259,000/h). | A witness's allowance grows with the highest price, and a true offer of $900,000 on a spur raised that. | No round of bids with a price of $100,000 is the last. |
 | 2 | a leader, in a central solve | A generator as large as its line was paid $20 for $90. | Witnesses compared only boundary prices and outputs with their own solve. | They compare shadow prices too. |
 | 2 | a leader, in a central solve | Any split of equal offers. | A witness that ran out of time for its own solve took the leader's. | It does not countersign. |
+| 2 | nobody | The loss of a closed breaker was not screened, and a line of 100 MW was left to carry 300. | With a reactance of 1e-9 p.u. or less it was taken for a bridge. | [Its factors are worked out apart.](breakers.md#the-loss-of-a-breaker) |
 | 3 | a leader | Witnesses passed answers that broke a pair, so that its region would have to decline the dispatch. | The answers are not screened for a pair that the market had, and the leader could say that of any. | A witness checks that the reports have both flows. |
 | 2 | all replicas | A price of -$100,000 for $0, where a held export gave way. | Agents fixed the share to 2 kW. With 25 W less, no unit was marginal. | The island's tree also adds up the regions' bounds. |
 | 2 | all replicas | Any slack up to 5 kW was sealed, once they had called a region absent. Each branch's share is a hash of it, so they could search for an exact fit. | Agents checked only its range. | It comes in whole steps, and auditors insist on one more than the stand-in's. |
@@ -33,8 +34,6 @@ that request's zeros for the right prices. With that mended, the seed passes on 
   allow 0.1 W on a line and 0.3 W on a tie. A witness allows 0.04 W, so no tolerance would make the chance nil.
 - **Twins whose numbers differ by a multiple of 47 share a slack.** With every branch so numbered, a leader moved a price in 4 of 600 intervals of the survey of twins, for up to $90,000/h,
   though the witness was honest. The slots are already as close as a witness can tell apart, so more would need a wider spread.
-- **The loss of a closed breaker is not screened,** with nobody lying. With a reactance of 1e-9 p.u. it was taken for a bridge, and a line of 100 MW was left to carry 300. At 1e-6 it was right.
-  The skeleton's columns would need fine parts.
 
 ## What held, and what was only read
 

@@ -35,7 +35,6 @@ back in one run, with or without that. The simulator's impostor now goes on answ
 
 - **A stand-in's normal ratings must all hold.** With 1,500 lines a hair short of those, a central solve takes 7 to 9 s, and nothing bounds that for a larger region.
   The cure is for such a stand-in to lapse, on evidence that agents can check.
-- **The opening of a closed breaker is skipped** as if it split an island, even in a loop. Its factors are a ratio of two numbers near 10⁻¹⁵.
 - **An agent on 1 Mbit/s that has not set `uplink_mbit_s`** is still taken to have 10. Among faster agents, one was left out while a large region was absent under N-1.
 - The measures are no proof. An honest region that stands out is left out if a central solve is slow, and a pool that is congested all over gives a liar more room.
 - If every job takes 7 s, the first turn's work is thrown away, and the second turn ends 3 s before its dispatch is checked.

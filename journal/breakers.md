@@ -69,3 +69,19 @@ On 400 random grids with four branches in ten made breakers, at each of six reac
 
 A phase shifter acts as a transfer of its susceptance times its angle, which is added to plain float64 loads. One
 with next to no reactance would swamp them, so a transfer of over 1e9 MW is an error.
+
+## The loss of a breaker
+
+N-1 took a breaker for a bridge, even in a loop, since only about 1e-15 of a transfer between its ends goes round it. Each of its LODFs is a ratio of two such shares.
+
+We first guessed that fine parts in the skeleton's columns would do. They would not: a region's `Self` is 1 less that share, and a link of 1e18 has lost the line beside it
+before the skeleton sees either. Fine parts on every link and term would change every message. Treating a breaker as a short line would change the flows. We built neither.
+
+Instead a region states the shares with its own ties open, where they are small numbers with all their digits. The skeleton adds what closing the ties changes. That is the
+difference of two solves on the same rounded links, each refined to about 30 digits. No message grew, and a pool without stiff branches does none of it.
+
+We made a quarter of the branches of 600 random markets stiff, from 2e7 to 1e18 MW a radian, and took each branch out in turn with arithmetic of 200 bits. All 600 were right, with
+the exact count of bridges. Our first check took breakers as lines of 1e10 in ordinary arithmetic, and failed 27 of 200 by its own errors.
+
+Two costs remain. The bound on far outages says nothing about a breaker that is a tie or joins boundary buses, so every region is shown those. And a proof has too few digits for a stiff branch's factors:
+witnesses and agents refuse a false one, but the leader is not named for it.

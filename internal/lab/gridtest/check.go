@@ -136,13 +136,7 @@ func (n *network) feasible(d Dispatch) (flowMW map[int]float64, _ error) {
 // pricesFollowShadows checks that, within an island, prices differ only by
 // what one more MW at each bus would do to the priced lines.
 func (n *network) pricesFollowShadows(d Dispatch, pulls Pulls) error {
-	push := make([]float64, len(n.buses))
-	for _, b := range n.branches {
-		shadow := d.Shadow[b.ID] + n.interfacePull(d, b.ID)
-		push[n.index[b.From]] -= b.MWPerRad * shadow
-		push[n.index[b.To]] += b.MWPerRad * shadow
-	}
-	congestion, _ := n.solve(push)
+	congestion, _ := n.drive(make([]float64, len(n.buses)), func(b grid.Branch) float64 { return -d.Shadow[b.ID] - n.interfacePull(d, b.ID) })
 	priced := map[int]bool{} // with nothing to dispatch, an island has no price
 	for _, g := range n.gens {
 		if low, high := limits(g); low < high {

@@ -3,6 +3,7 @@ package gridtest
 import (
 	"maps"
 	"math"
+	"math/big"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -139,10 +140,11 @@ func (n *network) flows(mw map[int]float64) (flowMW, surplusMW map[int]float64) 
 		injection[n.index[b.From]] -= b.ShiftMW
 		injection[n.index[b.To]] += b.ShiftMW
 	}
-	angle, surplusMW := n.solve(injection)
+	_, surplusMW = n.solve(injection)
+	_, drivenMW := n.drive(injection, func(grid.Branch) float64 { return 0 })
 	flowMW = make(map[int]float64, len(n.branches))
-	for _, b := range n.branches {
-		flowMW[b.ID] = b.MWPerRad*(angle[n.index[b.From]]-angle[n.index[b.To]]) + b.ShiftMW
+	for i, b := range n.branches {
+		flowMW[b.ID] = drivenMW[i] + b.ShiftMW
 	}
 	return flowMW, surplusMW
 }
@@ -152,4 +154,61 @@ func (n *network) flows(mw map[int]float64) (flowMW, surplusMW map[int]float64) 
 func Flows(regions []*grid.Region, mw map[int]float64) map[int]float64 {
 	flowMW, _ := assemble(regions).flows(mw)
 	return flowMW
+}
+
+// drive solves for some injections, and for each branch's weight times its push sent between its ends. It returns the
+// angles, and the flow that they drive through each branch. The angles at a closed breaker's ends differ only beyond
+// the sixteenth digit. So where there is one, it keeps many more digits, and solves again for what is left over.
+func (n *network) drive(injection []float64, push func(grid.Branch) float64) (angle, flowMW []float64) {
+	const breakerMWPerRad, passes, bits = 1e7, 4, 200
+	flowMW = make([]float64, len(n.branches))
+	if !slices.ContainsFunc(n.branches, func(b grid.Branch) bool { return math.Abs(b.MWPerRad) > breakerMWPerRad }) {
+		injection = slices.Clone(injection)
+		for _, b := range n.branches {
+			injection[n.index[b.From]] += b.MWPerRad * push(b)
+			injection[n.index[b.To]] -= b.MWPerRad * push(b)
+		}
+		angle, _ = n.solve(injection)
+		for i, b := range n.branches {
+			flowMW[i] = b.MWPerRad * (angle[n.index[b.From]] - angle[n.index[b.To]])
+		}
+		return angle, flowMW
+	}
+	long := func(v float64) *big.Float { return new(big.Float).SetPrec(bits).SetFloat64(v) }
+	longs := func(values []float64) (list []*big.Float) {
+		for _, v := range values {
+			list = append(list, long(v))
+		}
+		return list
+	}
+	shorts := func(list []*big.Float) []float64 {
+		values := make([]float64, len(list))
+		for i, v := range list {
+			values[i], _ = v.Float64()
+		}
+		return values
+	}
+	exact := longs(make([]float64, len(n.buses)))
+	carried := func(b grid.Branch, push float64) *big.Float {
+		mw := long(-push)
+		mw.Add(mw, exact[n.index[b.From]])
+		mw.Sub(mw, exact[n.index[b.To]])
+		return mw.Mul(mw, long(b.MWPerRad))
+	}
+	for range passes {
+		left := longs(injection)
+		for _, b := range n.branches {
+			from, to, mw := left[n.index[b.From]], left[n.index[b.To]], carried(b, push(b))
+			from.Sub(from, mw)
+			to.Add(to, mw)
+		}
+		step, _ := n.solve(shorts(left))
+		for i := range exact {
+			exact[i].Add(exact[i], long(step[i]))
+		}
+	}
+	for i, b := range n.branches {
+		flowMW[i], _ = carried(b, 0).Float64()
+	}
+	return shorts(exact), flowMW
 }

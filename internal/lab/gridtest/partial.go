@@ -90,9 +90,8 @@ func (n *network) inIsland(bus, island int) float64 {
 
 // shares says, for each bus, how much of a MW injected there flows on a branch.
 func (n *network) shares(b grid.Branch) []float64 {
-	push := make([]float64, len(n.buses))
-	push[n.index[b.From]], push[n.index[b.To]] = b.MWPerRad, -b.MWPerRad
-	shares, _ := n.solve(push)
+	push := map[int]float64{b.ID: 1}
+	shares, _ := n.drive(make([]float64, len(n.buses)), func(b grid.Branch) float64 { return push[b.ID] })
 	return shares
 }
 

@@ -135,3 +135,38 @@ func TestALineWithManyPricedPairsHasRoomForOneMore(t *testing.T) {
 		}
 	}
 }
+
+// withBreakers makes a quarter of the branches breakers, or nearly so. Those that shift the phase are spared, since a loop of breakers cannot hold a shift.
+func withBreakers(regions []*grid.Region, seed uint64) []*grid.Region {
+	weights := [][]float64{{grid.BreakerMWPerRad}, {1e11}, {2e7, 1e9, 1e12, 1e15, grid.BreakerMWPerRad}}[seed%3]
+	stiffen := func(b *grid.Branch) {
+		if b.ShiftMW == 0 && rand.New(rand.NewPCG(uint64(b.ID), seed)).IntN(4) == 0 {
+			b.MWPerRad = weights[b.ID%len(weights)]
+		}
+	}
+	regions = slices.Clone(regions)
+	for i, r := range regions {
+		r = r.Clone()
+		for k := range r.Lines {
+			stiffen(&r.Lines[k])
+		}
+		for k := range r.Ties {
+			stiffen(&r.Ties[k].Branch)
+		}
+		regions[i] = r
+	}
+	return regions
+}
+
+func TestTheLossOfABreakerIsGuardedAgainstWhereverItLies(t *testing.T) {
+	for seed := range longtest.Choose[uint64](45, 300) {
+		regions := gridtest.RandomMarket(seed, 0)
+		regions = withBreakers(rated(regions, randomRatings(regions, seed, 0)), seed)
+		out := new(Pool).Interval(t.Context(), regions, Options{Method: bids})
+		if out.Refusal != nil && out.Results == nil {
+			t.Logf("seed %d: %v", seed, out.Refusal)
+		} else if err := cmp.Or(out.Refusal, checkSecure(regions, out)); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package admm
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -175,5 +176,15 @@ func TestAgentsRejectACurtailmentThatLeavesThePriceOpen(t *testing.T) {
 		if len(told) == 3 && CheckStandIn(p.standIns[1], held, told) == nil {
 			t.Errorf("all would seal a price of $%.0f", told[2].Prices[0])
 		}
+	}
+}
+
+// Nobody lies here.
+func TestTheLossOfABreakerIsAnOutageLikeAnyOther(t *testing.T) {
+	data := bypass()
+	data[0].Ties[1].MWPerRad, data[2].Ties[1].MWPerRad = grid.BreakerMWPerRad, grid.BreakerMWPerRad
+	iv, _ := newTestPool().play(data)
+	if mw := iv.dispatch.MW[1]; math.Abs(mw-100) > 0.01 {
+		t.Errorf("a line of 100 MW carries %.0f MW after the loss of the breaker, and the count is %+v", mw, iv.boundaries[3].Contingencies)
 	}
 }

@@ -376,7 +376,7 @@ func (r *Region) checkDisclosedSheet(s *state, signed *StandIn, k leeway) error 
 	}
 	const share, flowMW = 1e-11, 1e-6
 	near := func(a, b, size float64) bool { return within(k*share*size, a-b) }
-	n, sc := r.interior, signed.Screened
+	n, sc, sheet := r.interior, signed.Screened, r.screening.inside.Sheet
 	stiffness := stiffnessOf(n.equivalent.Links, len(n.equivalent.Buses))
 	weights := map[[2]int]float64{}
 	for _, l := range n.equivalent.Links {
@@ -386,8 +386,12 @@ func (r *Region) checkDisclosedSheet(s *state, signed *StandIn, k leeway) error 
 		weights[[2]int{l.From, l.To}] -= l.Weight
 	}
 	ok := slices.Equal(sc.RatesMW, s.note.RatesMW) && slices.EqualFunc(sc.Pairs, s.note.Pairs, func(a, b secure.OwnPair) bool {
-		return a.Name == b.Name && a.RateMW == b.RateMW && near(a.Coupling, b.Coupling, 1) && near(a.Self, b.Self, 1)
-	}) && slices.EqualFunc(sc.Sheet, r.screening.inside.Sheet, func(a, b Line) bool {
+		size := 1.0
+		if at, exposed := slices.BinarySearchFunc(sheet, b.Outage, func(l Line, id int) int { return l.Branch - id }); exposed {
+			size = sheet[at].Scale()
+		}
+		return a.Name == b.Name && a.RateMW == b.RateMW && near(a.Coupling, b.Coupling, size) && near(a.Self, b.Self, size)
+	}) && slices.EqualFunc(sc.Sheet, sheet, func(a, b Line) bool {
 		gaps := make([]float64, len(n.equivalent.Buses))
 		for _, t := range a.Terms {
 			gaps[t.Bus] += t.MWPerRad
@@ -395,7 +399,7 @@ func (r *Region) checkDisclosedSheet(s *state, signed *StandIn, k leeway) error 
 		for _, t := range b.Terms {
 			gaps[t.Bus] -= t.MWPerRad
 		}
-		return a.Branch == b.Branch && a.MWPerRad == b.MWPerRad && near(a.Self, b.Self, 1) && near(largest(gaps), 0, roundedWeight(b.MWPerRad))
+		return a.Branch == b.Branch && a.MWPerRad == b.MWPerRad && near(a.Self, b.Self, b.Scale()) && near(largest(gaps), 0, roundedWeight(b.MWPerRad))
 	})
 	for ends, gap := range weights {
 		ok = ok && near(gap, 0, min(stiffness[ends[0]], stiffness[ends[1]]))

@@ -94,7 +94,7 @@ func (a *Audit) shows(outage int) bool {
 // multiple of what the seal allows.
 func (a *Audit) Check(leeway float64) error {
 	unproven := slices.Clone(a.Priced)
-	check := func(pair Pair, gain, lineMW, outageMW float64) error {
+	check := func(pair Pair, blur, lineMW, outageMW float64) error {
 		mw := lineMW + pair.Factor*outageMW
 		overMW := math.Abs(mw) - pair.RateMW - a.OverMW(pair.Line) - a.SlackMW(pair.Line, pair.Outage, pair.Factor)
 		toleranceMW := leeway * (signedMW*(1+math.Abs(pair.Factor)) + sameMW*math.Abs(mw))
@@ -103,7 +103,7 @@ func (a *Audit) Check(leeway float64) error {
 		}
 		unproven = slices.DeleteFunc(unproven, func(p Priced) bool {
 			return p.Line == pair.Line && p.Reverse == (mw < 0) && p.RateMW == pair.RateMW && overMW >= -toleranceMW && (pair.Outage == 0 && p.Factor == 0 ||
-				p.Outage == pair.Outage && (p.Factor == 0 || p.Regions == pair.Regions) && sameFactor(p.Factor, pair.Factor, gain, leeway*signedFactor))
+				p.Outage == pair.Outage && (p.Factor == 0 || p.Regions == pair.Regions) && sameFactor(p.Factor, pair.Factor, blur, leeway*signedFactor))
 		})
 		return nil
 	}
@@ -116,9 +116,9 @@ func (a *Audit) Check(leeway float64) error {
 	return nil
 }
 
-// A visit takes a pair, its outage's gain, and the flows of its two branches. Its Outage is 0 for any that
+// A visit takes a pair, its outage's blur, and the flows of its two branches. Its Outage is 0 for any that
 // leaves the line alone. Which of those a priced pair names has no bearing on any output or price.
-type visit func(pair Pair, gain, lineMW, outageMW float64) error
+type visit func(pair Pair, blur, lineMW, outageMW float64) error
 
 // outagesElsewhere reports whether the pool has a contingency that is not one of the region's lines.
 func (a *Audit) outagesElsewhere() bool {
@@ -143,12 +143,12 @@ func (a *Audit) eachOwnPair(do visit) error {
 	}
 	for _, own := range a.Pairs {
 		const anyOutage = 1
-		pair, gain, real := a.ownPair(&a.View, own, anyOutage)
+		pair, blur, real := a.ownPair(&a.View, own, anyOutage)
 		pair.Outage = own.Outage
 		if mw := flowMW(own.Line) + pair.Factor*flowMW(own.Outage); !real || own.Outage == 0 && !elsewhere || own.Reverse != (mw < 0) {
 			continue
 		}
-		if err := do(pair, gain, flowMW(own.Line), flowMW(own.Outage)); err != nil {
+		if err := do(pair, blur, flowMW(own.Line), flowMW(own.Outage)); err != nil {
 			return err
 		}
 	}
@@ -191,9 +191,11 @@ func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
 		} else {
 			k = s.newBranch(e.Position, o.Line)
 		}
-		if e.Position == a.position || k.shares != nil {
+		switch {
+		case s.open(&k, true):
+		case e.Position == a.position || k.shares != nil:
 			k.measure(a.x.through(&k, &k), true)
-		} else {
+		default:
 			k.measure(flowOf(k.terms, s.along(&k)), true)
 		}
 		outages = append(outages, ranked{&k, o.FlowMW, boundMW(o.Grade)})
@@ -217,8 +219,8 @@ func (a *Audit) eachOutage(i, position int, outages []ranked, shares []float64, 
 			continue
 		}
 		pair := Pair{Name: Name{Line: line.id, Outage: k.id}, Regions: [2]int{a.region(), a.skeleton.regions[position].Region},
-			Factor: k.lodf(flowOf(k.terms, shares) / k.mwPerRad), RateMW: rateMW}
-		if err := do(pair, k.gain, a.flowsMW[i], k.flowMW); err != nil {
+			Factor: k.lodf(k.sends(line, shares)), RateMW: rateMW}
+		if err := do(pair, k.blur(), a.flowsMW[i], k.flowMW); err != nil {
 			return err
 		}
 	}

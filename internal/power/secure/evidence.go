@@ -107,7 +107,7 @@ func (l *suspect) carries(k *suspect) (share, within float64) {
 
 // meshed reports whether no honest party could take the branch for a bridge.
 func (l *suspect) meshed() bool {
-	return !l.spans && math.Abs(l.roundShare)-l.roundError > provenFactor*(1+math.Abs(l.self))
+	return !l.spans && !l.stiff() && math.Abs(l.roundShare)-l.roundError > provenFactor*(1+math.Abs(l.self))
 }
 
 // suspects finds the two branches. It reports false if the evidence does not fit the skeleton.
@@ -193,7 +193,7 @@ func (c *Case) Misstated(pairs []Pair) string {
 		return subject + " is not one that its regions signed for"
 	case p.RateMW != line.rateMW:
 		return fmt.Sprintf("%s is %g MW, and the signed rating %g MW", subject, p.RateMW, line.rateMW)
-	case p.Factor == 0 && len(line.terms) > 0 && !line.meshed():
+	case p.Factor == 0 && len(line.terms) > 0 && !line.meshed() || lost.stiff(): // evidence has too few digits for a breaker's factors
 		return ""
 	}
 	share, errorShare := line.carries(lost)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -29,11 +30,15 @@ type Inside struct {
 func NewInside(e Equivalent, lines []grid.Branch, c grid.Contingencies, terms func(l int) []Term, along func(k int) []float64) *Inside {
 	in := &Inside{equivalent: e, contingencies: c, lines: lines, coupling: make([][]float64, len(lines)), self: make([]float64, len(lines))}
 	in.stub = in.bridges(func(int) int { return 0 }, nil)
-	hidden := false
+	hidden, alone := false, sync.OnceValue(func() *network { return ownNetwork(lines) })
 	for l, line := range lines {
 		shares, entry := along(l), Line{Branch: line.ID, Terms: terms(l), MWPerRad: line.MWPerRad}
 		if in.self[l], entry.Self = shares[l], shares[l]; c.Has(line.ID) && !in.stub[l] {
 			in.coupling[l] = shares
+		}
+		if in.coupling[l] != nil && sparse.Stiff(line.MWPerRad) && alone() != nil {
+			in.self[l], in.coupling[l] = alone().without(l, entry.Terms != nil)
+			entry.Self = in.self[l]
 		}
 		standsForHidden := entry.Terms == nil && in.coupling[l] != nil && !hidden
 		if entry.Terms != nil || standsForHidden {
@@ -127,7 +132,7 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 		for l, line := range v.lines {
 			switch {
 			case in.stub[l] || len(line.terms) > 0 && line.radial():
-			case line.shares != nil:
+			case line.shares != nil || lost.opening != nil:
 				v.factors[k][l] = lost.lodf(v.x.through(line, lost) + in.coupling[k][l])
 			default:
 				v.factors[k][l] = lost.lodf(flowOf(line.terms, angles)/lost.mwPerRad + in.coupling[k][l])

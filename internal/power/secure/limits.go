@@ -24,14 +24,18 @@ const (
 	FaintFactor = 1e-7
 	noFactor    = 1e-10 // and a smaller one counts as zero
 
-	// A witness and an agent work out each LODF again, and allow these errors for each unit of gain. A
+	// A witness and an agent work out each LODF again, and allow these errors for each unit of blur. A
 	// schedule's factors come from disclosed data, which may differ a little from the signed sheets.
 	vouchedFactor = 1e-11
 	signedFactor  = 1e-8
 
 	// A branch is a bridge if less than this share of a transfer between its ends goes round it.
 	bridgeShare = 1e-8
-	// Within this ratio of that share, processors may disagree.
+	// A stiff branch is one if all the ways round it weigh less than this. No branch may be that weak.
+	bridgeMWPerRad = 1e-8
+	// usualMWPerRad is an ordinary line's weight.
+	usualMWPerRad = 1e3
+	// Within this ratio of those bounds, processors may disagree.
 	bridgeDoubt = 100
 
 	// Parts of the pool that only weaker links join count as islands. No outage sends any power to speak of

@@ -21,6 +21,8 @@ type branch struct {
 	spans        bool    // its terms lie in several of the skeleton's pieces, so it counts as a bridge
 	// shares is nil unless the terms are stiff. It then has, for each bus, how much the branch carries of 1 MW put in there.
 	shares []float64
+	// opening is nil unless the branch is a stiff contingency: see breaker.go.
+	opening *opening
 
 	// measure sets these.
 	round  float64 // how much of a transfer between its ends goes round it, in units of what makes a bridge
@@ -60,7 +62,7 @@ func (k *branch) measure(carried float64, listed bool) {
 func (k *branch) bridge() bool { return !(k.round > 1) }
 
 // radial reports whether no outage changes the branch's flow. A closed breaker carries all of a transfer between its
-// ends even in a loop, and so looks like a bridge. Its factors are worked out, and are zero if it is one.
+// ends even in a loop, and so may look like a bridge. Its factors are worked out, and are zero if it is one.
 func (k *branch) radial() bool { return k.bridge() && (k.spans || !sparse.Stiff(k.mwPerRad)) }
 
 // unmoved reports whether no outage outside its region changes the branch's flow.
@@ -109,7 +111,9 @@ func (s *Skeleton) patch(x columns, position int, v *View, c grid.Contingencies)
 	shares := make([]float64, s.buses())
 	for i := range p.branches {
 		b := &p.branches[i]
-		b.measure(x.through(b, b), c.Has(b.id))
+		if !s.open(b, c.Has(b.id)) {
+			b.measure(x.through(b, b), c.Has(b.id))
+		}
 		p.reach = append(p.reach, p.reachOf(b, shares))
 	}
 	if !v.Absent {
@@ -132,7 +136,7 @@ func (p *Patch) weigh(k *branch, heftMW float64, ties []branch) {
 	k.heftMW = heftMW
 	for _, tie := range ties {
 		share := p.x.through(k, &tie) * tie.mwPerRad / k.mwPerRad // by reciprocity, which needs only the region's own columns
-		if tie.shares != nil {
+		if tie.shares != nil || k.opening != nil {
 			share = p.x.through(&tie, k)
 		}
 		k.thrownMW = max(k.thrownMW, heftMW*math.Abs(k.lodf(share)))
@@ -167,7 +171,7 @@ func (p *Patch) reachOf(l *branch, shares []float64) []float32 {
 				high = share
 			}
 		}
-		reach[i] = float32((high - low) * (1 + 1e-6))
+		reach[i] = float32((high - low + noFactor) * (1 + 1e-6)) // rounding hides the difference between a breaker's ends
 	}
 	return reach
 }
@@ -226,7 +230,7 @@ func (p *Patch) flowsMW(localMW []float64, angles sparse.Vector) []float64 {
 
 // ownPair works out a pair that the region lists. It reports false if that is no limit on this
 // skeleton, as when the outage has become a bridge. elsewhere is a contingency outside the region, or 0.
-func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, gain float64, real bool) {
+func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, blur float64, real bool) {
 	pair = Pair{Name: own.Name, Regions: [2]int{p.region(), p.region()}, RateMW: own.RateMW}
 	line := &branch{}
 	if i, exposed := p.line(own.Line); exposed {
@@ -245,7 +249,7 @@ func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, gain fl
 	if len(line.terms) == 0 || !line.radial() {
 		pair.Factor = lost.lodf(p.x.through(line, lost) + own.Coupling)
 	}
-	return pair, lost.gain, pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor) && within(mostThrownMW, pair.Factor*lost.heftMW)
+	return pair, lost.blur(), pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor) && within(mostThrownMW, pair.Factor*lost.heftMW)
 }
 
 // Give is how far pairs give way in a round.

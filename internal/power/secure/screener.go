@@ -32,6 +32,9 @@ type Screener struct {
 // screenNs is the time that a round spends on one branch and one region's outages.
 const screenNs = 4
 
+// openNs is the time that a breaker's opening takes for each edge of the skeleton and its factor.
+const openNs = 30
+
 // A place is where a branch is among the patches.
 type place struct{ position, index int }
 
@@ -70,6 +73,9 @@ func (c *Screener) Use(regions []Equivalent, views []View, contingencies grid.Co
 		c.workNs += screenNs * len(p.branches) * len(patches) // a round screens them a few times
 		for k := 0; p != c.patches[i] && k < len(p.branches); k++ {
 			c.workNs += (len(p.branches[k].terms)/4 + 2) * c.skeleton.buses()
+			if p.branches[k].opening != nil {
+				c.workNs += openNs * (c.skeleton.factor.Size() + len(c.skeleton.whole.edges))
+			}
 		}
 	}
 	if !slices.Equal(patches, c.patches) {
@@ -122,7 +128,7 @@ func (c *Screener) Elsewhere(position int) int {
 }
 
 // describe works out a pair that is not a region's own, and reports whether it is a real one.
-func (c *Screener) describe(n Name) (pair Pair, gain float64, real bool) {
+func (c *Screener) describe(n Name) (pair Pair, blur float64, real bool) {
 	at, found := c.places[n.Line]
 	lostAt, lostFound := c.places[n.Outage]
 	if !found || !lostFound || at == lostAt {
@@ -134,27 +140,27 @@ func (c *Screener) describe(n Name) (pair Pair, gain float64, real bool) {
 		pair.Factor = lost.lodf(c.x.through(line, lost))
 	}
 	ownRegions := !line.tie && (line.unmoved() || !lost.outside(at.position))
-	return pair, lost.gain, !ownRegions && pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
+	return pair, lost.blur(), !ownRegions && pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
 }
 
-// A worked pair comes with its outage's gain, by which rounding grows.
+// A worked pair comes with its outage's blur, by which rounding grows.
 type worked struct {
 	Pair
-	gain float64
+	blur float64
 }
 
 // list works out the pairs in the regions' notes and those of some others that are real, in order.
 func (c *Screener) list(others []Name) (pairs []worked) {
 	for position, p := range c.patches {
 		for _, own := range c.views[position].Pairs {
-			if pair, gain, real := p.ownPair(&c.views[position], own, c.Elsewhere(position)); real {
-				pairs = append(pairs, worked{pair, gain})
+			if pair, blur, real := p.ownPair(&c.views[position], own, c.Elsewhere(position)); real {
+				pairs = append(pairs, worked{pair, blur})
 			}
 		}
 	}
 	for _, n := range others {
-		if pair, gain, real := c.describe(n); real {
-			pairs = append(pairs, worked{pair, gain})
+		if pair, blur, real := c.describe(n); real {
+			pairs = append(pairs, worked{pair, blur})
 		}
 	}
 	slices.SortStableFunc(pairs, func(a, b worked) int { return a.Compare(b.Name) })
@@ -199,17 +205,17 @@ func (c *Screener) Vouch(pairs []Pair, doubt func(p Pair, off float64)) {
 			doubt(p, 1)
 		case p.Regions != want[at].Regions || p.RateMW != want[at].RateMW:
 			doubt(p, math.Inf(1))
-		case !sameFactor(p.Factor, want[at].Factor, want[at].gain, vouchedFactor):
+		case !sameFactor(p.Factor, want[at].Factor, want[at].blur, vouchedFactor):
 			doubt(p, math.Abs(p.Factor-want[at].Factor))
 		}
 	}
 }
 
-func sameFactor(a, b, gain, tolerance float64) bool {
+func sameFactor(a, b, blur, tolerance float64) bool {
 	if a == 0 || b == 0 {
 		tolerance += noFactor
 	}
-	return within(tolerance*(1+math.Abs(gain))*(1+math.Abs(b)), a-b)
+	return within(tolerance*(1+math.Abs(blur))*(1+math.Abs(b)), a-b)
 }
 
 // Hold takes up a pair, and reports whether it is new. If its line comes to have too many, the
@@ -317,7 +323,7 @@ func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, sh
 				break
 			}
 			if k.branch != line && (line.tie || k.outside(at.position)) {
-				factor := k.lodf(flowOf(k.terms, shares) / k.mwPerRad)
+				factor := k.lodf(k.sends(line, shares))
 				w.note(k.id, factor, flowMW+factor*k.flowMW)
 			}
 		}

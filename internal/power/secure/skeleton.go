@@ -3,6 +3,7 @@ package secure
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -34,13 +35,23 @@ type Skeleton struct {
 	ports   [][]int    // each region's buses, and then the far ends of those ties
 	piece   []int      // of each bus, as the ties and all but the weakest links join them
 	factor  *sparse.Factor
+	// These serve for the loss of a breaker: all the edges, and each region's links alone.
+	whole *network
+	alone []func() *network
 }
 
 // NewSkeleton takes the equivalents in ascending order of region.
 func NewSkeleton(regions []Equivalent) (s *Skeleton, err error) {
 	s = joined(regions)
-	if s.factor, err = sparse.Eliminate(s.edges(-1), make([]bool, s.buses())); err != nil {
+	edges := s.edges(-1)
+	if s.factor, err = sparse.Eliminate(edges, make([]bool, s.buses())); err != nil {
 		return s, err
+	}
+	s.whole = &network{edges, s.buses(), s.factor}
+	for i, e := range regions {
+		s.alone = append(s.alone, sync.OnceValue(func() *network {
+			return newNetwork(slices.DeleteFunc(slices.Clone(e.Links), func(l sparse.Edge) bool { return !s.keeps(i, l) }), len(e.Buses))
+		}))
 	}
 	for _, ties := range s.ties {
 		for i := range ties {
@@ -119,9 +130,8 @@ func (s *Skeleton) edges(except int) (edges []sparse.Edge) {
 			continue
 		}
 		for _, l := range e.Links {
-			from, to := s.start[i]+l.From, s.start[i]+l.To
-			if math.Abs(l.Weight) >= weakMWPerRad || s.piece != nil && s.piece[from] == s.piece[to] {
-				edges = append(edges, sparse.Edge{From: from, To: to, Weight: l.Weight})
+			if s.keeps(i, l) {
+				edges = append(edges, sparse.Edge{From: s.start[i] + l.From, To: s.start[i] + l.To, Weight: l.Weight})
 			}
 		}
 		for _, t := range s.ties[i] {
@@ -129,6 +139,11 @@ func (s *Skeleton) edges(except int) (edges []sparse.Edge) {
 		}
 	}
 	return edges
+}
+
+// keeps reports whether a link of the region at a position is among the edges.
+func (s *Skeleton) keeps(position int, l sparse.Edge) bool {
+	return math.Abs(l.Weight) >= weakMWPerRad || s.piece != nil && s.piece[s.start[position]+l.From] == s.piece[s.start[position]+l.To]
 }
 
 func (s *Skeleton) buses() int { return s.start[len(s.regions)] }
@@ -178,8 +193,8 @@ type columns [][]float64
 
 // through is l's flow when 1 MW is sent between k's ends. It needs the columns of l's terms, unless l has its shares.
 func (x columns) through(l, k *branch) (mw float64) {
-	if l.shares != nil {
-		return flowOf(k.terms, l.shares) / k.mwPerRad
+	if l.shares != nil || k.opening != nil {
+		return k.sends(l, l.shares)
 	}
 	for _, t := range l.terms {
 		mw += float64(t.MWPerRad * flowOf(k.terms, x[t.Bus]))
