@@ -13,6 +13,7 @@ Aims are: 2 a wrong dispatch, 3 an honest region left out or blamed, 4 a feasibl
 | 2, 4 | A closed breaker between two boundary buses, with N-1. Even an honest pool failed: the central solve never ended, or breakers were far over their emergency ratings. | Its terms of 10¹⁸ made noise of the skeleton's columns, and it was taken for a bridge. | Such a branch's shares come from a solve with fine parts, and it is screened like any other. |
 | 3 | A region makes boundary buses of 440 inside, and links them all. Every agent was sent that, 117 MB in all, and an honest one on 1 Mbit/s was left out. | Any bus could be a boundary bus. | At most 32 buses without a tie may have links. |
 | 4 | A large region only falls silent, with penalty prices and every agent on 1 Mbit/s, N-1 or not. The interval was refused. | Its stand-in takes 4 s, and each auditor asked another replica for it every second. | An agent that knows its line's rate waits for one copy, up to the patience. The interval takes 9 s, or 14 s with N-1. |
+| 3, 4 | The same silence, or a phantom load, where the agents on 1 Mbit/s have not set `uplink_mbit_s`. | They were taken to have 10. | They are taken to have 1. Too low a guess costs only time, and a large region on a fast line can set its rate. |
 | 3 | Under hard limits, a refusal named a neighbour that had opened its tie to an absent region. | The tie counted for the end that switched it. | It counts for the absent region. A neighbour can so open a tie without being named, as it already could when an island was cut off. |
 
 The answer to a central solve now travels without the data that it repeats, which saves 1.2 s on 1 Mbit/s. The refusal in [swelling](swelling.md) did not come
@@ -35,7 +36,6 @@ back in one run, with or without that. The simulator's impostor now goes on answ
 
 - **A stand-in's normal ratings must all hold.** With 1,500 lines a hair short of those, a central solve takes 7 to 9 s, and nothing bounds that for a larger region.
   The cure is for such a stand-in to lapse, on evidence that agents can check.
-- **An agent on 1 Mbit/s that has not set `uplink_mbit_s`** is still taken to have 10. Among faster agents, one was left out while a large region was absent under N-1.
 - The measures are no proof. An honest region that stands out is left out if a central solve is slow, and a pool that is congested all over gives a liar more room.
 - If every job takes 7 s, the first turn's work is thrown away, and the second turn ends 3 s before its dispatch is checked.
 

@@ -27,7 +27,7 @@ additions, and every proof would then have had to carry the chain.
 
 - That sending only what is appended would do. The first answer to such prices is itself over a megabyte.
 - That one limit would suit all. The earlier prototype kept every region in with 8,192 numbers, but honest reports reach 323 kB. So the limit follows
-  the agent's own `uplink_mbit_s`. It assumes 10 Mbit/s, and an agent on a thinner line that does not say so is still exposed.
+  the agent's own `uplink_mbit_s`. It first assumed 10 Mbit/s if none was set, which [left a thinner line exposed](attack-time.md), and now assumes 1.
 - That only replicas read reports. The drill's double-signer re-signed an abridged report, which is garbage and not a lie, and the record had the
   wrong digest. Attackers now restore reports too, and an abridged one states its digest.
 

@@ -54,7 +54,7 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 // answers' worth leaves room in its frame for a result.
 func AnswerBytes(r *pool.Roster, uplinkMbitS float64) int {
 	const bytesPerMbit = 125_000
-	bytes := cmp.Or(uplinkMbitS, UsualUplinkMbitS) * bytesPerMbit * TimingOf(r).Slack.Seconds()
+	bytes := cmp.Or(uplinkMbitS, SlowestLinkMbitS) * bytesPerMbit * TimingOf(r).Slack.Seconds()
 	return min(max(int(bytes), 1), reportCeiling(&r.Extents)/4)
 }
 

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -115,10 +115,9 @@ func (c *cluster) found(name string, regions []*grid.Region, settings pool.Setti
 		return config, err
 	}
 	config.WiresFile = filepath.Join(c.dir, "wires")
-	agentMbitS := c.scenario.Network.AgentMbitS
-	if agentMbitS >= protocol.UsualUplinkMbitS { // only a thinner line needs telling
-		agentMbitS = 0
-	}
+	// An agent that is told nothing would take its line for the slowest that a pool allows for.
+	const uncappedMbitS = 10_000
+	agentMbitS := cmp.Or(c.scenario.Network.AgentMbitS, uncappedMbitS)
 	p, err := folder.Init(c.dir, folder.InitOptions{
 		Name: name, Regions: regions, Replicas: replicas, Settings: settings, ReplicaMbitS: c.scenario.Network.ReplicaMbitS, AgentMbitS: agentMbitS,
 		Addresses: func(n int) (listen, public, api string) { return config.Backends[n-1], config.Fronts[n-1], apis[n-1] },

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,7 +11,20 @@ import (
 )
 
 // Bandwidth is what each party's whole line carries, each way, in bytes a second.
-type Bandwidth struct{ Agent, Replica int }
+type Bandwidth struct {
+	Agent, Replica int
+	// Untold leaves the rate out of every agent's configuration.
+	Untold bool
+}
+
+// toldMbitS is the rate in an agent's configuration, or 0 if there is none.
+func (b Bandwidth) toldMbitS() float64 {
+	const unlimitedMbitS = 10
+	if b.Untold {
+		return 0
+	}
+	return cmp.Or(float64(b.Agent)*8/1e6, unlimitedMbitS)
+}
 
 // The simulator's grids are small, and so are its frames and its lines. These are
 // scaled down with them, so that a large frame takes several chunks.

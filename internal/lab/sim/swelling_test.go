@@ -93,3 +93,18 @@ func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 		t.Errorf("after %v, the agents have been sent %v copies", it.Took(), copies)
 	}
 }
+
+func TestAgentsOnThinLinesNeedNotBeToldTheirRate(t *testing.T) {
+	t.Parallel()
+	for culprit, harm := range map[int]Harm{0: gone, 5: phantomLoad} {
+		t.Run(harm.name, func(t *testing.T) {
+			t.Parallel()
+			w, s := lopsidedMarket(), withLargeRegion(3, 2, from2(culprit, harm))
+			s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
+			s.Bandwidth.Untold = true
+			if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || slices.ContainsFunc(it.Outcome.Head.Absent, func(region int) bool { return region != culprit+1 }) {
+				t.Errorf("after %v, the outcome is %+v", it.Took(), it.Outcome.Head)
+			}
+		})
+	}
+}
