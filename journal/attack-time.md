@@ -37,6 +37,22 @@ back in one run, with or without that. The simulator's impostor now goes on answ
 - **A stand-in's normal ratings must all hold.** With 1,500 lines a hair short of those, a central solve takes 7 to 9 s, and nothing bounds that for a larger region.
   The cure is for such a stand-in to lapse, on evidence that agents can check.
 - The measures are no proof. An honest region that stands out is left out if a central solve is slow, and a pool that is congested all over gives a liar more room.
-- If every job takes 7 s, the first turn's work is thrown away, and the second turn ends 3 s before its dispatch is checked.
+- If every job takes 7 s, the first turn's work is thrown away, and the second turn ends 3 s before its dispatch is checked. A longer second share
+  [would help a liar](#a-longer-second-share-was-tried).
 
 Only read: a large region can grade all its outages as strong, so that every brief holds its whole sheet. That is some 700 kB, or 5.6 s on 1 Mbit/s.
+
+## A longer second share was tried
+
+A turn's share grows by twice the long solves of the turn before. We tried three larger growths in the simulator, with three replicas and every job
+equally long. For the liar we altered the leader so that in turn 2 it goes on with right rounds and never proposes a dispatch.
+
+| the share grows by | an honest pool is saved with jobs of up to | with the liar, the shortest job at which the interval is refused |
+| --- | --- | --- |
+| **twice the solves** | 6 s | 3.5 s (4 and 4.25 s are saved) |
+| that, and the longest solve | 8 s, the longest tried | 3.25 s (and all above) |
+| that, and twice the longest | 8 s | 2.5 s, the shortest tried |
+| three times the solves | 8 s | 2.5 s |
+
+We had guessed that a liar gains nothing, since it cannot lengthen its own turn. But it need only lead after an honest turn that was slow, and what is added
+to its share is taken from its successor. So the rule stays: a pool with such jobs can choose a longer deadline, and cannot choose who lies.
