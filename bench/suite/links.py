@@ -3,10 +3,12 @@ import json
 import statistics
 
 from . import changes
-from .harness import SHARED, WAN, warm
+from .harness import SHARED, WAN, column, warm
+from .speed import note_cpu
 from .table import MISS, slowest_percent
 
 LINEAR = 1.25  # how many more bytes an agent's round may take in a pool ten times the size
+CAPPED = WAN | {"agent_mbit_s": 10, "replica_mbit_s": 100}
 
 
 def thin_clean(bench):
@@ -37,10 +39,10 @@ def thin(bench):
 
 def uneven(bench):
     """One region has about a tenth of the buses, and is cut off in every third interval."""
-    count, network = 3 * bench.samples(2, 1) + 1, WAN | {"agent_mbit_s": 10, "replica_mbit_s": 100}
+    count = 3 * bench.samples(2, 1) + 1
     cut, clean = range(3, count, 3), range(2, count, 3)
     faults = [{"kind": "cut", "agents": [1], "interval": n, "round": 2} for n in cut]
-    grids = [bench.synth(count, bench.agents * 10 // 9, network=network, faults=faults) for _ in range(3)]
+    grids = [bench.synth(count, bench.agents * 10 // 9, network=CAPPED, faults=faults) for _ in range(3)]
     runs = bench.play("uneven", [changes.merge_regions(grid, bench.agents) for grid in grids])
     yield
     add = bench.table.add
@@ -48,6 +50,25 @@ def uneven(bench):
     add("  cut off, s", [s for run in runs for s in pick(run, "seconds", cut)], 7.5)
     add("  bytes over clean", [ratio(b, pick(run, "bytes", clean)[0]) for run in runs for b in pick(run, "bytes", cut)], 3)
     add("  replica, peak MB", [peak_mb(run, "replica") for run in runs], 300)
+
+
+def secure(bench):
+    """A market with every contingency: as it stands, founded on capped lines, and with a process for each agent."""
+    workloads = target(bench, "goc10000-400-market", "--market")
+    plain = bench.play("secure", workloads)
+    capped = bench.play("secure-capped", [bench.vary(w, intervals=2, network=CAPPED) for w in workloads])
+    alone = bench.play("secure-alone", [bench.vary(w, agents_per_process=1) for w in workloads])
+    yield
+    add = bench.table.add
+    bench.hold("N-1, warm median", warm(plain), 1.5, statistics.median)
+    bench.hold("N-1, warm slowest", warm(plain), 4)
+    add("  rounds", column(plain, "rounds", 2))
+    bench.hold("  cold", [(run, 1) for run in plain], None)
+    bench.hold("  capped, very first interval", [(run, 1) for run in capped], 20)
+    bench.hold("  capped, the next", warm(capped), None)
+    add("  replica, peak MB", [peak_mb(run, "replica") for run in plain + capped + alone], 500)
+    add("  one agent, peak MB", [peak_mb(run, "agent") for run in alone], 100)
+    note_cpu(bench, "N-1", plain)
 
 
 def large(bench):
@@ -78,7 +99,7 @@ def large(bench):
         add("  with one in fifty absent", [ratio(cost_absent[more], cost_absent[fewer])], LINEAR)
 
 
-def target(bench, name):
+def target(bench, name, *switches):
     """A list of that workload, or an empty one. A quick run plays its caps and faults on a small grid."""
     folder = SHARED / "targets" / name
     if not folder.is_dir():
@@ -87,8 +108,8 @@ def target(bench, name):
     if not bench.quick:
         return [bench.vary(folder)]
     scenario = json.loads((folder / "scenario.json").read_text())
-    faults = [f | {"agents": [1, 2]} if "agents" in f else f for f in scenario["faults"]]
-    return [bench.synth(scenario["intervals"], network=scenario["network"], faults=faults)]
+    faults = [f | {"agents": [1, 2]} if "agents" in f else f for f in scenario.get("faults", [])]
+    return [bench.synth(scenario["intervals"], switches=switches, network=scenario["network"], faults=faults)]
 
 
 def pick(run, field, intervals):
