@@ -350,13 +350,15 @@ func TestAllReplicasTogetherCannotChooseHowFarLimitsGiveWay(t *testing.T) {
 // Region 4 trades with itself, on a spur that is cut off, at $900,000. A witness's allowance for rounding grows
 // with the pool's highest price. The leader uses only as much of it as the regions' own checks let pass.
 func TestLeaderAndOneAgentCannotChooseWhoseLoadIsCutByAVastPrice(t *testing.T) {
-	s := bazaar(3, cutOff(0, func(interval uint64, c *grid.Case) {
-		c.Gens = append(c.Gens, grid.Gen{ID: 10, Bus: 8, InService: true, C1: 1e6})
-		if shortBy(2000)(interval, c); interval == 2 {
-			c.Gens[8].C1, c.Gens[9].MinMW = 9e5, -0.01
-		}
-	}))
-	const tooBold = 40 // of its tries
-	honest, rigged := twice(t, s, crooked("shades the shortages", sparing(func(int, *admm.Report) {})[tooBold:]...))
-	wantSameShortages(t, honest, rigged)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := bazaar(replicas, cutOff(0, func(interval uint64, c *grid.Case) {
+			c.Gens = append(c.Gens, grid.Gen{ID: 10, Bus: 8, InService: true, C1: 1e6})
+			if shortBy(2000)(interval, c); interval == 2 {
+				c.Gens[8].C1, c.Gens[9].MinMW = 9e5, -0.01
+			}
+		}))
+		const tooBold = 40 // of its tries
+		honest, rigged := twice(t, s, crooked("shades the shortages", sparing(func(int, *admm.Report) {})[tooBold:]...))
+		wantSameShortages(t, honest, rigged)
+	})
 }

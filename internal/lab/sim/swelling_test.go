@@ -78,7 +78,7 @@ func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 	t.Parallel()
 	w := lopsidedMarket()
-	type audit struct { // each dispatch is audited afresh, and plain rounds take so long that a second leader makes one
+	type audit struct {
 		auditor pool.Party
 		final   protocol.Hash
 	}
@@ -86,7 +86,11 @@ func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 	s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
 	s.Tap = func(from, to pool.Party, frame []byte) {
 		if protocol.PeekName(frame) == "Exhibit" {
-			copies[audit{to, must(protocol.Decode(frame, from.Role, to.Role)).(*protocol.Exhibit).Final}]++
+			a := audit{auditor: to}
+			if *plainFlag { // each dispatch is audited afresh, and plain rounds take so long that a second leader makes one
+				a.final = must(protocol.Decode(frame, from.Role, to.Role)).(*protocol.Exhibit).Final
+			}
+			copies[a]++
 		}
 	}
 	if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || len(copies) == 0 || slices.Max(slices.Collect(maps.Values(copies))) > 1 {
