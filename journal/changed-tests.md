@@ -42,7 +42,26 @@ tests only the lines that went, and the figures that changed, were read. The att
 - The tests of Raft's elections and log went with that use of Raft. The usurper, the pumped turns and the forged fields are still played.
 - `check/` accepts two openings of one life as a double report, and sums that are doubles. Both follow the new formats. It no longer solves anything in the judge's place.
 
+## The tests that changed after that reading
+
+Another reader, who had written none of them, read the later changes and the first reader's own.
+
+| test | verdict |
+| --- | --- |
+| `sim`: `AnAuditorOnAThinLine...` | **Looser, and restored.** Counting copies for each dispatch is right for plain ADMM, where a second leader makes a second one. But it also loosened bids, where an auditor must again get one copy in all. |
+| `check/judging.py` poses a held exchange as a lessened load | Sound. The judge checks all the rest, `money.py` holds each island's total to the least that serves, and `documents.py` allows it only to an absent region, at the pool's price. |
+| `check/`: a payment's tolerance, and a forgery of $50/h for one of $10/h | A mending. On the doctored market the old tolerance was $16.8/h, and missed the $10 too. The new one is at most about $0.6/h wider there. |
+| the referee: a skewed round of a turn that has not begun need not be named | A mending. Nobody leads that turn, so no witness checks its rounds. Such a round must still never be certifiable. |
+| `gridtest`: a bus's price may miss by the rounding of the pairs' prices | A mending. The exact optimum failed once it was written to six decimals. The tolerance changes only where that rounding exceeds it, and a test pins both sides. |
+| `sim`: `TurnsLostInAnOutage...` no longer demands that every drawn fault strike | A mending. With its cure taken out, it still fails. |
+| the drill's proxy dates a link from its caller's handshake | A mending. A dead process's frames could be put down to its successor. |
+| `client`: `NoAnswerTakesAHundredMegabytes...` is not built with the race detector | The same bound, with three more attacks, in CI's ordinary run. |
+| `admm`: `ALeaderCannotForgeARefusal`; `gridtest`'s 200 bits; the signer's moved cases; the renames | As strict. Of the signer's moved cases, only the author's account was read. |
+| `turn`'s doubling, the bound on unfinished frames, the demo's and the console's live tests, the referee's `checkGivenWay` | Stricter. `...ByAVastPrice` now has five replicas too. |
+
 ## What is left
 
 In a pool with contingencies the referee checks only the balance, the penalty and the honest regions' accounts of a dispatch that has a liar's own figures in it.
 That is new ground and no loss, but it is less than it checks without contingencies.
+
+`check/` does not check how an island's held exchange is shared among several absent regions, or among one's buses, except that the flows must hold.
