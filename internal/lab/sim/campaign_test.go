@@ -67,3 +67,11 @@ func TestTurnsLostInAnOutageDoNotLetALiarHoldUpTheRefusal(t *testing.T) {
 		t.Error(r.Failure)
 	}
 }
+
+func TestClockThatGoesBackForAMomentInMidIntervalCostsNoRegionItsPlace(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 2, Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(0), For: 2 * time.Second, What: ClockJump(-time.Minute)})
+		s.Settings.PeriodMs = 60_000
+		play(t, s, allSaved)
+	})
+}

@@ -78,7 +78,9 @@ func (s *Solver) clearEasily(m *market, warm map[rowKey]float64) *Update {
 	defer s.factors.trim(len(m.island))
 	m.work = 0
 	p := m.solve(warm, s.factors)
-	if !(m.fault(p).excess <= issuedExcess/10.0) || !m.anyReport(hasBids) && m.work >= m.budget {
+	// The margin is for rounding on another processor. Within it a leader can have the data for
+	// the asking, and beyond it an honest leader only loses its turn, so it is narrow.
+	if !(m.fault(p).excess <= issuedExcess/2.0) || !m.anyReport(hasBids) && m.work >= m.budget {
 		return nil
 	}
 	if u := m.update(p); m.issuable(u, issuedExcess/2.0) {

@@ -87,7 +87,12 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
 	c.heard(pool.Agent(region), m.Echo, m.Position)
 	if m.Interval != c.it.number {
-		c.it.register.Clock(position, c.it.number, time.UnixMilli(m.ClockMs), c.clock.Running)
+		// A clock that has gone back since the agent reported may be wrong only for a moment.
+		// That agent gets the patience of one that falls silent in mid-interval.
+		shows := time.UnixMilli(m.ClockMs)
+		if c.it.reports.Newest(position) == nil || c.it.roster.Settings.IntervalAt(shows) >= c.it.number {
+			c.it.register.Clock(position, c.it.number, shows, c.clock.Running)
+		}
 	} else {
 		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
 		c.it.opening.note(region, c.clock.Wall.Add(-age))

@@ -21,11 +21,12 @@ type truth struct {
 	// computed is by the digest of the inputs. They can lead to two right updates,
 	// since a leader that is short of time asks for the regions' data instead of prices.
 	computed map[hash][]*protocol.Round
-	versions map[pool.Party]int  // of the roster that each party has last adopted
-	skewed   map[hash]bool       // by header
-	requests map[hash]bool       // the skewed ones that only ask for the regions' data
-	shown    map[hash]pool.Party // a liar's headers, and a witness that was sent their content
-	begun    uint64              // the latest turn that any replica has entered
+	versions map[pool.Party]int    // of the roster that each party has last adopted
+	skewed   map[hash]bool         // by header
+	requests map[hash]bool         // the skewed ones that only ask for the regions' data
+	shown    map[hash]pool.Party   // a liar's headers, and a witness that was sent their content
+	begun    uint64                // the latest turn that any replica has entered
+	turns    map[pool.Party]uint64 // the one that each has
 }
 
 // The least changes that count as a lie: of a price, and of what is taken of a bid.
@@ -37,7 +38,7 @@ const (
 )
 
 func newTruth() *truth {
-	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}, 0}
+	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}, 0, map[pool.Party]uint64{}}
 }
 
 func (c *truth) check(f *facts, observation any) error {
@@ -59,7 +60,7 @@ func (c *truth) check(f *facts, observation any) error {
 			if _, err := fmt.Sscanf(o.Event.Detail, "turn %d", &turn); err != nil {
 				return fmt.Errorf("%s does not say which turn it follows: %w", o.Party, err)
 			}
-			c.begun = max(c.begun, turn)
+			c.begun, c.turns[o.Party] = max(c.begun, turn), turn
 		}
 	case Heard:
 		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
@@ -68,7 +69,7 @@ func (c *truth) check(f *facts, observation any) error {
 		}
 		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
 			// Only the present turn's leader has rounds. Witnesses throw others' away unchecked.
-			leads := r.Header.Turn >= f.turn && r.Header.Leader == protocol.LeaderOf(f.roster(r.Header.Roster), r.Header.Turn)
+			leads := r.Header.Turn >= max(f.turn, c.turns[o.To]) && r.Header.Leader == protocol.LeaderOf(f.roster(r.Header.Roster), r.Header.Turn)
 			if leads && !f.movedOn(place{r.Header.Interval, r.Header.Round}) {
 				c.shown[r.Header.Digest()] = o.To
 			}
