@@ -199,10 +199,8 @@ func BenchmarkDraftCheck(b *testing.B) {
 
 func TestAPoolThatBidsTakesNoResultOfAPlainRound(t *testing.T) {
 	p := pooltest.New(4, 6)
+	p.Pool.Current().Settings.Method = pool.ADMM
 	c, roster := p.Close(), *p.Pool.Current()
-	if roster.Settings.Method != pool.ADMM {
-		t.Skip("it needs plain rounds")
-	}
 	roster.Settings.Method = ""
 	wantError(t, c.Answers.Reports[1].Follows(&roster, c.BasedOn[1], c.Answers.Equivalents[1], &c.Update.Slices[1]), "for a plain round")
 }
