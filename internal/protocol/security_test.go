@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"fmt"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -104,5 +105,97 @@ func TestAProofAboutAnUpdateCannotBeDressedAsOneAboutAPair(t *testing.T) {
 	eachSpoiled(t, p.Miscomputation(), func(m proof) error { return m.Verify(p.Pool) }, []spoiler[proof]{
 		{"more than it needs", func(m proof) { m.Sheets = []*protocol.Lines{{Region: 1}} }},
 		{"lacks the sheet", func(m proof) { m.Pair = &secure.Evidence{Regions: [2]int{1, 2}} }},
+	}...)
+}
+
+func TestAnUpdateBringsJustTheSkeletonThatItNames(t *testing.T) {
+	p := pooltest.NewSecure()
+	r, run := p.Pool.Current(), p.Open()
+	whole, u := run.Skeleton(), run.Round().Updates()(0)
+	if s, _ := u.Surveyed(r, whole); s != whole {
+		t.Error("the skeleton that the agent holds is not used again")
+	}
+	u.Survey = whole.Equivalents
+	type update = *protocol.Update
+	eachSpoiled(t, u, func(u update) error { _, err := u.Surveyed(r, nil); return err }, []spoiler[update]{
+		{"does not bring", func(u update) { u.Survey = nil }},
+		{"does not bring", func(u update) { u.Survey[1].Links[0].Weight++ }},
+		{"does not bring", func(u update) {
+			u.Survey[1].Links[0].Weight = 0
+			u.Skeleton = protocol.NewSkeleton(u.Survey).Digest()
+		}},
+	}...)
+	wantError(t, new(protocol.Skeleton).Validate(), "needs a region")
+	wantError(t, protocol.NewSkeleton([]admm.Equivalent{whole.Equivalents[1], whole.Equivalents[0]}).Validate(), "in order")
+}
+
+func TestADispatchCommitsToTheOutagesThatTheRegionsSigned(t *testing.T) {
+	p := pooltest.NewSecure()
+	r, run := p.Pool.Current(), p.Open().Finish()
+	_, m := run.Inputs()
+	solver := admm.NewSolver(r.Settings.Market.Penalties)
+	solver.Contingencies = r.Settings.Market.Contingencies
+	type draft = *protocol.Draft
+	eachSpoiled(t, run.Final().Draft, func(d draft) error { _, err := d.CheckGrades(r, solver, run.Skeleton().Digest(), m); return err }, []spoiler[draft]{
+		{"does not commit", func(d draft) { d.Head.Outages[0]++ }},
+		{"misgraded", func(d draft) { d.Grades[0][0] = 0 }},
+	}...)
+}
+
+// Region 1's tie to region 2 binds after the loss of region 2's first line.
+func TestAPricedPairIsThePoolsAndTheSameForBothItsRegions(t *testing.T) {
+	p := pooltest.NewSecure()
+	for i, tie := range p.Regions[0].Ties {
+		if tie.Neighbour == 2 {
+			p.Regions[0].Ties[i].EmergencyMW = 21
+		}
+	}
+	r, run := p.Pool.Current(), p.Open().Finish()
+	final := run.Final()
+	const noPair, untold = "no pair under the pool's rules", "was not told the same"
+	for i, c := range []struct {
+		want  string
+		spoil func(own, other *admm.Boundary)
+	}{
+		{"", func(_, _ *admm.Boundary) {}},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Parts[0].Weight *= 2 }},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Cap = 5 }},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Lister = 2 }},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums = append(own.Sums, own.Sums[0]) }},
+		{untold, func(_, other *admm.Boundary) { other.Sums[0].Shadow++ }},
+		{"after an outage, branch", func(own, other *admm.Boundary) { own.Sums[0].OverMW, other.Sums[0].OverMW = 1, 1 }},
+	} {
+		v, err := pooltest.Copy(final.Finals(r)(0)).Open(r, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.spoil(&v[1].Boundary, &v[2].Boundary)
+		expect(t, fmt.Sprint("case ", i), v.CheckSums(r, 1), c.want)
+	}
+	own, m := &final.Draft.Boundaries[0], r.Settings.Market
+	wantError(t, admm.CheckPairs(own, nil, m), untold)
+	m.Contingencies = grid.Contingencies{Branches: []int{p.Regions[3].Lines[0].ID}}
+	wantError(t, admm.CheckPairs(own, nil, m), noPair)
+
+	run.Alter(0, func(rep *protocol.Report) { rep.Result.Boundary.Sums[0].HighMW += 1e-9 })
+	_, answers := run.Inputs()
+	wantError(t, run.Final().Draft.Check(p.Pool, r, nil, nil, answers), untold)
+}
+
+func TestAnAuditorOpensOnlyTheDispatchsBriefOfAStandInThatFits(t *testing.T) {
+	p := pooltest.NewSecure()
+	last := p.Open().Save().Head
+	r, run := p.Pool.Current(), p.Open(3)
+	final := run.Finish().Final()
+	head, v := &final.Draft.Head, protocol.Vicinity{}
+	holding, _ := protocol.NewHolding(p.Pool, r, last, head.Absent)
+	q := v.Inquiries(r, final.Header.Digest(), head.Absent)[0]
+	expect(t, "the exhibit", v.Take(r, head, holding, q, run.Exhibit(final, q)), "")
+	skeleton, _ := run.Skeleton().Factor()
+	type exhibit = *protocol.Exhibit
+	eachSpoiled(t, run.Exhibit(final, q), func(e exhibit) error { _, err := v.OpenHeld(r, head, e, run.Skeleton().Digest(), skeleton); return err }, []spoiler[exhibit]{
+		{"outages shown are not", func(e exhibit) { e.Brief.Tops[0]++ }},
+		{"sane injection", func(e exhibit) { e.Held.StandIn.InjectionsMW = nil }},
+		{"does not have the stand-in", func(e exhibit) { e.Held.StandIn.Equivalent.Links[0].Weight++ }},
 	}...)
 }

@@ -147,3 +147,23 @@ func TestALineMustHoldAfterTheLossOfAnotherOfItsRegion(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// An outage's region has signed its description, but may be a liar.
+func TestAnOutageThatIsNotDescribedInThePoolsNetworkFailsTheCheck(t *testing.T) {
+	fresh := sealed(t)
+	for i, spoil := range []func(*secure.Line){
+		func(l *secure.Line) { l.MWPerRad = 0 },
+		func(l *secure.Line) { l.Terms[0].Bus = 99 },
+	} {
+		s := fresh()
+		audit, err := s.patch.Open(s.Standing, s.brief)
+		if err != nil {
+			t.Fatal(err)
+		}
+		outages := s.brief.Excerpts[0].Outages
+		spoil(&outages[slices.IndexFunc(outages, func(o secure.Outage) bool { return len(o.Terms) > 0 })].Line)
+		if err := audit.Check(1); err == nil || !strings.Contains(err.Error(), "is not described") {
+			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -61,5 +62,34 @@ func TestASpoiledBriefNeitherPassesNorFailsADispatch(t *testing.T) {
 	exhibit := b.run.Exhibit(b.last, q)
 	if exhibit.Brief = nil; b.seals(exhibit) || !b.seals(b.run.Exhibit(b.last, q)) {
 		t.Errorf("the agent sealed on an exhibit without a brief, or not on the good one: %v", b.events)
+	}
+}
+
+func TestADispatchMustHoldTheVeryResultThatWasScreened(t *testing.T) {
+	for i, forget := range []func(*offer){
+		func(o *offer) { o.patch = nil },
+		func(o *offer) { o.result.StandInDigest[0]++ },
+		func(o *offer) { o.result.BoundaryDigest[0]++ },
+	} {
+		b := readySecure(t, pooltest.NewSecure()).close()
+		f := b.final()
+		forget(b.interval.offerFor(&f.Head))
+		if err := b.interval.checkFinal(b.pool.Current(), f, b.now); err == nil || !strings.Contains(err.Error(), "not its answer") {
+			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}
+
+func TestADispatchThatOverloadsTheAgentsInterfaceIsDeclined(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure()).close()
+	if b.seals(b.final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Ratings.Interfaces[0].MaxMW = 1 })) || !b.says("interface 1") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+func TestADispatchOfARoundThatWasNeverAnsweredIsNotScreened(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure()).close()
+	if b.seals(b.final(func(rd *protocol.Round) { rd.Draft.Head.Rounds[0]++ })) {
+		t.Error("the agent sealed it")
 	}
 }
