@@ -211,3 +211,12 @@ func TestARegionCannotInsistOnImportsWhereLoadMayBeShed(t *testing.T) {
 	rep := run.Alter(0, func(rep *protocol.Report) { rep.Values.Exports[0] = admm.Span{LeastMW: -2, MostMW: -1} })
 	wantError(t, rep.Consistent(p.Pool.Current(), run.Equivalents[0]), "must import")
 }
+
+func TestAWitnessChecksAnAbsentRegionsExchanges(t *testing.T) {
+	p, run := running(3)
+	final := run.Finish().Final()
+	held := run.Exhibit(final, &protocol.Inquiry{Region: 3}).Held
+	_, m := run.Inputs()
+	final.Draft.Parts[2].Exchanges = nil
+	wantError(t, final.Draft.Check(p.Pool, p.Pool.Current(), p.Latest().Head, []protocol.Held{held}, m), "not its tie flows")
+}

@@ -208,3 +208,19 @@ func TestWildFiguresLeaveNoStandInThatStopsAMarket(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessDoubtsAFalseSumOfTheBoundsThatCurtailAnIsland(t *testing.T) {
+	p := newTestPool()
+	iv := fallingLoad(t, p, 100)
+	u := resend(t, iv.updates[iv.final-1])
+	for _, s := range u.Slices {
+		for i, tie := range s.Islands {
+			if tie.Depth > 0 {
+				s.Islands[i].BoundMW++
+			}
+		}
+	}
+	if verdict := p.witness.Check(iv.inputs[iv.final-1], u); verdict != Doubtful {
+		t.Errorf("the update %v", verdict)
+	}
+}

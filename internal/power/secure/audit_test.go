@@ -31,6 +31,14 @@ func sealed(t *testing.T) func() *seal {
 	p := pooltest.NewSecure()
 	tie := slices.IndexFunc(p.Regions[0].Ties, func(tie grid.Tie) bool { return tie.Neighbour == 2 })
 	p.Regions[0].Ties[tie].EmergencyMW = rateMW
+	fresh := sealedIn(t, p)
+	if priced := fresh().Priced; len(priced) != 1 {
+		t.Fatalf("one pair should have a price: %+v", priced)
+	}
+	return fresh
+}
+
+func sealedIn(t *testing.T, p *pooltest.Pool) func() *seal {
 	roster, run := p.Pool.Current(), p.Open().Finish()
 	opened, err := run.Final().Finals(roster)(0).Open(roster, 1)
 	if err != nil {
@@ -50,11 +58,16 @@ func sealed(t *testing.T) func() *seal {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if len(audit.Priced) != 1 {
-			t.Fatalf("one pair should have a price: %+v", audit.Priced)
-		}
 		return &seal{audit.Standing, patch, brief}
 	}
+}
+
+func (s *seal) open(t *testing.T) *secure.Audit {
+	audit, err := s.patch.Open(s.Standing, s.brief)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return audit
 }
 
 // rate gives the tie another emergency rating.
@@ -100,6 +113,7 @@ func TestABriefShowsJustWhatTheDispatchCommitsTo(t *testing.T) {
 		{own, func(s *seal) { s.brief.Root[0]++ }},
 		{others, func(s *seal) { s.brief.Excerpts[0].Outages[0].FlowMW = 0 }},
 		{others, func(s *seal) { s.brief.Excerpts[0].Position = 4 }},
+		{others, func(s *seal) { s.brief.Excerpts = slices.Insert(s.brief.Excerpts, 0, s.open(t).OwnExcerpt()) }},
 		{others, func(s *seal) { s.brief.Excerpts = slices.Insert(s.brief.Excerpts, 0, s.brief.Excerpts[0]) }},
 	})
 }
@@ -136,12 +150,10 @@ func TestOnlyARealPairAtItsLimitMayHaveAPrice(t *testing.T) {
 // Once the region's second line is lost, its first carries the 10 MW of the bus between them.
 func TestALineMustHoldAfterTheLossOfAnotherOfItsRegion(t *testing.T) {
 	s := sealed(t)()
-	audit, err := s.patch.Open(s.Standing, s.brief)
-	if err != nil {
-		t.Fatal(err)
-	}
+	audit := s.open(t)
 	name := secure.Name{Line: s.Sheet[0].Branch, Outage: s.Sheet[1].Branch}
 	audit.RatesMW[0], audit.Pairs = 9, []secure.OwnPair{{Name: name, Coupling: -0.5}}
+	audit.FixedMW = func(int) float64 { return 0 } // it is not for lines that the boundary can move
 	want := fmt.Sprintf("1 MW over its emergency rating after the loss of branch %d", name.Outage)
 	if err := audit.Check(1); err == nil || !strings.Contains(err.Error(), want) {
 		t.Errorf("got %v", err)
@@ -156,14 +168,55 @@ func TestAnOutageThatIsNotDescribedInThePoolsNetworkFailsTheCheck(t *testing.T) 
 		func(l *secure.Line) { l.Terms[0].Bus = 99 },
 	} {
 		s := fresh()
-		audit, err := s.patch.Open(s.Standing, s.brief)
-		if err != nil {
-			t.Fatal(err)
-		}
+		audit := s.open(t)
 		outages := s.brief.Excerpts[0].Outages
 		spoil(&outages[slices.IndexFunc(outages, func(o secure.Outage) bool { return len(o.Terms) > 0 })].Line)
 		if err := audit.Check(1); err == nil || !strings.Contains(err.Error(), "is not described") {
 			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}
+
+// An emergency rating that is applied where no outage calls for it would have an honest dispatch declined.
+func TestAnEmergencyRatingCountsOnlyAfterAnOutage(t *testing.T) {
+	p := pooltest.NewSecure()
+	for i, tie := range p.Regions[1].Ties {
+		p.Regions[1].Ties[i].InService = tie.Neighbour != 3
+	}
+	ring, chain := sealed(t), sealedIn(t, p) // every branch of the chain is a bridge
+	rateTies := func(a *secure.Audit) { a.TieRateMW = func(int) float64 { return 0.001 } }
+	// remote is the loss of a line that the boundary cannot move. It is a bridge if self is 1.
+	remote := func(self float64) secure.Excerpt {
+		return secure.Excerpt{Position: 1, Outages: []secure.Outage{{Line: secure.Line{Branch: 77, MWPerRad: 800, Self: self}, Grade: 200}}}
+	}
+	// spur gives the region a line that carries 5 MW whatever is lost elsewhere, and is rated at 1.
+	spur := func(a *secure.Audit, reverse bool) {
+		a.Pairs = []secure.OwnPair{{Name: secure.Name{Line: 99, Reverse: reverse}, RateMW: 1}}
+		a.FixedMW = func(int) float64 { return 5 }
+	}
+	for name, c := range map[string]struct {
+		fresh  func() *seal
+		change func(*seal, *secure.Audit)
+		holds  bool
+	}{
+		"a radial tie, with an outage elsewhere": {chain, func(s *seal, a *secure.Audit) { s.brief.Tops[1], a.Elsewhere = 1, true; rateTies(a) }, false},
+		"a radial tie without a rating":          {chain, func(s *seal, a *secure.Audit) { s.brief.Tops[1], a.Elsewhere = 1, true }, true},
+		"a radial tie, with no outage":           {chain, func(_ *seal, a *secure.Audit) { rateTies(a); a.Narrow(nil, remote(0.5)) }, true},
+		"a tie in a loop, with none shown":       {ring, func(_ *seal, a *secure.Audit) { rateTies(a); a.Narrow(nil) }, true},
+		"a tie, after the loss of a bridge":      {ring, func(_ *seal, a *secure.Audit) { rateTies(a); a.Narrow(nil, remote(1)) }, true},
+		"a spur, with an outage elsewhere":       {ring, func(_ *seal, a *secure.Audit) { spur(a, false) }, false},
+		"a spur, against its flow":               {ring, func(_ *seal, a *secure.Audit) { spur(a, true) }, true},
+		"a spur, with no outage":                 {chain, func(_ *seal, a *secure.Audit) { spur(a, false) }, true},
+		"an own pair without a rating": {ring, func(s *seal, a *secure.Audit) {
+			a.Pairs = []secure.OwnPair{{Name: secure.Name{Line: s.Sheet[0].Branch, Outage: s.Sheet[1].Branch}, Coupling: -0.5}}
+		}, true},
+		"two own lines, whose coupling is private": {ring, func(s *seal, a *secure.Audit) { a.RatesMW[0] = 0.001; a.Narrow([]int{s.Sheet[1].Branch}) }, true},
+	} {
+		s := c.fresh()
+		audit := s.open(t)
+		c.change(s, audit)
+		if err := audit.Check(1); (err == nil) != c.holds {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
