@@ -52,6 +52,8 @@ Another reader, who had written none of them, read the later changes and the fir
 | `check/judging.py` poses a held exchange as a lessened load | Sound. The judge checks all the rest, `money.py` holds each island's total to the least that serves, and `documents.py` allows it only to an absent region, at the pool's price. |
 | `check/`: a payment's tolerance, and a forgery of $50/h for one of $10/h | A mending. On the doctored market the old tolerance was $16.8/h, and missed the $10 too. The new one is at most about $0.6/h wider there. |
 | the referee: a skewed round of a turn that has not begun need not be named | A mending. Nobody leads that turn, so no witness checks its rounds. Such a round must still never be certifiable. |
+| the referee: nor need one that reaches a witness which has left that turn | A mending. By design, what an earlier turn left uncertified is forgotten. It too must never be certifiable, and `SECURITY.md` says that a liar need not leave proof. |
+| the drill and the simulator tell each agent its line's rate | The simulator's agents assume what they did before, and a new test tells them nothing. |
 | `gridtest`: a bus's price may miss by the rounding of the pairs' prices | A mending. The exact optimum failed once it was written to six decimals. The tolerance changes only where that rounding exceeds it, and a test pins both sides. |
 | `sim`: `TurnsLostInAnOutage...` no longer demands that every drawn fault strike | A mending. With its cure taken out, it still fails. |
 | the drill's proxy dates a link from its caller's handshake | A mending. A dead process's frames could be put down to its successor. |
