@@ -49,6 +49,7 @@ Another reader, who had written none of them, read the later changes and the fir
 | test | verdict |
 | --- | --- |
 | `sim`: `AnAuditorOnAThinLine...` | **Looser, and restored.** Counting copies for each dispatch is right for plain ADMM, where a second leader makes a second one. But it also loosened bids, where an auditor must again get one copy in all. |
+| `replica`: `AReplicaThatIsBehindThoseWhoEcho...` | **Deleted with no reason given, and restored.** It passes. |
 | `check/judging.py` poses a held exchange as a lessened load | Sound. The judge checks all the rest, `money.py` holds each island's total to the least that serves, and `documents.py` allows it only to an absent region, at the pool's price. |
 | `check/`: a payment's tolerance, and a forgery of $50/h for one of $10/h | A mending. On the doctored market the old tolerance was $16.8/h, and missed the $10 too. The new one is at most about $0.6/h wider there. |
 | the referee: a skewed round of a turn that has not begun need not be named | A mending. Nobody leads that turn, so no witness checks its rounds. Such a round must still never be certifiable. |

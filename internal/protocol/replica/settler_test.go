@@ -223,3 +223,15 @@ func TestNoReceiptIsGivenForADispatchWithoutItsStandIns(t *testing.T) {
 		t.Error("the replica vouched for a dispatch that it could not hold an absent region to")
 	}
 }
+
+func TestAReplicaThatIsBehindThoseWhoEchoDoesNotSayThatItHasRejoined(t *testing.T) {
+	b := started(t, Founded())
+	for _, peer := range []pool.Party{leader1, peer2} {
+		ahead := b.statusOfPeer(0)
+		ahead.Settled = 5
+		b.send(peer, ahead)
+	}
+	if b.says(protocol.Rejoined, "") {
+		t.Errorf("got %v", b.events)
+	}
+}
