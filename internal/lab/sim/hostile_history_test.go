@@ -165,22 +165,23 @@ var leech = treachery("draws history for ever", pool.ReplicaRole, func(t traitor
 
 func TestHistoryDoesNotCrowdOutWestmarksRounds(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
-	var took [2]time.Duration
-	for i := range took {
-		s := onWestmark(audited(3, 7, slices.Repeat([]Fault{{At: Moment{Interval: 6}, Whom: Next(2), What: leech}}, i)...))
-		s.Bandwidth = Bandwidth{Agent: 1_250_000, Replica: 12_500_000}
-		bytes := 0
-		s.Tap = func(_, _ pool.Party, frame []byte) {
-			if protocol.PeekName(frame) == "Records" {
-				bytes += len(frame)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		var took [2]time.Duration
+		for i := range took {
+			s := onWestmark(audited(replicas, 7, slices.Repeat([]Fault{{At: Moment{Interval: 6}, Whom: Next(2), What: leech}}, i)...))
+			s.Bandwidth = Bandwidth{Agent: 1_250_000, Replica: 12_500_000}
+			bytes := 0
+			s.Tap = func(_, _ pool.Party, frame []byte) {
+				if protocol.PeekName(frame) == "Records" {
+					bytes += len(frame)
+				}
 			}
+			r := play(t, s, allSaved)
+			took[i] = r.Intervals[7].Took()
+			t.Logf("with %d liars, interval 7 took %v; %d MB of history were posted, and %d outboxes filled", i, took[i], bytes/1e6, r.Counts["outbox full"])
 		}
-		r := play(t, s, allSaved)
-		took[i] = r.Intervals[7].Took()
-		t.Logf("with %d liars, interval 7 took %v; %d MB of history were posted, and %d outboxes filled", i, took[i], bytes/1e6, r.Counts["outbox full"])
-	}
-	if took[1] > 2*took[0] {
-		t.Fail()
-	}
+		if took[1] > 2*took[0] {
+			t.Fail()
+		}
+	})
 }

@@ -162,12 +162,13 @@ func TestLeaderCannotStopTheWatchWithTrials(t *testing.T) {
 // On Westmark a trial takes about 25 ms. The lines are of 10 and 100 Mbit/s.
 func TestLeaderCannotStopTheWatchWithTrialsOnWestmark(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
-	s := onWestmark(audited(3, 2,
-		Fault{At: Moment{Interval: 2}, Whom: Next(1), What: LongJobs(25 * time.Millisecond)},
-		Fault{At: Moment{Interval: 2}, Whom: Leader, What: stopsTheWatch(28*time.Millisecond, false)}))
-	s.Bandwidth = Bandwidth{Agent: 1_250_000, Replica: 12_500_000}
-	play(t, s, allSaved)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := onWestmark(audited(replicas, 2,
+			Fault{At: Moment{Interval: 2}, Whom: Next(1), What: LongJobs(25 * time.Millisecond)},
+			Fault{At: Moment{Interval: 2}, Whom: Leader, What: stopsTheWatch(28*time.Millisecond, false)}))
+		s.Bandwidth = Bandwidth{Agent: 1_250_000, Replica: 12_500_000}
+		play(t, s, allSaved)
+	})
 }
 
 // strander is a leader that settles one interval without a witness, which must then be sent it.
