@@ -54,5 +54,7 @@ equally long. For the liar we altered the leader so that in turn 2 it goes on wi
 | that, and twice the longest | 8 s | 2.5 s, the shortest tried |
 | three times the solves | 8 s | 2.5 s |
 
+Those figures are for bids. Under plain rounds, jobs of 3.5 s have even an honest pool's interval refused.
+
 We had guessed that a liar gains nothing, since it cannot lengthen its own turn. But it need only lead after an honest turn that was slow, and what is added
 to its share is taken from its successor. So the rule stays: a pool with such jobs can choose a longer deadline, and cannot choose who lies.
