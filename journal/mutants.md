@@ -27,3 +27,13 @@ that copy, could not sign it, and dropped the true one as a repeat. A header now
   under an old roster too, and passed without the check of the fork. The tests now name the reason that they expect.
 - That a condition is a check or is not. About one in fifteen only saves work, or repeats what another check has seen. Telling them
   apart took reading, so the list holds a sentence for each.
+
+## After N-1
+
+N-1 had been tested by whole markets and whole pools, and 131 removals went unnoticed. Listing the checks of the seal in package
+`secure` and around it showed some 50 more. Most needed a bench with contingencies, so `pooltest` now plays such a pool, with a leader
+that can be made blind to emergency ratings. One check was redundant and is gone: a witness checked a dispatch's interfaces twice.
+
+The tool no longer runs the long tests. With them it had not finished after 10 minutes on 10 jobs, since a harmless removal runs
+every test that reaches it. Without them it takes 3 minutes on 16 jobs of a busy machine, and 30 minutes of processor time.
+The leader's and the witnesses' screening, the pairs' evidence and the validation of notes are not listed yet.

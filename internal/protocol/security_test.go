@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -115,6 +116,12 @@ func TestAnUpdateBringsJustTheSkeletonThatItNames(t *testing.T) {
 	if s, _ := u.Surveyed(r, whole); s != whole {
 		t.Error("the skeleton that the agent holds is not used again")
 	}
+	older := slices.Clone(whole.Equivalents)
+	older[2].Links = nil
+	u.Survey = whole.Equivalents[2:3]
+	_, err := u.Surveyed(r, protocol.NewSkeleton(older))
+	expect(t, "with only the region that has changed", err, "")
+
 	u.Survey = whole.Equivalents
 	type update = *protocol.Update
 	eachSpoiled(t, u, func(u update) error { _, err := u.Surveyed(r, nil); return err }, []spoiler[update]{
