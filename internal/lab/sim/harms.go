@@ -42,14 +42,14 @@ type doom struct {
 // Crash stops a node, and starts it again when the fault ends.
 func Crash(death Death, disk Disk) Harm {
 	return Harm{fmt.Sprintf("%s, disk %s", death, disk), func(w *world, n *node) func() {
-		if disk != KeptDisk && !w.affords(n) {
+		if disk != KeptDisk && !w.affordsDisk(n) {
 			return nil
 		}
 		undo := w.trouble(n)
 		strike := sync.OnceFunc(func() {
 			n.downs++
 			w.stop(n, death != Killed)
-			if disk != KeptDisk && w.affords(n) {
+			if disk != KeptDisk && w.affordsDisk(n) {
 				w.swapDisk(n, disk)
 			}
 		})
@@ -68,8 +68,17 @@ func Crash(death Death, disk Disk) Harm {
 	}}
 }
 
+// affordsDisk reports whether a node may lose its disk. A locked dispatch is on the replicas' disks, and in
+// pieces on the agents'. If every replica and an agent lose theirs within one interval, no copy is left.
+func (w *world) affordsDisk(n *node) bool {
+	lost := func(other *node) bool { return other == n || other.diskLostIn == w.referee.Settled()+1 }
+	kept := func(other *node) bool { return !lost(other) }
+	return w.affords(n) && (slices.ContainsFunc(w.replicas, kept) || !slices.ContainsFunc(w.agents, lost))
+}
+
 func (w *world) swapDisk(n *node, disk Disk) {
 	n.forgetful, n.poolFile, n.disk = true, w.pool, disktest.New()
+	n.diskLostIn = w.referee.Settled() + 1
 	if disk == OldDisk && len(n.backups) > 0 {
 		n.disk = pick(w.rng, n.backups...).Clone()
 	}

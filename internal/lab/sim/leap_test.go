@@ -50,3 +50,11 @@ func TestReplicasThatStartTomorrowRefuseNoFuture(t *testing.T) {
 			Fault{At: at, Whom: AllReplicas, For: time.Second, What: gone})), allSaved, onTheTimetable)
 	})
 }
+
+func TestQuorumOfAgentsThatAreAheadLeavesOutNobodyWhoseClockIsRight(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := audited(replicas, 2, Fault{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: Agents(0, 1, 2, 3, 4), What: leap(12 * time.Second)})
+		s.Settings.PeriodMs = 60_000
+		play(t, s, allSaved, onTheTimetable)
+	})
+}
