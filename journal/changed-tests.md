@@ -68,3 +68,6 @@ In a pool with contingencies the referee checks only the balance, the penalty an
 That is new ground and no loss, but it is less than it checks without contingencies.
 
 `check/` does not check how an island's held exchange is shared among several absent regions, or among one's buses, except that the flows must hold.
+
+**The simulator's lost disks.** `SavingRacesRefusing` 4020394 wiped all three replicas and an agent within one interval, which left no copy of a locked dispatch. The simulator
+now spares the last of those disks. A second reader found the old test wrong, since a wiped disk counts as a fault for its whole interval, and found no test disarmed. A flipped bit is not covered by that guard.

@@ -41,3 +41,7 @@ than that outcome's deadline. A reckoning that lies before the newest outcome is
 many start after an outage on clocks that show the time at which it began, and those are then mended, they stay on the old time until they are restarted.
 We prefer that to believing a lasting step, since a restart undoes it and nothing undoes a refusal. Each party says so in its log and in
 `tieline_clock_leap_seconds`, and the systemd units start only after the time has been set.
+
+**A quorum of agents that are ahead.** A step of 11 s stays within the period, so it is believed. In two of 100,000 seeds most agents took such a step, opened
+early, and had those with right clocks left out. Now nobody is late while both its own clock and the replica's say that the interval has not opened. The price is that
+a quorum which is more than a deadline ahead gets the interval refused, where it used to get an early dispatch without the others.

@@ -58,3 +58,17 @@ func TestQuorumOfAgentsThatAreAheadLeavesOutNobodyWhoseClockIsRight(t *testing.T
 		play(t, s, allSaved, onTheTimetable)
 	})
 }
+
+// That replica waits for the agent, so it must not be needed to leave the region out.
+func TestAgentAndReplicaThatAgreeOnAWrongTimeStopNothing(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		for _, replica := range []Target{Leader, Next(1)} {
+			at := Moment{Interval: 1, Message: "Notice", Delay: time.Second}
+			s := audited(replicas, 2, Fault{At: at, Whom: replica, What: ClockJump(-10 * time.Minute)}, Fault{At: at, Whom: Agents(0), What: ClockJump(-10 * time.Minute)})
+			s.Settings.PeriodMs = 60_000
+			if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || it.Took() > 5*time.Second {
+				t.Errorf("the interval took %v, and was saved: %t", it.Took(), it.Outcome.Saved())
+			}
+		}
+	})
+}
