@@ -7,7 +7,9 @@ info:
     telemetry, outages, ratings and interface limits go in, and the set points and prices in force come out. The agent has verified
     those itself, and needs no replica to answer. `examples/python/control.py` is a client.
 
-    **Access.** Each region has its own token, the file `token` in its folder. Off
+    **Access.** Each region has its own tokens. One from its `read_tokens` allows
+    every GET. PUT and DELETE need one from its `write_tokens` or `admin_tokens`, or
+    the file `token` in its folder. Off
     loopback the API needs TLS. In a browser, `/` leads to the region's console.
 
     Power is in MW, money in $/h, and prices in $/MWh.
@@ -61,6 +63,7 @@ paths:
         "204": {description: They are on the agent's disk.}
         "400": {description: "They are not valid, and the last good ones stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
         "401": {$ref: "#/components/responses/Token"}
+        "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened with other data., content: *error}
         "412": {description: "The agent lacks the inputs of `after`. Send everything again, without it.", content: *error}
@@ -85,6 +88,7 @@ paths:
         "204": {description: "They are gone from the agent's disk, or never were there."}
         "400": {description: "That is no interval or list, or an interface's limits would then cross.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
+        "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened., content: *error}
         "503": {description: The disk failed. Try again., content: *error}
@@ -174,6 +178,7 @@ components:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
     interval: {name: interval, in: path, required: true, schema: {type: integer, minimum: 1}}
   responses:
+    ReadOnly: {description: The token may only read., content: *error}
     Token: {description: The token is not this region's., content: *error}
     Region: {description: This process does not serve that region., content: *error}
 

@@ -25,7 +25,9 @@ info:
 
     **Access.** A request from the replica's own machine, to a loopback name and
     not through a proxy, needs no token. Any other needs TLS, and a token unless
-    the replica sets `public_read`. A browser gives the token as the password.
+    the replica sets `public_read`. A browser gives the token as the password. A token
+    from `read_tokens` allows every GET, and gets 403 for a POST. One from
+    `admin_tokens`, or the file `token` in the replica's folder, allows everything.
 
     Large answers are compressed if the request accepts gzip. Money is in $/h,
     prices in $/MWh, and times in Unix milliseconds.
@@ -363,7 +365,7 @@ paths:
     post:
       operationId: amend
       summary: Submit an amendment that has its consents
-      description: The replica waits for a running interval to end, adopts it and spreads it. Repeating this is harmless. `public_read` does not allow it.
+      description: The replica waits for a running interval to end, adopts it and spreads it. Repeating this is harmless. Neither `public_read` nor a token to read allows it.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}}
       responses:
         "200":
@@ -375,7 +377,7 @@ paths:
     post:
       operationId: open
       summary: Start an interval's clock, in a pool that runs on demand
-      description: An interval otherwise opens when the agents have its inputs. This needs the replica's own token, even on loopback.
+      description: An interval otherwise opens when the agents have its inputs. This needs a token to administer, even on loopback.
       security: [{bearer: []}]
       parameters: [{$ref: "#/components/parameters/n"}]
       responses:

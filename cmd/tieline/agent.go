@@ -33,14 +33,15 @@ Each takes its inputs from these files in its inputs folder:
 
 A bus, generator or branch may be given by its name in region.json. Inputs come
 from those files, or from the operator API, which also tells the set points and
-prices in force. The API needs the region's token file:
+prices in force. The API needs the region's token file, which allows everything, or a
+token from the files that "read_tokens" and "write_tokens" in config.json name:
 
   PUT /v1/regions/{region}/inputs/{interval}   replaces the lists that it has; also GET and DELETE
   GET /v1/regions/{region}/dispatch
   GET /v1/regions/{region}/stream              the same, each time that it changes
 
 /v1/openapi.yaml describes it. In a browser, the API's address leads to a verified
-console with a page for the region. Give any name, and the token as the password.
+console with a page for the region. Give any name, and a token as the password.
 
 Inputs hold until they are changed, but the dispatch calls a region stale in any
 interval that has none of its own. If nothing has changed, put {} for the

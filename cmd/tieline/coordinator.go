@@ -1,10 +1,7 @@
 package main
 
 import (
-	"fmt"
 	"log/slog"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/console"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/rights"
 )
 
 func coordinatorCommand() *cobra.Command {
@@ -64,13 +62,10 @@ func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) er
 }
 
 func servePublicAPI(replica *node.Replica, party *folder.Party, log *slog.Logger) error {
-	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Token: party.Token, PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log}
-	if name := party.Config.ReadTokens; name != "" {
-		tokens, err := os.ReadFile(party.Path(name))
-		if err != nil {
-			return fmt.Errorf(`"read_tokens" in %s must name a file of tokens: %w`, party.Path(folder.ConfigFile), err)
-		}
-		config.ReadTokens = strings.Fields(string(tokens))
+	grants, err := party.Grants()
+	if err != nil {
+		return err
 	}
+	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Tokens: rights.NewTokens(grants), PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log}
 	return replica.ServeAPI(api.New(config))
 }

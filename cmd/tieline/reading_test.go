@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
@@ -52,7 +53,7 @@ func TestReadingScripts(t *testing.T) {
 		s.History.File(1, forged)
 		s.Incidents = s.History.Incidents[1:]
 	}
-	guarded := api.New(api.Config{Replica: apitest.NewReplica(p), ID: 1, ReadTokens: []string{"sesame"}})
+	guarded := api.New(api.Config{Replica: apitest.NewReplica(p), ID: 1, Tokens: rights.NewTokens(rights.Grants{"sesame": rights.Read})})
 	remote := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		req.RemoteAddr = "192.0.2.1:1234"
 		guarded.ServeHTTP(w, req)

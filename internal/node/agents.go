@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -145,7 +146,11 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 func (as *Agents) serveAPI(first *folder.Party, console Console, log *slog.Logger) (err error) {
 	regions := map[int]operator.Region{}
 	for _, n := range as.nodes {
-		region := operator.Region{Token: n.party.Token, Inputs: n.inputs, State: n.state}
+		grants, err := n.party.Grants()
+		if err != nil {
+			return err
+		}
+		region := operator.Region{Tokens: rights.NewTokens(grants), Inputs: n.inputs, State: n.state}
 		if console != nil {
 			if region.Console, err = console(n.seat()); err != nil {
 				return err

@@ -1,23 +1,21 @@
 package api
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"net"
 	"net/http"
-	"slices"
-	"strconv"
 	"strings"
+
+	"tieline.dev/tieline/internal/node/rights"
 )
 
 // An access says who may use a route.
 type access int
 
 const (
-	anyone  access = iota // probes, which tell nothing but health
-	readers               // members, and everyone if reading is public
-	members               // whoever has a token, or is on this machine
-	owner                 // only with the replica's own token
+	anyone         access = iota // probes, which tell nothing but health
+	readers                      // whoever has a token or is on this machine, and everyone if reading is public
+	clerks                       // whoever has a token to administer, or is on this machine
+	administrators               // only with a token to administer
 )
 
 func (s *Server) authorise(w http.ResponseWriter, req *http.Request, need access) error {
@@ -25,14 +23,13 @@ func (s *Server) authorise(w http.ResponseWriter, req *http.Request, need access
 	if need != anyone && !onLoopback && req.TLS == nil {
 		return &failure{http.StatusForbidden, "unauthorized", "off loopback this API needs TLS"}
 	}
-	token := presented(req)
-	matches := func(known string) bool { return known != "" && equal(token, known) }
+	right := s.config.Tokens.Holder(presented(req)).Right
 	switch {
-	case need == anyone, need == readers && s.config.PublicRead, matches(s.config.Token):
+	case need == anyone, right == rights.Administer, need == readers && (s.config.PublicRead || right >= rights.Read):
 		return nil
-	case need == owner:
-	case slices.ContainsFunc(s.config.ReadTokens, matches):
-		return nil
+	case right != rights.None:
+		return &failure{http.StatusForbidden, "unauthorized", "this token may only read: use one from this replica's admin_tokens"}
+	case need == administrators:
 	// A web page can point a name of its own at 127.0.0.1, and a proxy can
 	// pass strangers on to it. Neither is a user on this machine.
 	case onLoopback && isLoopback(req.Host) && req.Header.Get("X-Forwarded-For") == "" && req.Header.Get("Forwarded") == "":
@@ -42,20 +39,10 @@ func (s *Server) authorise(w http.ResponseWriter, req *http.Request, need access
 	return &failure{http.StatusUnauthorized, "unauthorized", "this needs a token of this replica: send Authorization: Bearer TOKEN"}
 }
 
-// Holder names the holder of a request's token by the token's place in the
-// list. Being on this machine allows reading, but is no name: anyone there has it.
+// Holder names the holder of a request's token. Being on this machine allows
+// reading, but is no name: anyone there has it.
 func (s *Server) Holder(req *http.Request) string {
-	token := presented(req)
-	if token == "" {
-		return ""
-	}
-	if equal(token, s.config.Token) {
-		return "owner"
-	}
-	if i := slices.IndexFunc(s.config.ReadTokens, func(known string) bool { return equal(token, known) }); i >= 0 {
-		return "reader-" + strconv.Itoa(i+1)
-	}
-	return ""
+	return s.config.Tokens.Holder(presented(req)).Name
 }
 
 // presented is the request's token. A browser gives it as a password.
@@ -68,12 +55,6 @@ func presented(req *http.Request) string {
 		return ""
 	}
 	return token
-}
-
-// equal compares hashes, so that its time tells not even a token's length.
-func equal(a, b string) bool {
-	x, y := sha256.Sum256([]byte(a)), sha256.Sum256([]byte(b))
-	return subtle.ConstantTimeCompare(x[:], y[:]) == 1
 }
 
 func arrivedOnLoopback(req *http.Request) bool {

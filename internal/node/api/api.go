@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
@@ -47,9 +48,8 @@ type Config struct {
 	Replica Replica
 	ID      int // the replica's number
 
-	Token      string   // the replica's own, which allows everything
-	ReadTokens []string // these allow reading, and submitting amendments
-	PublicRead bool     // anyone may read, from anywhere
+	Tokens     *rights.Tokens
+	PublicRead bool // anyone may read, from anywhere
 
 	Console http.Handler // serves the paths that are not the API's; optional
 	Log     *slog.Logger // optional
@@ -98,8 +98,8 @@ func (s *Server) routes() []route {
 		{"GET /v1/proofs/{digest}/recipients", readers, false, s.recipients},
 		{"GET /v1/pool", readers, false, s.pool},
 		{"GET /v1/amendments", readers, false, s.amendments},
-		{"POST /v1/amendments", members, false, s.amend},
-		{"POST /v1/intervals/{n}/open", owner, false, s.open},
+		{"POST /v1/amendments", clerks, false, s.amend},
+		{"POST /v1/intervals/{n}/open", administrators, false, s.open},
 		{"GET /v1/status", readers, true, s.status},
 		{"GET /v1/openapi.yaml", readers, true, s.openAPI},
 		{"GET /metrics", readers, true, s.metrics},

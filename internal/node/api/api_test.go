@@ -17,6 +17,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
@@ -244,6 +245,7 @@ func TestStrangersNeedTLSAndAToken(t *testing.T) {
 	plain := func(r *http.Request) { r.RemoteAddr = "192.0.2.1:9" }
 	remote := func(r *http.Request) { r.RemoteAddr, r.TLS = "192.0.2.1:9", &tls.ConnectionState{} }
 	replica := apitest.NewReplica(pooltest.New(3, 2))
+	tokens := rights.NewTokens(rights.Grants{"own": rights.Administer, "": rights.Read, "reader": rights.Read})
 	for i, c := range []struct {
 		request, token string
 		from           func(*http.Request)
@@ -265,6 +267,9 @@ func TestStrangersNeedTLSAndAToken(t *testing.T) {
 		{console, "", func(r *http.Request) { remote(r); r.SetBasicAuth("me", "reader") }, false, true},
 		{read, "", remote, true, true},
 		{amend, "", remote, true, false},
+		{amend, "reader", remote, true, false},
+		{amend, "reader", local, false, false},
+		{amend, "own", remote, false, true},
 		{"GET /livez", "", remote, false, true},
 	} {
 		method, path, _ := strings.Cut(c.request, " ")
@@ -274,7 +279,7 @@ func TestStrangersNeedTLSAndAToken(t *testing.T) {
 		req.Header.Set("Authorization", "Bearer "+c.token)
 		c.from(req)
 		w := httptest.NewRecorder()
-		New(Config{Replica: replica, Token: "own", ReadTokens: []string{"", "reader"}, PublicRead: c.public}).ServeHTTP(w, req)
+		New(Config{Replica: replica, Tokens: tokens, PublicRead: c.public}).ServeHTTP(w, req)
 		if allowed := w.Code != 401 && w.Code != 403; allowed != c.allow {
 			t.Errorf("case %d, %s: status %d", i, c.request, w.Code)
 		}
@@ -287,7 +292,7 @@ func FuzzRequest(f *testing.F) {
 	p.Save()
 	p.Refuse(3, "down")
 	replica := apitest.NewReplica(p)
-	s := New(Config{Replica: replica, Token: "own"})
+	s := New(Config{Replica: replica, Tokens: rights.NewTokens(rights.Grants{"own": rights.Administer})})
 	a := p.Rotate(pool.Agent(1))
 	a.Consents = a.Consents[:2]
 	f.Add("/v1/amendments", must(json.Marshal(a)))

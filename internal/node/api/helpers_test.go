@@ -18,6 +18,7 @@ import (
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/rights"
 )
 
 func must[T any](value T, err error) T {
@@ -107,7 +108,7 @@ func decode[T any](data []byte) (v T) {
 // staged serves what p has signed so far.
 func staged(t *testing.T, p *pooltest.Pool) (*apitest.Replica, *Server, *caller) {
 	replica := apitest.NewReplica(p)
-	s := New(Config{Replica: replica, ID: 1, Token: "own"})
+	s := New(Config{Replica: replica, ID: 1, Tokens: rights.NewTokens(rights.Grants{"own": rights.Administer})})
 	server := httptest.NewServer(s)
 	t.Cleanup(server.Close)
 	return replica, s, &caller{t: t, url: server.URL, passed: map[string]bool{}}

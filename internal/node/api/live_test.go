@@ -20,6 +20,7 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -66,7 +67,7 @@ func (l *livePool) start(id int) {
 	replica := must(node.StartReplica(ctx, party, slog.New(slog.DiscardHandler)))
 	l.stops[id] = sync.OnceFunc(func() { cancel(); replica.Wait() })
 	l.t.Cleanup(l.stops[id])
-	if err := replica.ServeAPI(New(Config{Replica: replica, ID: id, Token: party.Token})); err != nil {
+	if err := replica.ServeAPI(New(Config{Replica: replica, ID: id, Tokens: rights.NewTokens(rights.Grants{party.Token: rights.Administer})})); err != nil {
 		l.t.Fatal(err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
@@ -56,7 +57,7 @@ func newStage(t *testing.T) *stage {
 	s := &stage{pool: pooltest.New(stagedRegions, 5)}
 	s.Replica = apitest.NewReplica(s.pool)
 	s.show(1)
-	served := api.New(api.Config{Replica: s, ID: 1, Token: token, Console: Handler()})
+	served := api.New(api.Config{Replica: s, ID: 1, Tokens: rights.NewTokens(rights.Grants{token: rights.Administer}), Console: Handler()})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		w.Header().Set("Date", time.UnixMilli(s.nowMs.Load()).UTC().Format(http.TimeFormat))
 		req.Header.Set("Forwarded", "for=192.0.2.1")

@@ -24,6 +24,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"tieline.dev/tieline/docs"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
@@ -48,8 +49,8 @@ func newStaged(t *testing.T) *staged {
 	metrics := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "tieline_up 1") })
 	console := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, "page ", r.URL.Path) })
 	server := httptest.NewServer(Handler(map[int]Region{
-		7: {Token: "ours", Inputs: s.Inputs, State: s.state.Load, Console: console},
-		8: {Token: "theirs", Inputs: s.Inputs, State: s.state.Load, Console: console},
+		7: {Tokens: ourTokens(), Inputs: s.Inputs, State: s.state.Load, Console: console},
+		8: {Tokens: rights.NewTokens(rights.Grants{"theirs": rights.Administer}), Inputs: s.Inputs, State: s.state.Load, Console: console},
 	}, metrics))
 	t.Cleanup(server.Close)
 	var err error
@@ -222,5 +223,20 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 	s.show(saved(2))
 	if err := <-ended; err != nil || out.String() != "interval 1: generator 1 to 10.0 MW\ninterval 2: generator 1 to 20.0 MW\n" {
 		t.Fatalf("%v:\n%s", err, &out)
+	}
+}
+
+func TestATokenToReadChangesNoInputs(t *testing.T) {
+	s := newStaged(t)
+	const inputs, body = "/v1/regions/7/inputs/1", `{"loads": [{"bus": 1, "mw": 5}]}`
+	s.call(http.StatusForbidden, "PUT", inputs, "screen", body)
+	s.call(http.StatusNoContent, "PUT", inputs, "feed", body)
+	for _, token := range []string{"screen", "feed"} {
+		s.call(http.StatusOK, "GET", inputs, token, "")
+		s.call(http.StatusUnauthorized, "GET", "/v1/regions/8/inputs/1", token, "")
+	}
+	for _, path := range []string{inputs + "/loads", inputs} {
+		s.call(http.StatusForbidden, "DELETE", path, "screen", "")
+		s.call(http.StatusNoContent, "DELETE", path, "feed", "")
 	}
 }

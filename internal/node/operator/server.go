@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,11 +11,12 @@ import (
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/rights"
 )
 
 // A Region is one agent, as the API sees it.
 type Region struct {
-	Token  string
+	Tokens *rights.Tokens
 	Inputs *Inputs
 	State  func() *State
 	// Console serves the pages and a verified copy of the public API. It may be nil.
@@ -47,15 +47,15 @@ type handler struct {
 // routes are the operations of docs/agent-openapi.yaml.
 func (s server) routes(metrics http.Handler) map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
-		"PUT /v1/regions/{region}/inputs/{interval}":           s.guard(putInputs),
-		"GET /v1/regions/{region}/inputs/{interval}":           s.guard(getInputs),
-		"DELETE /v1/regions/{region}/inputs/{interval}":        s.guard(deleteInputs),
-		"DELETE /v1/regions/{region}/inputs/{interval}/{list}": s.guard(deleteInputs),
-		"GET /v1/regions/{region}/inputs":                      s.guard(getHeld),
+		"PUT /v1/regions/{region}/inputs/{interval}":           s.guard(rights.Write, putInputs),
+		"GET /v1/regions/{region}/inputs/{interval}":           s.guard(rights.Read, getInputs),
+		"DELETE /v1/regions/{region}/inputs/{interval}":        s.guard(rights.Write, deleteInputs),
+		"DELETE /v1/regions/{region}/inputs/{interval}/{list}": s.guard(rights.Write, deleteInputs),
+		"GET /v1/regions/{region}/inputs":                      s.guard(rights.Read, getHeld),
 
-		"GET /v1/regions/{region}/dispatch": s.guard(getDispatch),
-		"GET /v1/regions/{region}/stream":   s.guard(getStream),
-		"GET /v1/regions/{region}/detail":   s.guard(getDetail),
+		"GET /v1/regions/{region}/dispatch": s.guard(rights.Read, getDispatch),
+		"GET /v1/regions/{region}/stream":   s.guard(rights.Read, getStream),
+		"GET /v1/regions/{region}/detail":   s.guard(rights.Read, getDetail),
 
 		"GET /v1/openapi.yaml": getOpenAPI,
 		"GET /livez":           func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") },
@@ -71,49 +71,57 @@ func Handler(regions map[int]Region, metrics http.Handler) gate.Handler {
 		mux.HandleFunc(pattern, serve)
 	}
 	mux.HandleFunc("GET /{$}", s.getHome)
-	mux.HandleFunc("GET "+consolePrefix+"{region}/", s.guard(getConsole))
-	mux.HandleFunc("GET "+consolePrefix+"{region}/v1/region", s.guard(getDetail))
+	mux.HandleFunc("GET "+consolePrefix+"{region}/", s.guard(rights.Read, getConsole))
+	mux.HandleFunc("GET "+consolePrefix+"{region}/v1/region", s.guard(rights.Read, getDetail))
 	return handler{mux, s}
 }
 
-// Holder names the region of the request's path, if the request has its token.
+// Holder names the holder of a token of the region in the request's path. Each
+// token has its own share of the port, so screens cannot crowd out the feed of inputs.
 func (s server) Holder(r *http.Request) string {
 	rest := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/v1/regions/"), consolePrefix)
 	number, _, _ := strings.Cut(rest, "/")
-	if id, _ := strconv.Atoi(number); s[id].authorises(r) {
-		return "region-" + strconv.Itoa(id)
+	id, _ := strconv.Atoi(number)
+	if holder := s[id].holder(r); holder.Right != rights.None {
+		return "region-" + strconv.Itoa(id) + "-" + holder.Name
 	}
 	return ""
 }
 
 func forConsole(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, consolePrefix) }
 
-// authorises takes the token as a password only for the console, which cannot change
+// holder takes the token as a password only for the console, which cannot change
 // anything. A browser repeats a password by itself, whichever page made the request.
-func (region Region) authorises(r *http.Request) bool {
+func (region Region) holder(r *http.Request) rights.Holder {
 	token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if !given && forConsole(r) {
 		_, token, given = r.BasicAuth()
 	}
-	return given && region.Token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(region.Token)) == 1
+	if !given {
+		return rights.Holder{}
+	}
+	return region.Tokens.Holder(token)
 }
 
-// guard admits only the region's own token: one process may serve rivals.
-func (s server) guard(next func(http.ResponseWriter, *http.Request, Region)) http.HandlerFunc {
+// guard admits only the region's own tokens: one process may serve rivals.
+func (s server) guard(need rights.Right, next func(http.ResponseWriter, *http.Request, Region)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		id, _ := strconv.Atoi(r.PathValue("region"))
 		region, served := s[id]
+		holder := region.holder(r)
 		switch {
 		case !served:
 			reply(w, http.StatusNotFound, failure{"this process does not serve that region; check the address"})
-		case region.authorises(r):
+		case holder.Right >= need:
 			next(w, r, region)
+		case holder.Right != rights.None:
+			reply(w, http.StatusForbidden, failure{"this token may only read: use one from this region's write_tokens"})
 		case forConsole(r):
 			w.Header().Set("WWW-Authenticate", fmt.Sprintf(`Basic realm="Tieline region %d: give its token as the password"`, id))
-			reply(w, http.StatusUnauthorized, map[string]string{"code": "unauthorized", "error": "give the token file of this region's folder as the password"})
+			reply(w, http.StatusUnauthorized, map[string]string{"code": "unauthorized", "error": "give one of this region's tokens as the password"})
 		default:
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			reply(w, http.StatusUnauthorized, failure{"send the token file of this region's folder as \"Authorization: Bearer TOKEN\""})
+			reply(w, http.StatusUnauthorized, failure{"send one of this region's tokens as \"Authorization: Bearer TOKEN\""})
 		}
 	}
 }

@@ -9,16 +9,21 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/agent"
 )
 
+func ourTokens() *rights.Tokens {
+	return rights.NewTokens(rights.Grants{"ours": rights.Administer, "feed": rights.Write, "screen": rights.Read})
+}
+
 func (f *fixture) serve(state State) *Client {
 	current := func() *State { return &state }
 	server := httptest.NewServer(Handler(map[int]Region{
-		7: {Token: "ours", Inputs: f.Inputs, State: current},
-		8: {Token: "theirs", Inputs: f.Inputs, State: current},
+		7: {Tokens: ourTokens(), Inputs: f.Inputs, State: current},
+		8: {Tokens: rights.NewTokens(rights.Grants{"theirs": rights.Administer}), Inputs: f.Inputs, State: current},
 		9: {Inputs: f.Inputs, State: current},
 	}, http.NotFoundHandler()))
 	f.Cleanup(server.Close)

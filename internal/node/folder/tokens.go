@@ -1,0 +1,56 @@
+package folder
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"tieline.dev/tieline/internal/node/rights"
+)
+
+// Grants reads the lists of tokens that the config names, and adds the party's
+// own, which allows everything. No error quotes a token.
+func (p *Party) Grants() (rights.Grants, error) {
+	if p.Config.Party.IsReplica() && p.Config.WriteTokens != "" {
+		return nil, fmt.Errorf(`%s gives "write_tokens", but only an agent takes inputs: remove it`, p.Path(ConfigFile))
+	}
+	grants := rights.Grants{p.Token: rights.Administer}
+	places := map[string]string{p.Token: p.Path(TokenFile)}
+	for _, list := range []struct {
+		setting, name string
+		right         rights.Right
+	}{
+		{"read_tokens", p.Config.ReadTokens, rights.Read},
+		{"write_tokens", p.Config.WriteTokens, rights.Write},
+		{"admin_tokens", p.Config.AdminTokens, rights.Administer},
+	} {
+		if list.name == "" {
+			continue
+		}
+		path := p.Path(list.name)
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("%q in %s must name a file of tokens: %w", list.setting, p.Path(ConfigFile), err)
+		}
+		if err := checkPrivate(path); err != nil {
+			return nil, err
+		}
+		for i, line := range strings.Split(string(data), "\n") {
+			token, place := strings.TrimSpace(line), fmt.Sprintf("%s:%d", path, i+1)
+			switch {
+			case token == "" || strings.HasPrefix(token, "#"):
+				continue
+			case len(token) < minTokenBytes || strings.ContainsFunc(token, unfitForAHeader):
+				return nil, fmt.Errorf("%s: a line must be one random token of at least %d ASCII characters, with no spaces", place, minTokenBytes)
+			case places[token] != "":
+				// Otherwise a screen's password could write, and nobody would see that it can.
+				return nil, fmt.Errorf("%s: this token is also in %s; make a new one for each use", place, places[token])
+			}
+			grants[token] = list.right
+			places[token] = place
+		}
+	}
+	return grants, nil
+}
+
+func unfitForAHeader(r rune) bool { return r <= ' ' || r > '~' }
