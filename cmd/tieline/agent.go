@@ -18,6 +18,7 @@ func agentCommand() *cobra.Command {
 		Use:   "agent FOLDER...",
 		Short: "Run the agents of one or more regions",
 		Long: `Run the agents whose folders are given, until SIGTERM or SIGINT.
+SIGHUP reloads their API's tokens and certificate.
 
 Each takes its inputs from these files in its inputs folder:
 
@@ -65,6 +66,7 @@ One process has one API, at the address in the first folder's config.json.`,
 }
 
 func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nodeFlags) error {
+	hangups := catchHangups()
 	log, err := flags.logger(cmd)
 	if err != nil {
 		return err
@@ -87,5 +89,5 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	}
 	started(agents.Pool().Current())
 	log.Info("started", "agents", len(parties), "api", fmt.Sprint(agents.APIAddr()))
-	return flags.await(agents, log)
+	return flags.await(agents, hangups, log)
 }

@@ -9,7 +9,6 @@ import (
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/console"
 	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/node/rights"
 )
 
 func coordinatorCommand() *cobra.Command {
@@ -19,6 +18,7 @@ func coordinatorCommand() *cobra.Command {
 		Use:   "coordinator FOLDER",
 		Short: "Run one replica of the coordinator",
 		Long: `Run the replica whose folder is given, until SIGTERM or SIGINT.
+SIGHUP reloads its API's tokens and certificate.
 
 It leads or witnesses the rounds, keeps the ledger and serves the public API.
 After each start it catches up with the other replicas before it votes or
@@ -35,6 +35,7 @@ answers, so its data folder may be old or empty.`,
 }
 
 func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) error {
+	hangups := catchHangups()
 	log, err := flags.logger(cmd)
 	if err != nil {
 		return err
@@ -58,14 +59,14 @@ func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) er
 		}
 	}
 	log.Info("started", "listen", party.Config.Listen, "api", party.Config.API, "pool", replica.Pool().Fingerprint().Short())
-	return flags.await(replica, log)
+	return flags.await(replica, hangups, log)
 }
 
 func servePublicAPI(replica *node.Replica, party *folder.Party, log *slog.Logger) error {
-	grants, err := party.Grants()
+	tokens, err := replica.LoadTokens()
 	if err != nil {
 		return err
 	}
-	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Tokens: rights.NewTokens(grants), PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log}
+	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Tokens: tokens, PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log}
 	return replica.ServeAPI(api.New(config))
 }

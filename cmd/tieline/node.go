@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -84,16 +86,35 @@ func (f *nodeFlags) open(dir string) (*folder.Party, error) {
 // A runningNode is a replica, or the agents of a process.
 type runningNode interface {
 	ServeProfiles(address string) error
+	Reload() error
 	Wait() error
 }
 
+// catchHangups comes first, so that a SIGHUP during a slow start waits and does not kill.
+func catchHangups() <-chan os.Signal {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	return hangups
+}
+
+func reloadOn(hangups <-chan os.Signal, n runningNode, log *slog.Logger) {
+	for range hangups {
+		if err := n.Reload(); err != nil {
+			log.Error("cannot reload; the old tokens and certificate stay in use", "error", err.Error())
+		} else {
+			log.Info("reloaded the tokens and the certificate")
+		}
+	}
+}
+
 // await says that the node is up, and returns when it has stopped.
-func (f *nodeFlags) await(n runningNode, log *slog.Logger) error {
+func (f *nodeFlags) await(n runningNode, hangups <-chan os.Signal, log *slog.Logger) error {
 	if f.pprof != "" {
 		if err := n.ServeProfiles(f.pprof); err != nil {
 			return err
 		}
 	}
+	go reloadOn(hangups, n, log)
 	notifySystemd(log)
 	if err := n.Wait(); err != nil {
 		return err

@@ -15,7 +15,6 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/operator"
-	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -146,11 +145,11 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 func (as *Agents) serveAPI(first *folder.Party, console Console, log *slog.Logger) (err error) {
 	regions := map[int]operator.Region{}
 	for _, n := range as.nodes {
-		grants, err := n.party.Grants()
+		tokens, err := as.secrets.loadTokens(n.party)
 		if err != nil {
 			return err
 		}
-		region := operator.Region{Tokens: rights.NewTokens(grants), Inputs: n.inputs, State: n.state}
+		region := operator.Region{Tokens: tokens, Inputs: n.inputs, State: n.state}
 		if console != nil {
 			if region.Console, err = console(n.seat()); err != nil {
 				return err
@@ -158,7 +157,7 @@ func (as *Agents) serveAPI(first *folder.Party, console Console, log *slog.Logge
 		}
 		regions[n.self.ID] = region
 	}
-	l, certificate, err := listenAPI(first)
+	l, certificate, err := as.listenAPI(first)
 	if err != nil {
 		return err
 	}

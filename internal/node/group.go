@@ -12,6 +12,7 @@ type group struct {
 	running sync.WaitGroup
 	ctx     context.Context
 	stop    context.CancelFunc
+	secrets secrets
 
 	mu      sync.Mutex
 	folders []*disk.Dir

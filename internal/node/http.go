@@ -15,18 +15,18 @@ import (
 
 // listenAPI listens where a party's config says, and loads the certificate if
 // it names one. Tokens and offers cross the API, so plain HTTP stays on loopback.
-func listenAPI(p *folder.Party) (net.Listener, *tls.Certificate, error) {
+func (g *group) listenAPI(p *folder.Party) (net.Listener, func() *tls.Certificate, error) {
 	c := p.Config
 	if c.TLSCert == "" && c.TLSKey == "" {
 		l, err := listenLoopback(c.API, "set tls_cert and tls_key in "+p.Path(folder.ConfigFile)+", or listen on 127.0.0.1")
 		return l, nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(p.Path(c.TLSCert), p.Path(c.TLSKey))
+	certificate, err := g.secrets.loadCertificate(p)
 	if err != nil {
-		return nil, nil, fmt.Errorf("tls_cert and tls_key in %s must name a PEM certificate and its key: %w", p.Path(folder.ConfigFile), err)
+		return nil, nil, err
 	}
 	l, err := listen(c.API)
-	return l, &certificate, err
+	return l, certificate, err
 }
 
 // places sizes the rooms of a node whose links and folders need so many descriptors.
@@ -59,7 +59,7 @@ func listenLoopback(address, remedy string) (net.Listener, error) {
 }
 
 // serveHTTP serves until the node stops, and then lets requests finish briefly.
-func (g *group) serveHTTP(port *gate.Port, l net.Listener, certificate *tls.Certificate, handler gate.Handler, log *slog.Logger) {
+func (g *group) serveHTTP(port *gate.Port, l net.Listener, certificate func() *tls.Certificate, handler gate.Handler, log *slog.Logger) {
 	g.running.Go(func() {
 		errorLog := slog.NewLogLogger(log.Handler(), slog.LevelDebug) // strangers cause these
 		if err := port.Serve(g.ctx, l, certificate, handler, shutdownGrace, errorLog); err != nil {

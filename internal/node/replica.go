@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
@@ -108,12 +109,15 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 
 // ServeAPI serves the public API where the config says, until the replica stops.
 func (r *Replica) ServeAPI(handler gate.Handler) error {
-	l, certificate, err := listenAPI(r.party)
+	l, certificate, err := r.listenAPI(r.party)
 	if err == nil {
 		r.serveHTTP(r.port, l, certificate, handler, r.log.Logger)
 	}
 	return err
 }
+
+// LoadTokens reads the tokens for the replica's API. Reload keeps them up to date.
+func (r *Replica) LoadTokens() (*rights.Tokens, error) { return r.secrets.loadTokens(r.party) }
 
 // Pool is the pool with every amendment that the replica knows of.
 func (r *Replica) Pool() *pool.Pool { return r.pool.Load() }

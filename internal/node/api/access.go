@@ -18,12 +18,11 @@ const (
 	administrators               // only with a token to administer
 )
 
-func (s *Server) authorise(w http.ResponseWriter, req *http.Request, need access) error {
+func (s *Server) authorise(w http.ResponseWriter, req *http.Request, right rights.Right, need access) error {
 	onLoopback := arrivedOnLoopback(req)
 	if need != anyone && !onLoopback && req.TLS == nil {
 		return &failure{http.StatusForbidden, "unauthorized", "off loopback this API needs TLS"}
 	}
-	right := s.config.Tokens.Holder(presented(req)).Right
 	switch {
 	case need == anyone, right == rights.Administer, need == readers && (s.config.PublicRead || right >= rights.Read):
 		return nil

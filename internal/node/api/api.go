@@ -119,9 +119,12 @@ func New(config Config) *Server {
 	}
 	for _, r := range append(s.routes(), route{"/v1/", readers, true, noSuchPath}, route{"/", readers, true, s.console}) {
 		s.mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) {
-			if err := s.serve(r, w, req); err != nil {
-				s.fail(w, req, err)
-			}
+			holder := s.config.Tokens.Holder(presented(req))
+			holder.Serve(req, func(req *http.Request) {
+				if err := s.serve(r, holder.Right, w, req); err != nil {
+					s.fail(w, req, err)
+				}
+			})
 		})
 	}
 	return s
@@ -136,8 +139,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	out.finish()
 }
 
-func (s *Server) serve(r route, w http.ResponseWriter, req *http.Request) error {
-	if err := s.authorise(w, req, r.access); err != nil {
+func (s *Server) serve(r route, right rights.Right, w http.ResponseWriter, req *http.Request) error {
+	if err := s.authorise(w, req, right, r.access); err != nil {
 		return err
 	}
 	if !r.always && s.replica.HeldBack() {

@@ -53,4 +53,16 @@ func (p *Party) Grants() (rights.Grants, error) {
 	return grants, nil
 }
 
+// FreshGrants is Grants by the config and the token file as they now are on disk.
+func (p *Party) FreshGrants() (rights.Grants, error) {
+	fresh, err := OpenConfig(p.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := fresh.loadToken(); err != nil {
+		return nil, err
+	}
+	return fresh.Grants()
+}
+
 func unfitForAHeader(r rune) bool { return r <= ' ' || r > '~' }

@@ -52,8 +52,8 @@ func NewPort(places int, uplink *Uplink) *Port {
 }
 
 // Serve serves until ctx ends, and then lets requests finish for up to linger.
-// Without a certificate it serves plain HTTP.
-func (p *Port) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate, h Handler, linger time.Duration, errorLog *log.Logger) error {
+// It asks for the certificate at each handshake. If that function is nil, it serves plain HTTP.
+func (p *Port) Serve(ctx context.Context, l net.Listener, certificate func() *tls.Certificate, h Handler, linger time.Duration, errorLog *log.Logger) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 			c := req.Context().Value(connKey{}).(*conn)
@@ -81,7 +81,8 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, certificate *tls.Certi
 	l = &listener{Listener: l, port: p, open: open}
 	if certificate != nil {
 		l = tls.NewListener(l, &tls.Config{
-			Certificates: []tls.Certificate{*certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil },
+			MinVersion:     tls.VersionTLS12, NextProtos: []string{"http/1.1"},
 			GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, hello.Conn.(*conn).awaitHandshake() },
 		})
 	}

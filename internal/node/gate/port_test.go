@@ -33,7 +33,7 @@ func serveTLS(t *testing.T, p *Port, h http.HandlerFunc) (ask func(path string) 
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := p.Serve(t.Context(), l, &certified.TLS.Certificates[0], byToken{h}, 0, log.New(io.Discard, "", 0)); err != nil {
+		if err := p.Serve(t.Context(), l, func() *tls.Certificate { return &certified.TLS.Certificates[0] }, byToken{h}, 0, log.New(io.Discard, "", 0)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -113,7 +113,7 @@ func (s server) guard(need rights.Right, next func(http.ResponseWriter, *http.Re
 		case !served:
 			reply(w, http.StatusNotFound, failure{"this process does not serve that region; check the address"})
 		case holder.Right >= need:
-			next(w, r, region)
+			holder.Serve(r, func(r *http.Request) { next(w, r, region) })
 		case holder.Right != rights.None:
 			reply(w, http.StatusForbidden, failure{"this token may only read: use one from this region's write_tokens"})
 		case forConsole(r):

@@ -2,8 +2,11 @@
 package rights
 
 import (
+	"context"
 	"crypto/sha256"
+	"net/http"
 	"strconv"
+	"sync"
 )
 
 // A Right includes all the rights before it.
@@ -23,10 +26,32 @@ type Grants map[string]Right
 type Holder struct {
 	Name  string // tells one holder from another, and nothing about the token
 	Right Right
+
+	valid    context.Context // ends when the token is withdrawn, or its right changes
+	withdraw context.CancelFunc
+}
+
+// Serve runs a request for as long as the holder keeps its right, so that a
+// stream does not outlive its token. It then breaks the connection, because
+// a handler that gives up without a word would seem to have succeeded.
+func (h Holder) Serve(req *http.Request, serve func(*http.Request)) {
+	if h.Right == None {
+		serve(req)
+		return
+	}
+	ctx, cancel := context.WithCancel(req.Context())
+	defer cancel()
+	defer context.AfterFunc(h.valid, cancel)()
+	serve(req.WithContext(ctx))
+	if h.valid.Err() != nil {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 // Tokens are those that one party accepts. A nil *Tokens accepts none.
 type Tokens struct {
+	mu    sync.RWMutex
+	named int // how many holders there have ever been
 	// Tokens are looked up by their hashes, so the time that a look-up takes
 	// tells nothing about how nearly a guess was right.
 	holders map[[sha256.Size]byte]Holder
@@ -34,11 +59,33 @@ type Tokens struct {
 
 // NewTokens accepts the tokens that are granted a right.
 func NewTokens(grants Grants) *Tokens {
-	t := &Tokens{holders: map[[sha256.Size]byte]Holder{}}
-	for token, right := range grants {
-		t.holders[sha256.Sum256([]byte(token))] = Holder{Name: "token-" + strconv.Itoa(len(t.holders)+1), Right: right}
-	}
+	t := new(Tokens)
+	t.Replace(grants)
 	return t
+}
+
+// Replace accepts these tokens in place of the present ones. The holder of a
+// token whose right stays the same notices nothing.
+func (t *Tokens) Replace(grants Grants) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next := map[[sha256.Size]byte]Holder{}
+	for token, right := range grants {
+		hash := sha256.Sum256([]byte(token))
+		holder, known := t.holders[hash]
+		if !known || holder.Right != right {
+			t.named++
+			holder = Holder{Name: "token-" + strconv.Itoa(t.named), Right: right}
+			holder.valid, holder.withdraw = context.WithCancel(context.Background())
+		}
+		next[hash] = holder
+	}
+	for hash, holder := range t.holders {
+		if next[hash].Name != holder.Name {
+			holder.withdraw()
+		}
+	}
+	t.holders = next
 }
 
 // Holder finds who has a token.
@@ -46,5 +93,7 @@ func (t *Tokens) Holder(token string) Holder {
 	if t == nil || token == "" {
 		return Holder{}
 	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
 	return t.holders[sha256.Sum256([]byte(token))]
 }

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/rights"
+)
+
+// secrets are the tokens and the certificate of a node's API, which its
+// operator may replace while it runs.
+type secrets struct {
+	mu          sync.Mutex
+	tokens      map[*folder.Party]*rights.Tokens
+	certified   *folder.Party // whose config names the certificate; nil for plain HTTP
+	certificate atomic.Pointer[tls.Certificate]
+}
+
+// loadTokens returns a party's tokens, which reload keeps up to date.
+func (s *secrets) loadTokens(p *folder.Party) (*rights.Tokens, error) {
+	grants, err := p.Grants()
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tokens == nil {
+		s.tokens = map[*folder.Party]*rights.Tokens{}
+	}
+	s.tokens[p] = rights.NewTokens(grants)
+	return s.tokens[p], nil
+}
+
+// loadCertificate returns the source of a party's certificate, which reload keeps up to date.
+func (s *secrets) loadCertificate(p *folder.Party) (func() *tls.Certificate, error) {
+	certificate, err := readCertificate(p)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.certified = p
+	s.certificate.Store(certificate)
+	return s.certificate.Load, nil
+}
+
+func readCertificate(p *folder.Party) (*tls.Certificate, error) {
+	certFile, keyFile := p.Path(p.Config.TLSCert), p.Path(p.Config.TLSKey)
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("tls_cert %s and tls_key %s must be a PEM certificate and its key: %w", certFile, keyFile, err)
+	}
+	return &certificate, nil
+}
+
+// Reload reads the API's tokens and certificate again. It reads every file
+// before it uses any, so after an error all is as it was.
+func (g *group) Reload() error { return g.secrets.reload() }
+
+func (s *secrets) reload() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	read := map[*rights.Tokens]rights.Grants{}
+	for party, tokens := range s.tokens {
+		if read[tokens], err = party.FreshGrants(); err != nil {
+			return err
+		}
+	}
+	if s.certified != nil {
+		certificate, err := readCertificate(s.certified)
+		if err != nil {
+			return err
+		}
+		s.certificate.Store(certificate)
+	}
+	for tokens, grants := range read {
+		tokens.Replace(grants)
+	}
+	return nil
+}
