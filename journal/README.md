@@ -205,3 +205,4 @@ every check in turn: at first, two packages' own tests missed the loss of 176 co
 | [swelling](swelling.md) | One false load made an honest report late. Sending only what is new was not enough: an answer must also be cut to fit the agent's line. |
 | [market-checks](market-checks.md) | The checks of curves, ramps and penalties were written from the specification, and agree with the outside judge on 259 random markets. Absurd inputs overflowed two published sums. |
 | [attack-money](attack-money.md) | One agent's weak link hid an honest region's overload, and switched N-1 off for half the pool. Ten findings are mended, and four are open. |
+| [rights](rights.md) | The password of a screen also wrote offers. Tokens now have rights, a withdrawn token ends its streams, and a rotation never writes an encrypted key back to disk. |

@@ -40,7 +40,7 @@ and is the only way back if every replica has lost its disk.`,
 
 func copyReplicaData(copyData func(*folder.Party, string) (uint64, error), success string) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		party, err := folder.Open(args[0])
+		party, err := folder.OpenConfig(args[0]) // a ledger is copied without the keys, which may be encrypted
 		if err != nil {
 			return err
 		}

@@ -26,8 +26,8 @@ func (k *keys) all() pool.Keyring {
 	return k.ring
 }
 
-// reload reads the key file again, at most once in rebuildPause. If it cannot
-// be read, the keys in memory stay.
+// reload reads the key file again, at most once in rebuildPause. The keys in
+// memory always stay: an operator who has encrypted the file removes it.
 func (k *keys) reload() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -35,8 +35,8 @@ func (k *keys) reload() {
 		return
 	}
 	k.loaded = time.Now()
-	if p, err := folder.Open(k.dir); err == nil && p.Config.Party == k.self {
-		k.ring = p.Keys
+	if ring, err := folder.ReadKeys(k.dir, k.self); err == nil {
+		k.ring = folder.Extend(k.ring, ring)
 	}
 }
 

@@ -145,7 +145,7 @@ func (p *Party) create(inputs *schedule.Schedule) error {
 			}
 		}
 	}
-	return cmp.Or(p.SaveKeys(), writeFile(p.Path(TokenFile), []byte(p.Token+"\n"), private), p.SaveConfig())
+	return cmp.Or(p.saveKeys(p.Keys), writeFile(p.Path(TokenFile), []byte(p.Token+"\n"), private), p.SaveConfig())
 }
 
 // Dir is where a party lives in a whole-pool folder.
@@ -177,7 +177,7 @@ func Readmit(dir string, parties ...pool.Party) (*pool.Amendment, error) {
 		if m == nil {
 			return nil, fmt.Errorf("%s is not in the pool", party)
 		}
-		secret, err := (&Party{Dir: Dir(dir, party)}).NewKeys()
+		secret, err := (&Party{Dir: Dir(dir, party), Config: Config{Party: party}}).NewKeys()
 		if err != nil {
 			return nil, err
 		}
@@ -196,7 +196,7 @@ func everyConsent(dir string, r *pool.Roster, digest pool.Hash) ([]pool.Consent,
 	consents := make([]pool.Consent, len(r.Agents))
 	return consents, parallel.Each(len(r.Agents), partiesAtOnce, func(i int) error {
 		party := r.Agents[i].Party
-		agent := &Party{Dir: Dir(dir, party)}
+		agent := &Party{Dir: Dir(dir, party), Config: Config{Party: party}}
 		if err := agent.loadKeys(); err != nil {
 			return err
 		}
