@@ -71,3 +71,6 @@ That is new ground and no loss, but it is less than it checks without contingenc
 
 **The simulator's lost disks.** `SavingRacesRefusing` 4020394 wiped all three replicas and an agent within one interval, which left no copy of a locked dispatch. The simulator
 now spares the last of those disks. A second reader found the old test wrong, since a wiped disk counts as a fault for its whole interval, and found no test disarmed. A flipped bit is not covered by that guard.
+
+**The sweep's limit on one step.** It was 5 s on the wall, and failed once at a load of 100 on 32 cores. That step was the adversary's own search for the longest list that still
+decodes, which takes up to 3 s of processor time. The limit is now 1 s of the thread's processor time, without that search. The whole sweep also passes at 0.3 s.

@@ -8,9 +8,12 @@ import (
 	"math"
 	"reflect"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/power/grid"
@@ -100,12 +103,15 @@ func (s strategy) try(spy func(string, any)) verdict {
 			y.traits[fmt.Sprint(s.Who == 0, p.Role, e.Kind, gist(e.Detail, 50))] = true
 		}
 	}
+	runtime.LockOSThread() // for threadTime
+	defer runtime.UnlockOSThread()
 	y.world = newWorld(sc)
 	y.runWith(func() {
 		for weighed := y.now; !y.over && y.result.Failure == nil; {
-			began := time.Now()
-			if y.next(); time.Since(began) > 5*time.Second { // only jobs are charged for their work, and a step is not
-				y.fail("bounded work", fmt.Errorf("one step took %v", time.Since(began)))
+			began := y.worked()
+			y.next()
+			if took := y.worked() - began; took > time.Second { // only jobs are charged for their work, and a step is not
+				y.fail("bounded work", fmt.Errorf("one step took %v of processor time", took))
 			}
 			// The referee judges a dispatch by the true grid, of which a liar's part is its own word.
 			if v, ok := y.result.Failure.(*referee.Violation); ok && strings.Contains(v.Check, "figures") && s.alters("Data", "Equivalent", "Settings") {
@@ -131,6 +137,22 @@ func (s strategy) try(spy func(string, any)) verdict {
 	}
 	y.failure, y.named = y.result.Failure, len(y.result.Named) > 0
 	return y.verdict
+}
+
+// worked is the processor time that has been used, less the adversary's own.
+func (y *tryout) worked() time.Duration {
+	if y.liar == nil {
+		return threadTime()
+	}
+	return threadTime() - y.liar.labour
+}
+
+// threadTime is the processor time that the calling thread has used. Unlike the time on
+// the wall, it does not grow while a busy machine runs something else.
+func threadTime() time.Duration {
+	var used unix.Timespec
+	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used))
+	return time.Duration(used.Nano())
 }
 
 func (y *tryout) demand(name string, check func() error) {
