@@ -73,4 +73,5 @@ That is new ground and no loss, but it is less than it checks without contingenc
 now spares the last of those disks. A second reader found the old test wrong, since a wiped disk counts as a fault for its whole interval, and found no test disarmed. A flipped bit is not covered by that guard.
 
 **The sweep's limit on one step.** It was 5 s on the wall, and failed once at a load of 100 on 32 cores. That step was the adversary's own search for the longest list that still
-decodes, which takes up to 3 s of processor time. The limit is now 1 s of the thread's processor time, without that search. The whole sweep also passes at 0.3 s.
+decodes, which takes up to 3 s of processor time. That search no longer counts. We first also replaced the wall by 1 s of the thread's processor time, but a second reader saw that this misses work on other
+goroutines, so both limits now apply.

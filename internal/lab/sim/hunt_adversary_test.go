@@ -58,9 +58,9 @@ type adversary struct {
 	traitor
 	strategy
 	rng    *rand.Rand
-	count  uint64        // makes each forgery differ from the last
-	spent  int           // bytes that it has forged
-	labour time.Duration // processor time that it has spent on finding the longest lists
+	count  uint64 // makes each forgery differ from the last
+	spent  int    // bytes that it has forged
+	labour usage  // the time that it has spent on finding the longest lists
 
 	forgeries map[occasion]protocol.Message
 	made      map[protocol.Hash]protocol.Message

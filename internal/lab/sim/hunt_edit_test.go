@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol"
@@ -136,7 +135,7 @@ func (a *adversary) set(e edit, root any, v reflect.Value, to pool.Party) {
 // lengthen adds one entry to a list, or as many as still let the message be decoded.
 func (a *adversary) lengthen(e edit, root any, list reflect.Value) {
 	const mostEntries, mostBytes = 1 << 15, 100_000
-	defer func(began time.Duration) { a.labour += threadTime() - began }(threadTime())
+	defer func(began usage) { a.labour = a.labour.plus(usageNow().less(began)) }(usageNow())
 	old, entry := deepCopy(list), reflect.Zero(list.Type().Elem())
 	if old.Len() > 0 && (e.Value != "most zeros" || entry.Kind() == reflect.Pointer) {
 		entry = old.Index(old.Len() - 1)

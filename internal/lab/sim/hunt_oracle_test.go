@@ -103,15 +103,16 @@ func (s strategy) try(spy func(string, any)) verdict {
 			y.traits[fmt.Sprint(s.Who == 0, p.Role, e.Kind, gist(e.Detail, 50))] = true
 		}
 	}
-	runtime.LockOSThread() // for threadTime
+	runtime.LockOSThread() // for usageNow
 	defer runtime.UnlockOSThread()
 	y.world = newWorld(sc)
 	y.runWith(func() {
 		for weighed := y.now; !y.over && y.result.Failure == nil; {
 			began := y.worked()
 			y.next()
-			if took := y.worked() - began; took > time.Second { // only jobs are charged for their work, and a step is not
-				y.fail("bounded work", fmt.Errorf("one step took %v of processor time", took))
+			// Only jobs are charged for their work, and a step is not. The wall also shows the work of other goroutines.
+			if took := y.worked().less(began); took.thread > time.Second || took.wall > 5*time.Second {
+				y.fail("bounded work", fmt.Errorf("one step took %v, and %v of its thread's processor time", took.wall, took.thread))
 			}
 			// The referee judges a dispatch by the true grid, of which a liar's part is its own word.
 			if v, ok := y.result.Failure.(*referee.Violation); ok && strings.Contains(v.Check, "figures") && s.alters("Data", "Equivalent", "Settings") {
@@ -139,21 +140,28 @@ func (s strategy) try(spy func(string, any)) verdict {
 	return y.verdict
 }
 
-// worked is the processor time that has been used, less the adversary's own.
-func (y *tryout) worked() time.Duration {
+// worked is the time that has been used, less the adversary's own.
+func (y *tryout) worked() usage {
 	if y.liar == nil {
-		return threadTime()
+		return usageNow()
 	}
-	return threadTime() - y.liar.labour
+	return usageNow().less(y.liar.labour)
 }
 
-// threadTime is the processor time that the calling thread has used. Unlike the time on
-// the wall, it does not grow while a busy machine runs something else.
-func threadTime() time.Duration {
+// A usage is time on the wall, and processor time of the calling thread. Only the first
+// grows while a busy machine runs something else.
+type usage struct{ wall, thread time.Duration }
+
+var huntBegan = time.Now()
+
+func usageNow() usage {
 	var used unix.Timespec
 	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used))
-	return time.Duration(used.Nano())
+	return usage{time.Since(huntBegan), time.Duration(used.Nano())}
 }
+
+func (u usage) less(v usage) usage { return usage{u.wall - v.wall, u.thread - v.thread} }
+func (u usage) plus(v usage) usage { return usage{u.wall + v.wall, u.thread + v.thread} }
 
 func (y *tryout) demand(name string, check func() error) {
 	if y.result.Failure == nil && y.liar != nil {
