@@ -46,7 +46,7 @@ var (
 	anID  = atMost(math.MaxInt32)
 	aTurn = atMost(maxTurn)
 	// aRound leaves room for the numbers that an agent reserves beyond the last turn's.
-	aRound = atMost(LastRound(maxTurn + 1))
+	aRound = atMost((maxTurn + 1) * RoundsPerTurn)
 	// aBitmap has a bit for each agent.
 	aBitmap = ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })
 	// aTime is in milliseconds. It ends in the year 2248, and fits a time.Duration.
@@ -103,18 +103,19 @@ func linkedBuses(e pool.Extent) int {
 	return min(e.Buses, e.Ties+cancelling)
 }
 
+// unitsIn counts the pieces of a region's offers, and a shortage and a surplus at each bus.
 func unitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1) + 2*e.Buses }
 
 // MaxRequested is how many digests a Need may hold, in a pool of so many agents.
 func MaxRequested(agents int) int { return 2*agents + RoundWindow }
 
-// owners says which field names the region that a whole value belongs to. The outermost
+// messageOwners says which field names the region that a whole value belongs to. The outermost
 // counts, so a report cannot borrow another region's room. What has no owner is held to the
 // widest territory.
+var messageOwners = map[string]string{"Report": "Region", "Lines": "Region", "Part": "Region"}
+
+// owners does the same for the types that messages hold.
 var owners = map[reflect.Type]string{
-	reflect.TypeFor[Report]():          "Region",
-	reflect.TypeFor[Lines]():           "Region",
-	reflect.TypeFor[Part]():            "Region",
 	reflect.TypeFor[admm.Equivalent](): "Region",
 	reflect.TypeFor[admm.Boundary]():   "Region",
 	reflect.TypeFor[admm.StandIn]():    "Equivalent.Region",
@@ -125,64 +126,71 @@ var owners = map[reflect.Type]string{
 // a []Part one. Floats, booleans, arrays of bytes and structs take none.
 type fields map[string][]bound
 
-var bounds = map[reflect.Type]fields{
+// messageBounds has the types of packages dispatch, signed and message. They go by their names,
+// because those packages import this one.
+var messageBounds = map[string]fields{
 	// Where a party stands.
-	reflect.TypeFor[Position](): {"Version": {anID}, "Turn": {aTurn}, "Settled": {aCount}},
-	reflect.TypeFor[Ballot]():   {"Turn": {aTurn}, "Round": {aRound}},
-	reflect.TypeFor[Standing](): {
+	"Position": {"Version": {anID}, "Turn": {aTurn}, "Settled": {aCount}},
+	"Ballot":   {"Turn": {aTurn}, "Round": {aRound}},
+	"Standing": {
 		"Challenge Echo":         {aToken},
 		"Signed Certified Acted": {aRound},
 		"Interval ClockMs":       {aCount},
 		"AgeMs":                  {aTime},
 		"ReportBytes":            {atMost(math.MaxInt32)},
 	},
-	reflect.TypeFor[View]():     {"Challenge Probe Life BornMs": {aToken}},
-	reflect.TypeFor[Status]():   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(MaxRetiredKeys)}, "Awaited": {aBitmap}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
-	reflect.TypeFor[Handover](): {"Done": {replicas}},
-	reflect.TypeFor[Done]():     {"Turn": {aTurn}, "Replica": {replicas}},
+	"View":     {"Challenge Probe Life BornMs": {aToken}},
+	"Status":   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(MaxRetiredKeys)}, "Awaited": {aBitmap}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
+	"Handover": {"Done": {replicas}},
+	"Done":     {"Turn": {aTurn}, "Replica": {replicas}},
 
 	// Rounds. Two headers for one round are proof of a lie whatever its number. But one whose
 	// number is beyond its turn's is never filed, signed or certified: see Header.InTurn.
-	reflect.TypeFor[Header]():           {"Interval": {aCount}, "Turn": {aTurn}, "Round": {aToken}, "Leader": {replicas}},
-	reflect.TypeFor[Round]():            {"Inputs": {agents}},
-	reflect.TypeFor[Update]():           {"Path": {atMost(maxPathLength)}, "Survey": {agents}},
-	reflect.TypeFor[Countersignature](): {"Witness": {replicas}},
-	reflect.TypeFor[Certificate]():      {"Witnesses": {replicas}},
-	reflect.TypeFor[Aggregate]():        {"Signers": {aBitmap}},
-	reflect.TypeFor[Report]():           {"Interval": {aCount}, "Region": {anID}, "Life BornMs": {aToken}, "Round After": {aRound}},
-	reflect.TypeFor[Result]():           {"Overloads": {branches}, "Inputs": {aCount}},
-	reflect.TypeFor[Lines]():            {"Region": {anID}, "List": {lines}},
+	"Header":           {"Interval": {aCount}, "Turn": {aTurn}, "Round": {aToken}, "Leader": {replicas}},
+	"Round":            {"Inputs": {agents}},
+	"Update":           {"Path": {atMost(maxPathLength)}, "Survey": {agents}},
+	"Countersignature": {"Witness": {replicas}},
+	"Certificate":      {"Witnesses": {replicas}},
+	"Aggregate":        {"Signers": {aBitmap}},
+	"Report":           {"Interval": {aCount}, "Region": {anID}, "Life BornMs": {aToken}, "Round After": {aRound}},
+	"Result":           {"Overloads": {branches}, "Inputs": {aCount}},
+	"Lines":            {"Region": {anID}, "List": {lines}},
 
 	// Outcomes.
-	reflect.TypeFor[Head]():     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
-	reflect.TypeFor[Part]():     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
-	reflect.TypeFor[Leaf]():     {"Region": {anID}, "Covered Inputs": {aCount}},
-	reflect.TypeFor[Draft]():    {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
-	reflect.TypeFor[Final]():    {"Openings Partners": {agents}},
-	reflect.TypeFor[Opening]():  {"Exchanges": {ties}, "Path": {atMost(maxPathLength)}},
-	reflect.TypeFor[Inquiry]():  {"Region": {anID}, "Show": {agents, anID}},
-	reflect.TypeFor[Exhibit]():  {"Region": {anID}, "Interval": {aCount}, "Openings Partners": {agents}},
-	reflect.TypeFor[Held]():     {"Path": {atMost(maxPathLength)}},
-	reflect.TypeFor[Proposal](): {"Inputs": {agents}},
-	reflect.TypeFor[Refusal]():  {"First Last InForce": {aCount}, "Reason": {atMost(MaxReasonBytes)}},
-	reflect.TypeFor[Outcome]():  {"Parts": {agents}, "Receipts": {replicas}},
-	reflect.TypeFor[Receipt]():  {"Replica": {replicas}},
-	reflect.TypeFor[Notice]():   {"Path": {atMost(maxPathLength)}},
+	"Head":     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
+	"Part":     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
+	"Leaf":     {"Region": {anID}, "Covered Inputs": {aCount}},
+	"Draft":    {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
+	"Final":    {"Openings Partners": {agents}},
+	"Opening":  {"Exchanges": {ties}, "Path": {atMost(maxPathLength)}},
+	"Inquiry":  {"Region": {anID}, "Show": {agents, anID}},
+	"Exhibit":  {"Region": {anID}, "Interval": {aCount}, "Openings Partners": {agents}},
+	"Held":     {"Path": {atMost(maxPathLength)}},
+	"Proposal": {"Inputs": {agents}},
+	"Refusal":  {"First Last InForce": {aCount}, "Reason": {atMost(MaxReasonBytes)}},
+	"Outcome":  {"Parts": {agents}, "Receipts": {replicas}},
+	"Receipt":  {"Replica": {replicas}},
+	"Notice":   {"Path": {atMost(maxPathLength)}},
 
 	// What replicas ask of each other.
-	reflect.TypeFor[Need]():      {"Digests": {requested}},
-	reflect.TypeFor[Materials](): {"Reports Equivalents StandIns": {requested}},
-	reflect.TypeFor[Content]():   {"Parts": {agents}},
-	reflect.TypeFor[Lack]():      {"Interval": {aCount}, "Round": {aRound}, "Regions": {agents, anID}},
-	reflect.TypeFor[Relay]():     {"Seals": {agents}},
-	reflect.TypeFor[SealShare](): {"Region": {anID}},
+	"Need":      {"Digests": {requested}},
+	"Materials": {"Reports Equivalents StandIns": {requested}},
+	"Content":   {"Parts": {agents}},
+	"Lack":      {"Interval": {aCount}, "Round": {aRound}, "Regions": {agents, anID}},
+	"Relay":     {"Seals": {agents}},
+	"SealShare": {"Region": {anID}},
 
 	// History and proofs. Package raftlog holds an index to the length of its own log.
-	reflect.TypeFor[Records](): {"After": {aToken}, "Outcomes": {atMost(FetchRecords)}},
-	reflect.TypeFor[Learned](): {"Index Last": {aToken}},
-	reflect.TypeFor[Fetch]():   {"Interval": {aCount}},
-	reflect.TypeFor[Proof]():   {"Offence": {atMost(math.MaxUint8)}, "Sheets": {atMost(2)}},
+	"Records": {"After": {aToken}, "Outcomes": {atMost(FetchRecords)}},
+	"Learned": {"Index Last": {aToken}},
+	"Fetch":   {"Interval": {aCount}},
+	"Proof":   {"Offence": {atMost(math.MaxUint8)}, "Sheets": {atMost(2)}},
 
+	"Amendments": {"List": {atMost(maxAmendments)}},
+}
+
+// heldBounds has the types of other packages that messages hold.
+var heldBounds = map[reflect.Type]fields{
 	// A region's network.
 	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},
 	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {links}, "Ties": {ties}},
@@ -263,7 +271,6 @@ var bounds = map[reflect.Type]fields{
 	},
 
 	// Amendments. Package pool holds them to more, once a quorum's consents have been checked.
-	reflect.TypeFor[Amendments]():         {"List": {atMost(maxAmendments)}},
 	reflect.TypeFor[pool.Amendment]():     {"Version": {anID}, "Reason Enrol Consents": {enrolled}, "Remove": {enrolled, anID}},
 	reflect.TypeFor[pool.Consent]():       {"Region": {anID}},
 	reflect.TypeFor[pool.Member]():        {"Name Address API": {enrolled}},

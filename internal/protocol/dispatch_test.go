@@ -19,9 +19,9 @@ func running(absent ...int) (*pooltest.Pool, *pooltest.Run) {
 }
 
 // A spoiler is one change to a message, and the reason for which it must then fail.
-type spoiler[T any] struct {
-	want   string
-	change func(T)
+type spoiler[T any] = struct {
+	Want   string
+	Change func(T)
 }
 
 // eachSpoiled checks that good passes, and that each changed copy of it does not.
@@ -32,7 +32,7 @@ func eachSpoiled[T any, P interface {
 	t.Helper()
 	expect(t, "unchanged", check(changed(good, func(P) {})), "")
 	for i, s := range spoilers {
-		expect(t, "change "+string(rune('a'+i)), check(changed(good, s.change)), s.want)
+		expect(t, "change "+string(rune('a'+i)), check(changed(good, s.Change)), s.Want)
 	}
 }
 

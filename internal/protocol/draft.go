@@ -42,6 +42,7 @@ type Opening struct {
 	Path      Path
 }
 
+// verifyShape sees that the lists of a draft are those that its head commits to.
 func (d *Draft) verifyShape(r *pool.Roster) error {
 	if err := d.Head.Check(r); err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 // answers to a correct round pass them, the dispatch passes the fourth. And an
 // honest agent approves any dispatch that passes the fourth.
 
+// claim is what the optimiser checks of a report that has a result.
 func (rep *Report) claim(r *pool.Roster) admm.Claim {
 	return admm.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn,
 		Penalties: r.Settings.Market.Penalties, Contingencies: r.Settings.Market.Contingencies}

@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
+// wantError checks that there is an error, and that it mentions something.
 func wantError(t *testing.T, err error, about string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), about) {

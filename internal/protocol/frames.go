@@ -107,7 +107,7 @@ type longest []float64
 
 func longestFrames(r *pool.Roster) (lengths longest) {
 	for _, k := range kinds {
-		lengths = append(lengths, 1+shapeOf(k.of).longest(&r.Extents))
+		lengths = append(lengths, 1+Longest(k.of, &r.Extents))
 	}
 	return lengths
 }
@@ -159,10 +159,10 @@ func split(m Message) (parts []Message) {
 		reports, standIns := batches(m.Reports), batches(m.StandIns)
 		if len(reports)+len(standIns) > 1 {
 			for _, batch := range reports {
-				parts = append(parts, &Materials{Reports: batch, lent: m.lent})
+				parts = append(parts, m.Batch(batch, nil))
 			}
 			for _, batch := range standIns {
-				parts = append(parts, &Materials{StandIns: batch, lent: m.lent})
+				parts = append(parts, m.Batch(nil, batch))
 			}
 		}
 	case *Amendments:

@@ -91,6 +91,7 @@ func givesWayAlike(then, now *pool.Roster) bool {
 	return soft(then.Settings.Market) == soft(now.Settings.Market)
 }
 
+// subset reports whether all of some numbers are in a sorted list.
 func subset(some, sorted []int) bool {
 	return !slices.ContainsFunc(some, func(id int) bool {
 		_, found := slices.BinarySearch(sorted, id)

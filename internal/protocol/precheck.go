@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // Precheck does a message's costly checks ahead of time, so that the goroutine
@@ -102,8 +101,7 @@ func PrecheckFrame(p *pool.Pool, frame []byte, m Message) error {
 	if err != nil {
 		return unlessEarly(err)
 	}
-	signed := frame[1 : len(frame)-len(rep.Signature)]
-	return rep.verify(r, pool.Digest(reportLabel, pool.Fields(func(c *wire.Coder) { c.Fixed(signed) })))
+	return rep.VerifyEncoded(r, frame[1:])
 }
 
 // A preparation is a report that has passed Fits, Whole and Consistent.

@@ -163,6 +163,11 @@ func Lent() *Materials { return &Materials{lent: true} }
 // IsLent reports whether m was made by Lent.
 func (m *Materials) IsLent() bool { return m.lent }
 
+// Batch returns some of m's reports and stand-ins as materials of their own, which are lent if m is.
+func (m *Materials) Batch(reports []*Report, standIns []*admm.StandIn) *Materials {
+	return &Materials{Reports: reports, StandIns: standIns, lent: m.lent}
+}
+
 // Problem checks the materials and lays them out as the optimiser takes them.
 // They must be exactly those that the inputs name, in the same order.
 func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]admm.Input, error) {

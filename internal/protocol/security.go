@@ -98,7 +98,7 @@ func (u *Update) Surveyed(r *pool.Roster, held *Skeleton) (*Skeleton, error) {
 		}
 	}
 	s := NewSkeleton(equivalents)
-	if s.digest != u.Skeleton || s.Validate() != nil {
+	if s.Digest() != u.Skeleton || s.Validate() != nil {
 		return nil, errors.New("the update does not bring the network that it was solved on")
 	}
 	return s, nil

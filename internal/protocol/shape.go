@@ -11,14 +11,16 @@ import (
 	"sync"
 
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // CheckBounds sees that every number and length in a message, or in a part of one, is within its
 // bound in bounds.go. It reads each once, and allocates next to nothing. If the message is out
 // of bounds under a roster that p does not hold yet, the error is a pool.ErrUnknownRoster.
-func CheckBounds(p *pool.Pool, m Message) error { return checkBounds(p, p.Current(), m) }
+func CheckBounds(p *pool.Pool, m wire.Value) error { return checkBounds(p, p.Current(), m) }
 
-func checkBounds(p *pool.Pool, r *pool.Roster, m Message) error {
+// checkBounds is CheckBounds under a given roster, which need not be the current one.
+func checkBounds(p *pool.Pool, r *pool.Roster, m wire.Value) error {
 	v := reflect.ValueOf(m)
 	w := walk{pool: p, all: &r.Extents, own: r.Extents.Widest}
 	err := w.check(shapeOf(v.Type()), v)
@@ -28,7 +30,17 @@ func checkBounds(p *pool.Pool, r *pool.Roster, m Message) error {
 	case w.early:
 		return pool.ErrUnknownRoster
 	}
-	return fmt.Errorf("%s%w", Name(m), err)
+	return fmt.Errorf("%s%w", v.Type().Elem().Name(), err)
+}
+
+// Longest is at least the length of the encoding of any value of a type that is within bounds.
+func Longest(t reflect.Type, all *pool.Extents) float64 { return shapeOf(t).longest(all) }
+
+// Gaps lists where bounds.go does not match a type, such as at a field that has no bound.
+func Gaps(t reflect.Type) []error {
+	var l layout
+	l.shape(t, t.Name(), nil)
+	return l.gaps
 }
 
 // A shape is a type's bounds, laid out so that checking a value looks nothing up.
@@ -97,8 +109,12 @@ func (l *layout) shape(t reflect.Type, name string, given []bound) *shape {
 }
 
 func (l *layout) layOutStruct(s *shape, t reflect.Type) {
+	listed, owner := heldBounds[t], owners[t]
+	if listed == nil && strings.Contains(t.PkgPath(), "/internal/protocol") {
+		listed, owner = messageBounds[t.Name()], messageOwners[t.Name()]
+	}
 	given := fields{}
-	for names, list := range bounds[t] {
+	for names, list := range listed {
 		for name := range strings.FieldsSeq(names) {
 			given[name] = list
 		}
@@ -115,7 +131,7 @@ func (l *layout) layOutStruct(s *shape, t reflect.Type) {
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		l.gaps = append(l.gaps, fmt.Errorf("%s has no field %s", t, name))
 	}
-	for name := range strings.FieldsFuncSeq(owners[t], func(r rune) bool { return r == '.' }) {
+	for name := range strings.FieldsFuncSeq(owner, func(r rune) bool { return r == '.' }) {
 		f, _ := t.FieldByName(name)
 		s.owner, t = append(s.owner, f.Index...), f.Type
 	}

@@ -8,13 +8,11 @@ import (
 
 // To mend a failure, give the field its bound in bounds.go.
 func TestEveryFieldOfEveryMessageHasABound(t *testing.T) {
-	var l layout
-	for _, k := range kinds {
-		l.shape(k.of, k.of.Name(), nil)
-	}
 	var gaps []string
-	for _, gap := range l.gaps {
-		gaps = append(gaps, gap.Error())
+	for _, k := range kinds {
+		for _, gap := range Gaps(k.of) {
+			gaps = append(gaps, gap.Error())
+		}
 	}
 	slices.Sort(gaps)
 	for _, gap := range slices.Compact(gaps) {
@@ -35,8 +33,7 @@ func TestAFieldWithoutABoundIsNoticed(t *testing.T) {
 			Hash  Hash
 		}
 	}
-	var l layout
-	if l.shape(reflect.TypeFor[message](), "message", nil); len(l.gaps) != 5 {
-		t.Errorf("five fields lack a bound, and the layout finds %v", l.gaps)
+	if gaps := Gaps(reflect.TypeFor[message]()); len(gaps) != 5 {
+		t.Errorf("five fields lack a bound, and the layout finds %v", gaps)
 	}
 }
