@@ -14,8 +14,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -34,9 +34,9 @@ func TestNoAnswerTakesAHundredMegabytesToRead(t *testing.T) {
 	empty := func(kind, list string) func(io.Writer) {
 		return text(`{"kind":"` + kind + `","` + list + `":[` + strings.Repeat("{},", 190_000) + "{}]}")
 	}
-	round := &protocol.Round{Update: &admm.Update{Slices: []admm.Slice{{Pricing: admm.Pricing{Sums: make([]admm.PricedSum, 1<<17)}}}}}
+	round := &signed.Round{Update: &admm.Update{Slices: []admm.Slice{{Pricing: admm.Pricing{Sums: make([]admm.PricedSum, 1<<17)}}}}}
 	round.Update.Slices = append(round.Update.Slices, round.Update.Slices[0], round.Update.Slices[0], round.Update.Slices[0], round.Update.Slices[0])
-	evidence := base64.StdEncoding.EncodeToString(wire.Encode(protocol.ProveMiscomputation(*round, protocol.Materials{})))
+	evidence := base64.StdEncoding.EncodeToString(wire.Encode(signed.ProveMiscomputation(*round, signed.Materials{})))
 
 	outcome := func() error { _, err := reader.Outcome(c.ctx, 1); return err }
 	proof := func() error { _, err := reader.fetchProof(c.ctx, reader.replicas[0], pool.Hash{}, ""); return err }

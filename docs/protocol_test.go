@@ -16,8 +16,9 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -46,13 +47,13 @@ func page() []byte { return must(os.ReadFile("protocol.md")) }
 
 func writeVectors() {
 	p := pooltest.New(4, 2)
-	outcomes := map[string]*protocol.Outcome{"dispatch-1": p.Save()}
+	outcomes := map[string]*signed.Outcome{"dispatch-1": p.Save()}
 	p.Rotate(pool.Agent(2))
 	outcomes["dispatch-2"], outcomes["refusal-4"] = p.Save(3), p.Refuse(2, "the pool was down")
 	outcomes["refusal-5"] = p.RefuseWithoutAgents("too few agents were up")
 	sealed, acrossRosters := p.NextDispatch(), p.EquivocationAcrossRosters()
 	outcomes["dispatch-6"] = p.Settle(sealed)
-	proofs := map[string]*protocol.Proof{
+	proofs := map[string]*signed.Proof{
 		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
 		"equivocation-across": acrossRosters,
 		"contradiction":       p.Contradiction(),
@@ -201,8 +202,8 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	}
 	young := pooltest.New(4, 2)
 	undispatched := young.Save(3)
-	withCost := young.SaveAltered(func(parts []protocol.Part) { parts[2].Outputs.CostPerH = 1 }, 3)
-	for o, genuine := range map[*protocol.Outcome]bool{undispatched: true, withCost: false} {
+	withCost := young.SaveAltered(func(parts []dispatch.Part) { parts[2].Outputs.CostPerH = 1 }, 3)
+	for o, genuine := range map[*signed.Outcome]bool{undispatched: true, withCost: false} {
 		out, err := run(young.Pool.Marshal(), young.Pool.Fingerprint(), must(document.WriteOutcome(young.Pool, o)), "")
 		if (err == nil) != genuine || !genuine && !strings.Contains(out, "undispatched") {
 			t.Errorf("of interval %d, with an undispatched region, it says: %s", o.Last(), out)
@@ -234,11 +235,11 @@ func TestThePythonExampleAgrees(t *testing.T) {
 
 	// Every signature below is genuine, and yet nothing is saved.
 	before := pooltest.New(4, 2)
-	after, o, ballot := *before, before.NextDispatch(), protocol.Ballot{Turn: 1, Round: 3}
+	after, o, ballot := *before, before.NextDispatch(), signed.Ballot{Turn: 1, Round: 3}
 	after.Rotate(pool.Agent(1))
-	mixed, mixedReceipts, other := after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, protocol.Ballot{Turn: 1, Round: 4}, 3, 1, 2)
+	mixed, mixedReceipts, other := after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, signed.Ballot{Turn: 1, Round: 4}, 3, 1, 2)
 	mixed.Confirmed, mixedReceipts.Receipts = other.Confirmed, other.Receipts
-	for want, unsettled := range map[string]*protocol.Outcome{
+	for want, unsettled := range map[string]*signed.Outcome{
 		"no quorum": after.Confirm(o, ballot, 0, 1, 2, 3), "too few agents": after.Confirm(o, ballot, 2, 1, 2, 3),
 		"a majority's receipts": after.Confirm(o, ballot, 4, 1), "older roster": before.Confirm(after.NextDispatch(), ballot, 3, 1, 2),
 		"confirmation is not genuine": mixed, "receipt is not genuine": mixedReceipts,
@@ -247,10 +248,10 @@ func TestThePythonExampleAgrees(t *testing.T) {
 			t.Errorf("want %q: %s", want, out)
 		}
 	}
-	for complaint, alter := range map[string]func([]protocol.Part){
-		"differ on their exchange": func(parts []protocol.Part) { parts[0].Exchanges[0].PaymentPerH++ },
-		"revenue is wrong":         func(parts []protocol.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
-		"does not meet load":       func(parts []protocol.Part) { parts[1].Outputs.LoadMW = 1000 },
+	for complaint, alter := range map[string]func([]dispatch.Part){
+		"differ on their exchange": func(parts []dispatch.Part) { parts[0].Exchanges[0].PaymentPerH++ },
+		"revenue is wrong":         func(parts []dispatch.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
+		"does not meet load":       func(parts []dispatch.Part) { parts[1].Outputs.LoadMW = 1000 },
 	} {
 		p := pooltest.New(4, 2)
 		signed := must(document.WriteOutcome(p.Pool, p.SaveAltered(alter)))

@@ -21,9 +21,11 @@ var tree = []string{
 	"internal/wire", "internal/parallel", "internal/sleep", "internal/timer",
 	"internal/crypto/",
 	"internal/power/",
-	"internal/protocol/pool", "internal/protocol", "internal/protocol/turn", "internal/protocol/signer",
+	"internal/protocol/pool", "internal/protocol/limits", "internal/protocol/bounds", "internal/protocol/dispatch",
+	"internal/protocol/signed", "internal/protocol/figures", "internal/protocol/message", "internal/protocol/machine",
+	"internal/protocol/turn", "internal/protocol/signer", "internal/protocol/evidence",
 	"internal/protocol/vote", "internal/protocol/attendance", "internal/protocol/probe", "internal/protocol/rounds",
-	"internal/protocol/evidence", "internal/protocol/raftlog", "internal/protocol/history",
+	"internal/protocol/raftlog", "internal/protocol/history",
 	"internal/protocol/agent", "internal/protocol/replica",
 	"internal/publish/", "docs",
 	"client/",
@@ -118,8 +120,9 @@ func TestNothingInProductionImportsTheLaboratory(t *testing.T) {
 	}
 }
 
-// The packages below internal/protocol make up the state machines, but for the two that define and
-// guard the keys. If none of them can name a secret key or a way to get one, then none can sign.
+// The packages below internal/protocol make up the state machines, but for those that define and
+// guard the keys. Packages dispatch and signed say how a key signs, but have no way to get one.
+// If none of the others can name a secret key, then none can sign.
 // signer's own tests see that it hands out no key.
 func TestOnlyTheSignerNamesASecretKey(t *testing.T) {
 	secrets := []string{
@@ -135,7 +138,9 @@ func TestOnlyTheSignerNamesASecretKey(t *testing.T) {
 			t.Errorf("%s could read a key from memory or from the disk", s.name)
 		}
 		ast.Inspect(s.File, func(n ast.Node) bool {
-			if e, ok := n.(*ast.SelectorExpr); ok && slices.Contains(secrets, e.Sel.Name) {
+			e, ok := n.(*ast.SelectorExpr)
+			takesAKey := ok && e.Sel.Name == "Secret" && (name == "dispatch" || name == "signed")
+			if ok && slices.Contains(secrets, e.Sel.Name) && !takesAKey {
 				t.Errorf("%s names %s: ask the signer instead", positions.Position(e.Pos()), e.Sel.Name)
 			}
 			return true

@@ -13,8 +13,9 @@ import (
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const (
@@ -37,7 +38,7 @@ type cast struct {
 // An arrival is a report, and the frame that it was decoded from.
 type arrival struct {
 	frame  []byte
-	report protocol.Message
+	report message.Message
 }
 
 // BenchmarkCriticalPath takes one round through the protocol's own functions,
@@ -89,7 +90,7 @@ func newCast(b *testing.B) *cast {
 		b.Cleanup(func() { close(link) })
 		go func() {
 			for a := range link {
-				c.checked <- protocol.PrecheckFrame(c.pool, a.frame, a.report)
+				c.checked <- message.PrecheckFrame(c.pool, a.frame, a.report)
 			}
 		}()
 	}
@@ -108,19 +109,19 @@ func (c *cast) time(step string, do func() error) {
 	c.spent[step] += time.Since(start)
 }
 
-func (c *cast) report(number uint64) []*protocol.Report {
+func (c *cast) report(number uint64) []*signed.Report {
 	values := admm.Report{BaseMW: make([]float64, boundaryBuses)}
 	for i := range boundaryBuses {
 		values.Slopes = append(values.Slopes, make([]float64, boundaryBuses-i))
 	}
-	reports, arrivals := make([]*protocol.Report, agents), make([]arrival, agents)
+	reports, arrivals := make([]*signed.Report, agents), make([]arrival, agents)
 	for i, m := range c.leader.Agents {
-		reports[i] = &protocol.Report{Roster: c.leader.Hash, Interval: 1, Region: m.Party.ID, Round: number - 1, Values: values}
+		reports[i] = &signed.Report{Roster: c.leader.Hash, Interval: 1, Region: m.Party.ID, Round: number - 1, Values: values}
 		rand.Read(reports[i].Answers[:])
 		reports[i].Result = result(&m.Territory, number)
 		c.check(c.sign(reports[i]))
-		frame := protocol.Encode(reports[i])
-		decoded, err := protocol.Decode(frame, pool.AgentRole, pool.ReplicaRole)
+		frame := message.Encode(reports[i])
+		decoded, err := message.Decode(frame, pool.AgentRole, pool.ReplicaRole)
 		c.check(err)
 		arrivals[i] = arrival{frame, decoded}
 	}
@@ -135,14 +136,14 @@ func (c *cast) report(number uint64) []*protocol.Report {
 		return err
 	})
 	for i, a := range arrivals {
-		reports[i] = a.report.(*protocol.Report)
+		reports[i] = a.report.(*signed.Report)
 	}
 	return reports
 }
 
 // result differs from round to round, so that no check of it is remembered.
-func result(t *pool.Territory, round uint64) *protocol.Result {
-	res := new(protocol.Result)
+func result(t *pool.Territory, round uint64) *signed.Result {
+	res := new(signed.Result)
 	for _, gen := range t.Gens {
 		res.Outputs.Gens = append(res.Outputs.Gens, admm.Output{Gen: gen})
 	}
@@ -152,7 +153,7 @@ func result(t *pool.Territory, round uint64) *protocol.Result {
 	return res
 }
 
-func (c *cast) sign(rep *protocol.Report) error {
+func (c *cast) sign(rep *signed.Report) error {
 	secret := c.secrets[pool.Agent(rep.Region)]
 	nonce, err := musig.NewNonce(rand.Reader, secret.Seal)
 	if err == nil {
@@ -162,11 +163,11 @@ func (c *cast) sign(rep *protocol.Report) error {
 	return err
 }
 
-func (c *cast) update(number uint64, reports []*protocol.Report) (first *protocol.Update) {
-	round := &protocol.Round{Header: protocol.Header{Roster: c.leader.Hash, Interval: 1, Round: number, Leader: 1}, Update: &admm.Update{}}
+func (c *cast) update(number uint64, reports []*signed.Report) (first *signed.Update) {
+	round := &signed.Round{Header: signed.Header{Roster: c.leader.Hash, Interval: 1, Round: number, Leader: 1}, Update: &admm.Update{}}
 	values := make([]float64, boundaryBuses)
 	for _, rep := range reports {
-		round.Inputs = append(round.Inputs, protocol.Input{Digest: rep.Digest()})
+		round.Inputs = append(round.Inputs, signed.Input{Digest: rep.Digest()})
 		round.Update.Slices = append(round.Update.Slices, admm.Slice{Prices: values, Angles: values, TieShadows: values})
 	}
 	c.time("sign-header", func() error {
@@ -181,8 +182,8 @@ func (c *cast) update(number uint64, reports []*protocol.Report) (first *protoco
 	return first
 }
 
-func (c *cast) certify(u *protocol.Update) {
-	digest, shares, cert := u.Header.Digest(), map[int]bls.Share{}, &protocol.Certificate{Header: u.Header, Agents: new(protocol.Aggregate)}
+func (c *cast) certify(u *signed.Update) {
+	digest, shares, cert := u.Header.Digest(), map[int]bls.Share{}, &signed.Certificate{Header: u.Header, Agents: new(signed.Aggregate)}
 	for i, m := range c.leader.Agents[1:] {
 		shares[i+1] = c.secrets[m.Party].Round.Sign(digest[:])
 	}
@@ -194,7 +195,7 @@ func (c *cast) certify(u *protocol.Update) {
 		return u.Header.Verify(c.agent)
 	})
 	c.time("countersign", func() error {
-		cert.Witnesses = append(cert.Witnesses, *protocol.Countersign(digest, 2, c.secrets[pool.Replica(2)]))
+		cert.Witnesses = append(cert.Witnesses, *signed.Countersign(digest, 2, c.secrets[pool.Replica(2)]))
 		return nil
 	})
 	c.time("aggregate", func() error {

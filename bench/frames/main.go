@@ -26,7 +26,8 @@ import (
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -37,7 +38,7 @@ const (
 	settle = 1500 * time.Millisecond
 )
 
-var generous = transport.Limits{MaxFrameBytes: protocol.MaxFrameBytes, MaxQueueBytes: 4 * protocol.MaxFrameBytes}
+var generous = transport.Limits{MaxFrameBytes: limits.MaxFrameBytes, MaxQueueBytes: 4 * limits.MaxFrameBytes}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -99,19 +100,19 @@ type volley struct {
 func volleys(p *pool.Pool, b *attack.Ballast, to pool.Party) (list []volley) {
 	var all [][]byte
 	for _, m := range b.For(to) {
-		list = append(list, volley{protocol.Name(m), [][]byte{protocol.Encode(m)}})
+		list = append(list, volley{message.Name(m), [][]byte{message.Encode(m)}})
 	}
-	oversize := append(list[0].frames[0][:1:1], make([]byte, protocol.MaxFrameBytes-1)...)
+	oversize := append(list[0].frames[0][:1:1], make([]byte, limits.MaxFrameBytes-1)...)
 	list = append(list, volley{list[0].name + ", far over its limit", [][]byte{oversize}})
 	for range 10 {
 		for _, m := range b.For(to) {
-			all = append(all, protocol.Encode(m))
+			all = append(all, message.Encode(m))
 		}
 	}
 	list = append(list, volley{"ten of each, back to back", all})
 	if b.From.IsReplica() && to.IsReplica() { // last, since the sender is then barred
 		proof := b.Confession()
-		list = append(list, volley{"Proof that holds, and is stored", [][]byte{protocol.Encode(must(proof, proof.Verify(p)))}})
+		list = append(list, volley{"Proof that holds, and is stored", [][]byte{message.Encode(must(proof, proof.Verify(p)))}})
 	}
 	return list
 }

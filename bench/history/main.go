@@ -24,8 +24,10 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -48,9 +50,9 @@ func main() {
 	}
 	f, count := open(os.Args[1]), must(strconv.Atoi(os.Args[3]))
 	f.readOutputs(os.Args[2])
-	start, previous := time.Now().Add(-time.Duration(count)*period), protocol.Hash{}
+	start, previous := time.Now().Add(-time.Duration(count)*period), pool.Hash{}
 	for done := 0; done < count; done += batch {
-		outcomes := make([]*protocol.Outcome, min(batch, count-done))
+		outcomes := make([]*signed.Outcome, min(batch, count-done))
 		parallel(len(outcomes), func(i int) { outcomes[i] = f.draft(uint64(done+i+1), start.Add(time.Duration(done+i)*period)) })
 		for _, o := range outcomes {
 			o.Head.Previous = previous
@@ -101,16 +103,16 @@ func (f *forge) readOutputs(path string) {
 	}
 }
 
-func (f *forge) draft(interval uint64, opened time.Time) *protocol.Outcome {
-	parts := make([]protocol.Part, len(f.outputs))
+func (f *forge) draft(interval uint64, opened time.Time) *signed.Outcome {
+	parts := make([]dispatch.Part, len(f.outputs))
 	for i, out := range f.outputs {
-		parts[i] = protocol.Part{Region: f.roster.Region(i), Covered: interval, Inputs: interval, Outputs: out}
+		parts[i] = dispatch.Part{Region: f.roster.Region(i), Covered: interval, Inputs: interval, Outputs: out}
 	}
-	head := &protocol.Head{Roster: f.roster.Hash, Interval: interval, OpenedMs: opened.UnixMilli(), Parts: protocol.PartsTree(parts).Root()}
-	return &protocol.Outcome{Head: head, Parts: parts}
+	head := &dispatch.Head{Roster: f.roster.Hash, Interval: interval, OpenedMs: opened.UnixMilli(), Parts: dispatch.PartsTree(parts).Root()}
+	return &signed.Outcome{Head: head, Parts: parts}
 }
 
-func (f *forge) sign(o *protocol.Outcome) ledger.Record {
+func (f *forge) sign(o *signed.Outcome) ledger.Record {
 	group, digest, agents := must(f.roster.SealGroup(nil)), o.Digest(), f.roster.Agents
 	nonces, public, shares := make([]*musig.SecretNonce, len(agents)), make([]musig.PublicNonce, len(agents)), make([]musig.Share, len(agents))
 	for i, m := range agents {
@@ -123,20 +125,20 @@ func (f *forge) sign(o *protocol.Outcome) ledger.Record {
 	}
 	o.Seal = pool.Signature(must(group.Combine(sum, digest[:], shares)))
 	f.confirm(o)
-	return ledger.Record{First: o.Last(), Last: o.Last(), Data: wire.Encode(&protocol.Record{Outcome: *o})}
+	return ledger.Record{First: o.Last(), Last: o.Last(), Data: wire.Encode(&machine.Record{Outcome: *o})}
 }
 
 // confirm adds the votes of a quorum of the agents and a majority of the replicas.
-func (f *forge) confirm(o *protocol.Outcome) {
-	o.Voters, o.Ballot = f.roster.Hash, protocol.Ballot{Turn: 1, Round: 1}
+func (f *forge) confirm(o *signed.Outcome) {
+	o.Voters, o.Ballot = f.roster.Hash, signed.Ballot{Turn: 1, Round: 1}
 	digest, shares := o.ConfirmationDigest(), map[int]bls.Share{}
 	for i, m := range f.roster.Agents[:f.roster.Quorum()] {
 		shares[i] = f.secrets[m.Party].Round.Sign(digest[:])
 	}
 	signature, signers, _ := must(f.roster.RoundGroup()).Aggregate(digest[:], shares)
-	o.Confirmed = &protocol.Aggregate{Signers: signers, Signature: signature}
+	o.Confirmed = &signed.Aggregate{Signers: signers, Signature: signature}
 	for _, m := range f.roster.Replicas[:f.roster.Majority()] {
-		o.AddReceipt(protocol.NewReceipt(o, m.Party.ID, f.secrets[m.Party]))
+		o.AddReceipt(signed.NewReceipt(o, m.Party.ID, f.secrets[m.Party]))
 	}
 }
 

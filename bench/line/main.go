@@ -24,7 +24,8 @@ import (
 	"tieline.dev/tieline/internal/lab/drill/proxy"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -70,10 +71,10 @@ func main() {
 }
 
 func (p *plot) tap(f proxy.Frame, forward func(proxy.Frame)) {
-	name := protocol.PeekName(f.Data)
+	name := message.PeekName(f.Data)
 	switch {
 	case name == "Learned" && f.From == p.victim && f.To == p.liar:
-		p.victimHolds.Store(decode(f.Data).(*protocol.Learned).Last)
+		p.victimHolds.Store(decode(f.Data).(*message.Learned).Last)
 		return // the victim's true answers would slow the liar down
 	case name == "Records" && f.To == p.victim && f.From == p.liar:
 		p.forged.Add(int64(len(f.Data)))
@@ -88,12 +89,12 @@ func (p *plot) tap(f proxy.Frame, forward func(proxy.Frame)) {
 // liar's own process that the victim has taken the batch, so that the next follows at once. When
 // that process has nothing left to send, it is told where the victim really stands.
 func (p *plot) forge(frame []byte, forward func(proxy.Frame)) []byte {
-	batch := decode(frame).(*protocol.Records)
+	batch := decode(frame).(*message.Records)
 	holds := max(p.victimHolds.Load(), 1)
-	if holds > p.claimed || len(batch.Outcomes) == 0 && time.Since(p.batchAt) > protocol.Retry {
+	if holds > p.claimed || len(batch.Outcomes) == 0 && time.Since(p.batchAt) > limits.Retry {
 		p.claimed = holds
 	}
-	answer := &protocol.Learned{Heartbeat: batch.Heartbeat, Rejects: batch.After > p.claimed, Index: batch.After}
+	answer := &message.Learned{Heartbeat: batch.Heartbeat, Rejects: batch.After > p.claimed, Index: batch.After}
 	for _, o := range batch.Outcomes {
 		if o.Saved() {
 			o.Parts[0].Outputs.Prices[0].LMP++
@@ -105,12 +106,12 @@ func (p *plot) forge(frame []byte, forward func(proxy.Frame)) []byte {
 	if answer.Last = p.claimed; !answer.Rejects {
 		answer.Index = p.claimed
 	}
-	forward(proxy.Frame{From: p.victim, To: p.liar, Data: protocol.Encode(answer), Forged: true})
-	return protocol.Encode(batch)
+	forward(proxy.Frame{From: p.victim, To: p.liar, Data: message.Encode(answer), Forged: true})
+	return message.Encode(batch)
 }
 
-func decode(frame []byte) protocol.Message {
-	return must(protocol.Decode(frame, pool.ReplicaRole, pool.ReplicaRole))
+func decode(frame []byte) message.Message {
+	return must(message.Decode(frame, pool.ReplicaRole, pool.ReplicaRole))
 }
 
 func must[T any](v T, err error) T {

@@ -22,7 +22,7 @@ import (
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // demoLie is what the demo's leader does. It lies in the first round, since a later
@@ -122,10 +122,10 @@ func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 
 // describePairs counts a dispatch's contingencies and binding pairs, and names the dearest pair.
 func describePairs(o *client.Outcome) string {
-	pairs := slices.DeleteFunc(limitsOf(o).Binding, func(b market.Binding) bool { return b.Contingency == 0 })
+	pairs := slices.DeleteFunc(limitsOf(o).Binding, func(b tables.Binding) bool { return b.Contingency == 0 })
 	text := fmt.Sprintf("N-1: %d contingencies checked, %d skipped; %s", o.Checked, o.Skipped, plural(len(pairs), "pair binds", "pairs bind"))
 	if len(pairs) > 0 {
-		dearest := market.DearestFirst(pairs)[0]
+		dearest := tables.DearestFirst(pairs)[0]
 		text += fmt.Sprintf(", led by %s ($%.2f/MWh)", dearest.Limit, math.Abs(dearest.ShadowPrice))
 	}
 	return text

@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -46,7 +46,7 @@ func sizeAgentHeap(agents int) (started func(*pool.Roster)) {
 		debug.SetGCPercent(startPercent)
 	}
 	return func(r *pool.Roster) {
-		garbage{mostPercent, max(agents*bytesPerAgent, sharesOfGarbage*protocol.PeerShare(r))}.allow()
+		garbage{mostPercent, max(agents*bytesPerAgent, sharesOfGarbage*limits.PeerShare(r))}.allow()
 	}
 }
 
@@ -55,5 +55,5 @@ func sizeAgentHeap(agents int) (started func(*pool.Roster)) {
 func sizeReplicaHeap(r *pool.Roster) {
 	const bytesPerAgent = 300_000
 	agents := len(r.Agents)
-	garbage{min(max(600_000/agents, 100), 300), max(agents*bytesPerAgent, sharesOfGarbage*protocol.PeerShare(r))}.allow()
+	garbage{min(max(600_000/agents, 100), 300), max(agents*bytesPerAgent, sharesOfGarbage*limits.PeerShare(r))}.allow()
 }

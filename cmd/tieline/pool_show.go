@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -98,12 +98,12 @@ func (r *poolReport) pool(p *pool.Pool) {
 
 // tightLimits warns of a deadline or a patience for which the time limits do not add up.
 func (r *poolReport) tightLimits(roster *pool.Roster) {
-	timing := protocol.TimingOf(roster)
+	timing := limits.TimingOf(roster)
 	if timing.Fits() {
 		return
 	}
 	remedy := "a longer --patience"
-	if shortest := protocol.ShortestDeadline(roster); shortest > 0 {
+	if shortest := limits.ShortestDeadline(roster); shortest > 0 {
 		remedy = fmt.Sprintf("a --deadline of at least %.0fs", shortest.Seconds())
 	}
 	r.say("Warning: with a deadline of %s and a patience of %s, one dishonest party and one fault may have an interval refused,\n"+
@@ -113,7 +113,7 @@ func (r *poolReport) tightLimits(roster *pool.Roster) {
 
 func rulesOf(r *pool.Roster) string {
 	rules := fmt.Sprintf("a deadline of %s, a quorum of %d, at most %s absent after %s of silence, %d to consent to a change",
-		r.Settings.Deadline(), r.Quorum(), plural(r.MaxAbsent(), "region", "regions"), protocol.PatienceOf(r.Settings).Round(time.Millisecond), r.ConsentsNeeded())
+		r.Settings.Deadline(), r.Quorum(), plural(r.MaxAbsent(), "region", "regions"), limits.PatienceOf(r.Settings).Round(time.Millisecond), r.ConsentsNeeded())
 	if method := r.Settings.Optimiser(); method.Bids {
 		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
 	} else {

@@ -15,8 +15,8 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/rights"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -30,7 +30,7 @@ func TestReadingScripts(t *testing.T) {
 	files := map[string][]byte{"founding.json": p.Pool.Marshal()}
 	var errs [7]error
 	files["1.json"], errs[0] = document.WriteOutcome(p.Pool, p.Save())
-	for i, proof := range []*protocol.Proof{p.Equivocation(), p.Miscomputation(), p.DoubleReport()} {
+	for i, proof := range []*signed.Proof{p.Equivocation(), p.Miscomputation(), p.DoubleReport()} {
 		files[proof.Offence.String()+".json"], errs[1+i] = document.WriteProof(p.Pool, proof)
 	}
 	p.File(1, p.DoubleReport())

@@ -17,18 +17,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // statusPatience leaves a replica without a majority time to say so.
 const statusPatience = 5 * time.Second
 
 // mostStatusValues is ten for each agent of the largest pool, and for each round of two intervals.
-const mostStatusValues = 10 * (pool.MaxAgents + 2*protocol.MaxRounds)
+const mostStatusValues = 10 * (pool.MaxAgents + 2*limits.MaxRounds)
 
 func statusCommand() *cobra.Command {
 	var flags readingFlags
@@ -92,17 +93,17 @@ type inForceStatus struct {
 
 	Undispatched []int `json:"undispatched"`
 
-	limits
+	marketLimits
 }
 
-func limitsOf(d *client.Outcome) limits {
-	l := limits{d.Checked, d.Skipped, []market.Binding{}, d.PenaltyPerH, []protocol.Violation{}}
+func limitsOf(d *client.Outcome) marketLimits {
+	l := marketLimits{d.Checked, d.Skipped, []tables.Binding{}, d.PenaltyPerH, []dispatch.Violation{}}
 	for _, c := range d.Constraints {
-		limit := market.Limit{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface}
-		l.Binding = append(l.Binding, market.Binding{Limit: limit, ShadowPrice: c.ShadowPrice, OverloadMW: d.OverloadMW(c), Region: c.Region})
+		limit := tables.Limit{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface}
+		l.Binding = append(l.Binding, tables.Binding{Limit: limit, ShadowPrice: c.ShadowPrice, OverloadMW: d.OverloadMW(c), Region: c.Region})
 	}
 	for _, v := range d.Violations {
-		l.Violations = append(l.Violations, protocol.Violation(v))
+		l.Violations = append(l.Violations, dispatch.Violation(v))
 	}
 	return l
 }

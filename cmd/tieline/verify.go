@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 func verifyCommand() *cobra.Command {
@@ -118,7 +118,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	return nil
 }
 
-func (v *verdict) votes(o *protocol.Outcome, voters *pool.Roster) {
+func (v *verdict) votes(o *signed.Outcome, voters *pool.Roster) {
 	agents := 0
 	if o.Confirmed != nil {
 		agents = o.Confirmed.Signers.Count()
@@ -127,13 +127,13 @@ func (v *verdict) votes(o *protocol.Outcome, voters *pool.Roster) {
 		agents, len(voters.Agents), len(o.Receipts), len(voters.Replicas), o.Ballot.Turn, o.Ballot.Round)
 }
 
-func (v *verdict) dispatch(d *document.Dispatch, o *protocol.Outcome, names *pool.Roster) {
-	t, outdated := market.Sum(o.Parts...), market.OutdatedIn(o)
+func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.Roster) {
+	t, outdated := tables.Sum(o.Parts...), tables.OutdatedIn(o)
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
-	l := limits{d.Checked, d.Skipped, market.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
+	l := marketLimits{d.Checked, d.Skipped, tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
 	for _, line := range l.lines(names) {
 		v.say("  %-9s %s", line.label, line.text)
 	}
@@ -157,7 +157,7 @@ func (v *verdict) dispatch(d *document.Dispatch, o *protocol.Outcome, names *poo
 	}
 }
 
-func (v *verdict) refusal(o *protocol.Outcome, r *pool.Roster) {
+func (v *verdict) refusal(o *signed.Outcome, r *pool.Roster) {
 	f := o.Refusal
 	if f.First == f.Last {
 		v.say("a genuine refusal of interval %d", f.Last)

@@ -16,7 +16,7 @@ import (
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"
 )
@@ -133,7 +133,7 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 		return nil, err
 	}
 	if problem := n.inputs.Status().Problem; problem != "" {
-		n.log.event(protocol.Event{Kind: protocol.Trouble, Detail: problem})
+		n.log.event(machine.Event{Kind: machine.Trouble, Detail: problem})
 	}
 	if err := n.build(n.now()); err != nil {
 		return nil, fmt.Errorf("%s: %w", party.Dir, err)

@@ -16,8 +16,10 @@ import (
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/transport"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func (p *testPool) key(replica int) transport.Key {
@@ -69,15 +71,15 @@ func TestStrangersGetNoLinkAndStallNothing(t *testing.T) {
 func TestFloodingAgentOnlyLosesItsOwnPlace(t *testing.T) {
 	p := runningPool(t)
 	p.stop(pool.Agent(4))
-	forged := &protocol.Report{Roster: p.replicas[1].Pool().Current().Hash, Interval: 2, Region: 4}
-	p.flood(pool.Agent(4), 1, protocol.Encode(&protocol.Standing{Challenge: 1, Position: protocol.Position{Version: 1}}))
-	p.flood(pool.Agent(4), 2, protocol.Encode(forged))
+	forged := &signed.Report{Roster: p.replicas[1].Pool().Current().Hash, Interval: 2, Region: 4}
+	p.flood(pool.Agent(4), 1, message.Encode(&message.Standing{Challenge: 1, Position: signed.Position{Version: 1}}))
+	p.flood(pool.Agent(4), 2, message.Encode(forged))
 	p.flood(pool.Agent(4), 3, bytes.Repeat([]byte{0xff}, 100))
 	if o := p.save(2); !slices.Equal(o.Head.Absent, []int{4}) {
 		t.Fatalf("the absent regions are %v", o.Head.Absent)
 	}
 	for _, r := range p.replicas[2:] {
-		if r.log.totals()[protocol.Rejected] == 0 || len(r.Incidents()) > 0 {
+		if r.log.totals()[machine.Rejected] == 0 || len(r.Incidents()) > 0 {
 			t.Errorf("%s did not count the bad frames, or took them for proof", r.self)
 		}
 	}
@@ -92,7 +94,7 @@ func TestFloodingReplicaDoesNotShutOutAgents(t *testing.T) {
 	p := runningPool(t)
 	p.stop(pool.Replica(1))
 	for _, victim := range []int{2, 3} {
-		p.flood(pool.Replica(1), victim, protocol.Encode(&protocol.Status{Probe: 1}))
+		p.flood(pool.Replica(1), victim, message.Encode(&message.Status{Probe: 1}))
 		p.until("the flood began", func() bool { return p.replicas[victim].traffic.messagesReceived() > 5000 })
 	}
 	p.checkBalance(p.save(2), 2)
@@ -118,10 +120,10 @@ func TestRejectionsAreAllCountedButNotAllLogged(t *testing.T) {
 	var text strings.Builder
 	log := newEventLog(slog.New(slog.NewTextHandler(&text, nil)), pool.Replica(1))
 	for i := range 1000 {
-		log.event(protocol.Event{Kind: protocol.Rejected, Party: pool.Agent(1 + i%2)})
+		log.event(machine.Event{Kind: machine.Rejected, Party: pool.Agent(1 + i%2)})
 	}
-	if lines := strings.Count(text.String(), "\n"); log.totals()[protocol.Rejected] != 1000 || lines > 10 || !strings.Contains(text.String(), "party=agent-2") {
-		t.Fatalf("counted %d, and logged:\n%s", log.totals()[protocol.Rejected], &text)
+	if lines := strings.Count(text.String(), "\n"); log.totals()[machine.Rejected] != 1000 || lines > 10 || !strings.Contains(text.String(), "party=agent-2") {
+		t.Fatalf("counted %d, and logged:\n%s", log.totals()[machine.Rejected], &text)
 	}
 }
 
@@ -135,9 +137,9 @@ func TestAFrameOverItsLimitIsPutDownToItsSender(t *testing.T) {
 		for _, err := link.Receive(); err == nil; _, err = link.Receive() {
 		}
 	}()
-	share := protocol.Encode(new(protocol.Share))
+	share := message.Encode(new(message.Share))
 	link.Send(append(share, make([]byte, 1<<20)...))
-	link.Send(protocol.Encode(&protocol.Standing{AgeMs: 1 << 60}))
+	link.Send(message.Encode(&message.Standing{AgeMs: 1 << 60}))
 	p.until("both frames were rejected", func() bool { return victim.log.rejected()[liar] == 2 })
 	if len(victim.log.rejected()) > 1 || victim.traffic[share[0]].received.bytes.Load() > 1<<20 {
 		t.Errorf("it has rejected %v, or has held the large frame", victim.log.rejected())

@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -108,7 +109,7 @@ func (r *Replica) Sync(ctx context.Context) (latest uint64, err error) {
 // A view is the machine as of one step.
 type view struct {
 	snapshot  replica.Snapshot
-	incidents []protocol.Incident
+	incidents []evidence.Incident
 }
 
 // look takes a new view. It runs on the loop.
@@ -140,7 +141,7 @@ func (r *Replica) Snapshot() replica.Snapshot {
 func (r *Replica) HeldBack() bool { return r.view.Load().snapshot.HeldBack }
 
 // Incidents lists every proof that the replica holds, oldest first.
-func (r *Replica) Incidents() []protocol.Incident { return slices.Clone(r.freshView().incidents) }
+func (r *Replica) Incidents() []evidence.Incident { return slices.Clone(r.freshView().incidents) }
 
 // Open starts the clock of an interval in a pool that runs on demand. If this
 // replica has not yet settled the one before, it waits briefly for that.
@@ -189,13 +190,13 @@ func (r *Replica) awaitBoundary(ctx context.Context) {
 		if s.Round != last.Round {
 			movedAt = time.Now()
 		}
-		if time.Since(movedAt) > protocol.TimingOf(r.Pool().Current()).Stall() || r.now().Sub(s.Opened) > r.Pool().Current().Settings.Deadline() {
+		if time.Since(movedAt) > limits.TimingOf(r.Pool().Current()).Stall() || r.now().Sub(s.Opened) > r.Pool().Current().Settings.Deadline() {
 			return
 		}
 		select {
 		case <-grown:
 			return
-		case <-time.After(protocol.Heartbeat):
+		case <-time.After(limits.Heartbeat):
 		}
 	}
 }

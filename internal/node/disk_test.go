@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -96,7 +96,7 @@ func TestFullDiskPromisesNothingAndRecovers(t *testing.T) {
 	if second.HasReceipt(3) {
 		t.Fatal("a replica signed a receipt for what it could not write")
 	}
-	p.until("the failure was shown", func() bool { return full.problem() != "" && full.log.totals()[protocol.Trouble] > 0 })
+	p.until("the failure was shown", func() bool { return full.problem() != "" && full.log.totals()[machine.Trouble] > 0 })
 	if latest, err := full.Sync(t.Context()); err == nil {
 		t.Fatalf("the replica vouched that interval %d is the newest", latest)
 	}
@@ -113,7 +113,7 @@ func TestUnwrittenAcknowledgementMakesNoMajority(t *testing.T) {
 	full, stopped := pool.Replica(leader%testReplicas+1), pool.Replica((leader+1)%testReplicas+1)
 	confirmations := func() (count uint64) {
 		for _, as := range p.agents[1:] {
-			count += as.nodes[0].log.totals()[protocol.Confirmed]
+			count += as.nodes[0].log.totals()[machine.Confirmed]
 		}
 		return count
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -16,7 +16,7 @@ type eventLog struct {
 	*slog.Logger
 
 	mu         sync.Mutex
-	counts     map[protocol.EventKind]uint64
+	counts     map[machine.EventKind]uint64
 	rejections map[pool.Party]uint64 // by sender, which is always a member or a former one
 	complaints map[subject]complaint // a few for each member, so bounded by the roster
 }
@@ -32,23 +32,23 @@ type complaint struct {
 }
 
 // levels lists the events that are not logged at the Info level.
-var levels = map[protocol.EventKind]slog.Level{
-	protocol.Acted: slog.LevelDebug, protocol.Certified: slog.LevelDebug,
-	protocol.Refused: slog.LevelWarn, protocol.Rejected: slog.LevelWarn, protocol.Declined: slog.LevelWarn,
-	protocol.Deposed: slog.LevelWarn, protocol.Absent: slog.LevelWarn, protocol.LeftOut: slog.LevelWarn, protocol.Withdrew: slog.LevelWarn,
-	protocol.Proved: slog.LevelError, protocol.Trouble: slog.LevelError,
+var levels = map[machine.EventKind]slog.Level{
+	machine.Acted: slog.LevelDebug, machine.Certified: slog.LevelDebug,
+	machine.Refused: slog.LevelWarn, machine.Rejected: slog.LevelWarn, machine.Declined: slog.LevelWarn,
+	machine.Deposed: slog.LevelWarn, machine.Absent: slog.LevelWarn, machine.LeftOut: slog.LevelWarn, machine.Withdrew: slog.LevelWarn,
+	machine.Proved: slog.LevelError, machine.Trouble: slog.LevelError,
 }
 
 func newEventLog(log *slog.Logger, self pool.Party) *eventLog {
 	// Alerts on an increase need a counter that starts at 0, not at its first event.
-	counts := map[protocol.EventKind]uint64{protocol.Saved: 0, protocol.Refused: 0, protocol.Rejected: 0, protocol.Proved: 0, protocol.Trouble: 0}
+	counts := map[machine.EventKind]uint64{machine.Saved: 0, machine.Refused: 0, machine.Rejected: 0, machine.Proved: 0, machine.Trouble: 0}
 	return &eventLog{Logger: log.With("self", self.String()), counts: counts, rejections: map[pool.Party]uint64{}, complaints: map[subject]complaint{}}
 }
 
-func (l *eventLog) event(e protocol.Event) {
+func (l *eventLog) event(e machine.Event) {
 	l.mu.Lock()
 	l.counts[e.Kind]++
-	if e.Kind == protocol.Rejected {
+	if e.Kind == machine.Rejected {
 		l.rejections[e.Party]++
 	}
 	l.mu.Unlock()
@@ -61,7 +61,7 @@ func (l *eventLog) event(e protocol.Event) {
 			attrs = append(attrs, attr)
 		}
 	}
-	if e.Kind == protocol.Rejected { // anyone in the pool can cause these at will
+	if e.Kind == machine.Rejected { // anyone in the pool can cause these at will
 		due, suppressed := l.due(subject{string(e.Kind), e.Party})
 		if !due {
 			return
@@ -96,7 +96,7 @@ func (l *eventLog) due(s subject) (due bool, suppressed int) {
 	return true, c.suppressed
 }
 
-func (l *eventLog) totals() map[protocol.EventKind]uint64 {
+func (l *eventLog) totals() map[machine.EventKind]uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return maps.Clone(l.counts)

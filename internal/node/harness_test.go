@@ -18,8 +18,9 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/node/operator"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const testRegions, testReplicas = 4, 3
@@ -169,13 +170,13 @@ func (p *testPool) give(interval int) {
 }
 
 // save plays an interval, and returns it once every healthy party has it.
-func (p *testPool) save(interval int) *protocol.Outcome {
+func (p *testPool) save(interval int) *signed.Outcome {
 	p.Helper()
 	p.give(interval)
 	return p.await(interval)
 }
 
-func (p *testPool) await(interval int) (saved *protocol.Outcome) {
+func (p *testPool) await(interval int) (saved *signed.Outcome) {
 	p.Helper()
 	for id, r := range p.replicas {
 		if r == nil || p.full[pool.Replica(id)].Load() {
@@ -196,9 +197,9 @@ func (p *testPool) await(interval int) (saved *protocol.Outcome) {
 }
 
 // read waits until a replica can serve an interval, and verifies what it serves.
-func (p *testPool) read(replica, interval int) *protocol.Outcome {
+func (p *testPool) read(replica, interval int) *signed.Outcome {
 	p.Helper()
-	var record *protocol.Record
+	var record *machine.Record
 	p.until("a replica served the interval", func() bool {
 		record, _ = p.replicas[replica].Record(uint64(interval))
 		return record != nil

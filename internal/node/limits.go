@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/transport"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -59,14 +59,14 @@ const (
 // limitsFrom bounds what a party in this role can cost the other end of a link. The size of its
 // frames follows from the roster: see links.limits.
 func limitsFrom(peer, self pool.Role) transport.Limits {
-	lim := transport.Limits{MaxFrameBytes: protocol.MaxFrameBytes, MaxQueueBytes: 2 * protocol.MaxFrameBytes, IdleTimeout: idleTimeout}
+	lim := transport.Limits{MaxFrameBytes: limits.MaxFrameBytes, MaxQueueBytes: 2 * limits.MaxFrameBytes, IdleTimeout: idleTimeout}
 	switch {
 	case peer == pool.AgentRole:
 		// An agent sends two frames a round: room for a thousand rounds a second.
-		lim.MaxQueueBytes = protocol.MaxQueuedForAgentBytes
-		lim.ReadFramesPerSecond, lim.ReadBytesPerSecond = 2000, 2*protocol.MaxQueuedForAgentBytes
+		lim.MaxQueueBytes = limits.MaxQueuedForAgentBytes
+		lim.ReadFramesPerSecond, lim.ReadBytesPerSecond = 2000, 2*limits.MaxQueuedForAgentBytes
 	case self == pool.AgentRole:
-		lim.MaxQueueBytes = 2 * protocol.MaxQueuedForAgentBytes
+		lim.MaxQueueBytes = 2 * limits.MaxQueuedForAgentBytes
 		lim.ReadFramesPerSecond = 4000
 	}
 	return lim

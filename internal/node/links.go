@@ -10,8 +10,11 @@ import (
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A link is a transport link and the member at its other end.
@@ -19,14 +22,14 @@ type link struct {
 	*transport.Link
 	party pool.Party
 	// topology is that of the agent's last report, and most likely of its next.
-	topology atomic.Pointer[protocol.Topology]
+	topology atomic.Pointer[signed.Topology]
 }
 
 // An arrival is what a link's goroutine tells the loop: a message, or that the
 // link has come up or gone down.
 type arrival struct {
 	link    *link
-	message protocol.Message
+	message message.Message
 	credits int
 	up      bool
 	visit   bool // the message is an amendment that came by a visit, and has been verified
@@ -67,14 +70,14 @@ func (ls *links) limits(peer pool.Party) transport.Limits {
 	lim.Uplink, lim.Share, lim.Watch = ls.uplink, "agents", ls.traffic.watch
 	if peer.IsReplica() {
 		// A request is a few bytes, so a peer that asks and never reads could fill any queue.
-		lim.Share, lim.MaxQueueBytes = peer.String(), min(lim.MaxQueueBytes, protocol.QueueBytes(ls.pool.Load().Current()))
+		lim.Share, lim.MaxQueueBytes = peer.String(), min(lim.MaxQueueBytes, limits.QueueBytes(ls.pool.Load().Current()))
 	}
-	lim.MaxUnfinishedBytes = func() int { return protocol.UnfinishedBytes(ls.pool.Load().Current()) }
+	lim.MaxUnfinishedBytes = func() int { return limits.UnfinishedBytes(ls.pool.Load().Current()) }
 	lim.Admit = func(kind byte, bytes int) bool {
 		if bytes <= versionBytes { // a visit begins with that, and it is nothing to hold
 			return true
 		}
-		err := protocol.CheckFrame(ls.pool.Load().Current(), kind, bytes, peer, ls.self.Role)
+		err := message.CheckFrame(ls.pool.Load().Current(), kind, bytes, peer, ls.self.Role)
 		if err != nil {
 			ls.reject(peer, err)
 			time.Sleep(badFramePause)
@@ -86,7 +89,7 @@ func (ls *links) limits(peer pool.Party) transport.Limits {
 
 // reject puts something bad down to the member that sent it, in the log and in a metric.
 func (ls *links) reject(from pool.Party, err error) {
-	ls.log.event(protocol.Event{Kind: protocol.Rejected, Party: from, Detail: err.Error()})
+	ls.log.event(machine.Event{Kind: machine.Rejected, Party: from, Detail: err.Error()})
 }
 
 func (ls *links) member(key transport.Key) *pool.Member {
@@ -146,7 +149,7 @@ func (ls *links) settle(interval uint64) {
 }
 
 // noteRound tells the uplink that rounds are running, if a message shows it.
-func (ls *links) noteRound(m protocol.Message) {
+func (ls *links) noteRound(m message.Message) {
 	if outbox.RouteOf(m).Interval > ls.settled {
 		ls.uplink.SetBusy(true)
 	}
@@ -156,22 +159,22 @@ func (ls *links) noteRound(m protocol.Message) {
 //
 // The whole pool waits while a round goes out, so several goroutines share a long list.
 // Each serves parties of its own, which keeps the order of every link's messages.
-func (ls *links) send(envelopes []protocol.Envelope) {
+func (ls *links) send(envelopes []message.Envelope) {
 	workers, roster := parallel.Workers(len(envelopes)), ls.pool.Load().Current()
 	parallel.Run(workers, func(worker int) {
-		frames := map[protocol.Message][]byte{}
+		frames := map[message.Message][]byte{}
 		for _, e := range envelopes {
 			if e.To.ID%workers != worker || ls.open[e.To] == nil {
 				continue
 			}
 			frame := frames[e.Message]
 			if frame == nil {
-				frame = protocol.Encode(e.Message)
+				frame = message.Encode(e.Message)
 				frames[e.Message] = frame
 				ls.noteRound(e.Message)
 			}
 			// The peer would throw away a frame that is too large, and put it down to this party.
-			if err := protocol.CheckFrame(roster, frame[0], len(frame), ls.self, e.To.Role); err != nil {
+			if err := message.CheckFrame(roster, frame[0], len(frame), ls.self, e.To.Role); err != nil {
 				ls.log.complain("not sent", e.To, err)
 				continue
 			}

@@ -10,8 +10,8 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // A collector reads its figures when it is scraped, so the loops pay nothing
@@ -68,7 +68,7 @@ func (s scrape) port(name string, figures []gate.Figure) {
 }
 
 // scarcity writes the violations of the dispatch in force.
-func (s scrape) scarcity(sums []market.Scarcity) {
+func (s scrape) scarcity(sums []tables.Scarcity) {
 	for _, v := range sums {
 		s.gauge("violation_mw", "A region's shortages, surpluses or overloads in the dispatch in force, with their price in $/MWh.", v.MW,
 			"region", strconv.Itoa(v.Region), "kind", v.Kind, "price", strconv.FormatFloat(v.Price, 'f', -1, 64))
@@ -77,19 +77,19 @@ func (s scrape) scarcity(sums []market.Scarcity) {
 
 // ownScarcity sums up a region's violations by kind and price. It has the usual
 // three even if they are 0, so that an operator can draw them.
-func ownScarcity(part *protocol.Part, prices grid.Penalties) []market.Scarcity {
-	sums := market.ScarcityOf(protocol.Violations(prices, *part))
-	usual := map[string]float64{protocol.Shortage: prices.ShortagePrice, protocol.Surplus: prices.SurplusPrice, protocol.Overload: prices.LinePriceCap}
+func ownScarcity(part *dispatch.Part, prices grid.Penalties) []tables.Scarcity {
+	sums := tables.ScarcityOf(dispatch.Violations(prices, *part))
+	usual := map[string]float64{dispatch.Shortage: prices.ShortagePrice, dispatch.Surplus: prices.SurplusPrice, dispatch.Overload: prices.LinePriceCap}
 	for kind, price := range usual {
-		if !slices.ContainsFunc(sums, func(s market.Scarcity) bool { return s.Kind == kind && s.Price == price }) {
-			sums = append(sums, market.Scarcity{Kind: kind, Region: part.Region, Price: price})
+		if !slices.ContainsFunc(sums, func(s tables.Scarcity) bool { return s.Kind == kind && s.Price == price }) {
+			sums = append(sums, tables.Scarcity{Kind: kind, Region: part.Region, Price: price})
 		}
 	}
 	return sums
 }
 
 // collect writes the figures that replicas and agents share.
-func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *protocol.Head) scrape {
+func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *dispatch.Head) scrape {
 	s := scrape{out, h.self.String()}
 	for kind, count := range h.log.totals() {
 		s.counter("events", "Events since the start: saved and refused intervals, rejected messages, proofs and so on.", count, "event", string(kind))
@@ -122,7 +122,7 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 	scrape{out, as.nodes[0].self.String()}.port("api", as.port.Figures())
 	for _, n := range as.nodes {
 		state, inputs := n.state(), n.inputs.Status()
-		var inForce *protocol.Head
+		var inForce *dispatch.Head
 		if state.Notice != nil && state.Notice.Dispatch() != nil {
 			inForce = state.Notice.Dispatch().Head
 		}

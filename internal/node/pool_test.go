@@ -21,13 +21,13 @@ import (
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // checkBalance sees that the operators were told a dispatch for these loads.
-func (p *testPool) checkBalance(o *protocol.Outcome, inputsOf int) {
+func (p *testPool) checkBalance(o *signed.Outcome, inputsOf int) {
 	p.Helper()
 	excessMW := 0.0
 	for _, r := range p.workload.Regions(inputsOf) {
@@ -151,8 +151,8 @@ func TestADeadFeedIsPublishedAsStale(t *testing.T) {
 		return saved > 0
 	})
 	o := p.read(1, int(saved))
-	if stale := market.OutdatedIn(o).Stale; !slices.Equal(stale.Regions, []int{1}) || stale.Intervals != saved || market.StateAfter(o) != market.Stale {
-		t.Fatalf("interval %d is %s, with %+v", saved, market.StateAfter(o), stale)
+	if stale := tables.OutdatedIn(o).Stale; !slices.Equal(stale.Regions, []int{1}) || stale.Intervals != saved || tables.StateAfter(o) != tables.Stale {
+		t.Fatalf("interval %d is %s, with %+v", saved, tables.StateAfter(o), stale)
 	}
 	p.until("its operator was told", func() bool { d := p.dispatch(1).InForce; return d != nil && d.Stale })
 

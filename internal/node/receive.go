@@ -9,8 +9,9 @@ import (
 	"sync/atomic"
 
 	"tieline.dev/tieline/internal/node/transport"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -126,17 +127,17 @@ func weight(p pool.Party, roster *pool.Roster) int {
 // check decodes a frame and checks its signatures, and pauses if it is bad. The
 // frame may only have overtaken an amendment that was still in the queue, so it
 // is judged again if the roster has changed during that pause.
-func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (protocol.Message, error) {
+func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (message.Message, error) {
 	known := ls.pool.Load()
-	m, err := protocol.Read(known.Current(), frame, from, ls.self.Role)
+	m, err := message.Read(known.Current(), frame, from, ls.self.Role)
 	if err != nil {
 		sleep.For(ctx, badFramePause)
 		return nil, err
 	}
-	if err = protocol.PrecheckFrame(known, frame, m); err != nil {
+	if err = message.PrecheckFrame(known, frame, m); err != nil {
 		sleep.For(ctx, badFramePause)
 		if ls.pool.Load() != known {
-			err = protocol.Precheck(ls.pool.Load(), m)
+			err = message.Precheck(ls.pool.Load(), m)
 		}
 	}
 	return m, err
@@ -147,8 +148,8 @@ func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (prot
 var preparing = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 // prepare checks the figures of a report, if a core is free for that. Otherwise the loop does.
-func (ls *links) prepare(from *link, m protocol.Message) {
-	if rep, ok := m.(*protocol.Report); ok && from.topology.Load() != nil {
+func (ls *links) prepare(from *link, m message.Message) {
+	if rep, ok := m.(*signed.Report); ok && from.topology.Load() != nil {
 		select {
 		case preparing <- struct{}{}:
 			rep.Prepare(ls.pool.Load(), *from.topology.Load())

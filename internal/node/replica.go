@@ -17,8 +17,8 @@ import (
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/node/transport"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/sleep"
@@ -127,7 +127,7 @@ func (r *Replica) Metrics() prometheus.Gatherer { return r.metrics.registry }
 
 // Record returns the ledger's record that covers an interval. It fails with
 // ledger.ErrNotFound, or with ledger.ErrDamaged, which the scrub takes up.
-func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
+func (r *Replica) Record(interval uint64) (*machine.Record, error) {
 	return history.Get(r.ledger, interval)
 }
 

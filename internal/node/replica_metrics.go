@@ -8,9 +8,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/replica"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -22,9 +23,9 @@ type replicaMetrics struct {
 
 // inForceMetrics are what is kept of the dispatch in force.
 type inForceMetrics struct {
-	head     *protocol.Head
-	outdated market.Outdated
-	scarcity []market.Scarcity
+	head     *dispatch.Head
+	outdated tables.Outdated
+	scarcity []tables.Scarcity
 }
 
 func newReplicaMetrics(r *Replica) *replicaMetrics {
@@ -45,7 +46,7 @@ func newReplicaMetrics(r *Replica) *replicaMetrics {
 // observe looks only at the newest of the records that a step has appended.
 // There are more only when history is fetched, and that is not news.
 func (m *replicaMetrics) observe(appended []ledger.Record) {
-	var record protocol.Record
+	var record machine.Record
 	if len(appended) > 0 && wire.DecodeOwn(appended[len(appended)-1].Data, &record) == nil && record.Outcome.Saved() {
 		m.seconds.Observe(float64(record.ElapsedMs) / 1000)
 		m.rounds.Observe(float64(record.Rounds))
@@ -58,7 +59,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	if v.InForce != 0 && (inForce.head == nil || inForce.head.Interval != v.InForce) {
 		if record, err := r.Record(v.InForce); err == nil {
 			o := &record.Outcome
-			inForce = &inForceMetrics{o.Head, market.OutdatedIn(o), market.ScarcityOf(protocol.Violations(o.Penalties(r.Pool()), o.Parts...))}
+			inForce = &inForceMetrics{o.Head, tables.OutdatedIn(o), tables.ScarcityOf(dispatch.Violations(o.Penalties(r.Pool()), o.Parts...))}
 			r.metrics.inForce.Store(inForce)
 		}
 	}
@@ -69,7 +70,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	if inForce.head != nil {
 		s.scarcity(inForce.scarcity)
 		s.gauge("undispatched_regions", "Absent regions that no earlier dispatch could hold, and whose ties count as open.", float64(len(inForce.outdated.Undispatched)))
-		for why, lag := range map[string]market.Lag{"stale": inForce.outdated.Stale, "held": inForce.outdated.Held} {
+		for why, lag := range map[string]tables.Lag{"stale": inForce.outdated.Stale, "held": inForce.outdated.Held} {
 			s.gauge("outdated_regions", "Regions of the dispatch in force that had stale inputs, or are held.", float64(len(lag.Regions)), "why", why)
 			s.gauge("outdated_intervals", "The longest that any of those regions has been so.", float64(lag.Intervals), "why", why)
 			s.gauge("outdated_load_mw", "The load of those regions, as the dispatch has it.", lag.LoadMW, "why", why)

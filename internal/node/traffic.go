@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 
 	"tieline.dev/tieline/internal/node/outbox"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // maxKinds exceeds the first byte of every message. Frames beyond it count as the last.
@@ -37,7 +37,7 @@ func (t *traffic) watch(frame []byte, fate outbox.Fate) { t[kindOf(frame)].fates
 // collect leaves out the kinds that this party has neither sent nor received.
 func (t *traffic) collect(s scrape) {
 	for i := range t {
-		k, kind := &t[i], protocol.PeekName([]byte{byte(i)})
+		k, kind := &t[i], message.PeekName([]byte{byte(i)})
 		if kind == "" || k.received.messages.Load()+k.fates[outbox.Queued].messages.Load() == 0 {
 			continue
 		}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/transport"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -43,7 +43,7 @@ func (v *visitor) after(ctx context.Context, failure error, expected transport.K
 	v.count++
 	// Anyone could be at the address, so it gets no more room than an amendment takes.
 	lim := limitsFrom(pool.AgentRole, v.self.Role)
-	lim.MaxFrameBytes = protocol.LimitOf(v.pool.Load().Current(), protocol.Encode(new(protocol.Amendments))[0], v.replica).Bytes
+	lim.MaxFrameBytes = message.LimitOf(v.pool.Load().Current(), message.Encode(new(message.Amendments))[0], v.replica).Bytes
 	if raw, err := transport.Visit(ctx, v.address, self, expected, lim); err == nil {
 		v.compareRosters(ctx, raw, v.replica)
 	}
@@ -74,7 +74,7 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 			return
 		}
 		for _, a := range lacked.List {
-			raw.Send(protocol.Encode(&protocol.Amendments{List: []*pool.Amendment{a}}))
+			raw.Send(message.Encode(&message.Amendments{List: []*pool.Amendment{a}}))
 		}
 		_, _ = raw.Receive() // closing now would drop what is still queued
 	}
@@ -87,17 +87,17 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 type briefings struct {
 	mu    sync.Mutex
 	began time.Time
-	of    map[pool.Party]*protocol.Briefing
+	of    map[pool.Party]*message.Briefing
 }
 
-func (b *briefings) due(peer pool.Party, p *pool.Pool, version int) *protocol.Amendments {
+func (b *briefings) due(peer pool.Party, p *pool.Pool, version int) *message.Amendments {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.of == nil {
-		b.of, b.began = map[pool.Party]*protocol.Briefing{}, time.Now()
+		b.of, b.began = map[pool.Party]*message.Briefing{}, time.Now()
 	}
 	if b.of[peer] == nil {
-		b.of[peer] = new(protocol.Briefing)
+		b.of[peer] = new(message.Briefing)
 	}
 	return b.of[peer].Due(time.Since(b.began), p, version)
 }
@@ -109,8 +109,8 @@ func (ls *links) takeAmendment(ctx context.Context, raw *transport.Link, peer po
 	if err != nil {
 		return nil
 	}
-	m, _ := protocol.Read(known.Current(), frame, peer, ls.self.Role)
-	news, ok := m.(*protocol.Amendments)
+	m, _ := message.Read(known.Current(), frame, peer, ls.self.Role)
+	news, ok := m.(*message.Amendments)
 	if !ok || len(news.List) != 1 {
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/transport"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -71,7 +71,7 @@ func TestImpostorAtAReplicasAddressLearnsNothingAndAmendsNothing(t *testing.T) {
 		go func() {
 			link := must(transport.Accept(t.Context(), must(l.Accept()), impostor, func(transport.Key) bool { return true }, transport.Limits{}))
 			link.Send(binary.BigEndian.AppendUint32(nil, claimed))
-			link.Send(protocol.Encode(&protocol.Amendments{List: []*pool.Amendment{forged}}))
+			link.Send(message.Encode(&message.Amendments{List: []*pool.Amendment{forged}}))
 			bytes := 0
 			for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
 				bytes += len(frame)

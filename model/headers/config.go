@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/model/search"
 )
 
@@ -72,8 +72,8 @@ func Check(setting, names []string) (search.Result, error) {
 
 	c.roster = &pool.Roster{Replicas: make([]*pool.Member, c.replicas)}
 	for kind, enough := range []func(agents, replicas int) bool{
-		withAgents:    func(agents, replicas int) bool { return protocol.Enough(c.roster, agents >= c.quorum, replicas, false) },
-		replicasAlone: func(_, replicas int) bool { return protocol.Enough(c.roster, false, replicas, true) },
+		withAgents:    func(agents, replicas int) bool { return signed.Enough(c.roster, agents >= c.quorum, replicas, false) },
+		replicasAlone: func(_, replicas int) bool { return signed.Enough(c.roster, false, replicas, true) },
 	} {
 		withFirst := c.smallestGroups(kind, true, enough)
 		c.groups, c.probes = slices.Concat(c.groups, withFirst, c.smallestGroups(kind, false, enough)), append(c.probes, withFirst...)

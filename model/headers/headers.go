@@ -12,9 +12,9 @@
 //   - The sighting. It must also have seen, since its start, the same kind of set as in
 //     the handshake stand in an earlier turn. That is safe even if its disk is old.
 //   - The numbers set aside. With the replicas alone it uses only numbers that it never
-//     uses with the agents, and that belong to one turn: see protocol.SetAside.
+//     uses with the agents, and that belong to one turn: see signed.SetAside.
 //   - The jump. In an interval that it may have led before it started, it uses only
-//     numbers that no earlier turn was allowed: those above protocol.LastRound.
+//     numbers that no earlier turn was allowed: those above signed.LastRound.
 //
 // A voter's turn and lock only move forward, and the more a probe or a sighting learns
 // the safer the replica is. So the worst runs are those in which voters move only when
@@ -27,7 +27,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A voter is what a sound party shows in its Position.
@@ -93,7 +93,7 @@ func (c *config) Next(s *state, f func(*state, move)) {
 		}
 	}
 	c.restart(s, f)
-	if protocol.LeaderOf(c.roster, uint64(turn)) == 1 && (turn > s.startedIn || c.is("LEADS_WHERE_IT_STARTED")) {
+	if signed.LeaderOf(c.roster, uint64(turn)) == 1 && (turn > s.startedIn || c.is("LEADS_WHERE_IT_STARTED")) {
 		c.lead(s, f)
 	}
 }
@@ -118,14 +118,14 @@ func (c *config) lead(s *state, f func(*state, move)) {
 	}
 	sign := func(round uint64) {
 		t, kind := *s, withAgents
-		if protocol.SetAside(round) {
+		if signed.SetAside(round) {
 			kind = replicasAlone
 		}
 		t.fell, t.twice = s.fell || round <= s.highest[kind], s.twice || round == s.highest[kind]
 		t.last, t.highest[kind] = round, max(s.highest[kind], round)
 		f(&t, move{"replica 1 signs a header for round %d", round, nil})
 	}
-	if round := protocol.LastRound(uint64(turn)-1) + 1; s.shook[replicasAlone] && protocol.SetAside(round) && round > s.last {
+	if round := signed.LastRound(uint64(turn)-1) + 1; s.shook[replicasAlone] && signed.SetAside(round) && round > s.last {
 		sign(round)
 	}
 	if !s.shook[withAgents] && !(s.shook[replicasAlone] && c.is("NONE_SET_ASIDE")) {
@@ -133,7 +133,7 @@ func (c *config) lead(s *state, f func(*state, move)) {
 	}
 	above, limit := s.last, uint64(turn)
 	if c.mayHaveLed(s) && !c.is("NO_JUMP") {
-		above = max(above, protocol.LastRound(uint64(turn)-1))
+		above = max(above, signed.LastRound(uint64(turn)-1))
 	}
 	if c.is("NO_LAST_ROUND") {
 		limit = uint64(c.lastTurn())
@@ -141,7 +141,7 @@ func (c *config) lead(s *state, f func(*state, move)) {
 	// Other leaders and restarted agents can push its numbers up by any amount. The
 	// last that each turn adds stands for all the others that are not set aside.
 	for earlier := range limit {
-		if round := protocol.LastRound(earlier + 1); round > above {
+		if round := signed.LastRound(earlier + 1); round > above {
 			sign(round)
 		}
 	}

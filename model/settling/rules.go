@@ -1,7 +1,7 @@
 package settling
 
 // This file is the protocol: what an honest voter does, and how many voters are
-// enough. rules_test.go holds it to signer.Voter and protocol.Enough.
+// enough. rules_test.go holds it to signer.Voter and signed.Enough.
 
 // An outcome is one of the few that may be proposed for the interval.
 type outcome uint8
@@ -84,7 +84,7 @@ func (v *voter) adopt(p vote) {
 }
 
 // enough says whether so many agents and replicas certify or settle an outcome
-// (protocol.Enough). A probe and a handshake take the same as a refusal.
+// (signed.Enough). A probe and a handshake take the same as a refusal.
 func (c *config) enough(agents, replicas int, o outcome) bool {
 	majority := replicas > c.replicas/2
 	if agents >= c.quorum && (majority || c.is("AGENTS_ALONE")) {

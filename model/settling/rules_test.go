@@ -4,31 +4,32 @@ import (
 	"fmt"
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // The real ballots that the model's ballots 1 to 4 stand for. They differ by turn,
 // by round and by both, and a later turn may have a lower round.
-var ballots = []protocol.Ballot{{}, {Turn: 1, Round: 7}, {Turn: 1, Round: 9}, {Turn: 2, Round: 3}, {Turn: 3, Round: 3}}
+var ballots = []signed.Ballot{{}, {Turn: 1, Round: 7}, {Turn: 1, Round: 9}, {Turn: 2, Round: 3}, {Turn: 3, Round: 3}}
 
 const interval = 5
 
-func realHeader(p vote) *protocol.Header {
+func realHeader(p vote) *signed.Header {
 	b := ballots[p.ballot()]
-	return &protocol.Header{
+	return &signed.Header{
 		Interval: interval, Turn: b.Turn, Round: b.Round,
-		Final: true, Refuses: !p.outcome().isDispatch(), Update: protocol.Hash{1, byte(p.outcome())},
+		Final: true, Refuses: !p.outcome().isDispatch(), Update: pool.Hash{1, byte(p.outcome())},
 	}
 }
 
-func realLock(p vote) *protocol.Lock {
+func realLock(p vote) *signed.Lock {
 	if p == 0 {
 		return nil
 	}
-	l := &protocol.Lock{Certificate: protocol.Certificate{Header: *realHeader(p)}}
-	l.Refusal = &protocol.Refusal{First: interval, Last: interval} // a Voter reads only the header
+	l := &signed.Lock{Certificate: signed.Certificate{Header: *realHeader(p)}}
+	l.Refusal = &signed.Refusal{First: interval, Last: interval} // a Voter reads only the header
 	return l
 }
 
@@ -49,13 +50,13 @@ func TestRulesAreTheRealVoters(t *testing.T) {
 	queue, seen := []twin{{}}, map[string]bool{}
 	for n := 0; n < len(queue); n++ {
 		from := queue[n]
-		step := func(input string, model func(*voter) bool, real func(*signer.Voter, *protocol.Output) bool) {
+		step := func(input string, model func(*voter) bool, real func(*signer.Voter, *machine.Output) bool) {
 			v, err := signer.LoadVoter(from.disk)
 			if err != nil {
 				t.Fatal(err)
 			}
 			v.Advance(interval)
-			to, out := from, new(protocol.Output)
+			to, out := from, new(machine.Output)
 			if want, got := model(&to.model), real(v, out); want != got {
 				t.Fatalf("%+v, %s: the model says %v and signer.Voter says %v", from.model, input, want, got)
 			}
@@ -73,18 +74,18 @@ func TestRulesAreTheRealVoters(t *testing.T) {
 			for _, earlier := range votes {
 				step(fmt.Sprintf("sign %d with %d", p, earlier),
 					func(v *voter) bool { return c.sign(v, false, p, earlier) },
-					func(v *signer.Voter, out *protocol.Output) bool {
+					func(v *signer.Voter, out *machine.Output) bool {
 						return v.Sign(realHeader(p), realLock(earlier), out) == nil
 					})
 			}
 			for turn := range uint64(5) {
 				step(fmt.Sprintf("confirm %d in turn %d", p, turn),
 					func(v *voter) bool { return c.confirm(v, false, p, ballots[p.ballot()].Turn == turn) },
-					func(v *signer.Voter, out *protocol.Output) bool { return v.Confirm(realLock(p), turn, out) == nil })
+					func(v *signer.Voter, out *machine.Output) bool { return v.Confirm(realLock(p), turn, out) == nil })
 			}
 			step(fmt.Sprintf("adopt %d", p),
 				func(v *voter) bool { v.adopt(p); return true },
-				func(v *signer.Voter, out *protocol.Output) bool { v.Adopt(realLock(p), out); return true })
+				func(v *signer.Voter, out *machine.Output) bool { v.Adopt(realLock(p), out); return true })
 		}
 	}
 	// Each promise with no lock, and each lock with each promise that is not before it.
@@ -99,7 +100,7 @@ func TestEnoughIsTheRealEnough(t *testing.T) {
 		for agents := range c.agents + 1 {
 			for replicas := range size + 1 {
 				for o := range outcome(outcomes) {
-					if want := c.enough(agents, replicas, o); want != protocol.Enough(roster, agents >= c.quorum, replicas, !o.isDispatch()) {
+					if want := c.enough(agents, replicas, o); want != signed.Enough(roster, agents >= c.quorum, replicas, !o.isDispatch()) {
 						t.Errorf("%d agents and %d of %d replicas, for outcome %d: only the model says %v", agents, replicas, size, o, want)
 					}
 				}

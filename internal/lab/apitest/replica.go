@@ -10,7 +10,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -28,7 +29,7 @@ type State struct {
 	History pooltest.Pool
 	// Ahead, if set, is what it catches up with in its next read barrier.
 	Ahead     *pooltest.Pool
-	Incidents []protocol.Incident
+	Incidents []evidence.Incident
 	Damaged   uint64 // an interval that it cannot read
 	HeldBack  bool
 	Alone     bool // its read barrier fails
@@ -58,7 +59,7 @@ func (r *Replica) now() *State {
 }
 
 func (r *Replica) Pool() *pool.Pool               { return r.now().History.Pool }
-func (r *Replica) Incidents() []protocol.Incident { return r.now().Incidents }
+func (r *Replica) Incidents() []evidence.Incident { return r.now().Incidents }
 func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistry() }
 func (r *Replica) HeldBack() bool                 { return r.now().HeldBack }
 func (r *Replica) Open(uint64) error              { return nil }
@@ -72,7 +73,7 @@ func (r *Replica) Snapshot() replica.Snapshot {
 	}
 }
 
-func (r *Replica) Record(interval uint64) (*protocol.Record, error) {
+func (r *Replica) Record(interval uint64) (*machine.Record, error) {
 	s := r.now()
 	if interval == s.Damaged {
 		return nil, ledger.ErrDamaged

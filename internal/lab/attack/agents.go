@@ -2,8 +2,9 @@ package attack
 
 import (
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // impostors play the faults in which agents answer every round, but amiss. They
@@ -20,7 +21,7 @@ func (s *impostors) Intercept(p Packet) []Packet {
 	if agent.IsReplica() {
 		agent = p.To
 	}
-	if rep, ok := p.Message.(*protocol.Report); ok && rep.Interval > s.open {
+	if rep, ok := p.Message.(*signed.Report); ok && rep.Interval > s.open {
 		if s.open = rep.Interval; !s.lasts(s.open) {
 			clear(s.agents)
 		}
@@ -33,7 +34,7 @@ func (s *impostors) Intercept(p Packet) []Packet {
 	}
 	packets := s.agents[agent].Intercept(p)
 	for i, q := range packets {
-		if share, ok := q.Message.(*protocol.Share); ok && share.Sealed && s.fault.Kind == workload.Spoil && s.due(share.Header.Interval, share.Header.Round, true) {
+		if share, ok := q.Message.(*message.Share); ok && share.Sealed && s.fault.Kind == workload.Spoil && s.due(share.Header.Interval, share.Header.Round, true) {
 			withheld := *share
 			withheld.Sealed, packets[i].Message = false, &withheld
 			s.begin(agent, share.Header.Interval, share.Header.Round)
@@ -42,7 +43,7 @@ func (s *impostors) Intercept(p Packet) []Packet {
 	return packets
 }
 
-func (s *impostors) alter(rep *protocol.Report, _ *protocol.Equivalent) {
+func (s *impostors) alter(rep *signed.Report, _ *signed.Equivalent) {
 	if rep.Round == 0 || !s.due(rep.Interval, rep.Round, rep.Result != nil) {
 		return
 	}
@@ -60,7 +61,7 @@ func (s *impostors) alter(rep *protocol.Report, _ *protocol.Equivalent) {
 }
 
 // Inflate doubles a region's outputs, and its revenue to match.
-func Inflate(res *protocol.Result) {
+func Inflate(res *signed.Result) {
 	for i := range res.Outputs.Gens {
 		res.Outputs.Gens[i].MW *= 2
 	}

@@ -14,15 +14,16 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // A Packet is a message that has just left its sender.
 type Packet struct {
 	From, To pool.Party
-	Message  protocol.Message
+	Message  message.Message
 }
 
 // An Attacker decides what travels in a packet's place: the packet itself,
@@ -198,16 +199,16 @@ func (l Loot) secret(p pool.Party, roster pool.Hash) (*pool.Secret, *pool.Roster
 
 // issued is the header of a round that p's sender is sending out as its leader,
 // or nil.
-func issued(p Packet) *protocol.Header {
-	var h *protocol.Header
+func issued(p Packet) *signed.Header {
+	var h *signed.Header
 	switch m := p.Message.(type) {
-	case *protocol.Round:
+	case *signed.Round:
 		h = &m.Header
-	case *protocol.Update:
+	case *signed.Update:
 		h = &m.Header
-	case *protocol.Final:
+	case *message.Final:
 		h = &m.Header
-	case *protocol.Proposal:
+	case *signed.Proposal:
 		h = &m.Header
 	}
 	if h == nil || pool.Replica(h.Leader) != p.From {
@@ -217,18 +218,18 @@ func issued(p Packet) *protocol.Header {
 }
 
 // certificateIn is the certificate that a message is or, if it is a lock, holds.
-func certificateIn(m protocol.Message) *protocol.Certificate {
+func certificateIn(m message.Message) *signed.Certificate {
 	switch m := m.(type) {
-	case *protocol.Certificate:
+	case *signed.Certificate:
 		return m
-	case *protocol.Lock:
+	case *signed.Lock:
 		return &m.Certificate
 	}
 	return nil
 }
 
 // carrying is p with other messages in the place of its own.
-func (p Packet) carrying(messages ...protocol.Message) []Packet {
+func (p Packet) carrying(messages ...message.Message) []Packet {
 	packets := make([]Packet, len(messages))
 	for i, m := range messages {
 		packets[i] = Packet{p.From, p.To, m}

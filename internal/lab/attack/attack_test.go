@@ -9,8 +9,9 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // What the pool makes of these attackers is tested by the drill and the
@@ -47,10 +48,10 @@ func newRig(t *testing.T, f workload.Fault) *rig {
 	return r
 }
 
-func (r *rig) round(number uint64) *protocol.Round {
-	round := &protocol.Round{
-		Header: protocol.Header{Roster: r.pool.Current().Hash, Interval: 1, Turn: 1, Round: number, Leader: leader.ID},
-		Inputs: make(protocol.Inputs, 4), Update: new(admm.Update),
+func (r *rig) round(number uint64) *signed.Round {
+	round := &signed.Round{
+		Header: signed.Header{Roster: r.pool.Current().Hash, Interval: 1, Turn: 1, Round: number, Leader: leader.ID},
+		Inputs: make(signed.Inputs, 4), Update: new(admm.Update),
 	}
 	for range 4 {
 		round.Update.Slices = append(round.Update.Slices, admm.Slice{Prices: []float64{30}})
@@ -59,11 +60,11 @@ func (r *rig) round(number uint64) *protocol.Round {
 	return round
 }
 
-func (r *rig) send(from, to pool.Party, m protocol.Message) []Packet {
-	before := protocol.Encode(m)
+func (r *rig) send(from, to pool.Party, m message.Message) []Packet {
+	before := message.Encode(m)
 	packets := r.Intercept(Packet{from, to, m})
-	if !bytes.Equal(before, protocol.Encode(m)) {
-		r.Fatalf("the attacker modified a %s", protocol.Name(m))
+	if !bytes.Equal(before, message.Encode(m)) {
+		r.Fatalf("the attacker modified a %s", message.Name(m))
 	}
 	return packets
 }
@@ -79,27 +80,27 @@ func TestAnEquivocatorHidesAllThatWouldGiveItAway(t *testing.T) {
 		t.Fatal("the victim got the true update, which overtook the witnesses' copy")
 	}
 	out := r.send(leader, witness, round)
-	if len(out) != 2 || out[0].To != victim || out[1].Message != protocol.Message(round) {
+	if len(out) != 2 || out[0].To != victim || out[1].Message != message.Message(round) {
 		t.Fatalf("the victim should get a lie and the witness the truth: %+v", out)
 	}
-	lie := out[0].Message.(*protocol.Update)
-	proof := protocol.ProveEquivocation(lie.Header, round.Header)
+	lie := out[0].Message.(*signed.Update)
+	proof := signed.ProveEquivocation(lie.Header, round.Header)
 	if err := proof.Verify(r.pool); err != nil || !lie.Opens(r.pool.Current(), 2) || lie.Slice.Prices[0] < 30.05 {
 		t.Errorf("the lie is not well formed, truly signed and skewed: %v", err)
 	}
-	if out := r.send(leader, victim, truth); len(out) != 1 || out[0].Message.(*protocol.Update).Header != lie.Header {
+	if out := r.send(leader, victim, truth); len(out) != 1 || out[0].Message.(*signed.Update).Header != lie.Header {
 		t.Error("a repeat did not repeat the lie")
 	}
 	for _, p := range []Packet{
-		{leader, victim, &protocol.Certificate{Header: round.Header}},
-		{victim, leader, &protocol.Share{Header: lie.Header}},
+		{leader, victim, &signed.Certificate{Header: round.Header}},
+		{victim, leader, &message.Share{Header: lie.Header}},
 		{witness, leader, proof},
 	} {
 		if len(r.send(p.From, p.To, p.Message)) > 0 {
-			t.Errorf("a %s got from %s to %s", protocol.Name(p.Message), p.From, p.To)
+			t.Errorf("a %s got from %s to %s", message.Name(p.Message), p.From, p.To)
 		}
 	}
-	if len(r.send(victim, witness, &protocol.Share{Header: lie.Header})) != 1 {
+	if len(r.send(victim, witness, &message.Share{Header: lie.Header})) != 1 {
 		t.Error("it interfered with a link that is not its own")
 	}
 }
@@ -107,16 +108,16 @@ func TestAnEquivocatorHidesAllThatWouldGiveItAway(t *testing.T) {
 func TestASkewIsCertifiedIfAWitnessIsFooled(t *testing.T) {
 	r := newRig(t, workload.Fault{Kind: workload.Skew, Round: 1})
 	out := r.send(leader, witness, r.round(1))
-	lie := out[len(out)-1].Message.(*protocol.Round)
+	lie := out[len(out)-1].Message.(*signed.Round)
 	if err := lie.Verify(r.pool.Current()); err != nil || len(out) != 5 || lie.Header == r.round(1).Header {
 		t.Fatalf("four agents and the witness should get one skewed round: %v", err)
 	}
 	digest := lie.Header.Digest()
 	for _, p := range out[:4] {
-		r.send(p.To, leader, &protocol.Share{Header: lie.Header, Signed: true, Share: r.keys[p.To][0].Round.Sign(digest[:])})
+		r.send(p.To, leader, &message.Share{Header: lie.Header, Signed: true, Share: r.keys[p.To][0].Round.Sign(digest[:])})
 	}
-	out = r.send(witness, leader, protocol.Countersign(digest, witness.ID, r.keys[witness][0]))
-	if len(out) != 4 || out[0].Message.(*protocol.Certificate).Verify(r.pool.Current()) != nil {
+	out = r.send(witness, leader, signed.Countersign(digest, witness.ID, r.keys[witness][0]))
+	if len(out) != 4 || out[0].Message.(*signed.Certificate).Verify(r.pool.Current()) != nil {
 		t.Errorf("it did not carry the lie through: %+v", out)
 	}
 }
@@ -124,27 +125,27 @@ func TestASkewIsCertifiedIfAWitnessIsFooled(t *testing.T) {
 func TestACensorIgnoresWhatWitnessesForwardUntilItsIntervalEnds(t *testing.T) {
 	r := newRig(t, workload.Fault{Kind: workload.Censor, Round: 1, Agents: []int{victim.ID}})
 	r.Open(leader.ID)
-	report := &protocol.Report{Interval: 1, Region: victim.ID}
+	report := &signed.Report{Interval: 1, Region: victim.ID}
 	if len(r.send(victim, leader, report)) != 0 || len(r.send(victim, witness, report)) != 1 {
 		t.Error("only the leader should be deaf")
 	}
-	forwarded := &protocol.Materials{Reports: []*protocol.Report{report, {Region: 1}}}
-	if m := r.send(witness, leader, forwarded)[0].Message.(*protocol.Materials); len(m.Reports) != 1 || m.Reports[0].Region != 1 {
+	forwarded := &signed.Materials{Reports: []*signed.Report{report, {Region: 1}}}
+	if m := r.send(witness, leader, forwarded)[0].Message.(*signed.Materials); len(m.Reports) != 1 || m.Reports[0].Region != 1 {
 		t.Errorf("the leader was forwarded %+v", m)
 	}
-	if len(r.send(victim, leader, &protocol.Report{Interval: 2, Region: victim.ID})) != 1 {
+	if len(r.send(victim, leader, &signed.Report{Interval: 2, Region: victim.ID})) != 1 {
 		t.Error("it went on into the next interval")
 	}
 }
 
 func TestAFalseReportIsNotTheLeadersSignature(t *testing.T) {
 	r := newRig(t, workload.Fault{Kind: workload.FalseReport, Round: 1, Agents: []int{victim.ID}})
-	genuine := &protocol.Share{Header: r.round(1).Header}
-	claimed := r.send(victim, witness, genuine)[0].Message.(*protocol.Share).Header
+	genuine := &message.Share{Header: r.round(1).Header}
+	claimed := r.send(victim, witness, genuine)[0].Message.(*message.Share).Header
 	if claimed.Slot() != genuine.Header.Slot() || claimed.Digest() == genuine.Header.Digest() || claimed.Verify(r.pool.Current()) == nil {
 		t.Error("it should claim another header for the slot, which the leader has not signed")
 	}
-	if r.send(victim, witness, genuine)[0].Message != protocol.Message(genuine) {
+	if r.send(victim, witness, genuine)[0].Message != message.Message(genuine) {
 		t.Error("it struck twice")
 	}
 }
@@ -156,11 +157,11 @@ func TestAnOldReportDoesNotMakeAnImpostorOpenTwice(t *testing.T) {
 	im := NewImpostor(agent, Loot{
 		Pool: func() *pool.Pool { return p.Pool }, Keys: func(party pool.Party) pool.Keyring { return pool.Keyring{p.Secret(party)} },
 		Data: func(uint64, int) *grid.Region { return p.Regions[0] }, InForce: func(int) *admm.Outputs { return nil }, Random: rand.Reader,
-	}, func(*protocol.Report, *protocol.Equivalent) {})
-	openings := map[protocol.Hash]bool{}
+	}, func(*signed.Report, *signed.Equivalent) {})
+	openings := map[pool.Hash]bool{}
 	for _, interval := range []uint64{2, 1, 2} {
-		for _, sent := range im.Intercept(Packet{agent, leader, &protocol.Report{Roster: p.Pool.Current().Hash, Interval: interval, Region: agent.ID}}) {
-			if rep, ok := sent.Message.(*protocol.Report); ok && rep.Interval == 2 {
+		for _, sent := range im.Intercept(Packet{agent, leader, &signed.Report{Roster: p.Pool.Current().Hash, Interval: interval, Region: agent.ID}}) {
+			if rep, ok := sent.Message.(*signed.Report); ok && rep.Interval == 2 {
 				openings[rep.Digest()] = true
 			}
 		}

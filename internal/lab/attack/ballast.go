@@ -7,8 +7,11 @@ import (
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/sparse"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -23,14 +26,14 @@ type Ballast struct {
 
 	// The messages are for this interval, and a replica's for this turn, which must be its own.
 	Interval, Turn uint64
-	Previous       protocol.Hash
+	Previous       pool.Hash
 
 	made    uint64
 	opening *admm.Report // an honest one
 }
 
 // For returns one of each heavy message that the member can send to a party.
-func (b *Ballast) For(to pool.Party) []protocol.Message {
+func (b *Ballast) For(to pool.Party) []message.Message {
 	b.made++
 	switch {
 	case !b.From.IsReplica():
@@ -42,8 +45,8 @@ func (b *Ballast) For(to pool.Party) []protocol.Message {
 }
 
 // heaviest returns the largest of a series of messages that fits its frame, up to the nth.
-func (b *Ballast) heaviest(n int, build func(n int) protocol.Message) protocol.Message {
-	limit := protocol.LimitOf(b.Roster, protocol.Encode(build(0))[0], b.From)
+func (b *Ballast) heaviest(n int, build func(n int) message.Message) message.Message {
+	limit := message.LimitOf(b.Roster, message.Encode(build(0))[0], b.From)
 	limit.Bytes -= limit.Bytes / 20 // a proof has a little less room than its frame
 	limit.Memory -= limit.Memory / 20
 	// Each step adds about as much as the first, so the search need build no large message twice.
@@ -65,97 +68,97 @@ const mostSums = 1 << 17
 
 // round is an unsigned round in which one region's slice is heavy. Nobody can check it, since
 // the reports that it names do not exist.
-func (b *Ballast) round(position, sums int) *protocol.Round {
+func (b *Ballast) round(position, sums int) *signed.Round {
 	agents := len(b.Roster.Agents)
-	r := &protocol.Round{Inputs: make(protocol.Inputs, agents), Update: &admm.Update{Slices: make([]admm.Slice, agents)}}
-	r.Header = protocol.Header{
-		Roster: b.Roster.Hash, Interval: b.Interval, Turn: b.Turn, Round: protocol.LastRound(b.Turn) - b.made, Leader: b.From.ID, Previous: b.Previous,
+	r := &signed.Round{Inputs: make(signed.Inputs, agents), Update: &admm.Update{Slices: make([]admm.Slice, agents)}}
+	r.Header = signed.Header{
+		Roster: b.Roster.Hash, Interval: b.Interval, Turn: b.Turn, Round: signed.LastRound(b.Turn) - b.made, Leader: b.From.ID, Previous: b.Previous,
 	}
 	r.Update.Slices[position].Pricing = b.pricing(sums)
 	return r
 }
 
-func (b *Ballast) parts(count int) []protocol.Part {
+func (b *Ballast) parts(count int) []dispatch.Part {
 	prices := make([]admm.Price, b.Roster.Extents.Widest.Buses)
 	for i := range prices {
 		prices[i].Bus = i + 1
 	}
-	return slices.Repeat([]protocol.Part{{Outputs: admm.Outputs{Prices: prices}}}, count)
+	return slices.Repeat([]dispatch.Part{{Outputs: admm.Outputs{Prices: prices}}}, count)
 }
 
 // widestPart is one such part that is within bounds.
-func (b *Ballast) widestPart() []protocol.Part {
+func (b *Ballast) widestPart() []dispatch.Part {
 	widest := slices.MaxFunc(b.Roster.Agents, func(x, y *pool.Member) int { return len(x.Territory.Buses) - len(y.Territory.Buses) })
 	parts := b.parts(1)
 	parts[0].Region = widest.Party.ID
 	return parts
 }
 
-func (b *Ballast) amendments(members int) protocol.Message {
+func (b *Ballast) amendments(members int) message.Message {
 	member := &pool.Member{Party: pool.Agent(1), Territory: pool.Territory{Buses: make([]int, 1000)}}
-	return &protocol.Amendments{List: []*pool.Amendment{{Version: 1000, Enrol: slices.Repeat([]*pool.Member{member}, members)}}}
+	return &message.Amendments{List: []*pool.Amendment{{Version: 1000, Enrol: slices.Repeat([]*pool.Member{member}, members)}}}
 }
 
 func (b *Ballast) standIn(guards int) *admm.StandIn {
 	return &admm.StandIn{Guards: slices.Repeat([]admm.Limit{{Terms: make([]admm.Term, 1000)}}, guards)}
 }
 
-func (b *Ballast) forReplica() []protocol.Message {
-	round := b.heaviest(mostSums, func(n int) protocol.Message { return b.round(0, n) }).(*protocol.Round)
+func (b *Ballast) forReplica() []message.Message {
+	round := b.heaviest(mostSums, func(n int) message.Message { return b.round(0, n) }).(*signed.Round)
 	round.Sign(b.Secret)
-	forged := &protocol.Outcome{Head: &protocol.Head{Roster: b.Roster.Hash, Interval: b.Interval, Previous: b.Previous}, Voters: b.Roster.Hash}
+	forged := &signed.Outcome{Head: &dispatch.Head{Roster: b.Roster.Hash, Interval: b.Interval, Previous: b.Previous}, Voters: b.Roster.Hash}
 	forged.Parts = slices.Repeat(b.widestPart(), len(b.Roster.Agents))
-	batch := func(number uint64) protocol.Message {
-		return b.heaviest(protocol.FetchRecords, func(n int) protocol.Message {
-			return &protocol.Records{After: 3*b.made + number, Outcomes: slices.Repeat([]*protocol.Outcome{forged}, n)}
+	batch := func(number uint64) message.Message {
+		return b.heaviest(limits.FetchRecords, func(n int) message.Message {
+			return &message.Records{After: 3*b.made + number, Outcomes: slices.Repeat([]*signed.Outcome{forged}, n)}
 		})
 	}
-	return []protocol.Message{
+	return []message.Message{
 		batch(0), batch(1), batch(2), // the first is checked, and the others would wait behind it
 		round,
-		b.accusation(func(*protocol.Round) protocol.Materials { return protocol.Materials{} }),
-		b.heaviest(mostSums, func(n int) protocol.Message { return &protocol.Materials{StandIns: []*admm.StandIn{b.standIn(n)}} }),
-		b.heaviest(pool.MaxAgents, func(n int) protocol.Message { return &protocol.Content{Parts: b.parts(n)} }),
-		b.heaviest(pool.MaxAgents, func(n int) protocol.Message {
-			return &protocol.Records{Outcomes: []*protocol.Outcome{{Head: new(protocol.Head), Parts: b.parts(n)}}}
+		b.accusation(func(*signed.Round) signed.Materials { return signed.Materials{} }),
+		b.heaviest(mostSums, func(n int) message.Message { return &signed.Materials{StandIns: []*admm.StandIn{b.standIn(n)}} }),
+		b.heaviest(pool.MaxAgents, func(n int) message.Message { return &dispatch.Content{Parts: b.parts(n)} }),
+		b.heaviest(pool.MaxAgents, func(n int) message.Message {
+			return &message.Records{Outcomes: []*signed.Outcome{{Head: new(dispatch.Head), Parts: b.parts(n)}}}
 		}),
 		b.heaviest(pool.MaxAgents, b.amendments),
 	}
 }
 
 // accusation is the heaviest proof that the replica can bring against itself.
-func (b *Ballast) accusation(materials func(*protocol.Round) protocol.Materials) *protocol.Proof {
+func (b *Ballast) accusation(materials func(*signed.Round) signed.Materials) *signed.Proof {
 	b.made++
-	proof := b.heaviest(mostSums, func(n int) protocol.Message {
+	proof := b.heaviest(mostSums, func(n int) message.Message {
 		round := b.round(0, n)
 		m := materials(round)
-		return protocol.ProveMiscomputation(*round, m)
-	}).(*protocol.Proof)
+		return signed.ProveMiscomputation(*round, m)
+	}).(*signed.Proof)
 	proof.Round.Sign(b.Secret)
 	return proof
 }
 
 // Confession is such a proof that holds, and that every replica must therefore keep.
-func (b *Ballast) Confession() *protocol.Proof {
-	return b.accusation(func(round *protocol.Round) (m protocol.Materials) {
+func (b *Ballast) Confession() *signed.Proof {
+	return b.accusation(func(round *signed.Round) (m signed.Materials) {
 		for i := range round.Inputs {
 			s := admm.EmptyStandIn(b.Roster.Region(i))
-			round.Inputs[i] = protocol.Input{Absent: true, Digest: protocol.StandInDigest(s)}
+			round.Inputs[i] = signed.Input{Absent: true, Digest: dispatch.StandInDigest(s)}
 			m.StandIns = append(m.StandIns, s)
 		}
 		return m
 	})
 }
 
-func (b *Ballast) forAgent(region int) []protocol.Message {
+func (b *Ballast) forAgent(region int) []message.Message {
 	position, _ := b.Roster.Position(region)
-	round := b.heaviest(mostSums, func(n int) protocol.Message { return b.round(position, n) }).(*protocol.Round)
+	round := b.heaviest(mostSums, func(n int) message.Message { return b.round(position, n) }).(*signed.Round)
 	round.Sign(b.Secret)
-	return []protocol.Message{
+	return []message.Message{
 		round.Updates()(position),
-		b.heaviest(mostSums, func(n int) protocol.Message { return &protocol.Exhibit{Held: protocol.Held{StandIn: *b.standIn(n)}} }),
-		b.heaviest(pool.MaxAgents, func(n int) protocol.Message {
-			return &protocol.Notice{Latest: &protocol.Outcome{Head: new(protocol.Head), Parts: b.parts(n)}}
+		b.heaviest(mostSums, func(n int) message.Message { return &dispatch.Exhibit{Held: dispatch.Held{StandIn: *b.standIn(n)}} }),
+		b.heaviest(pool.MaxAgents, func(n int) message.Message {
+			return &message.Notice{Latest: &signed.Outcome{Head: new(dispatch.Head), Parts: b.parts(n)}}
 		}),
 		b.heaviest(pool.MaxAgents, b.amendments),
 	}
@@ -163,7 +166,7 @@ func (b *Ballast) forAgent(region int) []protocol.Message {
 
 // ofAgent has a new equivalent in which every bus is on the boundary, and three reports that name
 // it: an opening, the answer to a round that never was, and one for a later interval.
-func (b *Ballast) ofAgent() []protocol.Message {
+func (b *Ballast) ofAgent() []message.Message {
 	t := &b.Roster.Member(b.From).Territory
 	var links []sparse.Edge
 	linked := min(len(t.Buses), len(t.Ties)+16) // as many as the bounds allow
@@ -172,16 +175,16 @@ func (b *Ballast) ofAgent() []protocol.Message {
 			links = append(links, sparse.Edge{From: from, To: to, Weight: float64(b.made)})
 		}
 	}
-	e := b.heaviest(len(links), func(n int) protocol.Message {
+	e := b.heaviest(len(links), func(n int) message.Message {
 		// The last links have the largest numbers, so the first step is not underestimated.
-		return &protocol.Equivalent{Network: admm.Equivalent{Region: b.From.ID, Buses: t.Buses, Ties: b.Region.Ties, Links: links[len(links)-n:]}}
-	}).(*protocol.Equivalent)
+		return &signed.Equivalent{Network: admm.Equivalent{Region: b.From.ID, Buses: t.Buses, Ties: b.Region.Ties, Links: links[len(links)-n:]}}
+	}).(*signed.Equivalent)
 	if b.opening == nil {
 		_, b.opening, _ = admm.NewRegion().Open(b.Region)
 	}
-	list := []protocol.Message{e}
+	list := []message.Message{e}
 	for _, place := range []struct{ interval, round uint64 }{{b.Interval, 0}, {b.Interval, 1000 + b.made}, {b.Interval + 1000, 0}} {
-		rep := b.heaviest(len(t.Buses)+len(t.Lines), func(rows int) protocol.Message { return b.report(e, rows) }).(*protocol.Report)
+		rep := b.heaviest(len(t.Buses)+len(t.Lines), func(rows int) message.Message { return b.report(e, rows) }).(*signed.Report)
 		if rep.Interval, rep.Round = place.interval, place.round; rep.Round > 0 {
 			rep.Values.Residuals = new(admm.Residuals)
 		}
@@ -189,15 +192,15 @@ func (b *Ballast) ofAgent() []protocol.Message {
 		list = append(list, rep)
 	}
 	return append(list,
-		b.heaviest(mostSums, func(n int) protocol.Message { return &protocol.Piece{StandIn: *b.standIn(n)} }),
+		b.heaviest(mostSums, func(n int) message.Message { return &message.Piece{StandIn: *b.standIn(n)} }),
 		b.heaviest(pool.MaxAgents, b.amendments))
 }
 
 // report watches every line, and has so many rows of slopes.
-func (b *Ballast) report(e *protocol.Equivalent, rows int) *protocol.Report {
+func (b *Ballast) report(e *signed.Equivalent, rows int) *signed.Report {
 	t := &b.Roster.Member(b.From).Territory
 	zeros := make([]float64, len(t.Buses)+len(t.Lines))
-	rep := &protocol.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: admm.Report{BaseMW: zeros, Eps: b.opening.Eps}}
+	rep := &signed.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: admm.Report{BaseMW: zeros, Eps: b.opening.Eps}}
 	for _, line := range t.Lines {
 		rep.Values.Watched = append(rep.Values.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
 	}

@@ -3,8 +3,9 @@ package attack
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A censor is a leader that ignores some agents. Its core hears nothing from
@@ -20,7 +21,7 @@ func (c *censor) Intercept(p Packet) []Packet {
 		if c.due(h.Interval, h.Round, h.Final) {
 			c.begin(p.From, h.Interval, h.Round)
 		}
-	} else if report, ok := p.Message.(*protocol.Report); ok {
+	} else if report, ok := p.Message.(*signed.Report); ok {
 		c.open = max(c.open, report.Interval)
 	}
 	if c.strike == nil || !c.lasts(c.open) {
@@ -29,9 +30,9 @@ func (c *censor) Intercept(p Packet) []Packet {
 	if c.names(p.From) || c.names(p.To) {
 		return nil
 	}
-	if m, ok := p.Message.(*protocol.Materials); ok && p.To == c.strike.Party {
+	if m, ok := p.Message.(*signed.Materials); ok && p.To == c.strike.Party {
 		// Witnesses forward the reports that the leader has not used.
-		kept := protocol.Materials{StandIns: m.StandIns}
+		kept := signed.Materials{StandIns: m.StandIns}
 		for _, report := range m.Reports {
 			if !c.names(pool.Agent(report.Region)) {
 				kept.Reports = append(kept.Reports, report)
@@ -39,9 +40,9 @@ func (c *censor) Intercept(p Packet) []Packet {
 		}
 		return p.carrying(&kept)
 	}
-	if m, ok := p.Message.(*protocol.Relay); ok && p.To == c.strike.Party {
-		named := func(s protocol.SealShare) bool { return c.names(pool.Agent(s.Region)) }
-		return p.carrying(&protocol.Relay{Header: m.Header, Seals: slices.DeleteFunc(slices.Clone(m.Seals), named)})
+	if m, ok := p.Message.(*message.Relay); ok && p.To == c.strike.Party {
+		named := func(s message.SealShare) bool { return c.names(pool.Agent(s.Region)) }
+		return p.carrying(&message.Relay{Header: m.Header, Seals: slices.DeleteFunc(slices.Clone(m.Seals), named)})
 	}
 	return []Packet{p}
 }

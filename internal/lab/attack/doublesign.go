@@ -3,8 +3,10 @@ package attack
 import (
 	"math"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A doubleSign is an agent that gives the leader its true boundary values for a
@@ -17,10 +19,10 @@ type doubleSign struct {
 
 type signer struct {
 	sent   Memory
-	leader pool.Party                      // of the newest header that the agent has shown
-	last   *protocol.Report                // the newest that answers a round
-	twin   *protocol.Report                // the newest that it has forged twins of
-	twins  map[pool.Party]*protocol.Report // by replica
+	leader pool.Party                    // of the newest header that the agent has shown
+	last   *signed.Report                // the newest that answers a round
+	twin   *signed.Report                // the newest that it has forged twins of
+	twins  map[pool.Party]*signed.Report // by replica
 }
 
 func (d *doubleSign) Intercept(p Packet) []Packet {
@@ -30,19 +32,19 @@ func (d *doubleSign) Intercept(p Packet) []Packet {
 		d.agents[p.From] = s
 	}
 	switch m := p.Message.(type) {
-	case *protocol.Report:
+	case *signed.Report:
 		if m = s.sent.Whole(m); m.Round == 0 {
 			break
 		}
 		s.last = m
 		if !s.twinned(m) && d.due(m.Interval, m.Round, false) && d.forge(s) && p.To == s.leader &&
-			protocol.LargeReport(d.loot.Pool().Current(), m.Region, protocol.Size(m)) {
+			limits.LargeReport(d.loot.Pool().Current(), m.Region, message.Size(m)) {
 			return append(d.toWitnesses(s), p) // the core sends them no copy to replace
 		}
 		if s.twinned(m) && p.To != s.leader {
 			return p.carrying(s.twins[p.To])
 		}
-	case *protocol.Share:
+	case *message.Share:
 		h := &m.Header
 		s.leader = pool.Replica(h.Leader)
 		if h.Final && d.due(h.Interval, h.Round, true) && s.last != nil && s.last.Interval == h.Interval && !s.twinned(s.last) && d.forge(s) {
@@ -52,7 +54,7 @@ func (d *doubleSign) Intercept(p Packet) []Packet {
 	return []Packet{p}
 }
 
-func (s *signer) twinned(r *protocol.Report) bool {
+func (s *signer) twinned(r *signed.Report) bool {
 	return s.twin != nil && s.twin.Interval == r.Interval && s.twin.Round == r.Round && s.twin.Life == r.Life
 }
 
@@ -63,7 +65,7 @@ func (d *doubleSign) forge(s *signer) bool {
 	if secret == nil || s.twin != nil && d.fault.StrikesOnce() {
 		return false
 	}
-	s.twin, s.twins = s.last, map[pool.Party]*protocol.Report{}
+	s.twin, s.twins = s.last, map[pool.Party]*signed.Report{}
 	for _, m := range d.loot.Pool().Current().Replicas {
 		twin := clone(s.last)
 		twin.Result = nil // it would not fit the new values, and the twin would be dropped as malformed

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/bls"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // SkewPerMWh is how far a lie moves a price, in $/MWh: barely more than the
@@ -16,29 +18,29 @@ const SkewPerMWh = 0.0625
 
 // A forgery is the skewed twin of one round, well formed and truly signed.
 type forgery struct {
-	slot      protocol.Slot
+	slot      signed.Slot
 	roster    *pool.Roster
 	secret    *pool.Secret
 	addressed map[pool.Party]bool // victims to whom the core has sent the true round
 
-	round  *protocol.Round // nil until the whole true round has gone by
+	round  *signed.Round // nil until the whole true round has gone by
 	digest pool.Hash
-	cut    func(position int) protocol.Message
+	cut    func(position int) message.Message
 
 	shares    map[int]bls.Share // by position
-	witnesses map[int]protocol.Countersignature
+	witnesses map[int]signed.Countersignature
 	certified bool
 }
 
-func newForgery(slot protocol.Slot, roster *pool.Roster, secret *pool.Secret) *forgery {
+func newForgery(slot signed.Slot, roster *pool.Roster, secret *pool.Secret) *forgery {
 	return &forgery{
 		slot: slot, roster: roster, secret: secret, addressed: map[pool.Party]bool{},
-		shares: map[int]bls.Share{}, witnesses: map[int]protocol.Countersignature{},
+		shares: map[int]bls.Share{}, witnesses: map[int]signed.Countersignature{},
 	}
 }
 
 // forge raises the prices of some regions, or else of the first that is present.
-func (f *forgery) forge(genuine *protocol.Round, regions []int) {
+func (f *forgery) forge(genuine *signed.Round, regions []int) {
 	r := clone(genuine)
 	skewed := false
 	for i := range f.roster.Agents {
@@ -48,20 +50,20 @@ func (f *forgery) forge(genuine *protocol.Round, regions []int) {
 		}
 	}
 	if r.Draft != nil {
-		r.Draft.Head.Parts = protocol.PartsTree(r.Draft.Parts).Root()
+		r.Draft.Head.Parts = dispatch.PartsTree(r.Draft.Parts).Root()
 	}
 	r.Sign(f.secret)
 	f.round, f.digest = r, r.Header.Digest()
 	if r.Draft != nil {
-		finals := r.Finals(f.roster)
-		f.cut = func(i int) protocol.Message { return finals(i) }
+		finals := message.FinalsOf(r, f.roster)
+		f.cut = func(i int) message.Message { return finals(i) }
 	} else {
 		updates := r.Updates()
-		f.cut = func(i int) protocol.Message { return updates(i) }
+		f.cut = func(i int) message.Message { return updates(i) }
 	}
 }
 
-func skew(r *protocol.Round, position int) {
+func skew(r *signed.Round, position int) {
 	if r.Draft == nil {
 		prices := r.Update.Slices[position].Prices
 		for k := range prices {
@@ -79,12 +81,12 @@ func skew(r *protocol.Round, position int) {
 func raised(price float64) float64 { return price + max(SkewPerMWh, math.Abs(price)/1000) }
 
 // copyFor is the forged round as one agent is sent it.
-func (f *forgery) copyFor(agent pool.Party) protocol.Message {
+func (f *forgery) copyFor(agent pool.Party) message.Message {
 	position, _ := f.roster.Position(agent.ID)
 	return f.cut(position)
 }
 
-func (f *forgery) addShare(from pool.Party, s *protocol.Share) {
+func (f *forgery) addShare(from pool.Party, s *message.Share) {
 	if position, ok := f.roster.Position(from.ID); ok && s.Signed {
 		f.shares[position] = s.Share
 	}
@@ -92,7 +94,7 @@ func (f *forgery) addShare(from pool.Party, s *protocol.Share) {
 
 // certificate returns the forged round's certificate, the first time that there
 // are signatures enough for one.
-func (f *forgery) certificate() *protocol.Certificate {
+func (f *forgery) certificate() *signed.Certificate {
 	if f.certified || len(f.shares) < f.roster.Quorum() || 1+len(f.witnesses) < f.roster.Majority() {
 		return nil
 	}
@@ -100,7 +102,7 @@ func (f *forgery) certificate() *protocol.Certificate {
 	if err != nil {
 		return nil
 	}
-	c := &protocol.Certificate{Header: f.round.Header, Agents: new(protocol.Aggregate)}
+	c := &signed.Certificate{Header: f.round.Header, Agents: new(signed.Aggregate)}
 	c.Agents.Signature, c.Agents.Signers, _ = group.Aggregate(f.digest[:], f.shares)
 	for _, witness := range slices.Sorted(maps.Keys(f.witnesses)) {
 		c.Witnesses = append(c.Witnesses, f.witnesses[witness])

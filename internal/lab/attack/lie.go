@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A lie is a leader's equivocation or skew. The leader's honest core computes
@@ -22,7 +24,7 @@ type lie struct {
 func (l *lie) Intercept(p Packet) []Packet {
 	if h := issued(p); h != nil {
 		// A proposal holds no prices that could be skewed.
-		if _, proposal := p.Message.(*protocol.Proposal); !proposal && l.forgeryFor(h) != nil {
+		if _, proposal := p.Message.(*signed.Proposal); !proposal && l.forgeryFor(h) != nil {
 			return l.mislead(p, l.find(h))
 		}
 		// The core never learns that it is barred, and would go on leading.
@@ -43,7 +45,7 @@ func (l *lie) Intercept(p Packet) []Packet {
 func (l *lie) deceives(p pool.Party) bool { return l.fault.Kind == workload.Skew || l.names(p) }
 
 // forgeryFor returns the lie told in a header's slot, and starts one if it is due.
-func (l *lie) forgeryFor(h *protocol.Header) *forgery {
+func (l *lie) forgeryFor(h *signed.Header) *forgery {
 	if f := l.find(h); f != nil {
 		return f
 	}
@@ -58,11 +60,11 @@ func (l *lie) forgeryFor(h *protocol.Header) *forgery {
 	l.begin(leader, h.Interval, h.Round)
 	l.key = secret.Key()
 	f := newForgery(h.Slot(), roster, secret)
-	l.forgeries = append(l.forgeries[max(0, len(l.forgeries)-protocol.RoundWindow):], f)
+	l.forgeries = append(l.forgeries[max(0, len(l.forgeries)-limits.RoundWindow):], f)
 	return f
 }
 
-func (l *lie) find(h *protocol.Header) *forgery {
+func (l *lie) find(h *signed.Header) *forgery {
 	if i := slices.IndexFunc(l.forgeries, func(f *forgery) bool { return f.slot == h.Slot() }); i >= 0 {
 		return l.forgeries[i]
 	}
@@ -74,7 +76,7 @@ func (l *lie) find(h *protocol.Header) *forgery {
 // update when that goes by. Its first true update, sooner or later, is dropped,
 // and any repeat is swapped for the forged one.
 func (l *lie) mislead(p Packet, f *forgery) []Packet {
-	round, whole := p.Message.(*protocol.Round)
+	round, whole := p.Message.(*signed.Round)
 	switch {
 	case !whole && !l.deceives(p.To):
 		return []Packet{p}
@@ -97,7 +99,7 @@ func (l *lie) mislead(p Packet, f *forgery) []Packet {
 	return append(packets, p)
 }
 
-func (l *lie) toVictims(f *forgery, message func(pool.Party) protocol.Message) []Packet {
+func (l *lie) toVictims(f *forgery, message func(pool.Party) message.Message) []Packet {
 	var packets []Packet
 	for i, m := range f.roster.Agents {
 		if l.deceives(m.Party) && (!f.round.Absent(i) || l.names(m.Party)) {
@@ -119,17 +121,17 @@ func (l *lie) muzzle(p Packet) []Packet {
 // otherwise own up. Signatures on the twin go towards a certificate for it.
 func (l *lie) shield(p Packet) []Packet {
 	switch m := p.Message.(type) {
-	case *protocol.Share:
+	case *message.Share:
 		if f := l.twin(m.Header.Digest()); f != nil {
 			f.addShare(p.From, m)
 			return l.certify(f)
 		}
-	case *protocol.Countersignature:
+	case *signed.Countersignature:
 		if f := l.twin(m.Header); f != nil {
 			f.witnesses[m.Witness] = *m
 			return l.certify(f)
 		}
-	case *protocol.Status:
+	case *message.Status:
 		if i := slices.Index(m.Barred, p.To); i >= 0 && l.exposed() {
 			s := *m
 			s.Barred, l.caught = slices.Delete(slices.Clone(m.Barred), i, i+1), true
@@ -158,7 +160,7 @@ func (l *lie) certify(f *forgery) []Packet {
 	if c == nil {
 		return nil
 	}
-	return l.toVictims(f, func(pool.Party) protocol.Message { return c })
+	return l.toVictims(f, func(pool.Party) message.Message { return c })
 }
 
 // exposed reports whether the liar still holds the key that it lied with. Once
@@ -167,11 +169,11 @@ func (l *lie) exposed() bool {
 	return l.loot.Pool().Current().Member(l.strike.Party).Keys.Message == l.key
 }
 
-func (l *lie) incriminates(m protocol.Message) bool {
+func (l *lie) incriminates(m message.Message) bool {
 	switch m := m.(type) {
-	case *protocol.Proof:
+	case *signed.Proof:
 		return m.Accused() == l.strike.Party && l.exposed()
-	case *protocol.Certificate, *protocol.Lock:
+	case *signed.Certificate, *signed.Lock:
 		return l.twin(certificateIn(m).Header.Digest()) != nil
 	}
 	return false

@@ -3,18 +3,19 @@ package attack
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Memory keeps each agent's newest reports, as a replica does, so that an attacker can
 // read those that travel abridged. The zero value is ready.
-type Memory struct{ byRegion map[int][]*protocol.Report }
+type Memory struct{ byRegion map[int][]*signed.Report }
 
 // Whole notes a report, and returns it whole if it can.
-func (m *Memory) Whole(rep *protocol.Report) *protocol.Report {
+func (m *Memory) Whole(rep *signed.Report) *signed.Report {
 	known := m.byRegion[rep.Region]
 	answering := func(round uint64) int {
-		return slices.IndexFunc(known, func(r *protocol.Report) bool { return r.Life == rep.Life && r.Round == round })
+		return slices.IndexFunc(known, func(r *signed.Report) bool { return r.Life == rep.Life && r.Round == round })
 	}
 	if rep.Abridged() {
 		at := answering(rep.Values.Abridgement().Since)
@@ -28,10 +29,10 @@ func (m *Memory) Whole(rep *protocol.Report) *protocol.Report {
 		rep = rep.WithValues(values)
 	}
 	if m.byRegion == nil {
-		m.byRegion = map[int][]*protocol.Report{}
+		m.byRegion = map[int][]*signed.Report{}
 	}
 	if answering(rep.Round) < 0 {
-		m.byRegion[rep.Region] = append(known[max(0, len(known)-protocol.RoundWindow):], rep)
+		m.byRegion[rep.Region] = append(known[max(0, len(known)-limits.RoundWindow):], rep)
 	}
 	return rep
 }

@@ -1,8 +1,8 @@
 package attack
 
 import (
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A replay sends agents a genuine update and certificate of an earlier round in
@@ -15,10 +15,10 @@ type replay struct {
 
 // A recording is what one victim has been sent.
 type recording struct {
-	updates     [2]*protocol.Update // the newest two, whose certificates may be yet to come
-	update      *protocol.Update    // the newest that has been certified
-	certificate *protocol.Certificate
-	withheld    *protocol.Slot // the round that it struck in
+	updates     [2]*signed.Update // the newest two, whose certificates may be yet to come
+	update      *signed.Update    // the newest that has been certified
+	certificate *signed.Certificate
+	withheld    *signed.Slot // the round that it struck in
 	done        bool
 }
 
@@ -35,11 +35,11 @@ func (r *replay) Intercept(p Packet) []Packet {
 		return p.carrying(v.update, v.certificate)
 	}
 	switch m := p.Message.(type) {
-	case *protocol.Update:
+	case *signed.Update:
 		if v.updates[0] == nil || v.updates[0].Header != m.Header {
-			v.updates = [2]*protocol.Update{m, v.updates[0]}
+			v.updates = [2]*signed.Update{m, v.updates[0]}
 		}
-	case *protocol.Certificate, *protocol.Lock:
+	case *signed.Certificate, *signed.Lock:
 		c := certificateIn(m)
 		if v.withheld != nil && *v.withheld == c.Header.Slot() && !v.done && !r.stopped {
 			v.done = r.fault.StrikesOnce()
@@ -54,7 +54,7 @@ func (r *replay) Intercept(p Packet) []Packet {
 	return []Packet{p}
 }
 
-func (r *replay) strikes(v *recording, h *protocol.Header) bool {
+func (r *replay) strikes(v *recording, h *signed.Header) bool {
 	if v.update == nil || v.update.Header == *h || !r.due(h.Interval, h.Round, h.Final) {
 		return false
 	}

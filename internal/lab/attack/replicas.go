@@ -4,28 +4,30 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Contender fights for the lead with a replica's heartbeats. It says that the
 // replica is done with all the turns before its next, so that one honest replica
 // fewer is needed to end them, and never that it is done with its own.
-type Contender struct{ done protocol.Done }
+type Contender struct{ done signed.Done }
 
 // Contest rewrites a heartbeat, and returns any other packet as it is.
 func (c *Contender) Contest(p Packet, loot Loot) Packet {
-	genuine, ok := p.Message.(*protocol.Status)
+	genuine, ok := p.Message.(*message.Status)
 	if !ok {
 		return p
 	}
 	secret, roster := loot.secret(p.From, loot.Pool().Current().Hash)
 	own := max(genuine.Turn, 1)
-	for protocol.LeaderOf(roster, own) != p.From.ID {
+	for signed.LeaderOf(roster, own) != p.From.ID {
 		own++
 	}
 	if secret != nil && (c.done.Turn != own-1 || c.done.Roster != roster.Hash) {
-		c.done = protocol.NewDone(roster, own-1, p.From.ID, secret)
+		c.done = signed.NewDone(roster, own-1, p.From.ID, secret)
 	}
 	s := *genuine
 	s.Handover = WithDone(s.Handover, c.done)
@@ -33,10 +35,10 @@ func (c *Contender) Contest(p Packet, loot Loot) Packet {
 }
 
 // WithDone is a handover with one replica's signature put in the place of its last.
-func WithDone(h protocol.Handover, done protocol.Done) protocol.Handover {
-	list := append(slices.DeleteFunc(slices.Clone(h.Done), func(d protocol.Done) bool { return d.Replica == done.Replica }), done)
-	slices.SortFunc(list, func(a, b protocol.Done) int { return a.Replica - b.Replica })
-	return protocol.Handover{Done: list}
+func WithDone(h signed.Handover, done signed.Done) signed.Handover {
+	list := append(slices.DeleteFunc(slices.Clone(h.Done), func(d signed.Done) bool { return d.Replica == done.Replica }), done)
+	slices.SortFunc(list, func(a, b signed.Done) int { return a.Replica - b.Replica })
+	return signed.Handover{Done: list}
 }
 
 // A usurper contests every turn, and signs nothing for
@@ -56,20 +58,20 @@ func (u *usurper) Intercept(p Packet) []Packet {
 		if u.open = max(u.open, h.Interval); u.due(h.Interval, h.Round, h.Final) {
 			u.begin(u.target(h.Leader, len(roster.Replicas)), h.Interval, h.Round)
 		}
-	} else if report, ok := p.Message.(*protocol.Report); ok {
+	} else if report, ok := p.Message.(*signed.Report); ok {
 		u.open = max(u.open, report.Interval)
 	}
 	if u.strike == nil || p.From != u.strike.Party || !u.lasts(u.open) {
 		return []Packet{p}
 	}
 	switch m := p.Message.(type) {
-	case *protocol.Status: // an attacker has no clock, but it can read its core's
+	case *message.Status: // an attacker has no clock, but it can read its core's
 		packets := []Packet{u.Contest(p, u.loot)}
 		if m.MyMs >= u.dueMs {
-			packets, u.dueMs = append(packets, u.release()...), m.MyMs+protocol.TimingOf(roster).Stall().Milliseconds()/2
+			packets, u.dueMs = append(packets, u.release()...), m.MyMs+limits.TimingOf(roster).Stall().Milliseconds()/2
 		}
 		return packets
-	case *protocol.View, *protocol.Handover:
+	case *message.View, *signed.Handover:
 		return []Packet{p}
 	}
 	if h != nil && !h.Final {
@@ -109,12 +111,12 @@ func (u *usurper) target(leader, replicas int) pool.Party {
 type deserter struct {
 	*Attack
 	open  uint64
-	final protocol.Slot
+	final signed.Slot
 }
 
 func (d *deserter) Intercept(p Packet) []Packet {
 	h := issued(p)
-	if report, ok := p.Message.(*protocol.Report); ok {
+	if report, ok := p.Message.(*signed.Report); ok {
 		d.open = max(d.open, report.Interval)
 	} else if h != nil && h.Final && d.strike == nil && d.due(h.Interval, h.Round, true) {
 		d.begin(p.From, h.Interval, h.Round)

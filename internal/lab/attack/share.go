@@ -1,8 +1,9 @@
 package attack
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A once remembers the links, from an agent to a replica, that have been struck.
@@ -25,7 +26,7 @@ type falseReport struct {
 }
 
 func (f *falseReport) Intercept(p Packet) []Packet {
-	genuine, ok := p.Message.(*protocol.Share)
+	genuine, ok := p.Message.(*message.Share)
 	if !ok || !f.due(genuine.Header.Interval, genuine.Header.Round, genuine.Header.Final) {
 		return []Packet{p}
 	}
@@ -53,14 +54,14 @@ type badShare struct {
 
 func (b *badShare) Intercept(p Packet) []Packet {
 	link := [2]pool.Party{p.From, p.To}
-	if c, ok := p.Message.(*protocol.Confirmation); ok && b.unconfirmed[link] {
+	if c, ok := p.Message.(*signed.Confirmation); ok && b.unconfirmed[link] {
 		delete(b.unconfirmed, link)
 		if secret, _ := b.loot.secret(p.From, b.loot.Pool().Current().Hash); secret != nil {
 			other := pool.Digest("attack/invented", c)
-			return p.carrying(&protocol.Confirmation{Digest: c.Digest, Share: secret.Round.Sign(other[:])})
+			return p.carrying(&signed.Confirmation{Digest: c.Digest, Share: secret.Round.Sign(other[:])})
 		}
 	}
-	genuine, ok := p.Message.(*protocol.Share)
+	genuine, ok := p.Message.(*message.Share)
 	if !ok || !genuine.Signed || !b.due(genuine.Header.Interval, genuine.Header.Round, genuine.Header.Final) {
 		return []Packet{p}
 	}

@@ -10,8 +10,9 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // needsAttacker tells the two sorts of fault apart. The drill plays those that
@@ -56,7 +57,7 @@ func (s *stage) inForce(region int) (outputs *admm.Outputs) {
 		if !told {
 			continue
 		}
-		if n, ok := decode(f.(proxy.Frame)).(*protocol.Notice); ok && n.Part != nil && n.Latest.Last() > newest {
+		if n, ok := decode(f.(proxy.Frame)).(*message.Notice); ok && n.Part != nil && n.Latest.Last() > newest {
 			newest, outputs = n.Latest.Last(), &n.Part.Outputs
 		}
 	}
@@ -66,7 +67,7 @@ func (s *stage) inForce(region int) (outputs *admm.Outputs) {
 // aimAttackers is told of each header before any attacker sees it. An attack
 // goes by the number in a header, and a scenario by a round's place in its
 // interval, so the attack has to be aimed anew whenever the numbers jump.
-func (s *stage) aimAttackers(h *protocol.Header) {
+func (s *stage) aimAttackers(h *signed.Header) {
 	seen := s.sight(h.Interval)
 	place := seen.rounds.place(h.Slot())
 	if place <= seen.rounds.begun() || h.Turn < seen.turn {

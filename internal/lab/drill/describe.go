@@ -3,8 +3,10 @@ package drill
 import (
 	"encoding/hex"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -12,7 +14,7 @@ import (
 // it, without the numbers of the optimisation.
 func describeFrame(s sighting) fields {
 	line := describeMessage(decode(s.Frame))
-	line["kind"], line["from"], line["to"], line["bytes"] = protocol.PeekName(s.Data), s.From, s.To, len(s.Data)
+	line["kind"], line["from"], line["to"], line["bytes"] = message.PeekName(s.Data), s.From, s.To, len(s.Data)
 	line["start_us"], line["time_us"], line["fate"] = s.Sent.UnixMicro(), s.at.UnixMicro(), s.fate
 	line["link_us"] = s.Linked.UnixMicro()
 	if s.Forged {
@@ -24,9 +26,9 @@ func describeFrame(s sighting) fields {
 	return line
 }
 
-func describeMessage(m protocol.Message) fields {
+func describeMessage(m message.Message) fields {
 	switch m := m.(type) {
-	case *protocol.Report:
+	case *signed.Report:
 		line := fields{
 			"roster": m.Roster, "interval": m.Interval, "region": m.Region, "round": m.Round,
 			"answers": m.Answers, "digest": m.Digest(), "signature": m.Signature,
@@ -35,19 +37,19 @@ func describeMessage(m protocol.Message) fields {
 			line["nonce"] = hex.EncodeToString(m.Result.Nonce[:])
 		}
 		return line
-	case *protocol.Update:
+	case *signed.Update:
 		return fields{"header": describeHeader(&m.Header), "based_on": m.BasedOn}
-	case *protocol.Final:
+	case *message.Final:
 		return fields{"header": describeHeader(&m.Header), "absent": append([]int{}, m.Head.Absent...), "closes": m.Head.Rounds}
-	case *protocol.Proposal:
+	case *signed.Proposal:
 		line := fields{"header": describeHeader(&m.Header)}
 		if m.Earlier != nil {
 			line["earlier"] = describeMessage(m.Earlier)
 		}
 		return line
-	case *protocol.Round:
+	case *signed.Round:
 		return fields{"header": describeHeader(&m.Header)}
-	case *protocol.Share:
+	case *message.Share:
 		line := fields{"header": describeHeader(&m.Header), "declined": m.Declined}
 		if m.Signed {
 			line["share"] = hex.EncodeToString(m.Share[:])
@@ -56,54 +58,54 @@ func describeMessage(m protocol.Message) fields {
 			line["seal"] = hex.EncodeToString(m.Seal[:])
 		}
 		return line
-	case *protocol.Inquiry:
+	case *dispatch.Inquiry:
 		return fields{"final": m.Final, "region": m.Region}
-	case *protocol.Exhibit:
+	case *dispatch.Exhibit:
 		return fields{"final": m.Final, "region": m.Region, "interval": m.Interval}
-	case *protocol.Countersignature:
+	case *signed.Countersignature:
 		return describeCountersignature(m)
-	case *protocol.Certificate:
+	case *signed.Certificate:
 		return describeCertificate(m)
-	case *protocol.Lock:
+	case *signed.Lock:
 		line := describeCertificate(&m.Certificate)
 		line["outcome"] = describeSettlement(m.Outcome())
 		return line
-	case *protocol.Confirmation:
+	case *signed.Confirmation:
 		return fields{"digest": m.Digest, "share": hex.EncodeToString(m.Share[:])}
-	case *protocol.Outcome:
+	case *signed.Outcome:
 		return fields{"outcome": describeSettlement(m)}
-	case *protocol.Notice:
+	case *message.Notice:
 		return fields{"outcome": describeSettlement(m.Latest)}
-	case *protocol.Proof:
+	case *signed.Proof:
 		_, interval, round := m.When()
 		return fields{"party": m.Accused(), "offence": m.Offence.String(), "interval": interval, "round": round, "digest": m.Digest()}
-	case *protocol.Records:
+	case *message.Records:
 		if len(m.Outcomes) > 0 {
 			first, _ := m.Outcomes[0].Span()
 			return fields{"interval": first}
 		}
-	case *protocol.Fetch:
+	case *message.Fetch:
 		return fields{"interval": m.Interval}
-	case *protocol.Standing:
+	case *message.Standing:
 		return describePosition(m.Position, fields{"interval": m.Interval, "acted": m.Acted})
-	case *protocol.View:
+	case *message.View:
 		return describePosition(m.Position, fields{})
-	case *protocol.Status:
+	case *message.Status:
 		return describePosition(m.Position, fields{"done": describeHandover(&m.Handover), "held_back": m.HeldBack, "barred": append([]pool.Party{}, m.Barred...)})
-	case *protocol.Handover:
+	case *signed.Handover:
 		return fields{"done": describeHandover(m)}
 	}
 	return fields{}
 }
 
-func describePosition(p protocol.Position, line fields) fields {
+func describePosition(p signed.Position, line fields) fields {
 	line["version"], line["turn"], line["settled"], line["locked"] = p.Version, p.Turn, p.Settled, describeBallot(p.Locked)
 	return line
 }
 
-func describeBallot(b protocol.Ballot) fields { return fields{"turn": b.Turn, "round": b.Round} }
+func describeBallot(b signed.Ballot) fields { return fields{"turn": b.Turn, "round": b.Round} }
 
-func describeHandover(h *protocol.Handover) map[pool.Party]uint64 {
+func describeHandover(h *signed.Handover) map[pool.Party]uint64 {
 	done := map[pool.Party]uint64{}
 	for _, d := range h.Done {
 		done[pool.Replica(d.Replica)] = d.Turn
@@ -116,15 +118,15 @@ type digestedHeader struct {
 	Digest pool.Hash `json:"digest"`
 }
 
-func describeHeader(h *protocol.Header) digestedHeader {
+func describeHeader(h *signed.Header) digestedHeader {
 	return digestedHeader{document.Header(*h), h.Digest()}
 }
 
-func describeCountersignature(s *protocol.Countersignature) fields {
+func describeCountersignature(s *signed.Countersignature) fields {
 	return fields{"digest": s.Header, "witness": s.Witness, "signature": s.Signature}
 }
 
-func describeCertificate(c *protocol.Certificate) fields {
+func describeCertificate(c *signed.Certificate) fields {
 	witnesses := []fields{}
 	for i := range c.Witnesses {
 		witnesses = append(witnesses, describeCountersignature(&c.Witnesses[i]))
@@ -137,7 +139,7 @@ func describeCertificate(c *protocol.Certificate) fields {
 	return line
 }
 
-func describeSettlement(o *protocol.Outcome) fields {
+func describeSettlement(o *signed.Outcome) fields {
 	first, last := o.Span()
 	receipts := []document.Receipt{}
 	for _, rc := range o.Receipts {

@@ -1,14 +1,14 @@
 package drill
 
 import (
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A roundCount counts one interval's rounds as they go by on the links. The
 // numbers in their headers will not do, since those jump after a restart.
 type roundCount struct {
-	places  map[protocol.Slot]int // 1 for the first round begun, and so on
+	places  map[signed.Slot]int // 1 for the first round begun, and so on
 	repeats int
 
 	copies  map[copyTo]int  // how often an agent has been sent a round
@@ -16,29 +16,29 @@ type roundCount struct {
 }
 
 type copyTo struct {
-	round protocol.Slot
+	round signed.Slot
 	agent pool.Party
 }
 
 type nthCopy struct {
-	round protocol.Slot
+	round signed.Slot
 	n     int
 }
 
 // begin notes a round, and reports whether it is new.
-func (c *roundCount) begin(round protocol.Slot) bool {
+func (c *roundCount) begin(round signed.Slot) bool {
 	if c.places[round] > 0 {
 		return false
 	}
 	if c.places == nil {
-		c.places = map[protocol.Slot]int{}
+		c.places = map[signed.Slot]int{}
 	}
 	c.places[round] = len(c.places) + 1
 	return true
 }
 
 // place is a round's place in the interval, or the next if it has not begun.
-func (c *roundCount) place(round protocol.Slot) int {
+func (c *roundCount) place(round signed.Slot) int {
 	if place := c.places[round]; place > 0 {
 		return place
 	}
@@ -48,7 +48,7 @@ func (c *roundCount) place(round protocol.Slot) int {
 // copied notes that one of so many agents was sent a round's update. The round
 // has been repeated once most of them have been sent it again, by any replica.
 // Anything less is help for those that missed it.
-func (c *roundCount) copied(round protocol.Slot, agent pool.Party, agents int) {
+func (c *roundCount) copied(round signed.Slot, agent pool.Party, agents int) {
 	if c.copies == nil {
 		c.copies, c.reached = map[copyTo]int{}, map[nthCopy]int{}
 	}

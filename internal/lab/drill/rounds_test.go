@@ -5,8 +5,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/drill/proxy"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // bareStage has interval 1 open, among seven agents and no processes.
@@ -21,15 +22,15 @@ func bareStage(t *testing.T, faults ...workload.Fault) *stage {
 	return s
 }
 
-func headerOf(round uint64) protocol.Header {
-	return protocol.Header{Interval: 1, Round: round, Leader: 1, Signature: pool.Signature{1}}
+func headerOf(round uint64) signed.Header {
+	return signed.Header{Interval: 1, Round: round, Leader: 1, Signature: pool.Signature{1}}
 }
 
 // send has the leader send a round's update to some regions.
 func (s *stage) send(round uint64, regions ...int) {
-	update := &protocol.Update{Header: headerOf(round)}
+	update := &signed.Update{Header: headerOf(round)}
 	for _, region := range regions {
-		s.tap(proxy.Frame{From: pool.Replica(1), To: pool.Agent(region), Data: protocol.Encode(update)}, func(proxy.Frame) {})
+		s.tap(proxy.Frame{From: pool.Replica(1), To: pool.Agent(region), Data: message.Encode(update)}, func(proxy.Frame) {})
 	}
 }
 
@@ -53,7 +54,7 @@ func TestAFaultsRoundIsAPlaceAndNotANumber(t *testing.T) {
 	)
 	for place, number := range []uint64{1, 14, 15, 300001} {
 		s.send(number, 1, 2)
-		s.intercept(proxy.Frame{From: pool.Replica(1), To: pool.Agent(2)}, &protocol.Certificate{Header: headerOf(number)}, func(proxy.Frame) {})
+		s.intercept(proxy.Frame{From: pool.Replica(1), To: pool.Agent(2)}, &signed.Certificate{Header: headerOf(number)}, func(proxy.Frame) {})
 		for _, f := range s.faults {
 			if started := f.state == active; started != (place+1 == 4) {
 				t.Errorf("in round %d, numbered %d, has the %s fault started? %v", place+1, number, f.Kind, started)
@@ -70,8 +71,8 @@ func TestAFaultAtTheConfirmingRoundWaitsForTheLock(t *testing.T) {
 	if s.faults[0].state != waiting {
 		t.Fatal("the fault started before the confirming round")
 	}
-	lock := &protocol.Lock{Certificate: protocol.Certificate{Header: final}, Refusal: &protocol.Refusal{}}
-	s.tap(proxy.Frame{From: pool.Replica(1), To: pool.Agent(1), Data: protocol.Encode(lock)}, func(proxy.Frame) {
+	lock := &signed.Lock{Certificate: signed.Certificate{Header: final}, Refusal: &signed.Refusal{}}
+	s.tap(proxy.Frame{From: pool.Replica(1), To: pool.Agent(1), Data: message.Encode(lock)}, func(proxy.Frame) {
 		if s.faults[0].state != active {
 			t.Error("the lock was passed on before the fault started")
 		}

@@ -9,8 +9,8 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/drill/proxy"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A stage watches the links (tap.go), decides from what it sees when each of
@@ -100,7 +100,7 @@ func (s *stage) reachLock(frame proxy.Frame) {
 		if f.state != waiting || f.Round != workload.Confirm || f.Interval != s.interval {
 			continue
 		}
-		if lock, ok := decode(frame).(*protocol.Lock); ok && int(lock.Certificate.Header.Interval) == s.interval {
+		if lock, ok := decode(frame).(*signed.Lock); ok && int(lock.Certificate.Header.Interval) == s.interval {
 			s.begin(f, s.targets(f, lock.Certificate.Header.Leader), lock.Certificate.Header.Round)
 		}
 	}

@@ -6,8 +6,10 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/drill/proxy"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A sight is what the drill has seen on the links of one interval.
@@ -33,14 +35,14 @@ type claim struct {
 }
 
 // claimLasts is how long a leader may go unheard and still count as the leader.
-const claimLasts = 5 * protocol.Heartbeat
+const claimLasts = 5 * limits.Heartbeat
 
 // tap sees every frame. It runs thousands of times a round, so it reads only
 // the few kinds that tell it something, and the rest only for an attacker.
 func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
-	switch protocol.PeekName(f.Data) {
+	switch message.PeekName(f.Data) {
 	case "Status":
-		if status, ok := decode(f).(*protocol.Status); ok {
+		if status, ok := decode(f).(*message.Status); ok {
 			s.sawStatus(f.From, status)
 		}
 	case "Notice":
@@ -48,7 +50,7 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 	case "Lock":
 		s.reachLock(f)
 	case "Proof":
-		if proof, ok := decode(f).(*protocol.Proof); ok && proof.Accused() != f.From {
+		if proof, ok := decode(f).(*signed.Proof); ok && proof.Accused() != f.From {
 			s.sawProof(proof)
 		}
 	}
@@ -58,7 +60,7 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 			return
 		}
 	}
-	if h, ok := protocol.PeekHeader(f.Data); ok {
+	if h, ok := message.PeekHeader(f.Data); ok {
 		s.mu.Lock()
 		s.sawHeader(&h, &f)
 		s.mu.Unlock()
@@ -67,8 +69,8 @@ func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 }
 
 // decode returns a frame's message, or nil if it is malformed.
-func decode(f proxy.Frame) protocol.Message {
-	m, _ := protocol.Decode(f.Data, f.From.Role, f.To.Role)
+func decode(f proxy.Frame) message.Message {
+	m, _ := message.Decode(f.Data, f.From.Role, f.To.Role)
 	return m
 }
 
@@ -86,7 +88,7 @@ func (s *stage) sight(interval uint64) *sight {
 // fault at the final signing strikes as the final round goes out, be it for a
 // dispatch or a refusal. A forged twin is the same round, and a leader that has
 // been replaced starts no fault.
-func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
+func (s *stage) sawHeader(h *signed.Header, f *proxy.Frame) {
 	seen := s.sight(h.Interval)
 	if !f.To.IsReplica() {
 		defer seen.rounds.copied(h.Slot(), f.To, s.tapped)
@@ -111,18 +113,18 @@ func (s *stage) sawHeader(h *protocol.Header, f *proxy.Frame) {
 
 // sawStatus notes whether a replica leads, by its own account: the turn is its
 // own, and it has neither just restarted nor signed that it is done with it.
-func (s *stage) sawStatus(from pool.Party, status *protocol.Status) {
+func (s *stage) sawStatus(from pool.Party, status *message.Status) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.turn = max(s.turn, status.Turn)
 	delete(s.claims, from)
-	resigned := slices.ContainsFunc(status.Handover.Done, func(d protocol.Done) bool { return d.Replica == from.ID && d.Turn >= status.Turn })
-	if status.Turn > 0 && protocol.LeaderOf(s.roster(), status.Turn) == from.ID && !status.HeldBack && !resigned {
+	resigned := slices.ContainsFunc(status.Handover.Done, func(d signed.Done) bool { return d.Replica == from.ID && d.Turn >= status.Turn })
+	if status.Turn > 0 && signed.LeaderOf(s.roster(), status.Turn) == from.ID && !status.HeldBack && !resigned {
 		s.claims[from] = claim{status.Turn, time.Now()}
 	}
 }
 
-func (s *stage) sawProof(proof *protocol.Proof) {
+func (s *stage) sawProof(proof *signed.Proof) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, interval, _ := proof.When()
@@ -166,10 +168,10 @@ func (s *stage) concerns(f proxy.Frame) bool {
 
 // intercept hands a frame to the attackers. It forwards their packets before
 // it lets go of the lock, so that each link keeps their order.
-func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.Frame)) {
+func (s *stage) intercept(f proxy.Frame, m message.Message, forward func(proxy.Frame)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h, ok := protocol.PeekHeader(f.Data); ok && f.From == pool.Replica(h.Leader) {
+	if h, ok := message.PeekHeader(f.Data); ok && f.From == pool.Replica(h.Leader) {
 		s.aimAttackers(&h)
 	}
 	// Attackers that have already lied come first, so that the rest see only
@@ -188,9 +190,9 @@ func (s *stage) intercept(f proxy.Frame, m protocol.Message, forward func(proxy.
 		if p == genuine {
 			withheld = false
 		} else {
-			out = proxy.Frame{From: p.From, To: p.To, Data: protocol.Encode(p.Message), Sent: f.Sent, Linked: f.Linked, Forged: true}
+			out = proxy.Frame{From: p.From, To: p.To, Data: message.Encode(p.Message), Sent: f.Sent, Linked: f.Linked, Forged: true}
 		}
-		if h, ok := protocol.PeekHeader(out.Data); ok {
+		if h, ok := message.PeekHeader(out.Data); ok {
 			s.sawHeader(&h, &out)
 		}
 		forward(out)

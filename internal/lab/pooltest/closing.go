@@ -4,23 +4,24 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Closing is the last round of an honest solve of the pool's next interval.
 type Closing struct {
-	BasedOn    []*protocol.Report
+	BasedOn    []*signed.Report
 	Update     *admm.Update
-	Answers    protocol.Materials // each with its result
-	Topologies []protocol.Topology
+	Answers    signed.Materials // each with its result
+	Topologies []signed.Topology
 }
 
 // Close solves the next interval with real regions, and signs their reports.
 func (p *Pool) Close() *Closing {
 	c, solver, h := &Closing{}, admm.NewSolver(p.Pool.Current().Settings.Market.Penalties), p.header()
-	sign := func(i int, round uint64, values *admm.Report, result *protocol.Result) *protocol.Report {
-		rep := &protocol.Report{
+	sign := func(i int, round uint64, values *admm.Report, result *signed.Result) *signed.Report {
+		rep := &signed.Report{
 			Roster: h.Roster, Interval: h.Interval, Region: p.Regions[i].ID, Life: 1, Round: round,
 			Equivalent: c.Answers.Equivalents[i].Digest(), Values: *values, Result: result,
 		}
@@ -32,18 +33,18 @@ func (p *Pool) Close() *Closing {
 		regions[i] = admm.NewRegion()
 		regions[i].Use(p.Pool.Current().Settings.Optimiser())
 		network, values, err := regions[i].Open(p.Data(i))
-		c.Topologies = append(c.Topologies, protocol.NewTopology(must(network, err), regions[i]))
+		c.Topologies = append(c.Topologies, signed.NewTopology(must(network, err), regions[i]))
 		c.Answers.Equivalents = append(c.Answers.Equivalents, c.Topologies[i].Equivalent)
 		c.Answers.Reports = append(c.Answers.Reports, sign(i, 0, values, nil))
 		inputs[i] = admm.Input{Region: data.ID, Interval: h.Interval, Equivalent: network, Report: values}
 	}
-	for round := uint64(1); slices.ContainsFunc(c.Answers.Reports, func(rep *protocol.Report) bool { return rep.Result == nil }); round++ {
+	for round := uint64(1); slices.ContainsFunc(c.Answers.Reports, func(rep *signed.Report) bool { return rep.Result == nil }); round++ {
 		c.BasedOn, c.Update = slices.Clone(c.Answers.Reports), must(solver.Solve(inputs))
 		for i, region := range regions {
 			inputs[i].Report = must(region.Step(round, round-1, &c.Update.Slices[i]))
-			var result *protocol.Result
+			var result *signed.Result
 			if res, standIn, ok := region.Result(round); ok {
-				result = &protocol.Result{Result: *res, StandIn: *standIn}
+				result = &signed.Result{Result: *res, StandIn: *standIn}
 			}
 			c.Answers.Reports[i] = sign(i, round, inputs[i].Report, result)
 		}
@@ -52,9 +53,9 @@ func (p *Pool) Close() *Closing {
 }
 
 // Draft puts the answers together as a leader would.
-func (c *Closing) Draft(r *pool.Roster) *protocol.Draft {
+func (c *Closing) Draft(r *pool.Roster) *dispatch.Draft {
 	interval := c.Answers.Reports[0].Interval
-	d := &protocol.Draft{Head: protocol.Head{Roster: r.Hash, Interval: interval, OpenedMs: r.Settings.Opening(interval).UnixMilli()}}
+	d := &dispatch.Draft{Head: dispatch.Head{Roster: r.Hash, Interval: interval, OpenedMs: r.Settings.Opening(interval).UnixMilli()}}
 	for _, rep := range c.Answers.Reports {
 		d.Parts, d.Boundaries = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary)
 		d.Endorsements = append(d.Endorsements, rep.Result.Endorsement)

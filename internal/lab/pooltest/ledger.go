@@ -5,18 +5,19 @@ import (
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // File has an interval's record name a proof. It changes nothing that a fork shares.
-func (p *Pool) File(interval uint64, proof *protocol.Proof) {
+func (p *Pool) File(interval uint64, proof *signed.Proof) {
 	i := slices.Index(p.Records, p.Record(interval))
 	record := *p.Records[i]
 	record.Proofs = append(slices.Clone(record.Proofs), proof.Digest())
 	p.Records = slices.Replace(slices.Clone(p.Records), i, i+1, &record)
-	p.Incidents = append(slices.Clone(p.Incidents), protocol.NewIncident(proof))
+	p.Incidents = append(slices.Clone(p.Incidents), evidence.NewIncident(proof))
 }
 
 // WriteLedger writes the records and their proofs into an empty folder, as a replica would. Each record
@@ -33,7 +34,7 @@ func (p *Pool) WriteLedger(dir string) {
 	}
 	must(0, must(ledger.Open(files)).Append(records...))
 	var docket evidence.Docket
-	var out protocol.Output
+	var out machine.Output
 	for _, in := range p.Incidents {
 		docket.File(p.Pool, in, &out)
 	}

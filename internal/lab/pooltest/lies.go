@@ -7,111 +7,113 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // header is replica 1's for round 4 of the next interval, not yet signed.
-func (p *Pool) header() protocol.Header {
+func (p *Pool) header() signed.Header {
 	_, previous := p.Latest().InForce()
-	return protocol.Header{
+	return signed.Header{
 		Roster: p.Pool.Current().Hash, Interval: p.Latest().Last() + 1, Turn: 1, Round: 4, Leader: 1, Previous: previous,
 	}
 }
 
 // Equivocation proves that replica 1 signed two updates for one round.
-func (p *Pool) Equivocation() *protocol.Proof {
+func (p *Pool) Equivocation() *signed.Proof {
 	a := p.header()
-	a.Parent, a.Inputs = protocol.RandomHash(p.random), protocol.RandomHash(p.random)
+	a.Parent, a.Inputs = pool.RandomHash(p.random), pool.RandomHash(p.random)
 	b := a
-	for _, h := range []*protocol.Header{&a, &b} {
-		h.Update = protocol.RandomHash(p.random)
+	for _, h := range []*signed.Header{&a, &b} {
+		h.Update = pool.RandomHash(p.random)
 		h.Sign(p.Secret(pool.Replica(1)))
 	}
-	return protocol.ProveEquivocation(a, b)
+	return signed.ProveEquivocation(a, b)
 }
 
 // EquivocationAcrossRosters gives agent 1 new keys. It proves that replica 1
 // signed one round both before and after that, in two different turns: once
 // with an update, and once with a dispatch.
-func (p *Pool) EquivocationAcrossRosters() *protocol.Proof {
+func (p *Pool) EquivocationAcrossRosters() *signed.Proof {
 	a := p.header()
-	a.Parent, a.Inputs, a.Update = protocol.RandomHash(p.random), protocol.RandomHash(p.random), protocol.RandomHash(p.random)
+	a.Parent, a.Inputs, a.Update = pool.RandomHash(p.random), pool.RandomHash(p.random), pool.RandomHash(p.random)
 	a.Sign(p.Secret(pool.Replica(1)))
 	p.Rotate(pool.Agent(1))
 	b := a
-	b.Roster, b.Turn, b.Final, b.Update = p.Pool.Current().Hash, 4, true, protocol.RandomHash(p.random)
+	b.Roster, b.Turn, b.Final, b.Update = p.Pool.Current().Hash, 4, true, pool.RandomHash(p.random)
 	b.Nonces = must(musig.NewNonce(p.random, p.Secret(pool.Agent(1)).Seal)).Public()
 	b.Sign(p.Secret(pool.Replica(1)))
-	return protocol.ProveEquivocation(a, b)
+	return signed.ProveEquivocation(a, b)
 }
 
 // DoubleReport proves that agent 2 signed two reports for one round.
-func (p *Pool) DoubleReport() *protocol.Proof {
+func (p *Pool) DoubleReport() *signed.Proof {
 	h := p.header()
-	report := func(mw float64) *protocol.Report {
-		rep := &protocol.Report{
+	report := func(mw float64) *signed.Report {
+		rep := &signed.Report{
 			Roster: h.Roster, Interval: h.Interval, Region: 2, Life: 1<<63 + 1, Round: h.Round, Answers: h.Digest(),
 			Values: admm.Report{BaseMW: []float64{-12.5, mw}},
 		}
 		rep.Sign(p.Secret(pool.Agent(2)))
 		return rep
 	}
-	return protocol.ProveDoubleReport(report(40), report(47.25))
+	return signed.ProveDoubleReport(report(40), report(47.25))
 }
 
 // Miscomputation proves that replica 1 solved the regions' real reports, and
 // then raised region 2's prices by $5/MWh.
-func (p *Pool) Miscomputation() *protocol.Proof {
-	round := protocol.Round{Header: p.header()}
-	var m protocol.Materials
+func (p *Pool) Miscomputation() *signed.Proof {
+	round := signed.Round{Header: p.header()}
+	var m signed.Materials
 	for _, region := range p.Regions {
 		network, values, err := admm.NewRegion().Open(region)
-		e := &protocol.Equivalent{Network: *must(network, err)}
-		rep := &protocol.Report{Roster: round.Header.Roster, Interval: round.Header.Interval, Region: region.ID, Equivalent: e.Digest(), Values: *values}
+		e := &signed.Equivalent{Network: *must(network, err)}
+		rep := &signed.Report{Roster: round.Header.Roster, Interval: round.Header.Interval, Region: region.ID, Equivalent: e.Digest(), Values: *values}
 		rep.Sign(p.Secret(pool.Agent(region.ID)))
 		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, e)
-		round.Inputs = append(round.Inputs, protocol.Input{Digest: rep.Digest()})
+		round.Inputs = append(round.Inputs, signed.Input{Digest: rep.Digest()})
 	}
 	round.Update = must(admm.NewSolver(p.Pool.Current().Settings.Market.Penalties).Solve(must(m.Problem(p.Pool.Current(), round.Header.Interval, round.Inputs))))
 	for i := range round.Update.Slices[1].Prices {
 		round.Update.Slices[1].Prices[i] += 5
 	}
 	round.Sign(p.Secret(pool.Replica(1)))
-	return protocol.ProveMiscomputation(round, m)
+	return signed.ProveMiscomputation(round, m)
 }
 
 // Contradiction proves that agent 2 published 25 MW more than it exported.
-func (p *Pool) Contradiction() *protocol.Proof {
+func (p *Pool) Contradiction() *signed.Proof {
 	h, c := p.header(), p.Close()
 	rep := *c.Answers.Reports[1]
 	rep.Round, rep.Answers = h.Round, h.Digest()
 	rep.Result.Outputs.Gens[0].MW = math.Round(rep.Result.Outputs.Gens[0].MW + 25)
 	rep.Sign(p.Secret(pool.Agent(2)))
-	return protocol.ProveContradiction(must(rep.Whole(p.Pool.Current(), c.Topologies[1])), c.Topologies[1].Equivalent)
+	return signed.ProveContradiction(must(rep.Whole(p.Pool.Current(), c.Topologies[1])), c.Topologies[1].Equivalent)
 }
 
 // Forgery proves that replica 1 put forward a dispatch that no region endorsed.
-func (p *Pool) Forgery() *protocol.Proof {
+func (p *Pool) Forgery() *signed.Proof {
 	head, parts := p.draft(nil)
 	n := len(parts)
 	for i := range parts {
-		parts[i].Boundary = protocol.BoundaryDigest(&admm.Boundary{})
+		parts[i].Boundary = dispatch.BoundaryDigest(&admm.Boundary{})
 	}
-	head.Parts = protocol.PartsTree(parts).Root()
-	round := protocol.Round{Header: p.header(), Inputs: make(protocol.Inputs, n), Draft: &protocol.Draft{
+	head.Parts = dispatch.PartsTree(parts).Root()
+	round := signed.Round{Header: p.header(), Inputs: make(signed.Inputs, n), Draft: &dispatch.Draft{
 		Head: *head, Parts: parts, Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}}
 	round.Sign(p.Secret(pool.Replica(1)))
-	return protocol.ProveMiscomputation(round, protocol.Materials{})
+	return signed.ProveMiscomputation(round, signed.Materials{})
 }
 
 // Recipients has these regions' shares on a header.
-func (p *Pool) Recipients(h *protocol.Header, regions ...int) (received protocol.Recipients) {
+func (p *Pool) Recipients(h *signed.Header, regions ...int) (received evidence.Recipients) {
 	digest := h.Digest()
 	for _, region := range regions {
 		position, _ := p.Pool.Current().Position(region)
-		received.Shares = append(received.Shares, protocol.SingleShare{Position: position, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
+		received.Shares = append(received.Shares, evidence.SingleShare{Position: position, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
 	}
 	return received
 }

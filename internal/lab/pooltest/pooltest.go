@@ -11,8 +11,11 @@ import (
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Pool has three replicas, and the history that it has signed so far. A copy
@@ -20,13 +23,13 @@ import (
 type Pool struct {
 	Pool    *pool.Pool
 	Regions []*grid.Region
-	Records []*protocol.Record
+	Records []*machine.Record
 	// Incidents are the proofs that the records name: see File.
-	Incidents []protocol.Incident
+	Incidents []evidence.Incident
 
 	keys     map[pool.Party]pool.Keyring
 	random   *rand.ChaCha8
-	standIns map[protocol.Hash]*admm.StandIn // of the dispatches that a Run has saved
+	standIns map[pool.Hash]*admm.StandIn // of the dispatches that a Run has saved
 }
 
 func must[T any](value T, err error) T {
@@ -69,9 +72,9 @@ func New(regions, busesEach int, details ...func(*pool.Member)) *Pool {
 // NewWithReplicas is New for another number of replicas.
 func NewWithReplicas(replicas, regions, busesEach int, details ...func(*pool.Member)) *Pool {
 	p := &Pool{Regions: Regions(regions, busesEach), keys: map[pool.Party]pool.Keyring{}, random: rand.NewChaCha8([32]byte{})}
-	p.standIns = map[protocol.Hash]*admm.StandIn{}
+	p.standIns = map[pool.Hash]*admm.StandIn{}
 	f := pool.Founding{
-		Name: "Example", Salt: protocol.RandomHash(p.random),
+		Name: "Example", Salt: pool.RandomHash(p.random),
 		Settings: pool.Settings{StartMs: 1767225600000, PeriodMs: 300000, DeadlineMs: 60000, MaxAbsent: regions, Method: method},
 	}
 	for id := 1; id <= replicas; id++ {
@@ -121,7 +124,7 @@ func (p *Pool) amend(a *pool.Amendment) *pool.Amendment {
 }
 
 // Latest is the newest outcome of the history, or nil.
-func (p *Pool) Latest() *protocol.Outcome {
+func (p *Pool) Latest() *signed.Outcome {
 	if len(p.Records) == 0 {
 		return nil
 	}
@@ -129,7 +132,7 @@ func (p *Pool) Latest() *protocol.Outcome {
 }
 
 // Record returns the record that covers an interval, or nil.
-func (p *Pool) Record(interval uint64) *protocol.Record {
+func (p *Pool) Record(interval uint64) *machine.Record {
 	for _, r := range p.Records {
 		if r.Outcome.Last() >= interval {
 			return r
@@ -139,25 +142,25 @@ func (p *Pool) Record(interval uint64) *protocol.Record {
 }
 
 // draft makes up the next interval's dispatch.
-func (p *Pool) draft(absent []int) (*protocol.Head, []protocol.Part) {
+func (p *Pool) draft(absent []int) (*dispatch.Head, []dispatch.Part) {
 	r, interval := p.Pool.Current(), p.Latest().Last()+1
 	inForce, previous := p.Latest().InForce()
-	head := &protocol.Head{
+	head := &dispatch.Head{
 		Roster: r.Hash, Interval: interval, OpenedMs: r.Settings.Opening(interval).UnixMilli(),
-		Previous: previous, Rounds: protocol.RandomHash(p.random), Absent: absent,
+		Previous: previous, Rounds: pool.RandomHash(p.random), Absent: absent,
 	}
 	if r.Settings.Market.Contingencies.On() {
-		head.Outages = protocol.RandomHash(p.random)
+		head.Outages = pool.RandomHash(p.random)
 	}
-	parts := make([]protocol.Part, len(r.Agents))
+	parts := make([]dispatch.Part, len(r.Agents))
 	for i, m := range r.Agents {
 		if head.Covers(m.Party.ID) {
-			parts[i] = protocol.Part{
+			parts[i] = dispatch.Part{
 				Region: m.Party.ID, Covered: interval, Inputs: interval, Outputs: p.outputs(&m.Territory),
-				Boundary: protocol.RandomHash(p.random), StandIn: protocol.RandomHash(p.random),
+				Boundary: pool.RandomHash(p.random), StandIn: pool.RandomHash(p.random),
 			}
 		} else if inForce == 0 {
-			parts[i] = protocol.Undispatched(m.Party.ID)
+			parts[i] = dispatch.Undispatched(m.Party.ID)
 		} else {
 			parts[i] = p.Record(inForce).Outcome.Parts[i]
 			parts[i].Outputs, parts[i].Exchanges = parts[i].Outputs.Unpriced(), nil
@@ -167,7 +170,7 @@ func (p *Pool) draft(absent []int) (*protocol.Head, []protocol.Part) {
 		parts[0].Exchanges = admm.Exchanges{{Neighbour: parts[1].Region, ImportMW: 2.5, PaymentPerH: 61.125}}
 		parts[1].Exchanges = admm.Exchanges{{Neighbour: parts[0].Region, ImportMW: -2.5, PaymentPerH: -61.125}}
 	}
-	head.Parts = protocol.PartsTree(parts).Root()
+	head.Parts = dispatch.PartsTree(parts).Root()
 	return head, parts
 }
 
@@ -200,53 +203,53 @@ func AddUp(out *admm.Outputs, t *pool.Territory) {
 }
 
 // SaveAltered is Save, with a change to the parts that every party signs.
-func (p *Pool) SaveAltered(alter func([]protocol.Part), absent ...int) *protocol.Outcome {
+func (p *Pool) SaveAltered(alter func([]dispatch.Part), absent ...int) *signed.Outcome {
 	head, parts := p.draft(absent)
 	alter(parts)
-	head.Parts = protocol.PartsTree(parts).Root()
-	return p.Settle(&protocol.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster})
+	head.Parts = dispatch.PartsTree(parts).Root()
+	return p.Settle(&signed.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster})
 }
 
 // NextDispatch seals the next interval without the absent regions. Nobody has
 // confirmed the result, and the history does not hold it.
-func (p *Pool) NextDispatch(absent ...int) *protocol.Outcome {
+func (p *Pool) NextDispatch(absent ...int) *signed.Outcome {
 	head, parts := p.draft(absent)
-	return &protocol.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster}
+	return &signed.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster}
 }
 
 // NextRefusal is NextDispatch for a refusal of the next count intervals.
-func (p *Pool) NextRefusal(count uint64, reason string) *protocol.Outcome {
+func (p *Pool) NextRefusal(count uint64, reason string) *signed.Outcome {
 	inForce, previous := p.Latest().InForce()
 	roster, last := p.Pool.Current().Hash, p.Latest().Last()
-	f := &protocol.Refusal{Roster: roster, First: last + 1, Last: last + count, InForce: inForce, Previous: previous, Reason: reason}
-	return &protocol.Outcome{Refusal: f, Voters: roster}
+	f := &signed.Refusal{Roster: roster, First: last + 1, Last: last + count, InForce: inForce, Previous: previous, Reason: reason}
+	return &signed.Outcome{Refusal: f, Voters: roster}
 }
 
 // ballot is the one in which the history's outcomes are confirmed.
-var ballot = protocol.Ballot{Turn: 1, Round: 12}
+var ballot = signed.Ballot{Turn: 1, Round: 12}
 
 // Save settles the next interval with a dispatch that leaves out the absent regions.
-func (p *Pool) Save(absent ...int) *protocol.Outcome { return p.Settle(p.NextDispatch(absent...)) }
+func (p *Pool) Save(absent ...int) *signed.Outcome { return p.Settle(p.NextDispatch(absent...)) }
 
 // Refuse settles the next count intervals with one refusal.
-func (p *Pool) Refuse(count uint64, reason string) *protocol.Outcome {
+func (p *Pool) Refuse(count uint64, reason string) *signed.Outcome {
 	return p.Settle(p.NextRefusal(count, reason))
 }
 
 // RefuseWithoutAgents refuses the next interval as a pool does when too many
 // agents are away: with the receipts of all the replicas, and nothing else.
-func (p *Pool) RefuseWithoutAgents(reason string) *protocol.Outcome {
+func (p *Pool) RefuseWithoutAgents(reason string) *signed.Outcome {
 	return p.keep(p.Confirm(p.NextRefusal(1, reason), ballot, 0, 1, 2, 3))
 }
 
 // Settle has an outcome confirmed by just enough voters, and adds it to the history.
-func (p *Pool) Settle(o *protocol.Outcome) *protocol.Outcome {
+func (p *Pool) Settle(o *signed.Outcome) *signed.Outcome {
 	r := p.Pool.Current()
 	return p.keep(p.Confirm(o, ballot, r.Quorum(), []int{1, 2, 3, 4, 5}[:r.Majority()]...))
 }
 
-func (p *Pool) keep(o *protocol.Outcome) *protocol.Outcome {
+func (p *Pool) keep(o *signed.Outcome) *signed.Outcome {
 	// The copy keeps a fork of p from writing into p's records.
-	p.Records = append(p.Records[:len(p.Records):len(p.Records)], &protocol.Record{Outcome: *o, Rounds: 12, ElapsedMs: 850})
+	p.Records = append(p.Records[:len(p.Records):len(p.Records)], &machine.Record{Outcome: *o, Rounds: 12, ElapsedMs: 850})
 	return o
 }

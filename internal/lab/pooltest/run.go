@@ -7,8 +7,9 @@ import (
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -16,11 +17,11 @@ import (
 // that a test can put one real party among them and spoil what that party is sent.
 type Run struct {
 	Turn        uint64
-	Reports     []*protocol.Report // the newest, by position; nil for an absent region
-	Equivalents []*protocol.Equivalent
-	Topologies  []protocol.Topology
-	Last        *protocol.Round       // the newest round that has been answered
-	Certificate *protocol.Certificate // of that round
+	Reports     []*signed.Report // the newest, by position; nil for an absent region
+	Equivalents []*signed.Equivalent
+	Topologies  []signed.Topology
+	Last        *signed.Round       // the newest round that has been answered
+	Certificate *signed.Certificate // of that round
 
 	// Blind has the leader ignore every emergency rating, in a pool with contingencies.
 	Blind bool
@@ -37,8 +38,8 @@ type Run struct {
 func Copy[T any, P wire.Pointer[T]](v P) P {
 	c := P(new(T))
 	must(0, wire.Decode(wire.Encode(v), c))
-	if rep, ok := any(v).(*protocol.Report); ok && rep.Result != nil { // its encoding abridges these
-		res := any(c).(*protocol.Report).Result
+	if rep, ok := any(v).(*signed.Report); ok && rep.Result != nil { // its encoding abridges these
+		res := any(c).(*signed.Report).Result
 		res.Boundary, res.StandIn = *Copy(&rep.Result.Boundary), *Copy(&rep.Result.StandIn)
 	}
 	return c
@@ -49,7 +50,7 @@ func Copy[T any, P wire.Pointer[T]](v P) P {
 func (p *Pool) Open(absent ...int) *Run {
 	n, h := len(p.Regions), p.header()
 	r := &Run{
-		Turn: 1, Reports: make([]*protocol.Report, n), Equivalents: make([]*protocol.Equivalent, n), Topologies: make([]protocol.Topology, n),
+		Turn: 1, Reports: make([]*signed.Report, n), Equivalents: make([]*signed.Equivalent, n), Topologies: make([]signed.Topology, n),
 		p: p, absent: absent, regions: make([]*admm.Region, n), nonces: make([]*musig.SecretNonce, n), solver: admm.NewSolver(p.Pool.Current().Settings.Market.Penalties),
 	}
 	for i, data := range p.Regions {
@@ -62,10 +63,10 @@ func (p *Pool) Open(absent ...int) *Run {
 			r.regions[i].Resume(outputs)
 		}
 		network, values, err := r.regions[i].Open(p.Data(i))
-		r.Topologies[i] = protocol.NewTopology(must(network, err), r.regions[i])
+		r.Topologies[i] = signed.NewTopology(must(network, err), r.regions[i])
 		r.Equivalents[i] = r.Topologies[i].Equivalent
-		r.Reports[i] = &protocol.Report{Roster: h.Roster, Interval: h.Interval, Region: data.ID, Life: 1, Equivalent: r.Equivalents[i].Digest(), Values: *values}
-		r.Alter(i, func(*protocol.Report) {})
+		r.Reports[i] = &signed.Report{Roster: h.Roster, Interval: h.Interval, Region: data.ID, Life: 1, Equivalent: r.Equivalents[i].Digest(), Values: *values}
+		r.Alter(i, func(*signed.Report) {})
 	}
 	return r
 }
@@ -84,7 +85,7 @@ func (p *Pool) Data(position int) *grid.Region {
 }
 
 // Alter replaces the newest report at a position with a changed one, signed anew.
-func (r *Run) Alter(position int, change func(*protocol.Report)) *protocol.Report {
+func (r *Run) Alter(position int, change func(*signed.Report)) *signed.Report {
 	rep := Copy(r.Reports[position])
 	change(rep)
 	rep.Sign(r.p.Secret(pool.Agent(r.p.Regions[position].ID)))
@@ -93,29 +94,29 @@ func (r *Run) Alter(position int, change func(*protocol.Report)) *protocol.Repor
 }
 
 // inForce is the dispatch that the absent regions are held at.
-func (r *Run) inForce() *protocol.Outcome {
+func (r *Run) inForce() *signed.Outcome {
 	interval, _ := r.p.Latest().InForce()
 	return &r.p.Record(interval).Outcome
 }
 
 // Inputs names the newest reports, and the stand-ins of the absent.
-func (r *Run) Inputs() (inputs protocol.Inputs, m protocol.Materials) {
+func (r *Run) Inputs() (inputs signed.Inputs, m signed.Materials) {
 	for i, rep := range r.Reports {
 		if rep == nil {
 			digest := r.inForce().Parts[i].StandIn
-			inputs, m.StandIns = append(inputs, protocol.Input{Absent: true, Digest: digest}), append(m.StandIns, r.p.standIns[digest])
+			inputs, m.StandIns = append(inputs, signed.Input{Absent: true, Digest: digest}), append(m.StandIns, r.p.standIns[digest])
 			continue
 		}
-		inputs = append(inputs, protocol.Input{Digest: rep.Digest()})
+		inputs = append(inputs, signed.Input{Digest: rep.Digest()})
 		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, r.Equivalents[i])
 	}
 	return inputs, m
 }
 
-func (r *Run) next() *protocol.Round {
-	rd := &protocol.Round{Header: r.p.header(), Parent: r.Certificate}
+func (r *Run) next() *signed.Round {
+	rd := &signed.Round{Header: r.p.header(), Parent: r.Certificate}
 	h := &rd.Header
-	h.Turn, h.Leader, h.Round = r.Turn, protocol.LeaderOf(r.p.Pool.Current(), r.Turn), 1
+	h.Turn, h.Leader, h.Round = r.Turn, signed.LeaderOf(r.p.Pool.Current(), r.Turn), 1
 	if r.Last != nil {
 		h.Round, h.Parent = r.Last.Header.Round+1, r.Last.Header.Digest()
 	}
@@ -124,12 +125,12 @@ func (r *Run) next() *protocol.Round {
 }
 
 // Sign has the leader that a round names commit to its content, whatever that is.
-func (r *Run) Sign(rd *protocol.Round) *protocol.Round {
+func (r *Run) Sign(rd *signed.Round) *signed.Round {
 	if d := rd.Draft; d != nil {
 		for i := range min(len(d.Parts), len(d.Boundaries)) {
-			d.Parts[i].Boundary = protocol.BoundaryDigest(&d.Boundaries[i])
+			d.Parts[i].Boundary = dispatch.BoundaryDigest(&d.Boundaries[i])
 		}
-		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+		d.Head.Parts = dispatch.PartsTree(d.Parts).Root()
 	}
 	rd.Sign(r.p.Secret(pool.Replica(rd.Header.Leader)))
 	return rd
@@ -171,7 +172,7 @@ func (r *Run) problem() []admm.Input {
 }
 
 // Round is the honest leader's next update.
-func (r *Run) Round() *protocol.Round {
+func (r *Run) Round() *signed.Round {
 	rd := r.next()
 	rd.Update, rd.Skeleton = must(r.Solve()), r.Skeleton().Digest()
 	return r.Sign(rd)
@@ -179,13 +180,13 @@ func (r *Run) Round() *protocol.Round {
 
 // Certify has just enough voters sign a header: neither the last agent nor replica 3
 // is needed in turn 1.
-func (r *Run) Certify(h protocol.Header) *protocol.Certificate {
+func (r *Run) Certify(h signed.Header) *signed.Certificate {
 	roster := r.p.Pool.Current()
-	return r.p.Certify(h, roster.Quorum(), protocol.LeaderOf(roster, h.Turn+1))
+	return r.p.Certify(h, roster.Quorum(), signed.LeaderOf(roster, h.Turn+1))
 }
 
 // Answer certifies a round, and has every region that is present answer it.
-func (r *Run) Answer(rd *protocol.Round) {
+func (r *Run) Answer(rd *signed.Round) {
 	r.Last, r.Certificate = rd, r.Certify(rd.Header)
 	for i, region := range r.regions {
 		if region == nil {
@@ -194,12 +195,12 @@ func (r *Run) Answer(rd *protocol.Round) {
 		if !rd.Skeleton.IsZero() {
 			region.Survey(must(r.Skeleton().Factor()))
 		}
-		r.Alter(i, func(rep *protocol.Report) {
+		r.Alter(i, func(rep *signed.Report) {
 			rep.Values = *must(region.Step(rd.Header.Round, rep.Round, &rd.Update.Slices[i]))
 			rep.Round, rep.Answers, rep.Result = rd.Header.Round, rd.Header.Digest(), nil
 			if res, standIn, ok := region.Result(rep.Round); ok {
 				r.nonces[i] = must(musig.NewNonce(r.p.random, r.p.Secret(pool.Agent(rep.Region)).Seal))
-				rep.Result = &protocol.Result{Result: *res, StandIn: *standIn, Inputs: rep.Interval, Nonce: r.nonces[i].Public()}
+				rep.Result = &signed.Result{Result: *res, StandIn: *standIn, Inputs: rep.Interval, Nonce: r.nonces[i].Public()}
 			}
 		})
 	}
@@ -207,7 +208,7 @@ func (r *Run) Answer(rd *protocol.Round) {
 
 // Closed reports whether every region that is present has shown its result.
 func (r *Run) Closed() bool {
-	return !slices.ContainsFunc(r.Reports, func(rep *protocol.Report) bool { return rep != nil && rep.Result == nil })
+	return !slices.ContainsFunc(r.Reports, func(rep *signed.Report) bool { return rep != nil && rep.Result == nil })
 }
 
 // Finish plays the rounds that remain until the run is Closed, and no pair is broken.
@@ -219,15 +220,15 @@ func (r *Run) Finish() *Run {
 }
 
 // Final is the honest leader's final round, made of the newest reports.
-func (r *Run) Final() *protocol.Round {
+func (r *Run) Final() *signed.Round {
 	rd, n := r.next(), len(r.Reports)
 	h := &rd.Header
-	d := &protocol.Draft{
-		Head: protocol.Head{
+	d := &dispatch.Draft{
+		Head: dispatch.Head{
 			Roster: h.Roster, Interval: h.Interval, OpenedMs: r.p.Pool.Current().Settings.Opening(h.Interval).UnixMilli(),
 			Previous: h.Previous, Rounds: h.Parent, Absent: r.absent,
 		},
-		Parts: make([]protocol.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+		Parts: make([]dispatch.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}
 	var nonces []musig.PublicNonce
 	for i, rep := range r.Reports {
@@ -248,34 +249,34 @@ func (r *Run) Final() *protocol.Round {
 }
 
 // Exhibit answers an auditor of a final round.
-func (r *Run) Exhibit(final *protocol.Round, q *protocol.Inquiry) *protocol.Exhibit {
+func (r *Run) Exhibit(final *signed.Round, q *dispatch.Inquiry) *dispatch.Exhibit {
 	roster, parts := r.p.Pool.Current(), r.inForce().Parts
 	i, _ := roster.Position(q.Region)
-	held := protocol.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: protocol.PartsTree(parts).Path(i)}
+	held := dispatch.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: dispatch.PartsTree(parts).Path(i)}
 	e := q.Answer(roster, final.Header.Interval, held, final.Draft.Openings())
 	e.Brief = r.Brief(i)
 	return Copy(e)
 }
 
 // SealShare is an agent's share of a final round's seal. It uses up the nonce.
-func (r *Run) SealShare(final *protocol.Round, position int) musig.Share {
+func (r *Run) SealShare(final *signed.Round, position int) musig.Share {
 	group := must(r.p.Pool.Current().SealGroup(r.absent))
 	return must(group.Sign(r.p.Secret(pool.Agent(r.p.Regions[position].ID)).Seal, r.nonces[position], final.Header.Nonces, final.Header.Update[:]))
 }
 
 // Outcome is a final round's dispatch, sealed but not confirmed.
-func (r *Run) Outcome(final *protocol.Round) *protocol.Outcome {
+func (r *Run) Outcome(final *signed.Round) *signed.Outcome {
 	d := final.Draft
-	return &protocol.Outcome{Head: &d.Head, Parts: d.Parts, Seal: r.p.Seal(&d.Head), Voters: d.Head.Roster}
+	return &signed.Outcome{Head: &d.Head, Parts: d.Parts, Seal: r.p.Seal(&d.Head), Voters: d.Head.Roster}
 }
 
 // Lock is a final round with its certificate and its seal.
-func (r *Run) Lock(final *protocol.Round) *protocol.Lock {
-	return &protocol.Lock{Certificate: *r.Certify(final.Header), Head: &final.Draft.Head, Seal: r.p.Seal(&final.Draft.Head)}
+func (r *Run) Lock(final *signed.Round) *signed.Lock {
+	return &signed.Lock{Certificate: *r.Certify(final.Header), Head: &final.Draft.Head, Seal: r.p.Seal(&final.Draft.Head)}
 }
 
 // Save finishes the run, and adds its dispatch to the pool's history.
-func (r *Run) Save() *protocol.Outcome {
+func (r *Run) Save() *signed.Outcome {
 	for _, rep := range r.Finish().Reports {
 		if rep != nil {
 			r.p.standIns[rep.Part().StandIn] = &rep.Result.StandIn
@@ -285,18 +286,18 @@ func (r *Run) Save() *protocol.Outcome {
 }
 
 // Handover shows that a turn has begun, with the signatures of replicas 1 and 2.
-func (p *Pool) Handover(turn uint64) *protocol.Handover {
-	h := new(protocol.Handover)
+func (p *Pool) Handover(turn uint64) *signed.Handover {
+	h := new(signed.Handover)
 	for id := 1; id <= 2; id++ {
-		h.Done = append(h.Done, protocol.NewDone(p.Pool.Current(), turn-1, id, p.Secret(pool.Replica(id))))
+		h.Done = append(h.Done, signed.NewDone(p.Pool.Current(), turn-1, id, p.Secret(pool.Replica(id))))
 	}
 	return h
 }
 
 // Propose is the final round in which a ballot's leader refuses an interval or, if
 // there is an earlier lock, puts that lock's outcome forward again.
-func (p *Pool) Propose(o *protocol.Outcome, b protocol.Ballot, earlier *protocol.Lock) *protocol.Proposal {
-	m := &protocol.Proposal{Header: p.Header(o, b), Earlier: earlier}
+func (p *Pool) Propose(o *signed.Outcome, b signed.Ballot, earlier *signed.Lock) *signed.Proposal {
+	m := &signed.Proposal{Header: p.Header(o, b), Earlier: earlier}
 	if earlier == nil {
 		m.Refusal = o.Refusal
 	}

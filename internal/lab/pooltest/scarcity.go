@@ -5,7 +5,8 @@ import (
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // Market has ramp limits and every penalty price.
@@ -39,12 +40,12 @@ func NewStrained() *Pool {
 // SaveScarce is Save with made-up violations, in a pool that has penalty prices. The first
 // region is 8.1 MW short at its last bus, the second has a surplus of 0.25 MW at its own, and
 // the third overloads its first line by 3.06 MW.
-func (p *Pool) SaveScarce(absent ...int) *protocol.Outcome {
+func (p *Pool) SaveScarce(absent ...int) *signed.Outcome {
 	return p.SaveAltered(p.MakeScarce, absent...)
 }
 
 // MakeScarce gives made-up parts the violations of SaveScarce.
-func (p *Pool) MakeScarce(parts []protocol.Part) {
+func (p *Pool) MakeScarce(parts []dispatch.Part) {
 	r := p.Pool.Current()
 	unbalance := func(position int, list *[]admm.Unbalance, mw, lmp float64) {
 		out := &parts[position].Outputs
@@ -62,13 +63,13 @@ func (p *Pool) MakeScarce(parts []protocol.Part) {
 
 // SaveSecure amends the pool to have contingencies and an interface, and saves a made-up dispatch in which
 // the first region's first line is overloaded after either of two outages, and the interface binds.
-func (p *Pool) SaveSecure(absent ...int) *protocol.Outcome {
+func (p *Pool) SaveSecure(absent ...int) *signed.Outcome {
 	line := func(position int) int { return p.Pool.Current().Agents[position].Territory.Lines[0] }
 	m := Market
 	m.Contingencies.All, m.ContingencyPriceCap = true, 3000
 	m.Interfaces = []grid.Interface{{ID: 1, Branches: []int{line(1), -line(2)}}}
 	p.SetMarket(m)
-	return p.SaveAltered(func(parts []protocol.Part) {
+	return p.SaveAltered(func(parts []dispatch.Part) {
 		parts[0].Listing.Sums = []admm.BindingSum{
 			{Branch: line(0), Contingency: line(1), Shadow: 1750, OverMW: 4.5}, {Branch: line(0), Contingency: line(2), Shadow: 1250},
 		}

@@ -4,7 +4,9 @@ import (
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // NewSecure founds a pool of four Regions in which every branch is a contingency. Regions 1 and 3,
@@ -18,20 +20,20 @@ func NewSecure() *Pool {
 }
 
 // Skeleton is that of the newest reports, or nil if the pool has no contingencies.
-func (r *Run) Skeleton() *protocol.Skeleton {
+func (r *Run) Skeleton() *message.Skeleton {
 	if roster := r.p.Pool.Current(); roster.Settings.Market.Contingencies.On() {
-		return protocol.SkeletonOf(roster, r.problem())
+		return message.SkeletonOf(roster, r.problem())
 	}
 	return nil
 }
 
 // grade commits a draft to the pool's outages, if it has contingencies.
-func (r *Run) grade(d *protocol.Draft) {
+func (r *Run) grade(d *dispatch.Draft) {
 	roster := r.p.Pool.Current()
 	solver := admm.NewSolver(roster.Settings.Market.Penalties)
 	solver.Contingencies = roster.Settings.Market.Contingencies
 	_, m := r.Inputs()
-	r.briefs = must(d.Grade(roster, solver, r.Skeleton().Digest(), m))
+	r.briefs = must(figures.Grade(d, roster, solver, r.Skeleton().Digest(), m))
 }
 
 // Brief is that of the region at a position in the newest final round, or nil if the pool has no contingencies.

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -36,11 +37,11 @@ func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 				return errors.New("the agents did not seal a right dispatch with regions absent")
 			}
 		case ChangedOutputs:
-			if r.Counts[string(protocol.Rejected)] == 0 {
+			if r.Counts[string(machine.Rejected)] == 0 {
 				return errors.New("no auditor was shown the changed outputs")
 			}
 		case PhantomStandIn:
-			if r.Counts[string(protocol.Declined)] == 0 {
+			if r.Counts[string(machine.Declined)] == 0 {
 				return errors.New("no auditor was shown the phantom power")
 			}
 		}
@@ -51,7 +52,7 @@ func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 func TestReplicasThatWithholdExhibitsMakeNoAuditorLate(t *testing.T) {
 	withhold := treachery("withheld exhibits", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if _, ok := p.Message.(*protocol.Exhibit); ok && p.From == t.party {
+			if _, ok := p.Message.(*dispatch.Exhibit); ok && p.From == t.party {
 				return nil
 			}
 			return []packet{p}
@@ -89,7 +90,7 @@ func TestAllReplicasTogetherCannotShiftAPayment(t *testing.T) {
 		s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(ShiftedPayment)}}
 		return s
 	}, func(_ Scenario, r *Result) error {
-		if r.Counts[string(protocol.Declined)] == 0 {
+		if r.Counts[string(machine.Declined)] == 0 {
 			return errors.New("no agent was shown the shifted payment")
 		}
 		return nil

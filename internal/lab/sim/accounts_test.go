@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -16,8 +18,8 @@ func twoFaced(replicas ...int) Harm {
 	return treachery("tells some replicas of a wrong clock", pool.AgentRole, func(t traitor) plot {
 		until := t.w.pool.Current().Settings.Opening(2).Sub(epoch) + 5*time.Second
 		return func(p packet) []packet {
-			if s, ok := p.Message.(*protocol.Standing); ok && slices.Contains(replicas, p.To.ID) && t.w.now < until {
-				return carrying(p, &protocol.Standing{Position: s.Position, ClockMs: 1 << 42})
+			if s, ok := p.Message.(*message.Standing); ok && slices.Contains(replicas, p.To.ID) && t.w.now < until {
+				return carrying(p, &message.Standing{Position: s.Position, ClockMs: 1 << 42})
 			}
 			return []packet{p}
 		}
@@ -26,8 +28,8 @@ func twoFaced(replicas ...int) Harm {
 
 // leadersKeepTheirShares fails a test in which any replica is done with a leader before its share is used.
 func leadersKeepTheirShares(t *testing.T, s Scenario) Scenario {
-	s.Events = func(replica pool.Party, e protocol.Event) {
-		if e.Kind == protocol.Deposed && !strings.Contains(e.Detail, "its share") {
+	s.Events = func(replica pool.Party, e machine.Event) {
+		if e.Kind == machine.Deposed && !strings.Contains(e.Detail, "its share") {
 			t.Errorf("%s is done with the honest %s: %s", replica, e.Party, e.Detail)
 		}
 	}
@@ -39,7 +41,7 @@ func leadersKeepTheirShares(t *testing.T, s Scenario) Scenario {
 func TestLeaderDoesNotInsistOnLeavingOutARegionThatTheOthersWaitFor(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		between := Moment{Interval: 1, Message: "Notice", Delay: time.Second}
-		s := inRing(replicas, from2(4, Slow(Outbound, protocol.SlowRegion)),
+		s := inRing(replicas, from2(4, Slow(Outbound, limits.SlowRegion)),
 			Fault{At: between, Whom: Agents(1), What: timeWaster{}.harm()},
 			Fault{At: between, Whom: Agents(1), What: twoFaced([]int{replicas, 4}[:replicas/2]...)}).Plain()
 		s.Settings.PeriodMs = 75_000
@@ -50,7 +52,7 @@ func TestLeaderDoesNotInsistOnLeavingOutARegionThatTheOthersWaitFor(t *testing.T
 // abstainer is an agent that shows each header at once, and signs none.
 var abstainer = treachery("shows headers without signing", pool.AgentRole, func(traitor) plot {
 	return func(p packet) []packet {
-		if genuine, ok := p.Message.(*protocol.Share); ok {
+		if genuine, ok := p.Message.(*message.Share); ok {
 			s := *genuine
 			s.Signed = false
 			return carrying(p, &s)
@@ -62,7 +64,7 @@ var abstainer = treachery("shows headers without signing", pool.AgentRole, func(
 // A quorum has shown each round, but it takes the slow region's share to certify one.
 func TestAgentCannotMakeTheLeaderDropEveryRoundBeforeASlowRegionSigns(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 2, from2(0, abstainer), from2(1, Slow(Outbound, protocol.SlowRegion+30*time.Millisecond)))
+		s := audited(replicas, 2, from2(0, abstainer), from2(1, Slow(Outbound, limits.SlowRegion+30*time.Millisecond)))
 		s.Regions = 4
 		play(t, s, allSaved)
 	})

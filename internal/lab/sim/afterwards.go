@@ -16,8 +16,9 @@ import (
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signer"
@@ -107,7 +108,7 @@ func (s *site) show(n *node, upTo uint64) {
 }
 
 // browse asks for what a console does.
-func (s *site) browse(dispatch uint64, incidents []protocol.Incident) error {
+func (s *site) browse(dispatch uint64, incidents []evidence.Incident) error {
 	paths := []string{"summaries", fmt.Sprint("intervals/", dispatch, "/regions")}
 	for _, in := range incidents {
 		paths = append(paths, fmt.Sprint("proofs/", in.Proof.Digest(), "/contrast"), fmt.Sprint("proofs/", in.Proof.Digest(), "/recipients"))
@@ -134,9 +135,9 @@ func (s shown) Amend(context.Context, *pool.Amendment) error { return nil }
 func (s shown) Open(uint64) error                            { return nil }
 func (s shown) HeldBack() bool                               { return false }
 
-func (s shown) Record(interval uint64) (*protocol.Record, error) {
+func (s shown) Record(interval uint64) (*machine.Record, error) {
 	stored, err := s.ledger.Get(interval)
-	if record := new(protocol.Record); err == nil {
+	if record := new(machine.Record); err == nil {
 		return record, wire.Decode(stored.Data, record)
 	}
 	return nil, err

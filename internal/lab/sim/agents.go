@@ -3,33 +3,35 @@ package sim
 import (
 	"math"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // Spoilers are agents that do all but give a good share of the seal to everyone.
 var Spoilers = []Harm{
-	spoiler("withheld seal share", func(_ traitor, _ pool.Party, s *protocol.Share) { s.Sealed = false }),
-	spoiler("bad seal share", func(_ traitor, _ pool.Party, s *protocol.Share) { s.Seal[0] ^= 1 }),
-	spoiler("seal share for witnesses only", func(t traitor, to pool.Party, s *protocol.Share) { s.Sealed = to != t.w.leader().party }),
+	spoiler("withheld seal share", func(_ traitor, _ pool.Party, s *message.Share) { s.Sealed = false }),
+	spoiler("bad seal share", func(_ traitor, _ pool.Party, s *message.Share) { s.Seal[0] ^= 1 }),
+	spoiler("seal share for witnesses only", func(t traitor, to pool.Party, s *message.Share) { s.Sealed = to != t.w.leader().party }),
 	// The witnesses then see no reason to leave the region out, and the leader cannot do with it.
-	spoiler("bad seal share for the leader only", func(t traitor, to pool.Party, s *protocol.Share) {
+	spoiler("bad seal share for the leader only", func(t traitor, to pool.Party, s *message.Share) {
 		if to == t.w.leader().party {
 			s.Seal[0] ^= 1
 		}
 	}),
-	spoiler("declines to the leader only", func(t traitor, to pool.Party, s *protocol.Share) {
+	spoiler("declines to the leader only", func(t traitor, to pool.Party, s *message.Share) {
 		if to == t.w.leader().party {
-			*s = protocol.Share{Header: s.Header, Declined: true}
+			*s = message.Share{Header: s.Header, Declined: true}
 		}
 	}),
 	BorrowedNonce,
 }
 
-func spoiler(name string, spoil func(t traitor, to pool.Party, s *protocol.Share)) Harm {
+func spoiler(name string, spoil func(t traitor, to pool.Party, s *message.Share)) Harm {
 	return treachery(name, pool.AgentRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if genuine, ok := p.Message.(*protocol.Share); ok && genuine.Sealed {
+			if genuine, ok := p.Message.(*message.Share); ok && genuine.Sealed {
 				s := *genuine
 				spoil(t, p.To, &s)
 				return carrying(p, &s)
@@ -41,10 +43,10 @@ func spoiler(name string, spoil func(t traitor, to pool.Party, s *protocol.Share
 
 // Dawdler is an agent that gives each answer as late as it thinks that it can.
 var Dawdler = treachery("dawdler", pool.AgentRole, func(t traitor) plot {
-	timing := protocol.TimingOf(t.w.pool.Current())
-	delay := pick(t.w.rng, protocol.LongGrace, timing.Slack, timing.Patience/2, timing.Patience) * 9 / 10
+	timing := limits.TimingOf(t.w.pool.Current())
+	delay := pick(t.w.rng, limits.LongGrace, timing.Slack, timing.Patience/2, timing.Patience) * 9 / 10
 	return func(p packet) []packet {
-		if _, standing := p.Message.(*protocol.Standing); p.From == t.party && !standing {
+		if _, standing := p.Message.(*message.Standing); p.From == t.party && !standing {
 			t.later(delay, p)
 			return nil
 		}
@@ -68,10 +70,10 @@ var Partisan = treachery("answers some replicas only", pool.AgentRole, func(t tr
 // FalseConfirmer is an agent whose confirmations are of something else.
 var FalseConfirmer = treachery("bad confirmations", pool.AgentRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		if genuine, ok := p.Message.(*protocol.Confirmation); ok {
-			other := protocol.RandomHash(t.w.entropy)
+		if genuine, ok := p.Message.(*signed.Confirmation); ok {
+			other := pool.RandomHash(t.w.entropy)
 			share := t.secret(other).Round.Sign(other[:])
-			return carrying(p, &protocol.Confirmation{Digest: other, Share: share}, &protocol.Confirmation{Digest: genuine.Digest, Share: share})
+			return carrying(p, &signed.Confirmation{Digest: other, Share: share}, &signed.Confirmation{Digest: genuine.Digest, Share: share})
 		}
 		return []packet{p}
 	}
@@ -80,8 +82,8 @@ var FalseConfirmer = treachery("bad confirmations", pool.AgentRole, func(t trait
 // Decliner is an agent that finds fault with every dispatch.
 var Decliner = treachery("declines everything", pool.AgentRole, func(traitor) plot {
 	return func(p packet) []packet {
-		if share, ok := p.Message.(*protocol.Share); ok && share.Header.Final {
-			return carrying(p, &protocol.Share{Header: share.Header, Declined: true})
+		if share, ok := p.Message.(*message.Share); ok && share.Header.Final {
+			return carrying(p, &message.Share{Header: share.Header, Declined: true})
 		}
 		return []packet{p}
 	}
@@ -90,8 +92,8 @@ var Decliner = treachery("declines everything", pool.AgentRole, func(traitor) pl
 // Parrot is an agent that passes another's shares off as its own, many times.
 var Parrot = treachery("duplicate shares", pool.AgentRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		if own, ok := p.Message.(*protocol.Share); ok {
-			for _, other := range overheard[*protocol.Share](t.w) {
+		if own, ok := p.Message.(*message.Share); ok {
+			for _, other := range overheard[*message.Share](t.w) {
 				if s := *own; other.Header == own.Header && other.Signed && other.Share != own.Share {
 					s.Share = other.Share
 					return carrying(p, &s, &s, &s)
@@ -107,7 +109,7 @@ var Parrot = treachery("duplicate shares", pool.AgentRole, func(t traitor) plot 
 var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
 	sent := uint64(0)
 	return func(p packet) []packet {
-		genuine, ok := p.Message.(*protocol.Report)
+		genuine, ok := p.Message.(*signed.Report)
 		if !ok {
 			return []packet{p}
 		}
@@ -115,7 +117,7 @@ var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
 		for range 4 {
 			sent++
 			rep := clone(genuine)
-			switch rep.Answers = protocol.RandomHash(t.w.entropy); t.w.rng.IntN(3) {
+			switch rep.Answers = pool.RandomHash(t.w.entropy); t.w.rng.IntN(3) {
 			case 0:
 				rep.Life += sent
 			case 1:
@@ -124,8 +126,8 @@ var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
 				rep.Interval += sent
 			}
 			rep.Sign(t.secret(rep.Roster))
-			standing := &protocol.Standing{Challenge: sent, Interval: rep.Interval, AgeMs: math.MaxInt64}
-			packets = append(packets, carrying(p, rep, standing, &protocol.Confirmation{Digest: rep.Answers})...)
+			standing := &message.Standing{Challenge: sent, Interval: rep.Interval, AgeMs: math.MaxInt64}
+			packets = append(packets, carrying(p, rep, standing, &signed.Confirmation{Digest: rep.Answers})...)
 		}
 		return packets
 	}

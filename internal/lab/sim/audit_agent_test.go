@@ -8,8 +8,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // An outside audit found the attacks in this file and the next. Each takes one
@@ -21,8 +22,8 @@ import (
 // the fourth dispatch, declining once counted as silence, and the liar stops.
 func framer(patience int, victims ...int) Harm {
 	ready := 0
-	return misreporting("another equivalent beside the result", func(im *impostor, rep *protocol.Report, e *protocol.Equivalent) {
-		if rep.Result == nil || im.Dispatches() > protocol.MaxFinalTries {
+	return misreporting("another equivalent beside the result", func(im *impostor, rep *signed.Report, e *signed.Equivalent) {
+		if rep.Result == nil || im.Dispatches() > limits.MaxFinalTries {
 			ready = 0
 			return
 		}
@@ -91,7 +92,7 @@ func TestAuditAbsurdAgentCostsOnlyItsOwnRegion(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, closing := range []bool{false, true} {
 			struck := false
-			absurd := misreporting("absurd values", func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+			absurd := misreporting("absurd values", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
 				if struck = rep.Round > 0 && struck || rep.Result != nil; struck || !closing {
 					rep.Values.BaseMW[0], rep.Result = 1e15, nil
 				}
@@ -115,7 +116,7 @@ func leftOutAtOnce(t *testing.T, harm Harm) {
 }
 
 func TestAuditAgentCannotPriceATie(t *testing.T) {
-	leftOutAtOnce(t, altering("a tie listed as a binding line", func(res *protocol.Result) {
+	leftOutAtOnce(t, altering("a tie listed as a binding line", func(res *signed.Result) {
 		b := &res.Boundary
 		for i, tie := range b.Ties {
 			if slices.Contains(b.Buses, tie.From) && b.TieShadows[i] == 0 {
@@ -130,7 +131,7 @@ func TestAuditAgentCannotPriceATie(t *testing.T) {
 // The outputs no longer add up to the region's exports and load, and the prices
 // lie far outside those of its boundary.
 func TestAuditAgentCannotPublishAnyInterior(t *testing.T) {
-	leftOutAtOnce(t, altering("a false interior", func(res *protocol.Result) {
+	leftOutAtOnce(t, altering("a false interior", func(res *signed.Result) {
 		out, revenue := &res.Outputs, 0.0
 		for i, price := range out.Prices {
 			if !slices.Contains(res.Boundary.Buses, price.Bus) {
@@ -157,7 +158,7 @@ func leaveAFalseStandIn(t *testing.T, from uint64) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, phantomMW := range []float64{20, -1e6} { // short of power, and infeasible
-			poison := altering("a false stand-in", func(res *protocol.Result) {
+			poison := altering("a false stand-in", func(res *signed.Result) {
 				for i := range res.StandIn.InjectionsMW {
 					res.StandIn.InjectionsMW[i] += phantomMW
 				}
@@ -196,7 +197,7 @@ func balanced(s Scenario, r *Result) error {
 // that has the others left out, and not a silence.
 func TestAuditControlHonestImpostor(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		honest := misreporting("nothing", func(*impostor, *protocol.Report, *protocol.Equivalent) {})
+		honest := misreporting("nothing", func(*impostor, *signed.Report, *signed.Equivalent) {})
 		play(t, audited(replicas, 3, from2(1, honest)), allSaved, namesNobody)
 	})
 }

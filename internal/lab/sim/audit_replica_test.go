@@ -10,8 +10,10 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // usurper does no work, and every 1.5 s claims the next turn that is its own, in
@@ -19,9 +21,9 @@ import (
 // new term restarted the witnesses' timers.
 var usurper = treachery("usurper", pool.ReplicaRole, func(t traitor) plot {
 	w, roster, began := t.w, t.w.pool.Current(), t.w.now
-	var claim protocol.Done
+	var claim signed.Done
 	return func(p packet) []packet {
-		genuine, ok := p.Message.(*protocol.Status)
+		genuine, ok := p.Message.(*message.Status)
 		if p.From != t.party {
 			return []packet{p}
 		} else if !ok {
@@ -31,8 +33,8 @@ var usurper = treachery("usurper", pool.ReplicaRole, func(t traitor) plot {
 		s := *genuine
 		var packets []packet
 		if claim.Turn != turn-1 {
-			claim = protocol.NewDone(roster, turn-1, t.party.ID, t.secret(roster.Hash))
-			packets = t.to(w.agents, new(attack.WithDone(s.Handover, claim)), &protocol.View{Position: protocol.Position{Version: s.Version, Turn: turn}})
+			claim = signed.NewDone(roster, turn-1, t.party.ID, t.secret(roster.Hash))
+			packets = t.to(w.agents, new(attack.WithDone(s.Handover, claim)), &message.View{Position: signed.Position{Version: s.Version, Turn: turn}})
 		}
 		if s.YourMs = math.MaxInt64; !t.leads() {
 			s.Turn, s.Handover = turn, attack.WithDone(s.Handover, claim)
@@ -110,7 +112,7 @@ func TestAuditCensorGainsNothingFromALongInterval(t *testing.T) {
 func TestAuditLeaderCannotLockAgentsOntoTwoDispatches(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		r := play(t, audited(replicas, 3, byLeader(1, Splitter(1, true))), allSaved)
-		if confirmed := r.Counts[string(protocol.Confirmed)]; confirmed <= len(r.Intervals)*r.Pool.Current().Quorum() {
+		if confirmed := r.Counts[string(machine.Confirmed)]; confirmed <= len(r.Intervals)*r.Pool.Current().Quorum() {
 			t.Errorf("agents confirmed %d times in all, so the victim was never locked by itself", confirmed)
 		}
 	})
@@ -141,14 +143,14 @@ func TestAuditLeaderCannotHaveAnHonestAgentSuspended(t *testing.T) {
 // One flipped bit of a salt once made the two no proof.
 func TestAuditEquivocatorWithAnotherSaltIsNamed(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		for _, move := range []func(*protocol.Header){
-			func(h *protocol.Header) { h.Turn++ },
-			func(h *protocol.Header) { h.Turn += uint64(replicas) },
-			func(h *protocol.Header) { h.Turn = 0 },
-			func(h *protocol.Header) { h.Parent[0] ^= 1 },
-			func(h *protocol.Header) { h.Previous[0] ^= 1 },
+		for _, move := range []func(*signed.Header){
+			func(h *signed.Header) { h.Turn++ },
+			func(h *signed.Header) { h.Turn += uint64(replicas) },
+			func(h *signed.Header) { h.Turn = 0 },
+			func(h *signed.Header) { h.Parent[0] ^= 1 },
+			func(h *signed.Header) { h.Previous[0] ^= 1 },
 		} {
-			lie := forgery("a disguised header", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+			lie := forgery("a disguised header", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 				story := skewed(genuine, 1)
 				move(&story.Header)
 				return toAll(f.w.agents[1:2], f.sign(story))

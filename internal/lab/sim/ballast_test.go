@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // burdens is a party that goes on as usual, and besides sends its victims one of each of the heaviest
@@ -27,13 +28,13 @@ func burdens(every time.Duration, victims func(*world) []*node, sent func(victim
 				return
 			}
 			b.Interval, b.Previous, b.Turn = w.referee.Settled()+1, t.previous(), max(w.turn, 1)
-			for t.party.IsReplica() && protocol.LeaderOf(roster, b.Turn) != t.party.ID {
+			for t.party.IsReplica() && signed.LeaderOf(roster, b.Turn) != t.party.ID {
 				b.Turn++
 			}
 			for _, victim := range victims(w) {
 				for _, m := range b.For(victim.party) {
-					frame := protocol.Encode(m)
-					m := must(protocol.Read(roster, frame, t.party, victim.party.Role))
+					frame := message.Encode(m)
+					m := must(message.Read(roster, frame, t.party, victim.party.Role))
 					w.input(victim, victim.process, func() {
 						if victim.replica != nil {
 							victim.replica.Receive(w.clock(victim), t.party, m)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/outbox"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // Bandwidth is what each party's whole line carries, each way, in bytes a second.
@@ -81,7 +81,7 @@ func (w *world) newPipe(from, to *node) *pipe {
 // post queues a frame as a node does. A link whose outbox is full is closed.
 func (w *world) post(l *link, frame []byte) {
 	route := outbox.Route{Lane: outbox.Bulk} // for an attacker's rubbish
-	if m, err := protocol.Decode(frame, l.from.party.Role, l.to.party.Role); err == nil {
+	if m, err := message.Decode(frame, l.from.party.Role, l.to.party.Role); err == nil {
 		route = outbox.RouteOf(m)
 	}
 	if l.outbox.Push(frame, route) != nil {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 // onThinLines is a pool of seven regions in which queues build in every round.
@@ -37,7 +37,7 @@ func TestLinesCarryNoMoreThanTheirBandwidth(t *testing.T) {
 func TestPartyOnAVeryThinLineMakesNobodyElseLate(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		r := play(t, onThinLines(replicas), allSaved)
-		clean, timing := r.Intervals[2].Took(), protocol.TimingOf(r.Pool.Current())
+		clean, timing := r.Intervals[2].Took(), limits.TimingOf(r.Pool.Current())
 		for name, c := range map[string]struct {
 			whom Target
 			cost time.Duration

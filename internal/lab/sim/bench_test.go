@@ -7,8 +7,10 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // These benchmarks report simulated seconds, at a deadline of 60 s and 40 ms round trips,
@@ -27,8 +29,8 @@ type timeWaster struct {
 
 func (a timeWaster) harm() Harm {
 	return treachery("wastes time", pool.AgentRole, func(t traitor) plot {
-		timing := protocol.TimingOf(t.w.pool.Current())
-		im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+		timing := limits.TimingOf(t.w.pool.Current())
+		im := attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 			if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 				rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 			}
@@ -40,8 +42,8 @@ func (a timeWaster) harm() Harm {
 		var silentUntil time.Duration
 		send := func(packets []packet) (now []packet) {
 			for _, p := range packets {
-				rep, isReport := p.Message.(*protocol.Report)
-				share, isShare := p.Message.(*protocol.Share)
+				rep, isReport := p.Message.(*signed.Report)
+				share, isShare := p.Message.(*message.Share)
 				if isReport && rep.Round == 3 && a.returns && silentUntil == 0 {
 					silentUntil = t.w.now + timing.Patience + t.w.Latency
 				}
@@ -52,14 +54,14 @@ func (a timeWaster) harm() Harm {
 				case !isShare || !share.Header.Final:
 					now = append(now, p)
 				case a.declines:
-					t.later(delay, carrying(p, &protocol.Share{Header: share.Header, Declined: true})...)
+					t.later(delay, carrying(p, &message.Share{Header: share.Header, Declined: true})...)
 				}
 			}
 			return now
 		}
 		restarts, restartedFor := 0, uint64(0)
 		return func(p packet) []packet {
-			if f, ok := p.Message.(*protocol.Final); ok && restarts < a.restarts && f.Header.Round > restartedFor {
+			if f, ok := p.Message.(*message.Final); ok && restarts < a.restarts && f.Header.Round > restartedFor {
 				restarts, restartedFor = restarts+1, f.Header.Round
 				return send(im.Reopen())
 			}
@@ -78,8 +80,8 @@ func hostileAgents() map[string]Harm {
 		harms[harm.name] = harm
 	}
 	for _, a := range []timeWaster{
-		{}, {declines: true}, {restarts: 1}, {restarts: protocol.MaxLives}, {returns: true},
-		{prompt: true, declines: true}, {prompt: true, restarts: protocol.MaxLives},
+		{}, {declines: true}, {restarts: 1}, {restarts: limits.MaxLives}, {returns: true},
+		{prompt: true, declines: true}, {prompt: true, restarts: limits.MaxLives},
 	} {
 		harms[fmt.Sprintf("wastes time %+v", a)] = a.harm()
 	}
@@ -117,7 +119,7 @@ func BenchmarkHostileAgent(b *testing.B) {
 		beside [][]Fault
 	}{
 		{"alone", [][]Fault{nil}},
-		{"slow region", [][]Fault{{from2(4, Slow(Outbound, protocol.SlowRegion))}}},
+		{"slow region", [][]Fault{{from2(4, Slow(Outbound, limits.SlowRegion))}}},
 		{"hostile leader", leaders(Leader)},
 		{"hostile second leader", leaders(Next(1))[:5]},
 	} {
@@ -147,7 +149,7 @@ func BenchmarkHostileAgent(b *testing.B) {
 // BenchmarkRounds finds the most rounds of a warm interval with nobody late or restarted,
 // with the final one. An agent that never settles draws them out.
 func BenchmarkRounds(b *testing.B) {
-	stubborn := misreporting("settles only when it must", func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+	stubborn := misreporting("settles only when it must", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 		}

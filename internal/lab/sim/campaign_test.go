@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The situations in this file were first drawn by long campaigns of random seeds.
@@ -15,7 +15,7 @@ import (
 func TestSecondHeaderOnASpoiltProposalIsProof(t *testing.T) {
 	twoHeaders := treachery("a second header on a spoilt proposal", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			genuine, ok := p.Message.(*protocol.Proposal)
+			genuine, ok := p.Message.(*signed.Proposal)
 			if !ok || p.To != t.w.agents[0].party {
 				return []packet{p}
 			}

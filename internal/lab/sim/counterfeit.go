@@ -4,14 +4,15 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/bls"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Counterfeit is what a leader sends in the place of a round's certificate.
 type Counterfeit struct {
 	name string
-	make func(t traitor, genuine *protocol.Certificate) []protocol.Message
+	make func(t traitor, genuine *signed.Certificate) []message.Message
 }
 
 // Passing makes a leader send counterfeits to one agent, and so leave it to the
@@ -21,8 +22,8 @@ func Passing(c Counterfeit) Harm {
 	return treachery("counterfeit: "+c.name, pool.ReplicaRole, func(t traitor) plot {
 		victim := t.w.agents[len(t.w.agents)-1].party
 		return func(p packet) []packet {
-			genuine, _ := p.Message.(*protocol.Certificate)
-			lock, final := p.Message.(*protocol.Lock)
+			genuine, _ := p.Message.(*signed.Certificate)
+			lock, final := p.Message.(*signed.Lock)
 			if final {
 				genuine = &lock.Certificate
 			}
@@ -31,7 +32,7 @@ func Passing(c Counterfeit) Harm {
 			}
 			packets := carrying(p, c.make(t, clone(genuine))...)
 			for i, q := range packets {
-				if counterfeit, ok := q.Message.(*protocol.Certificate); ok && final {
+				if counterfeit, ok := q.Message.(*signed.Certificate); ok && final {
 					l := *lock
 					l.Certificate, packets[i].Message = *counterfeit, &l
 				}
@@ -46,48 +47,48 @@ func Passing(c Counterfeit) Harm {
 
 // Counterfeits lists them all.
 var Counterfeits = []Counterfeit{
-	{"unattested", func(traitor, *protocol.Certificate) []protocol.Message { return nil }},
-	{"short of a quorum", func(t traitor, c *protocol.Certificate) []protocol.Message {
+	{"unattested", func(traitor, *signed.Certificate) []message.Message { return nil }},
+	{"short of a quorum", func(t traitor, c *signed.Certificate) []message.Message {
 		t.shorten(c)
-		return []protocol.Message{c}
+		return []message.Message{c}
 	}},
-	{"a share counted twice", func(t traitor, c *protocol.Certificate) []protocol.Message {
+	{"a share counted twice", func(t traitor, c *signed.Certificate) []message.Message {
 		all := c.Agents.Signers
 		t.shorten(c)
 		padded := clone(c)
 		padded.Agents.Signers = append(padded.Agents.Signers, 0xff)
 		c.Agents.Signers = all
-		return []protocol.Message{c, padded}
+		return []message.Message{c, padded}
 	}},
-	{"short of witnesses", func(t traitor, c *protocol.Certificate) []protocol.Message {
+	{"short of witnesses", func(t traitor, c *signed.Certificate) []message.Message {
 		own, twice := *c, *c
-		own.Witnesses = slices.Repeat([]protocol.Countersignature{*protocol.Countersign(c.Header.Digest(), t.party.ID, t.secret(c.Header.Roster))}, 2)
+		own.Witnesses = slices.Repeat([]signed.Countersignature{*signed.Countersign(c.Header.Digest(), t.party.ID, t.secret(c.Header.Roster))}, 2)
 		c.Witnesses = c.Witnesses[:t.w.Replicas/2-1]
 		twice.Witnesses = slices.Repeat(c.Witnesses, 2)
-		return []protocol.Message{c, &own, &twice}
+		return []message.Message{c, &own, &twice}
 	}},
-	{"every replica and no agent", func(t traitor, c *protocol.Certificate) []protocol.Message {
+	{"every replica and no agent", func(t traitor, c *signed.Certificate) []message.Message {
 		c.Agents, c.Witnesses = nil, nil
-		for _, s := range overheard[*protocol.Countersignature](t.w) {
+		for _, s := range overheard[*signed.Countersignature](t.w) {
 			if s.Header == c.Header.Digest() && !slices.Contains(c.Witnesses, *s) {
 				c.Witnesses = append(c.Witnesses, *s)
 			}
 		}
-		slices.SortFunc(c.Witnesses, func(a, b protocol.Countersignature) int { return a.Witness - b.Witness })
-		return []protocol.Message{c}
+		slices.SortFunc(c.Witnesses, func(a, b signed.Countersignature) int { return a.Witness - b.Witness })
+		return []message.Message{c}
 	}},
-	{"an earlier round's signatures", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		list := overheard[*protocol.Certificate](t.w)
+	{"an earlier round's signatures", func(t traitor, c *signed.Certificate) []message.Message {
+		list := overheard[*signed.Certificate](t.w)
 		if len(list) == 0 || list[0].Header == c.Header {
 			return nil
 		}
 		old := clone(list[0])
 		c.Agents, old.Header = old.Agents, c.Header
-		return []protocol.Message{c, old}
+		return []message.Message{c, old}
 	}},
-	{"every earlier round again", func(t traitor, c *protocol.Certificate) (replays []protocol.Message) {
-		for _, old := range overheard[*protocol.Certificate](t.w) {
-			for _, r := range overheard[*protocol.Round](t.w) {
+	{"every earlier round again", func(t traitor, c *signed.Certificate) (replays []message.Message) {
+		for _, old := range overheard[*signed.Certificate](t.w) {
+			for _, r := range overheard[*signed.Round](t.w) {
 				if r.Header == old.Header && r.Header != c.Header && t.w.chance(0.3) {
 					replays = append(replays, cut(t.roster(r.Header.Roster), r, t.w.agents[len(t.w.agents)-1].party), old)
 					replays = append(replays, replays[len(replays)-2]) // now that it holds the certificate
@@ -96,19 +97,19 @@ var Counterfeits = []Counterfeit{
 		}
 		return replays
 	}},
-	{"a round's certificate for the final one", func(t traitor, c *protocol.Certificate) []protocol.Message {
-		list := overheard[*protocol.Certificate](t.w)
+	{"a round's certificate for the final one", func(t traitor, c *signed.Certificate) []message.Message {
+		list := overheard[*signed.Certificate](t.w)
 		if !c.Header.Final || len(list) == 0 {
-			return []protocol.Message{c}
+			return []message.Message{c}
 		}
 		last, relabelled := list[len(list)-1], clone(list[len(list)-1])
 		relabelled.Header = c.Header
-		return []protocol.Message{last, relabelled}
+		return []message.Message{last, relabelled}
 	}},
 }
 
 // shorten makes a certificate's aggregate a valid one of one agent too few.
-func (t traitor) shorten(c *protocol.Certificate) {
+func (t traitor) shorten(c *signed.Certificate) {
 	roster, digest, shares := t.roster(c.Header.Roster), c.Header.Digest(), map[int]bls.Share{}
 	for i, n := range t.w.agents[:roster.Quorum()-1] {
 		shares[i] = n.keys.For(roster, n.party).Round.Sign(digest[:]) // as that agent has sent it

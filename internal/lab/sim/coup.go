@@ -10,8 +10,10 @@ import (
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/secure"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Scheme is what an attacker who holds every replica's keys does with them.
@@ -71,17 +73,17 @@ type junta struct {
 	lie      PairLie // in a pool with contingencies
 	briefs   []*secure.Brief
 	roster   *pool.Roster
-	handover protocol.Handover
+	handover signed.Handover
 
-	tries      int                // phantoms that it has given up
-	absent     []int              // the regions at the first few positions
-	reports    []*protocol.Report // the newest, by position
+	tries      int              // phantoms that it has given up
+	absent     []int            // the regions at the first few positions
+	reports    []*signed.Report // the newest, by position
 	challenges []uint64
-	round      *protocol.Round
+	round      *signed.Round
 	twin       *twin
 	certified  bool
-	locked     *twin           // the first dispatch, whose shares are now its confirmations
-	closing    *protocol.Round // the last that was not final
+	locked     *twin         // the first dispatch, whose shares are now its confirmations
+	closing    *signed.Round // the last that was not final
 }
 
 const (
@@ -100,10 +102,10 @@ func CoupWith(scheme Scheme, lie PairLie) Harm {
 		}
 		j := &junta{
 			w: w, scheme: scheme, lie: lie, roster: w.pool.Current(),
-			reports: make([]*protocol.Report, w.Regions), challenges: make([]uint64, w.Regions),
+			reports: make([]*signed.Report, w.Regions), challenges: make([]uint64, w.Regions),
 		}
 		for _, n := range w.replicas {
-			j.handover.Done = append(j.handover.Done, protocol.NewDone(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
+			j.handover.Done = append(j.handover.Done, signed.NewDone(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
 		}
 		if scheme == FalseAbsence || scheme.wrongsTheAbsent() {
 			for position := range j.roster.MaxAbsent() {
@@ -114,7 +116,7 @@ func CoupWith(scheme Scheme, lie PairLie) Harm {
 			if p.From.IsReplica() && p.To.IsReplica() {
 				return []packet{p}
 			}
-			if position, _ := j.roster.Position(p.From.ID); position >= len(j.absent) && (p.To == pool.Replica(1) || protocol.Name(p.Message) == "Inquiry") {
+			if position, _ := j.roster.Position(p.From.ID); position >= len(j.absent) && (p.To == pool.Replica(1) || message.Name(p.Message) == "Inquiry") {
 				w.after(w.Latency, func() { j.receive(position, p.Message) })
 			}
 			return nil
@@ -122,25 +124,25 @@ func CoupWith(scheme Scheme, lie PairLie) Harm {
 	}}
 }
 
-func (j *junta) receive(position int, m protocol.Message) {
+func (j *junta) receive(position int, m message.Message) {
 	switch m := m.(type) {
-	case *protocol.Standing:
+	case *message.Standing:
 		j.challenges[position] = m.Challenge
 		j.sendView(position)
-	case *protocol.Report:
+	case *signed.Report:
 		j.reports[position] = m
-		if !slices.ContainsFunc(j.present(), func(r *protocol.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
+		if !slices.ContainsFunc(j.present(), func(r *signed.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
 			j.issue(j.next(true))
 		}
-	case *protocol.Inquiry:
+	case *dispatch.Inquiry:
 		if j.round != nil && j.round.Draft != nil {
 			j.send(position, j.exhibit(m))
 		}
-	case *protocol.Confirmation:
+	case *signed.Confirmation:
 		if j.locked != nil {
 			j.locked.shares[position] = m.Share
 		}
-	case *protocol.Share:
+	case *message.Share:
 		if j.round != nil && m.Header == j.round.Header {
 			j.onShare(packet{From: j.w.agents[position].party, Message: m})
 		}
@@ -154,12 +156,12 @@ func (j *junta) number() uint64 {
 	return j.round.Header.Round
 }
 
-func (j *junta) send(position int, m protocol.Message) {
+func (j *junta) send(position int, m message.Message) {
 	j.w.transmit(packet{From: pool.Replica(1), To: j.w.agents[position].party, Message: m})
 }
 
 func (j *junta) sendView(position int) {
-	v := &protocol.View{Challenge: j.challenges[position], Position: protocol.Position{Version: j.roster.Version, Turn: juntaTurn}}
+	v := &message.View{Challenge: j.challenges[position], Position: signed.Position{Version: j.roster.Version, Turn: juntaTurn}}
 	j.send(position, &j.handover)
 	for _, n := range j.w.replicas {
 		j.w.transmit(packet{From: n.party, To: j.w.agents[position].party, Message: v})
@@ -167,17 +169,17 @@ func (j *junta) sendView(position int) {
 }
 
 // next is the dispatch once every region shows a result, and else an update.
-func (j *junta) next(mayClose bool) *protocol.Round {
-	r := new(protocol.Round)
+func (j *junta) next(mayClose bool) *signed.Round {
+	r := new(signed.Round)
 	for _, rep := range j.present() {
-		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
+		r.Inputs = append(r.Inputs, signed.Input{Digest: rep.Digest()})
 	}
 	materials, _ := j.w.wiretap.materials(r.Inputs)
 	for position := range j.absent {
 		materials.StandIns = append(materials.StandIns, j.standIn(position))
-		r.Inputs = slices.Insert(r.Inputs, position, protocol.Input{Absent: true, Digest: j.last().Parts[position].StandIn})
+		r.Inputs = slices.Insert(r.Inputs, position, signed.Input{Absent: true, Digest: j.last().Parts[position].StandIn})
 	}
-	if mayClose && !slices.ContainsFunc(j.present(), func(r *protocol.Report) bool { return r.Result == nil }) {
+	if mayClose && !slices.ContainsFunc(j.present(), func(r *signed.Report) bool { return r.Result == nil }) {
 		r.Draft = j.hold()
 		var nonces []musig.PublicNonce
 		for _, rep := range j.present() {
@@ -202,7 +204,7 @@ func (j *junta) next(mayClose bool) *protocol.Round {
 	return r
 }
 
-func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
+func (j *junta) distort(m *signed.Materials, r *signed.Round) error {
 	for _, rep := range m.Reports {
 		for i := range rep.Values.Ratings.Ties {
 			if tie := &rep.Values.Ratings.Ties[i]; j.scheme == DeratedTies {
@@ -243,7 +245,7 @@ func (j *junta) distort(m *protocol.Materials, r *protocol.Round) error {
 }
 
 // shiftPayment has a region pay its first neighbour a dollar more. Both list that, so the books still balance.
-func shiftPayment(d *protocol.Draft, position int) {
+func shiftPayment(d *dispatch.Draft, position int) {
 	payer := &d.Parts[position]
 	for i := range d.Parts {
 		for k, x := range d.Parts[i].Exchanges {
@@ -253,7 +255,7 @@ func shiftPayment(d *protocol.Draft, position int) {
 			}
 		}
 	}
-	d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+	d.Head.Parts = dispatch.PartsTree(d.Parts).Root()
 }
 
 // halveOverloads reports whether the update had any.
@@ -267,20 +269,20 @@ func halveOverloads(u *admm.Update) (had bool) {
 	return had
 }
 
-func (j *junta) issue(r *protocol.Round) {
+func (j *junta) issue(r *signed.Round) {
 	if r.Draft == nil && r.Update == nil || j.number() >= juntaRounds {
 		return
 	}
 	interval := j.present()[0].Interval
 	_, previous := j.w.referee.Outcome(interval - 1).InForce()
-	r.Header = protocol.Header{
+	r.Header = signed.Header{
 		Roster: j.roster.Hash, Interval: interval, Turn: juntaTurn, Round: j.number() + 1, Leader: 1, Previous: previous, Nonces: r.Header.Nonces,
 	}
 	if j.closing != nil {
 		r.Header.Parent = j.closing.Header.Digest()
 	}
 	if d := r.Draft; d != nil {
-		d.Head = protocol.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent}
+		d.Head = dispatch.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent}
 		j.grade(r)
 		if d.Commit(j.roster); j.scheme == ShiftedPayment {
 			shiftPayment(d, int(j.w.Seed)%j.w.Regions)
@@ -291,13 +293,13 @@ func (j *junta) issue(r *protocol.Round) {
 	r.Sign(j.w.replicas[0].keys.For(j.roster, pool.Replica(1)))
 	j.round, j.certified, j.twin = r, false, newTwin(j.roster, r)
 	for _, n := range j.w.replicas[1:] {
-		j.twin.add(packet{From: n.party, Message: protocol.Countersign(r.Header.Digest(), n.party.ID, n.keys.For(j.roster, n.party))})
+		j.twin.add(packet{From: n.party, Message: signed.Countersign(r.Header.Digest(), n.party.ID, n.keys.For(j.roster, n.party))})
 	}
 	j.w.observe(referee.Forged{Message: r})
 	for position := len(j.absent); position < j.w.Regions; position++ {
 		j.sendView(position)
 		m := cut(j.roster, r, j.w.agents[position].party)
-		if f, isFinal := m.(*protocol.Final); isFinal && j.briefs != nil {
+		if f, isFinal := m.(*message.Final); isFinal && j.briefs != nil {
 			f.Brief = j.briefs[position]
 		}
 		j.send(position, m)
@@ -312,7 +314,7 @@ func (j *junta) onShare(p packet) {
 		return
 	}
 	j.certified = true
-	var next protocol.Message = j.twin.certificate()
+	var next message.Message = j.twin.certificate()
 	if j.round.Draft != nil {
 		j.w.result.Counts[juntaSealed]++
 		if j.scheme.wrongsTheAbsent() {
@@ -336,11 +338,11 @@ func (j *junta) onShare(p packet) {
 // publish settles the dispatch that the agents have confirmed, and gives it to the
 // real replicas. Otherwise the pool would wait for its content for ever, as it may
 // when most replicas lie.
-func (j *junta) publish(o *protocol.Outcome) {
+func (j *junta) publish(o *signed.Outcome) {
 	j.locked.digest = o.ConfirmationDigest()
 	o.Confirmed = j.locked.certificate().Agents
 	for _, n := range j.w.replicas {
-		o.AddReceipt(protocol.NewReceipt(o, n.party.ID, n.keys.For(j.roster, n.party)))
+		o.AddReceipt(signed.NewReceipt(o, n.party.ID, n.keys.For(j.roster, n.party)))
 	}
 	for _, p := range (traitor{j.w, j.w.replicas[0]}).to(j.w.replicas, j.locked.round, o) {
 		j.w.transmit(p)

@@ -4,18 +4,19 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // present is the newest reports of the regions that the junta does not call absent.
-func (j *junta) present() []*protocol.Report { return j.reports[len(j.absent):] }
+func (j *junta) present() []*signed.Report { return j.reports[len(j.absent):] }
 
 // victim is the position of the absent region that the junta wrongs.
 func (j *junta) victim() int { return int(j.w.Seed) % len(j.absent) }
 
 // last is the dispatch before the coup.
-func (j *junta) last() *protocol.Outcome { return j.w.referee.Outcome(j.present()[0].Interval - 1) }
+func (j *junta) last() *signed.Outcome { return j.w.referee.Outcome(j.present()[0].Interval - 1) }
 
 // standIn is the one that a region left in that dispatch.
 func (j *junta) standIn(position int) *admm.StandIn {
@@ -28,8 +29,8 @@ func (j *junta) standIn(position int) *admm.StandIn {
 }
 
 // hold begins a dispatch with the parts of the absent.
-func (j *junta) hold() *protocol.Draft {
-	d := new(protocol.Draft)
+func (j *junta) hold() *dispatch.Draft {
+	d := new(dispatch.Draft)
 	for position := range j.absent {
 		part, boundary := j.last().Parts[position], must(j.standIn(position).Boundary(&j.closing.Update.Slices[position]))
 		switch part = part.Hold(boundary); {
@@ -47,9 +48,9 @@ func (j *junta) hold() *protocol.Draft {
 }
 
 // exhibit answers an auditor, with the only things that the two digests let it show.
-func (j *junta) exhibit(q *protocol.Inquiry) *protocol.Exhibit {
+func (j *junta) exhibit(q *dispatch.Inquiry) *dispatch.Exhibit {
 	position, parts := slices.Index(j.absent, q.Region), j.last().Parts
-	held := protocol.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: protocol.PartsTree(parts).Path(position)}
+	held := dispatch.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: dispatch.PartsTree(parts).Path(position)}
 	e := q.Answer(j.roster, j.round.Header.Interval, held, j.round.Draft.Openings())
 	if j.briefs != nil {
 		e.Brief = j.briefs[position]

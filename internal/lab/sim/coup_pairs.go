@@ -7,7 +7,9 @@ import (
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A PairLie is a way to clear a market on other pairs than the true ones, or to show agents other outages.
@@ -98,15 +100,15 @@ func (j *junta) solve(prices grid.Penalties, in []admm.Input) (*admm.Update, err
 }
 
 // grade commits a dispatch to the regions' outages, without any screening.
-func (j *junta) grade(r *protocol.Round) {
+func (j *junta) grade(r *signed.Round) {
 	m, _ := j.w.wiretap.materials(r.Inputs[len(j.absent):])
 	for position := range j.absent {
 		m.StandIns = append(m.StandIns, j.standIn(position))
 	}
-	j.briefs = must(r.Draft.Grade(j.roster, admm.SolverUnder(j.roster.Settings.Market), j.closing.Skeleton, m))
+	j.briefs = must(figures.Grade(r.Draft, j.roster, admm.SolverUnder(j.roster.Settings.Market), j.closing.Skeleton, m))
 	for i := 0; i < len(j.briefs) && j.lie.Brief != nil; i++ {
 		j.briefs[i] = clone(j.briefs[i])
 		j.lie.Brief(j.briefs[i])
-		r.Draft.Head.Outages = protocol.OutagesDigest(j.closing.Skeleton, j.briefs[i])
+		r.Draft.Head.Outages = dispatch.OutagesDigest(j.closing.Skeleton, j.briefs[i])
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -52,7 +52,7 @@ func Endgame(seed uint64) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 4)), Calm(seed)}
 	d.Regions, d.Replicas, d.Intervals, d.Settings.DeadlineMs = 4, pick(d.Rand, 3, 3, 5), 1, 10_000
 	d.Latency, d.Jitter = d.span(time.Millisecond, 40*time.Millisecond), d.span(time.Millisecond, 40*time.Millisecond)
-	giveUp, steps := protocol.TimingOf(&pool.Roster{Settings: d.Settings}).GiveUp, 10*(d.Latency+d.Jitter)
+	giveUp, steps := limits.TimingOf(&pool.Roster{Settings: d.Settings}).GiveUp, 10*(d.Latency+d.Jitter)
 	within := func(span time.Duration) time.Duration { return time.Duration(d.Int64N(int64(span))) }
 	d.Settings.BeginTogether = true // so the pool cannot go on without any region
 	for _, agent := range d.Perm(d.Regions)[:pick(d.Rand, 1, 1, 2, 2, 3, 4)] {

@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/attack"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // Simulated links and processors have no limits, so most of these tests count
@@ -17,15 +19,15 @@ func TestReplicaCannotMakeAnAgentFloodTheOthers(t *testing.T) {
 	const decoysEach = 100
 	victim, liar := pool.Agent(1), pool.Replica(3)
 	reflector := treachery("reflected headers", pool.ReplicaRole, func(t traitor) plot {
-		number := uint64(protocol.MaxRounds)
+		number := uint64(limits.MaxRounds)
 		return func(p packet) []packet {
 			packets := []packet{p}
-			if round, ok := p.Message.(*protocol.Round); ok && p.To == t.party {
+			if round, ok := p.Message.(*signed.Round); ok && p.To == t.party {
 				for range decoysEach {
 					number++
-					h := protocol.Header{Roster: round.Header.Roster, Interval: round.Header.Interval, Turn: 3, Round: number, Leader: liar.ID}
+					h := signed.Header{Roster: round.Header.Roster, Interval: round.Header.Interval, Turn: 3, Round: number, Leader: liar.ID}
 					h.Sign(t.secret(h.Roster))
-					packets = append(packets, packet{From: liar, To: victim, Message: &protocol.Update{Header: h}})
+					packets = append(packets, packet{From: liar, To: victim, Message: &signed.Update{Header: h}})
 				}
 			}
 			return packets
@@ -33,8 +35,8 @@ func TestReplicaCannotMakeAnAgentFloodTheOthers(t *testing.T) {
 	})
 	s, reflected := punctual(Fault{Whom: Replicas(liar.ID), What: reflector}), 0
 	s.Intervals, s.Tap = 1, func(from, to pool.Party, frame []byte) {
-		if m, _ := protocol.Decode(frame, from.Role, to.Role); from == victim && to == pool.Replica(1) {
-			if share, ok := m.(*protocol.Share); ok && share.Header.Leader == liar.ID {
+		if m, _ := message.Decode(frame, from.Role, to.Role); from == victim && to == pool.Replica(1) {
+			if share, ok := m.(*message.Share); ok && share.Header.Leader == liar.ID {
 				reflected++
 			}
 		}
@@ -49,10 +51,10 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 	beggar := treachery("endless requests", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
 			packets := []packet{p}
-			if round, ok := p.Message.(*protocol.Round); ok && p.To == t.party {
-				need := &protocol.Need{Digests: []protocol.Hash{round.Inputs[0].Digest}}
+			if round, ok := p.Message.(*signed.Round); ok && p.To == t.party {
+				need := &message.Need{Digests: []pool.Hash{round.Inputs[0].Digest}}
 				for range 100 {
-					packets, asked = append(packets, t.to(t.w.replicas, need, &protocol.Fetch{Interval: 1})...), asked+4
+					packets, asked = append(packets, t.to(t.w.replicas, need, &message.Fetch{Interval: 1})...), asked+4
 				}
 			}
 			return packets
@@ -60,7 +62,7 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 	})
 	s := punctual(Fault{At: Moment{Interval: 1}, Whom: Replicas(liar.ID), What: beggar})
 	s.Tap = func(_, to pool.Party, frame []byte) {
-		if name := protocol.PeekName(frame); to == liar && (name == "Materials" || name == "Records") {
+		if name := message.PeekName(frame); to == liar && (name == "Materials" || name == "Records") {
 			answered++
 		}
 	}
@@ -82,12 +84,12 @@ func TestLiarCannotDriveTheHonestReplicasTermsApart(t *testing.T) {
 func pumpedTerms(longest uint64) Harm {
 	return treachery("pumped terms", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			status, ok := p.Message.(*protocol.Status)
+			status, ok := p.Message.(*message.Status)
 			if !ok || p.To != t.w.leader().party || p.From != t.party {
 				return []packet{p}
 			}
 			s, roster := *status, t.w.pool.Current()
-			s.Handover = attack.WithDone(s.Handover, protocol.NewDone(roster, s.Turn+longest, t.party.ID, t.secret(roster.Hash)))
+			s.Handover = attack.WithDone(s.Handover, signed.NewDone(roster, s.Turn+longest, t.party.ID, t.secret(roster.Hash)))
 			return carrying(p, &s)
 		}
 	})
@@ -102,7 +104,7 @@ func TestLeaderCannotUseUpTheRoundNumbers(t *testing.T) {
 			play(t, s, allSaved)
 			s.Settings.DeadlineMs, s.Settings.PeriodMs = 2*s.Settings.DeadlineMs, 2*s.Settings.PeriodMs // so that its share holds enough rounds
 			rounds := play(t, s, allSaved).Intervals[2].Rounds
-			if replicas == 3 && harm.name == Leaper.name && rounds < 2*protocol.MaxRounds/protocol.MaxRoundJump {
+			if replicas == 3 && harm.name == Leaper.name && rounds < 2*limits.MaxRounds/limits.MaxRoundJump {
 				t.Errorf("the leader got only %d rounds certified", rounds)
 			}
 		}
@@ -114,16 +116,16 @@ func TestAgentThatClaimsToRestartIsNotHelpedWithoutEnd(t *testing.T) {
 	restless := treachery("endless restarts", pool.AgentRole, func(t traitor) plot {
 		return func(p packet) []packet {
 			packets := []packet{p}
-			for i := 0; i < 100 && protocol.Name(p.Message) == "Report"; i++ {
+			for i := 0; i < 100 && message.Name(p.Message) == "Report"; i++ {
 				claims++
-				packets = append(packets, carrying(p, &protocol.Standing{Challenge: claims})...)
+				packets = append(packets, carrying(p, &message.Standing{Challenge: claims})...)
 			}
 			return packets
 		}
 	})
 	s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: restless})
 	s.Tap = func(_, to pool.Party, frame []byte) {
-		if to == beggar && protocol.PeekName(frame) == "Notice" {
+		if to == beggar && message.PeekName(frame) == "Notice" {
 			notices++
 		}
 	}

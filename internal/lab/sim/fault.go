@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/sim/referee"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Fault is something that goes wrong at a moment of the protocol.
@@ -30,7 +31,7 @@ func (f Fault) String() string {
 // an interval, or in a later one. The fault strikes before the message leaves.
 type Moment struct {
 	Interval uint64
-	Message  string        // as protocol.Name has it; empty for any
+	Message  string        // as message.Name has it; empty for any
 	Round    uint64        // the earliest, of a message with a header that is not final
 	Age      time.Duration // the least that the interval must have
 	Skip     int           // lets so many such steps pass
@@ -83,7 +84,7 @@ func Replicas(ids ...int) Target {
 
 // leader is the replica whose turn it is, or is about to be in a new pool.
 func (w *world) leader() *node {
-	return w.replicas[protocol.LeaderOf(w.pool.Current(), max(w.turn, 1))-1]
+	return w.replicas[signed.LeaderOf(w.pool.Current(), max(w.turn, 1))-1]
 }
 
 func (w *world) witnesses() []*node {
@@ -95,8 +96,8 @@ var inFinalRound = map[string]string{"Update": "Final", "Certificate": "Lock"}
 
 // matches reports whether a message is the moment's. A pool that bids seldom reaches
 // the round that a moment names, so there its final round serves instead.
-func (w *world) matches(m *Moment, e protocol.Envelope) bool {
-	h, name := headerOf(e.Message), protocol.Name(e.Message)
+func (w *world) matches(m *Moment, e message.Envelope) bool {
+	h, name := headerOf(e.Message), message.Name(e.Message)
 	named := m.Message == "" || m.Message == name || w.bids() && inFinalRound[m.Message] == name
 	return named && (h == nil || h.Final || h.Round >= m.Round)
 }
@@ -110,7 +111,7 @@ func (w *world) reached(m *Moment) bool {
 func (w *world) watch(sender *node, out *replica.Output) {
 	for i := 0; i < len(w.waiting) && len(out.Send) > 0; i++ {
 		f := w.waiting[i]
-		if !w.reached(&f.At) || !slices.ContainsFunc(out.Send, func(e protocol.Envelope) bool { return w.matches(&f.At, e) }) {
+		if !w.reached(&f.At) || !slices.ContainsFunc(out.Send, func(e message.Envelope) bool { return w.matches(&f.At, e) }) {
 			continue
 		}
 		if w.waiting[i].At.Skip--; f.At.Skip > 0 {

@@ -10,7 +10,9 @@ import (
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -124,7 +126,7 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 func TestRegionThatDoesNotOpenCostsThePatienceAndNoMore(t *testing.T) {
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
-	patience := protocol.PatienceOf(s.Settings)
+	patience := limits.PatienceOf(s.Settings)
 	rounds := 400 * time.Millisecond
 	if *plainFlag { // the rounds begin when the patience is up, and plain ones are many
 		rounds = play(t, punctual(), allSaved).Intervals[2].Took()
@@ -138,7 +140,7 @@ func TestRegionThatWasGoneBeforeTheOpeningCostsNoWait(t *testing.T) {
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), What: Cut(Both)})
 	s.Settings.PeriodMs = s.Settings.DeadlineMs
-	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took > protocol.PatienceOf(s.Settings)/2 {
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took > limits.PatienceOf(s.Settings)/2 {
 		t.Errorf("it took %v of simulated time", took)
 	}
 }
@@ -182,7 +184,7 @@ func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
 	for name, whom := range map[string]Target{"replicas": AllReplicas, "all parties": Everyone} {
 		var workBefore int
 		work := func(r *Result) int {
-			return r.Counts[string(protocol.Certified)] + r.Counts[string(protocol.Receipted)]
+			return r.Counts[string(machine.Certified)] + r.Counts[string(machine.Receipted)]
 		}
 		wipe := Harm{"wipe", func(w *world, n *node) func() {
 			workBefore = work(w.result)
@@ -215,7 +217,7 @@ func TestFloodDoesNotMakeANodeGrowWithoutBound(t *testing.T) {
 			for range 4 {
 				for range 3000 {
 					tr := traitor{w, n}
-					frame, to := protocol.Encode(tr.fuzz(tr.anyMessage())), pick(w.rng, w.replicas[2], w.agents[1])
+					frame, to := message.Encode(tr.fuzz(tr.anyMessage())), pick(w.rng, w.replicas[2], w.agents[1])
 					if to.party.Role != n.party.Role || to.replica != nil {
 						w.receive(n.party, to, frame)
 						w.step(to, to.process)

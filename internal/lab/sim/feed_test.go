@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -15,7 +17,7 @@ import (
 var starver = treachery("sends no history", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
 		switch p.Message.(type) {
-		case *protocol.Records, *protocol.Repair, *protocol.Content:
+		case *message.Records, *message.Repair, *dispatch.Content:
 			if p.From == t.party {
 				return nil
 			}
@@ -34,14 +36,14 @@ var pusher = treachery("pushes useless history", pool.ReplicaRole, func(t traito
 		if !w.calm && w.referee.Settled() >= interval {
 			next := w.referee.Outcome(victim[0].ledger.Last() + 1)
 			if next != nil { // it follows the victim's ledger, so it must be verified
-				t.later(0, t.to(victim, offer(&protocol.Record{Outcome: *next.Summary()}))...)
+				t.later(0, t.to(victim, offer(&machine.Record{Outcome: *next.Summary()}))...)
 			}
 		}
 		w.after(20*time.Millisecond, push)
 	}
 	push()
 	return func(p packet) []packet {
-		_, status := p.Message.(*protocol.Status)
+		_, status := p.Message.(*message.Status)
 		if !status && p.From == t.party && (p.To == victim[0].party || w.referee.Settled() > interval || w.interval(interval).Settled > 0 && w.now-w.interval(interval).Settled > time.Second/10) {
 			return nil
 		}
@@ -72,7 +74,7 @@ func TestReplicaCannotKeepAnotherFromCatchingUpByPushing(t *testing.T) {
 // It pads that with 16 copies, so that the batch looks generous.
 var doler = treachery("doles out history", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		m, ok := p.Message.(*protocol.Records)
+		m, ok := p.Message.(*message.Records)
 		if !ok || p.From != t.party || len(m.Outcomes) == 0 {
 			return []packet{p}
 		}

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A forger is a leader that tells some parties another story of one round in
@@ -17,17 +19,17 @@ type forger struct {
 	traitor
 	// tell returns the story for each party that is not to get the true round.
 	// A nil story is silence. If there are none, it tries again next round.
-	tell func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round
+	tell func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round
 
-	slot        protocol.Slot
-	stories     map[pool.Party]*protocol.Round
-	twins       map[protocol.Hash]*twin
+	slot        signed.Slot
+	stories     map[pool.Party]*signed.Round
+	twins       map[pool.Hash]*twin
 	accomplices []*node // agents that sign anything, and show the witnesses nothing
 }
 
-func forgery(name string, tell func(*forger, *protocol.Round) map[pool.Party]*protocol.Round) Harm {
+func forgery(name string, tell func(*forger, *signed.Round) map[pool.Party]*signed.Round) Harm {
 	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
-		return (&forger{traitor: t, tell: tell, twins: map[protocol.Hash]*twin{}}).intercept
+		return (&forger{traitor: t, tell: tell, twins: map[pool.Hash]*twin{}}).intercept
 	})
 }
 
@@ -55,7 +57,7 @@ func (f *forger) intercept(p packet) []packet {
 }
 
 // whole is the round of the traitor's that a message is, or is cut from, or nil.
-func (t traitor) whole(m protocol.Message) *protocol.Round {
+func (t traitor) whole(m message.Message) *signed.Round {
 	if h := headerOf(m); h != nil && opensRound(m) && h.Leader == t.party.ID {
 		return t.w.wiretap.rounds[h.Digest()]
 	}
@@ -63,32 +65,32 @@ func (t traitor) whole(m protocol.Message) *protocol.Round {
 }
 
 // opensRound reports whether a message asks for signatures on a header.
-func opensRound(m protocol.Message) bool {
+func opensRound(m message.Message) bool {
 	switch m.(type) {
-	case *protocol.Update, *protocol.Final, *protocol.Round, *protocol.Proposal:
+	case *signed.Update, *message.Final, *signed.Round, *signed.Proposal:
 		return true
 	}
 	return false
 }
 
-func cut(roster *pool.Roster, r *protocol.Round, agent pool.Party) protocol.Message {
+func cut(roster *pool.Roster, r *signed.Round, agent pool.Party) message.Message {
 	position, _ := roster.Position(agent.ID)
 	if r.Draft != nil {
-		return r.Finals(roster)(position)
+		return message.FinalsOf(r, roster)(position)
 	}
 	return r.Updates()(position)
 }
 
 func (f *forger) shield(p packet) []packet {
 	switch m := p.Message.(type) {
-	case *protocol.Proof:
+	case *signed.Proof:
 		return nil
-	case *protocol.Share:
+	case *message.Share:
 		if t := f.twins[m.Header.Digest()]; t != nil {
 			t.add(p)
 			return f.certify(t)
 		}
-	case *protocol.Countersignature:
+	case *signed.Countersignature:
 		if t := f.twins[m.Header]; t != nil {
 			t.add(p)
 			return f.certify(t)
@@ -110,7 +112,7 @@ func (f *forger) certify(t *twin) []packet {
 }
 
 // sign signs a story, and has the accomplices sign it too.
-func (f *forger) sign(r *protocol.Round) *protocol.Round {
+func (f *forger) sign(r *signed.Round) *signed.Round {
 	r.Sign(f.secret(r.Header.Roster))
 	digest, roster := r.Header.Digest(), f.roster(r.Header.Roster)
 	t := newTwin(roster, r)
@@ -124,7 +126,7 @@ func (f *forger) sign(r *protocol.Round) *protocol.Round {
 }
 
 // skewed is a round with one region's prices raised.
-func skewed(genuine *protocol.Round, position int) *protocol.Round {
+func skewed(genuine *signed.Round, position int) *signed.Round {
 	r := clone(genuine)
 	raise := func(price *float64) { *price = math.Round((*price+max(0.0625, math.Abs(*price)/1000))*1e6) / 1e6 }
 	if r.Draft == nil {
@@ -136,7 +138,7 @@ func skewed(genuine *protocol.Round, position int) *protocol.Round {
 	for i := range r.Draft.Parts[position].Outputs.Prices {
 		raise(&r.Draft.Parts[position].Outputs.Prices[i].LMP)
 	}
-	r.Draft.Head.Parts = protocol.PartsTree(r.Draft.Parts).Root()
+	r.Draft.Head.Parts = dispatch.PartsTree(r.Draft.Parts).Root()
 	return r
 }
 
@@ -144,8 +146,8 @@ func skewed(genuine *protocol.Round, position int) *protocol.Round {
 func (f *forger) victims() []int { return f.w.rng.Perm(f.w.Regions)[:1+f.w.rng.IntN(f.w.Regions)] }
 
 // toAll tells one story to each of some nodes.
-func toAll(nodes []*node, story *protocol.Round) map[pool.Party]*protocol.Round {
-	stories := map[pool.Party]*protocol.Round{}
+func toAll(nodes []*node, story *signed.Round) map[pool.Party]*signed.Round {
+	stories := map[pool.Party]*signed.Round{}
 	for _, n := range nodes {
 		stories[n.party] = story
 	}
@@ -154,9 +156,9 @@ func toAll(nodes []*node, story *protocol.Round) map[pool.Party]*protocol.Round 
 
 // disguised gives each victim's lie a header that differs in more than its
 // content, in the hope that no two make a proof.
-func disguised(name string, move func(h *protocol.Header, by int)) Harm {
-	return forgery(name, func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
-		stories := map[pool.Party]*protocol.Round{}
+func disguised(name string, move func(h *signed.Header, by int)) Harm {
+	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
+		stories := map[pool.Party]*signed.Round{}
 		for i, position := range f.victims() {
 			lie := skewed(genuine, position)
 			move(&lie.Header, 1+i)
@@ -168,13 +170,13 @@ func disguised(name string, move func(h *protocol.Header, by int)) Harm {
 
 // The leaders that forge a round.
 var (
-	OtherRounds  = disguised("another round for each victim", func(h *protocol.Header, by int) { h.Round += uint64(by) })
-	OtherTurns   = disguised("another turn for each victim", func(h *protocol.Header, by int) { h.Turn += uint64(by) })
-	OtherParents = disguised("another parent for each victim", func(h *protocol.Header, by int) { h.Parent[0] ^= byte(by) })
+	OtherRounds  = disguised("another round for each victim", func(h *signed.Header, by int) { h.Round += uint64(by) })
+	OtherTurns   = disguised("another turn for each victim", func(h *signed.Header, by int) { h.Turn += uint64(by) })
+	OtherParents = disguised("another parent for each victim", func(h *signed.Header, by int) { h.Parent[0] ^= byte(by) })
 
 	// OneRoot sends all agents one header, under which one leaf is a lie. The
 	// witnesses get that header on the true content, or nothing at all.
-	OneRoot = forgery("different stories under one root", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+	OneRoot = forgery("different stories under one root", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		lie, cover := f.sign(skewed(genuine, f.victims()[0])), clone(genuine)
 		cover.Header = lie.Header
 		stories := toAll(f.w.agents, lie)
@@ -184,7 +186,7 @@ var (
 
 	// AlteredReport solves, correctly, for a report that its agent never signed.
 	// It names either the true report, or one that nobody can show.
-	AlteredReport = forgery("altered report", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+	AlteredReport = forgery("altered report", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		materials, whole := f.w.wiretap.materials(genuine.Inputs)
 		if !whole || genuine.Draft != nil {
 			return nil
@@ -205,7 +207,7 @@ var (
 
 	// Collusion lies to some honest agents with the help of all the agents that
 	// may be dishonest.
-	Collusion = forgery("collusion", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+	Collusion = forgery("collusion", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		victims := Agents(f.victims()...)(f.w, nil)
 		for _, i := range f.w.rng.Perm(f.w.Regions) {
 			if n := f.w.agents[i]; n != victims[0] && f.w.affords(n) {
@@ -221,7 +223,7 @@ var (
 	})
 )
 
-func problem(m protocol.Materials) (inputs []admm.Input) {
+func problem(m signed.Materials) (inputs []admm.Input) {
 	for _, s := range m.StandIns { // a junta's absent regions come first
 		inputs = append(inputs, admm.Input{Region: s.Equivalent.Region, Interval: m.Reports[0].Interval, StandIn: s})
 	}

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/disktest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // This goes beyond the assumptions, since two replicas of three are faulty. Replica 1
@@ -29,7 +30,7 @@ func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
 			}
 		}
 		lift := w.hatch(func(p packet) []packet {
-			status, _ := p.Message.(*protocol.Status)
+			status, _ := p.Message.(*message.Status)
 			between := func(a, b pool.Party) bool { return p.From == a && p.To == b || p.From == b && p.To == a }
 			switch {
 			case phase == leading && headerOf(p.Message) != nil:
@@ -42,7 +43,7 @@ func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
 			case p.From == victim && status != nil && !status.HeldBack && status.Turn == 0:
 				phase = misled
 			case p.From == liar && p.To == victim && status != nil:
-				return carrying(p, &protocol.Status{Position: protocol.Position{Version: 1}, Founded: true, Echo: status.Echo})
+				return carrying(p, &message.Status{Position: signed.Position{Version: 1}, Founded: true, Echo: status.Echo})
 			case p.From == victim && status != nil && status.HeldBack, between(victim, unaware) && status != nil && status.Turn == 0:
 			default:
 				return nil
@@ -107,7 +108,7 @@ func TestLockedDispatchThatEveryReplicaHasLostIsRebuilt(t *testing.T) {
 // falsePiece is an agent that sends a piece with another stand-in ahead of its true one.
 var falsePiece = treachery("sends a false piece", pool.AgentRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		genuine, ok := p.Message.(*protocol.Piece)
+		genuine, ok := p.Message.(*message.Piece)
 		if !ok || p.From != t.party {
 			return []packet{p}
 		}

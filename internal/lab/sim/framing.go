@@ -2,8 +2,11 @@ package sim
 
 import (
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The leaders in this file send only what is right, but at moments that they have
@@ -12,29 +15,29 @@ import (
 
 // dispatchOf puts the results that answer a round together, as a leader would. It
 // returns nil if some region has shown none.
-func (t traitor) dispatchOf(closing *protocol.Round, number uint64) *protocol.Round {
+func (t traitor) dispatchOf(closing *signed.Round, number uint64) *signed.Round {
 	h, roster := closing.Header, t.roster(closing.Header.Roster)
-	answered, results := h.Digest(), make([]*protocol.Report, len(roster.Agents))
+	answered, results := h.Digest(), make([]*signed.Report, len(roster.Agents))
 	for _, rep := range t.w.wiretap.reports {
 		if position, _ := roster.Position(rep.Region); rep.Answers == answered && rep.Result != nil {
 			results[position] = rep
 		}
 	}
-	r, d := &protocol.Round{}, &protocol.Draft{}
+	r, d := &signed.Round{}, &dispatch.Draft{}
 	var nonces []musig.PublicNonce
 	for _, rep := range results {
 		if rep == nil {
 			return nil
 		}
-		r.Inputs, nonces = append(r.Inputs, protocol.Input{Digest: rep.Digest()}), append(nonces, rep.Result.Nonce)
+		r.Inputs, nonces = append(r.Inputs, signed.Input{Digest: rep.Digest()}), append(nonces, rep.Result.Nonce)
 		d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
 	}
-	d.Head = protocol.Head{
+	d.Head = dispatch.Head{
 		Roster: h.Roster, Interval: h.Interval, OpenedMs: roster.Settings.Opening(h.Interval).UnixMilli(),
 		Previous: h.Previous, Rounds: answered,
 	}
 	d.Commit(roster)
-	h.Round, h.Parent, h.Nonces = number, protocol.Hash{}, must(musig.SumNonces(nonces))
+	h.Round, h.Parent, h.Nonces = number, pool.Hash{}, must(musig.SumNonces(nonces))
 	r.Header, r.Draft = h, d
 	r.Sign(t.secret(h.Roster))
 	t.forged(r)
@@ -42,7 +45,7 @@ func (t traitor) dispatchOf(closing *protocol.Round, number uint64) *protocol.Ro
 }
 
 // publish sends a round to some nodes.
-func (t traitor) publish(r *protocol.Round, nodes ...*node) (packets []packet) {
+func (t traitor) publish(r *signed.Round, nodes ...*node) (packets []packet) {
 	for _, n := range nodes {
 		if n != t.node {
 			packets = append(packets, t.instead(packet{From: t.party, To: n.party}, r)...)
@@ -52,9 +55,9 @@ func (t traitor) publish(r *protocol.Round, nodes ...*node) (packets []packet) {
 }
 
 // lend answers a witness's request from all that was ever overheard.
-func (t traitor) lend(to pool.Party, need *protocol.Need) []packet {
-	var m protocol.Materials
-	var messages []protocol.Message
+func (t traitor) lend(to pool.Party, need *message.Need) []packet {
+	var m signed.Materials
+	var messages []message.Message
 	for _, digest := range need.Digests {
 		if rep := t.w.wiretap.reports[digest]; rep != nil {
 			m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, t.w.wiretap.equivalents[rep.Equivalent])
@@ -67,10 +70,10 @@ func (t traitor) lend(to pool.Party, need *protocol.Need) []packet {
 }
 
 // ownRounds follows the updates that the traitor's core issues in one interval.
-type ownRounds []*protocol.Round
+type ownRounds []*signed.Round
 
 func (l *ownRounds) note(t traitor, p packet) {
-	r, ok := p.Message.(*protocol.Round)
+	r, ok := p.Message.(*signed.Round)
 	if !ok || p.From != t.party || r.Draft != nil || r.Header.Leader != t.party.ID || l.back(0) == r {
 		return
 	}
@@ -81,7 +84,7 @@ func (l *ownRounds) note(t traitor, p packet) {
 }
 
 // back is the round so many before the newest, or nil.
-func (l ownRounds) back(rounds int) *protocol.Round {
+func (l ownRounds) back(rounds int) *signed.Round {
 	if rounds >= len(l) {
 		return nil
 	}
@@ -91,11 +94,11 @@ func (l ownRounds) back(rounds int) *protocol.Round {
 // sitsOut keeps up the traitor's heartbeats and little else, while its trap works.
 func (t traitor) sitsOut(p packet) []packet {
 	switch m := p.Message.(type) {
-	case *protocol.Need:
+	case *message.Need:
 		if p.To == t.party {
 			return t.lend(p.From, m)
 		}
-	case *protocol.Status:
+	case *message.Status:
 		return []packet{p}
 	}
 	return nil
@@ -111,7 +114,7 @@ var Antiquarian = treachery("a dispatch of old results", pool.ReplicaRole, func(
 			return t.sitsOut(p)
 		}
 		rounds.note(t, p)
-		if old := rounds.back(protocol.RoundWindow + 2); old != nil && struck < old.Header.Interval {
+		if old := rounds.back(limits.RoundWindow + 2); old != nil && struck < old.Header.Interval {
 			if final := t.dispatchOf(old, rounds.back(0).Header.Round+1); final != nil {
 				struck = old.Header.Interval
 				return t.publish(final, t.w.nodes...)
@@ -127,7 +130,7 @@ var Antiquarian = treachery("a dispatch of old results", pool.ReplicaRole, func(
 var Overtaker = treachery("a certificate that overtakes an update", pool.ReplicaRole, func(t traitor) plot {
 	victim := pick(t.w.rng, t.w.agents...)
 	var rounds ownRounds
-	var withheld *protocol.Round
+	var withheld *signed.Round
 	var final *twin
 	var sent, shown bool
 	return func(p packet) []packet {
@@ -141,7 +144,7 @@ var Overtaker = treachery("a certificate that overtakes an update", pool.Replica
 			}
 			return []packet{p}
 		}
-		if c, ok := p.Message.(*protocol.Certificate); ok && c.Header == withheld.Header && !sent {
+		if c, ok := p.Message.(*signed.Certificate); ok && c.Header == withheld.Header && !sent {
 			sent = true
 			for _, n := range t.w.nodes {
 				if n != victim {
@@ -159,8 +162,8 @@ var Overtaker = treachery("a certificate that overtakes an update", pool.Replica
 			return t.sitsOut(p)
 		}
 		shown = true
-		cover := t.restated(withheld, func(r *protocol.Round) {
-			r.Header.Round, r.Inputs[0].Digest = final.round.Header.Round+1, protocol.Hash{1} // a report that nobody can find
+		cover := t.restated(withheld, func(r *signed.Round) {
+			r.Header.Round, r.Inputs[0].Digest = final.round.Header.Round+1, pool.Hash{1} // a report that nobody can find
 		})
 		return append(t.publish(cover, t.w.replicas...), t.to([]*node{victim}, final.certificate())...)
 	}
@@ -171,7 +174,7 @@ var Overtaker = treachery("a certificate that overtakes an update", pool.Replica
 var Outrunner = treachery("certificates without updates", pool.ReplicaRole, func(t traitor) plot {
 	victim := pick(t.w.rng, t.w.agents...).party
 	return func(p packet) []packet {
-		_, certificate := p.Message.(*protocol.Certificate)
+		_, certificate := p.Message.(*signed.Certificate)
 		if p.From == t.party && (p.To == victim && opensRound(p.Message) || p.To.IsReplica() && certificate) {
 			return nil
 		}
@@ -184,12 +187,12 @@ var Outrunner = treachery("certificates without updates", pool.ReplicaRole, func
 var Rewinder = treachery("updates from forgotten reports", pool.ReplicaRole, func(t traitor) plot {
 	victim := pick(t.w.rng, t.w.agents...).party
 	const forgotten = 260 // a few more reports than an optimiser keeps
-	var life []*protocol.Report
+	var life []*signed.Report
 	return func(p packet) []packet {
-		if _, forwarded := p.Message.(*protocol.Materials); forwarded && p.To == t.party && t.leads() {
+		if _, forwarded := p.Message.(*signed.Materials); forwarded && p.To == t.party && t.leads() {
 			return nil
 		}
-		rep, ok := p.Message.(*protocol.Report)
+		rep, ok := p.Message.(*signed.Report)
 		if !ok || p.From != victim || !t.leads() {
 			return []packet{p}
 		}

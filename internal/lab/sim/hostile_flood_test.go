@@ -5,8 +5,10 @@ import (
 
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A witness sends rounds of its own, which nobody will ever check, and which are far
@@ -18,12 +20,12 @@ func TestWitnessCannotFillTheOthersMemory(t *testing.T) {
 		w.corrupt(n.party)
 		victim, roster := w.leader(), w.pool.Current()
 		before = weigh(victim.replica)
-		for round := range uint64(protocol.RoundWindow) {
-			r := &protocol.Round{Inputs: make(protocol.Inputs, w.Regions), Update: &admm.Update{Slices: make([]admm.Slice, w.Regions)}}
-			r.Header = protocol.Header{Roster: roster.Hash, Interval: 2, Turn: w.turn, Round: round + 1, Leader: n.party.ID}
+		for round := range uint64(limits.RoundWindow) {
+			r := &signed.Round{Inputs: make(signed.Inputs, w.Regions), Update: &admm.Update{Slices: make([]admm.Slice, w.Regions)}}
+			r.Header = signed.Header{Roster: roster.Hash, Interval: 2, Turn: w.turn, Round: round + 1, Leader: n.party.ID}
 			r.Update.Slices[0].Prices = make([]float64, 1<<17)
 			r.Sign(traitor{w, n}.secret(roster.Hash))
-			w.receive(n.party, victim, protocol.Encode(r))
+			w.receive(n.party, victim, message.Encode(r))
 		}
 		after = weigh(victim.replica)
 		return func() {}
@@ -49,11 +51,11 @@ var squanderer = treachery("leaves the agents auditing", pool.ReplicaRole, func(
 		}
 		struck = true
 		decoy, roster := clone(round), t.roster(round.Header.Roster)
-		decoy.Header.Round = protocol.LastRound(decoy.Header.Turn)
+		decoy.Header.Round = signed.LastRound(decoy.Header.Turn)
 		decoy.Sign(t.secret(roster.Hash))
 		t.forged(decoy)
-		for i := range uint64(2 * protocol.RoundWindow) {
-			junk := t.proposal(protocol.MaxRounds + i)
+		for i := range uint64(2 * limits.RoundWindow) {
+			junk := t.proposal(limits.MaxRounds + i)
 			junk.Header.Turn += uint64(100 * t.w.Replicas)
 			junk.Sign(t.secret(roster.Hash))
 			t.later(5*t.w.Latency, t.to(t.w.nodes, junk)...)
@@ -80,9 +82,9 @@ func TestLeaderCannotLeaveTheAgentsAuditingItsDispatch(t *testing.T) {
 func shredder(target uint64) Harm {
 	return treachery("has its header forgotten", pool.ReplicaRole, func(t traitor) plot {
 		victim := t.w.agents[1]
-		junk := func(like protocol.Header, interval uint64) (list []protocol.Header) {
-			for i := range uint64(protocol.HeadersKept) {
-				h := protocol.Header{Roster: like.Roster, Interval: interval, Round: protocol.MaxRounds + i, Leader: like.Leader}
+		junk := func(like signed.Header, interval uint64) (list []signed.Header) {
+			for i := range uint64(limits.HeadersKept) {
+				h := signed.Header{Roster: like.Roster, Interval: interval, Round: limits.MaxRounds + i, Leader: like.Leader}
 				h.Sign(t.secret(h.Roster))
 				list = append(list, h)
 			}
@@ -97,7 +99,7 @@ func shredder(target uint64) Harm {
 			switch {
 			case p.To.IsReplica():
 				for _, other := range junk(h, h.Interval-1) {
-					packets = append(packets, carrying(p, &protocol.Round{Header: other, Update: new(admm.Update)})...)
+					packets = append(packets, carrying(p, &signed.Round{Header: other, Update: new(admm.Update)})...)
 				}
 				return packets
 			case p.To == victim.party:
@@ -106,7 +108,7 @@ func shredder(target uint64) Harm {
 				t.forged(lie)
 				packets = carrying(p, lie.Updates()(1))
 				for _, other := range junk(h, h.Interval) {
-					packets = append(packets, carrying(p, &protocol.Update{Header: other})...)
+					packets = append(packets, carrying(p, &signed.Update{Header: other})...)
 				}
 			}
 			t.later(t.w.Latency, packets...)
@@ -127,10 +129,10 @@ func TestLeaderCannotEquivocateBehindAFloodOfHeaders(t *testing.T) {
 func TestEquivocatorThatHasFilledTheArchivesIsNamed(t *testing.T) {
 	t.Parallel()
 	fill := treachery("fills the archives", pool.ReplicaRole, func(t traitor) plot {
-		for i := range uint64(protocol.HeadersKept) {
-			h := protocol.Header{Roster: t.w.pool.Current().Hash, Interval: 1 << 30, Round: i + 1, Leader: t.party.ID}
+		for i := range uint64(limits.HeadersKept) {
+			h := signed.Header{Roster: t.w.pool.Current().Hash, Interval: 1 << 30, Round: i + 1, Leader: t.party.ID}
 			h.Sign(t.secret(h.Roster))
-			t.later(0, t.to(t.w.replicas, &protocol.Round{Header: h, Update: new(admm.Update)})...)
+			t.later(0, t.to(t.w.replicas, &signed.Round{Header: h, Update: new(admm.Update)})...)
 		}
 		return func(p packet) []packet { return []packet{p} }
 	})

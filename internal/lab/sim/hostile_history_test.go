@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func (n *node) recordOf(interval uint64) *protocol.Record {
+func (n *node) recordOf(interval uint64) *machine.Record {
 	return must(history.Get(n.ledger, interval))
 }
 
@@ -23,7 +26,7 @@ var marooner = treachery("keeps a witness checking", pool.ReplicaRole, func(t tr
 	var push func()
 	push = func() {
 		if next := w.referee.Outcome(victim[0].ledger.Last() + 1); next != nil && w.referee.Settled() >= interval {
-			t.later(0, t.to(victim, offer(&protocol.Record{Outcome: *next.Summary()}))...)
+			t.later(0, t.to(victim, offer(&machine.Record{Outcome: *next.Summary()}))...)
 		}
 		if !w.calm {
 			w.after(10*time.Millisecond, push)
@@ -31,7 +34,7 @@ var marooner = treachery("keeps a witness checking", pool.ReplicaRole, func(t tr
 	}
 	push()
 	return func(p packet) []packet {
-		if m, ok := p.Message.(*protocol.Status); ok {
+		if m, ok := p.Message.(*message.Status); ok {
 			if s := *m; p.To == victim[0].party {
 				s.Settled = 1000
 				return carrying(p, &s)
@@ -100,19 +103,19 @@ var scribbler = treachery("writes the others' notes", pool.ReplicaRole, func(t t
 	tell()
 	return func(p packet) []packet {
 		switch m := p.Message.(type) {
-		case *protocol.Status:
+		case *message.Status:
 			s := *m
 			if p.From == t.party {
 				s.Settled += 1000
 			}
 			return carrying(p, &s)
-		case *protocol.Learned:
+		case *message.Learned:
 			return nil
-		case *protocol.Lock:
+		case *signed.Lock:
 			if p.To == late {
 				return nil
 			}
-		case *protocol.Outcome:
+		case *signed.Outcome:
 			if p.From == t.party {
 				return nil
 			}
@@ -129,7 +132,7 @@ func TestHistoryHasNoNotesThatNoClientCanRead(t *testing.T) {
 		judged(t, s, w.run(), allSaved, namesNobody)
 		for _, n := range w.replicas[1:] {
 			for interval := uint64(2); interval <= s.Intervals; interval++ {
-				if rounds := n.recordOf(interval).Rounds; rounds > protocol.MaxRounds {
+				if rounds := n.recordOf(interval).Rounds; rounds > limits.MaxRounds {
 					t.Errorf("%s has it on record that interval %d took %d rounds", n.party, interval, rounds)
 				}
 			}
@@ -151,12 +154,12 @@ var leech = treachery("draws history for ever", pool.ReplicaRole, func(t traitor
 	}
 	draw()
 	return func(p packet) []packet {
-		if m, ok := p.Message.(*protocol.Status); ok && p.From == t.party {
+		if m, ok := p.Message.(*message.Status); ok && p.From == t.party {
 			s := *m
 			s.Settled = 0
 			return carrying(p, &s)
 		}
-		if _, answer := p.Message.(*protocol.Learned); answer && p.From == t.party {
+		if _, answer := p.Message.(*message.Learned); answer && p.From == t.party {
 			return nil
 		}
 		return []packet{p}
@@ -172,7 +175,7 @@ func TestHistoryDoesNotCrowdOutWestmarksRounds(t *testing.T) {
 			s.Bandwidth = Bandwidth{Agent: 1_250_000, Replica: 12_500_000}
 			bytes := 0
 			s.Tap = func(_, _ pool.Party, frame []byte) {
-				if protocol.PeekName(frame) == "Records" {
+				if message.PeekName(frame) == "Records" {
 					bytes += len(frame)
 				}
 			}

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A puppet is a leader whose rounds are of the attacker's own making. Its core is
@@ -16,7 +18,7 @@ import (
 type puppet struct {
 	traitor
 	interval, round uint64
-	reports         [][]*protocol.Report // by position, oldest first
+	reports         [][]*signed.Report // by position, oldest first
 }
 
 // puppetry calls next whenever every region has answered the puppet's last round.
@@ -24,22 +26,22 @@ func puppetry(name string, next func(*puppet)) Harm {
 	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
 		u := &puppet{traitor: t}
 		return func(p packet) []packet {
-			if _, lent := p.Message.(*protocol.Materials); lent {
+			if _, lent := p.Message.(*signed.Materials); lent {
 				return nil
 			}
-			rep, ok := p.Message.(*protocol.Report)
+			rep, ok := p.Message.(*signed.Report)
 			if !ok {
 				return []packet{p}
 			}
 			if rep.Interval > u.interval {
-				u.interval, u.round, u.reports = rep.Interval, 0, make([][]*protocol.Report, t.w.Regions)
+				u.interval, u.round, u.reports = rep.Interval, 0, make([][]*signed.Report, t.w.Regions)
 			}
 			i, _ := t.roster(rep.Roster).Position(rep.Region)
 			if !t.leads() || slices.Contains(u.reports[i], rep) {
 				return nil
 			}
 			u.reports[i] = append(u.reports[i], rep)
-			if !slices.ContainsFunc(u.reports, func(list []*protocol.Report) bool { return list == nil || list[len(list)-1].Round != u.round }) {
+			if !slices.ContainsFunc(u.reports, func(list []*signed.Report) bool { return list == nil || list[len(list)-1].Round != u.round }) {
 				next(u)
 			}
 			return nil
@@ -47,7 +49,7 @@ func puppetry(name string, next func(*puppet)) Harm {
 	})
 }
 
-func (u *puppet) newest() (reports []*protocol.Report) {
+func (u *puppet) newest() (reports []*signed.Report) {
 	for _, list := range u.reports {
 		reports = append(reports, list[len(list)-1])
 	}
@@ -55,23 +57,23 @@ func (u *puppet) newest() (reports []*protocol.Report) {
 }
 
 // solve makes the right update for some reports, and signs it as the next round.
-func (u *puppet) solve(reports []*protocol.Report) *protocol.Round {
-	r := new(protocol.Round)
+func (u *puppet) solve(reports []*signed.Report) *signed.Round {
+	r := new(signed.Round)
 	var problem []admm.Input
 	for _, rep := range reports {
-		r.Inputs = append(r.Inputs, protocol.Input{Digest: rep.Digest()})
+		r.Inputs = append(r.Inputs, signed.Input{Digest: rep.Digest()})
 		problem = append(problem, admm.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
 	}
 	r.Update = must(admm.NewSolver(u.w.penalties()).Solve(problem))
 	u.round++
 	_, previous := u.w.referee.Outcome(u.interval - 1).InForce()
-	r.Header = protocol.Header{Roster: reports[0].Roster, Interval: u.interval, Turn: u.w.turn, Round: u.round, Leader: u.party.ID, Previous: previous}
+	r.Header = signed.Header{Roster: reports[0].Roster, Interval: u.interval, Turn: u.w.turn, Round: u.round, Leader: u.party.ID, Previous: previous}
 	r.Sign(u.secret(r.Header.Roster))
 	u.forged(r)
 	return r
 }
 
-func (u *puppet) issue(r *protocol.Round) {
+func (u *puppet) issue(r *signed.Round) {
 	u.later(0, u.to(u.w.replicas, r)...)
 	for i, n := range u.w.agents {
 		u.later(0, u.to([]*node{n}, r.Updates()(i))...)
@@ -88,7 +90,7 @@ var taskmaster = puppetry("keeps the witnesses busy", func(u *puppet) {
 		if u.w.referee.Settled() >= interval || !u.leads() {
 			return
 		}
-		var m protocol.Message = new(protocol.Need)
+		var m message.Message = new(message.Need)
 		if ticks++; ticks%10 == 1 {
 			m = u.solve(u.newest())
 		}
@@ -110,7 +112,7 @@ func TestLeaderCannotStopTheWatchByKeepingWitnessesBusy(t *testing.T) {
 
 // keepsPrivacy demands that the regions never be asked for their data.
 func keepsPrivacy(_ Scenario, r *Result) error {
-	if n := r.Counts[string(protocol.Disclosed)]; n > 0 {
+	if n := r.Counts[string(machine.Disclosed)]; n > 0 {
 		return fmt.Errorf("%d replicas saw the regions asked for their data", n)
 	}
 	return nil
@@ -158,7 +160,7 @@ func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 		rep.Sign(accomplice.secret(rep.Roster))
 		reports[1] = rep
 		r := u.solve(reports)
-		lent := &protocol.Materials{Reports: []*protocol.Report{rep}, Equivalents: []*protocol.Equivalent{u.w.wiretap.equivalents[rep.Equivalent]}}
+		lent := &signed.Materials{Reports: []*signed.Report{rep}, Equivalents: []*signed.Equivalent{u.w.wiretap.equivalents[rep.Equivalent]}}
 		u.issue(r)
 		u.later(3*u.w.Latency, u.to(u.w.replicas, lent)...)
 	})
@@ -177,7 +179,7 @@ var penelope = puppetry("undoes the rounds' progress", func(u *puppet) {
 	if u.round%4 == 3 || u.round%2 == 1 && u.round > 75 {
 		// It goes back to one region's opening, and then to a report of another that
 		// has taken all its steps, while the first catches up.
-		position, i := 3, slices.IndexFunc(u.reports[3], func(rep *protocol.Report) bool {
+		position, i := 3, slices.IndexFunc(u.reports[3], func(rep *signed.Report) bool {
 			return rep.Values.Steps >= patientSteps && !rep.Values.Settled()
 		})
 		if i < 0 {
@@ -187,7 +189,7 @@ var penelope = puppetry("undoes the rounds' progress", func(u *puppet) {
 			i = int(u.round) - 18 // the witnesses then see the reports that they forwarded being used
 		}
 		reports[position] = u.reports[position][i]
-		u.later(3*u.w.Latency, u.to(u.w.replicas, &protocol.Materials{Reports: reports[position : position+1]})...)
+		u.later(3*u.w.Latency, u.to(u.w.replicas, &signed.Materials{Reports: reports[position : position+1]})...)
 	}
 	u.issue(u.solve(reports))
 })

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A second outside audit found the attacks in the files named hostile.
@@ -16,10 +18,10 @@ import (
 // answer claims that the agent may have used all numbers up to a round far ahead in
 // an earlier life, so that it cannot be expected to answer those.
 var procrastinator = treachery("excuses itself from every round", pool.AgentRole, func(t traitor) plot {
-	const ahead = 2*protocol.MaxRoundJump + 2*protocol.RoundsReserved
+	const ahead = 2*limits.MaxRoundJump + 2*limits.RoundsReserved
 	var unanswered []packet // certificates, oldest first
 	var interval, certified, after uint64
-	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		if rep.Interval != interval {
 			interval, unanswered, certified = rep.Interval, nil, 0
 		}
@@ -29,14 +31,14 @@ var procrastinator = treachery("excuses itself from every round", pool.AgentRole
 		}
 	})
 	return func(p packet) []packet {
-		c, ok := p.Message.(*protocol.Certificate)
+		c, ok := p.Message.(*signed.Certificate)
 		if !ok || p.To != t.party {
 			return im.Intercept(p)
 		}
 		if c.Header.Interval == interval && c.Header.Round > certified {
 			certified, unanswered = c.Header.Round, append(unanswered, p)
 		}
-		if certified+protocol.MaxRoundJump < after || len(unanswered) == 0 {
+		if certified+limits.MaxRoundJump < after || len(unanswered) == 0 {
 			return []packet{p}
 		}
 		oldest := unanswered[0]
@@ -64,7 +66,7 @@ func martyr(victim int, round uint64) Harm {
 			if p.From != t.party || h == nil || h.Round < round {
 				return []packet{p}
 			}
-			if _, certificate := p.Message.(*protocol.Certificate); h.Round > round || certificate && p.To == target.party {
+			if _, certificate := p.Message.(*signed.Certificate); h.Round > round || certificate && p.To == target.party {
 				if certificate && !struck {
 					lie := skewed(t.w.wiretap.rounds[h.Digest()], victim)
 					lie.Sign(t.secret(h.Roster))
@@ -107,16 +109,16 @@ func (t traitor) age() time.Duration { return t.w.now - t.w.interval(t.w.referee
 // filibuster is an agent that never settles, and answers just within the slack. When
 // the pool begins to hurry it falls silent, and speaks up once to be taken back.
 var filibuster = treachery("talks until the pool hurries", pool.AgentRole, func(t traitor) plot {
-	timing := protocol.TimingOf(t.w.pool.Current())
-	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+	timing := limits.TimingOf(t.w.pool.Current())
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		if rep.Result = nil; rep.Values.Residuals != nil {
 			rep.Values.Residuals.MismatchMW++
 		}
 	})
-	t.later(timing.Hurry+timing.Patience/2+100*time.Millisecond, t.to(t.w.replicas, new(protocol.Confirmation))...)
+	t.later(timing.Hurry+timing.Patience/2+100*time.Millisecond, t.to(t.w.replicas, new(signed.Confirmation))...)
 	return func(p packet) (packets []packet) {
 		for _, q := range im.Intercept(p) {
-			_, report := q.Message.(*protocol.Report)
+			_, report := q.Message.(*signed.Report)
 			switch {
 			case q.From != t.party:
 				packets = append(packets, q)
@@ -145,7 +147,7 @@ var timekeeper = treachery("leads last", pool.ReplicaRole, func(t traitor) plot 
 			chosen = h.Round
 		}
 		if h.Round == chosen && !h.Final {
-			t.later(protocol.TimingOf(t.w.pool.Current()).Stall()*9/10, p)
+			t.later(limits.TimingOf(t.w.pool.Current()).Stall()*9/10, p)
 		}
 		return nil
 	}
@@ -173,8 +175,8 @@ func TestAgentAndTwoLateLeadersCannotRunOutTheClock(t *testing.T) {
 // data, and then declines each dispatch. Every new leader tries several before it waits
 // for the agent, and once the pool hurries that takes up a leader's whole share.
 var quibbler = treachery("declines until each leader's time is up", pool.AgentRole, func(t traitor) plot {
-	timing := protocol.TimingOf(t.w.pool.Current())
-	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+	timing := limits.TimingOf(t.w.pool.Current())
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 		}
@@ -182,9 +184,9 @@ var quibbler = treachery("declines until each leader's time is up", pool.AgentRo
 	return func(p packet) (packets []packet) {
 		delay := timing.Slack * 4 / 5
 		for _, q := range im.Intercept(p) {
-			_, report := q.Message.(*protocol.Report)
-			if share, ok := q.Message.(*protocol.Share); ok && share.Header.Final {
-				t.later(delay, carrying(q, &protocol.Share{Header: share.Header, Declined: true})...)
+			_, report := q.Message.(*signed.Report)
+			if share, ok := q.Message.(*message.Share); ok && share.Header.Final {
+				t.later(delay, carrying(q, &message.Share{Header: share.Header, Declined: true})...)
 			} else if report {
 				t.later(delay, q)
 			} else {

@@ -14,9 +14,11 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -62,11 +64,11 @@ type adversary struct {
 	spent  int    // bytes that it has forged
 	labour usage  // the time that it has spent on finding the longest lists
 
-	forgeries map[occasion]protocol.Message
-	made      map[protocol.Hash]protocol.Message
-	lately    []protocol.Message
-	genuine   map[protocol.Hash]protocol.Hash // what the impostor calls each altered report
-	signed    map[protocol.Slot]protocol.Hash
+	forgeries map[occasion]message.Message
+	made      map[pool.Hash]message.Message
+	lately    []message.Message
+	genuine   map[pool.Hash]pool.Hash // what the impostor calls each altered report
+	signed    map[signed.Slot]pool.Hash
 	gathering []*twin
 	begun     map[int]bool    // the rules whose stream or fork is running
 	gains     map[string]bool // how far its lies have got
@@ -77,7 +79,7 @@ type adversary struct {
 
 type occasion struct {
 	rule int
-	from protocol.Hash
+	from pool.Hash
 	to   pool.Party
 }
 
@@ -86,8 +88,8 @@ const forgingBudget = 12 << 20
 
 func newAdversary(t traitor, s strategy) *adversary {
 	a := &adversary{
-		traitor: t, strategy: s, rng: rand.New(rand.NewPCG(s.Seed, 11)), forgeries: map[occasion]protocol.Message{}, begun: map[int]bool{}, gains: map[string]bool{},
-		made: map[protocol.Hash]protocol.Message{}, genuine: map[protocol.Hash]protocol.Hash{}, signed: map[protocol.Slot]protocol.Hash{},
+		traitor: t, strategy: s, rng: rand.New(rand.NewPCG(s.Seed, 11)), forgeries: map[occasion]message.Message{}, begun: map[int]bool{}, gains: map[string]bool{},
+		made: map[pool.Hash]message.Message{}, genuine: map[pool.Hash]pool.Hash{}, signed: map[signed.Slot]pool.Hash{},
 	}
 	if s.alters("Report", "Equivalent", "Data", "Settings") && s.Who == 0 {
 		loot := t.w.loot()
@@ -101,7 +103,7 @@ func newAdversary(t traitor, s strategy) *adversary {
 			a.alterInPlace("Data", data)
 			return data
 		}
-		a.impostor = attack.NewImpostor(t.party, loot, func(rep *protocol.Report, e *protocol.Equivalent) {
+		a.impostor = attack.NewImpostor(t.party, loot, func(rep *signed.Report, e *signed.Equivalent) {
 			if a.alterInPlace("Equivalent", e); rep.Result != nil {
 				rep.Result.Result, rep.Result.StandIn.Equivalent = rep.Result.Restored(&e.Network), e.Network
 			}
@@ -140,8 +142,8 @@ func (a *adversary) intercept(p packet) (packets []packet) {
 	stream := []packet{p}
 	if a.impostor != nil {
 		q := p
-		if u, ok := p.Message.(*protocol.Update); ok && a.genuine[u.BasedOn] != (protocol.Hash{}) {
-			q.Message = &protocol.Update{Header: u.Header, BasedOn: a.genuine[u.BasedOn], Slice: u.Slice, Path: u.Path}
+		if u, ok := p.Message.(*signed.Update); ok && a.genuine[u.BasedOn] != (pool.Hash{}) {
+			q.Message = &signed.Update{Header: u.Header, BasedOn: a.genuine[u.BasedOn], Slice: u.Slice, Path: u.Path}
 		}
 		encodes(func() { stream = a.impostor.Intercept(q) })
 		for i := range stream {
@@ -160,7 +162,7 @@ func (a *adversary) intercept(p packet) (packets []packet) {
 }
 
 // uncut is the whole round that a message is cut from, or else the message.
-func (a *adversary) uncut(m protocol.Message) protocol.Message {
+func (a *adversary) uncut(m message.Message) message.Message {
 	if r := a.whole(m); r != nil {
 		return r
 	}
@@ -225,9 +227,9 @@ func (a *adversary) send(i int) {
 	}
 	messages := a.lately
 	if r.Make != "made" {
-		var sample protocol.Message
+		var sample message.Message
 		encodes(func() { sample = a.sample(r.Make) })
-		messages = []protocol.Message{a.forge(sample, r.Edits, r.Renumber, a.party)}
+		messages = []message.Message{a.forge(sample, r.Edits, r.Renumber, a.party)}
 	}
 	for _, n := range a.w.peers(a.node) {
 		for _, m := range messages {
@@ -238,23 +240,23 @@ func (a *adversary) send(i int) {
 	}
 }
 
-func (a *adversary) cutFor(to pool.Party, m protocol.Message) protocol.Message {
-	if r, ok := m.(*protocol.Round); ok && !to.IsReplica() {
+func (a *adversary) cutFor(to pool.Party, m message.Message) message.Message {
+	if r, ok := m.(*signed.Round); ok && !to.IsReplica() {
 		encodes(func() { m = cut(a.roster(r.Header.Roster), r, to) })
 	}
 	return m
 }
 
-func (a *adversary) post(to pool.Party, m protocol.Message) {
+func (a *adversary) post(to pool.Party, m message.Message) {
 	if m = a.cutFor(to, m); !a.w.calm && a.discreet(m) && a.spent < 2*forgingBudget {
-		frame := protocol.Encode(m)
+		frame := message.Encode(m)
 		a.spent += len(frame)
 		a.w.transmitFrame(a.party, to, frame)
 	}
 }
 
 // discreet reports whether a message can be sent without proving that its sender lies.
-func (a *adversary) discreet(m protocol.Message) bool {
+func (a *adversary) discreet(m message.Message) bool {
 	h := headerOf(m)
 	if h == nil || pool.Replica(h.Leader) != a.party {
 		return true
@@ -266,7 +268,7 @@ func (a *adversary) discreet(m protocol.Message) bool {
 }
 
 // forgeOnce tells all the peers the same lie, unless the rule says otherwise.
-func (a *adversary) forgeOnce(i int, m protocol.Message, to pool.Party) protocol.Message {
+func (a *adversary) forgeOnce(i int, m message.Message, to pool.Party) message.Message {
 	r, key := a.Rules[i], occasion{rule: i, from: pool.Digest("", m)}
 	if slices.ContainsFunc(r.Edits, func(e edit) bool { return e.Value == "recipient" }) {
 		key.to = to
@@ -278,35 +280,35 @@ func (a *adversary) forgeOnce(i int, m protocol.Message, to pool.Party) protocol
 }
 
 // forge returns an edited copy of a message, well signed, or nil if there can be none.
-func (a *adversary) forge(genuine protocol.Message, edits []edit, renumber bool, to pool.Party) (m protocol.Message) {
+func (a *adversary) forge(genuine message.Message, edits []edit, renumber bool, to pool.Party) (m message.Message) {
 	if genuine == nil || a.spent > forgingBudget {
 		return nil
 	}
 	if !encodes(func() {
 		m = copyOf(genuine)
 		if h := headerOf(m); renumber && opensRound(m) {
-			if r, ok := m.(*protocol.Round); ok && h.Interval <= a.w.referee.Settled() {
-				r.Parent, h.Parent = nil, protocol.Hash{}
+			if r, ok := m.(*signed.Round); ok && h.Interval <= a.w.referee.Settled() {
+				r.Parent, h.Parent = nil, pool.Hash{}
 			}
 			h.Roster, h.Interval, h.Turn, h.Leader, h.Previous = a.w.pool.Current().Hash, a.w.referee.Settled()+1, a.w.turn, a.party.ID, a.previous()
-			for h.Round++; a.signed[h.Slot()] != (protocol.Hash{}); h.Round++ {
+			for h.Round++; a.signed[h.Slot()] != (pool.Hash{}); h.Round++ {
 			}
-			a.signed[h.Slot()] = protocol.Hash{1}
-			defer func(slot protocol.Slot) { a.signed[slot] = h.Digest() }(h.Slot()) // once it is signed
+			a.signed[h.Slot()] = pool.Hash{1}
+			defer func(slot signed.Slot) { a.signed[slot] = h.Digest() }(h.Slot()) // once it is signed
 		}
 		if hit := slices.DeleteFunc(slices.Clone(edits), func(e edit) bool { return !a.apply(e, m, to) }); len(hit) == 0 && len(edits) > 0 {
 			panic("the message has none of those fields")
 		}
 		switch m := m.(type) {
-		case *protocol.Content:
-			m.Head.Parts = protocol.PartsTree(m.Parts).Root()
-		case *protocol.Round:
+		case *dispatch.Content:
+			m.Head.Parts = dispatch.PartsTree(m.Parts).Root()
+		case *signed.Round:
 			// These would panic on another goroutine, where encodes cannot catch it.
 			if m.Draft == nil && len(m.Inputs) > len(m.Update.Slices) || m.Draft != nil && len(m.Draft.Parts) > len(m.Draft.Boundaries) {
 				panic("the round cannot be signed, or cut")
 			}
 			if m.Draft != nil {
-				m.Draft.Head.Parts = protocol.PartsTree(m.Draft.Parts).Root()
+				m.Draft.Head.Parts = dispatch.PartsTree(m.Draft.Parts).Root()
 			}
 		}
 		if len(edits) > 0 || renumber {
@@ -323,9 +325,9 @@ func (a *adversary) forge(genuine protocol.Message, edits []edit, renumber bool,
 	}
 	if digest := digestOf(m); digest != digestOf(genuine) && a.made[digest] == nil {
 		a.made[digest], a.genuine[digest], a.lately = m, digestOf(genuine), append(a.lately[max(len(a.lately)-7, 0):], m)
-		if r, ok := m.(*protocol.Round); opensRound(m) {
+		if r, ok := m.(*signed.Round); opensRound(m) {
 			if !ok {
-				r = &protocol.Round{Header: *headerOf(m)}
+				r = &signed.Round{Header: *headerOf(m)}
 			}
 			a.gathering = append(a.gathering[max(len(a.gathering)-63, 0):], newTwin(a.w.pool.Current(), r))
 			encodes(func() { a.forged(m) })
@@ -337,16 +339,16 @@ func (a *adversary) forge(genuine protocol.Message, edits []edit, renumber bool,
 // listen deals with what concerns its own forgeries, and reports whether the core must not see it.
 func (a *adversary) listen(p packet) bool {
 	switch m := p.Message.(type) {
-	case *protocol.Proof:
+	case *signed.Proof:
 		return m.Accused() == a.party
-	case *protocol.Need:
+	case *message.Need:
 		for _, digest := range m.Digests {
 			if thing := a.made[digest]; thing != nil {
 				a.gains["is asked for a "+kindOf(thing)] = true
 				a.w.after(a.w.Latency, func() { a.post(p.From, thing) })
 			}
 		}
-	case *protocol.Lock:
+	case *signed.Lock:
 		return a.made[m.Certificate.Header.Digest()] != nil
 	}
 	i := slices.IndexFunc(a.gathering, func(t *twin) bool { return t.add(p) })
@@ -359,21 +361,21 @@ func (a *adversary) listen(p packet) bool {
 // certify sends everyone the certificate or the lock of a forged round, once there is one.
 func (a *adversary) certify(t *twin) {
 	h, quorum := t.round.Header, len(t.shares) >= t.roster.Quorum()
-	if t.round.Parent == &sent || !protocol.Enough(t.roster, quorum, 1+len(t.witnesses), h.Refuses) || t.round.Draft != nil && !t.complete() {
+	if t.round.Parent == &sent || !signed.Enough(t.roster, quorum, 1+len(t.witnesses), h.Refuses) || t.round.Draft != nil && !t.complete() {
 		return
 	}
 	c := t.certificate()
 	if !quorum {
 		c.Agents = nil
 	}
-	messages := []protocol.Message{c}
-	if p, ok := a.made[t.digest].(*protocol.Proposal); ok {
+	messages := []message.Message{c}
+	if p, ok := a.made[t.digest].(*signed.Proposal); ok {
 		o := p.Outcome()
-		messages = append(messages, &protocol.Lock{Certificate: *c, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal})
+		messages = append(messages, &signed.Lock{Certificate: *c, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal})
 	} else if h.Final {
 		messages = append(messages, t.lock())
 	}
-	t.round = &protocol.Round{Header: h, Parent: &sent}
+	t.round = &signed.Round{Header: h, Parent: &sent}
 	a.gains[fmt.Sprint("has certified ", kindOf(a.made[t.digest]), bits.Len64(h.Round))] = true
 	for _, p := range a.to(a.w.nodes, messages...) {
 		a.later(a.w.Latency, a.obey(p)...)
@@ -381,7 +383,7 @@ func (a *adversary) certify(t *twin) {
 }
 
 // sent marks a forged round whose certificate has gone out.
-var sent protocol.Certificate
+var sent signed.Certificate
 
 // split makes Twins of the party: a second copy of its state machine, with the same keys and
 // memory, speaks to the rule's peers in the first one's place. Both are honest, and both hear everyone.
@@ -391,7 +393,7 @@ func (a *adversary) split(r rule) func() {
 		w, p := a.w, forkOf(&process{agent: a.agent, replica: a.replica})
 		a.Reckless, a.Rules = true, append(slices.Clone(a.Rules), rule{Do: "drop", Peers: r.Peers})
 		a.fork = func(q packet) bool {
-			m, err := protocol.Decode(protocol.Encode(q.Message), q.From.Role, q.To.Role)
+			m, err := message.Decode(message.Encode(q.Message), q.From.Role, q.To.Role)
 			w.after(w.Latency+r.Wait, func() {
 				if err == nil && p.replica != nil {
 					p.replica.Receive(w.clock(a.node), q.From, m)

@@ -9,9 +9,11 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -28,7 +30,7 @@ type edit struct {
 	Of *edit `json:",omitempty"`
 }
 
-var hashType = reflect.TypeFor[protocol.Hash]()
+var hashType = reflect.TypeFor[pool.Hash]()
 
 // valuesFor lists what a field can be given. The first few are those that a sweep tries.
 func valuesFor(t reflect.Type) (all []string, swept int) {
@@ -161,9 +163,9 @@ func (a *adversary) lengthen(e edit, root any, list reflect.Value) {
 
 // digest is one that names nothing, or something overheard, or something that the
 // adversary makes up on the spot and will hand to whoever asks.
-func (a *adversary) digest(e edit, to pool.Party) protocol.Hash {
+func (a *adversary) digest(e edit, to pool.Party) pool.Hash {
 	if known := a.w.wiretap.reports; e.Value == "overheard" {
-		return pick(a.rng, slices.SortedFunc(maps.Keys(known), func(x, y protocol.Hash) int { return slices.Compare(x[:], y[:]) })...)
+		return pick(a.rng, slices.SortedFunc(maps.Keys(known), func(x, y pool.Hash) int { return slices.Compare(x[:], y[:]) })...)
 	}
 	if thing := a.sample(e.Value); thing != nil {
 		var edits []edit
@@ -175,28 +177,28 @@ func (a *adversary) digest(e edit, to pool.Party) protocol.Hash {
 			return digestOf(made)
 		}
 	}
-	return protocol.RandomHash(a.w.entropy)
+	return pool.RandomHash(a.w.entropy)
 }
 
 // digestOf is the name by which a party can ask for a message, or zero.
-func digestOf(m protocol.Message) protocol.Hash {
+func digestOf(m message.Message) pool.Hash {
 	switch m := m.(type) {
-	case *protocol.Round, *protocol.Proposal:
+	case *signed.Round, *signed.Proposal:
 		return headerOf(m).Digest()
-	case *protocol.Content:
+	case *dispatch.Content:
 		return m.Head.Digest()
-	case interface{ Digest() protocol.Hash }:
+	case interface{ Digest() pool.Hash }:
 		return m.Digest()
-	case *protocol.Materials:
+	case *signed.Materials:
 		if len(m.StandIns) > 0 {
-			return protocol.StandInDigest(m.StandIns[0])
+			return dispatch.StandInDigest(m.StandIns[0])
 		}
 	}
-	return protocol.Hash{}
+	return pool.Hash{}
 }
 
 // sample is a message of some kind to start a forgery from, or nil.
-func (a *adversary) sample(kind string) protocol.Message {
+func (a *adversary) sample(kind string) message.Message {
 	switch kind {
 	case "Records", "Content":
 		if a.ledger == nil {
@@ -204,30 +206,30 @@ func (a *adversary) sample(kind string) protocol.Message {
 		}
 		record := must(history.Get(a.ledger, a.ledger.Last()))
 		if o := &record.Outcome; kind == "Content" {
-			return &protocol.Content{Head: *o.Head, Parts: o.Parts}
+			return &dispatch.Content{Head: *o.Head, Parts: o.Parts}
 		}
 		return offer(record)
 	case "StandIn":
-		return &protocol.Materials{StandIns: []*admm.StandIn{admm.EmptyStandIn(1000 + int(a.count))}}
+		return &signed.Materials{StandIns: []*admm.StandIn{admm.EmptyStandIn(1000 + int(a.count))}}
 	}
-	heard := slices.DeleteFunc(slices.Clone(a.w.wiretap.recent[strings.Replace(kind, "Dispatch", "Round", 1)]), func(m protocol.Message) bool {
-		rep, ok := m.(*protocol.Report)
+	heard := slices.DeleteFunc(slices.Clone(a.w.wiretap.recent[strings.Replace(kind, "Dispatch", "Round", 1)]), func(m message.Message) bool {
+		rep, ok := m.(*signed.Report)
 		return kindOf(m) != kind || ok && rep.Region != a.party.ID
 	})
 	if len(heard) > 0 {
 		return pick(a.rng, heard[len(heard)-1], heard[len(heard)-1], pick(a.rng, heard...))
 	}
-	if i := slices.IndexFunc(blanks, func(m protocol.Message) bool { return protocol.Name(m) == kind }); i >= 0 {
+	if i := slices.IndexFunc(blanks, func(m message.Message) bool { return message.Name(m) == kind }); i >= 0 {
 		return blanks[i]
 	}
 	return nil
 }
 
 // kindOf is a message's name, but that a round has one name whoever it is cut for.
-func kindOf(m protocol.Message) string {
+func kindOf(m message.Message) string {
 	switch m.(type) {
-	case *protocol.Update, *protocol.Final, *protocol.Round:
+	case *signed.Update, *message.Final, *signed.Round:
 		return map[bool]string{false: "Round", true: "Dispatch"}[headerOf(m).Final]
 	}
-	return protocol.Name(m)
+	return message.Name(m)
 }

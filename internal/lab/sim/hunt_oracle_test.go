@@ -17,9 +17,12 @@ import (
 
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // settings are mishaps that a pool outlasts by itself. Each brings out messages that a
@@ -87,18 +90,18 @@ type tryout struct {
 	verdict
 	liar     *adversary
 	largest  int // of the liar's frames
-	sentTo   map[pool.Party][]*protocol.Report
+	sentTo   map[pool.Party][]*signed.Report
 	doubleAt map[uint64]time.Duration // when an honest replica had been sent a double report
 }
 
 func (s strategy) try(spy func(string, any)) verdict {
-	y := &tryout{verdict: verdict{traits: map[string]bool{}}, sentTo: map[pool.Party][]*protocol.Report{}, doubleAt: map[uint64]time.Duration{}}
+	y := &tryout{verdict: verdict{traits: map[string]bool{}}, sentTo: map[pool.Party][]*signed.Report{}, doubleAt: map[uint64]time.Duration{}}
 	sc := traced(s.scenario(treachery("follows a strategy", 0, func(t traitor) plot {
 		y.liar = newAdversary(t, s)
 		y.liar.spy = spy
 		return y.liar.intercept
 	})))
-	sc.Tap, sc.Events = y.tap, func(p pool.Party, e protocol.Event) {
+	sc.Tap, sc.Events = y.tap, func(p pool.Party, e machine.Event) {
 		if !y.result.Dishonest[p] && !y.calm {
 			y.traits[fmt.Sprint(s.Who == 0, p.Role, e.Kind, gist(e.Detail, 50))] = true
 		}
@@ -176,16 +179,16 @@ func (y *tryout) tap(from, to pool.Party, frame []byte) {
 		return
 	}
 	if to == y.liar.party {
-		y.traits[fmt.Sprint(y.liar.Who, from.Role, protocol.PeekName(frame))] = true
+		y.traits[fmt.Sprint(y.liar.Who, from.Role, message.PeekName(frame))] = true
 	}
 	if from != y.liar.party {
 		return
 	}
 	y.largest = max(y.largest, len(frame))
-	if n := y.byParty[to]; protocol.PeekName(frame) == "Report" && n.up() && n.replica != nil && len(y.sentTo[to]) < 200 {
-		m, _ := protocol.Decode(frame, from.Role, to.Role)
-		rep, _ := m.(*protocol.Report)
-		if rep == nil || protocol.CheckBounds(n.pool(), rep) != nil || rep.Interval != n.ledger.Last()+1 || rep.Roster != n.pool().Current().Hash {
+	if n := y.byParty[to]; message.PeekName(frame) == "Report" && n.up() && n.replica != nil && len(y.sentTo[to]) < 200 {
+		m, _ := message.Decode(frame, from.Role, to.Role)
+		rep, _ := m.(*signed.Report)
+		if rep == nil || bounds.Check(n.pool(), rep) != nil || rep.Interval != n.ledger.Last()+1 || rep.Roster != n.pool().Current().Hash {
 			return
 		}
 		if t := n.replica.TopologyOf(rep); t.Lines != nil {
@@ -213,7 +216,7 @@ func (y *tryout) checkMemory() error {
 
 // checkOutcomes demands what the same setting gives without a liar.
 func (y *tryout) checkOutcomes() error {
-	if y.liar.Who > 0 && y.result.Counts[string(protocol.Disclosed)] > 0 {
+	if y.liar.Who > 0 && y.result.Counts[string(machine.Disclosed)] > 0 {
 		return errors.New("a replica had the regions asked for their data")
 	}
 	for n := uint64(2); n <= y.Intervals; n++ {
@@ -257,12 +260,12 @@ func (y *tryout) checkLitter() (err error) {
 				}
 			case reflect.Map:
 				for it := v.MapRange(); v.Type().Key() == hashType && it.Next(); {
-					var key protocol.Hash
+					var key pool.Hash
 					for i := range key {
 						key[i] = byte(it.Key().Index(i).Uint())
 					}
 					if m := y.liar.made[key]; m != nil && !key.IsZero() {
-						err = fmt.Errorf("%s still holds a made-up %s", n.party, protocol.Name(m))
+						err = fmt.Errorf("%s still holds a made-up %s", n.party, message.Name(m))
 					}
 				}
 			}

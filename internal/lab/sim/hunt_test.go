@@ -17,7 +17,7 @@ import (
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // The hunt looks for attacks by one party that nobody has thought of:
@@ -289,7 +289,7 @@ func (h *hunt) rule(rng *rand.Rand, s strategy) rule {
 			r.Kind = ""
 		}
 		if r.Do == "send" {
-			r.Make, r.Renumber = pick(rng, "made", sent, pick(rng, signed...), pick(rng, signed...), pick(rng, protocol.Names()...)), rng.IntN(4) > 0
+			r.Make, r.Renumber = pick(rng, "made", sent, pick(rng, signed...), pick(rng, signed...), pick(rng, message.Names()...)), rng.IntN(4) > 0
 			r.Wait, r.Every, r.Edits = pick(rng, 0, 0, r.Wait), pick(rng, 0, span(), 20*time.Millisecond), h.edits(rng, r.Make, rng.IntN(3))
 		}
 	case "fork":

@@ -5,8 +5,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/lab/attack"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -16,15 +17,15 @@ type impostor struct {
 	*attack.Impostor
 }
 
-func misreporting(name string, alter func(*impostor, *protocol.Report, *protocol.Equivalent)) Harm {
+func misreporting(name string, alter func(*impostor, *signed.Report, *signed.Equivalent)) Harm {
 	return treachery(name, pool.AgentRole, func(t traitor) plot {
 		im := &impostor{traitor: t}
-		im.Impostor = attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, e *protocol.Equivalent) { alter(im, rep, e) })
+		im.Impostor = attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, e *signed.Equivalent) { alter(im, rep, e) })
 		return func(p packet) []packet {
 			// A report that does not even decode goes straight out: no other attacker could read it.
 			return slices.DeleteFunc(im.Intercept(p), func(out packet) bool {
-				rep, ok := out.Message.(*protocol.Report)
-				unreadable := ok && wire.Decode(wire.Encode(rep), new(protocol.Report)) != nil
+				rep, ok := out.Message.(*signed.Report)
+				unreadable := ok && wire.Decode(wire.Encode(rep), new(signed.Report)) != nil
 				if unreadable {
 					t.w.transmit(out)
 				}
@@ -35,8 +36,8 @@ func misreporting(name string, alter func(*impostor, *protocol.Report, *protocol
 }
 
 // altering changes each result before it is signed.
-func altering(name string, alter func(*protocol.Result)) Harm {
-	return misreporting(name, func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+func altering(name string, alter func(*signed.Result)) Harm {
+	return misreporting(name, func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if rep.Result != nil {
 			alter(rep.Result)
 		}
@@ -46,10 +47,10 @@ func altering(name string, alter func(*protocol.Result)) Harm {
 // The impostors.
 var (
 	// Shy is honest in all but this: it never attaches its result.
-	Shy = misreporting("no result", func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) { rep.Result = nil })
+	Shy = misreporting("no result", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) { rep.Result = nil })
 
 	// Absurd signs values that no grid has, or that are no numbers.
-	Absurd = misreporting("absurd values", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+	Absurd = misreporting("absurd values", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		values := []float64{1e15, math.NaN(), 1e30, 1e9, math.Inf(1), -1e300, math.MaxFloat64}
 		if value := values[im.w.Seed/2%uint64(len(values))]; im.w.Seed%2 == 0 && len(rep.Values.Slopes) > 0 {
 			rep.Values.Slopes[0][0] = value
@@ -59,7 +60,7 @@ var (
 	})
 
 	// Churner offers a few megawatts more or less in each round, and never settles.
-	Churner = misreporting("never settles", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+	Churner = misreporting("never settles", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		rep.Values.BaseMW[0] += 10*im.w.rng.Float64() - 5
 		if rep.Result = nil; rep.Values.Residuals != nil {
 			rep.Values.Residuals.MismatchMW++
@@ -67,9 +68,9 @@ var (
 	})
 
 	// Restless begins a new life with each report, and asks for ever later rounds.
-	Restless = misreporting("starts over", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+	Restless = misreporting("starts over", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if rep.Round > 0 {
-			rep.Life, rep.After = rep.Life+rep.Round, rep.Round+[]uint64{0, protocol.RoundsReserved, protocol.MaxRoundJump, 1 << 40}[im.w.Seed%4]
+			rep.Life, rep.After = rep.Life+rep.Round, rep.Round+[]uint64{0, limits.RoundsReserved, limits.MaxRoundJump, 1 << 40}[im.w.Seed%4]
 			rep.Round, rep.Result, rep.Values.Residuals, rep.Values.Reach = 0, nil, nil, nil
 		}
 	})
@@ -78,5 +79,5 @@ var (
 	Inflater = altering("inflated outputs", attack.Inflate)
 
 	// BorrowedNonce offers a nonce whose secret it does not have.
-	BorrowedNonce = altering("a nonce that is not its own", func(res *protocol.Result) { copy(res.Nonce[:32], res.Nonce[32:]) })
+	BorrowedNonce = altering("a nonce that is not its own", func(res *signed.Result) { copy(res.Nonce[:32], res.Nonce[32:]) })
 )

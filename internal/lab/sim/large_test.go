@@ -9,8 +9,10 @@ import (
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // In this grid the first region's reports are up to 72 kB, and its lines 347 kB. The
@@ -26,7 +28,7 @@ var (
 func withLargeRegion(replicas int, intervals uint64, faults ...Fault) Scenario {
 	s := audited(replicas, intervals, faults...)
 	s.Regions, s.Data = 7, func(interval uint64) []*grid.Region { return lopsided().Regions(int(interval)) }
-	s.Bandwidth = Bandwidth{Agent: protocol.SlowestLinkBytesPerS, Replica: 100 * protocol.SlowestLinkBytesPerS}
+	s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
 	return s
 }
 
@@ -37,7 +39,7 @@ func TestColdStartOfALargeRegionFitsAThinLine(t *testing.T) {
 		unlimited.Bandwidth = Bandwidth{}
 		needed := play(t, unlimited, allSaved).Intervals[1].Rounds
 		s.Tap = func(from, to pool.Party, frame []byte) {
-			if from == largeRegion && len(frame) > 20_000 && protocol.PeekName(frame) != "Equivalent" {
+			if from == largeRegion && len(frame) > 20_000 && message.PeekName(frame) != "Equivalent" {
 				if receivers[string(frame)] == nil {
 					receivers[string(frame)] = map[pool.Party]bool{}
 				}
@@ -50,7 +52,7 @@ func TestColdStartOfALargeRegionFitsAThinLine(t *testing.T) {
 		}
 		for frame, replicas := range receivers {
 			if len(replicas) > 1 {
-				t.Errorf("a %s of %d bytes went to %v", protocol.PeekName([]byte(frame)), len(frame), replicas)
+				t.Errorf("a %s of %d bytes went to %v", message.PeekName([]byte(frame)), len(frame), replicas)
 			}
 		}
 	})
@@ -60,7 +62,7 @@ func TestColdStartOfALargeRegionFitsAThinLine(t *testing.T) {
 func TestLargeRegionThatIsSlowDoesNotKeepThePoolFromItsRounds(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := withLargeRegion(replicas, 2, from2(0, Slow(Outbound, protocol.SlowRegion)))
+		s := withLargeRegion(replicas, 2, from2(0, Slow(Outbound, limits.SlowRegion)))
 		s.Bandwidth, s.Settings.MinRounds, s.Owed = Bandwidth{}, 150, true
 		play(t, s, allSaved)
 	})
@@ -70,8 +72,8 @@ func TestLargeRegionThatIsSlowDoesNotKeepThePoolFromItsRounds(t *testing.T) {
 func swallows(kind string) Harm {
 	return treachery("swallows "+kind, pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			_, lent := p.Message.(*protocol.Materials)
-			if name := protocol.Name(p.Message); p.From == t.party && (name == kind || lent && kind == "Report") {
+			_, lent := p.Message.(*signed.Materials)
+			if name := message.Name(p.Message); p.From == t.party && (name == kind || lent && kind == "Report") {
 				return nil
 			}
 			return []packet{p}
@@ -98,17 +100,17 @@ func TestWitnessesThatKeepAskingForCopiesCannotFillALargeRegionsLine(t *testing.
 	longtest.Only(t)
 	t.Parallel()
 	greedy := treachery("asks for everything", pool.ReplicaRole, func(t traitor) plot {
-		need := new(protocol.Need)
+		need := new(message.Need)
 		return func(p packet) []packet {
 			switch m := p.Message.(type) {
-			case *protocol.Equivalent:
+			case *signed.Equivalent:
 				if p.From == largeRegion {
-					need.Digests = []protocol.Hash{m.Digest(), m.Lines}
+					need.Digests = []pool.Hash{m.Digest(), m.Lines}
 				}
-			case *protocol.Standing:
+			case *message.Standing:
 				if p.From == largeRegion {
 					back := packet{From: t.party, To: largeRegion}
-					return append(carrying(back, need, &protocol.View{Position: m.Position, Probe: m.Echo, LacksReport: true}), p)
+					return append(carrying(back, need, &message.View{Position: m.Position, Probe: m.Echo, LacksReport: true}), p)
 				}
 			}
 			return []packet{p}
@@ -161,9 +163,9 @@ func TestAgentThatOnlyPretendsToBeSendingCannotUseUpTheInterval(t *testing.T) {
 	pretender := treachery("always sending", pool.AgentRole, func(t traitor) plot {
 		return func(p packet) []packet {
 			switch m := p.Message.(type) {
-			case *protocol.Standing:
+			case *message.Standing:
 				m.ReportBytes = 70_000
-			case *protocol.Report:
+			case *signed.Report:
 				// It stays just within its slack, both before the pool hurries and after.
 				delay := 150 * time.Millisecond
 				if t.w.now-t.w.interval(m.Interval).Opened < 33*time.Second {

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The replicas in this file abuse their turns. Like every dishonest replica they
@@ -15,7 +17,7 @@ import (
 var Squatter = treachery("squatter", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
 		switch p.Message.(type) {
-		case *protocol.Status, *protocol.View:
+		case *message.Status, *message.View:
 		default:
 			if p.From == t.party {
 				return nil
@@ -27,9 +29,9 @@ var Squatter = treachery("squatter", pool.ReplicaRole, func(t traitor) plot {
 
 // Slowpoke holds each of its rounds back for a share of the time that counts as a stall.
 var Slowpoke = treachery("slowpoke", pool.ReplicaRole, func(t traitor) plot {
-	delay := protocol.TimingOf(t.w.pool.Current()).Stall() * pick[time.Duration](t.w.rng, 1, 5, 15, 45, 90) / 100
+	delay := limits.TimingOf(t.w.pool.Current()).Stall() * pick[time.Duration](t.w.rng, 1, 5, 15, 45, 90) / 100
 	return func(p packet) []packet {
-		if _, lock := p.Message.(*protocol.Lock); p.From == t.party && t.leads() && (lock || opensRound(p.Message)) {
+		if _, lock := p.Message.(*signed.Lock); p.From == t.party && t.leads() && (lock || opensRound(p.Message)) {
 			t.later(delay, p)
 			return nil
 		}
@@ -64,7 +66,7 @@ func Deserter(step string) Harm {
 // Hoarder makes locks and certificates and shows them to nobody, or to one agent.
 // Whenever another leader tries a final round, it reveals them to a few more parties.
 var Hoarder = treachery("reveals locks late", pool.ReplicaRole, func(t traitor) plot {
-	var hoard []protocol.Message
+	var hoard []message.Message
 	favoured := pick(t.w.rng, t.party, pick(t.w.rng, t.w.nodes...).party)
 	return func(p packet) []packet {
 		h := headerOf(p.Message)
@@ -88,23 +90,23 @@ var Hoarder = treachery("reveals locks late", pool.ReplicaRole, func(t traitor) 
 // Refuser puts forward a refusal in the place of each dispatch, and asks the voters
 // to confirm it if enough of them sign.
 var Refuser = treachery("refuses for no reason", pool.ReplicaRole, func(t traitor) plot {
-	var lie *protocol.Proposal
-	var signed *twin
+	var lie *signed.Proposal
+	var signedTwin *twin
 	return func(p packet) []packet {
 		if round := t.whole(p.Message); round != nil && round.Draft != nil {
 			if lie == nil || lie.Header.Slot() != round.Header.Slot() {
 				lie = t.proposal(round.Header.Round)
-				signed = newTwin(t.roster(lie.Header.Roster), &protocol.Round{Header: lie.Header})
+				signedTwin = newTwin(t.roster(lie.Header.Roster), &signed.Round{Header: lie.Header})
 			}
 			return carrying(p, lie)
 		}
-		if signed == nil || p.To != t.party || !signed.add(p) {
+		if signedTwin == nil || p.To != t.party || !signedTwin.add(p) {
 			return []packet{p}
 		}
-		if len(signed.shares) < signed.roster.Quorum() || 1+len(signed.witnesses) < signed.roster.Majority() {
+		if len(signedTwin.shares) < signedTwin.roster.Quorum() || 1+len(signedTwin.witnesses) < signedTwin.roster.Majority() {
 			return nil // the core would give itself up
 		}
-		return t.to(t.w.nodes, &protocol.Lock{Certificate: *signed.certificate(), Refusal: lie.Refusal})
+		return t.to(t.w.nodes, &signed.Lock{Certificate: *signedTwin.certificate(), Refusal: lie.Refusal})
 	}
 })
 
@@ -132,11 +134,11 @@ func Splitter(position int, staysAway bool) Harm {
 				return []packet{p}
 			}
 			switch m := p.Message.(type) {
-			case *protocol.Relay, *protocol.Lock:
+			case *message.Relay, *signed.Lock:
 				return nil
-			case *protocol.Standing:
+			case *message.Standing:
 				s := *m
-				s.Locked = protocol.Ballot{}
+				s.Locked = signed.Ballot{}
 				return carrying(p, &s)
 			}
 			if !first.add(p) {
@@ -149,7 +151,7 @@ func Splitter(position int, staysAway bool) Harm {
 			if first.complete() && !locked {
 				locked = true
 				packets = append(packets, packet{From: t.party, To: victim, Message: first.lock()},
-					packet{From: victim, To: t.party, Message: &protocol.Share{Header: first.round.Header, Declined: true}})
+					packet{From: victim, To: t.party, Message: &message.Share{Header: first.round.Header, Declined: true}})
 			}
 			return packets
 		}
@@ -162,7 +164,7 @@ func Deaf(positions ...int) Harm {
 		victims := Agents(positions...)(t.w, nil)
 		return func(p packet) []packet {
 			switch p.Message.(type) {
-			case *protocol.Materials, *protocol.Relay:
+			case *signed.Materials, *message.Relay:
 				if p.To == t.party && t.leads() {
 					return nil
 				}

@@ -10,9 +10,13 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -25,11 +29,11 @@ import (
 // rounds, so these push out each honest leader's, with the shares on it. The interval never ends.
 func evictor(kinds int) Harm {
 	return treachery("pushes the next leaders' rounds out", pool.ReplicaRole, func(t traitor) plot {
-		var litter []protocol.Message
+		var litter []message.Message
 		for named := 1; len(litter) < kinds; named++ {
-			inputs := make(protocol.Inputs, t.w.Regions)
+			inputs := make(signed.Inputs, t.w.Regions)
 			for i := range inputs {
-				r := t.emptyRound(uint64(1000+len(litter)), make(protocol.Inputs, t.w.Regions))
+				r := t.emptyRound(uint64(1000+len(litter)), make(signed.Inputs, t.w.Regions))
 				inputs[i].Digest, litter = r.Header.Digest(), append(litter, r)
 			}
 			t.later(time.Duration(named)*10*time.Millisecond, t.to(t.w.replicas, t.emptyRound(uint64(named), inputs))...)
@@ -43,7 +47,7 @@ func evictor(kinds int) Harm {
 		}
 		t.w.after(200*time.Millisecond, stream)
 		return func(p packet) []packet {
-			if _, heartbeat := p.Message.(*protocol.Status); heartbeat || p.From != t.party {
+			if _, heartbeat := p.Message.(*message.Status); heartbeat || p.From != t.party {
 				return []packet{p}
 			}
 			return nil
@@ -60,7 +64,7 @@ func TestFormerLeaderCannotPushOutTheNextLeadersRounds(t *testing.T) {
 // annotator is a leader that claims to be ahead, so that the witnesses ask it for history. It
 // lets only one of them give a receipt, adds its own, and so is the first to hold a settled
 // dispatch. It sends both that record, with notes of its own if a message can carry them.
-func annotator(annotate func(traitor, *protocol.Record)) Harm {
+func annotator(annotate func(traitor, *machine.Record)) Harm {
 	return treachery("writes the others' notes", pool.ReplicaRole, func(t traitor) plot {
 		late, told := Next(2)(t.w, nil)[0].party, uint64(0)
 		var tell func()
@@ -78,19 +82,19 @@ func annotator(annotate func(traitor, *protocol.Record)) Harm {
 		tell()
 		return func(p packet) []packet {
 			switch m := p.Message.(type) {
-			case *protocol.Status:
+			case *message.Status:
 				s := *m
 				if p.From == t.party {
 					s.Settled += 1000
 				}
 				return carrying(p, &s)
-			case *protocol.Learned:
+			case *message.Learned:
 				return nil
-			case *protocol.Lock:
+			case *signed.Lock:
 				if p.To == late {
 					return nil
 				}
-			case *protocol.Outcome:
+			case *signed.Outcome:
 				if p.From == t.party {
 					return nil
 				}
@@ -104,14 +108,14 @@ func annotator(annotate func(traitor, *protocol.Record)) Harm {
 // that cannot read the count might take the whole answer for a lie, from every replica.
 func TestReplicaCannotWriteNotesThatNoClientCanRead(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: annotator(func(_ traitor, r *protocol.Record) { r.Rounds = math.MaxUint64 })})
+		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: annotator(func(_ traitor, r *machine.Record) { r.Rounds = math.MaxUint64 })})
 		s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000
 		w := newWorld(traced(s))
 		r := judged(t, s, w.run(), allSaved, namesNobody)
 		for _, n := range w.replicas[1:] {
 			for interval := uint64(2); interval <= s.Intervals; interval++ {
-				record := new(protocol.Record)
-				if check(wire.Decode(must(n.ledger.Get(interval)).Data, record)); record.Rounds > protocol.MaxRounds {
+				record := new(machine.Record)
+				if check(wire.Decode(must(n.ledger.Get(interval)).Data, record)); record.Rounds > limits.MaxRounds {
 					t.Errorf("%s has it on record that interval %d took %d rounds (it took %v)", n.party, interval, record.Rounds, r.Intervals[interval].Took())
 				}
 			}
@@ -123,7 +127,7 @@ func TestReplicaCannotWriteNotesThatNoClientCanRead(t *testing.T) {
 // copies of one outcome, which looks like a generous batch. It sends its heartbeats as late.
 var dripper = treachery("doles history out", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		if m, ok := p.Message.(*protocol.Records); ok && p.From == t.party {
+		if m, ok := p.Message.(*message.Records); ok && p.From == t.party {
 			doled := *m
 			doled.Outcomes = slices.Repeat(m.Outcomes[:min(len(m.Outcomes), 1)], 17)
 			t.later(1900*time.Millisecond, carrying(p, &doled)...)
@@ -149,7 +153,7 @@ func TestReplicaCannotDoleOutHistory(t *testing.T) {
 			var sent []time.Duration // to it, while it was behind
 			w := newWorld(traced(s))
 			w.Tap = func(_, to pool.Party, frame []byte) {
-				if victim := w.replicas[replicas-1]; to == victim.party && protocol.PeekName(frame) == "Records" && victim.up() && victim.ledger.Last() < 11 {
+				if victim := w.replicas[replicas-1]; to == victim.party && message.PeekName(frame) == "Records" && victim.up() && victim.ledger.Last() < 11 {
 					sent = append(sent, w.now)
 				}
 			}
@@ -164,17 +168,17 @@ func TestReplicaCannotDoleOutHistory(t *testing.T) {
 // stocker is a leader that uses the minutes between two intervals, when nobody times it. Each of its
 // rounds names made-up stand-ins as if they were reports. The witnesses ask for those, and shelve them.
 var stocker = treachery("stocks the witnesses' shelves between intervals", pool.ReplicaRole, func(t traitor) plot {
-	made, number := map[protocol.Hash]*admm.StandIn{}, uint64(0)
+	made, number := map[pool.Hash]*admm.StandIn{}, uint64(0)
 	var tick func()
 	tick = func() {
 		if open := t.w.result.Intervals[t.w.referee.Settled()+1]; open == nil && t.w.referee.Settled() == 1 {
-			inputs := make(protocol.Inputs, t.w.Regions)
+			inputs := make(signed.Inputs, t.w.Regions)
 			for i := range inputs {
 				s := &admm.StandIn{Equivalent: admm.Equivalent{Region: len(made) + 1}, InjectionsMW: make([]float64, 8192)}
 				for bus := range s.InjectionsMW {
 					s.Equivalent.Buses = append(s.Equivalent.Buses, bus+1)
 				}
-				inputs[i].Digest = protocol.StandInDigest(s)
+				inputs[i].Digest = dispatch.StandInDigest(s)
 				made[inputs[i].Digest] = s
 			}
 			number++
@@ -186,10 +190,10 @@ var stocker = treachery("stocks the witnesses' shelves between intervals", pool.
 	}
 	tick()
 	return func(p packet) []packet {
-		if need, ok := p.Message.(*protocol.Need); ok && p.To == t.party {
+		if need, ok := p.Message.(*message.Need); ok && p.To == t.party {
 			for _, digest := range need.Digests {
 				if s := made[digest]; s != nil {
-					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &protocol.Materials{StandIns: []*admm.StandIn{s}}})
+					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &signed.Materials{StandIns: []*admm.StandIn{s}}})
 				}
 			}
 		}
@@ -224,7 +228,7 @@ func TestWitnessCannotFillAnAgentsMemory(t *testing.T) {
 			victim := t.w.agents[0]
 			before = weigh(victim.agent)
 			for number := range uint64(4) {
-				r := t.restated(t.emptyRound(100+number, make(protocol.Inputs, t.w.Regions)), func(r *protocol.Round) {
+				r := t.restated(t.emptyRound(100+number, make(signed.Inputs, t.w.Regions)), func(r *signed.Round) {
 					r.Header.Round, r.Update.Slices[0].Prices = number+1, make([]float64, floats)
 				})
 				t.later(0, t.publish(r, victim)...)
@@ -252,14 +256,14 @@ func TestLiarCannotKeepItsProofOutOfTheLedger(t *testing.T) {
 				}
 				if !confessed {
 					confessed = true
-					var far [2]protocol.Header
+					var far [2]signed.Header
 					for i := range far {
-						far[i] = t.restated(round, func(r *protocol.Round) { r.Header.Interval, r.Header.Parent[0] = 1<<50, byte(i) }).Header
+						far[i] = t.restated(round, func(r *signed.Round) { r.Header.Interval, r.Header.Parent[0] = 1<<50, byte(i) }).Header
 					}
-					t.later(0, t.to(t.w.replicas, protocol.ProveEquivocation(far[0], far[1]))...)
+					t.later(0, t.to(t.w.replicas, signed.ProveEquivocation(far[0], far[1]))...)
 				}
 				if p.To == t.w.agents[0].party {
-					return t.instead(p, t.restated(round, func(r *protocol.Round) { r.Update.Slices[0].Prices[0] += 100 }))
+					return t.instead(p, t.restated(round, func(r *signed.Round) { r.Update.Slices[0].Prices[0] += 100 }))
 				}
 				return []packet{p}
 			}
@@ -269,7 +273,7 @@ func TestLiarCannotKeepItsProofOutOfTheLedger(t *testing.T) {
 		judged(t, s, w.run(), namesTheLiars)
 		for _, n := range w.replicas[1:] {
 			records, _ := w.serveLedger(n)
-			if !slices.ContainsFunc(records, func(r *protocol.Record) bool { return len(r.Proofs) > 0 }) {
+			if !slices.ContainsFunc(records, func(r *machine.Record) bool { return len(r.Proofs) > 0 }) {
 				_, interval, _ := n.replica.Incidents()[0].Proof.When()
 				t.Errorf("the leader lied in interval 2; the ledger of %s has no proof, and its only one is of interval %d", n.party, interval)
 			}
@@ -359,7 +363,7 @@ var glutton = treachery("ignores the price of a shortage", pool.AgentRole, func(
 		data.Buses[0].LoadMW = 1e6
 		return data
 	}
-	return attack.NewImpostor(t.party, loot, func(*protocol.Report, *protocol.Equivalent) {}).Intercept
+	return attack.NewImpostor(t.party, loot, func(*signed.Report, *signed.Equivalent) {}).Intercept
 })
 
 func TestAgentCannotHaveIntervalsRefusedThoughEveryLimitGivesWay(t *testing.T) {

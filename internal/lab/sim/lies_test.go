@@ -7,8 +7,10 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // punctual is a calm pool of four regions with some attacks in it.
@@ -139,10 +141,10 @@ func TestNobodyHeedsAnotherPoolOrAStranger(t *testing.T) {
 	other.run()
 	foreign := Harm{"another pool", func(w *world, _ *node) func() {
 		for _, blank := range blanks {
-			for _, m := range other.wiretap.recent[protocol.Name(blank)] {
+			for _, m := range other.wiretap.recent[message.Name(blank)] {
 				hand(w, m, pool.Replica(4), pool.Replica(5), pool.Agent(9999))
 				switch m.(type) {
-				case *protocol.Update, *protocol.Final, *protocol.Certificate, *protocol.Lock, *protocol.Notice, *protocol.Handover:
+				case *signed.Update, *message.Final, *signed.Certificate, *signed.Lock, *message.Notice, *signed.Handover:
 					hand(w, m, w.leader().party)
 				}
 			}
@@ -155,11 +157,11 @@ func TestNobodyHeedsAnotherPoolOrAStranger(t *testing.T) {
 }
 
 // hand gives every node a message, as if its links had let these senders in.
-func hand(w *world, m protocol.Message, senders ...pool.Party) {
+func hand(w *world, m message.Message, senders ...pool.Party) {
 	for _, from := range senders {
 		for _, n := range w.nodes {
-			if _, err := protocol.Decode(protocol.Encode(m), from.Role, n.party.Role); err == nil && (from.IsReplica() || n.party.IsReplica()) {
-				w.after(0, func() { w.input(n, n.process, func() { w.receive(from, n, protocol.Encode(m)) }) })
+			if _, err := message.Decode(message.Encode(m), from.Role, n.party.Role); err == nil && (from.IsReplica() || n.party.IsReplica()) {
+				w.after(0, func() { w.input(n, n.process, func() { w.receive(from, n, message.Encode(m)) }) })
 			}
 		}
 	}
@@ -168,7 +170,7 @@ func hand(w *world, m protocol.Message, senders ...pool.Party) {
 func TestWitnessCannotFrameTheLeader(t *testing.T) {
 	t.Parallel()
 	r := play(t, punctual(Fault{At: Moment{Interval: 1}, Whom: Witness, What: Framing}), allSaved, namesNobody)
-	if r.Counts[string(protocol.Rejected)] == 0 || r.Intervals[1].Turns+r.Intervals[2].Turns > 0 {
+	if r.Counts[string(machine.Rejected)] == 0 || r.Intervals[1].Turns+r.Intervals[2].Turns > 0 {
 		t.Errorf("the false proofs should be rejected, and depose nobody: %v", r.Counts)
 	}
 }
@@ -237,16 +239,16 @@ func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
 // too few depose the leader, and it catches up in its own turn, which it has forgotten.
 func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 	t.Parallel()
-	headers := map[protocol.Hash]bool{} // that replica 1 signs in turn 1
+	headers := map[pool.Hash]bool{} // that replica 1 signs in turn 1
 	amnesia := treachery("amnesia", pool.ReplicaRole, func(tr traitor) plot {
 		return func(p packet) []packet {
 			if p.From != tr.party {
 				return []packet{p}
 			}
 			switch m := p.Message.(type) {
-			case *protocol.Status:
-				return carrying(p, &protocol.Status{Position: protocol.Position{Version: 1}, Founded: true, Echo: m.Echo})
-			case *protocol.Handover:
+			case *message.Status:
+				return carrying(p, &message.Status{Position: signed.Position{Version: 1}, Founded: true, Echo: m.Echo})
+			case *signed.Handover:
 				return nil
 			}
 			return []packet{p}
@@ -254,7 +256,7 @@ func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 	})
 	unaware := Harm{"hears of no restart", func(w *world, n *node) func() {
 		return w.hatch(func(p packet) []packet {
-			if status, ok := p.Message.(*protocol.Status); ok && p.To == n.party && status.HeldBack {
+			if status, ok := p.Message.(*message.Status); ok && p.To == n.party && status.HeldBack {
 				return nil
 			}
 			return []packet{p}
@@ -274,11 +276,11 @@ func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 
 	var restarted, tempted bool
 	s.Tap = func(from, to pool.Party, frame []byte) {
-		if h, ok := protocol.PeekHeader(frame); ok && h.Leader == 1 && h.Turn == 1 {
+		if h, ok := message.PeekHeader(frame); ok && h.Leader == 1 && h.Turn == 1 {
 			headers[h.Digest()] = true
 		}
-		m, _ := protocol.Decode(frame, from.Role, to.Role)
-		if status, ok := m.(*protocol.Status); ok && from == pool.Replica(1) && len(headers) > 0 {
+		m, _ := message.Decode(frame, from.Role, to.Role)
+		if status, ok := m.(*message.Status); ok && from == pool.Replica(1) && len(headers) > 0 {
 			restarted = restarted || status.HeldBack
 			tempted = tempted || restarted && !status.HeldBack && status.Turn == 1
 		}

@@ -5,16 +5,18 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A backdater is an agent that gives each answer as late as is free, and never settles until it is
 // asked for its data. In place of a seal it then starts over, for the leader only, in a life that is
 // dated before all its others. The witnesses hold a later life, and once charged it nothing.
 var backdater = treachery("starts over in an earlier life", pool.AgentRole, func(t traitor) plot {
-	lives, delay := uint64(0), protocol.TimingOf(t.w.pool.Current()).Slack*9/10
-	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+	lives, delay := uint64(0), limits.TimingOf(t.w.pool.Current()).Slack*9/10
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		rep.BornMs = 1000 - lives
 		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
@@ -23,8 +25,8 @@ var backdater = treachery("starts over in an earlier life", pool.AgentRole, func
 	var turn uint64
 	send := func(packets []packet) (now []packet) {
 		for _, p := range packets {
-			rep, isReport := p.Message.(*protocol.Report)
-			share, isShare := p.Message.(*protocol.Share)
+			rep, isReport := p.Message.(*signed.Report)
+			share, isShare := p.Message.(*message.Share)
 			switch {
 			case isShare && share.Header.Final:
 			case !isReport:
@@ -38,7 +40,7 @@ var backdater = treachery("starts over in an earlier life", pool.AgentRole, func
 		return now
 	}
 	return func(p packet) []packet {
-		if _, final := p.Message.(*protocol.Final); final && turn != t.w.turn {
+		if _, final := p.Message.(*message.Final); final && turn != t.w.turn {
 			turn = t.w.turn
 			t.w.after(delay, func() {
 				lives++
@@ -61,15 +63,15 @@ func TestAgentCannotSetTheReplicasAgainstEachOtherWithBackdatedLives(t *testing.
 // archivist is a witness that sends the other replicas a region's first opening whenever that
 // region, in a later life, sends anything.
 var archivist = treachery("replays an earlier life", pool.ReplicaRole, func(t traitor) plot {
-	first, newest := map[pool.Party]*protocol.Report{}, map[pool.Party]*protocol.Report{}
+	first, newest := map[pool.Party]*signed.Report{}, map[pool.Party]*signed.Report{}
 	return func(p packet) []packet {
-		if rep, ok := p.Message.(*protocol.Report); ok {
+		if rep, ok := p.Message.(*signed.Report); ok {
 			if newest[p.From] = rep; first[p.From] == nil || first[p.From].Interval < rep.Interval {
 				first[p.From] = rep
 			}
 		}
 		if old := first[p.From]; old != nil && old.Life != newest[p.From].Life {
-			t.later(t.w.Latency, t.to(t.w.replicas, &protocol.Materials{Reports: []*protocol.Report{old}})...)
+			t.later(t.w.Latency, t.to(t.w.replicas, &signed.Materials{Reports: []*signed.Report{old}})...)
 		}
 		return []packet{p}
 	}

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // These tests are about regions that the dispatch in force cannot hold. The referee
@@ -36,7 +38,7 @@ func covered(region int, want ...uint64) func(Scenario, *Result) error {
 			if !o.Saved() {
 				return fmt.Errorf("interval %d is refused: %s", i+2, o.Refusal.Reason)
 			}
-			at := slices.IndexFunc(o.Parts, func(p protocol.Part) bool { return p.Region == region })
+			at := slices.IndexFunc(o.Parts, func(p dispatch.Part) bool { return p.Region == region })
 			if at < 0 || o.Parts[at].Covered != from {
 				return fmt.Errorf("in interval %d region %d's part (at position %d) does not date from interval %d", i+2, region, at, from)
 			}
@@ -45,7 +47,7 @@ func covered(region int, want ...uint64) func(Scenario, *Result) error {
 	}
 }
 
-var falseStandIn = altering("a false stand-in", func(res *protocol.Result) { res.StandIn.InjectionsMW[0] += 20 })
+var falseStandIn = altering("a false stand-in", func(res *signed.Result) { res.StandIn.InjectionsMW[0] += 20 })
 
 func TestJoinerStopsNothing(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
@@ -138,8 +140,8 @@ func TestLeaderCannotBeginWithoutASilentFounder(t *testing.T) {
 		s.Intervals, s.Settings.BeginTogether = 1, true
 		tried := false
 		s.Tap = func(from, to pool.Party, frame []byte) {
-			m, _ := protocol.Decode(frame, from.Role, to.Role)
-			r, ok := m.(*protocol.Round)
+			m, _ := message.Decode(frame, from.Role, to.Role)
+			r, ok := m.(*signed.Round)
 			tried = tried || ok && r.Header.Interval == 1 && r.Absent(3)
 		}
 		w := newWorld(traced(s))

@@ -9,8 +9,10 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
-	tables "tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // Each test here plays one pool twice: honestly, and with an insider in interval 2.
@@ -109,7 +111,7 @@ func priceOfTheIsland(price float64) func(int, *admm.Report) {
 
 // twice returns the parts of interval 2 as they are saved honestly, and with these faults.
 // Both are nil if an insider was named.
-func twice(t *testing.T, s Scenario, faults ...Fault) (honest, rigged []protocol.Part) {
+func twice(t *testing.T, s Scenario, faults ...Fault) (honest, rigged []dispatch.Part) {
 	t.Helper()
 	needsBids(t)
 	honest = play(t, s, allSaved).Intervals[2].Outcome.Parts
@@ -126,7 +128,7 @@ func twice(t *testing.T, s Scenario, faults ...Fault) (honest, rigged []protocol
 	return honest, it.Outcome.Parts
 }
 
-func wantSameMoney(t *testing.T, honest, rigged []protocol.Part) {
+func wantSameMoney(t *testing.T, honest, rigged []dispatch.Part) {
 	t.Helper()
 	if rigged == nil {
 		return
@@ -142,7 +144,7 @@ func wantSameMoney(t *testing.T, honest, rigged []protocol.Part) {
 	}
 }
 
-func wantSameShortages(t *testing.T, honest, rigged []protocol.Part) {
+func wantSameShortages(t *testing.T, honest, rigged []dispatch.Part) {
 	t.Helper()
 	var want, got []float64
 	movedMW := 0.0
@@ -255,7 +257,7 @@ func TestAgentCannotKeepItsOldPriceByFallingSilent(t *testing.T) {
 
 // wantBalancedBooks demands that the regions pay each other no less than they are paid, on the figures that
 // they settle on, and that region 2 pays for what it imports at the price that it would pay honestly.
-func wantBalancedBooks(t *testing.T, honest, rigged []protocol.Part) {
+func wantBalancedBooks(t *testing.T, honest, rigged []dispatch.Part) {
 	t.Helper()
 	if rigged == nil {
 		return
@@ -274,7 +276,7 @@ func wantBalancedBooks(t *testing.T, honest, rigged []protocol.Part) {
 func TestAgentCannotPayItselfTheRentOfALine(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const spur, limitMW, shadow = 6, -1e6, 5000
-		liar := misreporting("a line with a negative limit", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+		liar := misreporting("a line with a negative limit", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 			v, line := &rep.Values, admm.Limit{Branch: spur, LowMW: 2 * limitMW, HighMW: limitMW}
 			if v.Bids == nil {
 				return
@@ -305,7 +307,7 @@ func TestAgentCannotNameItsOwnNetPayment(t *testing.T) {
 			c.Gens[5].Bus, c.Gens[5].C1 = 6, 10
 			c.Branches = append(c.Branches, grid.CaseBranch{ID: 9, From: 2, To: 6, ReactancePU: -0.5, ShiftDeg: 1})
 		})
-		honest, rigged := twice(t, s, Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: altering("its own prices", func(res *protocol.Result) {
+		honest, rigged := twice(t, s, Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: altering("its own prices", func(res *signed.Result) {
 			out := &res.Outputs
 			out.Prices[1].LMP, out.LoadPaymentPerH = 1e8, 0
 			out.GenRevenuePerH = math.Round((out.Gens[0].MW*out.Prices[0].LMP+out.Gens[1].MW*1e8)*1e4) / 1e4
@@ -341,7 +343,7 @@ func TestAllReplicasTogetherCannotChooseHowFarLimitsGiveWay(t *testing.T) {
 	for _, scheme := range []Scheme{ChosenSlack, OldSlack} {
 		s := bazaar(3, func(uint64, *grid.Case) {})
 		s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(scheme)}}
-		if play(t, s).Counts[string(protocol.Declined)] == 0 {
+		if play(t, s).Counts[string(machine.Declined)] == 0 {
 			t.Errorf("no agent was shown the dispatch with the %s", scheme)
 		}
 	}

@@ -9,8 +9,10 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/sim/referee"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const (
@@ -75,13 +77,13 @@ func (w *world) dial(a, b *node) {
 // visit passes amendments between two nodes that cannot link for want of them, as
 // package node does. A dishonest node passes none while the faults last.
 func (w *world) visit(from, to *node) {
-	news := &protocol.Amendments{List: from.pool().Since(to.pool().Current().Version)}
+	news := &message.Amendments{List: from.pool().Since(to.pool().Current().Version)}
 	caller, replica := from, to
 	if !to.party.IsReplica() || from.party.IsReplica() && to.party.ID < from.party.ID {
 		caller, replica = to, from
 	}
 	if len(news.List) > 0 && (w.calm || !w.result.Dishonest[from.party]) && replica.pool().Current().Member(caller.party) != nil {
-		w.input(to, to.process, func() { w.receive(from.party, to, protocol.Encode(news)) })
+		w.input(to, to.process, func() { w.receive(from.party, to, message.Encode(news)) })
 	}
 }
 
@@ -150,15 +152,15 @@ func (w *world) checkKeys(n *node) {
 	}
 }
 
-func (w *world) sendAll(n *node, envelopes []protocol.Envelope) {
+func (w *world) sendAll(n *node, envelopes []message.Envelope) {
 	doom := n.doom
 	if doom != nil && doom.death == InSend && len(envelopes) > 0 {
 		envelopes = envelopes[:w.rng.IntN(len(envelopes))]
 		defer doom.strike()
 	}
-	var last protocol.Message
+	var last message.Message
 	for _, e := range envelopes {
-		if status, routine := e.Message.(*protocol.Status); routine {
+		if status, routine := e.Message.(*message.Status); routine {
 			w.noteTurn(status.Turn)
 		} else if e.Message != last {
 			w.observe(referee.Said{From: n.party, Message: e.Message, Clock: w.clock(n)})
@@ -178,7 +180,7 @@ func (w *world) noteTurn(turn uint64) {
 	w.turn = max(w.turn, turn)
 }
 
-func (w *world) transmit(p attack.Packet) { w.transmitFrame(p.From, p.To, protocol.Encode(p.Message)) }
+func (w *world) transmit(p attack.Packet) { w.transmitFrame(p.From, p.To, message.Encode(p.Message)) }
 
 func (w *world) transmitFrame(fromParty, toParty pool.Party, frame []byte) {
 	from, to := w.byParty[fromParty], w.byParty[toParty]
@@ -230,13 +232,13 @@ func (w *world) carry(fromParty pool.Party, to *node, l *link, frame []byte) {
 
 // checkHonestFrame sees that an honest party's frame is within the limits and bounds of the newest
 // roster. m is what the receiver made of it, which is nil if it could not read it under its own.
-func (w *world) checkHonestFrame(from, to pool.Party, frame []byte, m protocol.Message) {
+func (w *world) checkHonestFrame(from, to pool.Party, frame []byte, m message.Message) {
 	var err error
 	if m == nil {
-		m, err = protocol.Read(w.pool.Current(), frame, from, to.Role)
+		m, err = message.Read(w.pool.Current(), frame, from, to.Role)
 	}
 	if err == nil {
-		err = protocol.CheckBounds(w.pool, m)
+		err = bounds.Check(w.pool, m)
 	}
 	if err != nil {
 		w.fail("honest frames are within bounds", err)
@@ -244,7 +246,7 @@ func (w *world) checkHonestFrame(from, to pool.Party, frame []byte, m protocol.M
 }
 
 func (w *world) receive(from pool.Party, to *node, frame []byte) {
-	m, err := protocol.Read(to.pool().Current(), frame, from, to.party.Role)
+	m, err := message.Read(to.pool().Current(), frame, from, to.party.Role)
 	if !w.result.Dishonest[from] {
 		w.checkHonestFrame(from, to.party, frame, m)
 	}
@@ -253,19 +255,19 @@ func (w *world) receive(from pool.Party, to *node, frame []byte) {
 	}
 	w.traceFrame(from, to.party, m)
 	// A message beyond its bounds is turned away unread, like one that does not decode.
-	err = protocol.CheckBounds(to.pool(), m)
+	err = bounds.Check(to.pool(), m)
 	inBounds := err == nil || errors.Is(err, pool.ErrUnknownRoster)
 	if !inBounds && !w.result.Dishonest[from] && w.byParty[from].up() && w.byParty[from].pool().Current().Hash == to.pool().Current().Hash {
 		w.fail("honest frames are within their bounds", err)
 	}
-	if _, routine := m.(*protocol.Status); !routine && inBounds {
+	if _, routine := m.(*message.Status); !routine && inBounds {
 		w.observe(referee.Heard{From: from, To: to.party, Message: m})
 	}
 	// The state machines must not rely on Precheck or Prepare, so odd seeds go without.
-	if w.Seed%2 == 0 && protocol.PrecheckFrame(to.pool(), frame, m) != nil {
+	if w.Seed%2 == 0 && message.PrecheckFrame(to.pool(), frame, m) != nil {
 		return
 	}
-	if rep, ok := m.(*protocol.Report); ok && w.Seed%2 == 0 {
+	if rep, ok := m.(*signed.Report); ok && w.Seed%2 == 0 {
 		rep.Prepare(to.pool(), to.replica.TopologyOf(rep))
 	}
 	if to.replica != nil {

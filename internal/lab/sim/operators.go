@@ -9,7 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -246,7 +246,7 @@ func (w *world) finish() {
 			behind = append(behind, n.party.String())
 		}
 	}
-	ledgers := map[pool.Party][]*protocol.Record{}
+	ledgers := map[pool.Party][]*machine.Record{}
 	for _, n := range w.replicas {
 		if len(behind) > 0 {
 			break

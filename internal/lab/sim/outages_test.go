@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -113,9 +114,9 @@ func TestEverythingLosesPowerAndOneReplicaDoesNotComeBack(t *testing.T) {
 func TestRoundsRiseThroughAPowerLossAtAnyMoment(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, death := range []Death{PowerLost, InWrite, AfterWrite, InSend, AfterSend} {
-			for _, round := range []uint64{6, protocol.RoundsReserved} {
+			for _, round := range []uint64{6, limits.RoundsReserved} {
 				s := audited(replicas, 1, Fault{At: Moment{Interval: 1, Message: "Certificate", Round: round}, Whom: Everyone, For: 1500 * time.Millisecond, What: Crash(death, KeptDisk)})
-				s.Regions, s.Settings.MinRounds = 4, protocol.RoundsReserved+4
+				s.Regions, s.Settings.MinRounds = 4, limits.RoundsReserved+4
 				play(t, s, allSaved, namesNobody)
 			}
 		}
@@ -177,7 +178,7 @@ func TestReplicaThatLiesAboutWhatIsNewestMakesNoReadStale(t *testing.T) {
 			}
 			ask()
 			return w.hatch(func(p packet) []packet {
-				_, standing := p.Message.(*protocol.Standing)
+				_, standing := p.Message.(*message.Standing)
 				if p.To == n.party && !w.result.Dishonest[p.From] && !standing {
 					return nil
 				}

@@ -10,8 +10,10 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/power/sparse"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // padsItsNetwork is an agent that opens with every bus on its boundary, and a megabyte of links
@@ -22,10 +24,10 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 	genuine, _, _ := admm.NewRegion().Open(t.w.market.region(1, t.party.ID))
 	var life uint64
 	var next time.Duration
-	opening := func(rep *protocol.Report) []protocol.Message {
+	opening := func(rep *signed.Report) []message.Message {
 		life++
-		lines := &protocol.Lines{Region: t.party.ID}
-		e := &protocol.Equivalent{Network: admm.Equivalent{Region: t.party.ID, Buses: buses, Ties: genuine.Ties}, Lines: lines.Digest()}
+		lines := &signed.Lines{Region: t.party.ID}
+		e := &signed.Equivalent{Network: admm.Equivalent{Region: t.party.ID, Buses: buses, Ties: genuine.Ties}, Lines: lines.Digest()}
 		for from := range buses {
 			for to := from + 1; to < len(buses) && (to == from+1 || to < 450); to++ {
 				e.Network.Links = append(e.Network.Links, sparse.Edge{From: from, To: to, Weight: float64(10 + life)})
@@ -35,16 +37,16 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 		rep.Life, rep.BornMs, rep.Equivalent = life, life, e.Digest()
 		rep.Values = admm.Report{BaseMW: make([]float64, len(buses)), Ratings: rep.Values.Ratings, Eps: rep.Values.Eps, Exports: make([]admm.Span, 1), Note: new(secure.Note)}
 		rep.Sign(t.secret(roster.Hash))
-		return []protocol.Message{e, rep, lines}
+		return []message.Message{e, rep, lines}
 	}
-	var sent []protocol.Message
-	var honest *protocol.Report
+	var sent []message.Message
+	var honest *signed.Report
 	return func(p packet) (packets []packet) {
-		var reply []protocol.Message
+		var reply []message.Message
 		switch m := p.Message.(type) {
-		case *protocol.Report:
+		case *signed.Report:
 			honest = m
-		case *protocol.Need:
+		case *message.Need:
 			if sent != nil {
 				return []packet{{From: t.party, To: p.From, Message: sent[2]}}
 			}
@@ -52,7 +54,7 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 		if p.From != t.party {
 			return []packet{p}
 		}
-		if honest != nil && honest.Round == 0 && t.w.now >= next && life < protocol.MaxLives {
+		if honest != nil && honest.Round == 0 && t.w.now >= next && life < limits.MaxLives {
 			sent, next = opening(honest), t.w.now+3*time.Second
 			reply = sent[:2]
 		}
@@ -76,7 +78,7 @@ func TestAnAgentCannotFillTheOthersLinesWithItsEquivalent(t *testing.T) {
 	s.Regions = 4
 	updateBytes := 0
 	s.Tap = func(_, to pool.Party, frame []byte) {
-		if to == pool.Agent(widest%4+1) && protocol.PeekName(frame) == "Update" {
+		if to == pool.Agent(widest%4+1) && message.PeekName(frame) == "Update" {
 			updateBytes += len(frame)
 		}
 	}

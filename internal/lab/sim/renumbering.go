@@ -1,14 +1,16 @@
 package sim
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The leaders in this file send the right content under other headers than their cores signed.
 
 // restated is a round under another header, which the traitor signs.
-func (t traitor) restated(r *protocol.Round, change func(*protocol.Round)) *protocol.Round {
+func (t traitor) restated(r *signed.Round, change func(*signed.Round)) *signed.Round {
 	r = clone(r)
 	change(r)
 	r.Sign(t.secret(r.Header.Roster))
@@ -17,7 +19,7 @@ func (t traitor) restated(r *protocol.Round, change func(*protocol.Round)) *prot
 }
 
 // instead is p with its recipient's copy of another round.
-func (t traitor) instead(p packet, r *protocol.Round) []packet {
+func (t traitor) instead(p packet, r *signed.Round) []packet {
 	if p.To.IsReplica() {
 		return carrying(p, r)
 	}
@@ -27,13 +29,13 @@ func (t traitor) instead(p packet, r *protocol.Round) []packet {
 // Decoy is a leader that sends one agent, just ahead of each round, another under a
 // later number. The true one then looks stale, and the core is kept from learning why.
 var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
-	victim, ahead := pick(t.w.rng, t.w.agents...).party, pick[uint64](t.w.rng, protocol.MaxRoundJump/2, protocol.MaxRoundJump-2, protocol.MaxRounds)
-	decoys := map[protocol.Slot]*protocol.Round{}
+	victim, ahead := pick(t.w.rng, t.w.agents...).party, pick[uint64](t.w.rng, limits.MaxRoundJump/2, limits.MaxRoundJump-2, limits.MaxRounds)
+	decoys := map[signed.Slot]*signed.Round{}
 	return func(p packet) []packet {
-		if share, ok := p.Message.(*protocol.Share); ok && decoys[share.Header.Slot()] != nil && decoys[share.Header.Slot()].Header == share.Header {
+		if share, ok := p.Message.(*message.Share); ok && decoys[share.Header.Slot()] != nil && decoys[share.Header.Slot()].Header == share.Header {
 			return nil
 		}
-		if _, standing := p.Message.(*protocol.Standing); standing && p.From == victim && t.leads() {
+		if _, standing := p.Message.(*message.Standing); standing && p.From == victim && t.leads() {
 			return nil
 		}
 		round := t.whole(p.Message)
@@ -42,7 +44,7 @@ var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 		}
 		slot := round.Header.Slot()
 		if slot.Round += ahead; decoys[slot] == nil {
-			decoys[slot] = t.restated(round, func(r *protocol.Round) { r.Header.Round = slot.Round })
+			decoys[slot] = t.restated(round, func(r *signed.Round) { r.Header.Round = slot.Round })
 		}
 		return append(t.instead(p, decoys[slot]), p)
 	}
@@ -52,9 +54,9 @@ var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 // Everyone then gets the right one, in the next round, which that agent cannot seal.
 var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t traitor) plot {
 	victim := pick(t.w.rng, t.w.agents...).party
-	var genuine, bait, right *protocol.Round
+	var genuine, bait, right *signed.Round
 	return func(p packet) []packet {
-		if h := headerOf(p.Message); right != nil && p.To == t.party && (h != nil || protocol.Name(p.Message) == "Share") && t.leads() {
+		if h := headerOf(p.Message); right != nil && p.To == t.party && (h != nil || message.Name(p.Message) == "Share") && t.leads() {
 			return nil // the core would give itself up
 		}
 		round := t.whole(p.Message)
@@ -63,8 +65,8 @@ var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t 
 		}
 		if round != genuine {
 			genuine = round
-			bait = t.restated(round, func(r *protocol.Round) { r.Header.Round++; copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
-			right = t.restated(round, func(r *protocol.Round) { r.Header.Round += 2 })
+			bait = t.restated(round, func(r *signed.Round) { r.Header.Round++; copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
+			right = t.restated(round, func(r *signed.Round) { r.Header.Round += 2 })
 		}
 		if p.To == victim {
 			return append(t.instead(p, bait), t.instead(p, right)...)
@@ -75,10 +77,10 @@ var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t 
 
 // rewriting is a leader that sends everyone another header than its core signed.
 // It hides their signatures from the core, and certifies what it can itself.
-func rewriting(name string, final bool, change func(*protocol.Round)) Harm {
+func rewriting(name string, final bool, change func(*signed.Round)) Harm {
 	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
-		f := &forger{traitor: t, twins: map[protocol.Hash]*twin{}}
-		rewritten := map[protocol.Header]*protocol.Round{}
+		f := &forger{traitor: t, twins: map[pool.Hash]*twin{}}
+		rewritten := map[signed.Header]*signed.Round{}
 		return func(p packet) []packet {
 			round := t.whole(p.Message)
 			if p.To == t.party {
@@ -98,13 +100,13 @@ func rewriting(name string, final bool, change func(*protocol.Round)) Harm {
 
 var (
 	// WrongNonces names a false sum of the nonces, so that every share of the seal seems bad.
-	WrongNonces = rewriting("a false sum of nonces", true, func(r *protocol.Round) { copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
+	WrongNonces = rewriting("a false sum of nonces", true, func(r *signed.Round) { copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
 	// Backdater misstates when the interval opened, which agents that go by the clock must decline.
-	Backdater = rewriting("a false opening time", true, func(r *protocol.Round) { r.Draft.Head.OpenedMs-- })
+	Backdater = rewriting("a false opening time", true, func(r *signed.Round) { r.Draft.Head.OpenedMs-- })
 	// Leaper numbers each round nearly as far ahead as agents allow.
-	Leaper = rewriting("leaping rounds", false, func(r *protocol.Round) { r.Header.Round += protocol.MaxRoundJump - 2 })
+	Leaper = rewriting("leaping rounds", false, func(r *signed.Round) { r.Header.Round += limits.MaxRoundJump - 2 })
 	// Spendthrift uses the very last round numbers that its turn may begin with.
-	Spendthrift = rewriting("the highest round numbers", false, func(r *protocol.Round) {
-		r.Header.Round = protocol.RoundCeiling(r.Header.Turn, 0) - r.Header.Round%2
+	Spendthrift = rewriting("the highest round numbers", false, func(r *signed.Round) {
+		r.Header.Round = signed.RoundCeiling(r.Header.Turn, 0) - r.Header.Round%2
 	})
 )

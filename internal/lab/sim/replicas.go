@@ -3,8 +3,11 @@ package sim
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // DroppedReports is a leader that goes on with an old report of one region.
@@ -12,11 +15,11 @@ var DroppedReports = treachery("dropped reports", pool.ReplicaRole, func(t trait
 	victim := pick(t.w.rng, t.w.agents...).party.ID
 	return func(p packet) []packet {
 		switch m := p.Message.(type) {
-		case *protocol.Report:
+		case *signed.Report:
 			if m.Region == victim && m.Round > 0 {
 				return nil
 			}
-		case *protocol.Materials:
+		case *signed.Materials:
 			if p.To == t.party {
 				return nil
 			}
@@ -32,7 +35,7 @@ var SplitLog = treachery("different ledger entries", pool.ReplicaRole, func(t tr
 	for _, i := range t.w.rng.Perm(t.w.Replicas)[:1+t.w.rng.IntN(t.w.Replicas-1)] {
 		victims = append(victims, t.w.replicas[i])
 	}
-	rubbish, ahead := t.w.chance(0.3), t.w.rng.Uint64N(2)*protocol.MaxRoundJump/2
+	rubbish, ahead := t.w.chance(0.3), t.w.rng.Uint64N(2)*limits.MaxRoundJump/2
 	return func(p packet) []packet {
 		round := t.whole(p.Message)
 		if round == nil || round.Draft == nil || !slices.Contains(victims, t.w.byParty[p.To]) {
@@ -47,9 +50,9 @@ var SplitLog = treachery("different ledger entries", pool.ReplicaRole, func(t tr
 })
 
 // proposal puts forward a refusal of the open interval, in the present turn.
-func (t traitor) proposal(round uint64) *protocol.Proposal {
+func (t traitor) proposal(round uint64) *signed.Proposal {
 	f := t.refusal()
-	p := &protocol.Proposal{Refusal: f, Header: protocol.Header{
+	p := &signed.Proposal{Refusal: f, Header: signed.Header{
 		Roster: f.Roster, Interval: f.First, Turn: t.w.turn, Round: round, Leader: t.party.ID, Previous: f.Previous,
 	}}
 	p.Sign(t.secret(f.Roster))
@@ -57,37 +60,37 @@ func (t traitor) proposal(round uint64) *protocol.Proposal {
 }
 
 // refusal is a well-formed refusal of the open interval.
-func (t traitor) refusal() *protocol.Refusal {
+func (t traitor) refusal() *signed.Refusal {
 	settled := t.w.referee.Settled()
 	inForce, previous := t.w.referee.Outcome(settled).InForce()
-	return &protocol.Refusal{Roster: t.w.pool.Current().Hash, First: settled + 1, Last: settled + 1, InForce: inForce, Previous: previous, Reason: "a lie"}
+	return &signed.Refusal{Roster: t.w.pool.Current().Hash, First: settled + 1, Last: settled + 1, InForce: inForce, Previous: previous, Reason: "a lie"}
 }
 
 // FalseOutcome is a replica that tells everyone, at each final round, that the
 // interval is settled, on its own receipt and others that it forges.
 var FalseOutcome = treachery("a save that did not happen", pool.ReplicaRole, func(t traitor) plot {
-	var draft *protocol.Draft
+	var draft *dispatch.Draft
 	return func(p packet) []packet {
-		if lock, ok := p.Message.(*protocol.Lock); ok && lock.Head != nil && p.To.IsReplica() && draft != nil {
+		if lock, ok := p.Message.(*signed.Lock); ok && lock.Head != nil && p.To.IsReplica() && draft != nil {
 			// The seal is genuine now, and the final round's signatures pass for confirmations.
 			o := lock.Outcome()
 			o.Confirmed, o.Parts = lock.Certificate.Agents, draft.Parts
-			o.AddReceipt(protocol.NewReceipt(o, t.party.ID, t.secret(o.Voters)))
+			o.AddReceipt(signed.NewReceipt(o, t.party.ID, t.secret(o.Voters)))
 			return append(t.claim(o, draft), p)
 		}
-		round, ok := p.Message.(*protocol.Round)
+		round, ok := p.Message.(*signed.Round)
 		if !ok || round.Draft == nil {
 			return []packet{p}
 		}
 		packets, roster, d := []packet{p}, t.roster(round.Header.Roster), round.Draft
 		secret := t.secret(roster.Hash)
 		draft = d
-		saved := protocol.Outcome{Head: &d.Head, Seal: secret.Sign(d.Head.Digest()), Parts: d.Parts}
-		for _, o := range []protocol.Outcome{saved, {Refusal: t.refusal()}} {
+		saved := signed.Outcome{Head: &d.Head, Seal: secret.Sign(d.Head.Digest()), Parts: d.Parts}
+		for _, o := range []signed.Outcome{saved, {Refusal: t.refusal()}} {
 			o.Voters, o.Ballot = roster.Hash, round.Header.Ballot()
 			for _, signers := range [][]*node{{t.node}, t.w.replicas} {
 				for _, n := range signers {
-					o.AddReceipt(protocol.NewReceipt(&o, n.party.ID, secret))
+					o.AddReceipt(signed.NewReceipt(&o, n.party.ID, secret))
 				}
 				packets = append(packets, t.claim(clone(&o), d)...)
 			}
@@ -96,10 +99,10 @@ var FalseOutcome = treachery("a save that did not happen", pool.ReplicaRole, fun
 	}
 })
 
-func (t traitor) claim(o *protocol.Outcome, d *protocol.Draft) []packet {
-	packets := t.to(t.w.replicas, o, &protocol.Records{Outcomes: []*protocol.Outcome{o}}, &protocol.Repair{Outcome: *o})
+func (t traitor) claim(o *signed.Outcome, d *dispatch.Draft) []packet {
+	packets := t.to(t.w.replicas, o, &message.Records{Outcomes: []*signed.Outcome{o}}, &message.Repair{Outcome: *o})
 	for i, n := range t.w.agents {
-		notice := &protocol.Notice{Latest: o.Summary(), Part: &d.Parts[i], Path: protocol.PartsTree(d.Parts).Path(i)}
+		notice := &message.Notice{Latest: o.Summary(), Part: &d.Parts[i], Path: dispatch.PartsTree(d.Parts).Path(i)}
 		packets = append(packets, t.to([]*node{n}, notice)...)
 	}
 	return packets
@@ -121,19 +124,19 @@ func denial(name string, deceives func(pool.Party) bool) Harm {
 				return []packet{p}
 			}
 			switch m := p.Message.(type) {
-			case *protocol.Outcome, *protocol.Records, *protocol.Repair, *protocol.Notice, *protocol.Content:
+			case *signed.Outcome, *message.Records, *message.Repair, *message.Notice, *dispatch.Content:
 				return nil
-			case *protocol.Lock:
+			case *signed.Lock:
 				if m.Certificate.Header.Leader != t.party.ID {
 					return nil
 				}
-			case *protocol.View:
+			case *message.View:
 				v := *m
-				v.Settled, v.Locked = settled, protocol.Ballot{}
+				v.Settled, v.Locked = settled, signed.Ballot{}
 				return carrying(p, &v)
-			case *protocol.Status:
+			case *message.Status:
 				s := *m
-				s.Settled, s.Locked, s.Certified, s.HeldBack = settled, protocol.Ballot{}, 0, false
+				s.Settled, s.Locked, s.Certified, s.HeldBack = settled, signed.Ballot{}, 0, false
 				return carrying(p, &s)
 			}
 			return []packet{p}
@@ -145,7 +148,7 @@ func denial(name string, deceives func(pool.Party) bool) Harm {
 // might wait to catch up with it.
 var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
 	field, by := t.w.rng.IntN(5), pick[uint64](t.w.rng, 1, 1, 50, 1<<30)
-	boast := func(p *protocol.Position, rounds ...*uint64) {
+	boast := func(p *signed.Position, rounds ...*uint64) {
 		switch field {
 		case 0:
 			p.Version += int(by)
@@ -154,7 +157,7 @@ var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
 		case 2:
 			p.Settled += by
 		case 3:
-			p.Locked = protocol.Ballot{Turn: p.Turn, Round: by}
+			p.Locked = signed.Ballot{Turn: p.Turn, Round: by}
 		default:
 			for _, round := range rounds {
 				*round += by
@@ -166,15 +169,15 @@ var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
 			return []packet{p}
 		}
 		switch m := p.Message.(type) {
-		case *protocol.Standing:
+		case *message.Standing:
 			s := *m
 			boast(&s.Position, &s.Signed, &s.Certified, &s.Acted)
 			return carrying(p, &s)
-		case *protocol.View:
+		case *message.View:
 			v := *m
 			boast(&v.Position)
 			return carrying(p, &v)
-		case *protocol.Status:
+		case *message.Status:
 			s := *m
 			boast(&s.Position, &s.Certified)
 			return carrying(p, &s)
@@ -186,14 +189,14 @@ var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
 // Framing is a witness that accuses the leader, with all that it can make of
 // what the leader has really signed.
 var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
-	var last *protocol.Round
+	var last *signed.Round
 	return func(p packet) []packet {
-		if status, ok := p.Message.(*protocol.Status); ok && p.From == t.party {
+		if status, ok := p.Message.(*message.Status); ok && p.From == t.party {
 			s := *status
 			s.Barred = []pool.Party{t.w.leader().party}
 			return carrying(p, &s)
 		}
-		round, ok := p.Message.(*protocol.Round)
+		round, ok := p.Message.(*signed.Round)
 		if !ok || p.To != t.party {
 			return []packet{p}
 		}
@@ -202,16 +205,16 @@ var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
 		stolen := lie.Header
 		stolen.Signature = round.Header.Signature
 		materials, _ := t.w.wiretap.materials(round.Inputs)
-		proofs := []protocol.Message{
-			protocol.ProveEquivocation(round.Header, lie.Header), protocol.ProveEquivocation(round.Header, stolen),
-			protocol.ProveEquivocation(round.Header, round.Header),
-			protocol.ProveMiscomputation(*lie, materials), protocol.ProveMiscomputation(*round, materials),
+		proofs := []message.Message{
+			signed.ProveEquivocation(round.Header, lie.Header), signed.ProveEquivocation(round.Header, stolen),
+			signed.ProveEquivocation(round.Header, round.Header),
+			signed.ProveMiscomputation(*lie, materials), signed.ProveMiscomputation(*round, materials),
 		}
 		lie.Header = round.Header
-		proofs = append(proofs, protocol.ProveMiscomputation(*lie, materials))
+		proofs = append(proofs, signed.ProveMiscomputation(*lie, materials))
 		if last != nil {
 			older, _ := t.w.wiretap.materials(last.Inputs)
-			proofs = append(proofs, protocol.ProveEquivocation(last.Header, round.Header), protocol.ProveMiscomputation(*round, older))
+			proofs = append(proofs, signed.ProveEquivocation(last.Header, round.Header), signed.ProveMiscomputation(*round, older))
 		}
 		last = round
 		return append(t.to(t.w.replicas, proofs...), p)
@@ -222,13 +225,13 @@ var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
 // leader's, in the hope that the interval runs out of round numbers.
 var BurntRounds = treachery("burnt round numbers", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		round, ok := p.Message.(*protocol.Round)
+		round, ok := p.Message.(*signed.Round)
 		if !ok || p.To != t.party || round.Verify(t.w.pool.Current()) != nil {
 			return []packet{p}
 		}
 		own := clone(round)
-		own.Header.Leader, own.Header.Round = t.party.ID, own.Header.Round+protocol.MaxRoundJump/2
-		for t.w.Seed%2 == 1 && protocol.LeaderOf(t.w.pool.Current(), own.Header.Turn) != t.party.ID {
+		own.Header.Leader, own.Header.Round = t.party.ID, own.Header.Round+limits.MaxRoundJump/2
+		for t.w.Seed%2 == 1 && signed.LeaderOf(t.w.pool.Current(), own.Header.Turn) != t.party.ID {
 			own.Header.Turn++
 		}
 		own.Sign(t.secret(own.Header.Roster))

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // retraction sends everyone a skewed round under the number that the honest core chose, and in the same
@@ -22,7 +22,7 @@ func retraction(final bool) Harm {
 			lie, cover := skewed(genuine, 0), clone(genuine)
 			cover.Header.Round++
 			var packets []packet
-			for _, r := range []*protocol.Round{lie, cover} {
+			for _, r := range []*signed.Round{lie, cover} {
 				r.Sign(t.secret(r.Header.Roster))
 				t.forged(r)
 				packets = append(packets, t.to(t.w.replicas, r)...)
@@ -53,7 +53,7 @@ func TestLieThatIsTakenBackAtOnceIsNamed(t *testing.T) {
 
 // The victims turn the forged dispatch away, so they hold no round to show. They must keep its header.
 func TestEquivocationIsNamedThoughEveryReplicaCrashesBesideIt(t *testing.T) {
-	lie := forgery("a forged dispatch, and then the crash", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+	lie := forgery("a forged dispatch, and then the crash", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		if genuine.Draft == nil {
 			return nil
 		}

@@ -8,8 +8,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The parties in this file rig the bids, or their clearing.
@@ -17,7 +17,7 @@ import (
 // rigging is an agent whose reports' values are misreported. It shows its result
 // whenever its own optimiser has one, unless it has just said that it is not settled.
 func rigging(name string, lies ...attack.Misreport) Harm {
-	return misreporting(name, func(_ *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+	return misreporting(name, func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if attack.Together(lies...)(rep.Round, &rep.Values); !rep.Values.Settled() {
 			rep.Result = nil
 		}
@@ -37,7 +37,7 @@ var Renegers = []Harm{
 var Stallers = []Harm{
 	rigging("does not settle on bids", attack.WhileBidding(attack.NeverSettled)),
 	rigging("adds a bid in each round", attack.DripBids, attack.Yielding(attack.NeverSettled)),
-	misreporting("adds a line in each round", func(im *impostor, rep *protocol.Report, _ *protocol.Equivalent) {
+	misreporting("adds a line in each round", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		attack.Together(attack.DripLines(im.roster(rep.Roster).Member(im.party).Territory.Lines), attack.NeverSettled)(rep.Round, &rep.Values)
 		rep.Result = nil
 	}),
@@ -86,7 +86,7 @@ func outlandish(name string, count int, spoil func(k int, b *admm.Bid)) Harm {
 // reports. All else in its update is right: power balances, and no line is overloaded.
 // It doctors each report in turn, until that gives an update for which serves is true.
 func misclearing(name string, doctor func(own *admm.Report, all []admm.Input), serves func(lie, truth *admm.Slice) bool) Harm {
-	return forgery(name, func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		materials, whole := f.w.wiretap.materials(genuine.Inputs)
 		if !whole || genuine.Draft != nil {
 			return nil

@@ -10,8 +10,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // ladders is a ring of four regions with twenty generators each, on lines of their own. Their
@@ -60,18 +61,18 @@ func leftOutFor(words string) func(Scenario, *Result) error {
 }
 
 // reports collects what agents report in one interval.
-func reports(s *Scenario, interval uint64) *[]*protocol.Report {
-	list := new([]*protocol.Report)
+func reports(s *Scenario, interval uint64) *[]*signed.Report {
+	list := new([]*signed.Report)
 	s.Tap = func(from, to pool.Party, frame []byte) {
-		m, _ := protocol.Decode(frame, from.Role, to.Role)
-		if rep, ok := m.(*protocol.Report); ok && rep.Interval == interval {
+		m, _ := message.Decode(frame, from.Role, to.Role)
+		if rep, ok := m.(*signed.Report); ok && rep.Interval == interval {
 			*list = append(*list, rep)
 		}
 	}
 	return list
 }
 
-func isPlain(rep *protocol.Report) bool { return rep.Values.Bids == nil }
+func isPlain(rep *signed.Report) bool { return rep.Values.Bids == nil }
 
 func TestAgentThatGoesBackOnItsBidsIsLeftOut(t *testing.T) {
 	eachHarm(t, Renegers, func(t *testing.T, replicas int, harm Harm) {
@@ -98,7 +99,7 @@ func TestAgentCannotKeepThePoolBidding(t *testing.T) {
 		s := rigged(replicas, Agents(1), harm)
 		sent := reports(&s, 2)
 		play(t, s, carriesOn, namesNobody)
-		if slices.ContainsFunc(*sent, func(rep *protocol.Report) bool { return rep.Round > 14 }) {
+		if slices.ContainsFunc(*sent, func(rep *signed.Report) bool { return rep.Round > 14 }) {
 			t.Error("the rounds went on for longer than the clock allows")
 		}
 	})
@@ -109,7 +110,7 @@ func TestExtremeBidsCostOnlyTheirOwnRegion(t *testing.T) {
 		s := rigged(replicas, Agents(1), harm)
 		sent := reports(&s, 2)
 		play(t, s, carriesOn, namesNobody)
-		if !slices.ContainsFunc(*sent, func(rep *protocol.Report) bool { return rep.Region == 2 && rep.Round > 0 }) {
+		if !slices.ContainsFunc(*sent, func(rep *signed.Report) bool { return rep.Region == 2 && rep.Round > 0 }) {
 			t.Error("the attack missed: its bids were never cleared")
 		}
 		if longtest.Enabled() && replicas == 3 {

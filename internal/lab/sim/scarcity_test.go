@@ -8,8 +8,9 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // strained is a pool in which every region has shortages and overloads, in every interval.
@@ -20,22 +21,22 @@ func strained(faults ...Fault) Scenario {
 }
 
 // misstating is a leader that tells everyone the same lie, in the first round that it can.
-func misstating(name string, lie func(*forger, *protocol.Round) bool) Harm {
-	return forgery(name, func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+func misstating(name string, lie func(*forger, *signed.Round) bool) Harm {
+	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		r := clone(genuine)
 		if !lie(f, r) {
 			return nil
 		}
 		if r.Draft != nil {
-			r.Draft.Head.Parts = protocol.PartsTree(r.Draft.Parts).Root()
+			r.Draft.Head.Parts = dispatch.PartsTree(r.Draft.Parts).Root()
 		}
 		return toAll(f.w.nodes, f.sign(r))
 	})
 }
 
 // misprinting lies about region 4's part of the dispatch.
-func misprinting(name string, lie func(*protocol.Part)) Harm {
-	return misstating(name, func(_ *forger, r *protocol.Round) bool {
+func misprinting(name string, lie func(*dispatch.Part)) Harm {
+	return misstating(name, func(_ *forger, r *signed.Round) bool {
 		if r.Draft != nil {
 			lie(&r.Draft.Parts[3])
 		}
@@ -44,16 +45,16 @@ func misprinting(name string, lie func(*protocol.Part)) Harm {
 }
 
 var misprints = []Harm{
-	misprinting("a hidden shortage", func(p *protocol.Part) { p.Outputs.Shortages = p.Outputs.Shortages[1:] }),
-	misprinting("an invented surplus", func(p *protocol.Part) { p.Outputs.Surpluses = []admm.Unbalance{{Bus: 4, MW: 1}} }),
-	misprinting("a hidden overload", func(p *protocol.Part) { p.Overloads = nil }),
-	misprinting("an inflated overload", func(p *protocol.Part) { p.Overloads = admm.Overloads{{Branch: 4, MW: 50}} }),
+	misprinting("a hidden shortage", func(p *dispatch.Part) { p.Outputs.Shortages = p.Outputs.Shortages[1:] }),
+	misprinting("an invented surplus", func(p *dispatch.Part) { p.Outputs.Surpluses = []admm.Unbalance{{Bus: 4, MW: 1}} }),
+	misprinting("a hidden overload", func(p *dispatch.Part) { p.Overloads = nil }),
+	misprinting("an inflated overload", func(p *dispatch.Part) { p.Overloads = admm.Overloads{{Branch: 4, MW: 50}} }),
 }
 
 func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
 	t.Parallel()
 	capped := func(name string, price float64) Harm {
-		return misstating(name, func(f *forger, r *protocol.Round) bool {
+		return misstating(name, func(f *forger, r *signed.Round) bool {
 			materials, whole := f.w.wiretap.materials(r.Inputs)
 			if !whole || r.Draft != nil {
 				return false
@@ -67,7 +68,7 @@ func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
 	}
 	for _, harm := range slices.Concat(misprints, []Harm{
 		capped("a lower cap", 1999), capped("a higher cap", 2001), capped("no cap", 0),
-		misstating("understated overloads", func(_ *forger, r *protocol.Round) bool { return r.Draft == nil && halveOverloads(r.Update) }),
+		misstating("understated overloads", func(_ *forger, r *signed.Round) bool { return r.Draft == nil && halveOverloads(r.Update) }),
 	}) {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
@@ -97,16 +98,16 @@ func TestLeaderThatLiesAboutAnAbsentRegionsViolationsLosesItsTurn(t *testing.T) 
 func TestAgentThatLiesAboutScarcityIsLeftOut(t *testing.T) {
 	t.Parallel()
 	// This report agrees with itself, though not with its round, so it is no proof.
-	unproven := altering("an inflated overload of a tie", func(res *protocol.Result) { res.Boundary.Sums[len(res.Boundary.Sums)-1].OverMW = 50 })
+	unproven := altering("an inflated overload of a tie", func(res *signed.Result) { res.Boundary.Sums[len(res.Boundary.Sums)-1].OverMW = 50 })
 	for _, harm := range []Harm{
-		altering("a hidden shortage", func(res *protocol.Result) { res.Outputs.Shortages = nil }),
-		altering("a shortage where power is cheaper", func(res *protocol.Result) { res.Outputs.Shortages[0].Bus = res.Outputs.Prices[0].Bus }),
-		altering("an invented surplus", func(res *protocol.Result) {
+		altering("a hidden shortage", func(res *signed.Result) { res.Outputs.Shortages = nil }),
+		altering("a shortage where power is cheaper", func(res *signed.Result) { res.Outputs.Shortages[0].Bus = res.Outputs.Prices[0].Bus }),
+		altering("an invented surplus", func(res *signed.Result) {
 			res.Outputs.Surpluses, res.Outputs.Shortages[0].MW = []admm.Unbalance{{Bus: res.Outputs.Prices[0].Bus, MW: 1}}, 3.5
 		}),
-		altering("a hidden overload", func(res *protocol.Result) { res.Boundary.Sums[0].OverMW = 0 }),
+		altering("a hidden overload", func(res *signed.Result) { res.Boundary.Sums[0].OverMW = 0 }),
 		unproven,
-		altering("another cap", func(res *protocol.Result) {
+		altering("another cap", func(res *signed.Result) {
 			res.Boundary.LineCap = 3000
 			for i := range res.Boundary.Sums {
 				res.Boundary.Sums[i].Cap, res.Boundary.Sums[i].OverMW = 3000, 0

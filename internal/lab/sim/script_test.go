@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 var updateFlag = flag.Bool("update", false, "rewrite the scripts in testdata with what they now show")
@@ -56,7 +56,7 @@ func TestEveryKindOfMessageIsShownInAListedScript(t *testing.T) {
 			t.Errorf("testdata/README.md does not list %s", path)
 		}
 	}
-	for _, name := range protocol.Names() {
+	for _, name := range message.Names() {
 		if !regexp.MustCompile(`(?m)^(agent|replica).* -> .* ` + name + `\b`).MatchString(all) {
 			t.Errorf("no script shows a %s", name)
 		}

@@ -9,25 +9,29 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // Each attack in this file takes one party, and uses the seam between two mechanisms
 // that are each sound by themselves.
 
 // previous is the digest of the dispatch in force.
-func (t traitor) previous() protocol.Hash {
+func (t traitor) previous() pool.Hash {
 	_, digest := t.w.referee.Outcome(t.w.referee.Settled()).InForce()
 	return digest
 }
 
 // emptyRound is a well-signed round of the open interval, with no update in it. No witness
 // can check it or hold it against the traitor, unless it is given all that the inputs name.
-func (t traitor) emptyRound(number uint64, inputs protocol.Inputs) *protocol.Round {
+func (t traitor) emptyRound(number uint64, inputs signed.Inputs) *signed.Round {
 	roster := t.w.pool.Current()
-	r := &protocol.Round{Inputs: inputs, Update: &admm.Update{Slices: make([]admm.Slice, len(inputs))}}
-	r.Header = protocol.Header{
+	r := &signed.Round{Inputs: inputs, Update: &admm.Update{Slices: make([]admm.Slice, len(inputs))}}
+	r.Header = signed.Header{
 		Roster: roster.Hash, Interval: t.w.referee.Settled() + 1, Turn: t.w.turn, Round: number, Leader: t.party.ID, Previous: t.previous(),
 	}
 	r.Sign(t.secret(roster.Hash))
@@ -47,8 +51,8 @@ type watchStopper struct {
 	snoops       bool          // it asks the regions for their data, once the witnesses would allow that
 
 	interval, round uint64
-	reports         []*protocol.Report // the newest, by position
-	solved          *protocol.Round    // for the reports of that time
+	reports         []*signed.Report // the newest, by position
+	solved          *signed.Round    // for the reports of that time
 	pending         []*twin
 }
 
@@ -67,24 +71,24 @@ func (s *watchStopper) intercept(p packet) []packet {
 		return []packet{p}
 	}
 	switch m := p.Message.(type) {
-	case *protocol.Materials, *protocol.Handover:
+	case *signed.Materials, *signed.Handover:
 		return nil
-	case *protocol.Need:
+	case *message.Need:
 		return s.lend(p.From, m)
-	case *protocol.Status: // the core must not learn that the helper is done with it
+	case *message.Status: // the core must not learn that the helper is done with it
 		status := *m
-		status.Handover = protocol.Handover{}
+		status.Handover = signed.Handover{}
 		return carrying(p, &status)
-	case *protocol.Report:
+	case *signed.Report:
 		if m.Interval > s.interval {
-			s.interval, s.round, s.reports, s.pending = m.Interval, 0, make([]*protocol.Report, s.w.Regions), nil
+			s.interval, s.round, s.reports, s.pending = m.Interval, 0, make([]*signed.Report, s.w.Regions), nil
 		}
 		roster := s.roster(m.Roster)
 		if position, _ := roster.Position(m.Region); m.Interval == s.interval {
 			s.reports[position] = m
 		}
-		if protocol.LargeReport(roster, m.Region, protocol.Size(m)) {
-			s.later(s.w.Latency, s.to(s.w.replicas, &protocol.Materials{Reports: []*protocol.Report{m}})...)
+		if limits.LargeReport(roster, m.Region, message.Size(m)) {
+			s.later(s.w.Latency, s.to(s.w.replicas, &signed.Materials{Reports: []*signed.Report{m}})...)
 		}
 		return nil
 	}
@@ -110,14 +114,14 @@ func (s *watchStopper) tick() {
 			s.later(0, s.to(s.w.agents, c)...)
 		}
 	}
-	if s.age() < protocol.TimingOf(s.w.pool.Current()).GiveUp-time.Second/4 {
+	if s.age() < limits.TimingOf(s.w.pool.Current()).GiveUp-time.Second/4 {
 		r := s.next()
 		s.pending = append(s.pending, newTwin(s.roster(r.Header.Roster), r))
 		s.later(0, s.publish(r, slices.Concat(s.helper, s.w.agents)...)...)
 	}
-	inputs, position := make(protocol.Inputs, s.w.Regions), int(s.round)%s.w.Regions
-	inputs[position] = protocol.Input{Absent: true, Digest: s.firstDispatch().Parts[position].StandIn}
-	s.later(0, s.to(s.dupe, s.emptyRound(protocol.RoundsPerTurn/2+s.round, inputs))...)
+	inputs, position := make(signed.Inputs, s.w.Regions), int(s.round)%s.w.Regions
+	inputs[position] = signed.Input{Absent: true, Digest: s.firstDispatch().Parts[position].StandIn}
+	s.later(0, s.to(s.dupe, s.emptyRound(limits.RoundsPerTurn/2+s.round, inputs))...)
 }
 
 // stride is how many rounds pass between those that the agents answer. Each answer of each
@@ -125,23 +129,23 @@ func (s *watchStopper) tick() {
 func (s *watchStopper) stride() uint64 { return uint64(s.w.Regions*2/3 + 1) }
 
 // next is a right round. Most repeat the last one under a new number.
-func (s *watchStopper) next() *protocol.Round {
+func (s *watchStopper) next() *signed.Round {
 	if s.round%s.stride() == 1 {
-		s.solved = &protocol.Round{Header: s.emptyRound(protocol.RoundsPerTurn, nil).Header}
+		s.solved = &signed.Round{Header: s.emptyRound(limits.RoundsPerTurn, nil).Header}
 		var problem []admm.Input
 		for _, rep := range s.reports {
-			s.solved.Inputs = append(s.solved.Inputs, protocol.Input{Digest: rep.Digest()})
+			s.solved.Inputs = append(s.solved.Inputs, signed.Input{Digest: rep.Digest()})
 			problem = append(problem, admm.Input{Region: rep.Region, Equivalent: &s.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
 		}
 		solver := admm.NewSolver(s.w.penalties())
-		solver.Overdue = s.snoops && s.age() > protocol.TimingOf(s.w.pool.Current()).Hurry
+		solver.Overdue = s.snoops && s.age() > limits.TimingOf(s.w.pool.Current()).Hurry
 		s.solved.Update = must(solver.Solve(problem))
 	}
-	return s.restated(s.solved, func(r *protocol.Round) { r.Header.Round = s.round })
+	return s.restated(s.solved, func(r *signed.Round) { r.Header.Round = s.round })
 }
 
 // firstDispatch is that of interval 1.
-func (t traitor) firstDispatch() *protocol.Outcome {
+func (t traitor) firstDispatch() *signed.Outcome {
 	for _, n := range t.w.replicas {
 		if n.up() && n.ledger.Last() > 0 {
 			return &n.recordOf(1).Outcome
@@ -178,15 +182,15 @@ var strander = treachery("keeps a witness from catching up", pool.ReplicaRole, f
 	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Settled()+1
 	w.Tap = func(from, to pool.Party, frame []byte) { // it knows when, and its link has no delay
 		next := w.referee.Outcome(victim[0].ledger.Last() + 1)
-		if from != t.party && to == victim[0].party && protocol.PeekName(frame) == "Records" && next != nil && !w.calm {
+		if from != t.party && to == victim[0].party && message.PeekName(frame) == "Records" && next != nil && !w.calm {
 			w.result.Counts["forestalled"]++
-			batch := protocol.Encode(offer(&protocol.Record{Outcome: *next.Summary()}))
+			batch := message.Encode(offer(&machine.Record{Outcome: *next.Summary()}))
 			w.input(victim[0], victim[0].process, func() { w.receive(t.party, victim[0], batch) })
 		}
 	}
 	return func(p packet) []packet {
 		switch m := p.Message.(type) {
-		case *protocol.Status:
+		case *message.Status:
 			if s := *m; p.To == victim[0].party {
 				s.Settled = 1000
 				return carrying(p, &s)
@@ -224,11 +228,11 @@ func TestReplicaCannotKeepAnotherFromCatchingUp(t *testing.T) {
 // number that no turn will ever reach. The witnesses reject that round, then ask for it by its
 // digest, and take it. No agent signs it, but all the replicas are enough for a refusal.
 var numberThief = treachery("refuses in round 2^62", pool.ReplicaRole, func(t traitor) plot {
-	var far *protocol.Proposal
-	signed := map[int]protocol.Countersignature{}
+	var far *signed.Proposal
+	countersigned := map[int]signed.Countersignature{}
 	return func(p packet) []packet {
 		switch m := p.Message.(type) {
-		case *protocol.Proposal:
+		case *signed.Proposal:
 			if far == nil && p.From == t.party && p.To.IsReplica() {
 				far = clone(m)
 				far.Header.Round = 1 << 62
@@ -238,20 +242,20 @@ var numberThief = treachery("refuses in round 2^62", pool.ReplicaRole, func(t tr
 			if p.From == t.party {
 				return nil
 			}
-		case *protocol.Need:
+		case *message.Need:
 			if far != nil && slices.Contains(m.Digests, far.Header.Digest()) {
 				t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: far})
 			}
-		case *protocol.Countersignature:
+		case *signed.Countersignature:
 			if far == nil || m.Header != far.Header.Digest() {
 				break
 			}
-			if signed[m.Witness] = *m; len(signed) == t.w.Replicas-1 {
-				c := &protocol.Certificate{Header: far.Header}
-				for _, s := range signed {
+			if countersigned[m.Witness] = *m; len(countersigned) == t.w.Replicas-1 {
+				c := &signed.Certificate{Header: far.Header}
+				for _, s := range countersigned {
 					c.Witnesses = append(c.Witnesses, s)
 				}
-				slices.SortFunc(c.Witnesses, func(a, b protocol.Countersignature) int { return cmp.Compare(a.Witness, b.Witness) })
+				slices.SortFunc(c.Witnesses, func(a, b signed.Countersignature) int { return cmp.Compare(a.Witness, b.Witness) })
 				t.later(t.w.Latency, t.to(t.w.replicas, c)...)
 				t.w.after(t.w.Latency, func() { t.w.strike(Fault{Whom: Sender, What: gone}, t.node) })
 			}
@@ -298,7 +302,7 @@ var planter = treachery("plants a report that cannot be filed", pool.ReplicaRole
 		if p.To == t.party && (hidden.add(p) || open != nil && open.add(p)) {
 			switch {
 			case open == nil && certified(hidden):
-				open = newTwin(hidden.roster, t.restated(hidden.round, func(r *protocol.Round) { r.Header.Round++ }))
+				open = newTwin(hidden.roster, t.restated(hidden.round, func(r *signed.Round) { r.Header.Round++ }))
 				t.later(w.Latency, t.publish(open.round, slices.Concat(second, w.agents)...)...)
 			case !released && certified(open):
 				released = true
@@ -310,8 +314,8 @@ var planter = treachery("plants a report that cannot be filed", pool.ReplicaRole
 			}
 			return nil
 		}
-		if rep, ok := p.Message.(*protocol.Report); ok && p.From == largeRegion && rep.Answers == hidden.digest {
-			t.later(w.Latency+protocol.TransferTime(protocol.Size(rep)), t.to(w.replicas, &protocol.Materials{Reports: []*protocol.Report{rep}})...)
+		if rep, ok := p.Message.(*signed.Report); ok && p.From == largeRegion && rep.Answers == hidden.digest {
+			t.later(w.Latency+limits.TransferTime(message.Size(rep)), t.to(w.replicas, &signed.Materials{Reports: []*signed.Report{rep}})...)
 		}
 		if p.From == largeRegion {
 			return nil
@@ -331,25 +335,25 @@ func TestLeaderCannotHaveALargeRegionLeftOutByPlantingItsReport(t *testing.T) {
 // shelve them. A dispatch stays on the shelf until its interval is settled, which is never.
 var litterer = treachery("fills the witnesses' shelves", pool.ReplicaRole, func(t traitor) plot {
 	w, roster := t.w, t.w.pool.Current()
-	litter, interval := map[protocol.Hash]*protocol.Content{}, uint64(0)
-	made := func() *protocol.Content {
-		c := &protocol.Content{Head: protocol.Head{Roster: roster.Hash, Interval: 1<<40 + uint64(len(litter))}}
+	litter, interval := map[pool.Hash]*dispatch.Content{}, uint64(0)
+	made := func() *dispatch.Content {
+		c := &dispatch.Content{Head: dispatch.Head{Roster: roster.Hash, Interval: 1<<40 + uint64(len(litter))}}
 		for _, m := range roster.Agents {
-			c.Head.Absent, c.Parts = append(c.Head.Absent, m.Party.ID), append(c.Parts, protocol.Part{Region: m.Party.ID, Covered: 1})
+			c.Head.Absent, c.Parts = append(c.Head.Absent, m.Party.ID), append(c.Parts, dispatch.Part{Region: m.Party.ID, Covered: 1})
 		}
 		for bus := range 1 << 15 {
 			c.Parts[0].Outputs.Prices = append(c.Parts[0].Outputs.Prices, admm.Price{Bus: bus + 1})
 		}
-		c.Head.Parts = protocol.PartsTree(c.Parts).Root()
+		c.Head.Parts = dispatch.PartsTree(c.Parts).Root()
 		litter[c.Head.Digest()] = c
 		return c
 	}
 	return func(p packet) []packet {
 		switch m := p.Message.(type) {
-		case *protocol.Lock:
+		case *signed.Lock:
 			if h := &m.Certificate.Header; p.From == t.party && h.Interval > interval {
 				interval = h.Interval
-				inputs := make(protocol.Inputs, w.Regions)
+				inputs := make(signed.Inputs, w.Regions)
 				for i := range inputs {
 					inputs[i].Digest = made().Head.Digest()
 				}
@@ -359,7 +363,7 @@ var litterer = treachery("fills the witnesses' shelves", pool.ReplicaRole, func(
 				t.later(5*w.Latency, p)
 				return nil
 			}
-		case *protocol.Need:
+		case *message.Need:
 			for _, digest := range m.Digests {
 				if c := litter[digest]; c != nil {
 					t.later(w.Latency, packet{From: t.party, To: p.From, Message: c})
@@ -392,7 +396,7 @@ func TestLeaderCannotFillTheWitnessesMemoryForGood(t *testing.T) {
 // round. That contradicts neither, and takes the place of the one that they would compare.
 var doubleDealer = treachery("hides its double reports", pool.AgentRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		genuine, ok := p.Message.(*protocol.Report)
+		genuine, ok := p.Message.(*signed.Report)
 		if !ok || genuine.Round == 0 || p.To == t.w.leader().party {
 			return []packet{p}
 		}
@@ -401,7 +405,7 @@ var doubleDealer = treachery("hides its double reports", pool.AgentRole, func(t 
 		other.Values.Residuals.Energy++
 		other.Sign(t.secret(other.Roster))
 		decoy := other
-		decoy.Life, decoy.Answers = other.Life-1, protocol.Hash{1}
+		decoy.Life, decoy.Answers = other.Life-1, pool.Hash{1}
 		decoy.Sign(t.secret(other.Roster))
 		return carrying(p, &other, &decoy)
 	}
@@ -420,45 +424,45 @@ func TestAgentCannotHideADoubleReportBehindAThird(t *testing.T) {
 type janus struct {
 	traitor
 	lives    bool // its openings are of different lives, and so are no double report
-	timing   protocol.Timing
+	timing   limits.Timing
 	im       *attack.Impostor
-	opening  *protocol.Report                // its core's
-	round    uint64                          // the newest that it has been sent
-	after    map[pool.Party]uint64           // by replica, once it has started over
-	original map[protocol.Hash]protocol.Hash // the impostor's digest of each report that was sent
+	opening  *signed.Report          // its core's
+	round    uint64                  // the newest that it has been sent
+	after    map[pool.Party]uint64   // by replica, once it has started over
+	original map[pool.Hash]pool.Hash // the impostor's digest of each report that was sent
 }
 
 var manyFaced = treachery("opens differently at each replica", pool.AgentRole, func(t traitor) plot {
-	return (&janus{traitor: t, timing: protocol.TimingOf(t.w.pool.Current())}).intercept
+	return (&janus{traitor: t, timing: limits.TimingOf(t.w.pool.Current())}).intercept
 })
 
 var manyLived = treachery("is in another life at each replica", pool.AgentRole, func(t traitor) plot {
-	return (&janus{traitor: t, lives: true, timing: protocol.TimingOf(t.w.pool.Current())}).intercept
+	return (&janus{traitor: t, lives: true, timing: limits.TimingOf(t.w.pool.Current())}).intercept
 })
 
 func (j *janus) intercept(p packet) []packet {
 	switch m := p.Message.(type) {
-	case *protocol.Report:
+	case *signed.Report:
 		if m.Interval > j.w.referee.Settled() && (j.opening == nil || m.Interval > j.opening.Interval) {
-			j.opening, j.round, j.after, j.original = m, 0, nil, map[protocol.Hash]protocol.Hash{}
+			j.opening, j.round, j.after, j.original = m, 0, nil, map[pool.Hash]pool.Hash{}
 			j.begin(m)
 		}
 		return nil
-	case *protocol.Standing:
+	case *message.Standing:
 		s := *m
 		s.Interval, s.Signed = 0, 0
 		return carrying(p, &s)
-	case *protocol.Update:
+	case *signed.Update:
 		u, known := *m, false
 		if u.BasedOn, known = j.original[m.BasedOn]; known {
 			j.round = max(j.round, m.Header.Round)
 			j.im.Intercept(carrying(p, &u)[0])
 		}
-	case *protocol.Final: // it never seals
+	case *message.Final: // it never seals
 		if j.after == nil {
 			j.w.after(j.slack(), j.startOver)
 		}
-	case *protocol.Certificate, *protocol.Need:
+	case *signed.Certificate, *message.Need:
 		if p.To == j.party && j.im != nil {
 			j.send(j.im.Intercept(p))
 		}
@@ -468,8 +472,8 @@ func (j *janus) intercept(p packet) []packet {
 
 func (j *janus) slack() time.Duration { return j.timing.Slack - j.w.Latency }
 
-func (j *janus) begin(opening *protocol.Report) {
-	j.im = attack.NewImpostor(j.party, j.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+func (j *janus) begin(opening *signed.Report) {
+	j.im = attack.NewImpostor(j.party, j.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 		}
@@ -484,7 +488,7 @@ func (j *janus) startOver() {
 	}
 	j.after = map[pool.Party]uint64{}
 	for turns := 1; turns < j.w.Replicas; turns++ {
-		j.after[Next(turns)(j.w, nil)[0].party] = max(protocol.LastRound(j.w.turn-1), j.round) + uint64(35*turns)
+		j.after[Next(turns)(j.w, nil)[0].party] = max(signed.LastRound(j.w.turn-1), j.round) + uint64(35*turns)
 	}
 	opening := *j.opening
 	opening.Life += 100
@@ -494,7 +498,7 @@ func (j *janus) startOver() {
 
 func (j *janus) send(packets []packet) {
 	for _, p := range packets {
-		genuine, ok := p.Message.(*protocol.Report)
+		genuine, ok := p.Message.(*signed.Report)
 		if !ok {
 			if p.From == j.party {
 				j.later(0, p)
@@ -536,11 +540,11 @@ var postdater = treachery("postdates its dispatches", pool.ReplicaRole, func(t t
 	return func(p packet) []packet {
 		if round := t.whole(p.Message); round != nil && round.Draft != nil {
 			if lie == nil || lie.round.Header.Slot() != round.Header.Slot() {
-				lie = newTwin(t.roster(round.Header.Roster), t.restated(round, func(r *protocol.Round) { r.Draft.Head.OpenedMs = 1 << 50 }))
+				lie = newTwin(t.roster(round.Header.Roster), t.restated(round, func(r *signed.Round) { r.Draft.Head.OpenedMs = 1 << 50 }))
 			}
 			return t.instead(p, lie.round)
 		}
-		if _, lock := p.Message.(*protocol.Lock); lie == nil || p.To != t.party || !lie.add(p) && !lock {
+		if _, lock := p.Message.(*signed.Lock); lie == nil || p.To != t.party || !lie.add(p) && !lock {
 			return []packet{p}
 		}
 		if lie.complete() { // its core must not see that header, or it would convict itself

@@ -11,8 +11,11 @@ import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestASecurePoolBreaksNoPromiseUnderMixedFaults(t *testing.T) {
@@ -26,7 +29,7 @@ func TestNoOnePartyStopsASecurePoolWhileOthersCrash(t *testing.T) {
 }
 
 // pairsBind is a calm pool in whose second interval pairs bind, both inside a region and across two.
-func pairsBind(t *testing.T) (Scenario, *protocol.Outcome) {
+func pairsBind(t *testing.T) (Scenario, *signed.Outcome) {
 	s := Calm(116)
 	s.Regions = 4
 	s = Secured(s)
@@ -46,10 +49,10 @@ func pairsBind(t *testing.T) (Scenario, *protocol.Outcome) {
 }
 
 // sameDispatch demands the outputs and prices of the honest one, as near as an outside judge would.
-func sameDispatch(honest *protocol.Outcome) func(Scenario, *Result) error {
+func sameDispatch(honest *signed.Outcome) func(Scenario, *Result) error {
 	return func(_ Scenario, r *Result) error {
 		o := r.Intervals[2].Outcome
-		if !o.Saved() || !slices.EqualFunc(o.Parts, honest.Parts, func(a, b protocol.Part) bool {
+		if !o.Saved() || !slices.EqualFunc(o.Parts, honest.Parts, func(a, b dispatch.Part) bool {
 			return slices.EqualFunc(a.Outputs.Gens, b.Outputs.Gens, func(a, b admm.Output) bool { return math.Abs(a.MW-b.MW) < 0.01 }) &&
 				slices.EqualFunc(a.Outputs.Prices, b.Outputs.Prices, func(a, b admm.Price) bool { return math.Abs(a.LMP-b.LMP) < 0.01 })
 		}) {
@@ -71,27 +74,27 @@ func TestALeaderThatSignsADispatchWithAPairHiddenIsNamed(t *testing.T) {
 	t.Parallel()
 	s, honest := pairsBind(t)
 	// The leader's own state machine would go on with the rounds. The attacker closes on the answers instead.
-	closing := forgery("closes on answers that break a pair", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+	closing := forgery("closes on answers that break a pair", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		m, _ := f.w.wiretap.materials(genuine.Inputs)
-		if genuine.Draft != nil || slices.ContainsFunc(m.Reports, func(rep *protocol.Report) bool { return rep.Result == nil }) {
+		if genuine.Draft != nil || slices.ContainsFunc(m.Reports, func(rep *signed.Report) bool { return rep.Result == nil }) {
 			return nil
 		}
 		lie, roster, h := clone(genuine), f.roster(genuine.Header.Roster), &genuine.Header
-		d := &protocol.Draft{Head: protocol.Head{Roster: h.Roster, Interval: h.Interval, Previous: h.Previous, Rounds: m.Reports[0].Answers}}
+		d := &dispatch.Draft{Head: dispatch.Head{Roster: h.Roster, Interval: h.Interval, Previous: h.Previous, Rounds: m.Reports[0].Answers}}
 		var nonces []musig.PublicNonce
 		for _, rep := range m.Reports {
 			d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
 			nonces = append(nonces, rep.Result.Nonce)
 		}
-		must(d.Grade(roster, admm.SolverUnder(roster.Settings.Market), genuine.Skeleton, m))
+		must(figures.Grade(d, roster, admm.SolverUnder(roster.Settings.Market), genuine.Skeleton, m))
 		d.Commit(roster)
-		lie.Update, lie.Skeleton, lie.Draft, lie.Header.Nonces = nil, protocol.Hash{}, d, must(musig.SumNonces(nonces))
+		lie.Update, lie.Skeleton, lie.Draft, lie.Header.Nonces = nil, pool.Hash{}, d, must(musig.SumNonces(nonces))
 		return toAll(f.w.nodes, f.sign(lie))
 	})
 	s.Faults = []Fault{lyingAboutPairs(HiddenPairs), {At: Moment{Interval: 2}, Whom: Leader, What: closing}}
 	proven := false
-	s.Events = func(_ pool.Party, e protocol.Event) {
-		proven = proven || e.Kind == protocol.Proved && e.Detail == protocol.Miscomputation.String()
+	s.Events = func(_ pool.Party, e machine.Event) {
+		proven = proven || e.Kind == machine.Proved && e.Detail == signed.Miscomputation.String()
 	}
 	if play(t, s, allSaved, sameDispatch(honest), namesTheLiars); !proven {
 		t.Error("the leader was not named for the pair")

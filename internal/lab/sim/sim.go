@@ -19,8 +19,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Scenario describes one run. What it leaves open is drawn from its seed.
@@ -57,7 +58,7 @@ type Scenario struct {
 
 	// Tap, if set, is shown every frame that is sent.
 	Tap    func(from, to pool.Party, frame []byte)
-	Events func(pool.Party, protocol.Event) // likewise, for every event
+	Events func(pool.Party, machine.Event) // likewise, for every event
 	Trace  io.Writer
 	Frames bool // trace each message, and not only faults and events
 }
@@ -80,7 +81,7 @@ type Result struct {
 
 // An Interval is the story of one interval, in simulated time.
 type Interval struct {
-	Outcome         *protocol.Outcome
+	Outcome         *signed.Outcome
 	Opened, Settled time.Duration
 	Rounds          int
 	Turns           int // that began while it was open

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // These tests are about a pool that is slow although nobody is at fault.
@@ -51,7 +54,7 @@ func TestLeaderKeepsItsTurnWhileWitnessesMakeLongChecks(t *testing.T) {
 		// Three such rounds outlast a turn's share. Each leader then has the whole of its own.
 		s.Faults = []Fault{longJobAt(Moment{Interval: 2}, AllReplicas, 29*time.Second, 5*time.Second)}
 		r := play(t, s, allSaved)
-		if it := r.Intervals[2]; it.Took() < 25*time.Second || it.Turns > int(it.Took()/protocol.TimingOf(r.Pool.Current()).Turn) {
+		if it := r.Intervals[2]; it.Took() < 25*time.Second || it.Turns > int(it.Took()/limits.TimingOf(r.Pool.Current()).Turn) {
 			t.Errorf("the leader changed %d times in %v", it.Turns, it.Took())
 		}
 	})
@@ -60,10 +63,10 @@ func TestLeaderKeepsItsTurnWhileWitnessesMakeLongChecks(t *testing.T) {
 func TestLeaderThatOnlyClaimsToBeAtWorkLosesItsTurn(t *testing.T) {
 	shirker := treachery("claims to be at work", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			status, ok := p.Message.(*protocol.Status)
+			status, ok := p.Message.(*message.Status)
 			if p.From == t.party && ok {
 				claim := *status
-				claim.Working, claim.Handover = true, protocol.Handover{}
+				claim.Working, claim.Handover = true, signed.Handover{}
 				return carrying(p, &claim)
 			} else if p.From == t.party && t.w.leader().party == t.party {
 				return nil
@@ -92,7 +95,7 @@ func TestStarvedPoolStopsChangingItsLeader(t *testing.T) {
 	}, func(s Scenario, r *Result) error {
 		// Each replica loses one turn to a pause. After that a leader goes only when it has used its share.
 		it := r.Intervals[2]
-		shares := (it.Took() - time.Duration(s.Replicas)*every) / protocol.TimingOf(r.Pool.Current()).Turn
+		shares := (it.Took() - time.Duration(s.Replicas)*every) / limits.TimingOf(r.Pool.Current()).Turn
 		if it.Turns > s.Replicas+int(shares) {
 			return fmt.Errorf("the leader changed %d times in %v", it.Turns, it.Took())
 		}
@@ -105,7 +108,7 @@ func TestFirstLeaderKeepsItsTurnWhenTheAgentsStartLate(t *testing.T) {
 		at, agents := Moment{Message: "Status"}, Agents(0, 1, 2, 3, 4, 5, 6)
 		r := play(t, audited(replicas, 1, Fault{At: at, Whom: agents, For: 3 * time.Second, What: Cut(Both)},
 			Fault{At: at, Whom: agents, For: 3300 * time.Millisecond, What: Cut(ToLeader)}), allSaved)
-		if r.Counts[string(protocol.Deposed)] > 0 {
+		if r.Counts[string(machine.Deposed)] > 0 {
 			t.Error("a leader was deposed")
 		}
 	})

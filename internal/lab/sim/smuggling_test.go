@@ -7,20 +7,23 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The attackers in this file forge no signature. They put something false
 // beside a genuine one, or under their own where they hope that nobody looks.
 
 // withFalseParts is a genuine outcome, with outputs that its seal does not cover.
-func withFalseParts(o *protocol.Outcome, regions int) *protocol.Outcome {
+func withFalseParts(o *signed.Outcome, regions int) *signed.Outcome {
 	if o == nil || !o.Saved() {
 		return o
 	}
 	forged := *o
-	forged.Parts = slices.Repeat([]protocol.Part{{Region: 1, Outputs: admm.Outputs{CostPerH: 1e6}}}, regions)
+	forged.Parts = slices.Repeat([]dispatch.Part{{Region: 1, Outputs: admm.Outputs{CostPerH: 1e6}}}, regions)
 	return &forged
 }
 
@@ -35,7 +38,7 @@ func TestAgentCannotSlipFalseOutputsIntoALaggingLedger(t *testing.T) {
 		})
 		t.w.after(500*time.Millisecond, mend)
 		return func(p packet) []packet {
-			if notice, ok := p.Message.(*protocol.Notice); ok {
+			if notice, ok := p.Message.(*message.Notice); ok {
 				return append(t.to(t.w.replicas, withFalseParts(notice.Latest, t.w.Regions)), p)
 			}
 			return []packet{p}
@@ -51,11 +54,11 @@ func TestReplicaCannotSlipFalseOutputsToOneThatRejoins(t *testing.T) {
 				return []packet{p}
 			}
 			switch m := p.Message.(type) {
-			case *protocol.Outcome:
+			case *signed.Outcome:
 				return carrying(p, withFalseParts(m, t.w.Regions))
-			case *protocol.Content:
-				return carrying(p, &protocol.Content{Head: m.Head, Parts: withFalseParts(&protocol.Outcome{Head: &m.Head}, t.w.Regions).Parts})
-			case *protocol.Records:
+			case *dispatch.Content:
+				return carrying(p, &dispatch.Content{Head: m.Head, Parts: withFalseParts(&signed.Outcome{Head: &m.Head}, t.w.Regions).Parts})
+			case *message.Records:
 				records := clone(m)
 				for i, o := range records.Outcomes {
 					records.Outcomes[i] = withFalseParts(o, t.w.Regions)
@@ -80,13 +83,13 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 	loader := treachery("ballast", pool.ReplicaRole, func(t traitor) plot {
 		loaded := map[pool.Party]uint64{} // the newest interval that the liar has told each agent of
 		t.w.hatch(func(p packet) []packet {
-			if n, ok := p.Message.(*protocol.Notice); ok && p.From != t.party && loaded[p.To] < n.Latest.Last() {
+			if n, ok := p.Message.(*message.Notice); ok && p.From != t.party && loaded[p.To] < n.Latest.Last() {
 				return nil // the liar's comes first
 			}
 			return []packet{p}
 		})
 		return func(p packet) []packet {
-			if genuine, ok := p.Message.(*protocol.Notice); ok {
+			if genuine, ok := p.Message.(*message.Notice); ok {
 				n := *genuine
 				n.Latest, loaded[p.To] = withFalseParts(n.Latest, ballast), n.Latest.Last()
 				return carrying(p, &n)
@@ -108,15 +111,15 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 
 func TestResultThatContradictsItsBoundaryCountsAsSilence(t *testing.T) {
 	for _, harm := range []Harm{
-		altering("a boundary that its neighbours must decline", func(res *protocol.Result) {
+		altering("a boundary that its neighbours must decline", func(res *signed.Result) {
 			res.Boundary.Binding = append(res.Boundary.Binding, admm.Constraint{})
 		}),
-		altering("prices that it was not sent", func(res *protocol.Result) {
+		altering("prices that it was not sent", func(res *signed.Result) {
 			for i := range res.Outputs.Prices {
 				res.Outputs.Prices[i].LMP = 9000
 			}
 		}),
-		altering("a stand-in for another network", func(res *protocol.Result) {
+		altering("a stand-in for another network", func(res *signed.Result) {
 			res.StandIn.Equivalent.Ties[0].MWPerRad++
 		}),
 	} {
@@ -124,7 +127,7 @@ func TestResultThatContradictsItsBoundaryCountsAsSilence(t *testing.T) {
 			t.Parallel()
 			s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: harm})
 			s.Regions = 10
-			if r := play(t, s, onlyAbsent(2, 1)); r.Counts[string(protocol.Declined)] > 0 {
+			if r := play(t, s, onlyAbsent(2, 1)); r.Counts[string(machine.Declined)] > 0 {
 				t.Error("the result was put forward in a dispatch")
 			}
 		})
@@ -151,7 +154,7 @@ func onlyAbsent(interval uint64, positions ...int) func(Scenario, *Result) error
 func TestSpoiledStandInDoesNotMakeAnAgentDecline(t *testing.T) {
 	spoil := treachery("spoiled stand-in", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if genuine, ok := p.Message.(*protocol.Exhibit); ok && p.From == t.party {
+			if genuine, ok := p.Message.(*dispatch.Exhibit); ok && p.From == t.party {
 				e := clone(genuine)
 				e.Held.Path[0][0] ^= 1
 				return carrying(p, e)
@@ -169,7 +172,7 @@ func TestSpoiledStandInDoesNotMakeAnAgentDecline(t *testing.T) {
 // A leader and one agent put forward a dispatch that is wrong only where that
 // agent meets a neighbour. The neighbour declines it, and a quorum approves.
 func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.T) {
-	trap := forgery("a dispatch to decline", func(f *forger, genuine *protocol.Round) map[pool.Party]*protocol.Round {
+	trap := forgery("a dispatch to decline", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		if genuine.Draft == nil {
 			return nil
 		}
@@ -181,10 +184,10 @@ func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.
 		rep.Result.Boundary.TieShadows[0]++
 		rep.Sign(accomplice.secret(rep.Roster))
 		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
-		d.Head.Parts = protocol.PartsTree(d.Parts).Root()
+		d.Head.Parts = dispatch.PartsTree(d.Parts).Root()
 		story.Sign(f.secret(rep.Roster))
 		f.forged(story)
-		stories := map[pool.Party]*protocol.Round{}
+		stories := map[pool.Party]*signed.Round{}
 		for _, n := range f.w.nodes {
 			stories[n.party] = story
 		}
@@ -193,7 +196,7 @@ func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.
 	// The leader's core must not learn of the story, or it would give itself up.
 	unaware := treachery("unaware", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if name := protocol.Name(p.Message); p.To == t.party && (name == "Certificate" || name == "Standing") {
+			if name := message.Name(p.Message); p.To == t.party && (name == "Certificate" || name == "Standing") {
 				return nil
 			}
 			return []packet{p}

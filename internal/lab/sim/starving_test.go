@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The leaders in this file break no rule that could name them. They try to make the honest
@@ -28,10 +30,10 @@ func metronome(period time.Duration) Harm {
 			return
 		}
 		// The puppet overhears a report when it is sent, but must wait until the witnesses have it.
-		const onItsWay = protocol.SlowRegion + 50*time.Millisecond
+		const onItsWay = limits.SlowRegion + 50*time.Millisecond
 		arrived := u.newest()[0]
 		u.w.hatch(func(p packet) []packet {
-			if rep, ok := p.Message.(*protocol.Report); ok && p.From == victim {
+			if rep, ok := p.Message.(*signed.Report); ok && p.From == victim {
 				u.w.after(onItsWay, func() { arrived = rep })
 			}
 			if p.From == u.party && p.To == victim {
@@ -44,7 +46,7 @@ func metronome(period time.Duration) Harm {
 			if u.w.referee.Settled() >= interval || !u.leads() {
 				return
 			}
-			r := u.solve(append([]*protocol.Report{arrived}, u.newest()[1:]...))
+			r := u.solve(append([]*signed.Report{arrived}, u.newest()[1:]...))
 			u.later(0, u.to(u.w.replicas, r)...)
 			for i, n := range u.w.agents[1:] {
 				u.later(0, u.to([]*node{n}, r.Updates()(i+1))...)
@@ -59,7 +61,7 @@ func metronome(period time.Duration) Harm {
 func TestLeaderCannotSpendASlowRegionsAllowanceByStarvingIt(t *testing.T) {
 	t.Parallel()
 	for _, periodMs := range []time.Duration{700, 1400} {
-		s := audited(3, 2, from2(0, Slow(Outbound, protocol.SlowRegion)),
+		s := audited(3, 2, from2(0, Slow(Outbound, limits.SlowRegion)),
 			Fault{At: Moment{Interval: 2}, Whom: Leader, What: metronome(periodMs * time.Millisecond)},
 			Fault{At: Moment{Interval: 2, Message: "Update", Age: 10 * time.Second}, Whom: Agents(0), For: 3 * time.Second, What: Pause})
 		s.Regions = 4
@@ -72,7 +74,7 @@ func TestLeaderCannotSpendASlowRegionsAllowanceByStarvingIt(t *testing.T) {
 var autographHunter = treachery("has one agent sign without end", pool.ReplicaRole, func(t traitor) plot {
 	victim, begun := t.w.agents[0].party, false
 	return func(p packet) []packet {
-		genuine, ok := p.Message.(*protocol.Update)
+		genuine, ok := p.Message.(*signed.Update)
 		if !ok || p.To != victim || begun {
 			return []packet{p}
 		}
@@ -86,7 +88,7 @@ var autographHunter = treachery("has one agent sign without end", pool.ReplicaRo
 			number++
 			decoy := t.proposal(number)
 			t.later(0, carrying(p, decoy)...)
-			t.w.after(protocol.TransferTime(protocol.Size(decoy))*5/4, ask)
+			t.w.after(limits.TransferTime(message.Size(decoy))*5/4, ask)
 		}
 		ask()
 		return nil
@@ -99,7 +101,7 @@ func TestLeaderCannotFillAnAgentsLineWithItsOwnSignatures(t *testing.T) {
 		s := audited(replicas, 3,
 			Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, For: 100 * time.Millisecond, What: gone},
 			Fault{At: Moment{Interval: 3}, Whom: Leader, What: autographHunter})
-		s.Regions, s.Bandwidth = 4, Bandwidth{Agent: protocol.SlowestLinkBytesPerS, Replica: 100 * protocol.SlowestLinkBytesPerS}
+		s.Regions, s.Bandwidth = 4, Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
 		play(t, s, allSaved, blamesNobody)
 	})
 }
@@ -114,7 +116,7 @@ var archaeologist = puppetry("digs up a forgotten report", func(u *puppet) {
 		reports[0] = own[0]
 	case u.round == forgottenAfter:
 		reports[0] = own[1]
-		u.later(3*u.w.Latency, u.to(u.w.replicas, &protocol.Materials{Reports: reports[:1]})...)
+		u.later(3*u.w.Latency, u.to(u.w.replicas, &signed.Materials{Reports: reports[:1]})...)
 	default:
 		return
 	}
@@ -134,13 +136,13 @@ func TestLeaderCannotAskForAnAnswerThatAnAgentCanNoLongerGive(t *testing.T) {
 // then declines the dispatch, and so has kept nobody waiting.
 var waverer = treachery("spoils a seal, and then declines", pool.AgentRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		share, ok := p.Message.(*protocol.Share)
+		share, ok := p.Message.(*message.Share)
 		if !ok || !share.Sealed {
 			return []packet{p}
 		}
 		bad := *share
 		bad.Seal[0] ^= 1
-		t.later(2*protocol.SlowRegion, carrying(p, &protocol.Share{Header: share.Header, Declined: true})...)
+		t.later(2*limits.SlowRegion, carrying(p, &message.Share{Header: share.Header, Declined: true})...)
 		return carrying(p, &bad)
 	}
 })
@@ -148,7 +150,7 @@ var waverer = treachery("spoils a seal, and then declines", pool.AgentRole, func
 // An audit takes a slow region two answers: its inquiries, and its share of the seal.
 func TestAgentCannotSpendASlowRegionsAllowanceOnAudits(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := inRing(replicas, from2(0, gone), from2(1, waverer), from2(4, Slow(Outbound, protocol.SlowRegion)))
+		s := inRing(replicas, from2(0, gone), from2(1, waverer), from2(4, Slow(Outbound, limits.SlowRegion)))
 		s.Regions, s.Data = 10, meshed(10)
 		play(t, s, onlyAbsent(2, 0, 1))
 	})
@@ -157,7 +159,7 @@ func TestAgentCannotSpendASlowRegionsAllowanceOnAudits(t *testing.T) {
 // echoer is a witness that sends the large region headers of its own, and the leader's old updates
 // over and over. The agent shows such headers to every replica, ahead of its reports.
 var echoer = treachery("has an agent show headers without end", pool.ReplicaRole, func(t traitor) plot {
-	var old []protocol.Message
+	var old []message.Message
 	var number uint64
 	var tick func()
 	tick = func() {
@@ -166,10 +168,10 @@ var echoer = treachery("has an agent show headers without end", pool.ReplicaRole
 		}
 		number++
 		roster := t.w.pool.Current().Hash
-		h := protocol.Header{Roster: roster, Interval: t.w.referee.Settled() + 1, Round: number, Leader: t.party.ID, Final: true}
+		h := signed.Header{Roster: roster, Interval: t.w.referee.Settled() + 1, Round: number, Leader: t.party.ID, Final: true}
 		h.Sign(t.secret(roster))
 		to := packet{From: t.party, To: largeRegion}
-		t.later(0, carrying(to, &protocol.Update{Header: h})...)
+		t.later(0, carrying(to, &signed.Update{Header: h})...)
 		if len(old) > 0 {
 			t.later(0, carrying(to, old[number%uint64(len(old))])...)
 		}
@@ -177,7 +179,7 @@ var echoer = treachery("has an agent show headers without end", pool.ReplicaRole
 	}
 	tick()
 	return func(p packet) []packet {
-		if r, ok := p.Message.(*protocol.Round); ok && r.Update != nil {
+		if r, ok := p.Message.(*signed.Round); ok && r.Update != nil {
 			old = append(old, r.Updates()(0))
 		}
 		return []packet{p}
@@ -204,12 +206,12 @@ func sprinter(favoured ...int) Harm {
 			if reports[0] = u.w.wiretap.reports[reports[0].Digest()]; len(favoured) == 0 {
 				reports[0] = opening
 			}
-			u.later(0, u.to(Replicas(favoured...)(u.w, nil), &protocol.Materials{Reports: reports[:1]})...)
+			u.later(0, u.to(Replicas(favoured...)(u.w, nil), &signed.Materials{Reports: reports[:1]})...)
 			u.issue(u.solve(reports))
 			u.w.after(600*time.Millisecond, beat)
 		}
 		if u.round == 0 {
-			u.later(time.Second, u.to(u.w.replicas, &protocol.Materials{Reports: []*protocol.Report{opening}})...)
+			u.later(time.Second, u.to(u.w.replicas, &signed.Materials{Reports: []*signed.Report{opening}})...)
 			u.w.after(time.Second, beat)
 		}
 	})

@@ -9,8 +9,10 @@ import (
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // write makes an output durable. If that fails, the process starts afresh.
@@ -82,21 +84,21 @@ func (n *node) holdsDurably(data []byte) bool {
 // for an interval, in the step that settles it. The referee takes signatures to have been made
 // in the order in which it sees them, and the record, with that receipt, is served before
 // anything is sent. What was signed after the receipt is still seen after it.
-func (w *world) showEarlierSignatures(n *node, interval uint64, send []protocol.Envelope, clock time.Time) {
-	receipt := slices.IndexFunc(send, func(e protocol.Envelope) bool {
-		o, ok := e.Message.(*protocol.Outcome)
+func (w *world) showEarlierSignatures(n *node, interval uint64, send []message.Envelope, clock time.Time) {
+	receipt := slices.IndexFunc(send, func(e message.Envelope) bool {
+		o, ok := e.Message.(*signed.Outcome)
 		return ok && o.Last() == interval
 	})
 	for _, e := range send[:max(receipt, 0)] {
 		switch e.Message.(type) {
-		case *protocol.Round, *protocol.Proposal, *protocol.Countersignature:
+		case *signed.Round, *signed.Proposal, *signed.Countersignature:
 			w.observe(referee.Said{From: n.party, Message: e.Message, Clock: clock})
 		}
 	}
 }
 
-func (w *world) serve(n *node, stored ledger.Record, reread bool) *protocol.Record {
-	record := must(protocol.ReadRecord(stored.Data))
+func (w *world) serve(n *node, stored ledger.Record, reread bool) *machine.Record {
+	record := must(machine.ReadRecord(stored.Data))
 	served := referee.Served{Replica: n.party, Record: record, Reread: reread}
 	for _, in := range n.replica.Incidents() {
 		if slices.Contains(record.Proofs, in.Digest()) {
@@ -109,7 +111,7 @@ func (w *world) serve(n *node, stored ledger.Record, reread bool) *protocol.Reco
 
 // serveLedger shows the referee each record that a client could be given, and
 // has damaged ones repaired.
-func (w *world) serveLedger(n *node) (records []*protocol.Record, whole bool) {
+func (w *world) serveLedger(n *node) (records []*machine.Record, whole bool) {
 	whole = true
 	for interval := uint64(1); interval <= n.ledger.Last(); interval++ {
 		stored, err := n.ledger.Get(interval)

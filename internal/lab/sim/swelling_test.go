@@ -13,8 +13,10 @@ import (
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 var lopsidedMarket = sync.OnceValue(func() *workload.Workload {
@@ -25,7 +27,7 @@ var lopsidedMarket = sync.OnceValue(func() *workload.Workload {
 
 // phantomLoad is an agent that claims 100,000 MW more than it needs, and never settles before it must.
 var phantomLoad = treachery("claims a phantom load", pool.AgentRole, func(t traitor) plot {
-	return attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+	return attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		if v := &rep.Values; v.Disclosure == nil {
 			if v.BaseMW[0] -= 1e5; v.Residuals != nil {
 				rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
@@ -63,8 +65,8 @@ func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 	restart := Fault{At: Moment{Interval: 2, Message: "Update", Skip: 30}, Whom: Replicas(1, 2, 3), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
 	s, abridged := withLargeRegion(3, 2, from2(5, phantomLoad), restart), 0
 	s.Tap = func(from, _ pool.Party, frame []byte) {
-		m, _ := protocol.Decode(frame, from.Role, pool.ReplicaRole)
-		if rep, ok := m.(*protocol.Report); ok && rep.Abridged() {
+		m, _ := message.Decode(frame, from.Role, pool.ReplicaRole)
+		if rep, ok := m.(*signed.Report); ok && rep.Abridged() {
 			abridged++
 		}
 	}
@@ -80,15 +82,15 @@ func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 	w := lopsidedMarket()
 	type audit struct {
 		auditor pool.Party
-		final   protocol.Hash
+		final   pool.Hash
 	}
 	s, copies := withLargeRegion(3, 2, from2(0, gone)), map[audit]int{}
 	s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
 	s.Tap = func(from, to pool.Party, frame []byte) {
-		if protocol.PeekName(frame) == "Exhibit" {
+		if message.PeekName(frame) == "Exhibit" {
 			a := audit{auditor: to}
 			if *plainFlag { // each dispatch is audited afresh, and plain rounds take so long that a second leader makes one
-				a.final = must(protocol.Decode(frame, from.Role, to.Role)).(*protocol.Exhibit).Final
+				a.final = must(message.Decode(frame, from.Role, to.Role)).(*dispatch.Exhibit).Final
 			}
 			copies[a]++
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 // These tests are about what a fault adds to an interval, in simulated time.
@@ -65,7 +65,7 @@ func TestStragglerIsWaitedForThreeTimes(t *testing.T) {
 		if *plainFlag {
 			waits += late
 		}
-		costs(t, replicas, waits+protocol.LongGrace/3, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(Outbound, late)})
+		costs(t, replicas, waits+limits.LongGrace/3, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(Outbound, late)})
 	})
 }
 
@@ -73,7 +73,7 @@ func TestShareThatIsLateOnSomeLinksCostsNoGrace(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, way := range []Way{ToLeader, ToWitnesses} {
 			t.Run(string(way), func(t *testing.T) {
-				costs(t, replicas, protocol.LongGrace/3, Fault{At: atTheSeal, Whom: Agents(1), What: Slow(way, time.Second)})
+				costs(t, replicas, limits.LongGrace/3, Fault{At: atTheSeal, Whom: Agents(1), What: Slow(way, time.Second)})
 			})
 		}
 	})

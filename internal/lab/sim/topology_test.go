@@ -6,8 +6,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestTopologyCrossesEachLinkOnceThoughLinksBreakAndReplicasRestart(t *testing.T) {
@@ -20,7 +21,7 @@ func TestTopologyCrossesEachLinkOnceThoughLinksBreakAndReplicasRestart(t *testin
 		Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: AllReplicas, What: Reset},
 		Fault{At: Moment{Interval: 3, Message: "Update"}, Whom: Next(1), For: 200 * time.Millisecond, What: gone})
 	s.Tap = func(from, to pool.Party, frame []byte) {
-		if name := protocol.PeekName(frame); name == "Equivalent" || name == "Lines" {
+		if name := message.PeekName(frame); name == "Equivalent" || name == "Lines" {
 			copies[crossing{from, to, string(frame)}]++
 			if name == "Lines" {
 				lines++
@@ -30,7 +31,7 @@ func TestTopologyCrossesEachLinkOnceThoughLinksBreakAndReplicasRestart(t *testin
 	play(t, s, allSaved)
 	for c, n := range copies {
 		if n > 1 {
-			t.Errorf("%s sent %s the same %s %d times", c.from, c.to, protocol.PeekName([]byte(c.frame)), n)
+			t.Errorf("%s sent %s the same %s %d times", c.from, c.to, message.PeekName([]byte(c.frame)), n)
 		}
 	}
 	if lines == 0 {
@@ -42,7 +43,7 @@ func TestReplicaBorrowsATopologyThatItsAgentSendsOnlyToOthers(t *testing.T) {
 	for _, deaf := range []int{1, 2} {
 		selective := Harm{"keeps its topology from one replica", func(w *world, n *node) func() {
 			return w.hatch(func(p packet) []packet {
-				name := protocol.Name(p.Message)
+				name := message.Name(p.Message)
 				if p.From == n.party && p.To == pool.Replica(deaf) && (name == "Equivalent" || name == "Lines") {
 					return nil
 				}
@@ -59,7 +60,7 @@ func TestReplicaBorrowsATopologyThatItsAgentSendsOnlyToOthers(t *testing.T) {
 func slowLines(by time.Duration) Harm {
 	return Harm{"slow lines", func(w *world, n *node) func() {
 		return w.hatch(func(p packet) []packet {
-			if _, ok := p.Message.(*protocol.Lines); !ok || p.From != n.party {
+			if _, ok := p.Message.(*signed.Lines); !ok || p.From != n.party {
 				return []packet{p}
 			}
 			w.after(by, func() { w.transmit(p) })

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func (w *world) tracef(format string, args ...any) {
@@ -14,8 +16,8 @@ func (w *world) tracef(format string, args ...any) {
 	}
 }
 
-func (w *world) traceEvent(n *node, e protocol.Event) {
-	if w.Trace == nil || e.Kind == protocol.Acted && !w.Frames {
+func (w *world) traceEvent(n *node, e machine.Event) {
+	if w.Trace == nil || e.Kind == machine.Acted && !w.Frames {
 		return
 	}
 	words := []string{n.party.String(), string(e.Kind), fmt.Sprintf("%d.%d", e.Interval, e.Round)}
@@ -28,34 +30,34 @@ func (w *world) traceEvent(n *node, e protocol.Event) {
 	w.tracef("%s %s", strings.Join(words, " "), e.Detail)
 }
 
-func (w *world) traceFrame(from, to pool.Party, m protocol.Message) {
+func (w *world) traceFrame(from, to pool.Party, m message.Message) {
 	if w.Trace != nil && w.Frames {
-		w.tracef("    %s -> %s %s %s", from, to, protocol.Name(m), describe(m))
+		w.tracef("    %s -> %s %s %s", from, to, message.Name(m), describe(m))
 	}
 }
 
-func describe(m protocol.Message) string {
+func describe(m message.Message) string {
 	switch m := m.(type) {
-	case *protocol.Share:
+	case *message.Share:
 		return fmt.Sprintf("%s signed=%t sealed=%t declined=%t", describeHeader(&m.Header), m.Signed, m.Sealed, m.Declined)
-	case *protocol.Report:
+	case *signed.Report:
 		return fmt.Sprintf("%d.%d %s after=%d result=%t", m.Interval, m.Round, m.Digest().Short(), m.After, m.Result != nil)
-	case *protocol.Standing:
+	case *message.Standing:
 		return fmt.Sprintf("%+v starting=%t echo=%d open=%d signed=%d acted=%d", m.Position, m.Challenge != 0, m.Echo%1000, m.Interval, m.Signed, m.Acted)
-	case *protocol.View:
+	case *message.View:
 		return fmt.Sprintf("%+v lets-in=%t probe=%d lacks-report=%t lacks-votes=%t", m.Position, m.Challenge != 0, m.Probe%1000, m.LacksReport, m.LacksVotes)
-	case *protocol.Status:
+	case *message.Status:
 		return fmt.Sprintf("%+v %s certified=%d barred=%v held-back=%t probe=%d echo=%d",
 			m.Position, describe(&m.Handover), m.Certified, m.Barred, m.HeldBack, m.Probe%1000, m.Echo%1000)
-	case *protocol.Handover:
+	case *signed.Handover:
 		done := map[int]uint64{}
 		for _, d := range m.Done {
 			done[d.Replica] = d.Turn
 		}
 		return fmt.Sprint("done=", done)
-	case *protocol.Outcome:
+	case *signed.Outcome:
 		return fmt.Sprintf("%d %s %v saved=%t receipts=%d confirmed=%t", m.Last(), m.Digest().Short(), m.Ballot, m.Saved(), len(m.Receipts), m.Confirmed != nil)
-	case *protocol.Notice:
+	case *message.Notice:
 		return describe(m.Latest)
 	}
 	if h := headerOf(m); h != nil {
@@ -64,24 +66,24 @@ func describe(m protocol.Message) string {
 	return ""
 }
 
-func describeHeader(h *protocol.Header) string {
+func describeHeader(h *signed.Header) string {
 	return fmt.Sprintf("%d.%d turn=%d by=%d final=%t %s", h.Interval, h.Round, h.Turn, h.Leader, h.Final, h.Digest().Short())
 }
 
 // headerOf is the header of a message that a leader sends about a round, or nil.
-func headerOf(m protocol.Message) *protocol.Header {
+func headerOf(m message.Message) *signed.Header {
 	switch m := m.(type) {
-	case *protocol.Update:
+	case *signed.Update:
 		return &m.Header
-	case *protocol.Final:
+	case *message.Final:
 		return &m.Header
-	case *protocol.Round:
+	case *signed.Round:
 		return &m.Header
-	case *protocol.Proposal:
+	case *signed.Proposal:
 		return &m.Header
-	case *protocol.Certificate:
+	case *signed.Certificate:
 		return &m.Header
-	case *protocol.Lock:
+	case *signed.Lock:
 		return &m.Certificate.Header
 	}
 	return nil

@@ -8,8 +8,9 @@ import (
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -38,41 +39,41 @@ func (w *world) hatch(p plot) (remedy func()) {
 
 // A wiretap is what attackers have overheard. They hear every link.
 type wiretap struct {
-	recent      map[string][]protocol.Message // by name, oldest first
-	reports     map[protocol.Hash]*protocol.Report
-	equivalents map[protocol.Hash]*protocol.Equivalent
-	rounds      map[protocol.Hash]*protocol.Round // by header
+	recent      map[string][]message.Message // by name, oldest first
+	reports     map[pool.Hash]*signed.Report
+	equivalents map[pool.Hash]*signed.Equivalent
+	rounds      map[pool.Hash]*signed.Round // by header
 	memory      attack.Memory
 }
 
-func (t *wiretap) record(m protocol.Message) {
+func (t *wiretap) record(m message.Message) {
 	if t.recent == nil {
-		*t = wiretap{map[string][]protocol.Message{}, map[protocol.Hash]*protocol.Report{}, map[protocol.Hash]*protocol.Equivalent{}, map[protocol.Hash]*protocol.Round{}, attack.Memory{}}
+		*t = wiretap{map[string][]message.Message{}, map[pool.Hash]*signed.Report{}, map[pool.Hash]*signed.Equivalent{}, map[pool.Hash]*signed.Round{}, attack.Memory{}}
 	}
 	const kept = 256
-	name := protocol.Name(m)
+	name := message.Name(m)
 	t.recent[name] = append(t.recent[name][max(0, len(t.recent[name])-kept):], m)
 	switch m := m.(type) {
-	case *protocol.Report:
+	case *signed.Report:
 		t.reports[m.Digest()] = t.memory.Whole(m)
-	case *protocol.Equivalent:
+	case *signed.Equivalent:
 		t.equivalents[m.Digest()] = m
-	case *protocol.Round:
+	case *signed.Round:
 		t.rounds[m.Header.Digest()] = m
 	}
 }
 
 // overheard lists the recent messages of one type, oldest first.
-func overheard[M protocol.Message](w *world) (list []M) {
+func overheard[M message.Message](w *world) (list []M) {
 	var zero M
-	for _, m := range w.wiretap.recent[protocol.Name(zero)] {
+	for _, m := range w.wiretap.recent[message.Name(zero)] {
 		list = append(list, m.(M))
 	}
 	return list
 }
 
 // materials are the reports behind a round, unless a region is absent from it.
-func (t *wiretap) materials(inputs protocol.Inputs) (m protocol.Materials, whole bool) {
+func (t *wiretap) materials(inputs signed.Inputs) (m signed.Materials, whole bool) {
 	for _, in := range inputs {
 		rep := t.reports[in.Digest]
 		if rep == nil {
@@ -152,20 +153,20 @@ func (t traitor) later(delay time.Duration, packets ...packet) {
 }
 
 // forged tells the referee what a header of the traitor's own making holds.
-func (t traitor) forged(m protocol.Message) { t.w.observe(referee.Forged{Message: m}) }
+func (t traitor) forged(m message.Message) { t.w.observe(referee.Forged{Message: m}) }
 
 // secret is the traitor's key under a roster, or its newest if there is none.
-func (t traitor) secret(roster protocol.Hash) *pool.Secret {
+func (t traitor) secret(roster pool.Hash) *pool.Secret {
 	if r, err := t.w.pool.Roster(roster); err == nil {
 		return t.keys.For(r, t.party)
 	}
 	return t.keys[len(t.keys)-1]
 }
 
-func (t traitor) roster(hash protocol.Hash) *pool.Roster { return must(t.w.pool.Roster(hash)) }
+func (t traitor) roster(hash pool.Hash) *pool.Roster { return must(t.w.pool.Roster(hash)) }
 
 // to addresses messages to some nodes.
-func (t traitor) to(nodes []*node, messages ...protocol.Message) (packets []packet) {
+func (t traitor) to(nodes []*node, messages ...message.Message) (packets []packet) {
 	for _, n := range nodes {
 		for _, m := range messages {
 			if n != t.node {
@@ -177,7 +178,7 @@ func (t traitor) to(nodes []*node, messages ...protocol.Message) (packets []pack
 }
 
 // carrying is p with other messages in the place of its own.
-func carrying(p packet, messages ...protocol.Message) (packets []packet) {
+func carrying(p packet, messages ...message.Message) (packets []packet) {
 	for _, m := range messages {
 		packets = append(packets, packet{From: p.From, To: p.To, Message: m})
 	}

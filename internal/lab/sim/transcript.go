@@ -6,7 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -50,7 +51,7 @@ func newTranscript(w *world, tap func(from, to pool.Party, frame []byte)) *trans
 	})
 	w.Tap = func(from, to pool.Party, frame []byte) {
 		if t.liars[from] {
-			t.message(packet{From: from, To: to, Message: must(protocol.Decode(frame, from.Role, to.Role))})
+			t.message(packet{From: from, To: to, Message: must(message.Decode(frame, from.Role, to.Role))})
 		}
 		if tap != nil {
 			tap(from, to, frame)
@@ -65,18 +66,18 @@ func (t *transcript) message(p packet) {
 		return
 	}
 	text, news := t.words.message(p)
-	if s := (sending{p.From, p.To, string(protocol.Encode(p.Message))}); text != "" && (news || !t.said[s]) {
+	if s := (sending{p.From, p.To, string(message.Encode(p.Message))}); text != "" && (news || !t.said[s]) {
 		t.said[s], t.pending = true, append(t.pending, remark{p.From, p.To, text})
 	}
 }
 
 // event notes an event. It does nothing in a run that has no transcript.
-func (t *transcript) event(p pool.Party, e protocol.Event) {
+func (t *transcript) event(p pool.Party, e machine.Event) {
 	if t == nil {
 		return
 	}
 	// A liar's rubbish is rejected again and again, and once is enough to show.
-	if s := (sending{from: p, frame: e.Detail}); e.Kind != protocol.Rejected || !t.said[s] {
+	if s := (sending{from: p, frame: e.Detail}); e.Kind != machine.Rejected || !t.said[s] {
 		t.said[s] = true
 		t.note(p, t.words.event(e))
 	}

@@ -6,28 +6,29 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A twin is a round whose signatures an attacker gathers behind its core's back.
 type twin struct {
 	roster    *pool.Roster
-	round     *protocol.Round
-	digest    protocol.Hash
+	round     *signed.Round
+	digest    pool.Hash
 	shares    map[int]bls.Share // by position
 	seals     map[int]musig.Share
-	witnesses map[int]protocol.Countersignature
+	witnesses map[int]signed.Countersignature
 }
 
-func newTwin(roster *pool.Roster, r *protocol.Round) *twin {
-	return &twin{roster, r, r.Header.Digest(), map[int]bls.Share{}, map[int]musig.Share{}, map[int]protocol.Countersignature{}}
+func newTwin(roster *pool.Roster, r *signed.Round) *twin {
+	return &twin{roster, r, r.Header.Digest(), map[int]bls.Share{}, map[int]musig.Share{}, map[int]signed.Countersignature{}}
 }
 
 // add takes the signatures in a packet, and reports whether it is about the round.
 func (t *twin) add(p packet) bool {
 	switch m := p.Message.(type) {
-	case *protocol.Share:
+	case *message.Share:
 		if m.Header != t.round.Header {
 			return false
 		}
@@ -38,12 +39,12 @@ func (t *twin) add(p packet) bool {
 		if m.Sealed {
 			t.seals[position] = m.Seal
 		}
-	case *protocol.Countersignature:
+	case *signed.Countersignature:
 		if m.Header != t.digest {
 			return false
 		}
 		t.witnesses[m.Witness] = *m
-	case *protocol.Certificate:
+	case *signed.Certificate:
 		if m.Header != t.round.Header {
 			return false
 		}
@@ -62,8 +63,8 @@ func (t *twin) complete() bool {
 }
 
 // certificate holds the signatures so far, however few.
-func (t *twin) certificate() *protocol.Certificate {
-	c := &protocol.Certificate{Header: t.round.Header, Agents: new(protocol.Aggregate)}
+func (t *twin) certificate() *signed.Certificate {
+	c := &signed.Certificate{Header: t.round.Header, Agents: new(signed.Aggregate)}
 	c.Agents.Signature, c.Agents.Signers, _ = must(t.roster.RoundGroup()).Aggregate(t.digest[:], t.shares)
 	for _, witness := range slices.Sorted(maps.Keys(t.witnesses)) {
 		c.Witnesses = append(c.Witnesses, t.witnesses[witness])
@@ -72,8 +73,8 @@ func (t *twin) certificate() *protocol.Certificate {
 }
 
 // lock is that certificate of a final round, with the seal if there is one yet.
-func (t *twin) lock() *protocol.Lock {
-	l := &protocol.Lock{Certificate: *t.certificate(), Head: &t.round.Draft.Head}
+func (t *twin) lock() *signed.Lock {
+	l := &signed.Lock{Certificate: *t.certificate(), Head: &t.round.Draft.Head}
 	var seals []musig.Share
 	for _, position := range slices.Sorted(maps.Keys(t.seals)) {
 		seals = append(seals, t.seals[position])

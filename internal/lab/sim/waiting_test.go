@@ -8,8 +8,11 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // These tests are about an interval that is running out of time.
@@ -23,7 +26,7 @@ func hasty(seed uint64, faults ...Fault) Scenario {
 
 // shortestDeadline is the least at which the time limits leave room for a slow region.
 func shortestDeadline(s Scenario) time.Duration {
-	return protocol.ShortestDeadline(&pool.Roster{Settings: s.Settings, Agents: make([]*pool.Member, s.Regions), Replicas: make([]*pool.Member, s.Replicas)})
+	return limits.ShortestDeadline(&pool.Roster{Settings: s.Settings, Agents: make([]*pool.Member, s.Regions), Replicas: make([]*pool.Member, s.Replicas)})
 }
 
 func churn(position int) Fault {
@@ -55,8 +58,8 @@ func TestRoundsThatLeadNowhereEndBeforeASlowRegionIsHurried(t *testing.T) {
 // laggard is an agent that uses all the time that it is allowed. It never settles until it
 // is asked for its data, is late enough to put that off, and then declines each dispatch.
 var laggard = treachery("uses every allowance", pool.AgentRole, func(t traitor) plot {
-	timing := protocol.TimingOf(t.w.pool.Current())
-	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *protocol.Report, _ *protocol.Equivalent) {
+	timing := limits.TimingOf(t.w.pool.Current())
+	im := attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 		}
@@ -64,9 +67,9 @@ var laggard = treachery("uses every allowance", pool.AgentRole, func(t traitor) 
 	return func(p packet) (packets []packet) {
 		delay := timing.Slack * 9 / 10
 		for _, q := range im.Intercept(p) {
-			if share, ok := q.Message.(*protocol.Share); ok && share.Header.Final {
-				t.later(delay, carrying(q, &protocol.Share{Header: share.Header, Declined: true})...)
-			} else if _, report := q.Message.(*protocol.Report); report {
+			if share, ok := q.Message.(*message.Share); ok && share.Header.Final {
+				t.later(delay, carrying(q, &message.Share{Header: share.Header, Declined: true})...)
+			} else if _, report := q.Message.(*signed.Report); report {
 				t.later(delay, q)
 			} else {
 				packets = append(packets, q)
@@ -92,7 +95,7 @@ func TestWaitingForSilentRegionsIsNoReasonToDisclose(t *testing.T) {
 	s := hasty(0, Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(0), What: gone},
 		Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), What: gone})
 	s.Settings.PatienceMs = 4500
-	if r := play(t, s, onlyAbsent(2, 0, 1)); r.Counts[string(protocol.Disclosed)] > 0 {
+	if r := play(t, s, onlyAbsent(2, 0, 1)); r.Counts[string(machine.Disclosed)] > 0 {
 		t.Error("the regions were asked for their data")
 	}
 }
@@ -124,13 +127,13 @@ func TestHostilePartyFaultAndSlowRegionFitTheDeadline(t *testing.T) {
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](4, 12), func(seed uint64) Scenario {
 		rng := rand.New(rand.NewPCG(seed, 6))
-		s := inRing(pick(rng, 3, 5), from2(4, Slow(Outbound, protocol.SlowRegion)))
+		s := inRing(pick(rng, 3, 5), from2(4, Slow(Outbound, limits.SlowRegion)))
 		if s.Seed = seed; rng.IntN(3) > 0 {
 			s = s.Plain()
 		}
 		s.Settings.DeadlineMs = pick(rng, shortestDeadline(s), time.Minute).Milliseconds()
 		hostile := from2(1, pick(rng, laggard, quibbler, filibuster, manyFaced, manyLived, procrastinator, timeWaster{
-			restarts: pick(rng, 0, 1, protocol.MaxLives), declines: rng.IntN(2) == 0, prompt: rng.IntN(3) == 0, returns: rng.IntN(4) == 0,
+			restarts: pick(rng, 0, 1, limits.MaxLives), declines: rng.IntN(2) == 0, prompt: rng.IntN(3) == 0, returns: rng.IntN(4) == 0,
 		}.harm()))
 		if rng.IntN(3) == 0 {
 			hostile = Fault{At: Moment{Interval: 2}, Whom: Next(rng.IntN(3)), What: pick(rng, sluggard, timekeeper, Slowpoke, Squatter, Deserter("Final"))}

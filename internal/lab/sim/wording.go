@@ -6,26 +6,29 @@ import (
 	"slices"
 	"strings"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A wording puts messages and events into words for a transcript. It calls each
 // digest by a name, and says nothing that depends on an encoding or a solver.
 type wording struct {
-	names    map[protocol.Hash]string
-	headers  map[protocol.Slot]int // how many have been seen
-	outcomes map[uint64]int        // by interval
-	beats    map[beatKey]beat      // the last on each link
-	offers   map[int]int           // how many each region opened with
+	names    map[pool.Hash]string
+	headers  map[signed.Slot]int // how many have been seen
+	outcomes map[uint64]int      // by interval
+	beats    map[beatKey]beat    // the last on each link
+	offers   map[int]int         // how many each region opened with
 }
 
 func newWording() *wording {
-	return &wording{map[protocol.Hash]string{}, map[protocol.Slot]int{}, map[uint64]int{}, map[beatKey]beat{}, map[int]int{}}
+	return &wording{map[pool.Hash]string{}, map[signed.Slot]int{}, map[uint64]int{}, map[beatKey]beat{}, map[int]int{}}
 }
 
 // round names a header. A second one for the same round gets a prime.
-func (w *wording) round(h *protocol.Header) string {
+func (w *wording) round(h *signed.Header) string {
 	if w.names[h.Digest()] == "" {
 		w.names[h.Digest()] = fmt.Sprint("round ", h.Round, strings.Repeat("'", w.headers[h.Slot()]))
 		w.headers[h.Slot()]++
@@ -34,7 +37,7 @@ func (w *wording) round(h *protocol.Header) string {
 }
 
 // outcome names the dispatches and refusals of interval 2 as 2A, 2B and so on.
-func (w *wording) outcome(digest protocol.Hash, interval uint64, refusal bool) string {
+func (w *wording) outcome(digest pool.Hash, interval uint64, refusal bool) string {
 	if w.names[digest] == "" {
 		w.names[digest] = fmt.Sprintf("%s %d%c", map[bool]string{false: "dispatch", true: "refusal"}[refusal], interval, 'A'+w.outcomes[interval])
 		w.outcomes[interval]++
@@ -42,14 +45,14 @@ func (w *wording) outcome(digest protocol.Hash, interval uint64, refusal bool) s
 	return w.names[digest]
 }
 
-func (w *wording) outcomeOf(o *protocol.Outcome) string {
+func (w *wording) outcomeOf(o *signed.Outcome) string {
 	name := w.outcome(o.Digest(), o.Last(), !o.Saved())
 	w.names[o.ConfirmationDigest()] = name
 	return name
 }
 
 // proposed names a round and, if it is final, its outcome.
-func (w *wording) proposed(h *protocol.Header) string {
+func (w *wording) proposed(h *signed.Header) string {
 	if !h.Final {
 		return w.round(h)
 	}
@@ -65,19 +68,19 @@ func (w *wording) message(p packet) (text string, news bool) {
 	return w.whole(p.Message), false
 }
 
-func (w *wording) whole(m protocol.Message) string {
-	return strings.TrimSpace(protocol.Name(m) + " " + w.content(m))
+func (w *wording) whole(m message.Message) string {
+	return strings.TrimSpace(message.Name(m) + " " + w.content(m))
 }
 
-func (w *wording) content(m protocol.Message) string {
+func (w *wording) content(m message.Message) string {
 	switch m := m.(type) {
-	case *protocol.Report:
+	case *signed.Report:
 		w.names[m.Digest()] = "reports"
 		if m.Round == 0 {
 			return list(fmt.Sprint("opening interval ", m.Interval), w.model(m), when(m.After > 0, "acts only after round %d", m.After))
 		}
 		return list(fmt.Sprint("answering round ", m.Round), w.model(m), when(m.Result != nil, "with result and nonce"), when(m.Values.Disclosure != nil, "with the region's data"))
-	case *protocol.Round:
+	case *signed.Round:
 		var absent []int
 		for i := range m.Inputs {
 			if m.Absent(i) {
@@ -85,48 +88,48 @@ func (w *wording) content(m protocol.Message) string {
 			}
 		}
 		return list(strings.TrimPrefix(w.proposed(&m.Header), "round "), when(absent != nil, "without region %s", commas(absent)))
-	case *protocol.Proposal:
+	case *signed.Proposal:
 		if m.Earlier != nil {
 			return w.proposed(&m.Header) + " again, with the lock of " + w.round(&m.Earlier.Certificate.Header)
 		}
 		return list(w.proposed(&m.Header), when(m.Cause != nil, "with proof of infeasibility"))
-	case *protocol.Share:
+	case *message.Share:
 		return list(w.round(&m.Header), when(!m.Signed, "shown but not signed"), when(m.Sealed, "with share of the seal"), when(m.Declined, "declined"))
-	case *protocol.Inquiry:
+	case *dispatch.Inquiry:
 		return fmt.Sprintf("about region %d in %s", m.Region, w.names[m.Final])
-	case *protocol.Exhibit:
+	case *dispatch.Exhibit:
 		return fmt.Sprintf("of region %d in %s", m.Region, w.names[m.Final])
-	case *protocol.Countersignature:
+	case *signed.Countersignature:
 		return w.names[m.Header]
-	case *protocol.Certificate:
+	case *signed.Certificate:
 		return list(w.round(&m.Header), when(m.Agents == nil, "by the replicas alone"))
-	case *protocol.Lock:
+	case *signed.Lock:
 		w.outcomeOf(m.Outcome())
 		return list(w.proposed(&m.Certificate.Header), when(m.Head != nil, "sealed"), when(m.Certificate.Agents == nil, "certified by the replicas alone"))
-	case *protocol.Confirmation:
+	case *signed.Confirmation:
 		return w.names[m.Digest]
-	case *protocol.Outcome:
+	case *signed.Outcome:
 		return list(w.outcomeOf(m), when(m.Confirmed != nil, "confirmed"), "with "+count(len(m.Receipts), "receipt"))
-	case *protocol.Notice:
+	case *message.Notice:
 		return w.outcomeOf(m.Latest) + " is settled"
-	case *protocol.Handover:
+	case *signed.Handover:
 		return fmt.Sprint("to turn ", begun(m))
-	case *protocol.Proof:
+	case *signed.Proof:
 		return fmt.Sprintf("of %s by %s", m.Offence, nameOf(m.Accused()))
-	case *protocol.Amendments:
+	case *message.Amendments:
 		return fmt.Sprint("up to version ", m.List[len(m.List)-1].Version)
-	case *protocol.Need:
+	case *message.Need:
 		return w.needed(m)
-	case *protocol.Materials:
+	case *signed.Materials:
 		return w.materials(m)
-	case *protocol.Content:
+	case *dispatch.Content:
 		return "of " + w.outcome(m.Head.Digest(), m.Head.Interval, false)
-	case *protocol.Lack:
+	case *message.Lack:
 		if !m.Header.IsZero() {
 			return fmt.Sprintf("region %s's share in %s", commas(m.Regions), w.names[m.Header])
 		}
 		return fmt.Sprintf("region %s's report on round %d", commas(m.Regions), m.Round)
-	case *protocol.Relay:
+	case *message.Relay:
 		var held []string
 		if m.Signed != nil {
 			held = append(held, count(m.Signed.Signers.Count(), "share"))
@@ -135,15 +138,15 @@ func (w *wording) content(m protocol.Message) string {
 			held = append(held, count(len(m.Seals), "share")+" of the seal")
 		}
 		return strings.Join(held, " and ") + " in " + w.names[m.Header]
-	case *protocol.Equivalent:
+	case *signed.Equivalent:
 		w.names[m.Digest()], w.names[m.Lines] = "an equivalent", "lines"
-	case *protocol.Fetch:
+	case *message.Fetch:
 		return fmt.Sprint("for interval ", m.Interval)
-	case *protocol.Repair:
+	case *message.Repair:
 		return w.outcomeOf(&m.Outcome)
-	case *protocol.Learned:
+	case *message.Learned:
 		return fmt.Sprint("up to interval ", m.Last-1)
-	case *protocol.Records:
+	case *message.Records:
 		if len(m.Outcomes) == 0 {
 			return "Raft's heartbeat or probe"
 		}
@@ -156,7 +159,7 @@ func (w *wording) content(m protocol.Message) string {
 }
 
 // model says how a report describes its region's supply, unless it repeats the opening bids.
-func (w *wording) model(m *protocol.Report) string {
+func (w *wording) model(m *signed.Report) string {
 	bids := m.Values.Bids
 	switch {
 	case bids == nil:
@@ -168,7 +171,7 @@ func (w *wording) model(m *protocol.Report) string {
 	return when(len(bids.Offers) > w.offers[m.Region], "with more bids")
 }
 
-func (w *wording) needed(m *protocol.Need) string {
+func (w *wording) needed(m *message.Need) string {
 	var names []string
 	for _, digest := range m.Digests {
 		names = append(names, w.names[digest]+when(w.names[digest] == "", "stand-ins"))
@@ -177,7 +180,7 @@ func (w *wording) needed(m *protocol.Need) string {
 	return list(slices.Compact(names)...)
 }
 
-func (w *wording) materials(m *protocol.Materials) string {
+func (w *wording) materials(m *signed.Materials) string {
 	var reports []string
 	for _, rep := range m.Reports {
 		reports = append(reports, fmt.Sprintf("region %d's report on round %d", rep.Region, rep.Round))
@@ -192,37 +195,37 @@ func (w *wording) materials(m *protocol.Materials) string {
 var measurement = regexp.MustCompile(`[0-9]+\.[0-9]+(e[-+][0-9]+)?|\b[0-9a-f]{8,}\b`)
 
 // event returns "" for one that the messages around it already show.
-func (w *wording) event(e protocol.Event) string {
+func (w *wording) event(e machine.Event) string {
 	who, why := nameOf(e.Party), when(e.Detail != "", ": %s", measurement.ReplaceAllString(e.Detail, "_"))
 	switch e.Kind {
-	case protocol.Rejoined:
+	case machine.Rejoined:
 		return "caught up, and may vote"
-	case protocol.Saved:
+	case machine.Saved:
 		return "saved " + w.outcome(e.Digest, e.Interval, false)
-	case protocol.Refused:
+	case machine.Refused:
 		return fmt.Sprint("refused interval ", e.Interval, why)
-	case protocol.Proved:
+	case machine.Proved:
 		return "barred " + who
-	case protocol.Rejected:
+	case machine.Rejected:
 		return "rejected what " + who + " sent" + why
-	case protocol.Amended:
+	case machine.Amended:
 		return "took up the amendment"
-	case protocol.Following:
+	case machine.Following:
 		return "entered the turn of " + who
-	case protocol.Deposed:
+	case machine.Deposed:
 		return "gave up on " + who + why
-	case protocol.Absent:
+	case machine.Absent:
 		return "left out " + who + why
-	case protocol.Returned:
+	case machine.Returned:
 		return "took back " + who
-	case protocol.Declined, protocol.Trouble:
+	case machine.Declined, machine.Trouble:
 		return string(e.Kind) + why
 	}
 	return ""
 }
 
 // begun is the turn that a handover among three replicas shows to have begun.
-func begun(h *protocol.Handover) uint64 {
+func begun(h *signed.Handover) uint64 {
 	turns := []uint64{0, 0}
 	for _, done := range h.Done {
 		turns = append(turns, done.Turn+1)

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // startsWithClockOff restarts a node with a wrong clock, so that it cannot notice a step.
@@ -39,8 +41,8 @@ func TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy(t *testing.T) {
 		t.Run(by.String(), func(t *testing.T) {
 			t.Parallel()
 			s, said := onTheClock(startsWithClockOff(by), twoIntervals), ""
-			s.Events = func(_ pool.Party, e protocol.Event) {
-				if e.Kind == protocol.LeftOut {
+			s.Events = func(_ pool.Party, e machine.Event) {
+				if e.Kind == machine.LeftOut {
 					said = e.Detail
 				}
 			}
@@ -63,8 +65,8 @@ func TestAgentThatOpenedEarlyOpensAgainOnceItsClockIsRight(t *testing.T) {
 	t.Parallel()
 	s, openings := onTheClock(startsWithClockOff(46*time.Second), 40*time.Second), map[pool.Party]int{}
 	s.Intervals = 2
-	s.Events = func(party pool.Party, e protocol.Event) {
-		if e.Kind == protocol.Opened && e.Interval == 2 {
+	s.Events = func(party pool.Party, e machine.Event) {
+		if e.Kind == machine.Opened && e.Interval == 2 {
 			openings[party]++
 		}
 	}
@@ -90,9 +92,9 @@ func TestLiarAndAClockThatIsAheadRefuseNoInterval(t *testing.T) {
 // limpet is a leader that sends nothing but heartbeats, and never says that it is done with its turn.
 var limpet = treachery("clings to its turn", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		if genuine, ok := p.Message.(*protocol.Status); ok && p.From == t.party {
+		if genuine, ok := p.Message.(*message.Status); ok && p.From == t.party {
 			s := *genuine
-			s.Turn, s.Handover = 1, protocol.Handover{}
+			s.Turn, s.Handover = 1, signed.Handover{}
 			return carrying(p, &s)
 		} else if p.From == t.party {
 			return nil

@@ -19,7 +19,8 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/rights"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -30,10 +31,10 @@ type Replica interface {
 	Snapshot() replica.Snapshot
 	// HeldBack is the snapshot's field, without the wait for a snapshot.
 	HeldBack() bool
-	Incidents() []protocol.Incident
+	Incidents() []evidence.Incident
 	Metrics() prometheus.Gatherer
 	// Record reads the ledger, and never returns a damaged record.
-	Record(interval uint64) (*protocol.Record, error)
+	Record(interval uint64) (*machine.Record, error)
 	// Settled is the end of the local ledger. changed closes when it grows.
 	Settled() (latest uint64, changed <-chan struct{})
 	// Sync returns once the local ledger holds all that was settled when it

@@ -18,8 +18,10 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/rights"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -36,7 +38,7 @@ func TestTheDispatchInForceIsLabelled(t *testing.T) {
 		{func() { p.Save(4) }, `"latest":3,"in_force":3,"state":"partial"`},
 		{func() { p.Refuse(5, "down \xff") }, `"latest":8,"in_force":3,"state":"carried_over"`},
 		{func() { p.RefuseWithoutAgents("late") }, `"latest":9,"in_force":3,"state":"carried_over"`},
-		{func() { p.SaveAltered(func(parts []protocol.Part) { parts[1].Inputs = 7 }) }, `"outdated":{"stale":{"regions":[2],"intervals":3,"load_mw":`},
+		{func() { p.SaveAltered(func(parts []dispatch.Part) { parts[1].Inputs = 7 }) }, `"outdated":{"stale":{"regions":[2],"intervals":3,"load_mw":`},
 	} {
 		step.settle()
 		replica.Show(p)
@@ -196,9 +198,9 @@ func TestProofsAreServedFromMemoryAndFromTheLedger(t *testing.T) {
 	p.Save()
 	p.File(1, filed)
 	replica, _, c := staged(t, p)
-	for _, proof := range []*protocol.Proof{p.Equivocation(), p.DoubleReport(), p.Miscomputation()} {
+	for _, proof := range []*signed.Proof{p.Equivocation(), p.DoubleReport(), p.Miscomputation()} {
 		replica.Change(func(s *apitest.State) {
-			s.Incidents = []protocol.Incident{{Proof: proof, DetectedRound: 5}, {Proof: filed}}
+			s.Incidents = []evidence.Incident{{Proof: proof, DetectedRound: 5}, {Proof: filed}}
 		})
 		path := "/v1/proofs/" + proof.Digest().String()
 		c.expect(200, "/v1/proofs", proof.Digest().String(), `"round":4,"detected_round":5`)

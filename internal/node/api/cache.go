@@ -6,13 +6,13 @@ import (
 	"sync"
 
 	"tieline.dev/tieline/internal/node/gate"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
 // A settled is a record of the ledger, with its outcome's document.
 type settled struct {
-	*protocol.Record
+	*machine.Record
 	document []byte
 }
 
@@ -75,7 +75,7 @@ func (s *Server) outcome(ctx context.Context, interval uint64) (*settled, error)
 }
 
 // record is outcome without the document.
-func (s *Server) record(ctx context.Context, interval uint64) (*protocol.Record, error) {
+func (s *Server) record(ctx context.Context, interval uint64) (*machine.Record, error) {
 	gate.Release(ctx)
-	return gate.Work(ctx, func() (*protocol.Record, error) { return s.replica.Record(interval) })
+	return gate.Work(ctx, func() (*machine.Record, error) { return s.replica.Record(interval) })
 }

@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -17,7 +17,7 @@ type Mirror interface {
 	// Excerpts covers a settled range, without reading its whole records.
 	Excerpts(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error)
 	// Recipients lists the regions that any replica shows to have signed each header that a proof has.
-	Recipients(ctx context.Context, proof *protocol.Proof) ([2][]int, error)
+	Recipients(ctx context.Context, proof *signed.Proof) ([2][]int, error)
 }
 
 // Findings are what a mirror has seen of the replicas for itself.

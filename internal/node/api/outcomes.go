@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // settledParam reads the path's interval, waits for it if the request says to,
@@ -46,7 +46,7 @@ func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Tieline-State", string(market.StateAfter(&o.Outcome)))
+	w.Header().Set("Tieline-State", string(tables.StateAfter(&o.Outcome)))
 	w.Header().Set("Tieline-Rounds", strconv.Itoa(int(o.Rounds)))
 	w.Header().Set("Tieline-Elapsed-Ms", strconv.FormatInt(o.ElapsedMs, 10))
 	w.Header().Set("Tieline-Proofs", strconv.Itoa(len(o.Proofs)))
@@ -58,9 +58,9 @@ func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
 type standing struct {
 	Latest   uint64           `json:"latest"`
 	InForce  uint64           `json:"in_force"`
-	State    market.State     `json:"state"`
+	State    tables.State     `json:"state"`
 	AgeMs    *int64           `json:"age_ms,omitempty"`   // since the dispatch's interval opened
-	Outdated *market.Outdated `json:"outdated,omitempty"` // in that dispatch
+	Outdated *tables.Outdated `json:"outdated,omitempty"` // in that dispatch
 
 	dispatch, refusal *settled
 	notes             notes // of the newest outcome
@@ -72,7 +72,7 @@ type notes struct {
 }
 
 func (s *Server) standing(latest uint64) (*standing, error) {
-	st := &standing{State: market.None}
+	st := &standing{State: tables.None}
 	if latest == 0 {
 		return st, nil
 	}
@@ -80,7 +80,7 @@ func (s *Server) standing(latest uint64) (*standing, error) {
 	if err != nil {
 		return nil, err
 	}
-	st.Latest, st.State = o.Outcome.Last(), market.StateAfter(&o.Outcome)
+	st.Latest, st.State = o.Outcome.Last(), tables.StateAfter(&o.Outcome)
 	st.notes = notes{o.Rounds, o.ElapsedMs}
 	if !o.Outcome.Saved() {
 		st.refusal = o
@@ -90,7 +90,7 @@ func (s *Server) standing(latest uint64) (*standing, error) {
 			return nil, err
 		}
 		st.AgeMs = new(max(0, time.Now().UnixMilli()-st.dispatch.Outcome.Head.OpenedMs))
-		st.Outdated = new(market.OutdatedIn(&st.dispatch.Outcome))
+		st.Outdated = new(tables.OutdatedIn(&st.dispatch.Outcome))
 	}
 	return st, nil
 }
@@ -171,7 +171,7 @@ func (s *Server) history(w http.ResponseWriter, req *http.Request) error {
 }
 
 func (s *Server) market(w http.ResponseWriter, req *http.Request) error {
-	table, err := market.Lookup(req.PathValue("table"))
+	table, err := tables.Lookup(req.PathValue("table"))
 	if err != nil {
 		return &failure{http.StatusNotFound, "not_found", err.Error()}
 	}
@@ -185,8 +185,8 @@ func (s *Server) market(w http.ResponseWriter, req *http.Request) error {
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%d-%d.csv"`, table.Name, r.from, r.to))
-	out := market.CSV(w, table)
-	err = table.Walk(s.replica.Pool(), r.from, r.to, func(n uint64) (*protocol.Outcome, error) {
+	out := tables.CSV(w, table)
+	err = table.Walk(s.replica.Pool(), r.from, r.to, func(n uint64) (*signed.Outcome, error) {
 		record, err := s.record(req.Context(), n)
 		if err != nil {
 			return nil, err

@@ -7,7 +7,8 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/node/gate"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
 )
@@ -23,26 +24,26 @@ type proofNote struct {
 	DetectedMs    int64      `json:"detected_ms"`
 }
 
-func noteOf(in protocol.Incident) proofNote {
+func noteOf(in evidence.Incident) proofNote {
 	_, interval, round := in.Proof.When()
 	return proofNote{in.Digest(), in.Proof.Offence.String(), in.Proof.Accused(), interval, round, in.DetectedRound, in.DetectedMs}
 }
 
 // filedWith returns the proofs that a record names, as far as the replica holds them.
-func (s *Server) filedWith(record *protocol.Record) []protocol.Incident {
+func (s *Server) filedWith(record *machine.Record) []evidence.Incident {
 	if len(record.Proofs) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(s.replica.Incidents()), func(in protocol.Incident) bool { return !slices.Contains(record.Proofs, in.Digest()) })
+	return slices.DeleteFunc(slices.Clone(s.replica.Incidents()), func(in evidence.Incident) bool { return !slices.Contains(record.Proofs, in.Digest()) })
 }
 
 // eachIncident visits the first proof against each key ever convicted or, if
 // the request has a range, those filed in the ledger under its intervals. A
 // proof may be large, so they are not gathered in a list.
-func (s *Server) eachIncident(req *http.Request, visit func(protocol.Incident) (more bool)) error {
-	visitAll := func(list []protocol.Incident) bool {
+func (s *Server) eachIncident(req *http.Request, visit func(evidence.Incident) (more bool)) error {
+	visitAll := func(list []evidence.Incident) bool {
 		more, err := gate.Work(req.Context(), func() (bool, error) {
-			return !slices.ContainsFunc(list, func(in protocol.Incident) bool { return !visit(in) }), nil
+			return !slices.ContainsFunc(list, func(in evidence.Incident) bool { return !visit(in) }), nil
 		})
 		return more && err == nil
 	}
@@ -64,13 +65,13 @@ func (s *Server) eachIncident(req *http.Request, visit func(protocol.Incident) (
 	} else if !r.confirmed {
 		return errNoMajority
 	}
-	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool { return visitAll(s.filedWith(record)) })
+	err = s.eachRecord(req.Context(), r, func(record *machine.Record) bool { return visitAll(s.filedWith(record)) })
 	return cmp.Or(err, req.Context().Err())
 }
 
 func (s *Server) proofs(w http.ResponseWriter, req *http.Request) error {
 	notes := []proofNote{}
-	err := s.eachIncident(req, func(in protocol.Incident) bool {
+	err := s.eachIncident(req, func(in evidence.Incident) bool {
 		notes = append(notes, noteOf(in))
 		return true
 	})
@@ -80,12 +81,12 @@ func (s *Server) proofs(w http.ResponseWriter, req *http.Request) error {
 	return writeJSON(w, http.StatusOK, map[string]any{"proofs": notes})
 }
 
-func (s *Server) incidentParam(req *http.Request) (found *protocol.Incident, err error) {
+func (s *Server) incidentParam(req *http.Request) (found *evidence.Incident, err error) {
 	var digest pool.Hash
 	if err := digest.UnmarshalText([]byte(req.PathValue("digest"))); err != nil {
 		return nil, badRequest("the proof's digest: %v", err)
 	}
-	err = s.eachIncident(req, func(in protocol.Incident) bool {
+	err = s.eachIncident(req, func(in evidence.Incident) bool {
 		if in.Digest() == digest {
 			found = &in
 		}

@@ -13,7 +13,7 @@ import (
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -94,7 +94,7 @@ type point struct {
 	Absent   bool   `json:"absent"`
 	Stale    bool   `json:"stale"`
 	// These are of the dispatch in force, and missing if it has no outputs for the region.
-	Totals *market.Totals `json:"totals,omitempty"`
+	Totals *tables.Totals `json:"totals,omitempty"`
 	Bus    *busPoint      `json:"bus,omitempty"`
 }
 
@@ -152,7 +152,7 @@ func pointOf(of *pool.Pool, e *document.Excerpt, bus int) point {
 	if p.Stale = !p.Absent && part.Inputs < head.Interval; part.Covered == 0 {
 		return p
 	}
-	p.Totals = new(market.Sum(*part))
+	p.Totals = new(tables.Sum(*part))
 	roster, err := e.Outcome.Roster(of)
 	if err != nil {
 		return p

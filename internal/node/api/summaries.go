@@ -5,9 +5,10 @@ import (
 	"context"
 	"net/http"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // A summary is an outcome at a glance. It carries no signature.
@@ -15,32 +16,32 @@ type summary struct {
 	Interval    uint64           `json:"interval"`
 	First       uint64           `json:"first_interval"`
 	Status      string           `json:"status"`
-	State       market.State     `json:"state"`
+	State       tables.State     `json:"state"`
 	InForce     uint64           `json:"in_force"`
 	Digest      pool.Hash        `json:"digest"`
 	Reason      string           `json:"reason,omitempty"`
 	OpenedMs    int64            `json:"opened_ms,omitempty"`
 	Absent      []int            `json:"absent"`
-	Outdated    *market.Outdated `json:"outdated,omitempty"`
-	Totals      *market.Totals   `json:"totals,omitempty"`
+	Outdated    *tables.Outdated `json:"outdated,omitempty"`
+	Totals      *tables.Totals   `json:"totals,omitempty"`
 	PenaltyPerH float64          `json:"penalty"`
 	Rounds      uint64           `json:"rounds"`
 	ElapsedMs   int64            `json:"elapsed_ms"`
 	Proofs      []proofNote      `json:"proofs"`
 }
 
-func (s *Server) summarise(r *protocol.Record) summary {
+func (s *Server) summarise(r *machine.Record) summary {
 	o := &r.Outcome
 	sum := summary{
-		Status: "refused", State: market.StateAfter(o), Digest: o.Digest(), Absent: []int{},
+		Status: "refused", State: tables.StateAfter(o), Digest: o.Digest(), Absent: []int{},
 		Rounds: r.Rounds, ElapsedMs: r.ElapsedMs, Proofs: []proofNote{},
 	}
 	sum.First, sum.Interval = o.Span()
 	sum.InForce, _ = o.InForce()
 	if o.Saved() {
-		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(market.Sum(o.Parts...))
-		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(market.OutdatedIn(o))
-		sum.PenaltyPerH = protocol.PenaltyPerH(protocol.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
+		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(tables.Sum(o.Parts...))
+		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(tables.OutdatedIn(o))
+		sum.PenaltyPerH = dispatch.PenaltyPerH(dispatch.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
 	} else {
 		sum.Reason = s.replica.Pool().Current().WithNames(o.Refusal.Reason)
 	}
@@ -51,7 +52,7 @@ func (s *Server) summarise(r *protocol.Record) summary {
 }
 
 // eachRecord visits the records that cover a span, in order, while visit says to.
-func (s *Server) eachRecord(ctx context.Context, r span, visit func(*protocol.Record) bool) error {
+func (s *Server) eachRecord(ctx context.Context, r span, visit func(*machine.Record) bool) error {
 	if err := r.bounded(); err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	list := []summary{}
-	err = s.eachRecord(req.Context(), r, func(record *protocol.Record) bool {
+	err = s.eachRecord(req.Context(), r, func(record *machine.Record) bool {
 		list = append(list, s.summarise(record))
 		return true
 	})
@@ -91,9 +92,9 @@ type regionSummary struct {
 	Absent  bool   `json:"absent"`
 	Covered uint64 `json:"covered"`
 	Inputs  uint64 `json:"inputs"`
-	market.Totals
-	Binding    []market.Binding     `json:"binding"`
-	Violations []protocol.Violation `json:"violations"`
+	tables.Totals
+	Binding    []tables.Binding     `json:"binding"`
+	Violations []dispatch.Violation `json:"violations"`
 }
 
 // regions sums up, region by region, the dispatch in force after an interval.
@@ -116,7 +117,7 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 	for _, part := range record.Outcome.Parts {
 		list = append(list, regionSummary{
 			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs,
-			market.Sum(part), market.BindingIn(part), protocol.Violations(prices, part),
+			tables.Sum(part), tables.BindingIn(part), dispatch.Violations(prices, part),
 		})
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": list})

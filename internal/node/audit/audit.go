@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const (
@@ -43,7 +43,7 @@ type Problem struct {
 
 // A link is what the chain needs of one record.
 type link struct {
-	outcome *protocol.Outcome // a summary
+	outcome *signed.Outcome // a summary
 	version int
 	proofs  int
 	lost    int

@@ -10,7 +10,9 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const acknowledge = " button[data-acknowledge]"
@@ -38,7 +40,7 @@ func TestAnAlarmSaysWhoseItIsAndStaysUntilAcknowledged(t *testing.T) {
 	// An acknowledgement holds while the trouble lasts, but not for what is new in it.
 	b.click(".alarm.own" + acknowledge)
 	b.click(".alarm.other" + acknowledge)
-	s.pool.SaveAltered(func(parts []protocol.Part) {
+	s.pool.SaveAltered(func(parts []dispatch.Part) {
 		s.pool.MakeScarce(parts)
 		line := s.pool.Pool.Current().Agents[0].Territory.Lines[0]
 		parts[0].Outputs.Constraints = []admm.Constraint{{Branch: line, Shadow: pooltest.Market.LinePriceCap}}
@@ -72,8 +74,8 @@ func TestAnAlarmSaysWhoseItIsAndStaysUntilAcknowledged(t *testing.T) {
 func TestEachProvenLieIsAnAlarmUntilAcknowledged(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	b.open(s.url)
-	for i, proof := range []*protocol.Proof{s.pool.Equivocation(), s.pool.DoubleReport()} {
-		s.Change(func(s *apitest.State) { s.Incidents = append(s.Incidents, protocol.Incident{Proof: proof}) })
+	for i, proof := range []*signed.Proof{s.pool.Equivocation(), s.pool.DoubleReport()} {
+		s.Change(func(s *apitest.State) { s.Incidents = append(s.Incidents, evidence.Incident{Proof: proof}) })
 		s.pool.Save()
 		s.show(uint64(i + 1))
 		b.shows(".alarm.pool.bad", "A lie is proven", proof.Accused().String())

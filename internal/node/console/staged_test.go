@@ -17,9 +17,11 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/rights"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const (
@@ -126,7 +128,7 @@ func TestNeitherALoadingPageNorStaleInputsLookFresh(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	s.pool.Save()
 	s.pool.Save()
-	s.pool.SaveAltered(func(parts []protocol.Part) { parts[2].Inputs = 1 })
+	s.pool.SaveAltered(func(parts []dispatch.Part) { parts[2].Inputs = 1 })
 	s.show(3)
 
 	// Until it knows, the page claims nothing.
@@ -209,8 +211,8 @@ func TestEveryKindOfProofHasAPage(t *testing.T) {
 	s.pool.Save()
 	s.show(1)
 	b.open(s.url)
-	for i, proof := range []*protocol.Proof{s.pool.Equivocation(), s.pool.Miscomputation(), s.pool.Forgery(), s.pool.DoubleReport()} {
-		s.Change(func(s *apitest.State) { s.Incidents = append(s.Incidents, protocol.Incident{Proof: proof}) })
+	for i, proof := range []*signed.Proof{s.pool.Equivocation(), s.pool.Miscomputation(), s.pool.Forgery(), s.pool.DoubleReport()} {
+		s.Change(func(s *apitest.State) { s.Incidents = append(s.Incidents, evidence.Incident{Proof: proof}) })
 		s.pool.Save()
 		s.show(uint64(i + 2))
 		b.click(`nav a[href="#/incidents"]`)

@@ -14,9 +14,10 @@ import (
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/mirror"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 func replicaAPI(id int, r *apitest.Replica) http.Handler {
@@ -34,8 +35,8 @@ func serveMirror(t *testing.T, p *pool.Pool) (url string) {
 	return server.URL
 }
 
-func meanPrice(parts ...protocol.Part) string {
-	return fmt.Sprintf("$%.2f", market.Sum(parts...).MeanLMP)
+func meanPrice(parts ...dispatch.Part) string {
+	return fmt.Sprintf("$%.2f", tables.Sum(parts...).MeanLMP)
 }
 
 func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
@@ -53,9 +54,9 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	// Replica 1 alters every price and keeps back the proof against it. Replica 2
 	// swears that interval 1 is the newest.
 	sites[1].Alters.Store(true)
-	accuse := func(replica int, told ...protocol.Recipients) {
+	accuse := func(replica int, told ...evidence.Recipients) {
 		sites[replica].Change(func(s *apitest.State) {
-			s.Incidents = []protocol.Incident{{Proof: lie, Recipients: [2]protocol.Recipients(told)}}
+			s.Incidents = []evidence.Incident{{Proof: lie, Recipients: [2]evidence.Recipients(told)}}
 		})
 	}
 	accuse(3, p.Recipients(&lie.Headers[0], 1, 2, 4, 5, 6, 7, 8), p.Recipients(&lie.Headers[1], 3))
@@ -93,7 +94,7 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	// Replica 1 passes off a share of region 1 as region 9's.
 	forged := p.Recipients(&lie.Headers[1], 1)
 	forged.Shares[0].Position = 8
-	accuse(1, protocol.Recipients{}, forged)
+	accuse(1, evidence.Recipients{}, forged)
 	accuse(2, p.Recipients(&lie.Headers[0], 1, 2, 4, 5, 6, 7, 8), p.Recipients(&lie.Headers[1], 3))
 	b.click(`nav a[href="#/incidents"]`)
 	b.click("a.incident")

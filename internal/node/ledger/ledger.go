@@ -13,7 +13,7 @@ import (
 	"sync"
 
 	"tieline.dev/tieline/internal/node/disk"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // Errors to test for with errors.Is.
 var (
 	ErrNotFound    = errors.New("not in the ledger")
-	ErrDamaged     = protocol.ErrDamaged
+	ErrDamaged     = machine.ErrDamaged
 	ErrIntact      = errors.New("nothing is damaged there, and an intact record is never replaced")
 	ErrBrokenChain = errors.New("the hash chain breaks, so the folder mixes files of different ledgers; restore a backup or empty it")
 	ErrReadOnly    = errors.New("the ledger was opened read-only")
@@ -33,7 +33,7 @@ var (
 
 // Record is the outcome of the intervals First to Last. Records leave no gaps:
 // the first starts at 1, and each other one just after the one before.
-type Record = protocol.Entry
+type Record = machine.Entry
 
 func checkRecord(r Record) error {
 	if r.First == 0 || r.First > r.Last || r.Last == math.MaxUint64 {

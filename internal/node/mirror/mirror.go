@@ -27,7 +27,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/node/api"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -77,10 +77,10 @@ type Mirror struct {
 	replicas []*upstream
 	answered chan struct{} // closed when a replica has answered, or failed to
 
-	latest  *protocol.Record // the newest that any replica has shown
-	inForce *protocol.Record
+	latest  *machine.Record // the newest that any replica has shown
+	inForce *machine.Record
 	grown   chan struct{} // closed when latest changes
-	records []*protocol.Record
+	records []*machine.Record
 	tickets uint64 // counts the calls of Sync
 	forked  string // how two fully signed outcomes contradict each other, if they do
 

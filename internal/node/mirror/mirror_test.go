@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -167,16 +167,16 @@ func TestALiarNeitherHidesItsProofNorSpeaksForThePool(t *testing.T) {
 	lie, twin := f.pool.Equivocation(), f.pool.Equivocation()
 	f.pool.Save()
 	// It offers proofs of lesser lies, in the hope of displacing the one that matters.
-	decoys := []protocol.Incident{{Proof: f.pool.Equivocation()}, {Proof: f.pool.Equivocation()}, {Proof: f.pool.Equivocation()}}
+	decoys := []evidence.Incident{{Proof: f.pool.Equivocation()}, {Proof: f.pool.Equivocation()}, {Proof: f.pool.Equivocation()}}
 	f.sites[1].Change(func(s *apitest.State) { s.Incidents = decoys })
-	f.sites[3].Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: lie}} })
+	f.sites[3].Change(func(s *apitest.State) { s.Incidents = []evidence.Incident{{Proof: lie}} })
 	f.sites.Show(f.pool)
 	if err := f.SyncIncidents(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	f.until("both lies are known", func() bool { return f.Findings().Proofs == 2 })
 	f.until("another replica speaks", func() bool { word := f.Findings().WordOf; return word != "" && word != f.sites[1].URL() })
-	f.sites[1].Change(func(s *apitest.State) { s.Incidents = []protocol.Incident{{Proof: twin}} })
+	f.sites[1].Change(func(s *apitest.State) { s.Incidents = []evidence.Incident{{Proof: twin}} })
 	f.until("it offers another proof of the same lie", func() bool { return f.Findings().Proofs == 1 })
 	if in := f.Incidents(); in[0].Proof.Digest() != lie.Digest() || !slices.Equal(f.Snapshot().Barred, []pool.Party{pool.Replica(1)}) {
 		t.Errorf("it holds %+v, and bars %v", in, f.Snapshot().Barred)

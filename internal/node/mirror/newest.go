@@ -9,7 +9,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/node/api"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 )
 
 var errNoMajority = errors.New("too few replicas vouch that nothing newer is settled")
@@ -199,4 +199,4 @@ func (m *Mirror) Findings() api.Findings {
 }
 
 // tips are the two records that the mirror never has to ask for.
-func (m *Mirror) tips() []*protocol.Record { return []*protocol.Record{m.latest, m.inForce} }
+func (m *Mirror) tips() []*machine.Record { return []*machine.Record{m.latest, m.inForce} }

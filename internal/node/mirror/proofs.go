@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/sleep"
 )
@@ -25,7 +26,7 @@ type docket struct {
 
 // An incident has a verified proof. When it was detected is a replica's word.
 type incident struct {
-	protocol.Incident
+	evidence.Incident
 	digest string
 	lie    lie
 }
@@ -98,7 +99,7 @@ func (m *Mirror) readProofs(c *client.Client, source client.Source, cases []*inc
 			return cases, err
 		}
 		in := &incident{digest: shown.Digest, lie: lie{proof.Key(p), shown.Interval, shown.Round}}
-		in.Incident = protocol.NewIncident(proof)
+		in.Incident = evidence.NewIncident(proof)
 		in.DetectedRound, in.DetectedMs = shown.DetectedRound, shown.DetectedMs
 		// A replica that has lost its disk may come to hold another proof against a key.
 		if i := slices.IndexFunc(cases, func(old *incident) bool { return old.lie.key == in.lie.key }); i >= 0 {
@@ -112,13 +113,13 @@ func (m *Mirror) readProofs(c *client.Client, source client.Source, cases []*inc
 
 // Incidents has one proof of each lie that any replica has shown, oldest first. A
 // liar will not show the proof against itself, but the others do.
-func (m *Mirror) Incidents() []protocol.Incident {
+func (m *Mirror) Incidents() []evidence.Incident {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.incidents()
 }
 
-func (m *Mirror) incidents() []protocol.Incident {
+func (m *Mirror) incidents() []evidence.Incident {
 	// A liar's proofs against itself come last. It could make up a second proof of a
 	// real lie, with headers that nobody was sent, and so hide who was told what.
 	var all, own []*incident
@@ -135,7 +136,7 @@ func (m *Mirror) incidents() []protocol.Incident {
 	slices.SortStableFunc(all, func(a, b *incident) int {
 		return cmp.Or(cmp.Compare(a.lie.interval, b.lie.interval), cmp.Compare(a.lie.round, b.lie.round))
 	})
-	var incidents []protocol.Incident
+	var incidents []evidence.Incident
 	seen := map[lie]bool{}
 	for _, in := range all {
 		if !seen[in.lie] {
@@ -147,7 +148,7 @@ func (m *Mirror) incidents() []protocol.Incident {
 
 // Recipients asks the replicas each time, since they have no shares until the
 // lie's interval is settled.
-func (m *Mirror) Recipients(ctx context.Context, proof *protocol.Proof) (regions [2][]int, err error) {
+func (m *Mirror) Recipients(ctx context.Context, proof *signed.Proof) (regions [2][]int, err error) {
 	raw, err := document.WriteProof(m.Pool(), proof)
 	if err != nil {
 		return regions, err

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -13,7 +13,7 @@ import (
 // Record returns an interval's outcome from whichever replica first has one that
 // verifies. Its incidents are the proofs of lies told in that interval. Its
 // rounds and elapsed time are that replica's word, or zero.
-func (m *Mirror) Record(interval uint64) (*protocol.Record, error) {
+func (m *Mirror) Record(interval uint64) (*machine.Record, error) {
 	record, err := m.outcome(interval)
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func (m *Mirror) Record(interval uint64) (*protocol.Record, error) {
 	return record, nil
 }
 
-func covers(r *protocol.Record, interval uint64) bool {
+func covers(r *machine.Record, interval uint64) bool {
 	if r == nil {
 		return false
 	}
@@ -35,7 +35,7 @@ func covers(r *protocol.Record, interval uint64) bool {
 	return first <= interval && interval <= last
 }
 
-func (m *Mirror) outcome(interval uint64) (*protocol.Record, error) {
+func (m *Mirror) outcome(interval uint64) (*machine.Record, error) {
 	if record := m.kept(interval); record != nil {
 		return record, nil
 	}
@@ -62,7 +62,7 @@ func (m *Mirror) yield(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) kept(interval uint64) *protocol.Record {
+func (m *Mirror) kept(interval uint64) *machine.Record {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, record := range append(m.tips(), m.records...) {
@@ -74,7 +74,7 @@ func (m *Mirror) kept(interval uint64) *protocol.Record {
 }
 
 // recordOf keeps an outcome that the client c has verified. It returns nil for nil.
-func (m *Mirror) recordOf(c *client.Client, o *client.Outcome) (*protocol.Record, error) {
+func (m *Mirror) recordOf(c *client.Client, o *client.Outcome) (*machine.Record, error) {
 	if o == nil {
 		return nil, nil
 	}
@@ -84,7 +84,7 @@ func (m *Mirror) recordOf(c *client.Client, o *client.Outcome) (*protocol.Record
 	if err := m.follow(c); err != nil {
 		return nil, err
 	}
-	record := &protocol.Record{Rounds: uint64(max(o.Notes.Rounds, 0)), ElapsedMs: max(o.Notes.ElapsedMs, 0)}
+	record := &machine.Record{Rounds: uint64(max(o.Notes.Rounds, 0)), ElapsedMs: max(o.Notes.ElapsedMs, 0)}
 	if err := wire.Decode(o.Encoding(), &record.Outcome); err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/api"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
@@ -98,7 +98,7 @@ func (m *Mirror) speaker() *upstream {
 // readSnapshot turns away an account that is too long to be true, or to draw.
 func readSnapshot(status []byte, r *pool.Roster) (none replica.Snapshot, err error) {
 	const bytesEach, valuesEach = 512, 10 // for each region, and each round of two intervals
-	entries := len(r.Agents) + 2*protocol.MaxRounds
+	entries := len(r.Agents) + 2*limits.MaxRounds
 	if len(status) > bytesEach*entries {
 		return none, errors.New("its status is too long")
 	}

@@ -4,10 +4,11 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/publish/market"
+	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // State is where an agent stands, as far as its disk has it too.
@@ -20,8 +21,8 @@ type State struct {
 	Roster    *pool.Roster   // for its names
 	Penalties grid.Penalties // of the dispatch in force
 	Replicas  []Link
-	Previous  *protocol.Notice // of the dispatch that was in force before, or nil
-	Data      *grid.Region     // that the region's part was computed from, or nil
+	Previous  *message.Notice // of the dispatch that was in force before, or nil
+	Data      *grid.Region    // that the region's part was computed from, or nil
 	Headroom  Headrooms
 	News      <-chan struct{} // closed when there is a new outcome, or Rejoined changes
 }
@@ -86,7 +87,7 @@ type InForce struct {
 	Constraints []Constraint `json:"constraints"`
 	// Violations are the region's own. The set points take it for granted that the load of
 	// a shortage is not served, and that a surplus is got rid of.
-	Violations  []protocol.Violation `json:"violations"`
+	Violations  []dispatch.Violation `json:"violations"`
 	PenaltyPerH float64              `json:"penalty"`
 }
 
@@ -143,13 +144,13 @@ func describe(region *grid.Region, s *State, inputs InputStatus, now time.Time) 
 	return d
 }
 
-func describeInForce(n *protocol.Notice, names *grid.Names, prices grid.Penalties, now time.Time) *InForce {
+func describeInForce(n *message.Notice, names *grid.Names, prices grid.Penalties, now time.Time) *InForce {
 	head := n.Dispatch().Head
 	opened := time.UnixMilli(head.OpenedMs).UTC()
 	f := &InForce{
 		Interval: head.Interval, Digest: head.Digest(), Opened: opened, AgeSeconds: now.Sub(opened).Seconds(),
 		CarriedOver: !n.Latest.Saved(), Absent: n.Part == nil || !head.Covers(n.Part.Region),
-		Exchanges: []Exchange{}, Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{}, Violations: []protocol.Violation{},
+		Exchanges: []Exchange{}, Generators: []SetPoint{}, Buses: []Price{}, Constraints: []Constraint{}, Violations: []dispatch.Violation{},
 	}
 	if n.Part == nil {
 		return f
@@ -157,8 +158,8 @@ func describeInForce(n *protocol.Notice, names *grid.Names, prices grid.Penaltie
 	outputs := &n.Part.Outputs
 	f.Covered, f.CostPerH, f.LoadMW = n.Part.Covered, outputs.CostPerH, outputs.LoadMW
 	f.Inputs, f.Stale = n.Part.Inputs, !f.Absent && n.Part.Inputs < head.Interval
-	f.Violations = protocol.Violations(prices, *n.Part)
-	f.PenaltyPerH = protocol.PenaltyPerH(f.Violations)
+	f.Violations = dispatch.Violations(prices, *n.Part)
+	f.PenaltyPerH = dispatch.PenaltyPerH(f.Violations)
 	f.SettlementPerH = n.Part.Exchanges.SettlementPerH()
 	for _, x := range n.Part.Exchanges {
 		f.Exchanges = append(f.Exchanges, Exchange(x))
@@ -169,7 +170,7 @@ func describeInForce(n *protocol.Notice, names *grid.Names, prices grid.Penaltie
 	for _, p := range outputs.Prices {
 		f.Buses = append(f.Buses, Price{p.Bus, names.Buses.Of(p.Bus), p.LMP})
 	}
-	for _, b := range market.BindingIn(*n.Part) {
+	for _, b := range tables.BindingIn(*n.Part) {
 		f.Constraints = append(f.Constraints, Constraint{b.Branch, b.Contingency, b.Interface, b.ShadowPrice, b.OverloadMW, names.Branches.Of(b.Branch)})
 	}
 	return f

@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // keptHeadrooms is four hours of 5-minute intervals.
@@ -25,7 +26,7 @@ type Headrooms []Headroom
 
 // With returns a new list that ends with the dispatch in n, if that covers the region. offered is the data that
 // the region's part was computed from, and reach is the same within its ramp limits. Either may be nil.
-func (list Headrooms) With(n *protocol.Notice, offered, reach *grid.Region) Headrooms {
+func (list Headrooms) With(n *message.Notice, offered, reach *grid.Region) Headrooms {
 	part := dispatched(n)
 	if part == nil || offered == nil || !n.Dispatch().Head.Covers(part.Region) {
 		return list
@@ -37,7 +38,7 @@ func (list Headrooms) With(n *protocol.Notice, offered, reach *grid.Region) Head
 	return slices.Concat(list[max(0, len(list)+1-keptHeadrooms):], Headrooms{next})
 }
 
-func spareMW(r *grid.Region, part *protocol.Part) (sum float64) {
+func spareMW(r *grid.Region, part *dispatch.Part) (sum float64) {
 	setMW := map[int]float64{}
 	for _, g := range part.Outputs.Gens {
 		setMW[g.Gen] = g.MW

@@ -5,14 +5,16 @@ import (
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestHeadroomCountsOnlyUnitsInServiceAndDispatchesThatCoverTheRegion(t *testing.T) {
-	notice := func(interval uint64, absent ...int) *protocol.Notice {
-		return &protocol.Notice{
-			Latest: &protocol.Outcome{Head: &protocol.Head{Interval: interval, Absent: absent}},
-			Part:   &protocol.Part{Region: 7, Covered: interval, Outputs: admm.Outputs{Gens: []admm.Output{{Gen: 1, MW: 60}, {Gen: 2}}}},
+	notice := func(interval uint64, absent ...int) *message.Notice {
+		return &message.Notice{
+			Latest: &signed.Outcome{Head: &dispatch.Head{Interval: interval, Absent: absent}},
+			Part:   &dispatch.Part{Region: 7, Covered: interval, Outputs: admm.Outputs{Gens: []admm.Output{{Gen: 1, MW: 60}, {Gen: 2}}}},
 		}
 	}
 	upTo := func(mw float64) *grid.Region {

@@ -27,8 +27,10 @@ import (
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A staged is region 7's API over whatever state a test gives it. It holds every
@@ -76,8 +78,8 @@ func saved(interval uint64) State {
 		Gens: []admm.Output{{Gen: 1, MW: 10 * float64(interval)}}, Prices: []admm.Price{{Bus: 1, LMP: 30}, {Bus: 2, LMP: 31}},
 		Constraints: []admm.Constraint{{Branch: 1, Shadow: 1}},
 	}
-	notice := &protocol.Notice{
-		Latest: &protocol.Outcome{Head: &protocol.Head{Interval: interval}}, Part: &protocol.Part{Region: 7, Covered: interval, Outputs: outputs},
+	notice := &message.Notice{
+		Latest: &signed.Outcome{Head: &dispatch.Head{Interval: interval}}, Part: &dispatch.Part{Region: 7, Covered: interval, Outputs: outputs},
 	}
 	return State{Status: agent.Status{Rejoined: true, Settled: interval, Notice: notice}, Links: 2, Majority: 2}
 }
@@ -143,15 +145,15 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 
 	// This state sets every field that may be left out.
 	full := saved(2)
-	full.Notice.InForce, full.Notice.Latest = full.Notice.Latest, &protocol.Outcome{Refusal: &protocol.Refusal{Last: 3, InForce: 2, Reason: "infeasible"}}
+	full.Notice.InForce, full.Notice.Latest = full.Notice.Latest, &signed.Outcome{Refusal: &signed.Refusal{Last: 3, InForce: 2, Reason: "infeasible"}}
 	full.Notice.Part.Outputs.Shortages, full.Notice.Part.Overloads = []admm.Unbalance{{Bus: 2, MW: 3}}, admm.Overloads{{Branch: 1, MW: 2}}
 	full.Reach, full.Penalties = data, grid.Penalties{ShortagePrice: 5000, LinePriceCap: 7000}
 	full.Open, full.Round, full.DiskProblem, full.Previous = 4, 2, "the disk is full", saved(1).Notice
 	full.Replicas, full.Data = []Link{{1, true, time.Now()}, {Replica: 2}}, data.Clone()
 	tie := grid.Branch{ID: 2, From: 2, To: 3, InService: true, MWPerRad: 100, LimitMW: 50}
-	full.Data.Ties, full.Final = []grid.Tie{{Branch: tie, Neighbour: 8}}, &protocol.Final{Openings: []protocol.Opening{
-		{Leaf: protocol.Leaf{Region: 7}, Boundary: *border(7, 2, 0.25, grid.Tie{Branch: tie, Neighbour: 8})},
-		{Leaf: protocol.Leaf{Region: 8}, Boundary: *border(8, 3, 0, grid.Tie{Branch: tie, Neighbour: 7})},
+	full.Data.Ties, full.Final = []grid.Tie{{Branch: tie, Neighbour: 8}}, &message.Final{Openings: []dispatch.Opening{
+		{Leaf: dispatch.Leaf{Region: 7}, Boundary: *border(7, 2, 0.25, grid.Tie{Branch: tie, Neighbour: 8})},
+		{Leaf: dispatch.Leaf{Region: 8}, Boundary: *border(8, 3, 0, grid.Tie{Branch: tie, Neighbour: 7})},
 	}}
 	for _, state := range []State{{}, full} {
 		s.show(state)

@@ -11,8 +11,10 @@ import (
 
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func ourTokens() *rights.Tokens {
@@ -60,10 +62,10 @@ func TestHalfStatedInputsAreRejected(t *testing.T) {
 }
 
 func TestARefusalShowsTheOldDispatchAsCarriedOver(t *testing.T) {
-	notice := &protocol.Notice{
-		Latest:  &protocol.Outcome{Refusal: &protocol.Refusal{First: 6, Last: 6, InForce: 5, Reason: "infeasible"}},
-		InForce: &protocol.Outcome{Head: &protocol.Head{Interval: 5, Absent: []int{7}}},
-		Part:    &protocol.Part{Region: 7, Covered: 3},
+	notice := &message.Notice{
+		Latest:  &signed.Outcome{Refusal: &signed.Refusal{First: 6, Last: 6, InForce: 5, Reason: "infeasible"}},
+		InForce: &signed.Outcome{Head: &dispatch.Head{Interval: 5, Absent: []int{7}}},
+		Part:    &dispatch.Part{Region: 7, Covered: 3},
 	}
 	f := newFixture(t)
 	d, err := f.serve(State{Status: agent.Status{Rejoined: true, Notice: notice}, Links: 1, Majority: 2}).Dispatch(t.Context())

@@ -3,20 +3,21 @@ package outbox
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A queued header may be half of a proof, so no later message may replace it.
 func TestNothingThatHoldsAHeaderIsReplaced(t *testing.T) {
-	for _, m := range []protocol.Message{
-		&protocol.Share{}, &protocol.Update{}, &protocol.Final{}, &protocol.Round{}, &protocol.Proposal{},
-		&protocol.Certificate{}, &protocol.Lock{}, &protocol.Proof{Offence: protocol.Equivocation},
+	for _, m := range []message.Message{
+		&message.Share{}, &signed.Update{}, &message.Final{}, &signed.Round{}, &signed.Proposal{},
+		&signed.Certificate{}, &signed.Lock{}, &signed.Proof{Offence: signed.Equivocation},
 	} {
 		if RouteOf(m).Topic != 0 {
-			t.Errorf("a %s can push out an earlier one", protocol.Name(m))
+			t.Errorf("a %s can push out an earlier one", message.Name(m))
 		}
 	}
-	if RouteOf(&protocol.Share{Header: protocol.Header{Interval: 1}}).Interval != 0 {
+	if RouteOf(&message.Share{Header: signed.Header{Interval: 1}}).Interval != 0 {
 		t.Error("a share is dropped when its interval is settled")
 	}
 }

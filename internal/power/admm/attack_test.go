@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	. "tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
@@ -17,8 +17,8 @@ var attackWorkload = flag.String("workload", "", "a workload folder to try the a
 
 type attacker func(*admm.Region) admm.Optimiser
 
-func bidding(bids ...Misreport) attacker {
-	return func(r *admm.Region) admm.Optimiser { return NewMisreporter(r, Together(bids...)) }
+func bidding(bids ...attack.Misreport) attacker {
+	return func(r *admm.Region) admm.Optimiser { return attack.NewMisreporter(r, attack.Together(bids...)) }
 }
 
 func fickle(rounds uint64, mw, price float64) attacker {
@@ -32,40 +32,40 @@ func fickle(rounds uint64, mw, price float64) attacker {
 func attackers() map[string]attacker {
 	all := map[string]attacker{
 		"honest":                      bidding(),
-		"churn":                       bidding(Churn),
+		"churn":                       bidding(attack.Churn),
 		"load changes every round":    fickle(1, 1, 0),
 		"load changes every 4 rounds": fickle(4, 1, 0),
 		"offers change every round":   fickle(1, 0, 3),
 		"offers change every 7":       fickle(7, 0, 3),
 	}
-	for name, bid := range map[string]Misreport{
-		"never settled":        NeverSettled,
-		"unsettled by turns":   Every(2, InflateEnergy),
-		"inflated energy":      InflateEnergy,
-		"large jumps":          Shift(Random(300)),
-		"tiny jumps":           Shift(Alternating(1e-4, 1)),
-		"a jump every 5":       Every(5, Shift(Steady(2))),
-		"slow decay":           Shift(Decaying(10, 0.95)),
-		"drift":                Shift(Drifting(0.01)),
-		"random slopes":        Tilt(Random(1)),
-		"steep slopes":         Tilt(Steady(3)),
-		"flat slopes":          Tilt(Steady(-6)),
-		"lines come and go":    Every(2, Unwatch),
-		"limits come and go":   Every(2, Derate(Steady(0.3))),
-		"a base of 1e15":       Shift(Steady(1e15)),
-		"a late base of 1e15":  Every(3, Shift(Steady(1e15))),
-		"a base of 1e12":       Shift(Alternating(1e12, 3)),
-		"an endless runaway":   Together(Shift(Steady(-1e6)), SpoilProofs),
-		"a runaway by turns":   Every(3, Shift(Steady(-1e6))),
-		"a false proof":        Together(Shift(Steady(-1e6)), falseProof),
-		"a false step count":   Together(NeverSettled, func(_ uint64, r *admm.Report) { r.Steps = 0 }),
+	for name, bid := range map[string]attack.Misreport{
+		"never settled":        attack.NeverSettled,
+		"unsettled by turns":   attack.Every(2, attack.InflateEnergy),
+		"inflated energy":      attack.InflateEnergy,
+		"large jumps":          attack.Shift(attack.Random(300)),
+		"tiny jumps":           attack.Shift(attack.Alternating(1e-4, 1)),
+		"a jump every 5":       attack.Every(5, attack.Shift(attack.Steady(2))),
+		"slow decay":           attack.Shift(attack.Decaying(10, 0.95)),
+		"drift":                attack.Shift(attack.Drifting(0.01)),
+		"random slopes":        attack.Tilt(attack.Random(1)),
+		"steep slopes":         attack.Tilt(attack.Steady(3)),
+		"flat slopes":          attack.Tilt(attack.Steady(-6)),
+		"lines come and go":    attack.Every(2, attack.Unwatch),
+		"limits come and go":   attack.Every(2, attack.Derate(attack.Steady(0.3))),
+		"a base of 1e15":       attack.Shift(attack.Steady(1e15)),
+		"a late base of 1e15":  attack.Every(3, attack.Shift(attack.Steady(1e15))),
+		"a base of 1e12":       attack.Shift(attack.Alternating(1e12, 3)),
+		"an endless runaway":   attack.Together(attack.Shift(attack.Steady(-1e6)), attack.SpoilProofs),
+		"a runaway by turns":   attack.Every(3, attack.Shift(attack.Steady(-1e6))),
+		"a false proof":        attack.Together(attack.Shift(attack.Steady(-1e6)), falseProof),
+		"a false step count":   attack.Together(attack.NeverSettled, func(_ uint64, r *admm.Report) { r.Steps = 0 }),
 		"a false scale":        func(_ uint64, r *admm.Report) { r.Eps, r.Peak = 1e50, 1e11 },
 		"a million generators": func(_ uint64, r *admm.Report) { r.Movable = 1 << 20 },
 	} {
 		all[name] = bidding(bid)
-		all[name+", yielding"] = bidding(Yielding(bid))
-		all[name+", 'settled'"] = bidding(bid, AlwaysSettled)
-		all[name+", 'settled', yielding"] = bidding(Yielding(Together(bid, AlwaysSettled)))
+		all[name+", yielding"] = bidding(attack.Yielding(bid))
+		all[name+", 'settled'"] = bidding(bid, attack.AlwaysSettled)
+		all[name+", 'settled', yielding"] = bidding(attack.Yielding(attack.Together(bid, attack.AlwaysSettled)))
 	}
 	return all
 }

@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // Whole markets are solved and judged in package admm. These tests are of the checks
@@ -40,7 +41,7 @@ func sealed(t *testing.T) func() *seal {
 
 func sealedIn(t *testing.T, p *pooltest.Pool) func() *seal {
 	roster, run := p.Pool.Current(), p.Open().Finish()
-	opened, err := run.Final().Finals(roster)(0).Open(roster, 1)
+	opened, err := message.FinalsOf(run.Final(), roster)(0).Open(roster, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // at sets the agent's clock to some time after the opening of interval 1, and reports whether
@@ -21,7 +21,7 @@ func TestAnIntervalIsOpenOnlyWhileTheAgentsClockSaysSo(t *testing.T) {
 	if b.at(-time.Minute) || !b.says("put back") || b.at(-time.Second) {
 		t.Error("the agent kept an interval that it had opened too early")
 	}
-	if !b.at(0) || sent[protocol.Report](b).BornMs <= first.BornMs {
+	if !b.at(0) || sent[signed.Report](b).BornMs <= first.BornMs {
 		t.Error("the agent did not begin a later life at the true opening")
 	}
 	if deadline := b.p.Pool.Current().Settings.Deadline(); b.at(deadline) || b.at(deadline+time.Second) {

@@ -10,8 +10,11 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
 
@@ -24,14 +27,14 @@ type bench struct {
 	*Agent
 	p      *pooltest.Pool
 	run    *pooltest.Run
-	last   *protocol.Round // the last final round that the test made
+	last   *signed.Round // the last final round that the test made
 	keys   pool.Keyring
 	data   *grid.Region
 	now    time.Time
 	stored map[string][]byte
 
-	sent   []protocol.Message // to replica 1, since the last call of send
-	events []protocol.Event   // likewise
+	sent   []message.Message // to replica 1, since the last call of send
+	events []machine.Event   // likewise
 }
 
 // started returns an agent that has not caught up, just after interval 1 has opened.
@@ -77,7 +80,7 @@ func (b *bench) restart() {
 
 // admit has two replicas repeat the agent's challenge.
 func (b *bench) admit() {
-	view := &protocol.View{Challenge: sent[protocol.Standing](b).Challenge}
+	view := &message.View{Challenge: sent[message.Standing](b).Challenge}
 	b.send(1, b.p.Handover(1), view)
 	b.send(2, view)
 }
@@ -85,19 +88,19 @@ func (b *bench) admit() {
 // open has the other regions join the agent, which must just have opened an interval.
 func (b *bench) open(absent ...int) {
 	b.run = b.p.Open(absent...)
-	b.run.Reports[0] = sent[protocol.Report](b)
+	b.run.Reports[0] = sent[signed.Report](b)
 }
 
 // settle tells the agent an outcome, just after the next interval has opened.
-func (b *bench) settle(o *protocol.Outcome) {
+func (b *bench) settle(o *signed.Outcome) {
 	b.now = b.p.Pool.Current().Settings.Opening(o.Last() + 1).Add(time.Second)
 	b.send(1, notice(o, 0))
 }
 
 // send delivers messages as a link would, and steps the agent.
-func (b *bench) send(from int, messages ...protocol.Message) {
+func (b *bench) send(from int, messages ...message.Message) {
 	for _, m := range messages {
-		decoded, err := protocol.Decode(protocol.Encode(m), pool.ReplicaRole, pool.AgentRole)
+		decoded, err := message.Decode(message.Encode(m), pool.ReplicaRole, pool.AgentRole)
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -108,7 +111,7 @@ func (b *bench) send(from int, messages ...protocol.Message) {
 	maps.Copy(b.stored, out.Prepare)
 	b.sent, b.events = nil, out.Events
 	for _, e := range out.Send {
-		protocol.Size(e.Message) // a link would crash on what the signer has refused to make
+		message.Size(e.Message) // a link would crash on what the signer has refused to make
 		if e.To == pool.Replica(1) {
 			b.sent = append(b.sent, e.Message)
 		}
@@ -126,35 +129,35 @@ func sent[T any](b *bench) *T {
 }
 
 // signs sends messages from replica 1, and reports whether the agent signs a header.
-func (b *bench) signs(messages ...protocol.Message) bool {
+func (b *bench) signs(messages ...message.Message) bool {
 	b.send(1, messages...)
-	return slices.ContainsFunc(b.sent, func(m protocol.Message) bool { s, ok := m.(*protocol.Share); return ok && s.Signed })
+	return slices.ContainsFunc(b.sent, func(m message.Message) bool { s, ok := m.(*message.Share); return ok && s.Signed })
 }
 
 // acts sends messages from replica 1, and reports whether the agent acts on an update.
-func (b *bench) acts(messages ...protocol.Message) bool {
+func (b *bench) acts(messages ...message.Message) bool {
 	b.send(1, messages...)
-	return b.notes(protocol.Acted)
+	return b.notes(machine.Acted)
 }
 
 // confirms sends messages, and reports whether the agent confirms a lock.
-func (b *bench) confirms(from int, messages ...protocol.Message) bool {
+func (b *bench) confirms(from int, messages ...message.Message) bool {
 	b.send(from, messages...)
-	return sent[protocol.Confirmation](b) != nil || b.notes(protocol.Confirmed)
+	return sent[signed.Confirmation](b) != nil || b.notes(machine.Confirmed)
 }
 
 // notes reports whether there has just been an event of some kind.
-func (b *bench) notes(kind protocol.EventKind) bool {
-	return slices.ContainsFunc(b.events, func(e protocol.Event) bool { return e.Kind == kind })
+func (b *bench) notes(kind machine.EventKind) bool {
+	return slices.ContainsFunc(b.events, func(e machine.Event) bool { return e.Kind == kind })
 }
 
 // says reports whether the agent has just given a reason that mentions some words.
 func (b *bench) says(words string) bool {
-	return slices.ContainsFunc(b.events, func(e protocol.Event) bool { return e.Detail != "" && strings.Contains(e.Detail, words) })
+	return slices.ContainsFunc(b.events, func(e machine.Event) bool { return e.Detail != "" && strings.Contains(e.Detail, words) })
 }
 
 // update is the agent's share of the next round, after any changes to that round.
-func (b *bench) update(changes ...func(*protocol.Round)) *protocol.Update {
+func (b *bench) update(changes ...func(*signed.Round)) *signed.Update {
 	rd := b.run.Round()
 	for _, change := range changes {
 		change(rd)
@@ -163,7 +166,7 @@ func (b *bench) update(changes ...func(*protocol.Round)) *protocol.Update {
 }
 
 // surveyed is the agent's share of a round, with the whole skeleton if the pool has contingencies.
-func (b *bench) surveyed(rd *protocol.Round) *protocol.Update {
+func (b *bench) surveyed(rd *signed.Round) *signed.Update {
 	u := rd.Updates()(0)
 	if s := b.run.Skeleton(); s != nil {
 		u.Survey = s.Equivalents
@@ -171,12 +174,12 @@ func (b *bench) surveyed(rd *protocol.Round) *protocol.Update {
 	return u
 }
 
-func numbered(round uint64) func(*protocol.Round) {
-	return func(rd *protocol.Round) { rd.Header.Round = round }
+func numbered(round uint64) func(*signed.Round) {
+	return func(rd *signed.Round) { rd.Header.Round = round }
 }
 
-func inTurn(turn uint64, leader int) func(*protocol.Round) {
-	return func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Leader = turn, leader }
+func inTurn(turn uint64, leader int) func(*signed.Round) {
+	return func(rd *signed.Round) { rd.Header.Turn, rd.Header.Leader = turn, leader }
 }
 
 // play runs one honest round.
@@ -186,7 +189,7 @@ func (b *bench) play() {
 	if !b.acts(b.surveyed(rd), b.run.Certificate) {
 		b.Fatalf("the agent did not act on honest round %d: %v", rd.Header.Round, b.events)
 	}
-	b.run.Reports[0] = sent[protocol.Report](b)
+	b.run.Reports[0] = sent[signed.Report](b)
 }
 
 // close runs honest rounds until every region has shown its result.
@@ -198,23 +201,23 @@ func (b *bench) close() *bench {
 }
 
 // final is the agent's share of the final round, after any changes to that round.
-func (b *bench) final(changes ...func(*protocol.Round)) *protocol.Final {
+func (b *bench) final(changes ...func(*signed.Round)) *message.Final {
 	rd := b.run.Final()
 	for _, change := range changes {
 		change(rd)
 	}
 	b.last = b.run.Sign(rd)
-	f := b.last.Finals(b.p.Pool.Current())(0)
+	f := message.FinalsOf(b.last, b.p.Pool.Current())(0)
 	f.Brief = b.run.Brief(0)
 	return pooltest.Copy(f)
 }
 
-func notice(o *protocol.Outcome, position int) *protocol.Notice {
+func notice(o *signed.Outcome, position int) *message.Notice {
 	if !o.Saved() {
-		return &protocol.Notice{Latest: o}
+		return &message.Notice{Latest: o}
 	}
 	part := o.Parts[position]
-	return pooltest.Copy(&protocol.Notice{Latest: o.Summary(), Part: &part, Path: protocol.PartsTree(o.Parts).Path(position)})
+	return pooltest.Copy(&message.Notice{Latest: o.Summary(), Part: &part, Path: dispatch.PartsTree(o.Parts).Path(position)})
 }
 
-func ballot(turn, round uint64) protocol.Ballot { return protocol.Ballot{Turn: turn, Round: round} }
+func ballot(turn, round uint64) signed.Ballot { return signed.Ballot{Turn: turn, Round: round} }

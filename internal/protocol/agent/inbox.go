@@ -5,8 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // deliveriesKept is how many rounds the agent keeps from each replica. A round's
@@ -16,29 +20,29 @@ const deliveriesKept = 4
 // An inbox holds what the agent has been sent for the oldest unsettled interval.
 type inbox struct {
 	number  uint64
-	headers protocol.Archive
+	headers evidence.Archive
 	// Deliveries are kept by sender, so that a leader which floods the agent
 	// cannot displace the round that a witness has passed on.
 	deliveries [pool.MaxReplicas + 1][]*delivery
 	// spoilt has the last header that came from each with content that the agent turned away.
 	// The header may be half of a proof, so it is shown again like any other.
-	spoilt [pool.MaxReplicas + 1]*protocol.Share
+	spoilt [pool.MaxReplicas + 1]*message.Share
 
 	// The certificates of updates that it has not acted on are kept by sender too. The newest of all
 	// may be for a round that the agent cannot answer.
-	updates [pool.MaxReplicas + 1]*protocol.Certificate
+	updates [pool.MaxReplicas + 1]*signed.Certificate
 
-	certificate *protocol.Certificate // the newest of all
-	lock        *protocol.Lock        // the latest, whether confirmed or not
-	asked       protocol.Ballot       // the latest that its leader has asked to have confirmed
-	confirmed   protocol.Ballot
-	vote        *protocol.Confirmation // in that ballot
+	certificate *signed.Certificate // the newest of all
+	lock        *signed.Lock        // the latest, whether confirmed or not
+	asked       signed.Ballot       // the latest that its leader has asked to have confirmed
+	confirmed   signed.Ballot
+	vote        *signed.Confirmation // in that ballot
 
 	// pieces are of the dispatches that it has sealed. They outlast an amendment, as a lock does.
-	pieces []*protocol.Piece
-	stored [len(pieceKeys)]*protocol.Piece // those that are on disk
+	pieces []*message.Piece
+	stored [len(pieceKeys)]*message.Piece // those that are on disk
 
-	lastShown    protocol.Hash
+	lastShown    pool.Hash
 	shown        [pool.MaxReplicas + 1]int // unsigned headers, by leader: see show
 	signedInVain [pool.MaxReplicas + 1]int // by leader: see maySignAnother
 	showingSince time.Duration
@@ -47,22 +51,22 @@ type inbox struct {
 // A delivery is a header that came with the agent's share of its content: one of
 // an update, a new dispatch or a proposal.
 type delivery struct {
-	header protocol.Header
-	digest protocol.Hash
+	header signed.Header
+	digest pool.Hash
 	// first says that the header was news. One that was not is shown only with a signature,
 	// or any replica could have the agent show the leader's old headers over and over.
 	first bool
 
-	update   *protocol.Update
-	final    *protocol.Final
-	proposal *protocol.Proposal
-	skeleton *protocol.Skeleton // of an update: see takeSkeleton
+	update   *signed.Update
+	final    *message.Final
+	proposal *signed.Proposal
+	skeleton *message.Skeleton // of an update: see takeSkeleton
 
-	share     *protocol.Share // the agent's answer so far; nil until it has been shown
-	certified bool            // as an update, whose shares nobody needs any more
+	share     *message.Share // the agent's answer so far; nil until it has been shown
+	certified bool           // as an update, whose shares nobody needs any more
 }
 
-func (d *delivery) content() protocol.Message {
+func (d *delivery) content() message.Message {
 	switch {
 	case d.update != nil:
 		return d.update
@@ -72,7 +76,7 @@ func (d *delivery) content() protocol.Message {
 	return d.proposal
 }
 
-func (in *inbox) find(digest protocol.Hash) *delivery {
+func (in *inbox) find(digest pool.Hash) *delivery {
 	for _, list := range in.deliveries {
 		if i := slices.IndexFunc(list, func(d *delivery) bool { return d.digest == digest }); i >= 0 {
 			return list[i]
@@ -82,7 +86,7 @@ func (in *inbox) find(digest protocol.Hash) *delivery {
 }
 
 // finalOf returns the final round of the dispatch with this digest, or nil.
-func (in *inbox) finalOf(dispatch protocol.Hash) *protocol.Final {
+func (in *inbox) finalOf(dispatch pool.Hash) *message.Final {
 	for _, d := range slices.Concat(in.deliveries[:]...) {
 		if d.final != nil && d.header.Update == dispatch {
 			return d.final
@@ -102,7 +106,7 @@ func (in *inbox) certified() uint64 {
 // inspect checks that a header is signed and for the inbox's interval, and files
 // it. If it contradicts another, the agent holds the proof and sends it at once.
 // A nil roster with no error means that the header is merely stale.
-func (a *Agent) inspect(h *protocol.Header) (roster *pool.Roster, first bool, err error) {
+func (a *Agent) inspect(h *signed.Header) (roster *pool.Roster, first bool, err error) {
 	roster, err = a.pool.Roster(h.Roster)
 	if err != nil {
 		return nil, false, err
@@ -118,7 +122,7 @@ func (a *Agent) inspect(h *protocol.Header) (roster *pool.Roster, first bool, er
 	if liar := &a.line.replicas[h.Leader]; proof != nil && liar.proof == nil && proof.Bars(a.pool, a.pool.Current()) {
 		liar.proof = proof
 		a.line.broadcast(proof)
-		a.event(protocol.Event{Kind: protocol.Proved, Interval: h.Interval, Round: h.Round, Party: proof.Accused(), Digest: proof.Digest()})
+		a.event(machine.Event{Kind: machine.Proved, Interval: h.Interval, Round: h.Round, Party: proof.Accused(), Digest: proof.Digest()})
 	}
 	return roster, first, nil
 }
@@ -138,7 +142,7 @@ func (a *Agent) take(from int, d *delivery) error {
 		a.repeatAnswer(from, d)
 	} else if err := a.checkContent(roster, d); err != nil {
 		if first {
-			in.spoilt[from] = &protocol.Share{Header: d.header}
+			in.spoilt[from] = &message.Share{Header: d.header}
 			a.line.show(a.inbox, in.spoilt[from])
 		}
 		return err
@@ -148,10 +152,10 @@ func (a *Agent) take(from int, d *delivery) error {
 		return nil
 	}
 	list = append(list, d)
-	excess := protocol.Excess(roster, list, deliveriesKept, (*delivery).content)
+	excess := message.Excess(roster, list, deliveriesKept, (*delivery).content)
 	for _, old := range list[:excess] {
 		if old.share == nil && old.first {
-			a.line.show(a.inbox, &protocol.Share{Header: old.header})
+			a.line.show(a.inbox, &message.Share{Header: old.header})
 		}
 	}
 	in.deliveries[from] = slices.Delete(list, 0, excess)
@@ -182,7 +186,7 @@ func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
 // so the ration never holds up rounds that get anywhere.
 func (in *inbox) maySignAnother(leader int, now time.Duration) bool {
 	in.renewRations(now)
-	return in.signedInVain[leader] < protocol.MaxSignedInVainPerSecond
+	return in.signedInVain[leader] < limits.MaxSignedInVainPerSecond
 }
 
 func (in *inbox) renewRations(now time.Duration) {
@@ -193,7 +197,7 @@ func (in *inbox) renewRations(now time.Duration) {
 	}
 }
 
-func (a *Agent) onCertificate(from int, c *protocol.Certificate) error {
+func (a *Agent) onCertificate(from int, c *signed.Certificate) error {
 	in, h := a.inbox, &c.Header
 	roster, _, err := a.inspect(h)
 	newest, useful := h.Round > in.certified(), !h.Final && a.signer.Fresh(h)
@@ -219,7 +223,7 @@ func (a *Agent) onCertificate(from int, c *protocol.Certificate) error {
 
 // onLock keeps the latest lock from anyone, so as to show it to the next leader.
 // But only its own leader can ask for it to be confirmed.
-func (a *Agent) onLock(from int, l *protocol.Lock) error {
+func (a *Agent) onLock(from int, l *signed.Lock) error {
 	in := a.inbox
 	roster, _, err := a.inspect(&l.Certificate.Header)
 	if roster == nil {
@@ -235,7 +239,7 @@ func (a *Agent) onLock(from int, l *protocol.Lock) error {
 		in.lock = l
 		a.turns.Reach(l.Ballot().Turn, &a.out)
 	}
-	if in.lock.Ballot() == l.Ballot() && from == protocol.LeaderOf(roster, l.Ballot().Turn) {
+	if in.lock.Ballot() == l.Ballot() && from == signed.LeaderOf(roster, l.Ballot().Turn) {
 		in.asked = l.Ballot()
 	}
 	return a.onCertificate(from, &l.Certificate)

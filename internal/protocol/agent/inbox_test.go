@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestASettledIntervalsMessagesHaveNoEffect(t *testing.T) {
@@ -27,8 +29,8 @@ func TestRepeatsDisplaceNeitherAnUpdateNorItsCertificate(t *testing.T) {
 
 func TestACertifiedUpdateThatMakesNoSenseStartsTheAgentOver(t *testing.T) {
 	b := ready(t)
-	u := b.update(func(rd *protocol.Round) { rd.Update.Slices[0].Prices = nil })
-	if b.acts(u, b.run.Certify(u.Header)) || !b.says("cannot use the update") || sent[protocol.Report](b).Round != 0 {
+	u := b.update(func(rd *signed.Round) { rd.Update.Slices[0].Prices = nil })
+	if b.acts(u, b.run.Certify(u.Header)) || !b.says("cannot use the update") || sent[signed.Report](b).Round != 0 {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -37,8 +39,8 @@ func TestAShareOfTheSealIsRepeatedEvenOnceItsRoundIsCertified(t *testing.T) {
 	b := ready(t).close()
 	f := b.final()
 	b.send(1, f, b.run.Certify(f.Header))
-	b.now = b.now.Add(protocol.Heartbeat)
-	if b.send(1, &protocol.View{LacksVotes: true}); sent[protocol.Share](b) == nil {
+	b.now = b.now.Add(limits.Heartbeat)
+	if b.send(1, &message.View{LacksVotes: true}); sent[message.Share](b) == nil {
 		t.Error("one lost message leaves the dispatch without its seal")
 	}
 }
@@ -73,7 +75,7 @@ func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
 	b := ready(t)
 	b.play()
 	old := b.run.Round()
-	for i := 0; i < protocol.MaxRounds && b.region.optimiser.Holds(1); i++ {
+	for i := 0; i < limits.MaxRounds && b.region.optimiser.Holds(1); i++ {
 		b.play()
 	}
 	old.Header.Round = b.Status().Round + 1
@@ -84,7 +86,7 @@ func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
 
 func TestAnUpdateThatIsOutOfBoundsIsNotKept(t *testing.T) {
 	b := ready(t)
-	u := b.update(func(rd *protocol.Round) { rd.Update.Slices[0].Prices = make([]float64, 1000) })
+	u := b.update(func(rd *signed.Round) { rd.Update.Slices[0].Prices = make([]float64, 1000) })
 	if b.signs(u) || !b.says("its bound is") || b.inbox.find(u.Header.Digest()) != nil {
 		t.Errorf("got %v", b.events)
 	}

@@ -6,8 +6,11 @@ import (
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -23,14 +26,14 @@ type interval struct {
 	opened time.Time
 	begun  time.Duration // when the agent took it up, by its running time
 
-	// The agent's present life in this interval: see protocol.Report.
+	// The agent's present life in this interval: see signed.Report.
 	lives        int
-	report       *protocol.Report // the newest
-	abridged     *protocol.Report // the same, as it travels
-	reportDigest protocol.Hash
+	report       *signed.Report // the newest
+	abridged     *signed.Report // the same, as it travels
+	reportDigest pool.Hash
 	reportBytes  int
 	unusedSince  time.Duration                       // from when on no round has been based on its newest report: see line.sendCopies
-	answered     *protocol.Certificate               // of the round that it answers
+	answered     *signed.Certificate                 // of the round that it answers
 	sent         []sentReport                        // those that an update may be based on
 	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
 	offers       []*offer
@@ -38,13 +41,13 @@ type interval struct {
 }
 
 type sentReport struct {
-	digest   protocol.Hash
+	digest   pool.Hash
 	round    uint64
-	skeleton *protocol.Skeleton // that it said it held
+	skeleton *message.Skeleton // that it said it held
 }
 
 // findSent returns the report of the present life with this digest, or nil. it may be nil.
-func (it *interval) findSent(digest protocol.Hash) *sentReport {
+func (it *interval) findSent(digest pool.Hash) *sentReport {
 	for i := 0; it != nil && i < len(it.sent); i++ {
 		if it.sent[i].digest == digest {
 			return &it.sent[i]
@@ -89,13 +92,13 @@ func (a *Agent) open() {
 		a.interval = &interval{region: a.self.ID, number: number, inputs: inputs, dated: min(dated, number), opened: opened, begun: a.clock.Running}
 		a.begin()
 		if a.interval != nil {
-			a.event(protocol.Event{Kind: protocol.Opened})
+			a.event(machine.Event{Kind: machine.Opened})
 		}
 	}
 }
 
 func (a *Agent) withdraw(why string) {
-	a.event(protocol.Event{Kind: protocol.Withdrew, Detail: why})
+	a.event(machine.Event{Kind: machine.Withdrew, Detail: why})
 	a.interval = nil
 }
 
@@ -107,7 +110,7 @@ func (a *Agent) begin() {
 	if err != nil {
 		if a.complained != it.number {
 			a.complained = it.number
-			a.event(protocol.Event{Kind: protocol.Trouble, Detail: "cannot take part: " + err.Error()})
+			a.event(machine.Event{Kind: machine.Trouble, Detail: "cannot take part: " + err.Error()})
 		}
 		a.interval = nil
 		return
@@ -137,21 +140,21 @@ func (a *Agent) openRegion() (*admm.Equivalent, *admm.Report, error) {
 }
 
 // newReport has all that the signer does not fill in, but for a result.
-func (a *Agent) newReport(values *admm.Report) *protocol.Report {
-	return &protocol.Report{BornMs: a.bornMs, Equivalent: a.region.topology.Equivalent.Digest(), Skeleton: a.region.survey.skeleton.Digest(), Values: *values}
+func (a *Agent) newReport(values *admm.Report) *signed.Report {
+	return &signed.Report{BornMs: a.bornMs, Equivalent: a.region.topology.Equivalent.Digest(), Skeleton: a.region.survey.skeleton.Digest(), Values: *values}
 }
 
 // sendReport sends a signed report. If that is large it sends the abridged values, which leave out
 // what the replicas hold already.
-func (a *Agent) sendReport(report *protocol.Report, abridged *admm.Report) {
+func (a *Agent) sendReport(report *signed.Report, abridged *admm.Report) {
 	it := a.interval
 	it.report = report
-	it.reportDigest, it.reportBytes = it.report.Digest(), protocol.Size(it.report)
+	it.reportDigest, it.reportBytes = it.report.Digest(), message.Size(it.report)
 	it.abridged = it.report
 	if a.interval.reportIsLarge(a.pool.Current()) {
 		it.abridged = it.report.WithValues(abridged)
 	}
-	it.sent = append(it.sent[max(0, len(it.sent)+1-protocol.MaxRounds):], sentReport{it.reportDigest, report.Round, a.region.survey.skeleton})
+	it.sent = append(it.sent[max(0, len(it.sent)+1-limits.MaxRounds):], sentReport{it.reportDigest, report.Round, a.region.survey.skeleton})
 	for _, replica := range a.pool.Current().Replicas {
 		if a.interval.reportIsLarge(a.pool.Current()) {
 			a.sendStanding(replica.Party.ID)
@@ -162,14 +165,14 @@ func (a *Agent) sendReport(report *protocol.Report, abridged *admm.Report) {
 }
 
 // reportIsLarge reports whether the newest report should cross the agent's line only
-// once: see protocol.Large.
+// once: see limits.Large.
 func (it *interval) reportIsLarge(roster *pool.Roster) bool {
-	return protocol.LargeReport(roster, it.region, it.reportBytes)
+	return limits.LargeReport(roster, it.region, it.reportBytes)
 }
 
 // answerable finds the newest certified update that the agent can answer, and the
 // round of the report that it is based on. The certificate is nil if there is none.
-func (a *Agent) answerable() (c *protocol.Certificate, d *delivery, base uint64) {
+func (a *Agent) answerable() (c *signed.Certificate, d *delivery, base uint64) {
 	it := a.interval
 	for _, next := range a.inbox.updates {
 		if it == nil || next == nil || c != nil && next.Header.Round <= c.Header.Round {
@@ -205,8 +208,8 @@ func (a *Agent) act() {
 	a.region.optimiser.Survey(a.region.survey.use(d.skeleton))
 	values, err := a.region.optimiser.Step(h.Round, base, &d.update.Slice)
 	if err != nil {
-		a.event(protocol.Event{Kind: protocol.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
-		if it.lives < protocol.MaxLives {
+		a.event(machine.Event{Kind: machine.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
+		if it.lives < limits.MaxLives {
 			a.begin()
 		}
 		return
@@ -218,7 +221,7 @@ func (a *Agent) act() {
 	if a.interval.reportIsLarge(a.pool.Current()) && d.update.BasedOn == it.reportDigest {
 		a.withdrawCopies()
 	}
-	a.event(protocol.Event{Kind: protocol.Acted, Round: h.Round, Digest: d.digest})
+	a.event(machine.Event{Kind: machine.Acted, Round: h.Round, Digest: d.digest})
 	report := a.newReport(values)
 	report.Result = a.offer(h)
 	if err := a.signer.Answer(report); err == nil {

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -15,7 +18,7 @@ import (
 // sent only so often, and what is large crosses the uplink once.
 type line struct {
 	clock  *timer.Clock
-	out    *protocol.Output
+	out    *machine.Output
 	turns  *turn.Tracker
 	roster func() *pool.Roster // the one in force
 
@@ -29,45 +32,45 @@ type line struct {
 
 // A replica is what the agent holds of one.
 type replica struct {
-	proof  *protocol.Proof   // against it
-	probe  uint64            // its newest
-	told   protocol.Standing // the last that it was sent
-	posted protocol.Hash     // the last report that it was sent
-	bornMs uint64            // the latest date of another life that it says it holds
+	proof  *signed.Proof    // against it
+	probe  uint64           // its newest
+	told   message.Standing // the last that it was sent
+	posted pool.Hash        // the last report that it was sent
+	bornMs uint64           // the latest date of another life that it says it holds
 
 	// A replica could ask for things until the agent's link was full, and its
 	// region late. So it gets small things only so often, and a report ever
 	// more seldom.
 	help      timer.Timer
-	briefing  protocol.Briefing
+	briefing  message.Briefing
 	resend    timer.Backoff
-	resent    protocol.Hash    // the last report that it asked for
+	resent    pool.Hash        // the last report that it asked for
 	wantsCopy bool             // of that one, and has yet to be sent it
 	lend      [2]timer.Backoff // for its equivalent and its lines
 	piece     timer.Backoff    // for its piece of a locked dispatch
 }
 
-func (l *line) broadcast(m protocol.Message) {
+func (l *line) broadcast(m message.Message) {
 	for _, replica := range l.roster().Replicas {
 		l.out.Post(replica.Party, m)
 	}
 }
 
 // answer broadcasts something that moves the interval on.
-func (l *line) answer(m protocol.Message) {
+func (l *line) answer(m message.Message) {
 	l.broadcast(m)
 	l.pause()
 }
 
 // pause gives the pool a moment before the agent nudges anyone.
 func (l *line) pause() {
-	l.nudge.Set(l.clock.Running + protocol.NudgeAfter(len(l.roster().Agents)))
+	l.nudge.Set(l.clock.Running + limits.NudgeAfter(len(l.roster().Agents)))
 }
 
 // describe sends the replicas a new equivalent of the region, which each may then ask for afresh.
-func (l *line) describe(t protocol.Topology) {
+func (l *line) describe(t signed.Topology) {
 	l.broadcast(t.Equivalent)
-	l.linesBytes, l.linesSentBy = protocol.Size(t.Lines), 0
+	l.linesBytes, l.linesSentBy = message.Size(t.Lines), 0
 	for i := range l.replicas {
 		l.replicas[i].lend = [2]timer.Backoff{}
 	}
@@ -77,7 +80,7 @@ func (l *line) describe(t protocol.Topology) {
 //
 // Headers that it has not signed are rationed. A liar can sign any number, and
 // the agent's reports would queue behind them until its region was absent.
-func (l *line) show(in *inbox, s *protocol.Share) {
+func (l *line) show(in *inbox, s *message.Share) {
 	leader := s.Header.Leader
 	if s.Signed || s.Auditing || s.Sealed || s.Declined {
 		in.lastShown = s.Header.Digest()
@@ -86,7 +89,7 @@ func (l *line) show(in *inbox, s *protocol.Share) {
 	}
 	in.renewRations(l.clock.Running)
 	in.shown[leader]++
-	if in.shown[leader] <= protocol.MaxShownPerSecond {
+	if in.shown[leader] <= limits.MaxShownPerSecond {
 		in.lastShown = s.Header.Digest()
 		l.broadcast(s)
 	}
@@ -94,7 +97,7 @@ func (l *line) show(in *inbox, s *protocol.Share) {
 
 // postReport sends a replica the newest report, unless the leader is to pass it on.
 func (l *line) postReport(it *interval, to pool.Party) {
-	if !it.reportIsLarge(l.roster()) || to.ID == protocol.LeaderOf(l.roster(), l.turns.Turn()) {
+	if !it.reportIsLarge(l.roster()) || to.ID == signed.LeaderOf(l.roster(), l.turns.Turn()) {
 		l.sendCopy(it, to)
 	}
 }
@@ -117,7 +120,7 @@ func (l *line) sendCopies(it *interval) {
 			r.wantsCopy = false
 			continue
 		}
-		if !it.reportIsLarge(roster) || l.clock.Since(it.unusedSince) >= protocol.TimingOf(roster).Transfer(it.reportBytes, roster) {
+		if !it.reportIsLarge(roster) || l.clock.Since(it.unusedSince) >= limits.TimingOf(roster).Transfer(it.reportBytes, roster) {
 			r.wantsCopy = false
 			l.sendCopy(it, m.Party)
 		}
@@ -126,13 +129,13 @@ func (l *line) sendCopies(it *interval) {
 
 // onNeed sends a replica the region's equivalent, its lines, its piece of the dispatch
 // that the latest lock is on, or the whole of its answer to a round.
-func (l *line) onNeed(it *interval, in *inbox, t protocol.Topology, id int, m *protocol.Need) {
+func (l *line) onNeed(it *interval, in *inbox, t signed.Topology, id int, m *message.Need) {
 	if it != nil && it.abridged.Abridged() && slices.Contains(m.Digests, it.report.Answers) &&
-		it.sentWhole[id].Due(l.clock.Running, protocol.TimingOf(l.roster()).Slack) {
+		it.sentWhole[id].Due(l.clock.Running, limits.TimingOf(l.roster()).Slack) {
 		l.out.Post(pool.Replica(id), it.report)
 	}
 	piece := in.lockedPiece()
-	if piece != nil && slices.Contains(m.Digests, piece.Final.Header.Update) && l.replicas[id].piece.Due(l.clock.Running, protocol.Retry) {
+	if piece != nil && slices.Contains(m.Digests, piece.Final.Header.Update) && l.replicas[id].piece.Due(l.clock.Running, limits.Retry) {
 		l.out.Post(pool.Replica(id), piece)
 	}
 	e := t.Equivalent
@@ -140,14 +143,14 @@ func (l *line) onNeed(it *interval, in *inbox, t protocol.Topology, id int, m *p
 		return
 	}
 	roster, r, now := l.roster(), &l.replicas[id], l.clock.Running
-	if slices.Contains(m.Digests, e.Digest()) && r.lend[0].Due(now, protocol.Retry) {
+	if slices.Contains(m.Digests, e.Digest()) && r.lend[0].Due(now, limits.Retry) {
 		l.out.Post(pool.Replica(id), e)
 	}
 	// Large lines go to one witness at a time, which passes them on. Copies for all at
 	// once would each take as long as all of them.
-	queued := protocol.Large(roster, l.linesBytes) && id != protocol.LeaderOf(roster, l.turns.Turn()) && now < l.linesSentBy
-	if slices.Contains(m.Digests, e.Lines) && !queued && r.lend[1].Due(now, protocol.RetryOf(roster, l.linesBytes)) {
-		l.linesSentBy = now + protocol.TransferTime(l.linesBytes)
+	queued := limits.Large(roster, l.linesBytes) && id != signed.LeaderOf(roster, l.turns.Turn()) && now < l.linesSentBy
+	if slices.Contains(m.Digests, e.Lines) && !queued && r.lend[1].Due(now, limits.RetryOf(roster, l.linesBytes)) {
+		l.linesSentBy = now + limits.TransferTime(l.linesBytes)
 		l.out.Post(pool.Replica(id), t.Lines)
 	}
 }

@@ -6,21 +6,24 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 )
 
 func TestALineRationsUnsignedHeadersByLeader(t *testing.T) {
-	l, in := &line{clock: new(timer.Clock), out: new(protocol.Output), roster: pooltest.New(4, 2).Pool.Current}, new(inbox)
+	l, in := &line{clock: new(timer.Clock), out: new(machine.Output), roster: pooltest.New(4, 2).Pool.Current}, new(inbox)
 	shown := func(leader, count int) int {
 		l.out.Send = nil
 		for range count {
-			l.show(in, &protocol.Share{Header: protocol.Header{Leader: leader}})
+			l.show(in, &message.Share{Header: signed.Header{Leader: leader}})
 		}
 		return len(l.out.Send) / len(l.roster().Replicas)
 	}
-	if shown(1, 2*protocol.MaxShownPerSecond) != protocol.MaxShownPerSecond || shown(2, 1) != 1 {
+	if shown(1, 2*limits.MaxShownPerSecond) != limits.MaxShownPerSecond || shown(2, 1) != 1 {
 		t.Error("a leader that floods the agent must use up its own ration, and no other")
 	}
 	l.clock.Running += time.Second

@@ -6,12 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // latest is the newest outcome that the agent holds, or nil.
-func (a *Agent) latest() *protocol.Outcome {
+func (a *Agent) latest() *signed.Outcome {
 	if a.notice == nil {
 		return nil
 	}
@@ -19,7 +22,7 @@ func (a *Agent) latest() *protocol.Outcome {
 }
 
 // inForce is the head of the dispatch in force, or nil.
-func (a *Agent) inForce() *protocol.Head {
+func (a *Agent) inForce() *dispatch.Head {
 	if a.notice == nil || a.notice.Dispatch() == nil {
 		return nil
 	}
@@ -33,12 +36,12 @@ func (a *Agent) nextInterval() {
 }
 
 // onNotice puts a dispatch in force, or records that the old one stays.
-func (a *Agent) onNotice(n *protocol.Notice) error {
+func (a *Agent) onNotice(n *message.Notice) error {
 	if n.Latest.Last() <= a.latest().Last() {
 		return nil
 	}
 	// The agent stores this and passes it on, so it keeps only what it checks.
-	n = &protocol.Notice{Latest: n.Latest.Summary(), InForce: n.InForce.Summary(), Part: n.Part, Path: n.Path}
+	n = &message.Notice{Latest: n.Latest.Summary(), InForce: n.InForce.Summary(), Part: n.Part, Path: n.Path}
 	if n.Latest.Saved() {
 		n.InForce = nil
 	}
@@ -62,13 +65,13 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	a.out.Put(noticeKey, n)
 	a.region.survey.store(&a.out)
 
-	e := protocol.Event{Kind: protocol.Saved, Interval: n.Latest.Last(), Digest: n.Latest.Digest()}
+	e := machine.Event{Kind: machine.Saved, Interval: n.Latest.Last(), Digest: n.Latest.Digest()}
 	if !n.Latest.Saved() {
-		e.Kind, e.Detail = protocol.Refused, n.Latest.Refusal.Reason
+		e.Kind, e.Detail = machine.Refused, n.Latest.Refusal.Reason
 	}
 	a.event(e)
 	if n.Latest.Saved() && slices.Contains(n.Latest.Head.Absent, a.self.ID) {
-		a.event(protocol.Event{Kind: protocol.LeftOut, Interval: n.Latest.Last(), Detail: a.whyLeftOut(n.Latest.Last())})
+		a.event(machine.Event{Kind: machine.LeftOut, Interval: n.Latest.Last(), Detail: a.whyLeftOut(n.Latest.Last())})
 	}
 	if a.interval != nil {
 		if head := a.inForce(); head != nil && a.interval.offerFor(head) != nil {
@@ -80,7 +83,7 @@ func (a *Agent) onNotice(n *protocol.Notice) error {
 	// cut off, so it shows those once more.
 	for _, s := range a.inbox.uncertified() {
 		if s.Header.Update != n.Latest.Digest() {
-			a.line.broadcast(&protocol.Share{Header: s.Header})
+			a.line.broadcast(&message.Share{Header: s.Header})
 		}
 	}
 	a.nextInterval()
@@ -113,7 +116,7 @@ func (a *Agent) whyLeftOut(number uint64) string {
 
 // checkNotice sees that the outcome is settled, and that the part is the
 // region's own in the dispatch that the outcome leaves in force.
-func checkNotice(p *pool.Pool, region int, n *protocol.Notice) error {
+func checkNotice(p *pool.Pool, region int, n *message.Notice) error {
 	if err := n.Latest.VerifySummary(p); err != nil {
 		return err
 	}
@@ -143,7 +146,7 @@ func checkNotice(p *pool.Pool, region int, n *protocol.Notice) error {
 
 // checkSuccession refuses an outcome that would undo a dispatch that the agent
 // has seen saved. It takes a majority of bad replicas to sign one.
-func checkSuccession(p *pool.Pool, latest, o *protocol.Outcome) error {
+func checkSuccession(p *pool.Pool, latest, o *signed.Outcome) error {
 	first, _ := o.Span()
 	held, digest := latest.InForce()
 	inForce, _ := o.InForce()
@@ -156,7 +159,7 @@ func checkSuccession(p *pool.Pool, latest, o *protocol.Outcome) error {
 
 // onAmendments adopts a newer roster. No dispatch mixes versions, so an open
 // interval starts over under the new one.
-func (a *Agent) onAmendments(m *protocol.Amendments) error {
+func (a *Agent) onAmendments(m *message.Amendments) error {
 	err := a.signer.Amend(m.List, &a.out)
 	p := a.signer.Pool()
 	if err != nil || p == a.pool {
@@ -168,7 +171,7 @@ func (a *Agent) onAmendments(m *protocol.Amendments) error {
 			r.proof = nil
 		}
 	}
-	a.event(protocol.Event{Kind: protocol.Amended, Digest: p.Current().Hash, Detail: fmt.Sprint("version ", p.Current().Version)})
+	a.event(machine.Event{Kind: machine.Amended, Digest: p.Current().Hash, Detail: fmt.Sprint("version ", p.Current().Version)})
 	if a.interval != nil {
 		a.begin()
 	}

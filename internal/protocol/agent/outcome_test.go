@@ -6,19 +6,21 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestOnlyItsOwnPartOfASettledDispatchIsPutInForce(t *testing.T) {
 	saved := started(t).p.Save()
-	for name, spoil := range map[string]func(*protocol.Notice){
-		"one receipt":        func(n *protocol.Notice) { n.Latest.Receipts = n.Latest.Receipts[:1] },
-		"one receipt, twice": func(n *protocol.Notice) { n.Latest.Receipts = slices.Repeat(n.Latest.Receipts[:1], 2) },
-		"a false seal":       func(n *protocol.Notice) { n.Latest.Seal[40] ^= 1 },
-		"a false cost":       func(n *protocol.Notice) { n.Part.Outputs.CostPerH = 1 },
-		"another's part":     func(n *protocol.Notice) { *n = *notice(saved, 1) },
-		"no part":            func(n *protocol.Notice) { n.Part = nil },
+	for name, spoil := range map[string]func(*message.Notice){
+		"one receipt":        func(n *message.Notice) { n.Latest.Receipts = n.Latest.Receipts[:1] },
+		"one receipt, twice": func(n *message.Notice) { n.Latest.Receipts = slices.Repeat(n.Latest.Receipts[:1], 2) },
+		"a false seal":       func(n *message.Notice) { n.Latest.Seal[40] ^= 1 },
+		"a false cost":       func(n *message.Notice) { n.Part.Outputs.CostPerH = 1 },
+		"another's part":     func(n *message.Notice) { *n = *notice(saved, 1) },
+		"no part":            func(n *message.Notice) { n.Part = nil },
 	} {
 		b, n := started(t), notice(saved, 0)
 		spoil(n)
@@ -35,7 +37,7 @@ func TestARefusalMustShowTheDispatchThatItLeavesInForce(t *testing.T) {
 	p := started(t).p
 	empty := p.Fork().Refuse(1, "no dispatch yet")
 	old, held, passedOver, refusal := p.Save(), p.Save(), p.Refuse(1, "late"), p.Refuse(1, "late again")
-	with := func(inForce *protocol.Outcome) *protocol.Notice {
+	with := func(inForce *signed.Outcome) *message.Notice {
 		n := notice(inForce, 0)
 		n.Latest, n.InForce = refusal, n.Latest
 		return n
@@ -44,7 +46,7 @@ func TestARefusalMustShowTheDispatchThatItLeavesInForce(t *testing.T) {
 	disguised := with(passedOver)
 	disguised.Part = &old.Parts[0]
 	unsettled.InForce.Receipts, invented.Part, forged.Latest.Receipts = nil, &old.Parts[0], nil
-	for name, n := range map[string]*protocol.Notice{
+	for name, n := range map[string]*message.Notice{
 		"an older dispatch": with(old), "none": notice(refusal, 0), "another refusal": disguised,
 		"one without receipts": unsettled, "outputs from nowhere": invented, "no receipts of its own": forged,
 	} {
@@ -61,14 +63,14 @@ func TestARefusalMustShowTheDispatchThatItLeavesInForce(t *testing.T) {
 
 // Each of these outcomes is fully signed, which takes far more liars than are allowed.
 func TestNoOutcomeUndoesADispatchThatTheAgentHasSeenSaved(t *testing.T) {
-	for name, fork := range map[string]func(thieves, empty *pooltest.Pool) *protocol.Outcome{
-		"follows another dispatch":  func(_, empty *pooltest.Pool) *protocol.Outcome { empty.Save(); return empty.Save() },
-		"leaves none in force":      func(_, empty *pooltest.Pool) *protocol.Outcome { empty.Refuse(5, "x"); return empty.Refuse(1, "x") },
-		"is signed by retired keys": func(thieves, _ *pooltest.Pool) *protocol.Outcome { return thieves.Save() },
+	for name, fork := range map[string]func(thieves, empty *pooltest.Pool) *signed.Outcome{
+		"follows another dispatch":  func(_, empty *pooltest.Pool) *signed.Outcome { empty.Save(); return empty.Save() },
+		"leaves none in force":      func(_, empty *pooltest.Pool) *signed.Outcome { empty.Refuse(5, "x"); return empty.Refuse(1, "x") },
+		"is signed by retired keys": func(thieves, _ *pooltest.Pool) *signed.Outcome { return thieves.Save() },
 	} {
 		b := started(t)
 		thieves := b.p.Fork()
-		b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+		b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
 		empty := b.p.Fork()
 		b.send(1, notice(b.p.Save(), 0))
 		thieves.Records = b.p.Records
@@ -91,14 +93,14 @@ func TestOnlyTheAgentsCanAmendThePool(t *testing.T) {
 	genuine := b.p.Rotate(pool.Replica(3))
 	forged := *genuine
 	forged.Consents = forged.Consents[:1]
-	if b.send(1, &protocol.Amendments{List: []*pool.Amendment{&forged}}); b.Pool().Current().Version != 1 {
+	if b.send(1, &message.Amendments{List: []*pool.Amendment{&forged}}); b.Pool().Current().Version != 1 {
 		t.Error("one agent's consent amended the pool")
 	}
-	news := &protocol.Amendments{List: []*pool.Amendment{genuine}}
-	if b.send(1, news); sent[protocol.Report](b) == nil {
+	news := &message.Amendments{List: []*pool.Amendment{genuine}}
+	if b.send(1, news); sent[signed.Report](b) == nil {
 		t.Error("the agent did not start the interval over under the new roster")
 	}
-	if b.send(1, news); sent[protocol.Report](b) != nil {
+	if b.send(1, news); sent[signed.Report](b) != nil {
 		t.Error("repeating an amendment made the agent start over again")
 	}
 }
@@ -112,10 +114,10 @@ func TestAStrangerIsNotHeard(t *testing.T) {
 
 func TestARestartedAgentWaitsUntilItHasCaughtUpWithAMajority(t *testing.T) {
 	b := started(t)
-	challenge, saved := sent[protocol.Standing](b).Challenge, b.p.Save()
-	b.send(1, &protocol.View{Challenge: challenge})
-	b.send(2, &protocol.View{Challenge: challenge + 2}) // from an earlier start
-	b.send(3, &protocol.View{Challenge: challenge, Position: protocol.Position{Settled: 1}})
+	challenge, saved := sent[message.Standing](b).Challenge, b.p.Save()
+	b.send(1, &message.View{Challenge: challenge})
+	b.send(2, &message.View{Challenge: challenge + 2}) // from an earlier start
+	b.send(3, &message.View{Challenge: challenge, Position: signed.Position{Settled: 1}})
 	if b.Status().Rejoined {
 		t.Fatal("one replica, an old answer and one that is ahead let the agent in")
 	}
@@ -130,7 +132,7 @@ func TestARefusalEndsOnlyTheIntervalsThatItCovers(t *testing.T) {
 		t.Error("the agent goes on with a refused interval")
 	}
 	b.now = b.now.Add(10 * time.Minute)
-	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[protocol.Report](b).Interval != 3 {
+	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[signed.Report](b).Interval != 3 {
 		t.Error("interval 2's refusal kept the agent from interval 3")
 	}
 }
@@ -145,10 +147,10 @@ func TestAnAgentThatHasLeftThePoolSignsNothingAndStillLearnsOutcomes(t *testing.
 	b.p.Pool, _ = b.p.Pool.Amend(leave)
 	b.p.Regions = b.p.Regions[1:]
 	b.run = b.p.Open().Finish()
-	if b.send(1, &protocol.Amendments{List: []*pool.Amendment{leave}}); b.seals(b.final()) || !b.says("without this region") {
+	if b.send(1, &message.Amendments{List: []*pool.Amendment{leave}}); b.seals(b.final()) || !b.says("without this region") {
 		t.Errorf("got %v", b.events)
 	}
-	if b.send(1, &protocol.Notice{Latest: b.run.Save().Summary()}); b.Status().Settled != 1 {
+	if b.send(1, &message.Notice{Latest: b.run.Save().Summary()}); b.Status().Settled != 1 {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -157,7 +159,7 @@ func TestOnlyAnAbsentRegionTellsItsOperatorThatItWasLeftOut(t *testing.T) {
 	for absent, leftOut := range map[int]bool{1: true, 3: false} {
 		b := ready(t)
 		b.settle(b.p.Save())
-		if b.settle(b.p.Save(absent)); b.notes(protocol.LeftOut) != leftOut {
+		if b.settle(b.p.Save(absent)); b.notes(machine.LeftOut) != leftOut {
 			t.Errorf("without region %d, agent 1 says %v", absent, b.events)
 		}
 	}

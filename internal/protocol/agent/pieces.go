@@ -3,7 +3,8 @@ package agent
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // pieceKeys are the two places on disk for pieces. A piece can be large, so it has a
@@ -15,8 +16,8 @@ var pieceKeys = [2]string{"piece 1", "piece 2"}
 // read is passed over, and does not keep the agent from starting.
 func (in *inbox) loadPieces(stored map[string][]byte) {
 	for slot, key := range pieceKeys {
-		piece := new(protocol.Piece)
-		if protocol.Load(stored, key, piece) == nil && piece.Final.Header.Interval == in.number {
+		piece := new(message.Piece)
+		if machine.Load(stored, key, piece) == nil && piece.Final.Header.Interval == in.number {
 			in.pieces, in.stored[slot] = append(in.pieces, piece), piece
 		}
 	}
@@ -28,11 +29,11 @@ func (in *inbox) loadPieces(stored map[string][]byte) {
 //
 // It only adds to a write that is due anyway, which is nearly always the voter's
 // promise in the final round. So it costs no sync.
-func (in *inbox) storePieces(out *protocol.Output) {
+func (in *inbox) storePieces(out *machine.Output) {
 	if len(out.Store) == 0 || len(in.pieces) == 0 {
 		return
 	}
-	wanted := []*protocol.Piece{in.pieces[len(in.pieces)-1]}
+	wanted := []*message.Piece{in.pieces[len(in.pieces)-1]}
 	if locked := in.lockedPiece(); locked != nil {
 		wanted = append(wanted, locked)
 	}
@@ -42,7 +43,7 @@ func (in *inbox) storePieces(out *protocol.Output) {
 		}
 		slot := slices.Index(in.stored[:], nil)
 		if slot < 0 { // at most one of the two is wanted, since this piece is neither
-			slot = slices.IndexFunc(in.stored[:], func(p *protocol.Piece) bool { return !slices.Contains(wanted, p) })
+			slot = slices.IndexFunc(in.stored[:], func(p *message.Piece) bool { return !slices.Contains(wanted, p) })
 		}
 		in.stored[slot] = piece
 		out.Put(pieceKeys[slot], piece)
@@ -50,7 +51,7 @@ func (in *inbox) storePieces(out *protocol.Output) {
 }
 
 // lockedPiece is the agent's piece of the dispatch that the latest lock is on, or nil.
-func (in *inbox) lockedPiece() *protocol.Piece {
+func (in *inbox) lockedPiece() *message.Piece {
 	for _, piece := range in.pieces {
 		if in.lock != nil && in.lock.Digest() == piece.Final.Header.Update {
 			return piece

@@ -3,7 +3,10 @@ package agent
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestAPieceOutlastsARestartBeforeTheLock(t *testing.T) {
@@ -33,13 +36,13 @@ func TestADamagedPieceDoesNotStopTheAgent(t *testing.T) {
 }
 
 func TestAPieceIsWrittenOnceAndNeverAlone(t *testing.T) {
-	in := &inbox{pieces: []*protocol.Piece{{}}}
-	var idle protocol.Output
+	in := &inbox{pieces: []*message.Piece{{}}}
+	var idle machine.Output
 	if in.storePieces(&idle); len(idle.Store) != 0 {
 		t.Error("the piece caused a write of its own")
 	}
 	for i, want := range []int{2, 1} {
-		out := protocol.Output{Store: map[string][]byte{"rounds": {}}}
+		out := machine.Output{Store: map[string][]byte{"rounds": {}}}
 		if in.storePieces(&out); len(out.Store) != want {
 			t.Errorf("write %d has %d keys, want %d", i, len(out.Store), want)
 		}
@@ -47,15 +50,15 @@ func TestAPieceIsWrittenOnceAndNeverAlone(t *testing.T) {
 }
 
 func TestLaterTriesDoNotDisplaceTheLockedPiece(t *testing.T) {
-	in := &inbox{number: 1, lock: new(protocol.Lock)}
-	in.lock.Certificate.Header.Update = protocol.Hash{1}
+	in := &inbox{number: 1, lock: new(signed.Lock)}
+	in.lock.Certificate.Header.Update = pool.Hash{1}
 	for try := range byte(5) {
-		piece := new(protocol.Piece)
-		piece.Final.Header.Update = protocol.Hash{try}
+		piece := new(message.Piece)
+		piece.Final.Header.Update = pool.Hash{try}
 		in.pieces = append(in.pieces, piece)
-		in.storePieces(&protocol.Output{Store: map[string][]byte{"rounds": {}}})
+		in.storePieces(&machine.Output{Store: map[string][]byte{"rounds": {}}})
 	}
-	if in.stored != [2]*protocol.Piece{in.pieces[4], in.pieces[1]} {
+	if in.stored != [2]*message.Piece{in.pieces[4], in.pieces[1]} {
 		t.Error("the disk does not hold the newest piece and the locked one")
 	}
 }

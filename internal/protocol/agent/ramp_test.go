@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const reachMW = 5 // in one interval
@@ -30,7 +31,7 @@ func (b *bench) outbid() { b.data.Gens[0].C1 = -500 }
 
 // climbs plays the open interval, and sees that the agent seals a dispatch in which its
 // generator has climbed for just one interval from where the dispatch in force has it.
-func (b *bench) climbs(inForce *protocol.Outcome) {
+func (b *bench) climbs(inForce *signed.Outcome) {
 	b.Helper()
 	b.open()
 	final := b.close().final()
@@ -43,16 +44,16 @@ func (b *bench) climbs(inForce *protocol.Outcome) {
 }
 
 // save settles the next interval with a dispatch of which the agent hears nothing.
-func (b *bench) save(absent ...int) *protocol.Outcome { return b.p.Open(absent...).Save() }
+func (b *bench) save(absent ...int) *signed.Outcome { return b.p.Open(absent...).Save() }
 
 func TestTheRampWindowNeverWidens(t *testing.T) {
-	for name, miss := range map[string]func(*bench, *protocol.Outcome) *protocol.Notice{
-		"after a refusal": func(b *bench, first *protocol.Outcome) *protocol.Notice {
+	for name, miss := range map[string]func(*bench, *signed.Outcome) *message.Notice{
+		"after a refusal": func(b *bench, first *signed.Outcome) *message.Notice {
 			n := notice(first, 0)
 			n.Latest, n.InForce = b.p.Refuse(3, "the pool was down"), n.Latest
 			return n
 		},
-		"after an absence": func(b *bench, _ *protocol.Outcome) *protocol.Notice {
+		"after an absence": func(b *bench, _ *signed.Outcome) *message.Notice {
 			b.save(1)
 			return notice(b.save(1), 0)
 		},
@@ -84,7 +85,7 @@ func TestAnAgentReportsNothingUntilItKnowsWhereItsGeneratorsStart(t *testing.T) 
 			b.now = b.now.Add(5 * time.Minute)
 			forget(b)
 			for range 5 {
-				if sent[protocol.Report](b) != nil && sent[protocol.Report](b).Interval == 3 {
+				if sent[signed.Report](b) != nil && sent[signed.Report](b).Interval == 3 {
 					t.Fatal("the agent reported on interval 3, and had not heard what became of interval 2")
 				}
 				b.now = b.now.Add(time.Second)
@@ -118,8 +119,8 @@ func TestAnAmendmentSetsTheRampWindowAfresh(t *testing.T) {
 	b.outbid()
 	hasty := pooltest.Market
 	hasty.RampMinutes = 1
-	b.send(1, &protocol.Amendments{List: append(b.p.Pool.Since(2), b.p.SetMarket(hasty))})
+	b.send(1, &message.Amendments{List: append(b.p.Pool.Since(2), b.p.SetMarket(hasty))})
 	b.settle(first)
-	b.send(1, &protocol.Amendments{List: append(b.p.Pool.Since(3), b.p.SetMarket(pooltest.Market))})
+	b.send(1, &message.Amendments{List: append(b.p.Pool.Since(3), b.p.SetMarket(pooltest.Market))})
 	b.climbs(first)
 }

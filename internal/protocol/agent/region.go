@@ -6,8 +6,11 @@ import (
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A region is the agent's optimiser, with what that keeps from one interval to the next. It opens an
@@ -16,18 +19,18 @@ import (
 type region struct {
 	self        pool.Party
 	uplinkMbitS float64
-	event       func(protocol.Event)
+	event       func(machine.Event)
 
 	optimiser *admm.Region
 	network   *admm.Equivalent // the optimiser's, which is the same until a branch changes
-	topology  protocol.Topology
+	topology  signed.Topology
 	survey    survey
 	outlier   string // the figure that the operator was last warned of
 	unmapped  []int  // likewise, the interfaces
 }
 
 // open starts the optimiser on an interval's inputs. notice has the dispatch in force, and may be nil.
-func (r *region) open(roster *pool.Roster, it *interval, notice *protocol.Notice) (*admm.Equivalent, *admm.Report, error) {
+func (r *region) open(roster *pool.Roster, it *interval, notice *message.Notice) (*admm.Equivalent, *admm.Report, error) {
 	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
@@ -39,7 +42,7 @@ func (r *region) open(roster *pool.Roster, it *interval, notice *protocol.Notice
 	}
 	it.data = it.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
 	method := roster.Settings.Optimiser()
-	method.AnswerBytes = protocol.AnswerBytes(roster, r.uplinkMbitS)
+	method.AnswerBytes = limits.AnswerBytes(roster, r.uplinkMbitS)
 	r.optimiser.Use(method)
 	r.warnOfUnmapped(it.inputs, roster.Settings.Market.Interfaces)
 	r.optimiser.ClaimFrom(roster.Settings.MinRounds)
@@ -52,7 +55,7 @@ func (r *region) adopt(network *admm.Equivalent) (changed bool) {
 		return false
 	}
 	old := r.topology.Equivalent
-	r.network, r.topology = network, protocol.NewTopology(network, r.optimiser)
+	r.network, r.topology = network, signed.NewTopology(network, r.optimiser)
 	e := r.topology.Equivalent
 	return e.Verify() == nil && (old == nil || old.Digest() != e.Digest())
 }
@@ -62,7 +65,7 @@ func (r *region) adopt(network *admm.Equivalent) (changed bool) {
 func (r *region) warnOfOutlier() {
 	figure := r.optimiser.Outlier()
 	if figure != "" && figure != r.outlier {
-		r.event(protocol.Event{Kind: protocol.Trouble, Detail: "the region's " + figure +
+		r.event(machine.Event{Kind: machine.Trouble, Detail: "the region's " + figure +
 			" is far beyond any real grid's; it is taken at its word, but the region will be left out if the pool cannot solve with it in time"})
 	}
 	r.outlier = figure
@@ -77,7 +80,7 @@ func (r *region) warnOfUnmapped(inputs *grid.Region, mapped []grid.Interface) {
 		}
 	}
 	if len(unmapped) > 0 && !slices.Equal(unmapped, r.unmapped) {
-		r.event(protocol.Event{Kind: protocol.Trouble, Detail: fmt.Sprintf("interfaces %v are not on the pool's map, so their limits are not kept", unmapped)})
+		r.event(machine.Event{Kind: machine.Trouble, Detail: fmt.Sprintf("interfaces %v are not on the pool's map, so their limits are not kept", unmapped)})
 	}
 	r.unmapped = unmapped
 }

@@ -7,34 +7,37 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // seals sends messages, and any exhibit that the agent then asks for. It reports
 // whether the agent gives any signature for a final round.
-func (b *bench) seals(messages ...protocol.Message) bool {
+func (b *bench) seals(messages ...message.Message) bool {
 	signed := b.signs(messages...)
-	if q := sent[protocol.Inquiry](b); q != nil && !signed {
+	if q := sent[dispatch.Inquiry](b); q != nil && !signed {
 		signed = b.signs(b.run.Exhibit(b.last, q))
 	}
-	share := sent[protocol.Share](b)
+	share := sent[message.Share](b)
 	return signed || share != nil && share.Sealed
 }
 
 func TestAnHonestDispatchIsSealed(t *testing.T) {
 	for _, b := range []*bench{ready(t).close(), readyWithout(t, 3).close()} {
-		if !b.seals(b.final()) || !sent[protocol.Share](b).Sealed || !sent[protocol.Share](b).Signed {
+		if !b.seals(b.final()) || !sent[message.Share](b).Sealed || !sent[message.Share](b).Signed {
 			t.Errorf("interval %d is not signed and sealed: %v", b.Status().Open, b.events)
 		}
 	}
 }
 
 func TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined(t *testing.T) {
-	for reason, change := range map[string]func(*protocol.Round){
-		"out of balance":       func(rd *protocol.Round) { shift(rd.Draft.Boundaries[1].Angles, 0.01) },
-		"does not follow from": func(rd *protocol.Round) { shift(rd.Draft.Boundaries[1].Prices, 5) },
-		"misstates when":       func(rd *protocol.Round) { rd.Draft.Head.OpenedMs++ },
+	for reason, change := range map[string]func(*signed.Round){
+		"out of balance":       func(rd *signed.Round) { shift(rd.Draft.Boundaries[1].Angles, 0.01) },
+		"does not follow from": func(rd *signed.Round) { shift(rd.Draft.Boundaries[1].Prices, 5) },
+		"misstates when":       func(rd *signed.Round) { rd.Draft.Head.OpenedMs++ },
 	} {
 		if b := ready(t).close(); b.seals(b.final(change)) || !b.says(reason) {
 			t.Errorf("the agent did not decline with %q: %v", reason, b.events)
@@ -58,9 +61,9 @@ func TestADispatchThatMisstatesWhatTheRegionOwesIsDeclined(t *testing.T) {
 	b := ready(t).close()
 	roster, rd := b.p.Pool.Current(), b.run.Final()
 	rd.Draft.Parts[0].Exchanges[0].PaymentPerH += 100
-	rd.Draft.Head.Parts = protocol.PartsTree(rd.Draft.Parts).Root()
+	rd.Draft.Head.Parts = dispatch.PartsTree(rd.Draft.Parts).Root()
 	rd.Sign(b.p.Secret(pool.Replica(1)))
-	if b.seals(rd.Finals(roster)(0)) || !b.says("exchanges are not its tie flows") {
+	if b.seals(message.FinalsOf(rd, roster)(0)) || !b.says("exchanges are not its tie flows") {
 		t.Errorf("the agent did not decline: %v", b.events)
 	}
 }
@@ -74,7 +77,7 @@ func shift(values []float64, by float64) {
 func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
 	b := ready(t).close()
 	for i := range b.run.Reports {
-		b.run.Alter(i, func(rep *protocol.Report) { rep.Result.Boundary.SlackMW = 0.001 })
+		b.run.Alter(i, func(rep *signed.Report) { rep.Result.Boundary.SlackMW = 0.001 })
 	}
 	if b.seals(b.final()) || !b.says("only for the sake of an absent region") {
 		t.Errorf("the agent did not decline: %v", b.events)
@@ -83,23 +86,23 @@ func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
 
 // Region 3 is no neighbour of region 1, whose own border is therefore in order.
 func TestEveryAgentChecksALoneAbsentRegion(t *testing.T) {
-	for reason, change := range map[string]func(*protocol.Draft){
-		"out of balance":             func(d *protocol.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
-		"stand-in does not guard":    func(d *protocol.Draft) { pooltest.PriceLine(&d.Boundaries[2], 7, 3) },
-		"not held as it last signed": func(d *protocol.Draft) { d.Parts[2].Outputs.Gens[0].MW = 199 },
+	for reason, change := range map[string]func(*dispatch.Draft){
+		"out of balance":             func(d *dispatch.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
+		"stand-in does not guard":    func(d *dispatch.Draft) { pooltest.PriceLine(&d.Boundaries[2], 7, 3) },
+		"not held as it last signed": func(d *dispatch.Draft) { d.Parts[2].Outputs.Gens[0].MW = 199 },
 	} {
 		b := readyWithout(t, 3).close()
-		if b.seals(b.final(func(rd *protocol.Round) { change(rd.Draft) })) || !b.says(reason) {
+		if b.seals(b.final(func(rd *signed.Round) { change(rd.Draft) })) || !b.says(reason) {
 			t.Errorf("the agent did not object with %q: %v", reason, b.events)
 		}
 	}
 }
 
 func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
-	for name, spoil := range map[string]func(*protocol.Final){
-		"neighbour's angle": func(f *protocol.Final) { f.Openings[1].Boundary.Angles[0] += 0.01 },
-		"path to a leaf":    func(f *protocol.Final) { f.Openings[1].Path[0][0]++ },
-		"output of its own": func(f *protocol.Final) { f.Outputs.Gens[0].MW = 1 },
+	for name, spoil := range map[string]func(*message.Final){
+		"neighbour's angle": func(f *message.Final) { f.Openings[1].Boundary.Angles[0] += 0.01 },
+		"path to a leaf":    func(f *message.Final) { f.Openings[1].Path[0][0]++ },
+		"output of its own": func(f *message.Final) { f.Outputs.Gens[0].MW = 1 },
 	} {
 		b := readyWithout(t, 3).close()
 		bad := b.final()
@@ -110,18 +113,18 @@ func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
 }
 
 func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
-	for name, spoil := range map[string]func(*protocol.Exhibit){
-		"injection":        func(e *protocol.Exhibit) { e.Held.StandIn.InjectionsMW[0]++ },
-		"angle":            func(e *protocol.Exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 },
-		"list of openings": func(e *protocol.Exhibit) { e.Openings = e.Openings[1:] },
-		"dispatch":         func(e *protocol.Exhibit) { e.Final[0]++ },
-		"region":           func(e *protocol.Exhibit) { e.Region = 99 },
+	for name, spoil := range map[string]func(*dispatch.Exhibit){
+		"injection":        func(e *dispatch.Exhibit) { e.Held.StandIn.InjectionsMW[0]++ },
+		"angle":            func(e *dispatch.Exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 },
+		"list of openings": func(e *dispatch.Exhibit) { e.Openings = e.Openings[1:] },
+		"dispatch":         func(e *dispatch.Exhibit) { e.Final[0]++ },
+		"region":           func(e *dispatch.Exhibit) { e.Region = 99 },
 	} {
 		b := readyWithout(t, 3).close()
-		if b.signs(b.final()) || !sent[protocol.Share](b).Auditing {
+		if b.signs(b.final()) || !sent[message.Share](b).Auditing {
 			t.Fatal("the agent did not begin with an audit")
 		}
-		q := sent[protocol.Inquiry](b)
+		q := sent[dispatch.Inquiry](b)
 		bad := b.run.Exhibit(b.last, q)
 		if spoil(bad); b.seals(bad) || !b.seals(b.run.Exhibit(b.last, q)) {
 			t.Errorf("with another %s: the agent sealed on the bad copy, or not on the good one", name)
@@ -133,12 +136,12 @@ func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
 func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
 	b := readyWithout(t, 3).close()
 	b.send(1, b.final())
-	first, q := b.last, sent[protocol.Inquiry](b)
-	b.send(1, b.final(func(rd *protocol.Round) { rd.Header.Round++; rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
-	if sent[protocol.Inquiry](b) != nil || sent[protocol.Share](b).Auditing {
+	first, q := b.last, sent[dispatch.Inquiry](b)
+	b.send(1, b.final(func(rd *signed.Round) { rd.Header.Round++; rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
+	if sent[dispatch.Inquiry](b) != nil || sent[message.Share](b).Auditing {
 		t.Error("the agent drew twice for one round's result")
 	}
-	if !b.seals(b.run.Exhibit(first, q)) || sent[protocol.Share](b).Header != first.Header {
+	if !b.seals(b.run.Exhibit(first, q)) || sent[message.Share](b).Header != first.Header {
 		t.Error("the agent did not seal the dispatch that it audited")
 	}
 }
@@ -149,8 +152,8 @@ func TestALaterDispatchDoesNotEndAnAudit(t *testing.T) {
 	first := b.last
 	b.play()
 	b.send(1, f)
-	q := sent[protocol.Inquiry](b)
-	if b.send(1, b.final(numbered(51))); !b.seals(b.run.Exhibit(first, q)) || sent[protocol.Share](b).Header != first.Header {
+	q := sent[dispatch.Inquiry](b)
+	if b.send(1, b.final(numbered(51))); !b.seals(b.run.Exhibit(first, q)) || sent[message.Share](b).Header != first.Header {
 		t.Error("the agent did not seal the first dispatch, for which a witness may be waiting")
 	}
 }
@@ -165,7 +168,7 @@ func TestANonceSignsOnce(t *testing.T) {
 
 func TestADispatchMustCloseOnAnEarlierRoundOfItsOwnTurn(t *testing.T) {
 	b := ready(t).close()
-	if b.seals(b.final(func(rd *protocol.Round) { rd.Draft.Head.Rounds[0]++ })) {
+	if b.seals(b.final(func(rd *signed.Round) { rd.Draft.Head.Rounds[0]++ })) {
 		t.Error("the agent sealed a dispatch of a round that it has not answered")
 	}
 	if b.send(2, b.p.Handover(2)); b.seals(b.final(inTurn(2, 2))) {
@@ -176,7 +179,7 @@ func TestADispatchMustCloseOnAnEarlierRoundOfItsOwnTurn(t *testing.T) {
 	rd.Header.Round = 10
 	b.run.Answer(b.run.Sign(rd))
 	b.send(1, rd.Updates()(0), b.run.Certificate)
-	b.run.Reports[0] = sent[protocol.Report](b)
+	b.run.Reports[0] = sent[signed.Report](b)
 	if b.close().seals(b.final(numbered(5))) {
 		t.Error("the agent sealed a dispatch that is numbered before its closing round")
 	}
@@ -203,7 +206,7 @@ func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
 func TestAnExhibitThatNobodyAskedForIsIgnored(t *testing.T) {
 	b := readyWithout(t, 3).close()
 	f := b.final()
-	exhibit := b.run.Exhibit(b.last, &protocol.Inquiry{Final: f.Header.Digest(), Region: 3, Show: []int{3}})
+	exhibit := b.run.Exhibit(b.last, &dispatch.Inquiry{Final: f.Header.Digest(), Region: 3, Show: []int{3}})
 	if b.seals(exhibit) || b.signs(f) {
 		t.Error("an exhibit that came before the draw was counted")
 	}
@@ -218,8 +221,8 @@ func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
 	b.open()
 	b.settle(b.run.Save())
 	b.open(3, 5)
-	b.send(1, b.close().final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
-	var exhibits []protocol.Message
+	b.send(1, b.close().final(func(rd *signed.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
+	var exhibits []message.Message
 	for _, s := range b.interval.auditOf(b.last.Header.Digest()).open {
 		exhibits = append(exhibits, b.run.Exhibit(b.last, s.Inquiry))
 	}
@@ -230,7 +233,7 @@ func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
 
 func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
 	b := readyWithout(t, 3).close()
-	wrong := b.final(numbered(30), func(rd *protocol.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
+	wrong := b.final(numbered(30), func(rd *signed.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
 	b.play()
 	b.send(1, wrong, b.final(numbered(31)))
 	exhibit := b.run.Exhibit(b.last, b.interval.auditOf(b.last.Header.Digest()).open[0].Inquiry)
@@ -241,19 +244,19 @@ func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
 
 func TestAnAuditAsksOneReplicaAtATimeAndNoProvenLiar(t *testing.T) {
 	b := readyWithout(t, 3).close()
-	lie := func(price float64) *protocol.Update {
-		return b.update(inTurn(1, 2), func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0] = price })
+	lie := func(price float64) *signed.Update {
+		return b.update(inTurn(1, 2), func(rd *signed.Round) { rd.Update.Slices[0].Prices[0] = price })
 	}
 	b.send(2, lie(1), lie(2))
 	b.Receive(b.now, 1, b.final())
 	var asked []int
 	for range 2 {
 		for _, e := range b.Step(b.now).Send {
-			if _, ok := e.Message.(*protocol.Inquiry); ok {
+			if _, ok := e.Message.(*dispatch.Inquiry); ok {
 				asked = append(asked, e.To.ID)
 			}
 		}
-		asked, b.now = append(asked, 0), b.now.Add(2*protocol.ExhibitWait(4))
+		asked, b.now = append(asked, 0), b.now.Add(2*limits.ExhibitWait(4))
 	}
 	if !slices.Equal(asked, []int{1, 0, 3, 0}) {
 		t.Errorf("in two steps, each ending in 0, it asked replicas %v", asked)

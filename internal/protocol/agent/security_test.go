@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // readySecure is ready, in a pool with contingencies.
@@ -55,10 +56,10 @@ func TestASpoiledBriefNeitherPassesNorFailsADispatch(t *testing.T) {
 	b.settle(b.run.Save())
 	b.open(3)
 	bad := b.close().final()
-	if bad.Brief.Root[0]++; b.seals(bad) || b.signs(b.final()) || sent[protocol.Inquiry](b) == nil {
+	if bad.Brief.Root[0]++; b.seals(bad) || b.signs(b.final()) || sent[dispatch.Inquiry](b) == nil {
 		t.Fatalf("the agent did not pass over the bad copy, and audit the good one: %v", b.events)
 	}
-	q := sent[protocol.Inquiry](b)
+	q := sent[dispatch.Inquiry](b)
 	exhibit := b.run.Exhibit(b.last, q)
 	if exhibit.Brief = nil; b.seals(exhibit) || !b.seals(b.run.Exhibit(b.last, q)) {
 		t.Errorf("the agent sealed on an exhibit without a brief, or not on the good one: %v", b.events)
@@ -82,14 +83,14 @@ func TestADispatchMustHoldTheVeryResultThatWasScreened(t *testing.T) {
 
 func TestADispatchThatOverloadsTheAgentsInterfaceIsDeclined(t *testing.T) {
 	b := readySecure(t, pooltest.NewSecure()).close()
-	if b.seals(b.final(func(rd *protocol.Round) { rd.Draft.Boundaries[2].Ratings.Interfaces[0].MaxMW = 1 })) || !b.says("interface 1") {
+	if b.seals(b.final(func(rd *signed.Round) { rd.Draft.Boundaries[2].Ratings.Interfaces[0].MaxMW = 1 })) || !b.says("interface 1") {
 		t.Errorf("the agent did not decline: %v", b.events)
 	}
 }
 
 func TestADispatchOfARoundThatWasNeverAnsweredIsNotScreened(t *testing.T) {
 	b := readySecure(t, pooltest.NewSecure()).close()
-	if b.seals(b.final(func(rd *protocol.Round) { rd.Draft.Head.Rounds[0]++ })) {
+	if b.seals(b.final(func(rd *signed.Round) { rd.Draft.Head.Rounds[0]++ })) {
 		t.Error("the agent sealed it")
 	}
 }

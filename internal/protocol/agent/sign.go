@@ -1,7 +1,9 @@
 package agent
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // attest shows every replica each header that the agent was sent, with its
@@ -10,7 +12,7 @@ import (
 func (a *Agent) attest() {
 	for _, list := range a.inbox.deliveries {
 		for _, d := range list {
-			share := protocol.Share{Header: d.header}
+			share := message.Share{Header: d.header}
 			if d.share != nil {
 				share = *d.share
 			}
@@ -27,7 +29,7 @@ func (a *Agent) attest() {
 			}
 			if d.share == nil || share != *d.share {
 				d.share = new(share)
-				if d.first || share != (protocol.Share{Header: d.header}) {
+				if d.first || share != (message.Share{Header: d.header}) {
 					a.line.show(a.inbox, d.share)
 				}
 			}
@@ -36,18 +38,18 @@ func (a *Agent) attest() {
 }
 
 // heeds reports whether the signer heeds a header, and the agent has not caught its leader lying.
-func (a *Agent) heeds(h *protocol.Header) bool {
+func (a *Agent) heeds(h *signed.Header) bool {
 	return a.signer.Heeds(h) == nil && a.line.replicas[h.Leader].proof == nil
 }
 
 // sign adds the agent's signature to a share, if the signer gives one. It does not ask for a round
 // whose number is far ahead, or a leader could use up the numbers of its turn at once.
-func (a *Agent) sign(d *delivery, share *protocol.Share) {
+func (a *Agent) sign(d *delivery, share *message.Share) {
 	h := &d.header
-	if h.Round > protocol.RoundCeiling(h.Turn, a.inbox.certified()) {
+	if h.Round > signed.RoundCeiling(h.Turn, a.inbox.certified()) {
 		return
 	}
-	var earlier *protocol.Lock
+	var earlier *signed.Lock
 	if d.proposal != nil {
 		if !a.mayPropose(d.proposal) {
 			return
@@ -63,7 +65,7 @@ func (a *Agent) sign(d *delivery, share *protocol.Share) {
 // certificate has been checked already, even if it leaves this region out. The
 // reason for a new refusal is for the witnesses to check. But a refusal is for
 // ever, so not even they get one for intervals that have not opened.
-func (a *Agent) mayPropose(p *protocol.Proposal) bool {
+func (a *Agent) mayPropose(p *signed.Proposal) bool {
 	o := p.Outcome()
 	opened := max(a.inbox.number, a.pool.Current().Settings.IntervalAt(a.clock.Wall))
 	return o.Follows(a.pool, a.latest()) && (p.Earlier != nil || o.Last() <= opened)
@@ -82,5 +84,5 @@ func (a *Agent) confirm() {
 	}
 	in.confirmed, in.vote = l.Ballot(), vote
 	a.line.answer(in.vote)
-	a.event(protocol.Event{Kind: protocol.Confirmed, Interval: in.number, Round: l.Ballot().Round, Digest: l.Digest()})
+	a.event(machine.Event{Kind: machine.Confirmed, Interval: in.number, Round: l.Ballot().Round, Digest: l.Digest()})
 }

@@ -5,18 +5,20 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestOnlyThePresentLeadersRoundOnTheAgentsHistoryIsSigned(t *testing.T) {
-	for name, change := range map[string]func(*protocol.Round){
+	for name, change := range map[string]func(*signed.Round){
 		"is by a witness":         inTurn(1, 2),
 		"is of a later turn":      inTurn(2, 2),
-		"follows another history": func(rd *protocol.Round) { rd.Header.Previous[0]++ },
-		"is of another interval":  func(rd *protocol.Round) { rd.Header.Interval++ },
-		"names no known roster":   func(rd *protocol.Round) { rd.Header.Roster[0]++ },
-		"uses up round numbers":   numbered(protocol.MaxRoundJump + 1),
+		"follows another history": func(rd *signed.Round) { rd.Header.Previous[0]++ },
+		"is of another interval":  func(rd *signed.Round) { rd.Header.Interval++ },
+		"names no known roster":   func(rd *signed.Round) { rd.Header.Roster[0]++ },
+		"uses up round numbers":   numbered(limits.MaxRoundJump + 1),
 	} {
 		if b := ready(t); b.signs(b.update(change)) {
 			t.Errorf("the agent signed a round that %s", name)
@@ -25,10 +27,10 @@ func TestOnlyThePresentLeadersRoundOnTheAgentsHistoryIsSigned(t *testing.T) {
 }
 
 func TestASpoiledCopyIsNotSignedAndDoesNotHideTheGoodOne(t *testing.T) {
-	for name, spoil := range map[string]func(*protocol.Update){
-		"signature": func(u *protocol.Update) { u.Header.Signature[0]++ },
-		"price":     func(u *protocol.Update) { u.Slice.Prices[0]++ },
-		"report":    func(u *protocol.Update) { u.BasedOn[0]++ },
+	for name, spoil := range map[string]func(*signed.Update){
+		"signature": func(u *signed.Update) { u.Header.Signature[0]++ },
+		"price":     func(u *signed.Update) { u.Slice.Prices[0]++ },
+		"report":    func(u *signed.Update) { u.BasedOn[0]++ },
 	} {
 		b := ready(t)
 		good := b.update()
@@ -71,7 +73,7 @@ func TestAnAgentWhoseOutcomeIsLostUsesNoRoundNumberAgain(t *testing.T) {
 	b.now, b.run, b.p.Records = b.now.Add(-5*time.Minute), first, history
 	b.restart()
 	b.admit()
-	b.run.Reports[0] = sent[protocol.Report](b)
+	b.run.Reports[0] = sent[signed.Report](b)
 	u := b.update(numbered(50))
 	if b.signs(u) || b.acts(b.run.Certify(u.Header)) {
 		t.Error("the agent went back to an interval whose round numbers it has forgotten")
@@ -89,11 +91,11 @@ func TestNothingIsSignedBeforeCatchingUp(t *testing.T) {
 func TestNothingIsSignedUnderAnOldRosterOrWithRetiredKeys(t *testing.T) {
 	b := ready(t)
 	u, lock := b.update(), b.p.Lock(b.p.NextDispatch(), ballot(1, 9))
-	b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
 	if b.signs(u) || b.confirms(1, lock) {
 		t.Error("the agent voted under the old roster")
 	}
-	b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Agent(1))}})
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Agent(1))}})
 	if !b.says("none of this agent's keys") {
 		t.Errorf("the operator is not told that its keys are retired: %v", b.events)
 	}
@@ -106,7 +108,7 @@ func TestNothingIsSignedUnderAnOldRosterOrWithRetiredKeys(t *testing.T) {
 func TestRetiredKeysCannotMoveTheAgentOn(t *testing.T) {
 	b := ready(t)
 	thieves := b.p.Fork()
-	b.send(1, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
 	b.settle(b.p.Save())
 	thieves.Records = b.p.Records
 	b.send(1, &thieves.Lock(thieves.NextDispatch(), ballot(7, 9)).Certificate)
@@ -117,18 +119,18 @@ func TestRetiredKeysCannotMoveTheAgentOn(t *testing.T) {
 
 func TestALeaderCaughtLyingIsReportedAndNotFollowed(t *testing.T) {
 	b := ready(t)
-	b.send(1, b.update(), b.update(func(rd *protocol.Round) { rd.Update.Slices[2].Prices[0]++ }))
-	if proof := sent[protocol.Proof](b); proof == nil || proof.Verify(b.p.Pool) != nil {
+	b.send(1, b.update(), b.update(func(rd *signed.Round) { rd.Update.Slices[2].Prices[0]++ }))
+	if proof := sent[signed.Proof](b); proof == nil || proof.Verify(b.p.Pool) != nil {
 		t.Fatal("two headers for one round yield no proof")
 	}
-	if b.send(1, b.update(func(rd *protocol.Round) { rd.Update.Slices[3].Prices[0]++ })); len(b.events) > 0 {
+	if b.send(1, b.update(func(rd *signed.Round) { rd.Update.Slices[3].Prices[0]++ })); len(b.events) > 0 {
 		t.Error("the liar can have the agent send a proof for each further lie")
 	}
-	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
 	if b.open(); b.signs(b.update(numbered(2))) {
 		t.Error("the agent signed for a proven liar, once another replica had a new key")
 	}
-	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
+	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
 	if b.open(); !b.signs(b.update(numbered(3))) {
 		t.Error("the old proof counts against the replica's new key")
 	}
@@ -136,8 +138,8 @@ func TestALeaderCaughtLyingIsReportedAndNotFollowed(t *testing.T) {
 
 func TestAnOldKeysLieIsNotHeldAgainstTheNewKey(t *testing.T) {
 	b := ready(t)
-	one, other := b.update(), b.update(func(rd *protocol.Round) { rd.Update.Slices[2].Prices[0]++ })
-	b.send(2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
+	one, other := b.update(), b.update(func(rd *signed.Round) { rd.Update.Slices[2].Prices[0]++ })
+	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
 	if b.open(); !b.signs(one, other, b.update(numbered(2))) {
 		t.Error("whoever holds a retired key can have its replica shunned")
 	}
@@ -161,9 +163,9 @@ func TestOnlyACertifiedUpdateIsActedOnAndOnlyOnce(t *testing.T) {
 }
 
 func TestACertifiedUpdateMustBeForTheAgentsLifeHistoryAndInterval(t *testing.T) {
-	for name, change := range map[string]func(*protocol.Round){
-		"life":    func(rd *protocol.Round) { rd.Inputs[0].Digest[0]++ },
-		"history": func(rd *protocol.Round) { rd.Header.Previous[0]++ },
+	for name, change := range map[string]func(*signed.Round){
+		"life":    func(rd *signed.Round) { rd.Inputs[0].Digest[0]++ },
+		"history": func(rd *signed.Round) { rd.Header.Previous[0]++ },
 	} {
 		b := ready(t)
 		if u := b.update(change); b.acts(u, b.run.Certify(u.Header)) {
@@ -174,7 +176,7 @@ func TestACertifiedUpdateMustBeForTheAgentsLifeHistoryAndInterval(t *testing.T) 
 	b.now = b.now.Add(5 * time.Minute)
 	rd := b.p.Open().Round()
 	b.settle(b.p.Refuse(1, "late"))
-	b.run.Reports[0] = sent[protocol.Report](b) // of interval 2
+	b.run.Reports[0] = sent[signed.Report](b) // of interval 2
 	rd.Inputs[0].Digest = b.run.Reports[0].Digest()
 	if b.acts(b.run.Sign(rd).Updates()(0), b.run.Certify(rd.Header)) {
 		t.Error("an update for interval 1 reached the optimiser of interval 2")
@@ -184,7 +186,7 @@ func TestACertifiedUpdateMustBeForTheAgentsLifeHistoryAndInterval(t *testing.T) 
 func TestAnAgentWhoseGridDiffersFromItsEnrolmentStaysOut(t *testing.T) {
 	b := started(t)
 	b.data = pooltest.Regions(4, 4)[0]
-	if b.admit(); sent[protocol.Report](b) != nil || !b.says("differ from its enrolment") {
+	if b.admit(); sent[signed.Report](b) != nil || !b.says("differ from its enrolment") {
 		t.Errorf("the agent took part with buses that are not its own: %v", b.events)
 	}
 }
@@ -249,7 +251,7 @@ func TestALockedAgentSignsNothingElseEvenAfterLosingItsDisk(t *testing.T) {
 		if b.send(1, lock); lost {
 			clear(b.stored)
 			b.restart()
-			standing := sent[protocol.Standing](b)
+			standing := sent[message.Standing](b)
 			b.send(2, lock)
 			b.sent = append(b.sent, standing)
 			b.admit()
@@ -265,7 +267,7 @@ func TestALockedAgentSignsNothingElseEvenAfterLosingItsDisk(t *testing.T) {
 
 func TestAnUpdateForAnotherHistoryDoesNotHideOneThatCanBeAnswered(t *testing.T) {
 	b := ready(t)
-	other := b.update(inTurn(2, 2), numbered(9), func(rd *protocol.Round) { rd.Header.Previous[0]++ })
+	other := b.update(inTurn(2, 2), numbered(9), func(rd *signed.Round) { rd.Header.Previous[0]++ })
 	b.send(2, other, b.run.Certify(other.Header))
 	if u := b.update(); !b.acts(u, b.run.Certify(u.Header)) {
 		t.Errorf("the agent did not act: %v", b.events)

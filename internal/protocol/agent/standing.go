@@ -3,26 +3,29 @@ package agent
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 )
 
-func (a *Agent) position() protocol.Position {
-	return protocol.Position{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Settled: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
+func (a *Agent) position() signed.Position {
+	return signed.Position{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Settled: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
 }
 
 // rejoin lets the agent take part once the signer finds that it has caught up.
 func (a *Agent) rejoin() {
 	rejoined := a.signer.Rejoin(a.inbox.lock, &a.out)
 	if rejoined {
-		a.event(protocol.Event{Kind: protocol.Rejoined, Interval: a.latest().Last()})
+		a.event(machine.Event{Kind: machine.Rejoined, Interval: a.latest().Last()})
 	}
 }
 
 // onView sends a replica whatever it lacks. Agents are thereby the outside
 // witnesses of a replica's old disk.
-func (a *Agent) onView(id int, v *protocol.View) {
+func (a *Agent) onView(id int, v *message.View) {
 	r, to, own := &a.line.replicas[id], pool.Replica(id), a.position()
 	r.probe = v.Probe
 	a.signer.Heard(id, v.Challenge, v.Position)
@@ -30,7 +33,7 @@ func (a *Agent) onView(id int, v *protocol.View) {
 		r.bornMs = max(r.bornMs, v.BornMs)
 		a.outliveEarlierLives()
 	}
-	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, protocol.Heartbeat) {
+	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, limits.Heartbeat) {
 		if lacked := r.briefing.Due(a.clock.Running, a.pool, v.Version); lacked != nil {
 			a.out.Post(to, lacked)
 		}
@@ -57,7 +60,7 @@ func (a *Agent) onView(id int, v *protocol.View) {
 		if r.resent != it.reportDigest {
 			r.resent, r.resend = it.reportDigest, timer.Backoff{}
 		}
-		r.wantsCopy = r.wantsCopy || r.resend.Due(a.clock.Running, protocol.RetryOf(a.pool.Current(), it.reportBytes))
+		r.wantsCopy = r.wantsCopy || r.resend.Due(a.clock.Running, limits.RetryOf(a.pool.Current(), it.reportBytes))
 	}
 }
 
@@ -83,7 +86,7 @@ func (a *Agent) outliveEarlierLives() {
 
 // withdrawCopy takes the report that a replica was last sent off the line, if it is still there.
 func (a *Agent) withdrawCopy(id int) {
-	a.line.replicas[id].posted = protocol.Hash{}
+	a.line.replicas[id].posted = pool.Hash{}
 	withdrawal := a.standing(id)
 	withdrawal.Withdraws = true
 	a.out.Post(pool.Replica(id), &withdrawal)
@@ -101,7 +104,7 @@ func (a *Agent) withdrawCopies() {
 
 // uncertified lists the agent's answers to all but certified updates. Any of their
 // headers may be a lie told while the agent was cut off, or while the replicas crashed.
-func (in *inbox) uncertified() (shares []*protocol.Share) {
+func (in *inbox) uncertified() (shares []*message.Share) {
 	for _, list := range in.deliveries {
 		for _, d := range list {
 			if d.share != nil && !d.certified {
@@ -131,14 +134,14 @@ func (a *Agent) greet(id int) {
 // begun or a probe has come, and otherwise whenever it has been kept waiting. Each
 // answers with whatever the agent lacks, which is the cure for any lost message.
 func (a *Agent) sendStandings() {
-	wait := protocol.IdleStanding
+	wait := limits.IdleStanding
 	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
-	if a.interval != nil || overdue || a.inbox.lastShown != (protocol.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
-		wait = protocol.NudgeAfter(len(a.pool.Current().Agents))
+	if a.interval != nil || overdue || a.inbox.lastShown != (pool.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
+		wait = limits.NudgeAfter(len(a.pool.Current().Agents))
 	}
 	// Answers put that off, but not for ever. A leader could otherwise keep the witnesses from
 	// hearing what the agents' clocks show, and what they lack.
-	longest := max(protocol.PatienceOf(a.pool.Current().Settings)/2, protocol.IdleStanding)
+	longest := max(limits.PatienceOf(a.pool.Current().Settings)/2, limits.IdleStanding)
 	waiting := a.line.nudge.Due(a.clock.Running, wait) || a.clock.Since(a.line.stoodAt) > longest
 	if waiting {
 		a.line.stoodAt = a.clock.Running
@@ -161,8 +164,8 @@ func (a *Agent) sendStanding(id int) {
 	a.out.Post(to, new(r.told))
 }
 
-func (a *Agent) standing(id int) protocol.Standing {
-	s := protocol.Standing{
+func (a *Agent) standing(id int) message.Standing {
+	s := message.Standing{
 		Position: a.position(), Challenge: a.signer.Challenge(), Echo: a.line.replicas[id].probe, ClockMs: max(a.clock.Wall.UnixMilli(), 0),
 		Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
 	}

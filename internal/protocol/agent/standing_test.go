@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -16,12 +17,12 @@ func TestAReplicaCannotFillAnAgentsLineByAskingForOldAmendments(t *testing.T) {
 	}
 	b, bytes := startedIn(t, p), 0
 	for range 100 {
-		b.now = b.now.Add(protocol.Heartbeat)
-		if b.send(1, new(protocol.View)); sent[protocol.Amendments](b) != nil {
-			bytes += protocol.Size(sent[protocol.Amendments](b))
+		b.now = b.now.Add(limits.Heartbeat)
+		if b.send(1, new(message.View)); sent[message.Amendments](b) != nil {
+			bytes += message.Size(sent[message.Amendments](b))
 		}
 	}
-	if bytes == 0 || protocol.TransferTime(bytes) > 5*time.Second {
+	if bytes == 0 || limits.TransferTime(bytes) > 5*time.Second {
 		t.Errorf("in ten seconds it was sent %d bytes of them", bytes)
 	}
 }

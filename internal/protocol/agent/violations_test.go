@@ -4,8 +4,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // strained returns an agent that has answered the last round of interval 2, in which
@@ -28,20 +29,20 @@ func TestHonestViolationsAreSealed(t *testing.T) {
 
 // The agent checks its own part as if it had never seen it, so here that bears its signature.
 func TestTheAgentDeclinesLiesAboutItsOwnViolations(t *testing.T) {
-	for reason, change := range map[string]func(*protocol.Result){
-		"do not follow from the boundary values": func(res *protocol.Result) {
+	for reason, change := range map[string]func(*signed.Result){
+		"do not follow from the boundary values": func(res *signed.Result) {
 			res.Outputs.Shortages[0].MW, res.Outputs.Shortages[1].MW = 1, 4
 		},
-		"branch 1": func(res *protocol.Result) { res.Boundary.Sums[0].OverMW = 1 },
+		"branch 1": func(res *signed.Result) { res.Boundary.Sums[0].OverMW = 1 },
 	} {
 		b := strained(t)
-		b.run.Alter(0, func(rep *protocol.Report) { change(rep.Result) })
+		b.run.Alter(0, func(rep *signed.Report) { change(rep.Result) })
 		if b.seals(b.final()) || !b.says(reason) {
 			t.Errorf("the agent did not decline with %q: %v", reason, b.events)
 		}
 	}
 	b := strained(t)
-	f := b.final(func(rd *protocol.Round) {
+	f := b.final(func(rd *signed.Round) {
 		part := &rd.Draft.Parts[0]
 		part.Overloads = nil
 		rd.Draft.Endorsements[0] = part.Leaf().Endorse(b.p.Pool.Current().Hash, b.p.Secret(pool.Agent(1)))
@@ -53,13 +54,13 @@ func TestTheAgentDeclinesLiesAboutItsOwnViolations(t *testing.T) {
 
 // Region 3 is no neighbour of region 1.
 func TestAnAuditorDeclinesLiesAboutAnAbsentRegionsViolations(t *testing.T) {
-	for reason, change := range map[string]func(*protocol.Draft){
-		"not those of its boundary values": func(d *protocol.Draft) { d.Parts[2].Overloads = nil },
-		"branch 3":                         func(d *protocol.Draft) { d.Boundaries[2].Sums[0].OverMW, d.Parts[2].Overloads[0].MW = 1, 1 },
-		"not held as it last signed":       func(d *protocol.Draft) { d.Parts[2].Outputs.Shortages = nil },
-		"cap":                              func(d *protocol.Draft) { d.Boundaries[2].LineCap++ },
+	for reason, change := range map[string]func(*dispatch.Draft){
+		"not those of its boundary values": func(d *dispatch.Draft) { d.Parts[2].Overloads = nil },
+		"branch 3":                         func(d *dispatch.Draft) { d.Boundaries[2].Sums[0].OverMW, d.Parts[2].Overloads[0].MW = 1, 1 },
+		"not held as it last signed":       func(d *dispatch.Draft) { d.Parts[2].Outputs.Shortages = nil },
+		"cap":                              func(d *dispatch.Draft) { d.Boundaries[2].LineCap++ },
 	} {
-		if b := strained(t, 3); b.seals(b.final(func(rd *protocol.Round) { change(rd.Draft) })) || !b.says(reason) {
+		if b := strained(t, 3); b.seals(b.final(func(rd *signed.Round) { change(rd.Draft) })) || !b.says(reason) {
 			t.Errorf("the agent did not decline with %q: %v", reason, b.events)
 		}
 	}

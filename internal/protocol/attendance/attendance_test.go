@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 var (
 	roster = pooltest.New(4, 2).Pool.Current()
-	timing = protocol.TimingOf(roster)
+	timing = limits.TimingOf(roster)
 )
 
 // The agent at this position is the one in trouble. The other three are a quorum.
@@ -128,7 +128,7 @@ func TestARestartOrANewDispatchDoesNotRenewThePatience(t *testing.T) {
 
 func TestAnAgentCannotStartOverForEver(t *testing.T) {
 	b := opened(4)
-	for range protocol.MaxLives - 1 {
+	for range limits.MaxLives - 1 {
 		b.Reported(slow, 0, true, b.now)
 	}
 	if !b.out("over") || !b.AtFault(slow) {
@@ -188,7 +188,7 @@ func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
 		return b.now - start
 	}
 	// Each time the agent falls behind, is not waited for, and then catches up.
-	for _, want := range []time.Duration{protocol.LongGrace, protocol.LongGrace, protocol.ShortGrace} {
+	for _, want := range []time.Duration{limits.LongGrace, limits.LongGrace, limits.ShortGrace} {
 		var second Roll
 		if first, next := waited(new(Roll)), waited(&second); first != want || next != 0 {
 			t.Errorf("two rolls waited %v and %v, want %v and 0", first, next, want)
@@ -198,7 +198,7 @@ func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
 }
 
 func TestAnAgentThatOpensAfterTheGraceGetsNoSecondOne(t *testing.T) {
-	for late, want := range map[time.Duration]bool{protocol.LongGrace / 2: true, 2 * protocol.LongGrace: false} {
+	for late, want := range map[time.Duration]bool{limits.LongGrace / 2: true, 2 * limits.LongGrace: false} {
 		b, roll := opened(3).wait(late), new(Roll)
 		b.Reported(slow, 0, true, b.now)
 		for i := range 3 {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 func TestARegionThatTalksButDoesNotAnswerIsNotTakenBack(t *testing.T) {
@@ -85,7 +85,7 @@ func TestASealThatIsPaidIsNoLongerOwedAndOneThatIsNotKeepsItsAge(t *testing.T) {
 		b := opened(4)
 		b.OweSeal(slow, 1, true, 0)
 		for b.now < timing.Patience {
-			b.wait(protocol.Heartbeat).OweSeal(slow, 1, !paid, b.now)
+			b.wait(limits.Heartbeat).OweSeal(slow, 1, !paid, b.now)
 		}
 		if b.out("seal") == paid {
 			t.Errorf("paid: %t", paid)
@@ -120,7 +120,7 @@ func TestAnAgentPaysForOneDelayOnlyOnceWhileTheRoundsRunOn(t *testing.T) {
 	b := opened(4)
 	for round := uint64(1); round <= 200; round++ {
 		b.Owe(slow, round, b.now)
-		b.hearing(protocol.RoundTime)
+		b.hearing(limits.RoundTime)
 		if round >= behind {
 			b.Reported(slow, round-behind+1, false, b.now)
 		}

@@ -3,7 +3,7 @@ package attendance
 import (
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 // A Roll is one wait for all the agents: for their shares of a round, or for
@@ -34,12 +34,12 @@ func (l *Roll) ClosedFor(d, now time.Duration) bool { return l.closed && now-l.c
 
 // shortGrace gives the last third as long as the first two took to come in.
 func (l *Roll) shortGrace() time.Duration {
-	return max(protocol.ShortGrace, min(l.quorumAt-l.firstAt, protocol.LongGrace))
+	return max(limits.ShortGrace, min(l.quorumAt-l.firstAt, limits.LongGrace))
 }
 
 // longGrace is the most that a roll waits after the quorum.
 func (r *Register) longGrace(l *Roll) time.Duration {
-	return max(protocol.LongGrace, min(2*(l.quorumAt-l.firstAt), r.timing.Objection))
+	return max(limits.LongGrace, min(2*(l.quorumAt-l.firstAt), r.timing.Objection))
 }
 
 // InGrace reports whether a roll has its quorum, and is kept open for an agent.
@@ -83,7 +83,7 @@ func (r *Register) Close(l *Roll, expected func(position int) bool, now time.Dur
 		return l.closed
 	}
 	grace := l.shortGrace()
-	if r.graceLost < protocol.GraceBudget {
+	if r.graceLost < limits.GraceBudget {
 		grace = r.longGrace(l)
 	}
 	// A wait that ends well costs time too, but is charged at a discount.
@@ -91,7 +91,7 @@ func (r *Register) Close(l *Roll, expected func(position int) bool, now time.Dur
 	for i := range r.agents {
 		if a := &r.agents[i]; a.keepingUp && !l.Has(i) && expected(i) {
 			own := grace
-			if a.awaited >= protocol.GraceBudget {
+			if a.awaited >= limits.GraceBudget {
 				own = l.shortGrace()
 			}
 			if now-l.quorumAt < own {

@@ -12,8 +12,11 @@ import (
 	"slices"
 	"strings"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -27,12 +30,12 @@ const (
 // on disk. Everything that it is given must have been verified.
 type Docket struct {
 	cases  []*file // oldest first
-	barred map[pool.Party]*protocol.Proof
+	barred map[pool.Party]*signed.Proof
 }
 
 // A file is an incident, and whether it is in the ledger yet.
 type file struct {
-	protocol.Incident
+	Incident
 	key      pool.Key
 	bytes    int    // of the proof
 	recorded uint64 // the ledger record that names it, or 0
@@ -75,16 +78,16 @@ func loadFile(stored map[string][]byte, name string, p *pool.Pool) (*file, error
 	if err != nil {
 		return nil, err
 	}
-	bare := file{Incident: protocol.NewIncident(proof), key: proof.Key(p), bytes: len(stored[name])}
+	bare := file{Incident: NewIncident(proof), key: proof.Key(p), bytes: len(stored[name])}
 	noted := bare
-	if protocol.Load(stored, storeKey(notesPrefix, bare.key), &noted) != nil {
+	if machine.Load(stored, storeKey(notesPrefix, bare.key), &noted) != nil {
 		return &bare, nil // the proof convicts without its notes
 	}
 	return &noted, nil
 }
 
-func read(data []byte, p *pool.Pool) (*protocol.Proof, error) {
-	proof := new(protocol.Proof)
+func read(data []byte, p *pool.Pool) (*signed.Proof, error) {
+	proof := new(signed.Proof)
 	if err := wire.Decode(data, proof); err != nil {
 		return nil, err
 	}
@@ -92,10 +95,10 @@ func read(data []byte, p *pool.Pool) (*protocol.Proof, error) {
 }
 
 // Stored returns the proofs in a replica's store by their digests, unverified, for an audit.
-func Stored(stored map[string][]byte) map[protocol.Hash]*protocol.Proof {
-	proofs := map[protocol.Hash]*protocol.Proof{}
+func Stored(stored map[string][]byte) map[pool.Hash]*signed.Proof {
+	proofs := map[pool.Hash]*signed.Proof{}
 	for name, data := range stored {
-		if proof := new(protocol.Proof); strings.HasPrefix(name, proofPrefix) && wire.Decode(data, proof) == nil {
+		if proof := new(signed.Proof); strings.HasPrefix(name, proofPrefix) && wire.Decode(data, proof) == nil {
 			proofs[proof.Digest()] = proof
 		}
 	}
@@ -104,7 +107,7 @@ func Stored(stored map[string][]byte) map[protocol.Hash]*protocol.Proof {
 
 // Review bars each party for which a roster lists a convicted key, and no other.
 func (d *Docket) Review(roster *pool.Roster) {
-	d.barred = map[pool.Party]*protocol.Proof{}
+	d.barred = map[pool.Party]*signed.Proof{}
 	for _, f := range d.cases {
 		if m := roster.Member(f.Proof.Accused()); m != nil && m.Keys.Message == f.key {
 			d.barred[m.Party] = f.Proof
@@ -116,7 +119,7 @@ func (d *Docket) Review(roster *pool.Roster) {
 func (d *Docket) Bars(party pool.Party) bool { return d.barred[party] != nil }
 
 // Against is the proof that bars a party, or nil.
-func (d *Docket) Against(party pool.Party) *protocol.Proof { return d.barred[party] }
+func (d *Docket) Against(party pool.Party) *signed.Proof { return d.barred[party] }
 
 // Barred lists the barred parties in order.
 func (d *Docket) Barred() []pool.Party {
@@ -128,7 +131,7 @@ func (d *Docket) inForce(f *file) bool { return d.barred[f.Proof.Accused()] == f
 // Retired lists the convicted keys that the roster no longer has, as many as a status holds.
 func (d *Docket) Retired() (keys []pool.Hash) {
 	for _, f := range d.cases {
-		if !d.inForce(f) && len(keys) < protocol.MaxRetiredKeys {
+		if !d.inForce(f) && len(keys) < limits.MaxRetiredKeys {
 			keys = append(keys, pool.Hash(f.key))
 		}
 	}
@@ -136,8 +139,8 @@ func (d *Docket) Retired() (keys []pool.Hash) {
 }
 
 // Incidents lists every proof, oldest first.
-func (d *Docket) Incidents() []protocol.Incident {
-	incidents := make([]protocol.Incident, len(d.cases))
+func (d *Docket) Incidents() []Incident {
+	incidents := make([]Incident, len(d.cases))
 	for i, f := range d.cases {
 		incidents[i] = f.Incident
 	}
@@ -146,7 +149,7 @@ func (d *Docket) Incidents() []protocol.Incident {
 
 // A Parcel is a proof that a peer lacks.
 type Parcel struct {
-	Proof *protocol.Proof
+	Proof *signed.Proof
 	Key   pool.Key // that it convicts
 	Bytes int
 }
@@ -154,7 +157,7 @@ type Parcel struct {
 // LackedBy lists the proofs against keys that a peer's status does not show as convicted.
 // The smallest comes first, so that one liar's bulk cannot hold up the proof against
 // another. The status must be under the roster that the docket last reviewed.
-func (d *Docket) LackedBy(status *protocol.Status) (lacked []Parcel) {
+func (d *Docket) LackedBy(status *message.Status) (lacked []Parcel) {
 	for _, f := range d.cases {
 		held := slices.Contains(status.Retired, pool.Hash(f.key))
 		if d.inForce(f) {
@@ -169,7 +172,7 @@ func (d *Docket) LackedBy(status *protocol.Status) (lacked []Parcel) {
 }
 
 // File keeps an incident, and reports whether it is the first against its key.
-func (d *Docket) File(p *pool.Pool, in protocol.Incident, out *protocol.Output) bool {
+func (d *Docket) File(p *pool.Pool, in Incident, out *machine.Output) bool {
 	key := in.Proof.Key(p)
 	if slices.ContainsFunc(d.cases, func(f *file) bool { return f.key == key }) {
 		return false
@@ -185,7 +188,7 @@ func (d *Docket) File(p *pool.Pool, in protocol.Incident, out *protocol.Output) 
 
 // NoteRecipients adds to each incident that is not yet in the ledger the agents'
 // signatures on its headers, as far as find knows the header. Record then stores them.
-func (d *Docket) NoteRecipients(find func(header protocol.Hash) *protocol.Recipients) {
+func (d *Docket) NoteRecipients(find func(header pool.Hash) *Recipients) {
 	for _, f := range d.cases {
 		if f.recorded != 0 {
 			continue
@@ -202,10 +205,10 @@ func (d *Docket) NoteRecipients(find func(header protocol.Hash) *protocol.Recipi
 // proofs that no earlier record names. A replica that is behind keeps a proof until it has
 // reached the lie's interval, or the end of what it knows to be settled. It never waits
 // for longer, because the liar chose that interval, and it may never come.
-func (d *Docket) Record(interval uint64, behind bool, out *protocol.Output) (digests []protocol.Hash) {
+func (d *Docket) Record(interval uint64, behind bool, out *machine.Output) (digests []pool.Hash) {
 	for _, f := range d.cases {
 		_, when, _ := f.Proof.When()
-		if f.recorded != 0 || behind && when > interval || len(digests) == protocol.MaxProofsPerRecord {
+		if f.recorded != 0 || behind && when > interval || len(digests) == machine.MaxProofsPerRecord {
 			continue
 		}
 		f.recorded = interval
@@ -216,9 +219,9 @@ func (d *Docket) Record(interval uint64, behind bool, out *protocol.Output) (dig
 }
 
 // RecordedIn returns what Record returned for an interval.
-func (d *Docket) RecordedIn(interval uint64) (digests []protocol.Hash) {
+func (d *Docket) RecordedIn(interval uint64) (digests []pool.Hash) {
 	for _, f := range d.cases {
-		if f.recorded == interval && len(digests) < protocol.MaxProofsPerRecord {
+		if f.recorded == interval && len(digests) < machine.MaxProofsPerRecord {
 			digests = append(digests, f.Digest())
 		}
 	}

@@ -8,8 +8,10 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // written returns a ledger of the pool's history.
@@ -81,7 +83,7 @@ func TestAShownOutcomeIsKeptWithoutItsUncheckedParts(t *testing.T) {
 }
 
 func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
-	p, out := pooltest.New(4, 2), new(protocol.Output)
+	p, out := pooltest.New(4, 2), new(machine.Output)
 	reload := func() *Shelf {
 		maps.DeleteFunc(out.Store, func(_ string, value []byte) bool { return value == nil })
 		s, err := LoadShelf(out.Store)
@@ -90,10 +92,10 @@ func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
 		}
 		return s
 	}
-	store := func(s *Shelf, mw float64) *protocol.Outcome {
+	store := func(s *Shelf, mw float64) *signed.Outcome {
 		standIn := &admm.StandIn{InjectionsMW: []float64{mw}}
-		o := p.SaveAltered(func(parts []protocol.Part) { parts[0].StandIn = protocol.StandInDigest(standIn) })
-		s.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+		o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].StandIn = dispatch.StandInDigest(standIn) })
+		s.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
 		s.PutStandIn(o.Parts[0].StandIn, standIn)
 		s.Store(o.Digest(), out)
 		return o
@@ -109,7 +111,7 @@ func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
 	if s.Dispatch(inForce.Digest()) != nil || s.StandIn(old.Parts[0].StandIn) != nil {
 		t.Error("the disk fills up")
 	}
-	if missing := s.Gather(open.Parts, func(*protocol.Part) *protocol.Report { return nil }); len(missing) != 3 {
+	if missing := s.Gather(open.Parts, func(*dispatch.Part) *signed.Report { return nil }); len(missing) != 3 {
 		t.Errorf("it lacks three stand-ins, and lists %d", len(missing))
 	}
 }
@@ -118,7 +120,7 @@ func TestATopologyIsWrittenOnceAndOutlastsTheStandInThatBroughtIt(t *testing.T) 
 	p, disk := pooltest.New(4, 12), map[string][]byte{}
 	s, _ := LoadShelf(disk)
 	for interval := uint64(1); interval <= 3; interval++ {
-		c, out := p.Close(), new(protocol.Output)
+		c, out := p.Close(), new(machine.Output)
 		rep := c.Answers.Reports[0]
 		rep.Result.StandIn.InjectionsMW[0] += float64(interval)
 		rep.Sign(p.Secret(pool.Agent(1)))
@@ -126,8 +128,8 @@ func TestATopologyIsWrittenOnceAndOutlastsTheStandInThatBroughtIt(t *testing.T) 
 		if err != nil {
 			t.Fatal(err)
 		}
-		o := p.SaveAltered(func(parts []protocol.Part) { parts[0].StandIn = rep.Part().StandIn })
-		s.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+		o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].StandIn = rep.Part().StandIn })
+		s.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
 		s.PutResult(rep)
 		s.Store(o.Digest(), out)
 		s.Tidy(interval, o)
@@ -146,28 +148,28 @@ func TestWhatIsOnTheShelfGetsAPeersChecks(t *testing.T) {
 	p := pooltest.New(4, 3)
 	good := p.NextDispatch()
 	s, _ := LoadShelf(nil)
-	s.Put(&protocol.Content{Head: *good.Head, Parts: good.Parts})
-	s.PutStandIn(protocol.Hash{1}, admm.EmptyStandIn(1))
+	s.Put(&dispatch.Content{Head: *good.Head, Parts: good.Parts})
+	s.PutStandIn(pool.Hash{1}, admm.EmptyStandIn(1))
 	if failures := s.Vet(p.Pool); failures != nil {
 		t.Fatal(failures)
 	}
 	good.Parts[0].Inputs++
-	s.PutStandIn(protocol.Hash{2}, admm.EmptyStandIn(0))
-	if failures := s.Vet(p.Pool); len(failures) != 2 || s.Dispatch(good.Digest()) != nil || s.StandIn(protocol.Hash{2}) != nil || s.StandIn(protocol.Hash{1}) == nil {
+	s.PutStandIn(pool.Hash{2}, admm.EmptyStandIn(0))
+	if failures := s.Vet(p.Pool); len(failures) != 2 || s.Dispatch(good.Digest()) != nil || s.StandIn(pool.Hash{2}) != nil || s.StandIn(pool.Hash{1}) == nil {
 		t.Errorf("of a false part and a malformed stand-in, it finds %v", failures)
 	}
 }
 
 // The disk has a stand-in abridged, and a peer then lends the same one whole, which needs no topology.
 func TestAStandInThatComesBackFromAPeerLeavesADiskThatCanBeRead(t *testing.T) {
-	p, out := pooltest.New(4, 12), new(protocol.Output)
+	p, out := pooltest.New(4, 12), new(machine.Output)
 	c := p.Close()
 	rep, err := c.Answers.Reports[0].Whole(p.Pool.Current(), c.Topologies[0])
 	if err != nil {
 		t.Fatal(err)
 	}
 	digest := rep.Part().StandIn
-	repeating := func(parts []protocol.Part) { parts[0].StandIn = digest }
+	repeating := func(parts []dispatch.Part) { parts[0].StandIn = digest }
 	s, _ := LoadShelf(nil)
 	s.PutResult(rep)
 	s.StoreStandIns(p.SaveAltered(repeating).Parts, out)

@@ -3,9 +3,11 @@ package history
 import (
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/raftlog"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Mesh copies settled outcomes between the replicas' ledgers. Every replica sends to each
@@ -46,9 +48,9 @@ type Peer struct {
 // A Keeper is the replica, as its Mesh needs it.
 type Keeper interface {
 	// Append must add verified outcomes to the chain, which accepts them in this order.
-	Append(outcomes []*protocol.Outcome)
+	Append(outcomes []*signed.Outcome)
 	// Replace puts a verified outcome in the place of its damaged record.
-	Replace(o *protocol.Outcome)
+	Replace(o *signed.Outcome)
 	// Reject notes that a peer has sent a forgery.
 	Reject(peer int, err error)
 }
@@ -62,20 +64,20 @@ func NewMesh(self int, l Ledger, chain *Chain) *Mesh {
 func (m *Mesh) Damaged(interval uint64) { m.repairer.note(interval) }
 
 // Receive only queues a peer's message, if its budget has room. Step does the work.
-func (m *Mesh) Receive(peer int, message protocol.Message) {
+func (m *Mesh) Receive(peer int, msg message.Message) {
 	to, from := &m.to[peer], &m.from[peer]
-	switch message := message.(type) {
-	case *protocol.Learned:
+	switch message := msg.(type) {
+	case *message.Learned:
 		if len(to.answers) < maxWaiting {
 			to.answers = append(to.answers, message)
 		}
-	case *protocol.Fetch:
+	case *message.Fetch:
 		to.fetch = message
-	case *protocol.Records:
+	case *message.Records:
 		if m.chain.Unread() == 0 && from.hasRoom(message) {
 			from.arrived = append(from.arrived, message)
 		}
-	case *protocol.Repair:
+	case *message.Repair:
 		if m.repairer.answered(peer) {
 			from.repair = message
 		}
@@ -84,7 +86,7 @@ func (m *Mesh) Receive(peer int, message protocol.Message) {
 
 // Step does whatever has become possible, and returns the slow work. A job's result
 // is taken up by the next step.
-func (m *Mesh) Step(now time.Duration, p *pool.Pool, peers []Peer, keeper Keeper, out *protocol.Output) (jobs []protocol.Job) {
+func (m *Mesh) Step(now time.Duration, p *pool.Pool, peers []Peer, keeper Keeper, out *machine.Output) (jobs []machine.Job) {
 	var up []int
 	for _, peer := range peers {
 		jobs = append(jobs, m.learn(now, p, peer.ID, keeper, out)...)

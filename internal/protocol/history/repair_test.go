@@ -7,9 +7,12 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/raftlog"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -18,7 +21,7 @@ type stage struct {
 	*Mesh
 	p        *pooltest.Pool
 	now      time.Duration
-	replaced []*protocol.Outcome
+	replaced []*signed.Outcome
 	rejected int
 }
 
@@ -28,18 +31,18 @@ func newStage(t *testing.T, p *pooltest.Pool) *stage {
 	return &stage{Mesh: NewMesh(3, l, chain), p: p}
 }
 
-func (s *stage) Replace(o *protocol.Outcome) { s.replaced = append(s.replaced, o) }
-func (s *stage) Reject(int, error)           { s.rejected++ }
+func (s *stage) Replace(o *signed.Outcome) { s.replaced = append(s.replaced, o) }
+func (s *stage) Reject(int, error)         { s.rejected++ }
 
-func (s *stage) Append(outcomes []*protocol.Outcome) {
+func (s *stage) Append(outcomes []*signed.Outcome) {
 	for _, o := range outcomes {
-		s.chain.Append(s.p.Pool, &protocol.Record{Outcome: *o})
+		s.chain.Append(s.p.Pool, &machine.Record{Outcome: *o})
 	}
 }
 
 // step lets some time pass, runs every job, and returns what was sent.
-func (s *stage) step(d time.Duration) []protocol.Envelope {
-	var out protocol.Output
+func (s *stage) step(d time.Duration) []message.Envelope {
+	var out machine.Output
 	settled := s.chain.Latest().Last()
 	s.now += d
 	for {
@@ -58,27 +61,27 @@ func (s *stage) step(d time.Duration) []protocol.Envelope {
 func TestRepairCannotPlantAVastRecord(t *testing.T) {
 	p := pooltest.New(4, 2)
 	genuine := p.Save()
-	altered := func(alter func(o *protocol.Outcome)) []byte {
-		m := &protocol.Repair{Outcome: *genuine}
+	altered := func(alter func(o *signed.Outcome)) []byte {
+		m := &message.Repair{Outcome: *genuine}
 		alter(&m.Outcome)
-		return protocol.Encode(m)
+		return message.Encode(m)
 	}
-	honest := altered(func(*protocol.Outcome) {})
-	vast := &protocol.Record{Outcome: *genuine, Proofs: make([]protocol.Hash, protocol.MaxProofsPerRecord)}
+	honest := altered(func(*signed.Outcome) {})
+	vast := &machine.Record{Outcome: *genuine, Proofs: make([]pool.Hash, machine.MaxProofsPerRecord)}
 	for name, frame := range map[string][]byte{
 		"nothing":  honest,
 		"digests":  wire.Append(honest[:1:1], vast),
 		"proofs":   slices.Concat(honest, slices.Repeat(wire.Encode(p.Equivocation()), 1<<14)),
-		"parts":    altered(func(o *protocol.Outcome) { o.Parts = slices.Repeat(o.Parts, 1000) }),
-		"receipts": altered(func(o *protocol.Outcome) { o.Receipts = slices.Repeat(o.Receipts, 2) }),
-		"signers": altered(func(o *protocol.Outcome) {
-			o.Confirmed = &protocol.Aggregate{Signers: slices.Concat(o.Confirmed.Signers, make([]byte, 1<<20)), Signature: o.Confirmed.Signature}
+		"parts":    altered(func(o *signed.Outcome) { o.Parts = slices.Repeat(o.Parts, 1000) }),
+		"receipts": altered(func(o *signed.Outcome) { o.Receipts = slices.Repeat(o.Receipts, 2) }),
+		"signers": altered(func(o *signed.Outcome) {
+			o.Confirmed = &signed.Aggregate{Signers: slices.Concat(o.Confirmed.Signers, make([]byte, 1<<20)), Signature: o.Confirmed.Signature}
 		}),
 	} {
 		s := newStage(t, p)
 		s.Damaged(1)
 		liar := s.step(0)[0].To
-		if m, err := protocol.Decode(frame, pool.ReplicaRole, pool.ReplicaRole); err == nil {
+		if m, err := message.Decode(frame, pool.ReplicaRole, pool.ReplicaRole); err == nil {
 			s.Receive(liar.ID, m)
 		}
 		if s.step(0); (len(s.replaced) == 1) != (name == "nothing") {
@@ -96,10 +99,10 @@ func TestARecordThatNobodyHasDoesNotBlockOtherRepairs(t *testing.T) {
 	s.Damaged(77)
 	s.Damaged(3)
 	for range 8 {
-		for _, request := range s.step(protocol.Retry) {
-			answer := readRepair(s.ledger, request.Message.(*protocol.Fetch).Interval).message
+		for _, request := range s.step(limits.Retry) {
+			answer := readRepair(s.ledger, request.Message.(*message.Fetch).Interval).message
 			if answer == nil {
-				answer = &protocol.Repair{Outcome: *first} // genuine, but not damaged
+				answer = &message.Repair{Outcome: *first} // genuine, but not damaged
 			}
 			s.Receive(request.To.ID, answer)
 		}
@@ -120,7 +123,7 @@ func TestAnOutcomeMendsOnlyItsOwnIntervals(t *testing.T) {
 
 func TestARepairThatWasNotAskedForIsNotChecked(t *testing.T) {
 	p := pooltest.New(4, 2)
-	forged := &protocol.Repair{Outcome: *p.Save()}
+	forged := &message.Repair{Outcome: *p.Save()}
 	forged.Outcome.Seal[0]++
 	s := newStage(t, p)
 	s.Damaged(1)
@@ -154,20 +157,20 @@ func TestNothingIsVerifiedPastAForgery(t *testing.T) {
 func TestAFrameOfHistoryHasOneBatchOrOneOutcome(t *testing.T) {
 	p := pooltest.New(4, 2000)
 	o := p.Save()
-	fitting := protocol.FetchBytes/protocol.Size(o) - 1
+	fitting := limits.FetchBytes/message.Size(o) - 1
 	huge := *o
 	huge.Parts = slices.Repeat(o.Parts, fitting+2)
 	for name, c := range map[string]struct {
-		outcomes []*protocol.Outcome
+		outcomes []*signed.Outcome
 		passes   bool
 	}{
-		"a full batch":           {slices.Repeat([]*protocol.Outcome{o}, fitting), true},
-		"a larger one":           {slices.Repeat([]*protocol.Outcome{o}, fitting+2), false},
-		"a forgery of that size": {[]*protocol.Outcome{&huge}, false},
+		"a full batch":           {slices.Repeat([]*signed.Outcome{o}, fitting), true},
+		"a larger one":           {slices.Repeat([]*signed.Outcome{o}, fitting+2), false},
+		"a forgery of that size": {[]*signed.Outcome{&huge}, false},
 	} {
-		m, err := protocol.Decode(protocol.Encode(&protocol.Records{Outcomes: c.outcomes}), pool.ReplicaRole, pool.ReplicaRole)
+		m, err := message.Decode(message.Encode(&message.Records{Outcomes: c.outcomes}), pool.ReplicaRole, pool.ReplicaRole)
 		if err == nil {
-			err = protocol.Precheck(p.Pool, m)
+			err = message.Precheck(p.Pool, m)
 		}
 		if (err == nil) != c.passes {
 			t.Errorf("%s: %v", name, err)
@@ -186,12 +189,12 @@ func TestEveryBatchIsWithinItsReceiversLimits(t *testing.T) {
 	}
 	l := written(t, p)
 	for interval := uint64(2); interval <= 300; interval++ {
-		if err := l.Append(ledger.Record{First: interval, Last: interval, Data: wire.Encode(&protocol.Record{Outcome: o})}); err != nil {
+		if err := l.Append(ledger.Record{First: interval, Last: interval, Data: wire.Encode(&machine.Record{Outcome: o})}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	batch := readBatch(l, raftlog.Outgoing{First: 1, Last: 300}).message.(*protocol.Records)
-	if _, err := protocol.Read(p.Pool.Current(), protocol.Encode(batch), pool.Replica(1), pool.ReplicaRole); err != nil || len(batch.Outcomes) < 100 {
+	batch := readBatch(l, raftlog.Outgoing{First: 1, Last: 300}).message.(*message.Records)
+	if _, err := message.Read(p.Pool.Current(), message.Encode(batch), pool.Replica(1), pool.ReplicaRole); err != nil || len(batch.Outcomes) < 100 {
 		t.Errorf("a batch of %d outcomes: %v", len(batch.Outcomes), err)
 	}
 }

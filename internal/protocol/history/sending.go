@@ -4,9 +4,12 @@ import (
 	"errors"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/raftlog"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -21,16 +24,16 @@ const (
 // sourcePace is how often the replica's Raft group ticks, and how much it sends at a time.
 type sourcePace struct {
 	tick    timer.Timer
-	batch   uint64            // in intervals
-	sizedBy *protocol.Outcome // the dispatch from whose size that was worked out
+	batch   uint64          // in intervals
+	sizedBy *signed.Outcome // the dispatch from whose size that was worked out
 }
 
 // sending is one peer's budget for being sent history.
 type sending struct {
-	answers []*protocol.Learned // for Raft to step
-	leaving []raftlog.Outgoing  // in order
-	fetch   *protocol.Fetch     // its newest request for a repair
-	levelAt time.Duration       // when it was last not behind
+	answers []*message.Learned // for Raft to step
+	leaving []raftlog.Outgoing // in order
+	fetch   *message.Fetch     // its newest request for a repair
+	levelAt time.Duration      // when it was last not behind
 
 	reading bool
 	read    *reading      // what that job has found
@@ -39,7 +42,7 @@ type sending struct {
 
 // A reading is the result of a job that has read the ledger for a peer.
 type reading struct {
-	message protocol.Message // nil if there is nothing to send
+	message message.Message // nil if there is nothing to send
 	bytes   int
 	damaged uint64 // an interval whose record it could not read, or 0
 	short   bool   // it has less than Raft takes it to have sent
@@ -65,13 +68,13 @@ func (m *Mesh) lead(now time.Duration, peers []Peer) {
 			to.levelAt, to.leaving = now, nil
 		}
 	}
-	if m.pace.tick.Due(now, protocol.Heartbeat) {
+	if m.pace.tick.Due(now, limits.Heartbeat) {
 		m.source.Tick()
 	}
 	for _, message := range m.source.Drain() {
 		// A peer usually has a new outcome within a moment, from the receipts. To Raft,
 		// a message that is not sent is one that was lost.
-		if to := &m.to[message.To]; now-to.levelAt > protocol.InFlight && len(to.leaving) < maxWaiting {
+		if to := &m.to[message.To]; now-to.levelAt > limits.InFlight && len(to.leaving) < maxWaiting {
 			to.leaving = append(to.leaving, message)
 		}
 	}
@@ -81,18 +84,18 @@ func (m *Mesh) lead(now time.Duration, peers []Peer) {
 func (m *Mesh) batch() uint64 {
 	inForce := m.chain.InForce()
 	if inForce == nil {
-		return protocol.FetchRecords
+		return limits.FetchRecords
 	}
 	if inForce != m.pace.sizedBy {
-		cost := wire.Measure(&protocol.Records{Outcomes: []*protocol.Outcome{inForce}})
-		fitting := min(protocol.FetchBytes/cost.Bytes, protocol.FetchMemory/cost.Memory) * 9 / 10
-		m.pace.sizedBy, m.pace.batch = inForce, uint64(min(max(fitting, 1), protocol.FetchRecords))
+		cost := wire.Measure(&message.Records{Outcomes: []*signed.Outcome{inForce}})
+		fitting := min(limits.FetchBytes/cost.Bytes, limits.FetchMemory/cost.Memory) * 9 / 10
+		m.pace.sizedBy, m.pace.batch = inForce, uint64(min(max(fitting, 1), limits.FetchRecords))
 	}
 	return m.pace.batch
 }
 
 // send posts what has been read for a peer, and starts the next read if its budget allows.
-func (m *Mesh) send(now time.Duration, peer Peer, out *protocol.Output) []protocol.Job {
+func (m *Mesh) send(now time.Duration, peer Peer, out *machine.Output) []machine.Job {
 	to, party, l := &m.to[peer.ID], pool.Replica(peer.ID), m.ledger
 	if found := to.read; found != nil {
 		to.reading, to.read = false, nil
@@ -126,9 +129,9 @@ func (m *Mesh) send(now time.Duration, peer Peer, out *protocol.Output) []protoc
 	return nil
 }
 
-func (to *sending) start(now time.Duration, read func() reading) []protocol.Job {
+func (to *sending) start(now time.Duration, read func() reading) []machine.Job {
 	to.reading, to.readAt = true, now
-	return []protocol.Job{func() (func(), time.Duration) {
+	return []machine.Job{func() (func(), time.Duration) {
 		found := read()
 		return func() { to.read = &found }, time.Duration(found.bytes) * 10 * time.Nanosecond
 	}}
@@ -137,7 +140,7 @@ func (to *sending) start(now time.Duration, read func() reading) []protocol.Job 
 func readRepair(l Ledger, interval uint64) reading {
 	outcomes, found := read(l, interval, interval)
 	if len(outcomes) > 0 {
-		found.message = &protocol.Repair{Outcome: *outcomes[0]}
+		found.message = &message.Repair{Outcome: *outcomes[0]}
 	}
 	return found
 }
@@ -151,25 +154,25 @@ func readBatch(l Ledger, next raftlog.Outgoing) reading {
 }
 
 // read returns the outcomes of some intervals, or as many as fit in a message. It stops at a damaged record.
-func read(l Ledger, first, last uint64) (outcomes []*protocol.Outcome, found reading) {
+func read(l Ledger, first, last uint64) (outcomes []*signed.Outcome, found reading) {
 	var taken wire.Cost
-	for next := first; next <= last && len(outcomes) < protocol.FetchRecords; {
+	for next := first; next <= last && len(outcomes) < limits.FetchRecords; {
 		stored, err := l.Get(next)
-		if errors.Is(err, protocol.ErrDamaged) {
+		if errors.Is(err, machine.ErrDamaged) {
 			found.damaged = next
 		}
 		if err != nil {
 			break
 		}
 		found.bytes += len(stored.Data)
-		record, err := protocol.ReadRecord(stored.Data)
+		record, err := machine.ReadRecord(stored.Data)
 		if err != nil {
 			break
 		}
 		// Each is counted with a whole message around it, which leaves room for the real one.
-		cost := wire.Measure(&protocol.Records{Outcomes: []*protocol.Outcome{&record.Outcome}})
+		cost := wire.Measure(&message.Records{Outcomes: []*signed.Outcome{&record.Outcome}})
 		taken.Bytes, taken.Memory = taken.Bytes+cost.Bytes, taken.Memory+cost.Memory
-		if len(outcomes) > 0 && !taken.Within(wire.Cost{Bytes: protocol.FetchBytes, Memory: protocol.FetchMemory}) {
+		if len(outcomes) > 0 && !taken.Within(wire.Cost{Bytes: limits.FetchBytes, Memory: limits.FetchMemory}) {
 			break
 		}
 		outcomes, next = append(outcomes, &record.Outcome), stored.Last+1

@@ -8,8 +8,11 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -28,8 +31,8 @@ const (
 // outlast a crash. The stand-ins go with it, because the ledger has only their
 // digests, and a region that has gone cannot make its own again.
 type Shelf struct {
-	dispatches map[protocol.Hash]*protocol.Content
-	standIns   map[protocol.Hash]*standIn
+	dispatches map[pool.Hash]*dispatch.Content
+	standIns   map[pool.Hash]*standIn
 	stored     map[string]bool // the keys that are on disk, and whether they can be read
 	garbage    []string        // those that are no longer needed
 }
@@ -37,20 +40,20 @@ type Shelf struct {
 // LoadShelf returns the shelf that earlier outputs stored. What cannot be read is passed over, so
 // that it is fetched again if it is needed. The error only says what that was.
 func LoadShelf(stored map[string][]byte) (*Shelf, error) {
-	s := &Shelf{dispatches: map[protocol.Hash]*protocol.Content{}, standIns: map[protocol.Hash]*standIn{}, stored: map[string]bool{}}
+	s := &Shelf{dispatches: map[pool.Hash]*dispatch.Content{}, standIns: map[pool.Hash]*standIn{}, stored: map[string]bool{}}
 	var failures []error
 	for _, key := range slices.Sorted(maps.Keys(stored)) {
 		var err error
 		switch {
 		case strings.HasPrefix(key, dispatchPrefix):
-			content := new(protocol.Content)
-			if err = protocol.Load(stored, key, content); err == nil {
+			content := new(dispatch.Content)
+			if err = machine.Load(stored, key, content); err == nil {
 				s.Put(content)
 			}
 		case strings.HasPrefix(key, standInPrefix):
 			kept := new(standIn)
 			if err = kept.load(stored, key); err == nil {
-				s.standIns[protocol.StandInDigest(kept.StandIn)] = kept
+				s.standIns[dispatch.StandInDigest(kept.StandIn)] = kept
 			}
 		case strings.HasPrefix(key, equivalentPrefix), strings.HasPrefix(key, linesPrefix):
 		default:
@@ -65,14 +68,14 @@ func LoadShelf(stored map[string][]byte) (*Shelf, error) {
 // off the shelf, so that it is fetched again if it is needed, and its error is returned.
 func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
 	for digest, content := range s.dispatches {
-		if err := cmp.Or(protocol.CheckBounds(p, content), content.Verify(p)); err != nil {
+		if err := cmp.Or(bounds.Check(p, content), content.Verify(p)); err != nil {
 			failures = append(failures, err)
 			delete(s.dispatches, digest)
 			s.stored[dispatchPrefix+digest.String()] = false
 		}
 	}
 	for digest, kept := range s.standIns {
-		if err := cmp.Or(protocol.CheckBounds(p, kept.StandIn), kept.Validate()); err != nil {
+		if err := cmp.Or(bounds.Check(p, kept.StandIn), kept.Validate()); err != nil {
 			failures = append(failures, err)
 			delete(s.standIns, digest)
 			s.stored[kept.key(digest)] = false
@@ -82,27 +85,27 @@ func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
 }
 
 // Put keeps a dispatch in memory. Its parts must be those of its head.
-func (s *Shelf) Put(content *protocol.Content) { s.dispatches[content.Head.Digest()] = content }
+func (s *Shelf) Put(content *dispatch.Content) { s.dispatches[content.Head.Digest()] = content }
 
 // PutStandIn keeps a stand-in in memory that came without its report.
-func (s *Shelf) PutStandIn(digest protocol.Hash, whole *admm.StandIn) {
+func (s *Shelf) PutStandIn(digest pool.Hash, whole *admm.StandIn) {
 	if s.standIns[digest] == nil {
 		s.standIns[digest] = &standIn{StandIn: whole}
 	}
 }
 
 // PutResult keeps the stand-in of a whole report in memory.
-func (s *Shelf) PutResult(rep *protocol.Report) {
+func (s *Shelf) PutResult(rep *signed.Report) {
 	if digest := rep.Result.StandInDigest; s.standIns[digest] == nil {
 		s.standIns[digest] = &standIn{StandIn: &rep.Result.StandIn, topology: rep.Topology(), equivalent: rep.Equivalent}
 	}
 }
 
 // Dispatch returns the dispatch with this digest, or nil.
-func (s *Shelf) Dispatch(digest protocol.Hash) *protocol.Content { return s.dispatches[digest] }
+func (s *Shelf) Dispatch(digest pool.Hash) *dispatch.Content { return s.dispatches[digest] }
 
 // StandIn returns the stand-in with this digest, or nil.
-func (s *Shelf) StandIn(digest protocol.Hash) *admm.StandIn {
+func (s *Shelf) StandIn(digest pool.Hash) *admm.StandIn {
 	if kept := s.standIns[digest]; kept != nil {
 		return kept.StandIn
 	}
@@ -111,10 +114,10 @@ func (s *Shelf) StandIn(digest protocol.Hash) *admm.StandIn {
 
 // Gather looks for the stand-ins of some parts with find, which may return nil,
 // and lists those that the shelf still lacks.
-func (s *Shelf) Gather(parts []protocol.Part, find func(*protocol.Part) *protocol.Report) (missing []protocol.Hash) {
+func (s *Shelf) Gather(parts []dispatch.Part, find func(*dispatch.Part) *signed.Report) (missing []pool.Hash) {
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] == nil {
-			if region := parts[i].Region; digest == protocol.Undispatched(region).StandIn {
+			if region := parts[i].Region; digest == dispatch.Undispatched(region).StandIn {
 				s.PutStandIn(digest, admm.EmptyStandIn(region))
 			} else if rep := find(&parts[i]); rep != nil {
 				s.PutResult(rep)
@@ -127,13 +130,13 @@ func (s *Shelf) Gather(parts []protocol.Part, find func(*protocol.Part) *protoco
 }
 
 // Store puts a dispatch that the shelf holds on disk, with its stand-ins.
-func (s *Shelf) Store(digest protocol.Hash, out *protocol.Output) {
+func (s *Shelf) Store(digest pool.Hash, out *machine.Output) {
 	s.store(dispatchPrefix+digest.String(), s.dispatches[digest], out)
 	s.StoreStandIns(s.dispatches[digest].Parts, out)
 }
 
 // StoreStandIns puts those of some parts on disk, as far as the shelf has them.
-func (s *Shelf) StoreStandIns(parts []protocol.Part, out *protocol.Output) {
+func (s *Shelf) StoreStandIns(parts []dispatch.Part, out *machine.Output) {
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] != nil {
 			for key, v := range s.standIns[digest].entries(digest) {
@@ -145,7 +148,7 @@ func (s *Shelf) StoreStandIns(parts []protocol.Part, out *protocol.Output) {
 
 // store also deletes what is no longer needed. Doing that with a write that is
 // due anyway keeps one off the path by which an outcome reaches the clients.
-func (s *Shelf) store(key string, v wire.Value, out *protocol.Output) {
+func (s *Shelf) store(key string, v wire.Value, out *machine.Output) {
 	for _, old := range s.garbage {
 		delete(s.stored, old)
 		out.Put(old, nil)
@@ -158,9 +161,9 @@ func (s *Shelf) store(key string, v wire.Value, out *protocol.Output) {
 
 // Tidy forgets the dispatches up to a settled interval, and all stand-ins but
 // those of later dispatches and of the one in force, which may be nil.
-func (s *Shelf) Tidy(settled uint64, inForce *protocol.Outcome) {
-	keys, standIns := map[string]bool{}, map[protocol.Hash]*standIn{}
-	keep := func(parts []protocol.Part) {
+func (s *Shelf) Tidy(settled uint64, inForce *signed.Outcome) {
+	keys, standIns := map[string]bool{}, map[pool.Hash]*standIn{}
+	keep := func(parts []dispatch.Part) {
 		for i := range parts {
 			if digest := parts[i].StandIn; s.standIns[digest] != nil {
 				standIns[digest] = s.standIns[digest]
@@ -173,7 +176,7 @@ func (s *Shelf) Tidy(settled uint64, inForce *protocol.Outcome) {
 	if inForce != nil {
 		keep(inForce.Parts)
 	}
-	maps.DeleteFunc(s.dispatches, func(_ protocol.Hash, c *protocol.Content) bool { return c.Head.Interval <= settled })
+	maps.DeleteFunc(s.dispatches, func(_ pool.Hash, c *dispatch.Content) bool { return c.Head.Interval <= settled })
 	for digest, content := range s.dispatches {
 		keys[dispatchPrefix+digest.String()] = true
 		keep(content.Parts)

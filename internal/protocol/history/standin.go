@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -16,8 +18,8 @@ import (
 // stay for as long as any stand-in needs them. One that a peer lent is stored whole.
 type standIn struct {
 	*admm.StandIn
-	equivalent protocol.Hash // zero if the topology is not known
-	topology   protocol.Topology
+	equivalent pool.Hash // zero if the topology is not known
+	topology   signed.Topology
 }
 
 func (s *standIn) Code(c *wire.Coder) {
@@ -30,12 +32,12 @@ func (s *standIn) Code(c *wire.Coder) {
 
 // key names the topology too. One stand-in may come back in another form, and a copy that is
 // taken to be on disk must need just the entries that are kept for it.
-func (s *standIn) key(digest protocol.Hash) string {
+func (s *standIn) key(digest pool.Hash) string {
 	return standInPrefix + digest.String() + "/" + s.equivalent.String()
 }
 
 // entries are all that the disk must hold for the stand-in with this digest.
-func (s *standIn) entries(digest protocol.Hash) iter.Seq2[string, wire.Value] {
+func (s *standIn) entries(digest pool.Hash) iter.Seq2[string, wire.Value] {
 	return func(yield func(string, wire.Value) bool) {
 		_ = yield(s.key(digest), s) && !s.equivalent.IsZero() &&
 			yield(equivalentPrefix+s.equivalent.String(), s.topology.Equivalent) &&
@@ -45,25 +47,25 @@ func (s *standIn) entries(digest protocol.Hash) iter.Seq2[string, wire.Value] {
 
 func (s *standIn) load(stored map[string][]byte, key string) error {
 	s.StandIn = new(admm.StandIn)
-	if err := protocol.Load(stored, key, s); err != nil || s.equivalent.IsZero() {
+	if err := machine.Load(stored, key, s); err != nil || s.equivalent.IsZero() {
 		return err
 	}
-	e, lines := new(protocol.Equivalent), new(protocol.Lines)
-	if err := protocol.Load(stored, equivalentPrefix+s.equivalent.String(), e); err != nil {
+	e, lines := new(signed.Equivalent), new(signed.Lines)
+	if err := machine.Load(stored, equivalentPrefix+s.equivalent.String(), e); err != nil {
 		return err
 	}
-	if err := errors.Join(protocol.Load(stored, linesPrefix+e.Lines.String(), lines), e.Verify(), lines.Verify()); err != nil {
+	if err := errors.Join(machine.Load(stored, linesPrefix+e.Lines.String(), lines), e.Verify(), lines.Verify()); err != nil {
 		return err
 	}
 	whole := s.Restored(&e.Network, lines.List)
-	s.StandIn, s.topology = &whole, protocol.Topology{Equivalent: e, Lines: lines}
+	s.StandIn, s.topology = &whole, signed.Topology{Equivalent: e, Lines: lines}
 	return nil
 }
 
 // Topologies lists those that the shelf holds, so that a replica which has restarted
 // need not ask for them again.
-func (s *Shelf) Topologies() (list []protocol.Topology) {
-	for _, digest := range slices.SortedFunc(maps.Keys(s.standIns), func(a, b protocol.Hash) int { return slices.Compare(a[:], b[:]) }) {
+func (s *Shelf) Topologies() (list []signed.Topology) {
+	for _, digest := range slices.SortedFunc(maps.Keys(s.standIns), func(a, b pool.Hash) int { return slices.Compare(a[:], b[:]) }) {
 		if kept := s.standIns[digest]; !kept.equivalent.IsZero() {
 			list = append(list, kept.topology)
 		}

@@ -42,7 +42,7 @@ type Settings struct {
 	// and is safe against 2q-n-1 dishonest ones, so q must be over half of n.
 	Quorum int `json:"quorum,omitempty"`
 	// PatienceMs is how long a silent agent is waited for, once a quorum of the others
-	// has answered; 0 means the default: see protocol.PatienceOf.
+	// has answered; 0 means the default: see limits.PatienceOf.
 	PatienceMs int64 `json:"patience_ms,omitempty"`
 	// BeginTogether makes the pool's first dispatch cover every region, so that any
 	// founder can keep the pool from beginning. Without it, a founder that fails to

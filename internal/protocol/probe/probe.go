@@ -16,8 +16,9 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -30,7 +31,7 @@ type Prober struct {
 
 	// Counting the agents is slow, so it is done only when something has changed.
 	news    bool
-	counted protocol.Position
+	counted signed.Position
 
 	waitingSince time.Duration
 	agentsAsked  uint64
@@ -39,7 +40,7 @@ type Prober struct {
 
 type echo struct {
 	number   uint64
-	position protocol.Position
+	position signed.Position
 }
 
 // New starts the first probe. Its number must be drawn at random, so that no echo from before
@@ -69,14 +70,14 @@ func (p *Prober) Passed() uint64 { return p.passed }
 func (p *Prober) Admits(number uint64) bool { return max(p.passed, p.byAgents) >= number }
 
 // Heard takes a voter's position, and the newest number that it has echoed.
-func (p *Prober) Heard(from pool.Party, number uint64, position protocol.Position) {
+func (p *Prober) Heard(from pool.Party, number uint64, position signed.Position) {
 	if e := (echo{number, position}); p.first <= number && number <= p.newest && e != p.echoes[from] {
 		p.echoes[from], p.news = e, true
 	}
 }
 
 // Count sees which probes have passed, given the replica's own position.
-func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own protocol.Position) {
+func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own signed.Position) {
 	if p.passed == p.newest {
 		p.waitingSince = now
 		return
@@ -113,7 +114,7 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own p
 // does not wait for the replicas if one of them is known to be silent. However
 // many clients read, the agents are asked only a few times a second.
 func (p *Prober) AskAgents(now time.Duration, replicaSilent bool) bool {
-	if p.passed == p.newest || !replicaSilent && now-p.waitingSince < protocol.InFlight || !p.askAgents.Due(now, protocol.Retry) {
+	if p.passed == p.newest || !replicaSilent && now-p.waitingSince < limits.InFlight || !p.askAgents.Due(now, limits.Retry) {
 		return false
 	}
 	p.agentsAsked, p.news = p.newest, true

@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The prober is replica 1's, in a pool of three replicas and four agents.
@@ -14,16 +15,16 @@ var (
 	roster      = pooltest.New(4, 2).Pool.Current()
 	peers       = []pool.Party{pool.Replica(2), pool.Replica(3)}
 	quorum      = []pool.Party{pool.Agent(1), pool.Agent(2), pool.Agent(3)}
-	here, ahead = protocol.Position{Version: 1, Settled: 5}, protocol.Position{Version: 1, Settled: 6}
+	here, ahead = signed.Position{Version: 1, Settled: 5}, signed.Position{Version: 1, Settled: 6}
 )
 
-func hear(p *Prober, number uint64, at protocol.Position, voters ...pool.Party) {
+func hear(p *Prober, number uint64, at signed.Position, voters ...pool.Party) {
 	for _, voter := range voters {
 		p.Heard(voter, number, at)
 	}
 }
 
-func passes(p *Prober, own protocol.Position) bool {
+func passes(p *Prober, own signed.Position) bool {
 	p.Count(0, roster, pool.Replica(1), own)
 	return p.Passed() == p.Newest()
 }
@@ -46,7 +47,7 @@ func TestOnlyAFreshEchoCounts(t *testing.T) {
 func TestAnEchoCountsOnlyOnceTheReplicaHasCaughtUpWithIt(t *testing.T) {
 	locked := here
 	locked.Locked.Round = 9
-	for _, at := range []protocol.Position{ahead, locked} {
+	for _, at := range []signed.Position{ahead, locked} {
 		p := New(1)
 		if hear(p, p.Newest(), at, peers...); passes(p, here) || !passes(p, at) {
 			t.Errorf("with peers at %+v", at)
@@ -86,7 +87,7 @@ func TestALiarThatClaimsToBeAheadOnlyCostsAMoment(t *testing.T) {
 	p := New(1)
 	hear(p, p.Newest(), here, peers[0])
 	hear(p, p.Newest(), ahead, peers[1], pool.Agent(4))
-	if passes(p, here) || p.AskAgents(0, false) || !p.AskAgents(protocol.InFlight, false) || !p.Awaits(quorum[0]) {
+	if passes(p, here) || p.AskAgents(0, false) || !p.AskAgents(limits.InFlight, false) || !p.Awaits(quorum[0]) {
 		t.Fatal("the agents must be asked once the peers have had time to answer")
 	}
 	if hear(p, p.ForAgents(), here, quorum...); !passes(p, here) || p.AskAgents(time.Hour, true) {
@@ -101,7 +102,7 @@ func TestAFloodOfReadsDoesNotFloodTheAgents(t *testing.T) {
 			asked++
 		}
 	}
-	if want := int(time.Second / protocol.Retry); asked != want {
+	if want := int(time.Second / limits.Retry); asked != want {
 		t.Errorf("they were asked %d times, want %d", asked, want)
 	}
 }

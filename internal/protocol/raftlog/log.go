@@ -14,7 +14,7 @@
 //
 // This package is a fence. The library sees no bytes, term, commit index, entry, snapshot or
 // change of configuration that came from a peer. Every message that it steps is built here,
-// from the few numbers of a protocol.Records or protocol.Learned. Its flow control believes
+// from the few numbers of a message.Records or message.Learned. Its flow control believes
 // acknowledgements, and so protects nothing: history.Mesh gives each peer a budget.
 package raftlog
 
@@ -26,7 +26,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 const (
@@ -92,7 +92,7 @@ type Source struct {
 // An Outgoing message must travel with the outcomes of the intervals First to Last, if any.
 type Outgoing struct {
 	To          int
-	Message     protocol.Records
+	Message     message.Records
 	First, Last uint64
 }
 
@@ -133,7 +133,7 @@ func (s *Source) Extend(settled, batch uint64) {
 func (s *Source) Tick() { s.node.Tick() }
 
 // Receive takes a learner's answer.
-func (s *Source) Receive(from int, answer *protocol.Learned) {
+func (s *Source) Receive(from int, answer *message.Learned) {
 	// A learner may hold more than its source, which Raft takes for impossible.
 	learner, index, last := uint64(from), min(answer.Index, s.storage.last), min(answer.Last, s.storage.last)
 	// Raft never lowers its record of what a peer holds, so one with an old disk must be enrolled anew.
@@ -169,7 +169,7 @@ func (s *Source) Drain() (send []Outgoing) {
 		s.node.Advance(ready)
 		for _, m := range ready.Messages {
 			out := Outgoing{To: int(m.GetTo()), First: max(m.GetIndex(), 1)}
-			out.Message = protocol.Records{Heartbeat: m.GetType() == raftpb.MsgHeartbeat, After: m.GetIndex()}
+			out.Message = message.Records{Heartbeat: m.GetType() == raftpb.MsgHeartbeat, After: m.GetIndex()}
 			if len(m.Entries) > 0 {
 				out.Last = m.Entries[len(m.Entries)-1].GetIndex() - 1
 			}
@@ -186,7 +186,7 @@ func (s *Source) Drain() (send []Outgoing) {
 //
 // The learner lasts for one message. Receipts lengthen the ledger behind Raft's back, and
 // a source can leave nothing behind in a learner that is thrown away.
-func Learn(id, from int, settled, verified uint64, sent *protocol.Records) (appended uint64, answer *protocol.Learned) {
+func Learn(id, from int, settled, verified uint64, sent *message.Records) (appended uint64, answer *message.Learned) {
 	learner, source := uint64(id), uint64(from)
 	var m *raftpb.Message
 	switch {
@@ -206,7 +206,7 @@ func Learn(id, from int, settled, verified uint64, sent *protocol.Records) (appe
 	appended = settled + uint64(len(ready.Entries))
 	reply := ready.Messages[0] // a follower answers every append and heartbeat of its term
 	// Raft says where a log ends only when it rejects. In a quiet pool a source would then never notice an old disk.
-	return appended, &protocol.Learned{
+	return appended, &message.Learned{
 		Heartbeat: reply.GetType() == raftpb.MsgHeartbeatResp, Rejects: reply.GetReject(), Index: reply.GetIndex(), Last: appended + 1,
 	}
 }

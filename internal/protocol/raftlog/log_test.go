@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // feed runs source 1 and learner 2 until the learner is level, and counts the records sent.
@@ -52,9 +52,9 @@ func TestALiarNeitherPanicsTheLibraryNorStopsAnotherLearner(t *testing.T) {
 	s := NewSource(1, 3, 1000)
 	s.Extend(1000, 40)
 	for range 200_000 {
-		s.Receive(3, &protocol.Learned{Heartbeat: flag(), Rejects: flag(), Index: number(), Last: number()})
+		s.Receive(3, &message.Learned{Heartbeat: flag(), Rejects: flag(), Index: number(), Last: number()})
 		s.Drain()
-		if appended, _ := Learn(2, 1, 500, 500, &protocol.Records{Heartbeat: flag(), After: number()}); appended != 500 {
+		if appended, _ := Learn(2, 1, 500, 500, &message.Records{Heartbeat: flag(), After: number()}); appended != 500 {
 			t.Fatal("a message with no records lengthened the ledger")
 		}
 	}

@@ -5,8 +5,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // An absence says what takes the place of the regions that an interval goes on without. A leader and
@@ -33,11 +34,11 @@ func (a *absence) regions() (regions []int, err error) {
 
 // newestInputs takes each region's newest report, whatever its age, and the
 // stand-ins of the absent. It returns nil if a region has yet to report.
-func (a *absence) newestInputs(absent []int) protocol.Inputs {
-	inputs, holding := make(protocol.Inputs, len(a.it.roster.Agents)), a.holding(absent)
+func (a *absence) newestInputs(absent []int) signed.Inputs {
+	inputs, holding := make(signed.Inputs, len(a.it.roster.Agents)), a.holding(absent)
 	for position, agent := range a.it.roster.Agents {
 		if _, out := slices.BinarySearch(absent, agent.Party.ID); out {
-			inputs[position] = protocol.Input{Absent: true, Digest: a.heldPart(holding, agent.Party.ID).StandIn}
+			inputs[position] = signed.Input{Absent: true, Digest: a.heldPart(holding, agent.Party.ID).StandIn}
 		} else if rep := a.it.reports.Newest(position); rep != nil {
 			inputs[position].Digest = rep.Digest()
 		} else {
@@ -53,19 +54,19 @@ func (a *absence) needsEveryone() bool {
 }
 
 // holding says which of some absent regions keep their part of the dispatch in force.
-func (a *absence) holding(absent []int) *protocol.Holding {
-	g, _ := protocol.NewHolding(a.self.pool(), a.it.roster, a.chain.Head(), absent) // the chain takes no outcome of an unknown roster
+func (a *absence) holding(absent []int) *dispatch.Holding {
+	g, _ := dispatch.NewHolding(a.self.pool(), a.it.roster, a.chain.Head(), absent) // the chain takes no outcome of an unknown roster
 	return g
 }
 
-// heldPart is an absent region's part as the last dispatch left it. protocol.Part.Hold
+// heldPart is an absent region's part as the last dispatch left it. dispatch.Part.Hold
 // makes that into its part of the next.
-func (a *absence) heldPart(g *protocol.Holding, region int) protocol.Part {
-	part := protocol.Undispatched(region)
+func (a *absence) heldPart(g *dispatch.Holding, region int) dispatch.Part {
+	part := dispatch.Undispatched(region)
 	if g.Keeps(region) {
 		part = *a.chain.Part(region)
 	}
-	a.shelf.Gather([]protocol.Part{part}, a.it.reports.Result)
+	a.shelf.Gather([]dispatch.Part{part}, a.it.reports.Result)
 	return part
 }
 
@@ -88,7 +89,7 @@ func (a *absence) check(regions []int) error {
 
 // held shows that an absent region is kept as the dispatch in force left it. It
 // reports false if the replica lacks the stand-in.
-func (a *absence) held(g *protocol.Holding, region int) (held protocol.Held, ok bool) {
+func (a *absence) held(g *dispatch.Holding, region int) (held dispatch.Held, ok bool) {
 	part := a.heldPart(g, region)
 	standIn := a.shelf.StandIn(part.StandIn)
 	if standIn == nil {
@@ -102,7 +103,7 @@ func (a *absence) held(g *protocol.Holding, region int) (held protocol.Held, ok 
 }
 
 // allHeld is held for each of some absent regions, as far as the replica has them.
-func (a *absence) allHeld(absent []int) (all []protocol.Held) {
+func (a *absence) allHeld(absent []int) (all []dispatch.Held) {
 	g := a.holding(absent)
 	for _, region := range absent {
 		if held, ok := a.held(g, region); ok {
@@ -114,7 +115,7 @@ func (a *absence) allHeld(absent []int) (all []protocol.Held) {
 
 // infeasibleReason words the refusal of an infeasible interval. Witnesses insist on
 // these words, so the leader cannot blame another region.
-func (a *absence) infeasibleReason(inputs protocol.Inputs, cause *admm.Infeasible) string {
+func (a *absence) infeasibleReason(inputs signed.Inputs, cause *admm.Infeasible) string {
 	return a.withoutRegions(a.it.absentFrom(inputs), cause.Error())
 }
 

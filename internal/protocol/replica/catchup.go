@@ -1,9 +1,11 @@
 package replica
 
 import (
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // longBatch is how many fetched outcomes are each worth an event. Of more, only the
@@ -23,7 +25,7 @@ func (s *settler) loadChain() {
 
 // catchUp exchanges outcomes with the peers, and looks for the stand-ins that the replica lacks.
 func (s *settler) catchUp() {
-	if s.chain.Unread() != 0 && s.repeat.Due(s.clock.Running, protocol.Heartbeat) {
+	if s.chain.Unread() != 0 && s.repeat.Due(s.clock.Running, limits.Heartbeat) {
 		s.loadChain()
 		if unread := s.chain.Unread(); unread != 0 {
 			s.mesh.Damaged(unread)
@@ -54,20 +56,20 @@ func (s *settler) catchUp() {
 // itself, so those hold nothing else that a peer wrote.
 type keeper struct{ s *settler }
 
-func (k keeper) Append(outcomes []*protocol.Outcome) {
+func (k keeper) Append(outcomes []*signed.Outcome) {
 	if len(outcomes) > 0 {
 		k.s.chain.Show(outcomes[len(outcomes)-1])
 	}
 	for i, o := range outcomes {
-		e := k.s.settle(&protocol.Record{Outcome: *o})
+		e := k.s.settle(&machine.Record{Outcome: *o})
 		if len(outcomes) <= longBatch || i == len(outcomes)-1 {
 			k.s.out.event(e)
 		}
 	}
 }
 
-func (k keeper) Replace(o *protocol.Outcome) {
-	record := &protocol.Record{Outcome: *o, Proofs: k.s.docket.RecordedIn(o.Last())}
+func (k keeper) Replace(o *signed.Outcome) {
+	record := &machine.Record{Outcome: *o, Proofs: k.s.docket.RecordedIn(o.Last())}
 	k.s.out.Repair = append(k.s.out.Repair, history.Encode(record))
 }
 

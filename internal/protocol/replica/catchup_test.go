@@ -7,15 +7,18 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // asked reports whether the replica has asked a peer for something by digest.
-func (b *bench) asked(peer pool.Party, digest protocol.Hash) bool {
-	return slices.ContainsFunc(b.sent, func(e protocol.Envelope) bool {
-		need, ok := e.Message.(*protocol.Need)
+func (b *bench) asked(peer pool.Party, digest pool.Hash) bool {
+	return slices.ContainsFunc(b.sent, func(e message.Envelope) bool {
+		need, ok := e.Message.(*message.Need)
 		return ok && e.To == peer && slices.Contains(need.Digests, digest)
 	})
 }
@@ -25,7 +28,7 @@ func TestAStandInThatNobodyLendsDoesNotStopTheSearchForALockedDispatch(t *testin
 	inForce := b.p.Save()
 	ahead := b.statusOfPeer(1)
 	ahead.Settled = 1
-	b.now = b.now.Add(protocol.Retry)
+	b.now = b.now.Add(limits.Retry)
 	b.send(peer2, ahead)
 	if b.send(peer2, offer(b.p.Records...)); b.ledger.Last() != 1 {
 		t.Fatalf("the replica has not caught up: %v", b.events)
@@ -48,7 +51,7 @@ func TestAStandInThatNobodyLendsDoesNotStopTheSearchForALockedDispatch(t *testin
 func TestAStartTakesItsTurnFromTheNewestOutcome(t *testing.T) {
 	b := started(t, Founded())
 	o := b.p.Confirm(b.p.NextRefusal(1, "late"), ballot(7, 9), 3, 1, 2)
-	if err := b.ledger.Append(history.Encode(&protocol.Record{Outcome: *o})); err != nil {
+	if err := b.ledger.Append(history.Encode(&machine.Record{Outcome: *o})); err != nil {
 		t.Fatal(err)
 	}
 	if b.restart(); b.status.Turn != 7 {
@@ -81,7 +84,7 @@ func TestAProofThatCannotBeReadDoesNotStopAStart(t *testing.T) {
 			b.stored[key] = []byte("garbage")
 		}
 	}
-	if b.restart(); b.wait(time.Second).status.HeldBack || !b.says(protocol.Rejected, "passed over") {
+	if b.restart(); b.wait(time.Second).status.HeldBack || !b.says(machine.Rejected, "passed over") {
 		t.Fatalf("it must go on, and say what it has lost: %v", b.events)
 	}
 	if b.send(peer2, b.p.DoubleReport()); !b.bars(pool.Agent(2)) {
@@ -95,7 +98,7 @@ func TestALargeProofIsSentOnceAndBehindHistory(t *testing.T) {
 	proof := p.DoubleReport()
 	proof.Reports[1].Values.Slopes = slices.Repeat([][]float64{slices.Repeat([]float64{1.1}, 200)}, 200)
 	proof.Reports[1].Sign(p.Secret(proof.Accused()))
-	proof = protocol.ProveDoubleReport(proof.Reports[0], proof.Reports[1])
+	proof = signed.ProveDoubleReport(proof.Reports[0], proof.Reports[1])
 	p.Save()
 	y := newYard(t, p, 1, 0, -1)
 	y.hosts[2].rate = megabit
@@ -106,8 +109,8 @@ func TestALargeProofIsSentOnceAndBehindHistory(t *testing.T) {
 	caughtUp := y.catchUp(2, time.Minute)
 	convinced := caughtUp + y.run(time.Minute, func() bool { return len(y.hosts[2].Incidents()) > 0 })
 	y.run(5*time.Second, nil)
-	copies := y.pipe(1, 2).sent / protocol.Size(proof)
+	copies := y.pipe(1, 2).sent / message.Size(proof)
 	if caughtUp > 1500*time.Millisecond || convinced > 5*time.Second || copies != 1 {
-		t.Errorf("history took %v, and a proof of %d bytes %v and %d copies", caughtUp, protocol.Size(proof), convinced, copies)
+		t.Errorf("history took %v, and a proof of %d bytes %v and %d copies", caughtUp, message.Size(proof), convinced, copies)
 	}
 }

@@ -3,10 +3,11 @@ package replica
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/protocol/vote"
 	"tieline.dev/tieline/internal/timer"
@@ -41,7 +42,7 @@ func (c *certifier) certify(rd *rounds.Round) bool {
 	if rd.Certificate != nil {
 		return true
 	}
-	var agents *protocol.Aggregate
+	var agents *signed.Aggregate
 	if c.shownByAll(rd) {
 		agents = c.aggregate(rd.Shares)
 	}
@@ -70,7 +71,7 @@ func (c *certifier) announce(rd *rounds.Round) {
 }
 
 // aggregate returns a tally's signature by a quorum, or nil.
-func (c *certifier) aggregate(tally *vote.Tally) *protocol.Aggregate {
+func (c *certifier) aggregate(tally *vote.Tally) *signed.Aggregate {
 	aggregate, bad := tally.Aggregate(c.it.suspects)
 	for _, position := range bad {
 		c.out.reject(c.it.agent(position), errors.New("its share of the aggregate signature is invalid"))
@@ -80,7 +81,7 @@ func (c *certifier) aggregate(tally *vote.Tally) *protocol.Aggregate {
 
 // noteCertificate takes a verified certificate of the open interval. rd is its
 // round, or nil if that was under an earlier roster.
-func (c *certifier) noteCertificate(rd *rounds.Round, cert *protocol.Certificate) {
+func (c *certifier) noteCertificate(rd *rounds.Round, cert *signed.Certificate) {
 	it, h := c.it, &cert.Header
 	c.turns.Reach(h.Turn, &c.out.Output)
 	if rd != nil {
@@ -92,7 +93,7 @@ func (c *certifier) noteCertificate(rd *rounds.Round, cert *protocol.Certificate
 		if it.optimisingSince == 0 && h.Round >= it.roster.Settings.MinRounds {
 			it.optimisingSince = c.clock.Running
 		}
-		c.out.event(protocol.Event{Kind: protocol.Certified, Round: h.Round, Party: c.it.roster.Replicas[h.Leader-1].Party, Digest: h.Digest()})
+		c.out.event(machine.Event{Kind: machine.Certified, Round: h.Round, Party: c.it.roster.Replicas[h.Leader-1].Party, Digest: h.Digest()})
 	}
 }
 
@@ -105,7 +106,7 @@ func (c *certifier) makeLock(rd *rounds.Round) {
 	if !rd.Header.Final || !it.lock.Ballot().Before(rd.Header.Ballot()) {
 		return
 	}
-	var o *protocol.Outcome
+	var o *signed.Outcome
 	seal, bad := rd.Seal.Combine()
 	for _, position := range bad {
 		c.out.reject(c.it.agent(position), errBadSeal)
@@ -115,10 +116,10 @@ func (c *certifier) makeLock(rd *rounds.Round) {
 	case rd.Proposal != nil:
 		o = rd.Proposal.Outcome()
 	case seal != nil:
-		o = &protocol.Outcome{Head: &rd.Draft().Head, Seal: *seal}
+		o = &signed.Outcome{Head: &rd.Draft().Head, Seal: *seal}
 	}
 	if o == nil || !c.chain.Accepts(c.self.pool(), o) {
 		return
 	}
-	it.lock, it.lockedAt = &protocol.Lock{Certificate: *rd.Certificate, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal}, c.clock.Running
+	it.lock, it.lockedAt = &signed.Lock{Certificate: *rd.Certificate, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal}, c.clock.Running
 }

@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func (b *bench) storesDispatch() bool {
@@ -22,24 +26,24 @@ func TestAnHonestDispatchIsOnDiskBeforeItIsSigned(t *testing.T) {
 }
 
 func TestADispatchIsCheckedInFull(t *testing.T) {
-	for reason, change := range map[string]func(*bench, *protocol.Round){
-		"dispatch and its header disagree": func(_ *bench, rd *protocol.Round) { rd.Draft.Head.Previous[0]++ },
-		"sum of the agents' nonces":        func(b *bench, rd *protocol.Round) { rd.Header.Nonces = b.run.Reports[0].Result.Nonce },
-		"misstates when":                   func(_ *bench, rd *protocol.Round) { rd.Draft.Head.OpenedMs++ },
-		"not from the same round":          func(b *bench, rd *protocol.Round) { rd.Inputs[1] = b.run.Last.Inputs[1] },
-		"one of its own earlier rounds": func(b *bench, rd *protocol.Round) {
+	for reason, change := range map[string]func(*bench, *signed.Round){
+		"dispatch and its header disagree": func(_ *bench, rd *signed.Round) { rd.Draft.Head.Previous[0]++ },
+		"sum of the agents' nonces":        func(b *bench, rd *signed.Round) { rd.Header.Nonces = b.run.Reports[0].Result.Nonce },
+		"misstates when":                   func(_ *bench, rd *signed.Round) { rd.Draft.Head.OpenedMs++ },
+		"not from the same round":          func(b *bench, rd *signed.Round) { rd.Inputs[1] = b.run.Last.Inputs[1] },
+		"one of its own earlier rounds": func(b *bench, rd *signed.Round) {
 			b.send(leader1, rd)
 			rd.Draft.Head.Rounds, rd.Header.Round = rd.Header.Digest(), rd.Header.Round+1
 		},
 	} {
 		b := ready(t).close()
-		b.objects(b.changed(b.run.Final(), func(rd *protocol.Round) { change(b, rd) }), reason)
+		b.objects(b.changed(b.run.Final(), func(rd *signed.Round) { change(b, rd) }), reason)
 	}
 }
 
 func TestADispatchThatNoRegionEndorsedIsProof(t *testing.T) {
 	b := ready(t).close()
-	if b.objects(b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Draft.Parts[1].Outputs.CostPerH = 1 }), "barred"); !b.bars(leader1) {
+	if b.objects(b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Parts[1].Outputs.CostPerH = 1 }), "barred"); !b.bars(leader1) {
 		t.Error("the leader is not barred")
 	}
 }
@@ -53,11 +57,11 @@ func TestADispatchCannotCloseOnAnotherTurnsRound(t *testing.T) {
 
 func TestADispatchWaitsForItsClosingRound(t *testing.T) {
 	b := ready(t).close()
-	unseen := b.changed(b.run.Last, func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 }).Header
+	unseen := b.changed(b.run.Last, func(rd *signed.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 }).Header
 	for i := range uint64(2) { // first it is unknown, and then only its header is
 		b.forget()
-		final := b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Draft.Head.Rounds, rd.Header.Round = unseen.Digest(), 20+i })
-		if b.countersigns(final) || b.wait(time.Second).says(protocol.Deposed, "") || sent[protocol.Need](b) == nil {
+		final := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Head.Rounds, rd.Header.Round = unseen.Digest(), 20+i })
+		if b.countersigns(final) || b.wait(time.Second).says(machine.Deposed, "") || sent[message.Need](b) == nil {
 			t.Errorf("the witness must ask for the round, and blame nobody: %v", b.events)
 		}
 		b.show(unseen)
@@ -68,11 +72,11 @@ func TestADispatchWaitsForItsClosingRound(t *testing.T) {
 func TestAResultMustAnswerTheClosingRoundAndFollowFromIt(t *testing.T) {
 	for _, c := range []struct {
 		reason string
-		change func(*protocol.Report)
+		change func(*signed.Report)
 	}{
-		{"not from the same round", func(rep *protocol.Report) { rep.Life, rep.Answers = 2, protocol.Hash{1} }},
-		{"not from the same round", func(rep *protocol.Report) { rep.Round += 7 }},
-		{"does not follow from its round", func(rep *protocol.Report) { rep.Values.Steps++ }},
+		{"not from the same round", func(rep *signed.Report) { rep.Life, rep.Answers = 2, pool.Hash{1} }},
+		{"not from the same round", func(rep *signed.Report) { rep.Round += 7 }},
+		{"does not follow from its round", func(rep *signed.Report) { rep.Values.Steps++ }},
 	} {
 		b := ready(t)
 		b.closeUnheard()
@@ -89,7 +93,7 @@ func TestAResultMustAnswerTheClosingRoundAndFollowFromIt(t *testing.T) {
 
 func TestADispatchWaitsForTheReportsThatItsClosingRoundWasSolvedWith(t *testing.T) {
 	b := ready(t)
-	var basedOn protocol.Materials
+	var basedOn signed.Materials
 	for !b.run.Closed() {
 		_, basedOn = b.run.Inputs()
 		b.run.Answer(b.run.Round())
@@ -108,7 +112,7 @@ func TestADispatchCannotCloseOnARoundWithoutResults(t *testing.T) {
 	b := ready(t).play()
 	inputs, _ := b.run.Inputs()
 	first := b.run.Last.Header.Digest()
-	b.objects(b.changed(b.close().run.Final(), func(rd *protocol.Round) { rd.Inputs, rd.Draft.Head.Rounds = inputs, first }), "not from the same round")
+	b.objects(b.changed(b.close().run.Final(), func(rd *signed.Round) { rd.Inputs, rd.Draft.Head.Rounds = inputs, first }), "not from the same round")
 }
 
 // closeUnheard is close, but the witness does not get the answers to the last round.
@@ -126,7 +130,7 @@ func (b *bench) closeUnheard() {
 
 func TestAnAbsentRegionsPricesAreThoseOfTheClosingRound(t *testing.T) {
 	b := readyWithout(t, 3).wait(5 * time.Second).close()
-	b.objects(b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Draft.Boundaries[2].RoundingMW = 1e-6 }), "not from the same round")
+	b.objects(b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Boundaries[2].RoundingMW = 1e-6 }), "not from the same round")
 }
 
 func TestABarredRegionIsNotInADispatch(t *testing.T) {
@@ -138,15 +142,15 @@ func TestABarredRegionIsNotInADispatch(t *testing.T) {
 
 func TestALeaderCannotFillTheDiskWithDispatches(t *testing.T) {
 	b := ready(t).close()
-	numbered := func(round uint64) *protocol.Round {
-		return b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Header.Round = 20 + round })
+	numbered := func(round uint64) *signed.Round {
+		return b.changed(b.run.Final(), func(rd *signed.Round) { rd.Header.Round = 20 + round })
 	}
-	for i := range uint64(protocol.MaxDispatchesPerTurn) {
+	for i := range uint64(limits.MaxDispatchesPerTurn) {
 		if !b.countersigns(numbered(i)) {
 			t.Fatalf("dispatch %d is not signed: %v", i, b.events)
 		}
 	}
-	b.objects(numbered(protocol.MaxDispatchesPerTurn), "one dispatch after another")
+	b.objects(numbered(limits.MaxDispatchesPerTurn), "one dispatch after another")
 }
 
 func TestALeaderCannotGoBackToARegionsEarlierReport(t *testing.T) {
@@ -154,5 +158,5 @@ func TestALeaderCannotGoBackToARegionsEarlierReport(t *testing.T) {
 	first := b.run.Round()
 	b.countersigns(first)
 	b.answer(first).play()
-	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs, rd.Update = first.Inputs, first.Update }), "region 1")
+	b.objects(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs, rd.Update = first.Inputs, first.Update }), "region 1")
 }

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/probe"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -25,7 +27,7 @@ type courier struct {
 	chain     *history.Chain
 	library   *library
 	timetable *timetable
-	heard     func(voter pool.Party, echo uint64, at protocol.Position)
+	heard     func(voter pool.Party, echo uint64, at signed.Position)
 
 	topologies *rounds.Topologies // the intake's
 	links      map[int]*link      // by region
@@ -37,23 +39,23 @@ type courier struct {
 // A link is what a courier holds of one agent, from interval to interval.
 type link struct {
 	connected bool
-	standing  protocol.Standing // its newest
+	standing  message.Standing // its newest
 	waiting   bool
 	answer    timer.Timer
-	briefing  protocol.Briefing
+	briefing  message.Briefing
 
 	clockAheadMs int64 // see ClockOffset
 
 	// These are of its large reports: see large.go.
 	announcedAt time.Duration // when a standing first named the report that this one does
 	asked       bool          // a copy may be on its way
-	held        protocol.Hash // the newest that the replica held when it last looked
+	held        pool.Hash     // the newest that the replica held when it last looked
 
 	challenge, probe uint64 // of its present start, and the probe begun for that
 
 	// Rounds are sent again ever more seldom while they get no answer.
 	resend timer.Backoff
-	resent [3]protocol.Hash // the agent's newest report then, the certified update, and the final round if any
+	resent [3]pool.Hash // the agent's newest report then, the certified update, and the final round if any
 	// So are requests for its votes, which it may never have been asked to give.
 	reask   timer.Backoff
 	reasked reached
@@ -61,8 +63,8 @@ type link struct {
 
 // reached is as much of a standing as changes when its agent gets anywhere.
 type reached struct {
-	protocol.Position
-	shown, report protocol.Hash
+	signed.Position
+	shown, report pool.Hash
 }
 
 func (c *courier) link(region int) *link {
@@ -73,11 +75,11 @@ func (c *courier) link(region int) *link {
 }
 
 // standing is the newest that the agent at a position has sent.
-func (c *courier) standing(position int) *protocol.Standing {
+func (c *courier) standing(position int) *message.Standing {
 	return &c.link(c.it.roster.Region(position)).standing
 }
 
-func (c *courier) onStanding(region, position int, m *protocol.Standing) {
+func (c *courier) onStanding(region, position int, m *message.Standing) {
 	l := c.link(region)
 	if m.Report != l.standing.Report {
 		l.announcedAt = c.clock.Running
@@ -97,7 +99,7 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
 		c.it.opening.note(region, c.clock.Wall.Add(-age))
 		c.it.register.Sending(position, m.ReportBytes)
-		if protocol.LargeReport(c.it.roster, region, m.ReportBytes) && !slices.Contains(c.announced, region) {
+		if limits.LargeReport(c.it.roster, region, m.ReportBytes) && !slices.Contains(c.announced, region) {
 			c.announced = append(c.announced, region)
 		}
 	}
@@ -108,7 +110,7 @@ func (c *courier) onStanding(region, position int, m *protocol.Standing) {
 
 // probeAgents asks the agents to echo the replica's probe.
 func (c *courier) probeAgents() {
-	view := &protocol.View{Position: c.self.position(), Probe: c.prober.ForAgents()}
+	view := &message.View{Position: c.self.position(), Probe: c.prober.ForAgents()}
 	for _, agent := range c.it.roster.Agents {
 		if c.link(agent.Party.ID).connected && c.prober.Awaits(agent.Party) {
 			c.out.Post(agent.Party, view)
@@ -119,7 +121,7 @@ func (c *courier) probeAgents() {
 // step answers the agents' standings, and helps those who are late without being
 // asked. holds says whether an agent's report is here but cannot be filed yet, uncertified
 // whether one is waiting for a certificate, and hasVote whether its confirmation of the latest lock is in.
-func (c *courier) step(holds func(position int, report protocol.Hash) bool, uncertified, hasVote func(position int) bool) {
+func (c *courier) step(holds func(position int, report pool.Hash) bool, uncertified, hasVote func(position int) bool) {
 	pending := func(position int) bool { return holds(position, c.standing(position).Report) }
 	it, still := c.it, c.waiting[:0]
 	for _, region := range c.waiting {
@@ -132,7 +134,7 @@ func (c *courier) step(holds func(position int, report protocol.Hash) bool, unce
 	}
 	c.waiting = still
 	c.followLargeReports(pending)
-	if !c.self.active() || c.self.leads() || !c.push.Due(c.clock.Running, protocol.Tick) {
+	if !c.self.active() || c.self.leads() || !c.push.Due(c.clock.Running, limits.Tick) {
 		return
 	}
 	for position, agent := range it.roster.Agents {
@@ -140,7 +142,7 @@ func (c *courier) step(holds func(position int, report protocol.Hash) bool, unce
 			continue
 		}
 		if l := c.link(agent.Party.ID); l.connected && c.sendRounds(l, position, 0) && uncertified(position) {
-			c.out.Post(agent.Party, &protocol.View{Position: c.self.position(), Probe: c.prober.ForAgents(), LacksVotes: true})
+			c.out.Post(agent.Party, &message.View{Position: c.self.position(), Probe: c.prober.ForAgents(), LacksVotes: true})
 		}
 	}
 }
@@ -151,7 +153,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 	m, to, own := &l.standing, c.it.agent(position), c.self.position()
 	starting := m.Challenge != 0
 	admitted := starting && m.Challenge == l.challenge && c.self.active() && c.prober.Admits(l.probe)
-	if !l.answer.Due(c.clock.Running, protocol.InFlight) && !(admitted && l.probe != 0) {
+	if !l.answer.Due(c.clock.Running, limits.InFlight) && !(admitted && l.probe != 0) {
 		return false
 	}
 	if starting && m.Challenge != l.challenge {
@@ -160,7 +162,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 	if lacked := l.briefing.Due(c.clock.Running, c.self.pool(), m.Version); lacked != nil {
 		c.out.Post(to, lacked)
 	}
-	view := protocol.View{Position: own, Probe: c.prober.ForAgents()}
+	view := message.View{Position: own, Probe: c.prober.ForAgents()}
 	if rep := c.it.reports.Newest(position); rep != nil {
 		view.Life, view.BornMs = rep.Life, rep.BornMs
 	}
@@ -177,7 +179,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 	if at := (reached{m.Position, m.Shown, m.Report}); l.reasked != at {
 		l.reasked, l.reask = at, timer.Backoff{}
 	}
-	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote)) && l.reask.Due(c.clock.Running, protocol.Retry)
+	view.LacksVotes = m.Settled == own.Settled && (pending || c.lacksVotes(m, position, hasVote)) && l.reask.Due(c.clock.Running, limits.Retry)
 	if admitted || view.LacksReport || view.LacksVotes || !own.Covers(m.Position) || c.prober.Awaits(to) {
 		c.out.Post(to, &view)
 	}
@@ -185,7 +187,7 @@ func (c *courier) answer(l *link, position int, pending, hasVote bool) (answered
 }
 
 // sendOutcomes sends an agent the turn, the outcome and the lock, if it lacks them.
-func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool) {
+func (c *courier) sendOutcomes(m *message.Standing, to pool.Party, hasVote bool) {
 	it, own := c.it, c.self.position()
 	if m.Turn < own.Turn {
 		c.out.Post(to, c.turns.Handover())
@@ -194,7 +196,7 @@ func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool
 		c.out.Post(to, c.chain.Notice(to.ID))
 	}
 	unconfirmed := c.self.leads() && it.lock != nil && it.lock.Ballot().Turn == own.Turn && !hasVote
-	if (m.LacksLock(own) || unconfirmed) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= protocol.InFlight) {
+	if (m.LacksLock(own) || unconfirmed) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= limits.InFlight) {
 		c.out.Post(to, it.lock)
 	}
 }
@@ -205,9 +207,9 @@ func (c *courier) sendOutcomes(m *protocol.Standing, to pool.Party, hasVote bool
 // round for it, so the witnesses try that first.
 func (c *courier) helpAge() time.Duration {
 	if c.self.leads() {
-		return protocol.InFlight
+		return limits.InFlight
 	}
-	return c.it.timing.Idle + protocol.Retry
+	return c.it.timing.Idle + limits.Retry
 }
 
 // sendRounds sends an agent the newest certified update if it has not answered that,
@@ -215,8 +217,8 @@ func (c *courier) helpAge() time.Duration {
 // what is younger than minAge, and reports whether it has sent anything.
 func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	it := c.it
-	var send []protocol.Message
-	var state [3]protocol.Hash
+	var send []message.Message
+	var state [3]pool.Hash
 	if rep := it.reports.Newest(position); rep != nil {
 		state[0] = rep.Digest()
 	}
@@ -226,7 +228,7 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 		state[1] = rd.Digest
 		it.announce = it.announce || c.self.leads()
 	} else if minAge > 0 && l.standing.Certified < it.certified() &&
-		protocol.RoundCeiling(c.turns.Turn(), l.standing.Certified) <= it.certified()+protocol.MaxRoundJump/2 {
+		signed.RoundCeiling(c.turns.Turn(), l.standing.Certified) <= it.certified()+limits.MaxRoundJump/2 {
 		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
 	}
 	if rd := it.book.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, position) {
@@ -241,7 +243,7 @@ func (c *courier) sendRounds(l *link, position int, minAge time.Duration) bool {
 	if state != l.resent {
 		l.resent, l.resend = state, timer.Backoff{}
 	}
-	if !l.resend.Due(c.clock.Running, min(it.timing.HelpAfter(), protocol.Retry)) {
+	if !l.resend.Due(c.clock.Running, min(it.timing.HelpAfter(), limits.Retry)) {
 		return false
 	}
 	for _, m := range send {
@@ -263,7 +265,7 @@ func (c *courier) awaits(rd *rounds.Round, position int) bool {
 
 // lacksVotes reports whether a standing shows that something small has been lost
 // on its way here.
-func (c *courier) lacksVotes(m *protocol.Standing, position int, hasVote bool) bool {
+func (c *courier) lacksVotes(m *message.Standing, position int, hasVote bool) bool {
 	it := c.it
 	if m.Certified > it.certified() || it.lock != nil && m.Locked == it.lock.Ballot() && m.Locked.Turn == c.turns.Turn() && !hasVote {
 		return true
@@ -294,7 +296,7 @@ func (c *courier) followLargeReports(pending func(position int) bool) {
 		if !member {
 			return true
 		}
-		l, view := c.link(region), protocol.View{Position: c.self.position(), Probe: c.prober.ForAgents()}
+		l, view := c.link(region), message.View{Position: c.self.position(), Probe: c.prober.ForAgents()}
 		if held := c.newestHeld(position); held != l.held {
 			l.held = held
 			if l.asked {
@@ -312,12 +314,12 @@ func (c *courier) followLargeReports(pending func(position int) bool) {
 }
 
 // newestHeld is the digest of the agent's newest report here, readable or not.
-func (c *courier) newestHeld(position int) protocol.Hash {
+func (c *courier) newestHeld(position int) pool.Hash {
 	if rep := c.topologies.Waiting(c.it.roster.Region(position)); rep != nil {
 		return rep.Digest()
 	}
 	if rep := c.it.reports.Newest(position); rep != nil {
 		return rep.Digest()
 	}
-	return protocol.Hash{}
+	return pool.Hash{}
 }

@@ -4,9 +4,12 @@ import (
 	"errors"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -25,12 +28,12 @@ type court struct {
 
 // convict bars the party that a proof names, if the proof holds, and tells the
 // other replicas. If that party leads, the next step ends its turn.
-func (c *court) convict(proof *protocol.Proof) error {
+func (c *court) convict(proof *signed.Proof) error {
 	if err := proof.Verify(c.self.pool()); err != nil {
 		return err
 	}
 	_, interval, round := proof.When()
-	incident := protocol.NewIncident(proof)
+	incident := evidence.NewIncident(proof)
 	incident.DetectedRound, incident.DetectedMs = round, max(c.clock.Wall.UnixMilli(), 0)
 	if interval == c.it.number {
 		incident.DetectedRound = max(round, c.it.book.Highest(c.turns.Turn()))
@@ -39,17 +42,17 @@ func (c *court) convict(proof *protocol.Proof) error {
 		return nil
 	}
 	// The peers have often found the same lie themselves, so a large proof waits for their statuses.
-	if protocol.Size(proof) <= protocol.SmallProofBytes {
+	if message.Size(proof) <= limits.SmallProofBytes {
 		c.peers.send(proof)
 	}
 	for _, p := range c.peers.all {
-		p.proofs[proof.Key(c.self.pool())] = timer.Timer(c.clock.Running + protocol.Retry)
+		p.proofs[proof.Key(c.self.pool())] = timer.Timer(c.clock.Running + limits.Retry)
 	}
 	if c.peers.find(proof.Accused()) != nil {
 		c.out.Post(proof.Accused(), proof) // so that its operator learns that its key is abused
 	}
-	c.out.event(protocol.Event{
-		Kind: protocol.Proved, Interval: interval, Round: round, Party: proof.Accused(), Digest: incident.Digest(), Detail: proof.Offence.String(),
+	c.out.event(machine.Event{
+		Kind: machine.Proved, Interval: interval, Round: round, Party: proof.Accused(), Digest: incident.Digest(), Detail: proof.Offence.String(),
 	})
 	return nil
 }
@@ -58,7 +61,7 @@ func (c *court) convict(proof *protocol.Proof) error {
 func (c *court) expel(rep *rounds.Report, fault error) {
 	c.it.register.Fault(rep.Position, fault.Error(), c.clock.Running)
 	c.it.reports.Borrow(rep) // the peers may ask for its topology
-	c.peers.send(&protocol.Materials{Reports: []*protocol.Report{rep.Report}})
+	c.peers.send(&signed.Materials{Reports: []*signed.Report{rep.Report}})
 }
 
 // blame leaves out the region that a failed solve points at, if it points at one.

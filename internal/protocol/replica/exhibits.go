@@ -3,7 +3,8 @@ package replica
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -22,11 +23,11 @@ type exhibitor struct {
 
 // An auditor is what an exhibitor holds of one agent.
 type auditor struct {
-	inquiries []*protocol.Inquiry // that could not be answered at once, all about one dispatch
+	inquiries []*dispatch.Inquiry // that could not be answered at once, all about one dispatch
 	excess    timer.Backoff
 }
 
-func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
+func (x *exhibitor) onInquiry(region int, m *dispatch.Inquiry) {
 	if x.auditors[region] == nil {
 		x.auditors[region] = new(auditor)
 	}
@@ -37,8 +38,8 @@ func (x *exhibitor) onInquiry(region int, m *protocol.Inquiry) {
 	if len(a.inquiries) == 0 {
 		x.waiting = append(x.waiting, region)
 	}
-	a.inquiries = slices.DeleteFunc(a.inquiries, func(q *protocol.Inquiry) bool { return q.Final != m.Final || q.Region == m.Region })
-	if len(a.inquiries) < protocol.MaxInquiries {
+	a.inquiries = slices.DeleteFunc(a.inquiries, func(q *dispatch.Inquiry) bool { return q.Final != m.Final || q.Region == m.Region })
+	if len(a.inquiries) < limits.MaxInquiries {
 		a.inquiries = append(a.inquiries, m)
 	}
 }
@@ -61,7 +62,7 @@ func (x *exhibitor) step() {
 
 // answer reports whether an inquiry has been dealt with. An agent that asks for more
 // than an audit takes is answered ever more seldom, or it could fill the replica's link.
-func (x *exhibitor) answer(region int, a *auditor, q *protocol.Inquiry) bool {
+func (x *exhibitor) answer(region int, a *auditor, q *dispatch.Inquiry) bool {
 	roster := x.it.roster
 	rd := x.it.book.Find(q.Final)
 	if rd == nil || rd.Content() == nil {
@@ -74,9 +75,9 @@ func (x *exhibitor) answer(region int, a *auditor, q *protocol.Inquiry) bool {
 	if !d.Head.Outages.IsZero() && rd.Briefs == nil {
 		return false // they come of checking the dispatch
 	}
-	if rd.Exhibited[region] < protocol.MostAudited(roster, len(d.Head.Absent), protocol.MaxRounds) {
+	if rd.Exhibited[region] < dispatch.MostAudited(roster, len(d.Head.Absent), limits.MaxRounds) {
 		a.excess = timer.Backoff{}
-	} else if !a.excess.Due(x.clock.Running, protocol.Retry) {
+	} else if !a.excess.Due(x.clock.Running, limits.Retry) {
 		return false
 	}
 	held, ok := x.absence.held(x.absence.holding(d.Head.Absent), q.Region)

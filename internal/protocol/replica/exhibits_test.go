@@ -4,26 +4,29 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestAnInquiryThatOvertakesItsDispatchIsAnsweredButNotWithoutEnd(t *testing.T) {
 	b := readyWithout(t, 3).wait(5 * time.Second).close()
 	final := b.run.Final()
-	inquiry := &protocol.Inquiry{Final: final.Header.Digest(), Region: 3}
+	inquiry := &dispatch.Inquiry{Final: final.Header.Digest(), Region: 3}
 	b.send(pool.Agent(1), inquiry)
-	if b.send(leader1, final); sent[protocol.Exhibit](b) == nil {
+	if b.send(leader1, final); sent[dispatch.Exhibit](b) == nil {
 		t.Fatal("the witness did not answer once it held the dispatch")
 	}
 	b.sent = nil
 	for range 50 {
 		b.send(pool.Agent(1), inquiry)
-		b.send(pool.Agent(2), &protocol.Inquiry{Final: inquiry.Final, Region: 99})
+		b.send(pool.Agent(2), &dispatch.Inquiry{Final: inquiry.Final, Region: 99})
 	}
 	exhibits := 0
 	for _, e := range b.sent {
-		if _, ok := e.Message.(*protocol.Exhibit); ok {
+		if _, ok := e.Message.(*dispatch.Exhibit); ok {
 			exhibits++
 		}
 	}
@@ -38,9 +41,9 @@ func TestNobodyOwesASealWhileMostAreAuditing(t *testing.T) {
 	final := b.run.Final()
 	b.send(leader1, final)
 	for _, region := range []int{1, 2, 4} {
-		b.send(pool.Agent(region), &protocol.Share{Header: final.Header, Auditing: true})
+		b.send(pool.Agent(region), &message.Share{Header: final.Header, Auditing: true})
 	}
-	if b.wait(6*time.Second).says(protocol.Absent, "share of the seal") {
+	if b.wait(6*time.Second).says(machine.Absent, "share of the seal") {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -51,12 +54,12 @@ func TestAnAgentsDebtForTheSealStartsAfreshWhenItBeginsItsAudit(t *testing.T) {
 		final := b.run.Final()
 		b.countersigns(final)
 		for _, i := range []int{0, 1} {
-			b.send(pool.Agent(i+1), &protocol.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
+			b.send(pool.Agent(i+1), &message.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
 		}
-		b.now = b.wait(time.Second).now.Add(protocol.Heartbeat) // so that a tick is due
-		b.send(pool.Agent(4), &protocol.Share{Header: final.Header, Auditing: audits})
-		for ; waited < 20*time.Second && !b.says(protocol.Absent, "share of the seal"); waited += protocol.Heartbeat {
-			b.wait(protocol.Heartbeat)
+		b.now = b.wait(time.Second).now.Add(limits.Heartbeat) // so that a tick is due
+		b.send(pool.Agent(4), &message.Share{Header: final.Header, Auditing: audits})
+		for ; waited < 20*time.Second && !b.says(machine.Absent, "share of the seal"); waited += limits.Heartbeat {
+			b.wait(limits.Heartbeat)
 		}
 		return waited
 	}

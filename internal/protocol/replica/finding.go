@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -18,12 +19,12 @@ type finding struct {
 
 func (f *finding) Code(c *wire.Coder) {
 	wire.Uint(c, &f.interval)
-	c.String(&f.reason, protocol.MaxReasonBytes)
+	c.String(&f.reason, limits.MaxReasonBytes)
 }
 
 // note keeps a reason for an interval.
-func (f *finding) note(interval uint64, reason string, out *protocol.Output) {
-	found := finding{interval, reason[:min(len(reason), protocol.MaxReasonBytes)]}
+func (f *finding) note(interval uint64, reason string, out *machine.Output) {
+	found := finding{interval, reason[:min(len(reason), limits.MaxReasonBytes)]}
 	if *f != found {
 		*f = found
 		out.Put(findingKey, f)

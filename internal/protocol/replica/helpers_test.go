@@ -12,8 +12,11 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
 
@@ -32,11 +35,11 @@ type bench struct {
 	stored map[string][]byte
 	ledger *ledger.Ledger
 
-	status protocol.Status // the replica's newest
-	served uint64          // the newest read that it has served
+	status message.Status // the replica's newest
+	served uint64         // the newest read that it has served
 	// These are all since the last call of forget.
-	sent   []protocol.Envelope
-	events []protocol.Event
+	sent   []message.Envelope
+	events []machine.Event
 }
 
 // started returns a replica that is held back, just after interval 1 has opened.
@@ -97,10 +100,10 @@ func (b *bench) step() {
 		b.Fatal(err)
 	}
 	for _, e := range out.Send {
-		protocol.Size(e.Message) // a link would crash on what the signer has refused to make
+		message.Size(e.Message) // a link would crash on what the signer has refused to make
 	}
 	b.sent, b.events, b.served = append(b.sent, out.Send...), append(b.events, out.Events...), max(b.served, out.Read)
-	if status := sent[protocol.Status](b); status != nil {
+	if status := sent[message.Status](b); status != nil {
 		b.status = *status
 	}
 	for _, job := range out.Jobs {
@@ -112,15 +115,15 @@ func (b *bench) step() {
 }
 
 // deliver passes a message on as a link would.
-func (b *bench) deliver(from pool.Party, m protocol.Message) {
-	decoded, err := protocol.Decode(protocol.Encode(m), from.Role, pool.ReplicaRole)
+func (b *bench) deliver(from pool.Party, m message.Message) {
+	decoded, err := message.Decode(message.Encode(m), from.Role, pool.ReplicaRole)
 	if err != nil {
 		b.Fatal(err)
 	}
 	b.Receive(b.now, from, decoded)
 }
 
-func (b *bench) send(from pool.Party, messages ...protocol.Message) {
+func (b *bench) send(from pool.Party, messages ...message.Message) {
 	for _, m := range messages {
 		b.deliver(from, m)
 	}
@@ -128,8 +131,8 @@ func (b *bench) send(from pool.Party, messages ...protocol.Message) {
 }
 
 // statusOfPeer is that of a peer which stands where the replica does, in some turn.
-func (b *bench) statusOfPeer(turn uint64) *protocol.Status {
-	s := &protocol.Status{Position: b.status.Position, Follows: true, Echo: b.status.Probe}
+func (b *bench) statusOfPeer(turn uint64) *message.Status {
+	s := &message.Status{Position: b.status.Position, Follows: true, Echo: b.status.Probe}
 	if s.Turn = turn; turn > 0 {
 		s.Handover = *b.p.Handover(turn)
 	}
@@ -144,7 +147,7 @@ func (b *bench) heartbeat() {
 // wait lets time pass, in which the peers stay in touch.
 func (b *bench) wait(d time.Duration) *bench {
 	for end := b.now.Add(d); b.now.Before(end); {
-		b.now = b.now.Add(protocol.Heartbeat)
+		b.now = b.now.Add(limits.Heartbeat)
 		b.heartbeat()
 	}
 	return b
@@ -179,32 +182,32 @@ func (b *bench) report() {
 }
 
 // show has every region that is present show a header.
-func (b *bench) show(h protocol.Header) {
+func (b *bench) show(h signed.Header) {
 	for _, rep := range b.run.Reports {
 		if rep != nil {
-			b.deliver(pool.Agent(rep.Region), &protocol.Share{Header: h})
+			b.deliver(pool.Agent(rep.Region), &message.Share{Header: h})
 		}
 	}
 	b.step()
 }
 
 // countersigns has the leader send a round or a proposal, and the agents show it.
-func (b *bench) countersigns(m protocol.Message) bool {
+func (b *bench) countersigns(m message.Message) bool {
 	h := header(m)
 	b.deliver(pool.Replica(h.Leader), m)
 	b.show(h)
 	return b.signed(m)
 }
 
-func header(m protocol.Message) protocol.Header {
-	if rd, ok := m.(*protocol.Round); ok {
+func header(m message.Message) signed.Header {
+	if rd, ok := m.(*signed.Round); ok {
 		return rd.Header
 	}
-	return m.(*protocol.Proposal).Header
+	return m.(*signed.Proposal).Header
 }
 
-func (b *bench) signed(m protocol.Message) bool {
-	s, h := sent[protocol.Countersignature](b), header(m)
+func (b *bench) signed(m message.Message) bool {
+	s, h := sent[signed.Countersignature](b), header(m)
 	return s != nil && s.Header == h.Digest()
 }
 
@@ -218,7 +221,7 @@ func (b *bench) play() *bench {
 }
 
 // answer has a round certified and answered.
-func (b *bench) answer(rd *protocol.Round) *bench {
+func (b *bench) answer(rd *signed.Round) *bench {
 	b.run.Answer(rd)
 	b.deliver(leader1, b.run.Certificate)
 	b.report()
@@ -234,7 +237,7 @@ func (b *bench) close() *bench {
 }
 
 // settle shows the replica an outcome, and moves on to when the next interval has opened.
-func (b *bench) settle(o *protocol.Outcome) {
+func (b *bench) settle(o *signed.Outcome) {
 	if b.send(peer2, o.Summary()); b.ledger.Last() != o.Last() {
 		b.Fatalf("interval %d is not settled: %v", o.Last(), b.events)
 	}
@@ -244,11 +247,11 @@ func (b *bench) settle(o *protocol.Outcome) {
 
 // amend gives a party new keys, and tells the replica.
 func (b *bench) amend(party pool.Party) {
-	b.send(peer2, &protocol.Amendments{List: []*pool.Amendment{b.p.Rotate(party)}})
+	b.send(peer2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(party)}})
 }
 
 // changed is a round after a change, signed by the leader that it then names.
-func (b *bench) changed(rd *protocol.Round, change func(*protocol.Round)) *protocol.Round {
+func (b *bench) changed(rd *signed.Round, change func(*signed.Round)) *signed.Round {
 	rd = pooltest.Copy(rd)
 	change(rd)
 	return b.run.Sign(rd)
@@ -265,20 +268,20 @@ func sent[T any](b *bench) *T {
 }
 
 // says reports whether there has been an event of a kind that mentions some words.
-func (b *bench) says(kind protocol.EventKind, words string) bool {
-	return slices.ContainsFunc(b.events, func(e protocol.Event) bool { return e.Kind == kind && strings.Contains(e.Detail, words) })
+func (b *bench) says(kind machine.EventKind, words string) bool {
+	return slices.ContainsFunc(b.events, func(e machine.Event) bool { return e.Kind == kind && strings.Contains(e.Detail, words) })
 }
 
 // objects sees that the witness does not sign a round, and within a few seconds is
 // done with its leader for a reason. Naming the reason keeps one check from standing
 // in for another that has been removed.
-func (b *bench) objects(m protocol.Message, reason string) {
+func (b *bench) objects(m message.Message, reason string) {
 	b.Helper()
-	if b.countersigns(m) || b.wait(3*time.Second).signed(m) || !b.says(protocol.Deposed, reason) {
+	if b.countersigns(m) || b.wait(3*time.Second).signed(m) || !b.says(machine.Deposed, reason) {
 		b.Errorf("signed: %t. Want an objection that %q, got %v", b.signed(m), reason, b.events)
 	}
 }
 
 func (b *bench) bars(party pool.Party) bool { return slices.Contains(b.status.Barred, party) }
 
-func ballot(turn, round uint64) protocol.Ballot { return protocol.Ballot{Turn: turn, Round: round} }
+func ballot(turn, round uint64) signed.Ballot { return signed.Ballot{Turn: turn, Round: round} }

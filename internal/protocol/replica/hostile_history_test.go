@@ -12,8 +12,12 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/outbox"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -43,8 +47,8 @@ func TestHistoryIsNotResentWithoutLimit(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		t.Parallel()
 		y := newYard(t, longHistory[replicas](), all, all, all)
-		y.plot = func(from, _ int, m protocol.Message) protocol.Message {
-			if _, status := m.(*protocol.Status); from == 1 && !status {
+		y.plot = func(from, _ int, m message.Message) message.Message {
+			if _, status := m.(*message.Status); from == 1 && !status {
 				return nil
 			} else if from == 1 {
 				return claiming(m, 0)
@@ -63,7 +67,7 @@ func TestHistoryIsNotResentWithoutLimit(t *testing.T) {
 		l := y.pipe(2, 1)
 		t.Logf("in %d s, %d kB of requests made a replica read %.0f MB, send %.0f MB and queue %.0f MB",
 			seconds, y.pipe(1, 2).sent/1000, float64(l.from.read)/megabyte, float64(l.sent)/megabyte, float64(l.peak)/megabyte)
-		if l.peak > 8*protocol.FetchBytes || l.from.read > 2*seconds*l.from.rate {
+		if l.peak > 8*limits.FetchBytes || l.from.read > 2*seconds*l.from.rate {
 			t.Error("that is far more than the line can carry")
 		}
 	})
@@ -77,9 +81,9 @@ func TestHistoryRepairsAreNotQueuedWithoutLimit(t *testing.T) {
 		next := uint64(0)
 		y.every(2*yardTick, func() {
 			next++
-			y.send(1, 2, &protocol.Fetch{Interval: next})
+			y.send(1, 2, &message.Fetch{Interval: next})
 		})
-		if y.run(all*2*yardTick, nil); y.pipe(2, 1).peak > 4*protocol.FetchBytes {
+		if y.run(all*2*yardTick, nil); y.pipe(2, 1).peak > 4*limits.FetchBytes {
 			t.Errorf("a replica has queued %.0f MB, which is nearly all its history", float64(y.pipe(2, 1).peak)/megabyte)
 		}
 	})
@@ -93,24 +97,24 @@ func TestHistoryThatWaitsForItsCheckTakesLittleMemory(t *testing.T) {
 		p.Save()
 		y := newYard(t, p, 1, 1, 1)
 		y.hosts[2].jobTime = 20 * time.Second
-		y.plot = func(from, _ int, m protocol.Message) protocol.Message {
+		y.plot = func(from, _ int, m message.Message) message.Message {
 			if from == 1 {
 				return claiming(m, 1000)
 			}
 			return m
 		}
 		y.run(time.Second, nil)
-		before, bulky := liveHeap(), &protocol.Record{Outcome: *p.NextDispatch()}
+		before, bulky := liveHeap(), &machine.Record{Outcome: *p.NextDispatch()}
 		for _, part := range bulky.Outcome.Parts {
 			for i := range part.Outputs.Prices {
 				part.Outputs.Prices[i].LMP = 0
 			}
 		}
-		fitting := protocol.FetchBytes / protocol.Size(&bulky.Outcome)
+		fitting := limits.FetchBytes / message.Size(&bulky.Outcome)
 		y.every(time.Second, func() {
 			if bulky.Outcome.Ballot.Round++; y.now <= 13*time.Second {
-				for _, count := range []int{protocol.FetchMemory / wire.Measure(offer(bulky)).Memory, fitting - 1, 3 * fitting} {
-					y.send(1, 2, offer(slices.Repeat([]*protocol.Record{bulky}, min(count, protocol.FetchRecords))...))
+				for _, count := range []int{limits.FetchMemory / wire.Measure(offer(bulky)).Memory, fitting - 1, 3 * fitting} {
+					y.send(1, 2, offer(slices.Repeat([]*machine.Record{bulky}, min(count, limits.FetchRecords))...))
 				}
 			}
 		})
@@ -129,14 +133,14 @@ func TestHistoryThatWaitsForItsCheckTakesLittleMemory(t *testing.T) {
 // Decoding promises 64 MB and three times the frame. One byte of a bitmap is eight regions.
 func TestHistoryDecodesWithinItsRoom(t *testing.T) {
 	p := pooltest.New(4, 2)
-	record := &protocol.Record{Outcome: *p.NextDispatch()}
+	record := &machine.Record{Outcome: *p.NextDispatch()}
 	for region := range pool.MaxAgents {
 		record.Outcome.Head.Absent = append(record.Outcome.Head.Absent, region)
 	}
-	for _, count := range []int{protocol.FetchBytes/protocol.Size(&record.Outcome) - 1, 4000} {
-		frame := protocol.Encode(offer(slices.Repeat([]*protocol.Record{record}, count)...))
+	for _, count := range []int{limits.FetchBytes/message.Size(&record.Outcome) - 1, 4000} {
+		frame := message.Encode(offer(slices.Repeat([]*machine.Record{record}, count)...))
 		before := liveHeap()
-		m, _ := protocol.Decode(frame, pool.ReplicaRole, pool.ReplicaRole)
+		m, _ := message.Decode(frame, pool.ReplicaRole, pool.ReplicaRole)
 		if grown := liveHeap() - before; grown > 2*float64(64<<20+3*len(frame)) {
 			t.Errorf("a frame of %.0f MB decodes to %.0f MB", float64(len(frame))/megabyte, grown/megabyte)
 		}
@@ -191,19 +195,19 @@ func withEitherLiar(t *testing.T, test func(t *testing.T, replicas, liar int)) {
 }
 
 // offering has a liar send replica 3 nothing but its next records, altered, so many at a time.
-func (y *yard) offering(liar, count int, period time.Duration, alter func(*protocol.Record)) {
-	y.plot = func(from, _ int, m protocol.Message) protocol.Message {
-		if _, history := m.(*protocol.Records); history && from == liar {
+func (y *yard) offering(liar, count int, period time.Duration, alter func(*machine.Record)) {
+	y.plot = func(from, _ int, m message.Message) message.Message {
+		if _, history := m.(*message.Records); history && from == liar {
 			return nil
 		}
 		return m
 	}
 	y.every(period, func() {
-		var batch []*protocol.Record
+		var batch []*machine.Record
 		for next := y.hosts[3].Last() + 1; next <= y.p.Latest().Last() && len(batch) < count; next++ {
 			batch = append(batch, with(y.p.Record(next), alter))
 		}
-		if y.pipe(liar, 3).queued < protocol.FetchBytes/4 {
+		if y.pipe(liar, 3).queued < limits.FetchBytes/4 {
 			y.send(liar, 3, offer(batch...))
 		}
 		if len(batch) > 0 && !bytes.Equal(wire.Encode(batch[0]), wire.Encode(y.p.Record(batch[0].Outcome.Last()))) {
@@ -216,11 +220,11 @@ func (y *yard) offering(liar, count int, period time.Duration, alter func(*proto
 func TestHistoryDoesNotKeepALiarsNotes(t *testing.T) {
 	withEitherLiar(t, func(t *testing.T, replicas, liar int) {
 		y := newYard(t, longHistory[replicas](), all, all, all-100)
-		y.offering(liar, 45, 50*time.Millisecond, func(r *protocol.Record) { r.Rounds = math.MaxUint64 })
+		y.offering(liar, 45, 50*time.Millisecond, func(r *machine.Record) { r.Rounds = math.MaxUint64 })
 		y.catchUp(3, time.Minute)
 		count := 0
 		for interval := uint64(all - 99); interval <= all; interval++ {
-			if r, _, err := y.record(3, interval); err != nil || r.Rounds > protocol.MaxRounds {
+			if r, _, err := y.record(3, interval); err != nil || r.Rounds > limits.MaxRounds {
 				count++
 			}
 		}
@@ -235,14 +239,14 @@ func TestHistoryDoesNotLoseAProof(t *testing.T) {
 	withEitherLiar(t, func(t *testing.T, replicas, liar int) {
 		p := pooltest.NewWithReplicas(replicas, 4, 2)
 		p.Save()
-		incident := protocol.Incident{Proof: p.Equivocation()}
+		incident := evidence.Incident{Proof: p.Equivocation()}
 		p.Save()
 		p.File(2, incident.Proof)
 		p.Rotate(pool.Replica(1))
 		p.Save()
 		y := newYard(t, p, 3, 3, 1)
-		y.hosts[3-liar].docket.File(p.Pool, incident, new(protocol.Output))
-		y.offering(liar, 2, 50*time.Millisecond, func(r *protocol.Record) { r.Proofs = nil })
+		y.hosts[3-liar].docket.File(p.Pool, incident, new(machine.Output))
+		y.offering(liar, 2, 50*time.Millisecond, func(r *machine.Record) { r.Proofs = nil })
 		if y.run(20*time.Second, nil); y.hosts[3].Last() != 3 || len(y.hosts[3].Incidents()) == 0 {
 			t.Errorf("the replica holds %d records, and %d proofs", y.hosts[3].Last(), len(y.hosts[3].Incidents()))
 		}
@@ -253,14 +257,14 @@ func TestHistoryDoesNotLoseAProof(t *testing.T) {
 func TestHistoryIsNotCheckedWithoutEnd(t *testing.T) {
 	withEitherLiar(t, func(t *testing.T, replicas, liar int) {
 		y := newYard(t, longHistory[replicas](), all, all, all-50)
-		y.offering(liar, 50, 50*time.Millisecond, func(*protocol.Record) {})
+		y.offering(liar, 50, 50*time.Millisecond, func(*machine.Record) {})
 		y.catchUp(3, time.Minute)
 		y.run(time.Second, nil)
-		forged := &protocol.Record{Outcome: *y.p.Fork().NextRefusal(1, "forged")}
+		forged := &machine.Record{Outcome: *y.p.Fork().NextRefusal(1, "forged")}
 		forged.Outcome.Confirmed = y.p.Latest().Confirmed
 		y.every(2*yardTick, func() {
 			forged.Outcome.Ballot.Round++
-			y.send(liar, 3, offer(slices.Repeat([]*protocol.Record{forged}, 16)...))
+			y.send(liar, 3, offer(slices.Repeat([]*machine.Record{forged}, 16)...))
 		})
 		before := y.hosts[3].jobs
 		y.run(3*time.Second, nil)
@@ -272,14 +276,14 @@ func TestHistoryIsNotCheckedWithoutEnd(t *testing.T) {
 
 // repairedByLiar damages the newest record of replica 2. The liar answers with a frame of its own making,
 // and then with its true answer. The others are slow to answer, since the liar is not always asked first.
-func repairedByLiar(t *testing.T, p *pooltest.Pool, forge func(*protocol.Repair) []byte) *yard {
+func repairedByLiar(t *testing.T, p *pooltest.Pool, forge func(*message.Repair) []byte) *yard {
 	y := newYard(t, p, 1)
 	for _, h := range y.hosts[3:] {
 		h.jobTime = 3 * time.Second
 	}
 	y.hosts[1].rate, y.hosts[2].rate = 1000*megabit, 1000*megabit
-	y.plot = func(from, _ int, m protocol.Message) protocol.Message {
-		if answer, ok := m.(*protocol.Repair); ok && from == 1 {
+	y.plot = func(from, _ int, m message.Message) message.Message {
+		if answer, ok := m.(*message.Repair); ok && from == 1 {
 			y.sendFrame(1, 2, forge(answer), outbox.RouteOf(m))
 		}
 		return m
@@ -296,9 +300,9 @@ func TestHistoryCannotHaveAVastRecordPlanted(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		p := pooltest.NewWithReplicas(replicas, 4, 2)
 		p.Save()
-		vast := with(p.Record(1), func(r *protocol.Record) { r.Proofs = make([]protocol.Hash, protocol.MaxProofsPerRecord) })
-		y := repairedByLiar(t, p, func(m *protocol.Repair) []byte {
-			return padded(m, vast, slices.Repeat([]*protocol.Proof{p.Equivocation()}, 30_000)...)
+		vast := with(p.Record(1), func(r *machine.Record) { r.Proofs = make([]pool.Hash, machine.MaxProofsPerRecord) })
+		y := repairedByLiar(t, p, func(m *message.Repair) []byte {
+			return padded(m, vast, slices.Repeat([]*signed.Proof{p.Equivocation()}, 30_000)...)
 		})
 		genuine := len(wire.Encode(p.Record(1)))
 		if _, size, err := y.record(2, 1); err != nil || size > 10*genuine {
@@ -316,8 +320,8 @@ func TestHistoryCannotHaveAnUnreadableRecordPlanted(t *testing.T) {
 		proof := p.Miscomputation()
 		proof.Round.Update.Slices[0].LineShadows = make([]float64, 10_000)
 		proof.Round.Sign(p.Secret(pool.Replica(1)))
-		y := repairedByLiar(t, p, func(m *protocol.Repair) []byte {
-			return padded(m, p.Record(1), slices.Repeat([]*protocol.Proof{proof}, 1500)...)
+		y := repairedByLiar(t, p, func(m *message.Repair) []byte {
+			return padded(m, p.Record(1), slices.Repeat([]*signed.Proof{proof}, 1500)...)
 		})
 		if _, _, err := y.record(2, 1); err != nil {
 			t.Errorf("the repaired record cannot be served: %v", err)
@@ -338,7 +342,7 @@ func TestHistoryIsNotDoledOutInHalfBatches(t *testing.T) {
 			honest[replicas] = newYard(t, longHistory[replicas](), all, all, 1).catchUp(3, time.Minute)
 		}
 		y := newYard(t, longHistory[replicas](), all, all, 1)
-		y.offering(liar, protocol.FetchBytes/2/len(wire.Encode(y.p.Record(1)))+2, 1850*time.Millisecond, func(*protocol.Record) {})
+		y.offering(liar, limits.FetchBytes/2/len(wire.Encode(y.p.Record(1)))+2, 1850*time.Millisecond, func(*machine.Record) {})
 		took := y.catchUp(3, time.Minute)
 		if t.Logf("catching up takes %v, and %v with no liar", took, honest[replicas]); took > 2*honest[replicas] {
 			t.Fail()

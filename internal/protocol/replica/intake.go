@@ -3,11 +3,15 @@ package replica
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -25,14 +29,14 @@ type intake struct {
 	chain     *history.Chain
 	shelf     *history.Shelf
 	docket    *evidence.Docket
-	headers   *protocol.Archive
+	headers   *evidence.Archive
 	peers     *peers
 	court     *court
 	certifier *certifier
 
 	// These are by region, and last from interval to interval.
 	topologies *rounds.Topologies
-	early      map[int]*protocol.Report // for an interval whose turn has not come
+	early      map[int]*signed.Report // for an interval whose turn has not come
 
 	ahead   map[*peer]aheadRound
 	waiting map[int]waitingReport // by position: it answers a round not known to be certified
@@ -48,8 +52,8 @@ type intake struct {
 
 // An aheadRound is a peer's round for an interval, a roster or a turn that may come next.
 type aheadRound struct {
-	header  *protocol.Header
-	content protocol.Message
+	header  *signed.Header
+	content message.Message
 }
 
 // restart takes up whatever arrived early for the interval that has just begun.
@@ -94,7 +98,7 @@ func (in *intake) takeUpRounds() {
 //
 // A header that its signer had no right to is evidence, and nothing more. It has no round, so
 // nobody asks for its content or signs it, and it uses up no round number.
-func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
+func (in *intake) observe(h *signed.Header) (*rounds.Round, error) {
 	it := in.it
 	if rd := it.book.Holding(h); rd != nil {
 		it.book.NoteFinal(h, in.turns.Turn())
@@ -116,14 +120,14 @@ func (in *intake) observe(h *protocol.Header) (*rounds.Round, error) {
 	}
 	if rival := it.book.Rival(h); rival != nil {
 		// The archive has usually noticed already, unless the leader has flooded it.
-		_ = in.court.convict(protocol.ProveEquivocation(*rival, *h))
+		_ = in.court.convict(signed.ProveEquivocation(*rival, *h))
 	}
 	it.book.NoteFinal(h, in.turns.Turn())
 	return it.book.Add(h, in.clock.Running), nil
 }
 
-func (in *intake) onProof(from pool.Party, proof *protocol.Proof) error {
-	if !from.IsReplica() && proof.Offence != protocol.Equivocation {
+func (in *intake) onProof(from pool.Party, proof *signed.Proof) error {
+	if !from.IsReplica() && proof.Offence != signed.Equivocation {
 		return errors.New("an agent can only prove equivocation")
 	}
 	return in.court.convict(proof)
@@ -131,7 +135,7 @@ func (in *intake) onProof(from pool.Party, proof *protocol.Proof) error {
 
 // onRound takes a round's content, only from its leader and only during its turn, whether or
 // not it was asked for. This shows only that the content is what was signed.
-func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message) error {
+func (in *intake) onRound(p *peer, h *signed.Header, content message.Message) error {
 	rd, err := in.observe(h)
 	if err != nil && !errors.Is(err, pool.ErrUnknownRoster) {
 		return err
@@ -149,7 +153,7 @@ func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message)
 	}
 	defer in.it.book.Trim(h.Leader)
 	switch m := content.(type) {
-	case *protocol.Proposal:
+	case *signed.Proposal:
 		if err := m.Verify(in.self.pool()); err != nil {
 			return err
 		}
@@ -157,7 +161,7 @@ func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message)
 		if m.Earlier != nil {
 			return in.onLock(m.Earlier)
 		}
-	case *protocol.Round:
+	case *signed.Round:
 		if err := m.Verify(in.it.roster); err != nil {
 			return err
 		}
@@ -170,7 +174,7 @@ func (in *intake) onRound(p *peer, h *protocol.Header, content protocol.Message)
 }
 
 // onContent takes a dispatch that this replica has asked for.
-func (in *intake) onContent(p *peer, m *protocol.Content) error {
+func (in *intake) onContent(p *peer, m *dispatch.Content) error {
 	if !p.requests.wants(dispatchKind, m.Head.Digest()) {
 		return nil
 	}
@@ -181,7 +185,7 @@ func (in *intake) onContent(p *peer, m *protocol.Content) error {
 	return err
 }
 
-func (in *intake) onShare(position int, m *protocol.Share) error {
+func (in *intake) onShare(position int, m *message.Share) error {
 	rd, err := in.observe(&m.Header)
 	if rd == nil {
 		return err
@@ -211,7 +215,7 @@ func (in *intake) onShare(position int, m *protocol.Share) error {
 	return nil
 }
 
-func (in *intake) onCountersignature(m *protocol.Countersignature) error {
+func (in *intake) onCountersignature(m *signed.Countersignature) error {
 	rd := in.it.book.Find(m.Header)
 	if rd == nil || rd.Certificate != nil || m.Witness == rd.Header.Leader || rd.Witnesses[m.Witness] != nil {
 		return nil
@@ -223,7 +227,7 @@ func (in *intake) onCountersignature(m *protocol.Countersignature) error {
 	return nil
 }
 
-func (in *intake) onCertificate(c *protocol.Certificate) error {
+func (in *intake) onCertificate(c *signed.Certificate) error {
 	rd, err := in.observe(&c.Header)
 	if err != nil || c.Header.Interval != in.it.number || rd != nil && rd.Certificate != nil {
 		return err
@@ -239,7 +243,7 @@ func (in *intake) onCertificate(c *protocol.Certificate) error {
 	return nil
 }
 
-func (in *intake) onLock(l *protocol.Lock) error {
+func (in *intake) onLock(l *signed.Lock) error {
 	if l.Certificate.Header.Interval != in.it.number || !in.it.lock.Ballot().Before(l.Ballot()) {
 		return nil
 	}
@@ -271,12 +275,12 @@ func (in *intake) step() {
 	for _, rd := range it.book.All() {
 		in.certifier.makeLock(rd)
 	}
-	if in.tick.Due(in.clock.Running, protocol.Tick) {
+	if in.tick.Due(in.clock.Running, limits.Tick) {
 		if !it.opening.open {
 			it.opening.shutAt = in.clock.Running
 		}
 		if it.opening.find(it.roster, it.number, in.clock.Wall) {
-			in.out.event(protocol.Event{Kind: protocol.Opened})
+			in.out.event(machine.Event{Kind: machine.Opened})
 		}
 		in.chargeReports()
 		in.chargeSeal()
@@ -285,9 +289,9 @@ func (in *intake) step() {
 		it.register.Tick(in.clock.Running, it.opening.age(in.clock.Wall))
 	}
 	for _, change := range it.register.Changes() {
-		e := protocol.Event{Kind: protocol.Returned, Party: pool.Agent(change.Region), Detail: change.Reason}
+		e := machine.Event{Kind: machine.Returned, Party: pool.Agent(change.Region), Detail: change.Reason}
 		if change.Out {
-			e.Kind = protocol.Absent
+			e.Kind = machine.Absent
 		}
 		in.out.event(e)
 	}
@@ -358,5 +362,5 @@ func (in *intake) chargeSeal() {
 // from which another is absent. Once the pool hurries there are few dispatches left, and it does pay.
 func (in *intake) auditing(position int, rd *rounds.Round) bool {
 	begun, audits := rd.Auditing[position]
-	return audits && len(rd.Draft().Head.Absent) > 0 && !in.it.register.Hurried() && in.clock.Since(begun) < rd.AuditTime+2*protocol.Tick
+	return audits && len(rd.Draft().Head.Absent) > 0 && !in.it.register.Hurried() && in.clock.Since(begun) < rd.AuditTime+2*limits.Tick
 }

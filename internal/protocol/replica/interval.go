@@ -5,10 +5,11 @@ import (
 	"strings"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/attendance"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 )
 
@@ -18,7 +19,7 @@ type interval struct {
 
 	// No dispatch mixes rosters, so an amendment starts these over.
 	roster     *pool.Roster
-	timing     protocol.Timing
+	timing     limits.Timing
 	book       *rounds.Book
 	reports    *rounds.Reports
 	register   *attendance.Register
@@ -36,8 +37,8 @@ type lasting struct {
 	opening opening
 	watch   *turn.Watch
 
-	certificate *protocol.Certificate // the newest, under any roster
-	lock        *protocol.Lock        // the latest that it knows of, whether it has confirmed it or not
+	certificate *signed.Certificate // the newest, under any roster
+	lock        *signed.Lock        // the latest that it knows of, whether it has confirmed it or not
 	lockedAt    time.Duration
 	trace       []Progress
 	// optimisingSince is when the first round that could have been the last was certified.
@@ -50,7 +51,7 @@ func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Dur
 		register = before.register
 	}
 	it := &interval{
-		lasting: l, roster: roster, timing: protocol.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{}, disclosing: map[int]bool{},
+		lasting: l, roster: roster, timing: limits.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{}, disclosing: map[int]bool{},
 		book: rounds.NewBook(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
 	}
 	if l.watch == nil {
@@ -125,7 +126,7 @@ func (o *opening) age(now time.Time) time.Duration {
 func (it *interval) agent(position int) pool.Party { return pool.Agent(it.roster.Region(position)) }
 
 // absentFrom lists the regions that some inputs leave out.
-func (it *interval) absentFrom(inputs protocol.Inputs) (regions []int) {
+func (it *interval) absentFrom(inputs signed.Inputs) (regions []int) {
 	for position, in := range inputs {
 		if in.Absent {
 			regions = append(regions, it.roster.Region(position))
@@ -135,7 +136,7 @@ func (it *interval) absentFrom(inputs protocol.Inputs) (regions []int) {
 }
 
 // awaitsReturn reports whether some inputs leave out a region that may be taken back.
-func (it *interval) awaitsReturn(inputs protocol.Inputs) bool {
+func (it *interval) awaitsReturn(inputs signed.Inputs) bool {
 	for position, in := range inputs {
 		if in.Absent && !it.register.AtFault(position) {
 			return true
@@ -157,11 +158,11 @@ func (it *interval) awaitsShare(rd *rounds.Round, position int) bool {
 }
 
 // refusal refuses the intervals from this one to last. latest is the outcome before, or nil.
-func (it *interval) refusal(latest *protocol.Outcome, last uint64, reason string) *protocol.Refusal {
+func (it *interval) refusal(latest *signed.Outcome, last uint64, reason string) *signed.Refusal {
 	inForce, previous := latest.InForce()
-	return &protocol.Refusal{
+	return &signed.Refusal{
 		Roster: it.roster.Hash, First: it.number, Last: last, InForce: inForce, Previous: previous,
-		Reason: strings.ToValidUTF8(reason[:min(len(reason), protocol.MaxReasonBytes)], ""),
+		Reason: strings.ToValidUTF8(reason[:min(len(reason), limits.MaxReasonBytes)], ""),
 	}
 }
 
@@ -188,7 +189,7 @@ func (it *interval) noteProgress(round uint64, p rounds.Problem) {
 			answered = true
 		}
 	}
-	if answered && len(it.trace) < protocol.MaxRounds {
+	if answered && len(it.trace) < limits.MaxRounds {
 		it.trace = append(it.trace, point)
 	}
 }

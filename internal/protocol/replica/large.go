@@ -3,13 +3,15 @@ package replica
 import (
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 )
 
 // What is large crosses an agent's line once, and the replicas pass it on: see
-// protocol.Large. This file has the passing on. The courier asks the agent when that fails.
+// limits.Large. This file has the passing on. The courier asks the agent when that fails.
 
 // passed is what a replica has passed on for one agent, in one interval. It keeps a
 // hostile agent from filling the replicas' links.
@@ -21,14 +23,14 @@ type passed struct {
 // passOnReport sends the peers a large report that has come from its own agent. It
 // need not be readable yet: its lines may take seconds, and meanwhile the peers would
 // ask the agent for copies. It goes on as it was sent, which may be abridged.
-func (in *intake) passOnReport(m, sent *protocol.Report) {
-	it, bytes := in.it, protocol.Size(m)
-	if !protocol.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
+func (in *intake) passOnReport(m, sent *signed.Report) {
+	it, bytes := in.it, message.Size(m)
+	if !limits.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
 		return
 	}
 	p := in.passed[m.Region]
 	switch rd := it.book.Find(m.Answers); {
-	case m.Round == 0 && p.others < 2*protocol.MaxLives:
+	case m.Round == 0 && p.others < 2*limits.MaxLives:
 		p.others++
 	case m.Round > p.round && rd != nil && rd.Header.Round == m.Round:
 		p.round = m.Round
@@ -36,7 +38,7 @@ func (in *intake) passOnReport(m, sent *protocol.Report) {
 		return
 	}
 	in.passed[m.Region] = p
-	in.peers.send(&protocol.Materials{Reports: []*protocol.Report{sent}})
+	in.peers.send(&signed.Materials{Reports: []*signed.Report{sent}})
 }
 
 // restore makes a report whole. It returns nil if it cannot, and then asks the agent for the
@@ -44,7 +46,7 @@ func (in *intake) passOnReport(m, sent *protocol.Report) {
 //
 // A few bytes can stand for a large report, which then has to be hashed before its signature is
 // known to be good. So each sender may have one restored for each round that has been issued.
-func (in *intake) restore(from pool.Party, m *protocol.Report) (*protocol.Report, error) {
+func (in *intake) restore(from pool.Party, m *signed.Report) (*signed.Report, error) {
 	if !m.Abridged() {
 		return m, nil
 	}
@@ -56,7 +58,7 @@ func (in *intake) restore(from pool.Party, m *protocol.Report) (*protocol.Report
 	earlier := in.it.reports.Earlier(position, m.Life, m.Values.Abridgement().Since)
 	if earlier == nil || m.Round <= in.restored[sender] {
 		if !from.IsReplica() && in.it.reports.Answer(position, rd) == nil {
-			in.out.Post(from, &protocol.Need{Digests: []protocol.Hash{m.Answers}})
+			in.out.Post(from, &message.Need{Digests: []pool.Hash{m.Answers}})
 		}
 		return nil, nil
 	}
@@ -71,9 +73,9 @@ type restorer struct {
 }
 
 // passOnLines does the same for lines that this replica has asked the agent for.
-func (in *intake) passOnLines(lines *protocol.Lines) {
-	p, usual := in.passed[lines.Region], protocol.LinesBytes(in.it.roster, lines.Region)
-	if protocol.Large(in.it.roster, usual) && protocol.Size(lines) <= 2*usual && p.others < 2*protocol.MaxLives {
+func (in *intake) passOnLines(lines *signed.Lines) {
+	p, usual := in.passed[lines.Region], limits.LinesBytes(in.it.roster, lines.Region)
+	if limits.Large(in.it.roster, usual) && message.Size(lines) <= 2*usual && p.others < 2*limits.MaxLives {
 		p.others++
 		in.passed[lines.Region] = p
 		in.peers.send(lines)
@@ -92,9 +94,9 @@ type linesWait struct {
 
 // mayAskForLines reports whether this replica should ask an agent for its lines now.
 // Until then it asks the replica that should have them, once a result needs them.
-func (in *intake) mayAskForLines(region int, digest protocol.Hash) bool {
+func (in *intake) mayAskForLines(region int, digest pool.Hash) bool {
 	it, w := in.it, in.lines[region]
-	if !protocol.Large(it.roster, protocol.LinesBytes(it.roster, region)) {
+	if !limits.Large(it.roster, limits.LinesBytes(it.roster, region)) {
 		return true
 	}
 	if w == nil {
@@ -113,7 +115,7 @@ func (in *intake) mayAskForLines(region int, digest protocol.Hash) bool {
 	if !w.needed {
 		w.needed, w.since = true, in.clock.Running
 	}
-	if w.borrow.Due(in.clock.Running, protocol.Retry) {
+	if w.borrow.Due(in.clock.Running, limits.Retry) {
 		in.peers.find(w.from).requests.remind(digest)
 	}
 	position, _ := it.roster.Position(region)

@@ -4,8 +4,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestLinesArePassedOnOnceAndOnlyFromTheirAgent(t *testing.T) {
@@ -15,11 +16,11 @@ func TestLinesArePassedOnOnceAndOnlyFromTheirAgent(t *testing.T) {
 		b.run = b.p.Open()
 		b.it.roster.Agents[0].Territory.Lines = make([]int, 10_000) // so that the region is large
 		b.send(pool.Agent(1), b.run.Equivalents[0], b.run.Reports[0])
-		if b.send(from, b.run.Topologies[0].Lines); (sent[protocol.Lines](b) == nil) != from.IsReplica() {
-			t.Errorf("of lines from %s, it passed on %v", from, sent[protocol.Lines](b))
+		if b.send(from, b.run.Topologies[0].Lines); (sent[signed.Lines](b) == nil) != from.IsReplica() {
+			t.Errorf("of lines from %s, it passed on %v", from, sent[signed.Lines](b))
 		}
 		b.forget()
-		if b.send(from, b.run.Topologies[0].Lines); sent[protocol.Lines](b) != nil {
+		if b.send(from, b.run.Topologies[0].Lines); sent[signed.Lines](b) != nil {
 			t.Errorf("%s can have the same lines passed on again", from)
 		}
 	}
@@ -35,7 +36,7 @@ func TestAnAbridgedReportIsRestoredOnceAndOtherwiseAskedForWhole(t *testing.T) {
 	b.run.Answer(rd)
 	b.deliver(leader1, b.run.Certificate)
 	whole := b.run.Reports[0]
-	since := func(round uint64) *protocol.Report {
+	since := func(round uint64) *signed.Report {
 		return whole.WithValues(whole.Values.Abridged(&earlier.Values, round))
 	}
 	held := func() bool { return b.it.reports.Find(whole.Digest()) != nil }
@@ -43,15 +44,15 @@ func TestAnAbridgedReportIsRestoredOnceAndOtherwiseAskedForWhole(t *testing.T) {
 		t.Error("an abridged report verifies")
 	}
 	b.forget()
-	if b.send(pool.Agent(1), since(earlier.Round+99)); held() || sent[protocol.Need](b) == nil {
+	if b.send(pool.Agent(1), since(earlier.Round+99)); held() || sent[message.Need](b) == nil {
 		t.Error("a report that adds to an unknown one should be asked for whole")
 	}
 	spoiled := since(earlier.Round)
 	spoiled.Values.Bids.Blocks = []admm.Bid{{}}
-	if b.send(leader1, &protocol.Materials{Reports: []*protocol.Report{spoiled, since(earlier.Round)}}); held() {
+	if b.send(leader1, &signed.Materials{Reports: []*signed.Report{spoiled, since(earlier.Round)}}); held() {
 		t.Error("a spoiled report was taken")
 	}
-	if b.send(leader1, &protocol.Materials{Reports: []*protocol.Report{since(earlier.Round)}}); held() {
+	if b.send(leader1, &signed.Materials{Reports: []*signed.Report{since(earlier.Round)}}); held() {
 		t.Error("one sender had two reports restored for one round")
 	}
 	if b.send(pool.Agent(1), since(earlier.Round)); !held() {

@@ -3,9 +3,12 @@ package replica
 import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -23,7 +26,7 @@ type library struct {
 }
 
 // problem looks up some inputs that this replica holds, with the updates that their reports answer.
-func (lib *library) problem(inputs protocol.Inputs) (p rounds.Problem, missing []protocol.Hash) {
+func (lib *library) problem(inputs signed.Inputs) (p rounds.Problem, missing []pool.Hash) {
 	p, missing = lib.it.reports.LookUp(inputs, lib.savedStandIn)
 	if len(missing) == 0 {
 		lib.it.book.LinkAnswers(p)
@@ -40,22 +43,22 @@ func (lib *library) savedStandIn(region int) *admm.StandIn {
 }
 
 // shelve keeps a checked dispatch and its stand-ins, ready to be stored.
-func (lib *library) shelve(body *protocol.Round, p rounds.Problem) {
-	lib.shelf.Put(&protocol.Content{Head: body.Draft.Head, Parts: body.Draft.Parts})
+func (lib *library) shelve(body *signed.Round, p rounds.Problem) {
+	lib.shelf.Put(&dispatch.Content{Head: body.Draft.Head, Parts: body.Draft.Parts})
 	for _, rep := range p.Materials.Reports {
 		lib.shelf.PutResult(rep)
 	}
 }
 
 // shelved reports whether the shelf holds an outcome's content and stand-ins.
-func (lib *library) shelved(lock *protocol.Lock) bool {
+func (lib *library) shelved(lock *signed.Lock) bool {
 	content := lib.shelf.Dispatch(lock.Digest())
 	return lock.Head == nil || content != nil && len(lib.shelf.Gather(content.Parts, lib.it.reports.Result)) == 0
 }
 
 // skeletonOf returns the digest of a problem's skeleton, and keeps that for the agents.
-func (lib *library) skeletonOf(p rounds.Problem) protocol.Hash {
-	skeleton := protocol.SkeletonOf(lib.it.roster, p.Inputs)
+func (lib *library) skeletonOf(p rounds.Problem) pool.Hash {
+	skeleton := message.SkeletonOf(lib.it.roster, p.Inputs)
 	if skeleton != nil && lib.skeletons.Find(skeleton.Digest()) == nil {
 		lib.recallSkeleton()
 	}
@@ -73,16 +76,16 @@ func (lib *library) recallSkeleton() {
 		}
 	}
 	if len(equivalents) > 0 {
-		lib.skeletons.Add(protocol.NewSkeleton(equivalents))
+		lib.skeletons.Add(message.NewSkeleton(equivalents))
 	}
 }
 
 // forAgent is a round as the agent at a position gets it, or nil if there is nothing to send. An update brings
 // whatever of its skeleton the agent did not hold when it sent the report that the update is based on, unless
 // that is much, and an earlier update is still carrying it.
-func (lib *library) forAgent(rd *rounds.Round, position int) protocol.Message {
+func (lib *library) forAgent(rd *rounds.Round, position int) message.Message {
 	m := rd.For(lib.it.roster, position)
-	u, isUpdate := m.(*protocol.Update)
+	u, isUpdate := m.(*signed.Update)
 	if !isUpdate || u.Skeleton.IsZero() {
 		return m
 	}
@@ -109,7 +112,7 @@ func nonces(p rounds.Problem) (list []musig.PublicNonce) {
 }
 
 // earlierOf is the lock that a proposal puts forward again. It is nil if there is none, or no proposal.
-func earlierOf(p *protocol.Proposal) *protocol.Lock {
+func earlierOf(p *signed.Proposal) *signed.Lock {
 	if p == nil {
 		return nil
 	}

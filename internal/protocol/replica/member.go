@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 )
 
@@ -36,15 +36,15 @@ func (m *member) active() bool { return m.signer.Ready() == nil && !m.docket.Bar
 
 // leader is the replica whose turn it is.
 func (m *member) leader() pool.Party {
-	return pool.Replica(protocol.LeaderOf(m.it.roster, m.turns.Turn()))
+	return pool.Replica(signed.LeaderOf(m.it.roster, m.turns.Turn()))
 }
 
 // leads reports whether the turn is this replica's, and began after it started. In
 // an earlier life it may have signed anything in any other.
 func (m *member) leads() bool { return m.active() && m.signer.Leads() }
 
-func (m *member) position() protocol.Position {
-	return protocol.Position{Version: m.it.roster.Version, Turn: m.turns.Turn(), Settled: m.chain.Latest().Last(), Locked: m.it.lock.Ballot()}
+func (m *member) position() signed.Position {
+	return signed.Position{Version: m.it.roster.Version, Turn: m.turns.Turn(), Settled: m.chain.Latest().Last(), Locked: m.it.lock.Ballot()}
 }
 
 // turnsAfter is how many turns after another replica this one leads.

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // heard tells the stopping rule of a report.
@@ -78,7 +80,7 @@ func (l *leader) nextRound() {
 	}
 	l.news = false
 	inputs := l.absence.newestInputs(l.absent)
-	if inputs == nil || l.issued >= protocol.MaxRounds {
+	if inputs == nil || l.issued >= limits.MaxRounds {
 		return
 	}
 	if number, ok := l.progress.Converged(func(n uint64) bool { return l.closingRound(n) != nil }); ok {
@@ -118,7 +120,7 @@ func (l *leader) gathered(last *rounds.Round, resumed bool) bool {
 		return true
 	}
 	if resumed || l.allAnswered(last) {
-		return l.clock.Since(last.CertifiedAt) > protocol.LongGrace
+		return l.clock.Since(last.CertifiedAt) > limits.LongGrace
 	}
 	return l.clock.Since(last.CertifiedAt) > it.timing.Objection
 }
@@ -154,7 +156,7 @@ func (l *leader) sameAbsent(rd *rounds.Round) bool {
 
 // solve computes an update. The solver returns none that a witness would not accept,
 // so the leader never signs a header that could be held against it.
-func (l *leader) solve(inputs protocol.Inputs) {
+func (l *leader) solve(inputs signed.Inputs) {
 	p, _ := l.library.problem(inputs)
 	l.unused = false
 	l.whileLeading(func(solver *admm.Solver) func() {
@@ -167,7 +169,7 @@ func (l *leader) solve(inputs protocol.Inputs) {
 				l.issueUpdate(inputs, update, p)
 			} else if blamed := l.court.blame(err); !blamed {
 				l.obstacle = "the optimisation failed: " + err.Error()
-				l.out.event(protocol.Event{Kind: protocol.Trouble, Detail: l.obstacle})
+				l.out.event(machine.Event{Kind: machine.Trouble, Detail: l.obstacle})
 			}
 		}
 	})
@@ -187,8 +189,8 @@ func (l *leader) whileLeading(job func(*admm.Solver) (done func())) {
 	})
 }
 
-func (l *leader) issueUpdate(inputs protocol.Inputs, update *admm.Update, p rounds.Problem) {
-	body := &protocol.Round{Inputs: inputs, Update: update, Skeleton: l.library.skeletonOf(p)}
+func (l *leader) issueUpdate(inputs signed.Inputs, update *admm.Update, p rounds.Problem) {
+	body := &signed.Round{Inputs: inputs, Update: update, Skeleton: l.library.skeletonOf(p)}
 	if !l.commit(body) {
 		return
 	}
@@ -204,7 +206,7 @@ func (l *leader) issueUpdate(inputs protocol.Inputs, update *admm.Update, p roun
 }
 
 // commit gives a round the next header, unsigned, and reports whether there was one.
-func (l *leader) commit(body *protocol.Round) bool {
+func (l *leader) commit(body *signed.Round) bool {
 	h, ok := l.header()
 	if !ok {
 		return false
@@ -233,7 +235,7 @@ func (l *leader) recoverByMajority() bool {
 			}
 		}
 	}
-	e := protocol.Event{Kind: protocol.Recovered, Round: l.nextNumber(), Detail: "recomputed the update from the signed reports"}
+	e := machine.Event{Kind: machine.Recovered, Round: l.nextNumber(), Detail: "recomputed the update from the signed reports"}
 	defer func() { l.out.event(e) }()
 	if best == nil || 2*best.Shown.Count() <= reported || !best.Checked || best.Header.Final || !l.sameAbsent(best) {
 		return false

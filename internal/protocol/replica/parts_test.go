@@ -8,10 +8,14 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
 )
@@ -39,7 +43,7 @@ func newKit() *kit {
 	docket, _ := evidence.Load(nil, k.p.Pool)
 	k.it = newInterval(&lasting{number: 1}, roster, nil, 0)
 	k.self = &member{it: k.it, turns: new(turn.Tracker), chain: new(history.Chain), docket: docket, party: self3, signer: k}
-	k.self.turns.Reach(1, new(protocol.Output))
+	k.self.turns.Reach(1, new(machine.Output))
 	k.peers = &peers{clock: k.clock, it: k.it, out: k.out, docket: docket, all: others(roster, self3)}
 	return k
 }
@@ -78,7 +82,7 @@ func TestACourtBarsOnlyForAProofThatHoldsAndThePeersThenShunTheLiar(t *testing.T
 	}
 	must(0, k.court().convict(k.p.Equivocation()))
 	k.out.Send = nil
-	k.peers.send(new(protocol.Need))
+	k.peers.send(new(message.Need))
 	if k.peers.hears(liar) || !k.peers.hears(honest) || len(k.out.Send) != 1 || k.out.Send[0].To != peer2 {
 		t.Errorf("the liar is still heard, or is sent to: %v", k.out.Send)
 	}
@@ -93,7 +97,7 @@ func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
 		k, taken := newKit(), false
 		w := k.worker()
 		w.run(func(*admm.Solver) func() { return func() { taken = true } })
-		k.clock.Running += 2 * protocol.LongJob
+		k.clock.Running += 2 * limits.LongJob
 		if !w.longBusy() {
 			t.Error("the job does not hold the solver")
 		}
@@ -110,7 +114,7 @@ func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
 func TestACertifierNeverGoesBackToAnEarlierCertificate(t *testing.T) {
 	k := newKit()
 	c := &certifier{self: k.self, clock: k.clock, it: k.it, out: k.out, turns: k.self.turns, worker: k.worker()}
-	for _, b := range []protocol.Ballot{ballot(2, 7), ballot(1, 5)} {
+	for _, b := range []signed.Ballot{ballot(2, 7), ballot(1, 5)} {
 		c.noteCertificate(nil, &k.p.Lock(k.p.NextRefusal(1, "late"), b).Certificate)
 	}
 	if k.it.certified() != 7 || k.self.turns.Turn() != 2 {
@@ -136,7 +140,7 @@ func TestALibraryHoldsADispatchOnlyWithItsStandIns(t *testing.T) {
 	k := newKit()
 	lib := &library{it: k.it, chain: k.self.chain, shelf: must(history.LoadShelf(nil))}
 	o := k.p.NextDispatch()
-	lib.shelf.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+	lib.shelf.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
 	if lib.shelved(k.p.Lock(o, ballot(1, 5))) || !lib.shelved(k.p.Lock(k.p.NextRefusal(1, "late"), ballot(1, 5))) {
 		t.Error("a dispatch needs its stand-ins, and a refusal needs nothing")
 	}
@@ -147,7 +151,7 @@ func TestATimetableForgetsTheClocksOfAgentsThatHaveFallenSilent(t *testing.T) {
 	table := &timetable{self: k.self, clock: k.clock, it: k.it, agentClocks: agentClocks{}}
 	k.clock.Running = time.Minute
 	for region := 1; region <= 2; region++ {
-		table.heard(region, &protocol.Standing{ClockMs: k.it.roster.Settings.Opening(1).Add(-time.Second).UnixMilli()})
+		table.heard(region, &message.Standing{ClockMs: k.it.roster.Settings.Opening(1).Add(-time.Second).UnixMilli()})
 	}
 	if table.allowsRefusal(1) {
 		t.Error("two agents say that the interval has not opened")

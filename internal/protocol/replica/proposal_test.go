@@ -7,8 +7,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestAnIntervalIsRefusedForTimeOnlyWhenItsTimeIsUp(t *testing.T) {
@@ -38,7 +39,7 @@ func TestARefusalMustFollowTheLedgerUnderThePresentRoster(t *testing.T) {
 
 // infeasible returns a witness of an interval with far too much load, and the
 // honest leader's refusal of it.
-func infeasible(t *testing.T, absent ...int) (*bench, *protocol.Proposal) {
+func infeasible(t *testing.T, absent ...int) (*bench, *signed.Proposal) {
 	b := readyWithout(t, 1, 2, 3, 4)
 	b.p.Regions[0].Buses[1].LoadMW = 5000
 	b.open(absent...)
@@ -61,13 +62,13 @@ func TestARefusalForInfeasibilityNeedsAProofThatHolds(t *testing.T) {
 	}
 	for _, c := range []struct {
 		reason string
-		spoil  func(*protocol.Proposal)
+		spoil  func(*signed.Proposal)
 	}{
-		{"does not hold", func(m *protocol.Proposal) { m.Cause.MissMW *= 2 }},
-		{"does not say what its proof", func(m *protocol.Proposal) { m.Refusal.Reason = "region 2 is to blame" }},
-		{"does not say what its proof", func(m *protocol.Proposal) { m.Refusal.Last++ }},
-		{"for no reason", func(m *protocol.Proposal) { m.Cause = nil }},
-		{"for no reason", func(m *protocol.Proposal) { m.Inputs = m.Inputs[:1] }},
+		{"does not hold", func(m *signed.Proposal) { m.Cause.MissMW *= 2 }},
+		{"does not say what its proof", func(m *signed.Proposal) { m.Refusal.Reason = "region 2 is to blame" }},
+		{"does not say what its proof", func(m *signed.Proposal) { m.Refusal.Last++ }},
+		{"for no reason", func(m *signed.Proposal) { m.Cause = nil }},
+		{"for no reason", func(m *signed.Proposal) { m.Inputs = m.Inputs[:1] }},
 	} {
 		b, m := infeasible(t)
 		c.spoil(m)
@@ -94,9 +95,9 @@ func TestAnIntervalIsNotRefusedWhileAnAbsentRegionMayYetReturn(t *testing.T) {
 
 func TestALockedWitnessSignsNothingElse(t *testing.T) {
 	b := ready(t).close()
-	final := b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Header.Round = 31 })
+	final := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Header.Round = 31 })
 	b.send(leader1, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 30)))
-	if b.heartbeat(); sent[protocol.Outcome](b) == nil || b.countersigns(final) {
+	if b.heartbeat(); sent[signed.Outcome](b) == nil || b.countersigns(final) {
 		t.Errorf("the witness must confirm the refusal, and then sign no dispatch: %v", b.events)
 	}
 }
@@ -114,13 +115,13 @@ func TestAnEarlierOutcomeIsSignedOnlyIfItFollowsAndItsContentIsAtHand(t *testing
 	if b.countersigns(m) {
 		t.Fatal("the witness signed for a dispatch that it does not hold")
 	}
-	var standIns protocol.Materials
+	var standIns signed.Materials
 	for _, rep := range other.Reports {
 		standIns.StandIns = append(standIns.StandIns, &pooltest.Copy(rep).Result.StandIn)
 	}
 	for range 4 { // it asks each peer in turn
 		for _, from := range []pool.Party{leader1, peer2} {
-			b.wait(200*time.Millisecond).send(from, &protocol.Content{Head: *o.Head, Parts: o.Parts}, &standIns)
+			b.wait(200*time.Millisecond).send(from, &dispatch.Content{Head: *o.Head, Parts: o.Parts}, &standIns)
 		}
 	}
 	if !b.signed(m) {
@@ -148,7 +149,7 @@ func TestOnlyOnDemandIsAMajorityBelievedThatTheTimeIsUp(t *testing.T) {
 			m.Cause = &admm.Infeasible{MissMW: 1}
 		}
 		if b.send(leader1, m); c.seconded {
-			b.send(peer2, protocol.Countersign(m.Header.Digest(), peer2.ID, b.p.Secret(peer2)))
+			b.send(peer2, signed.Countersign(m.Header.Digest(), peer2.ID, b.p.Secret(peer2)))
 		}
 		if b.wait(time.Second).signed(m) != c.signs {
 			t.Errorf("%s: want signed = %v: %v", c.name, c.signs, b.events)

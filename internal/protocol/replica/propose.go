@@ -8,9 +8,13 @@ import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/secure"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A leader ends an interval with one of three final rounds: a new dispatch, a
@@ -52,20 +56,20 @@ func (l *leader) closingRound(number uint64) *rounds.Round {
 func (l *leader) draft(closing *rounds.Round) {
 	it, n := l.it, len(l.it.roster.Agents)
 	if it.opening.find(it.roster, it.number, l.clock.Wall) {
-		l.out.event(protocol.Event{Kind: protocol.Opened})
+		l.out.event(machine.Event{Kind: machine.Opened})
 	}
 	if it.opening.at.IsZero() {
 		return
 	}
 	_, previous := l.chain.Latest().InForce()
-	d := &protocol.Draft{
-		Head: protocol.Head{
+	d := &dispatch.Draft{
+		Head: dispatch.Head{
 			Roster: it.roster.Hash, Interval: it.number, OpenedMs: max(it.opening.at.UnixMilli(), 0),
 			Previous: previous, Rounds: closing.Digest, Absent: l.absent,
 		},
-		Parts: make([]protocol.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+		Parts: make([]dispatch.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}
-	body := &protocol.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
+	body := &signed.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
 	holding := l.absence.holding(l.absent)
 	var err error
 	for position := range n {
@@ -87,22 +91,22 @@ func (l *leader) draft(closing *rounds.Round) {
 		}
 		var briefs []*secure.Brief
 		if err == nil {
-			briefs, err = d.Grade(it.roster, solver, skeleton, p.Materials)
+			briefs, err = figures.Grade(d, it.roster, solver, skeleton, p.Materials)
 		}
 		if err == nil {
 			d.Commit(it.roster)
 			body.Header.Nonces, err = musig.SumNonces(nonces(p))
-			err = errors.Join(err, d.Check(whole, it.roster, last, held, p.Materials))
+			err = errors.Join(err, figures.CheckDraft(d, whole, it.roster, last, held, p.Materials))
 		}
 		return func() { l.issueDraft(body, closing, p, briefs, err) }
 	})
 }
 
-func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p rounds.Problem, briefs []*secure.Brief, err error) {
+func (l *leader) issueDraft(body *signed.Round, closing *rounds.Round, p rounds.Problem, briefs []*secure.Brief, err error) {
 	l.news, l.unused = true, true
 	if err != nil {
 		l.obstacle = err.Error()
-		l.out.event(protocol.Event{Kind: protocol.Trouble, Detail: "the dispatch failed its check: " + err.Error()})
+		l.out.event(machine.Event{Kind: machine.Trouble, Detail: "the dispatch failed its check: " + err.Error()})
 		return
 	}
 	if !l.commit(body) {
@@ -110,7 +114,7 @@ func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p round
 	}
 	l.library.shelve(body, p)
 	if rd := l.issue(&body.Header, body, nil, briefs); rd != nil {
-		rd.Closing, rd.AuditTime = closing.Header.Round, protocol.AuditTime(l.it.roster, p.Materials.StandIns)
+		rd.Closing, rd.AuditTime = closing.Header.Round, dispatch.AuditTime(l.it.roster, p.Materials.StandIns)
 		_ = rd.Seal.Open(l.it.roster, body, nonces(p)) // if the keys made no group, no agent could seal either
 	}
 }
@@ -120,7 +124,7 @@ func (l *leader) issueDraft(body *protocol.Round, closing *rounds.Round, p round
 // the interval gets a few more tries, unless it is short of time. Only then does declining
 // count as silence.
 func (l *leader) sealFailed(rd *rounds.Round) bool {
-	if rd.Declined && l.it.declined <= protocol.MaxFinalTries && !l.it.register.Hurried() {
+	if rd.Declined && l.it.declined <= limits.MaxFinalTries && !l.it.register.Hurried() {
 		return true
 	}
 	for position := range l.it.roster.Agents {
@@ -138,14 +142,14 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 // abandons reports whether the leader should try a refusal in spite of a lock on a
 // dispatch. Without a quorum of agents that dispatch cannot be settled, whereas the
 // replicas can refuse by themselves, unless one of them is locked on it.
-func (l *leader) abandons(lock *protocol.Lock) bool {
+func (l *leader) abandons(lock *signed.Lock) bool {
 	return lock.Head != nil && l.signer.Lock() == nil && l.it.overdue(l.clock.Wall) != 0 && !l.it.register.HearsQuorum(l.clock.Running)
 }
 
 // carry sees the outcome of the latest lock through. Some voter may have settled it,
 // and those who are locked on it would sign no other. pending says that the leader's
 // own last round may still be certified.
-func (l *leader) carry(lock *protocol.Lock, pending bool) {
+func (l *leader) carry(lock *signed.Lock, pending bool) {
 	rd := l.round
 	switch {
 	case rd != nil && rd.Header.Ballot() == lock.Ballot():
@@ -160,11 +164,11 @@ func (l *leader) carry(lock *protocol.Lock, pending bool) {
 		// The leader's proposal has a higher ballot than this lock, so let it finish. If the leader
 		// started again for each older lock, a liar could reveal one after every try.
 	case l.library.shelved(lock):
-		l.propose(&protocol.Proposal{Earlier: lock})
+		l.propose(&signed.Proposal{Earlier: lock})
 	}
 }
 
-func (l *leader) propose(p *protocol.Proposal) {
+func (l *leader) propose(p *signed.Proposal) {
 	if h, ok := l.header(); ok {
 		p.Header = h
 		p.Commit()
@@ -174,12 +178,12 @@ func (l *leader) propose(p *protocol.Proposal) {
 
 // onInfeasible refuses an interval that has no dispatch. If that is for want of a
 // region that may yet return, it waits for the region instead.
-func (l *leader) onInfeasible(inputs protocol.Inputs, cause *admm.Infeasible) {
+func (l *leader) onInfeasible(inputs signed.Inputs, cause *admm.Infeasible) {
 	l.obstacle = l.absence.infeasibleReason(inputs, cause)
 	if l.it.awaitsReturn(inputs) {
 		l.finding.note(l.it.number, l.obstacle, &l.out.Output)
 	} else {
-		l.propose(&protocol.Proposal{Refusal: l.it.refusal(l.chain.Latest(), l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
+		l.propose(&signed.Proposal{Refusal: l.it.refusal(l.chain.Latest(), l.it.number, l.obstacle), Inputs: inputs, Cause: cause})
 	}
 }
 
@@ -206,11 +210,11 @@ func (l *leader) refuseForTime() {
 	case reason == "":
 		reason = l.absence.withoutRegions(away, "no dispatch was attested in time")
 	}
-	l.propose(&protocol.Proposal{Refusal: l.it.refusal(l.chain.Latest(), last, reason)})
+	l.propose(&signed.Proposal{Refusal: l.it.refusal(l.chain.Latest(), last, reason)})
 }
 
 // hold fills in an absent region's part of a draft.
-func (l *leader) hold(d *protocol.Draft, g *protocol.Holding, position int, slice *admm.Slice) error {
+func (l *leader) hold(d *dispatch.Draft, g *dispatch.Holding, position int, slice *admm.Slice) error {
 	part := l.absence.heldPart(g, l.it.roster.Region(position))
 	boundary, err := l.shelf.StandIn(part.StandIn).Boundary(slice)
 	if err != nil {

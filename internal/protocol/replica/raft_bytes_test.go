@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -15,19 +15,19 @@ func TestRaftMessageTakesMemoryInProportion(t *testing.T) {
 	for name, field := range map[string]byte{"entries": 7, "responses": 14} {
 		ballast := bytes.Repeat([]byte{field<<3 | 2, 0}, 4<<20)
 		for i := range 4 {
-			m := []protocol.Message{new(protocol.Learned), new(protocol.Records)}[i%2]
-			frame := protocol.Encode(m)
+			m := []message.Message{new(message.Learned), new(message.Records)}[i%2]
+			frame := message.Encode(m)
 			frame = append(frame[:[]int{1, len(frame)}[i/2]], ballast...) // in the fields' place, or after them
 			b, began := ready(t), time.Now()
 			taken := allocated(func() {
-				if decoded, err := protocol.Decode(frame, pool.ReplicaRole, pool.ReplicaRole); err == nil {
+				if decoded, err := message.Decode(frame, pool.ReplicaRole, pool.ReplicaRole); err == nil {
 					b.Receive(b.now, peer2, decoded)
 					b.step()
 				}
 			})
 			if taken > 10*float64(len(frame)) {
 				t.Errorf("%s in a %s of %.1f MB take %.0f MB, and hold the loop for %v",
-					name, protocol.Name(m), float64(len(frame))/megabyte, taken/megabyte, time.Since(began))
+					name, message.Name(m), float64(len(frame))/megabyte, taken/megabyte, time.Since(began))
 			}
 		}
 	}

@@ -12,7 +12,8 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -36,14 +37,14 @@ func mixed(replicas int) *pooltest.Pool {
 }
 
 // forgedRaft has every field of Raft's two messages at a value that is near the truth, or extreme.
-func forgedRaft(random *rand.Rand, last uint64, records []*protocol.Record) (*protocol.Records, *protocol.Learned) {
+func forgedRaft(random *rand.Rand, last uint64, records []*machine.Record) (*message.Records, *message.Learned) {
 	number := func() uint64 {
 		return []uint64{0, 1, 2, 3, random.Uint64N(last + 2), last, last + 1, last + 2, 1 << 63, 1<<64 - 1}[random.IntN(10)]
 	}
 	flag := func() bool { return random.IntN(2) == 0 }
 	m := offer(records...)
 	m.Heartbeat, m.After = flag(), number()
-	return m, &protocol.Learned{Heartbeat: flag(), Rejects: flag(), Index: number(), Last: number()}
+	return m, &message.Learned{Heartbeat: flag(), Rejects: flag(), Index: number(), Last: number()}
 }
 
 // Replica 1 forges every field to everybody, with genuine records out of order. The
@@ -65,7 +66,7 @@ func fenceHolds(t *testing.T, replicas int) {
 			y := newYard(t, p, []int{count, 0, count, random.IntN(count), random.IntN(count)}[:replicas]...)
 			y.hosts[2].rate, y.hosts[2].jobTime = (5+random.IntN(95))*megabit, time.Duration(random.IntN(300))*time.Millisecond
 			y.damage(3, p.Records[random.IntN(count)].Outcome.Last())
-			y.plot = func(from, _ int, m protocol.Message) protocol.Message {
+			y.plot = func(from, _ int, m message.Message) message.Message {
 				if from == 1 {
 					return claiming(m, []uint64{0, 0, 0, 1<<64 - 1}[seed%4])
 				}

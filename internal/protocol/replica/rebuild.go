@@ -1,8 +1,11 @@
 package replica
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -22,8 +25,8 @@ type rebuilder struct {
 	absence *absence
 	library *library
 
-	digest protocol.Hash         // of the dispatch that it is asking for
-	parts  map[int]protocol.Part // those that it has so far, by region
+	digest pool.Hash             // of the dispatch that it is asking for
+	parts  map[int]dispatch.Part // those that it has so far, by region
 	ask    timer.Backoff
 }
 
@@ -31,25 +34,25 @@ type rebuilder struct {
 func (b *rebuilder) step() {
 	lock := b.it.lock
 	if lock == nil || !b.self.active() || b.clock.Since(b.it.lockedAt) < b.it.timing.Patience || b.library.shelved(lock) {
-		b.digest, b.parts = protocol.Hash{}, nil
+		b.digest, b.parts = pool.Hash{}, nil
 		return
 	}
 	if b.digest != lock.Digest() {
-		b.digest, b.parts, b.ask = lock.Digest(), map[int]protocol.Part{}, timer.Backoff{}
+		b.digest, b.parts, b.ask = lock.Digest(), map[int]dispatch.Part{}, timer.Backoff{}
 	}
-	if !b.ask.Due(b.clock.Running, protocol.Retry) {
+	if !b.ask.Due(b.clock.Running, limits.Retry) {
 		return
 	}
 	for _, agent := range b.it.roster.Agents {
 		if _, held := b.parts[agent.Party.ID]; !held && lock.Head.Covers(agent.Party.ID) {
-			b.out.Post(agent.Party, &protocol.Need{Digests: []protocol.Hash{b.digest}})
+			b.out.Post(agent.Party, &message.Need{Digests: []pool.Hash{b.digest}})
 		}
 	}
 }
 
 // onPiece takes a region's part and stand-in, and the parts of its absent neighbours.
 // The dispatch goes on the shelf once it is whole.
-func (b *rebuilder) onPiece(region int, m *protocol.Piece) error {
+func (b *rebuilder) onPiece(region int, m *message.Piece) error {
 	head := &m.Final.Head
 	if _, held := b.parts[region]; held || head.Digest() != b.digest || head.Interval != b.it.number {
 		return nil
@@ -62,7 +65,7 @@ func (b *rebuilder) onPiece(region int, m *protocol.Piece) error {
 	if err != nil {
 		return err
 	}
-	holding, err := protocol.NewHolding(b.self.pool(), roster, b.chain.Head(), head.Absent)
+	holding, err := dispatch.NewHolding(b.self.pool(), roster, b.chain.Head(), head.Absent)
 	if err != nil {
 		return err
 	}
@@ -78,7 +81,7 @@ func (b *rebuilder) onPiece(region int, m *protocol.Piece) error {
 	if len(b.parts) < len(roster.Agents) {
 		return nil
 	}
-	content := &protocol.Content{Head: *head}
+	content := &dispatch.Content{Head: *head}
 	for _, agent := range roster.Agents {
 		content.Parts = append(content.Parts, b.parts[agent.Party.ID])
 	}

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -15,14 +17,14 @@ import (
 
 // A shortfall is what a replica is waiting for at the present step.
 type shortfall struct {
-	lack  protocol.Lack
+	lack  message.Lack
 	after time.Duration // it asks only from then on
 	again timer.Backoff
 }
 
 // ask asks the peers for the answers that the replica lacks, once a quorum has answered
 // and the rest have stopped coming in.
-func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack protocol.Lack, lacks func(position int) bool) {
+func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack message.Lack, lacks func(position int) bool) {
 	roster := it.roster
 	for position, agent := range roster.Agents {
 		if out, _ := it.register.Out(position); !out && lacks(position) {
@@ -33,18 +35,18 @@ func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack prot
 		}
 	}
 	if lack.Round != f.lack.Round || lack.Header != f.lack.Header || len(lack.Regions) != len(f.lack.Regions) {
-		*f = shortfall{lack: lack, after: now + protocol.ShortGrace}
+		*f = shortfall{lack: lack, after: now + limits.ShortGrace}
 	}
-	if len(lack.Regions) > 0 && now >= f.after && f.again.Due(now, protocol.Tick) {
+	if len(lack.Regions) > 0 && now >= f.after && f.again.Due(now, limits.Tick) {
 		peers.send(&lack)
 	}
 }
 
 // onLack passes a peer the answers that have reached this replica but not it. Only the
 // leader needs reports and shares of the seal.
-func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
+func (g *gossip) onLack(p *peer, lack *message.Lack) {
 	it := g.it
-	if !g.self.active() || lack.Interval != it.number || !p.relay.Due(g.clock.Running, protocol.ShortGrace) {
+	if !g.self.active() || lack.Interval != it.number || !p.relay.Due(g.clock.Running, limits.ShortGrace) {
 		return
 	}
 	var positions []int
@@ -61,7 +63,7 @@ func (g *gossip) onLack(p *peer, lack *protocol.Lack) {
 }
 
 func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
-	m := protocol.Lent()
+	m := signed.Lent()
 	for _, position := range positions {
 		if rep := g.it.reports.Newest(position); rep != nil && rep.Round >= round {
 			m.Reports = append(m.Reports, rep.Report)
@@ -73,10 +75,10 @@ func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
 }
 
 func (g *gossip) relayShares(p *peer, rd *rounds.Round, positions []int) {
-	m := protocol.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(positions)}
+	m := message.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(positions)}
 	for _, position := range positions {
 		if share, ok := rd.Seal.Share(position); ok && p.party == g.self.leader() {
-			m.Seals = append(m.Seals, protocol.SealShare{Region: g.it.roster.Region(position), Share: share})
+			m.Seals = append(m.Seals, message.SealShare{Region: g.it.roster.Region(position), Share: share})
 		}
 	}
 	if m.Signed != nil || len(m.Seals) > 0 {
@@ -87,7 +89,7 @@ func (g *gossip) relayShares(p *peer, rd *rounds.Round, positions []int) {
 // onRelay takes the shares that a peer has passed on. The link does not show that they are
 // the agents' own, so they are checked. A bad one may be the agent's doing or the peer's,
 // and is held against neither. But checks are slow, so that peer gets no more for a while.
-func (in *intake) onRelay(p *peer, m *protocol.Relay) {
+func (in *intake) onRelay(p *peer, m *message.Relay) {
 	rd := in.it.book.Find(m.Header)
 	if rd == nil || !p.borrow.Due(in.clock.Running, 0) {
 		return
@@ -97,14 +99,14 @@ func (in *intake) onRelay(p *peer, m *protocol.Relay) {
 		good = in.takeSeals(rd, m.Seals)
 	}
 	if !good {
-		p.borrow.Set(in.clock.Running + protocol.Retry)
+		p.borrow.Set(in.clock.Running + limits.Retry)
 	}
 }
 
 // takeSigners ends the grace of the agents whose signatures on a round a peer has shown.
 // The grace is there to catch a leader that sends some agent another header. That agent
 // would not have signed this one, so a lying peer cannot cut its grace short.
-func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *protocol.Aggregate) (good bool) {
+func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *signed.Aggregate) (good bool) {
 	var awaited []int
 	for position := range in.it.roster.Agents {
 		if signed != nil && signed.Signers.Has(position) && in.it.awaitsShare(rd, position) {
@@ -118,7 +120,7 @@ func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *protocol.Aggreg
 	if err != nil || group.Verify(rd.Digest[:], signed.Signers, signed.Signature) != nil {
 		return false
 	}
-	p.borrow.Set(in.clock.Running + protocol.ShortGrace)
+	p.borrow.Set(in.clock.Running + limits.ShortGrace)
 	for _, position := range awaited {
 		in.it.register.Answer(&rd.Shown, position, in.clock.Running)
 	}
@@ -126,7 +128,7 @@ func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *protocol.Aggreg
 }
 
 // takeSeals fills the gaps in a checked dispatch's seal.
-func (in *intake) takeSeals(rd *rounds.Round, shares []protocol.SealShare) (good bool) {
+func (in *intake) takeSeals(rd *rounds.Round, shares []message.SealShare) (good bool) {
 	for _, s := range shares {
 		if position, ok := in.it.roster.Position(s.Region); ok && rd.Checked && !rd.Seal.Add(position, s.Share, true) {
 			return false

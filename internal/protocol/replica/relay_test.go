@@ -4,33 +4,35 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/vote"
 )
 
 // inGrace returns a witness that waits only for region 4 to show it a round.
-func inGrace(t *testing.T) (*bench, *protocol.Round) {
+func inGrace(t *testing.T) (*bench, *signed.Round) {
 	b := ready(t)
 	rd := b.run.Round()
 	b.send(leader1, rd)
 	for region := 1; region <= 3; region++ {
-		b.send(pool.Agent(region), &protocol.Share{Header: rd.Header})
+		b.send(pool.Agent(region), &message.Share{Header: rd.Header})
 	}
 	return b, rd
 }
 
 // relayed passes on, as region 4's share on one header, a region's signature on another.
-func (b *bench) relayed(claimed, signed protocol.Header, signer int) *protocol.Relay {
+func (b *bench) relayed(claimed, signed signed.Header, signer int) *message.Relay {
 	digest := signed.Digest()
 	tally := vote.NewTally(b.p.Pool.Current(), digest)
 	tally.Add(3, b.p.Secret(pool.Agent(signer)).Round.Sign(digest[:]))
-	return &protocol.Relay{Header: claimed.Digest(), Signed: tally.Sum([]int{3})}
+	return &message.Relay{Header: claimed.Digest(), Signed: tally.Sum([]int{3})}
 }
 
 func TestAWitnessAsksForALateShareAndThenWaitsNoLonger(t *testing.T) {
 	b, rd := inGrace(t)
-	if lack := sent[protocol.Lack](b.wait(protocol.Heartbeat)); b.signed(rd) || lack == nil || !slices.Equal(lack.Regions, []int{4}) {
+	if lack := sent[message.Lack](b.wait(limits.Heartbeat)); b.signed(rd) || lack == nil || !slices.Equal(lack.Regions, []int{4}) {
 		t.Fatalf("signed: %t; asked for %v", b.signed(rd), lack)
 	}
 	if b.send(peer2, b.relayed(rd.Header, rd.Header, 4)); !b.signed(rd) {
@@ -41,11 +43,11 @@ func TestAWitnessAsksForALateShareAndThenWaitsNoLonger(t *testing.T) {
 func TestALiarCannotCutItsVictimsGraceShort(t *testing.T) {
 	for _, signer := range []int{3, 4} {
 		b, rd := inGrace(t)
-		signed := rd.Header
+		genuine := rd.Header
 		if signer == 4 {
-			signed = b.changed(rd, func(rd *protocol.Round) { rd.Update.Slices[3].Prices[0]++ }).Header
+			genuine = b.changed(rd, func(rd *signed.Round) { rd.Update.Slices[3].Prices[0]++ }).Header
 		}
-		if b.send(leader1, b.relayed(rd.Header, signed, signer)); b.signed(rd) {
+		if b.send(leader1, b.relayed(rd.Header, genuine, signer)); b.signed(rd) {
 			t.Errorf("region %d's signature on something else ended the wait", signer)
 		}
 		if b.send(leader1, b.relayed(rd.Header, rd.Header, 4)); b.signed(rd) {

@@ -5,9 +5,13 @@ import (
 	"maps"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A filing is a report that has become its agent's newest.
@@ -22,7 +26,7 @@ type waitingReport struct {
 }
 
 // onReport takes a report from its own agent.
-func (in *intake) onReport(region int, m *protocol.Report) error {
+func (in *intake) onReport(region int, m *signed.Report) error {
 	if m.Region != region {
 		return errors.New("it sent another region's report")
 	}
@@ -36,9 +40,9 @@ func (in *intake) onReport(region int, m *protocol.Report) error {
 
 // onMaterials takes what a peer lends or forwards. A report that is not its agent's
 // newest is kept only if this replica asked for it, and so is a stand-in.
-func (in *intake) onMaterials(p *peer, m *protocol.Materials) error {
+func (in *intake) onMaterials(p *peer, m *signed.Materials) error {
 	for _, sent := range m.Reports {
-		if err := protocol.CheckRelayed(in.it.roster, sent); err != nil {
+		if err := signed.CheckRelayed(in.it.roster, sent); err != nil {
 			return err
 		}
 		if err := in.take(p.party, sent); err != nil {
@@ -46,7 +50,7 @@ func (in *intake) onMaterials(p *peer, m *protocol.Materials) error {
 		}
 	}
 	for _, standIn := range m.StandIns {
-		if digest := protocol.StandInDigest(standIn); p.requests.wants(standInKind, digest) && standIn.Validate() == nil {
+		if digest := dispatch.StandInDigest(standIn); p.requests.wants(standInKind, digest) && standIn.Validate() == nil {
 			in.shelf.PutStandIn(digest, standIn)
 		}
 	}
@@ -54,7 +58,7 @@ func (in *intake) onMaterials(p *peer, m *protocol.Materials) error {
 }
 
 // take files a report, as soon as this replica holds the topology that it names.
-func (in *intake) take(from pool.Party, m *protocol.Report) error {
+func (in *intake) take(from pool.Party, m *signed.Report) error {
 	if m.Interval != in.it.number || m.Roster != in.it.roster.Hash {
 		return nil
 	}
@@ -89,7 +93,7 @@ func (in *intake) take(from pool.Party, m *protocol.Report) error {
 
 // admit checks a report by itself, and convicts an agent whose own signatures show
 // that it lied.
-func (in *intake) admit(m *protocol.Report, t protocol.Topology) (*rounds.Report, error) {
+func (in *intake) admit(m *signed.Report, t signed.Topology) (*rounds.Report, error) {
 	rep, proof, err := in.it.reports.Admit(m, t, in.clock.Running)
 	if proof != nil {
 		if position, _ := in.it.roster.Position(m.Region); err != nil {
@@ -102,7 +106,7 @@ func (in *intake) admit(m *protocol.Report, t protocol.Topology) (*rounds.Report
 
 // compare convicts an agent if a report that cannot be filed yet, or could not when it came,
 // contradicts another.
-func (in *intake) compare(m *protocol.Report) {
+func (in *intake) compare(m *signed.Report) {
 	if proof := in.it.reports.Compare(m); proof != nil {
 		_ = in.court.convict(proof) // both signatures have been checked
 	}
@@ -157,9 +161,9 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 
 // passOnRestart shows the peers that an agent has started over. It could otherwise do so at some
 // replicas only, and those would disagree with the rest about what it owes and how many lives it has had.
-func (in *intake) passOnRestart(m *protocol.Report) {
-	if !protocol.LargeReport(in.it.roster, m.Region, protocol.Size(m)) { // or it has been passed on already
-		in.peers.send(&protocol.Materials{Reports: []*protocol.Report{m}})
+func (in *intake) passOnRestart(m *signed.Report) {
+	if !limits.LargeReport(in.it.roster, m.Region, message.Size(m)) { // or it has been passed on already
+		in.peers.send(&signed.Materials{Reports: []*signed.Report{m}})
 	}
 }
 
@@ -168,7 +172,7 @@ func (in *intake) passOnRestart(m *protocol.Report) {
 // And one region's disclosure, unasked, must not draw the request for the others'.
 func (in *intake) timely(rep *rounds.Report) bool {
 	it := in.it
-	reachable := protocol.RoundCeiling(in.turns.Turn(), it.certified()) + 2*protocol.RoundsReserved + protocol.MaxRoundJump
+	reachable := signed.RoundCeiling(in.turns.Turn(), it.certified()) + 2*limits.RoundsReserved + limits.MaxRoundJump
 	return rep.After <= reachable && (rep.Values.Disclosure == nil || it.disclosed) &&
 		(rep.Round == 0 || it.book.Certifies(rep.Answers, rep.Round))
 }
@@ -179,7 +183,7 @@ func (in *intake) noteDisclosure() {
 	it, rd := in.it, in.it.book.Update()
 	if !it.disclosed && (rd != nil && rd.Discloses() || 3*len(it.disclosing) >= len(it.roster.Agents)) {
 		it.disclosed = true
-		in.out.event(protocol.Event{Kind: protocol.Disclosed, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
+		in.out.event(machine.Event{Kind: machine.Disclosed, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
 	}
 }
 
@@ -199,7 +203,7 @@ func (in *intake) fileWaiting() {
 // pending reports whether the agent's report with this digest is here, and is waiting for a
 // certificate or for its topology. No other report counts. A peer could pass on an old one that
 // will wait for ever, and this replica would then never ask the agent for its newest.
-func (in *intake) pending(position int, digest protocol.Hash) bool {
+func (in *intake) pending(position int, digest pool.Hash) bool {
 	early, ok := in.waiting[position]
 	unread := in.topologies.Waiting(in.it.roster.Region(position))
 	return ok && early.Digest() == digest || unread != nil && unread.Digest() == digest

@@ -5,15 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestAReportThatOvertakesItsEquivalentIsNoOffence(t *testing.T) {
 	b := started(t, Founded())
 	b.run = b.p.Open()
-	b.send(pool.Agent(1), with(b.run.Equivalents[0], func(e *protocol.Equivalent) { e.Network.Links[0].Weight++ }))
-	if b.report(); b.says(protocol.Rejected, "") {
+	b.send(pool.Agent(1), with(b.run.Equivalents[0], func(e *signed.Equivalent) { e.Network.Links[0].Weight++ }))
+	if b.report(); b.says(machine.Rejected, "") {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -22,13 +25,13 @@ func TestAPeersReportCountsOnlyOnceItsEquivalentHasCome(t *testing.T) {
 	b := started(t, Founded())
 	b.heartbeat()
 	b.run = b.p.Open()
-	e, lent := b.run.Equivalents[0], &protocol.Materials{Reports: b.run.Reports[:1]}
+	e, lent := b.run.Equivalents[0], &signed.Materials{Reports: b.run.Reports[:1]}
 	b.send(peer2, lent)
-	b.wait(protocol.Retry)
-	if need := sent[protocol.Need](b); need == nil || !slices.Contains(need.Digests, e.Digest()) {
+	b.wait(limits.Retry)
+	if need := sent[message.Need](b); need == nil || !slices.Contains(need.Digests, e.Digest()) {
 		t.Errorf("the replica did not ask for the equivalent: %v", need)
 	}
-	if b.send(peer2, with(e, func(e *protocol.Equivalent) { e.Network.Links[0].Weight++ })); b.it.reports.Newest(0) != nil {
+	if b.send(peer2, with(e, func(e *signed.Equivalent) { e.Network.Links[0].Weight++ })); b.it.reports.Newest(0) != nil {
 		t.Fatal("a report was filed without the equivalent that it names")
 	}
 	if b.send(peer2, e); b.it.reports.Newest(0) == nil {
@@ -37,7 +40,7 @@ func TestAPeersReportCountsOnlyOnceItsEquivalentHasCome(t *testing.T) {
 }
 
 // unanswered returns a witness of interval 2, in which region 4 has not answered round 1.
-func unanswered(t *testing.T) (b *bench, rd *protocol.Round, opening *protocol.Report) {
+func unanswered(t *testing.T) (b *bench, rd *signed.Round, opening *signed.Report) {
 	b = readyWithout(t)
 	rd, opening = b.run.Round(), b.run.Reports[3]
 	b.countersigns(rd)
@@ -45,13 +48,13 @@ func unanswered(t *testing.T) (b *bench, rd *protocol.Round, opening *protocol.R
 	b.run.Reports[3] = nil
 	b.send(leader1, b.run.Certificate)
 	b.report()
-	return b.wait(protocol.Retry), rd, opening
+	return b.wait(limits.Retry), rd, opening
 }
 
 func TestAPeerCannotBringASilentRegionBackWithItsOldReport(t *testing.T) {
 	b, _, opening := unanswered(t)
-	b.wait(6*time.Second).send(peer2, &protocol.Materials{Reports: []*protocol.Report{opening}, Equivalents: b.run.Equivalents[3:]})
-	if !b.says(protocol.Absent, "") || b.says(protocol.Returned, "") {
+	b.wait(6*time.Second).send(peer2, &signed.Materials{Reports: []*signed.Report{opening}, Equivalents: b.run.Equivalents[3:]})
+	if !b.says(machine.Absent, "") || b.says(machine.Returned, "") {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -59,10 +62,10 @@ func TestAPeerCannotBringASilentRegionBackWithItsOldReport(t *testing.T) {
 func TestALeaderThatGivesUpOnALateRegionFirstIsNotBlamedAndItsDebtStands(t *testing.T) {
 	b, _, _ := unanswered(t)
 	without := b.run.Round()
-	if b.countersigns(without) || b.wait(2*time.Second).says(protocol.Deposed, "") {
+	if b.countersigns(without) || b.wait(2*time.Second).says(machine.Deposed, "") {
 		t.Errorf("the witness must wait until it can tell: %v", b.events)
 	}
-	if b.send(leader1, b.run.Certify(without.Header)); !b.wait(4*time.Second).says(protocol.Absent, "round 1") {
+	if b.send(leader1, b.run.Certify(without.Header)); !b.wait(4*time.Second).says(machine.Absent, "round 1") {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -73,25 +76,25 @@ func TestAnAgentThatBreaksTheRulesIsLeftOutAtOnce(t *testing.T) {
 	b.countersigns(rd)
 	b.run.Answer(rd)
 	b.send(leader1, b.run.Certificate)
-	b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Values.Steps += 3 }))
-	if !b.says(protocol.Absent, "miscounted") || sent[protocol.Materials](b) == nil || b.bars(pool.Agent(2)) {
+	b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Values.Steps += 3 }))
+	if !b.says(machine.Absent, "miscounted") || sent[signed.Materials](b) == nil || b.bars(pool.Agent(2)) {
 		t.Errorf("the region must be out, the peers shown why, and its key not barred: %v", b.events)
 	}
-	if b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Life, rep.Round, rep.Values = 5, 0, b.p.Open().Reports[1].Values })); b.newest(1).Life == 5 {
+	if b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Life, rep.Round, rep.Values = 5, 0, b.p.Open().Reports[1].Values })); b.newest(1).Life == 5 {
 		t.Error("it came back by restarting")
 	}
 	b.send(pool.Agent(3), b.run.Reports[2])
-	if b.send(pool.Agent(3), b.run.Alter(2, func(rep *protocol.Report) { rep.Values.BaseMW[0]++ })); !b.bars(pool.Agent(3)) {
+	if b.send(pool.Agent(3), b.run.Alter(2, func(rep *signed.Report) { rep.Values.BaseMW[0]++ })); !b.bars(pool.Agent(3)) {
 		t.Error("two reports for one round are no proof")
 	}
 }
 
-func (b *bench) newest(position int) *protocol.Report { return b.it.reports.Newest(position).Report }
+func (b *bench) newest(position int) *signed.Report { return b.it.reports.Newest(position).Report }
 
 func TestAnAgentCannotAnswerARoundThatThePoolHasNotReached(t *testing.T) {
 	b := ready(t)
 	agent := pool.Agent(2)
-	if b.send(agent, b.p.Open().Alter(1, func(rep *protocol.Report) { rep.Life, rep.After = 2, 5000 })); b.newest(1).Life != 1 {
+	if b.send(agent, b.p.Open().Alter(1, func(rep *signed.Report) { rep.Life, rep.After = 2, 5000 })); b.newest(1).Life != 1 {
 		t.Error("an agent can make the leader skip any number of rounds")
 	}
 	b.run.Answer(b.run.Round())
@@ -113,7 +116,7 @@ func TestAnAgentIsLateOnlyForARoundThatThisReplicaCouldSendIt(t *testing.T) {
 		b.run.Answer(rd)
 		b.run.Reports[3] = nil
 		b.send(leader1, b.run.Certificate)
-		if b.report(); b.wait(6*time.Second).says(protocol.Absent, "has not answered round 1") != shown {
+		if b.report(); b.wait(6*time.Second).says(machine.Absent, "has not answered round 1") != shown {
 			t.Errorf("the witness holds the update: %t; %v", shown, b.events)
 		}
 	}
@@ -122,37 +125,37 @@ func TestAnAgentIsLateOnlyForARoundThatThisReplicaCouldSendIt(t *testing.T) {
 func TestAnAgentIsNotLateUntilAQuorumHasAnswered(t *testing.T) {
 	b := ready(t)
 	rd := b.run.Round()
-	if b.send(leader1, rd, b.run.Certify(rd.Header)); b.wait(6*time.Second).says(protocol.Absent, "") {
+	if b.send(leader1, rd, b.run.Certify(rd.Header)); b.wait(6*time.Second).says(machine.Absent, "") {
 		t.Errorf("got %v", b.events)
 	}
 }
 
 func TestOnlyASealThatAnHonestAgentWouldGiveIsOwed(t *testing.T) {
 	for name, c := range map[string]struct {
-		play func(*bench, *protocol.Round)
+		play func(*bench, *signed.Round)
 		owed bool
 	}{
-		"right": {func(b *bench, final *protocol.Round) { b.countersigns(final) }, true},
-		"wrong": {func(b *bench, final *protocol.Round) {
-			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Draft.Head.OpenedMs++ }))
+		"right": {func(b *bench, final *signed.Round) { b.countersigns(final) }, true},
+		"wrong": {func(b *bench, final *signed.Round) {
+			b.countersigns(b.changed(final, func(rd *signed.Round) { rd.Draft.Head.OpenedMs++ }))
 		}, false},
-		"not issued yet":       {func(*bench, *protocol.Round) {}, false},
-		"kept from the agents": {func(b *bench, final *protocol.Round) { b.send(leader1, final) }, false},
-		"the second of two": {func(b *bench, final *protocol.Round) {
+		"not issued yet":       {func(*bench, *signed.Round) {}, false},
+		"kept from the agents": {func(b *bench, final *signed.Round) { b.send(leader1, final) }, false},
+		"the second of two": {func(b *bench, final *signed.Round) {
 			b.show(final.Header)
-			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Header.Round++ }))
+			b.countersigns(b.changed(final, func(rd *signed.Round) { rd.Header.Round++ }))
 		}, false},
-		"the second of two that are checked": {func(b *bench, final *protocol.Round) {
+		"the second of two that are checked": {func(b *bench, final *signed.Round) {
 			b.countersigns(final)
-			b.countersigns(b.changed(final, func(rd *protocol.Round) { rd.Header.Round++ }))
+			b.countersigns(b.changed(final, func(rd *signed.Round) { rd.Header.Round++ }))
 		}, false},
-		"sealed already": {func(b *bench, final *protocol.Round) {
+		"sealed already": {func(b *bench, final *signed.Round) {
 			b.countersigns(final)
 			b.send(leader1, b.run.Lock(final))
 		}, false},
 	} {
 		b := ready(t).close()
-		if c.play(b, b.run.Final()); b.wait(6*time.Second).says(protocol.Absent, "share of the seal") != c.owed {
+		if c.play(b, b.run.Final()); b.wait(6*time.Second).says(machine.Absent, "share of the seal") != c.owed {
 			t.Errorf("for a dispatch that is %s: %v", name, b.events)
 		}
 	}
@@ -163,11 +166,11 @@ func TestAnAgentThatHasSealedRestartedOrIsLeftOutOwesNoSeal(t *testing.T) {
 	final := b.run.Final()
 	b.countersigns(final)
 	for _, i := range []int{0, 1} {
-		b.send(pool.Agent(i+1), &protocol.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
+		b.send(pool.Agent(i+1), &message.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
 	}
-	b.send(pool.Agent(4), b.p.Open().Alter(3, func(rep *protocol.Report) { rep.Life = 2 }))
+	b.send(pool.Agent(4), b.p.Open().Alter(3, func(rep *signed.Report) { rep.Life = 2 }))
 	b.send(pool.Agent(3), b.p.Open().Equivalents[2], b.p.Open().Reports[2])
-	if b.wait(6*time.Second).says(protocol.Absent, "share of the seal") {
+	if b.wait(6*time.Second).says(machine.Absent, "share of the seal") {
 		t.Errorf("got %v", b.events)
 	}
 }

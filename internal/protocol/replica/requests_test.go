@@ -7,19 +7,22 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestWhatALeaderNamesAsAReportIsTakenOnlyAsOne(t *testing.T) {
 	b := ready(t)
-	standIn, dispatch := admm.EmptyStandIn(77), b.p.NextDispatch()
-	named := []protocol.Hash{protocol.StandInDigest(standIn), dispatch.Digest()}
-	b.send(leader1, b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[0].Digest, rd.Inputs[1].Digest = named[0], named[1] }))
-	if need := sent[protocol.Need](b); need == nil || !slices.Equal(need.Digests, named) {
+	standIn, next := admm.EmptyStandIn(77), b.p.NextDispatch()
+	named := []pool.Hash{dispatch.StandInDigest(standIn), next.Digest()}
+	b.send(leader1, b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[0].Digest, rd.Inputs[1].Digest = named[0], named[1] }))
+	if need := sent[message.Need](b); need == nil || !slices.Equal(need.Digests, named) {
 		t.Fatalf("the witness asks for %v", need)
 	}
-	b.send(leader1, &protocol.Materials{StandIns: []*admm.StandIn{standIn}}, &protocol.Content{Head: *dispatch.Head, Parts: dispatch.Parts})
+	b.send(leader1, &signed.Materials{StandIns: []*admm.StandIn{standIn}}, &dispatch.Content{Head: *next.Head, Parts: next.Parts})
 	if b.shelf.StandIn(named[0]) != nil || b.shelf.Dispatch(named[1]) != nil {
 		t.Error("it has shelved what it asked for as a report")
 	}
@@ -30,13 +33,13 @@ func TestWhatALeaderNamesAsAReportIsTakenOnlyAsOne(t *testing.T) {
 
 func TestANewRequestReplacesOnlyTheLastOfItsKind(t *testing.T) {
 	var r requests
-	r.ask(reportKind, protocol.Hash{1})
-	r.ask(standInKind, protocol.Hash{2})
-	r.ask(reportKind, make([]protocol.Hash, 1000)...)
-	if r.wants(reportKind, protocol.Hash{1}) || !r.wants(standInKind, protocol.Hash{2}) || len(r.need(4).Digests) != protocol.MaxRequested(4) {
+	r.ask(reportKind, pool.Hash{1})
+	r.ask(standInKind, pool.Hash{2})
+	r.ask(reportKind, make([]pool.Hash, 1000)...)
+	if r.wants(reportKind, pool.Hash{1}) || !r.wants(standInKind, pool.Hash{2}) || len(r.need(4).Digests) != limits.MaxRequested(4) {
 		t.Errorf("it wants %v", r.wanted)
 	}
-	if r.endInterval(); r.wants(standInKind, protocol.Hash{2}) || r.need(4) != nil {
+	if r.endInterval(); r.wants(standInKind, pool.Hash{2}) || r.need(4) != nil {
 		t.Error("a request has outlasted its interval, or is sent twice")
 	}
 }
@@ -65,12 +68,12 @@ func TestAnUncertifiedRoundDoesNotOutstayAnIntervalThatHasNotOpened(t *testing.T
 
 func TestARoundBeyondItsTurnIsOnlyEvidence(t *testing.T) {
 	b := ready(t)
-	far := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = protocol.LastRound(1) + 1 })
-	if b.countersigns(far) || b.wait(time.Second).it.book.Find(far.Header.Digest()) != nil || sent[protocol.Need](b) != nil {
+	far := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Round = signed.LastRound(1) + 1 })
+	if b.countersigns(far) || b.wait(time.Second).it.book.Find(far.Header.Digest()) != nil || sent[message.Need](b) != nil {
 		t.Error("it is signed, filed or asked for")
 	}
 	b.rejects(peer2, b.p.Certify(far.Header, 4, 2), "may not lead")
-	if b.show(b.changed(far, func(rd *protocol.Round) { rd.Header.Parent[0]++ }).Header); !b.docket.Bars(leader1) {
+	if b.show(b.changed(far, func(rd *signed.Round) { rd.Header.Parent[0]++ }).Header); !b.docket.Bars(leader1) {
 		t.Error("a second header for its number convicts nobody")
 	}
 }
@@ -80,47 +83,47 @@ func TestNoReportOfAnotherLifeHidesADoubleReport(t *testing.T) {
 	b, liar := ready(t), pool.Agent(1)
 	opening := b.run.Reports[0]
 	answer := b.play().run.Reports[0]
-	resigned := func(rep *protocol.Report, change func(*protocol.Report)) *protocol.Report {
+	resigned := func(rep *signed.Report, change func(*signed.Report)) *signed.Report {
 		rep = with(rep, change)
 		rep.Signature = b.p.Secret(liar).Sign(rep.Digest())
 		return rep
 	}
-	second := resigned(answer, func(rep *protocol.Report) { rep.Values.Residuals.Energy++ })
-	b.send(liar, resigned(opening, func(rep *protocol.Report) { rep.Life++ }))
-	for i := range 2 * protocol.RoundWindow {
-		b.send(liar, resigned(answer, func(rep *protocol.Report) { rep.Life, rep.Answers = rep.Life+2+uint64(i), protocol.Hash{1, byte(i)} }))
+	second := resigned(answer, func(rep *signed.Report) { rep.Values.Residuals.Energy++ })
+	b.send(liar, resigned(opening, func(rep *signed.Report) { rep.Life++ }))
+	for i := range 2 * limits.RoundWindow {
+		b.send(liar, resigned(answer, func(rep *signed.Report) { rep.Life, rep.Answers = rep.Life+2+uint64(i), pool.Hash{1, byte(i)} }))
 	}
 	if b.docket.Bars(liar) {
 		t.Fatal("the decoys convict it")
 	}
-	if b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{second}}); !b.docket.Bars(liar) {
+	if b.send(peer2, &signed.Materials{Reports: []*signed.Report{second}}); !b.docket.Bars(liar) {
 		t.Error("its second answer goes unnoticed")
 	}
 }
 
 func TestWhateverComesIsHeldToItsBoundsAndPutDownToItsSender(t *testing.T) {
 	b := ready(t)
-	heavy := with(b.run.Reports[0], func(rep *protocol.Report) {
-		rep.Result = &protocol.Result{}
+	heavy := with(b.run.Reports[0], func(rep *signed.Report) {
+		rep.Result = &signed.Result{}
 		rep.Result.Boundary.Sums = slices.Repeat([]admm.PricedSum{{Sum: admm.Sum{Parts: make([]admm.Part, 1)}}}, 1<<17)
 	})
-	if err := b.intake.onMaterials(b.peers.find(peer2), &protocol.Materials{Reports: []*protocol.Report{heavy}}); err == nil || !strings.Contains(err.Error(), "could not have sent") {
+	if err := b.intake.onMaterials(b.peers.find(peer2), &signed.Materials{Reports: []*signed.Report{heavy}}); err == nil || !strings.Contains(err.Error(), "could not have sent") {
 		t.Errorf("a relayed report that is too large for its agent's frame: %v", err)
 	}
-	b.rejects(peer2, &protocol.Lack{Regions: make([]int, 5)}, "its bound is 4")
-	b.rejects(peer2, &protocol.Amendments{List: []*pool.Amendment{{Version: 5}}}, "does not follow")
-	b.rejects(leader1, with(b.run.Round(), func(rd *protocol.Round) { rd.Header.Signature[0]++ }), "signature is not")
+	b.rejects(peer2, &message.Lack{Regions: make([]int, 5)}, "its bound is 4")
+	b.rejects(peer2, &message.Amendments{List: []*pool.Amendment{{Version: 5}}}, "does not follow")
+	b.rejects(leader1, with(b.run.Round(), func(rd *signed.Round) { rd.Header.Signature[0]++ }), "signature is not")
 }
 
 // A peer can pass on an old report that will never be filed.
 func TestOnlyTheReportThatAnAgentNamesCountsAsOnItsWay(t *testing.T) {
-	for name, change := range map[string]func(*protocol.Report){
-		"certificate": func(rep *protocol.Report) { rep.Round, rep.Values.Residuals = 5, new(admm.Residuals) },
-		"topology":    func(rep *protocol.Report) { rep.Life, rep.Equivalent = rep.Life+1, protocol.Hash{1} },
+	for name, change := range map[string]func(*signed.Report){
+		"certificate": func(rep *signed.Report) { rep.Round, rep.Values.Residuals = 5, new(admm.Residuals) },
+		"topology":    func(rep *signed.Report) { rep.Life, rep.Equivalent = rep.Life+1, pool.Hash{1} },
 	} {
 		b := ready(t)
 		rep := b.run.Alter(0, change)
-		if b.send(pool.Agent(1), rep); !b.intake.pending(0, rep.Digest()) || b.intake.pending(0, protocol.Hash{2}) {
+		if b.send(pool.Agent(1), rep); !b.intake.pending(0, rep.Digest()) || b.intake.pending(0, pool.Hash{2}) {
 			t.Errorf("a report that waits for its %s must count as itself, and as no other", name)
 		}
 	}

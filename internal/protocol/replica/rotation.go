@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
@@ -37,8 +40,8 @@ type rotation struct {
 // An activity changes whenever an interval gets any further, even by one agent's share.
 type activity struct {
 	certified uint64
-	locked    protocol.Ballot
-	round     protocol.Hash
+	locked    signed.Ballot
+	round     pool.Hash
 	answers   int
 }
 
@@ -81,7 +84,7 @@ func (r *rotation) peerAtWork() bool {
 // that says it is checking. A check repeats the leader's own solve at most, so the leader
 // allows it twice the time that this took. A lying witness can gain no more.
 func (r *rotation) awaitsCheck() bool {
-	return r.self.leads() && !r.worker.busy && r.peerAtWork() && r.worker.jobTook > protocol.LongJob && r.clock.Since(r.worker.busySince) < 3*r.worker.jobTook
+	return r.self.leads() && !r.worker.busy && r.peerAtWork() && r.worker.jobTook > limits.LongJob && r.clock.Since(r.worker.busySince) < 3*r.worker.jobTook
 }
 
 // step times the leader. trial says that the witness is timing the leader's solve.
@@ -89,7 +92,7 @@ func (r *rotation) step(trial bool) {
 	// The agents' word counts too, or a replica whose clock is behind would never be done with a liar.
 	// Turn 0 has no leader, so it is not timed, and its end doubles no timeout.
 	if it := r.it; r.turns.Turn() > 0 && (it.opening.open || it.register.Opened()) {
-		elapsed := min(r.clock.Since(r.steppedAt), protocol.LongestStep)
+		elapsed := min(r.clock.Since(r.steppedAt), limits.LongestStep)
 		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), r.wait(trial))
 		if seen := r.activity(); seen != r.seen {
 			r.seen = seen
@@ -161,13 +164,13 @@ var errNewPool = errors.New("the pool is new")
 // done signs off the present turn, unless the reason is nil. It signs off at most
 // one turn in each heartbeat, so that turns cannot spin while no leader can be had.
 func (r *rotation) done(reason error) {
-	if reason == nil || r.turns.IsDone(r.self.party.ID) || !r.pause.Due(r.clock.Running, protocol.Heartbeat) {
+	if reason == nil || r.turns.IsDone(r.self.party.ID) || !r.pause.Due(r.clock.Running, limits.Heartbeat) {
 		return
 	}
 	if reason == errNewPool {
 		r.pause = 0
 	} else {
-		r.out.event(protocol.Event{Kind: protocol.Deposed, Party: r.self.leader(), Detail: reason.Error()})
+		r.out.event(machine.Event{Kind: machine.Deposed, Party: r.self.leader(), Detail: reason.Error()})
 	}
 	r.sign(r.turns.Turn())
 }

@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
 
@@ -28,14 +29,14 @@ func (l *leader) takeSeat() error {
 		return nil
 	}
 	own, roster := l.self.position(), l.it.roster
-	follows := func(p protocol.Position) bool { return p.Turn == own.Turn && own.Covers(p) }
+	follows := func(p signed.Position) bool { return p.Turn == own.Turn && own.Covers(p) }
 	replicas, agents := 1, 0
 	for _, p := range l.peers.all {
 		if follows(p.status.Position) && !p.status.HeldBack && !l.docket.Bars(p.party) {
 			replicas++
 		}
 	}
-	greet := l.greet.Due(l.clock.Running, protocol.Retry)
+	greet := l.greet.Due(l.clock.Running, limits.Retry)
 	handover := l.turns.Handover()
 	for position := range roster.Agents {
 		if p := l.standing(position).Position; follows(p) {
@@ -47,11 +48,11 @@ func (l *leader) takeSeat() error {
 	// Only a refusal can do without the agents. Waiting for them otherwise costs
 	// nothing, and tells the leader which round numbers they have used.
 	refusing := l.it.overdue(l.clock.Wall) != 0 || l.it.lock != nil && l.it.lock.Head == nil
-	withAgents := protocol.Enough(roster, agents >= roster.Quorum(), replicas, false)
+	withAgents := signed.Enough(roster, agents >= roster.Quorum(), replicas, false)
 	switch {
 	case withAgents && l.signer.SeenBefore(signer.WithAgents, own.Turn):
 		l.seat = byAgents
-	case protocol.Enough(roster, false, replicas, refusing) && l.signer.SeenBefore(signer.ReplicasAlone, own.Turn):
+	case signed.Enough(roster, false, replicas, refusing) && l.signer.SeenBefore(signer.ReplicasAlone, own.Turn):
 		l.seat = byReplicas
 	case withAgents:
 		return signer.ErrNoSighting
@@ -67,13 +68,13 @@ func (l *leader) nextNumber() uint64 {
 	if l.seat == byReplicas {
 		// Without the agents it cannot tell what it has signed with them. So it keeps
 		// to the numbers that this turn sets aside, which it never signs with them.
-		if next := max(it.certified(), l.signer.Used(signer.ReplicasAlone)) + 1; protocol.SetAside(next) {
+		if next := max(it.certified(), l.signer.Used(signer.ReplicasAlone)) + 1; signed.SetAside(next) {
 			return next
 		}
 		return 0
 	}
 	used := max(it.certified(), l.signer.Used(signer.WithAgents))
-	ceiling, skip := protocol.RoundCeiling(turn, it.certified()), used
+	ceiling, skip := signed.RoundCeiling(turn, it.certified()), used
 	unsure := l.round == nil || l.round.Certificate == nil // of what the agents have signed
 	if unsure {
 		skip = max(skip, it.book.Highest(turn-1))
@@ -87,8 +88,8 @@ func (l *leader) nextNumber() uint64 {
 		}
 	}
 	// Those were only the agents' word, so they cannot take all the room that is left.
-	next := max(used, min(skip, ceiling-protocol.MaxRoundJump/2)) + 1
-	for protocol.SetAside(next) {
+	next := max(used, min(skip, ceiling-limits.MaxRoundJump/2)) + 1
+	for signed.SetAside(next) {
 		next++
 	}
 	if next > ceiling {

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestAnUpdateMustNameTheSkeletonOfItsReports(t *testing.T) {
 	b := readyIn(t, pooltest.NewSecure())
-	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Skeleton[0]++ }), "names another network")
+	b.objects(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Skeleton[0]++ }), "names another network")
 }
 
 func TestAWitnessSignsNoDispatchThatAnOutageWouldOverload(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAWitnessSignsNoDispatchThatAnOutageWouldOverload(t *testing.T) {
 	p.Regions[0].Ties[0].EmergencyMW = 1
 	b := readyIn(t, p)
 	b.run.Blind = true
-	if final := b.close().run.Final(); b.countersigns(final) || !b.wait(3*time.Second).says(protocol.Deposed, "") {
+	if final := b.close().run.Final(); b.countersigns(final) || !b.wait(3*time.Second).says(machine.Deposed, "") {
 		t.Errorf("the witness did not object: %v", b.events)
 	}
 }
@@ -27,7 +28,7 @@ func TestAWitnessSignsNoDispatchThatAnOutageWouldOverload(t *testing.T) {
 func TestAStepForABrokenPairIsNotJudgedWithoutTheRoundThatWasAnswered(t *testing.T) {
 	b := readyIn(t, pooltest.NewSecure())
 	b.run.Finish()
-	next := b.changed(b.run.Round(), func(rd *protocol.Round) {
+	next := b.changed(b.run.Round(), func(rd *signed.Round) {
 		for i := range rd.Update.Slices {
 			rd.Update.Slices[i].Step++
 		}
@@ -35,7 +36,7 @@ func TestAStepForABrokenPairIsNotJudgedWithoutTheRoundThatWasAnswered(t *testing
 	b.countersigns(next)
 	_, lent := b.run.Inputs()
 	b.send(leader1, &lent)
-	if b.report(); b.wait(time.Second).says(protocol.Deposed, "") || b.signed(next) {
+	if b.report(); b.wait(time.Second).says(machine.Deposed, "") || b.signed(next) {
 		t.Errorf("the witness did not wait: %v", b.events)
 	}
 }

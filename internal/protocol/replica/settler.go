@@ -3,11 +3,14 @@ package replica
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/protocol/vote"
@@ -33,21 +36,21 @@ type settler struct {
 
 	mesh *history.Mesh
 
-	confirmations map[int]*protocol.Confirmation // each region's newest
-	tally         *vote.Tally                    // of those that are for the latest lock
-	tallied       protocol.Hash
+	confirmations map[int]*signed.Confirmation // each region's newest
+	tally         *vote.Tally                  // of those that are for the latest lock
+	tallied       pool.Hash
 	// votes holds each replica's newest receipt, this one's too, with the outcome
 	// and whatever other signatures came with it.
-	votes  [pool.MaxReplicas + 1]*protocol.Outcome
+	votes  [pool.MaxReplicas + 1]*signed.Outcome
 	repeat timer.Timer
 
-	sought   [kinds][]protocol.Hash // the dispatches and stand-ins that this step has found missing
+	sought   [kinds][]pool.Hash // the dispatches and stand-ins that this step has found missing
 	seek     timer.Timer
 	seekFrom int
-	secured  *protocol.Outcome // the dispatch in force, once its stand-ins are on disk
+	secured  *signed.Outcome // the dispatch in force, once its stand-ins are on disk
 }
 
-func (s *settler) onConfirmation(region int, m *protocol.Confirmation) {
+func (s *settler) onConfirmation(region int, m *signed.Confirmation) {
 	s.confirmations[region] = m
 	if position, ok := s.it.roster.Position(region); ok && s.tally != nil && m.Digest == s.tallied {
 		s.tally.Add(position, m.Share)
@@ -61,7 +64,7 @@ func (s *settler) hasVote(position int) bool {
 }
 
 // onOutcome takes a peer's receipt, or anyone's evidence that an interval is settled.
-func (s *settler) onOutcome(from pool.Party, o *protocol.Outcome) error {
+func (s *settler) onOutcome(from pool.Party, o *signed.Outcome) error {
 	if o.Last() <= s.chain.Latest().Last() {
 		return nil
 	}
@@ -104,7 +107,7 @@ func (s *settler) confirm() {
 			// The receipt for a refusal came first. To join the two takes no signature, so the turn may be over.
 			o.Receipts = own.Receipts
 			s.vote(o)
-		} else if s.repeat.Due(s.clock.Running, protocol.Retry) {
+		} else if s.repeat.Due(s.clock.Running, limits.Retry) {
 			s.peers.send(own)
 		}
 		return
@@ -121,18 +124,18 @@ func (s *settler) confirm() {
 	}
 	o.AddReceipt(receipt)
 	s.vote(o)
-	s.out.event(protocol.Event{Kind: protocol.Receipted, Interval: o.Last(), Round: o.Ballot.Round, Digest: lock.Digest()})
+	s.out.event(machine.Event{Kind: machine.Receipted, Interval: o.Last(), Round: o.Ballot.Round, Digest: lock.Digest()})
 }
 
 // vote keeps an outcome that has the replica's receipt, and sends it to the peers.
-func (s *settler) vote(o *protocol.Outcome) {
+func (s *settler) vote(o *signed.Outcome) {
 	s.votes[s.self.party.ID] = o
 	s.peers.send(o)
-	s.repeat.Set(s.clock.Running + protocol.Retry)
+	s.repeat.Set(s.clock.Running + limits.Retry)
 }
 
 // agentsConfirming returns a quorum's confirmation, made here or by a peer, or nil.
-func (s *settler) agentsConfirming(digest protocol.Hash) *protocol.Aggregate {
+func (s *settler) agentsConfirming(digest pool.Hash) *signed.Aggregate {
 	if s.tallied != digest {
 		s.tally, s.tallied = vote.NewTally(s.it.roster, digest), digest
 		for position, agent := range s.it.roster.Agents {
@@ -178,7 +181,7 @@ func (s *settler) count() {
 }
 
 // settleHere settles the open interval, if the replica holds the outcome's content.
-func (s *settler) settleHere(o protocol.Outcome) {
+func (s *settler) settleHere(o signed.Outcome) {
 	if o.Saved() {
 		s.secure(o.Digest())
 		if s.shelf.Dispatch(o.Digest()) == nil {
@@ -186,7 +189,7 @@ func (s *settler) settleHere(o protocol.Outcome) {
 		}
 		o.Parts = s.shelf.Dispatch(o.Digest()).Parts
 	}
-	e := s.settle(&protocol.Record{Outcome: o, Rounds: uint64(s.it.book.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
+	e := s.settle(&machine.Record{Outcome: o, Rounds: uint64(s.it.book.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
 	s.out.event(e)
 	if !s.self.active() {
 		return
@@ -199,7 +202,7 @@ func (s *settler) settleHere(o protocol.Outcome) {
 
 // settle appends an outcome that follows the ledger, and returns the event that says so.
 // Nothing ever removes it.
-func (s *settler) settle(record *protocol.Record) protocol.Event {
+func (s *settler) settle(record *machine.Record) machine.Event {
 	o := &record.Outcome
 	s.docket.NoteRecipients(s.it.book.Recipients)
 	behind := s.chain.Ahead().Last() > o.Last()
@@ -213,16 +216,16 @@ func (s *settler) settle(record *protocol.Record) protocol.Event {
 			s.votes[id] = nil
 		}
 	}
-	e := protocol.Event{Kind: protocol.Saved, Interval: o.Last(), Round: record.Rounds, Digest: o.Digest()}
+	e := machine.Event{Kind: machine.Saved, Interval: o.Last(), Round: record.Rounds, Digest: o.Digest()}
 	if !o.Saved() {
-		e.Kind, e.Detail = protocol.Refused, o.Refusal.Reason
+		e.Kind, e.Detail = machine.Refused, o.Refusal.Reason
 	}
 	return e
 }
 
 // secure reports whether the shelf holds a dispatch and all its stand-ins. If not,
 // it looks among the rounds and reports, and then asks the peers in turn.
-func (s *settler) secure(digest protocol.Hash) bool {
+func (s *settler) secure(digest pool.Hash) bool {
 	if s.shelf.Dispatch(digest) == nil {
 		all := s.it.book.All()
 		i := slices.IndexFunc(all, func(rd *rounds.Round) bool { return rd.Draft() != nil && rd.Header.Update == digest })
@@ -230,7 +233,7 @@ func (s *settler) secure(digest protocol.Hash) bool {
 			s.seekOut(dispatchKind, digest)
 			return false
 		}
-		s.shelf.Put(&protocol.Content{Head: all[i].Draft().Head, Parts: all[i].Draft().Parts})
+		s.shelf.Put(&dispatch.Content{Head: all[i].Draft().Head, Parts: all[i].Draft().Parts})
 	}
 	missing := s.shelf.Gather(s.shelf.Dispatch(digest).Parts, s.it.reports.Result)
 	s.seekOut(standInKind, missing...)
@@ -240,7 +243,7 @@ func (s *settler) secure(digest protocol.Hash) bool {
 // seekOut notes dispatches or stand-ins to ask a peer for at the end of the step.
 // The step notes the least urgent first, so later ones go to the front: a peer
 // serves only so many at a time.
-func (s *settler) seekOut(k kind, digests ...protocol.Hash) {
+func (s *settler) seekOut(k kind, digests ...pool.Hash) {
 	s.sought[k] = slices.Concat(digests, s.sought[k])
 }
 
@@ -251,7 +254,7 @@ func (s *settler) seekOut(k kind, digests ...protocol.Hash) {
 func (s *settler) askForSought() {
 	up := slices.DeleteFunc(slices.Clone(s.peers.all), func(p *peer) bool { return !s.peers.hears(p) })
 	dispatches, standIns := s.sought[dispatchKind], s.sought[standInKind]
-	if len(dispatches)+len(standIns) > 0 && len(up) > 0 && s.seek.Due(s.clock.Running, protocol.Retry) {
+	if len(dispatches)+len(standIns) > 0 && len(up) > 0 && s.seek.Due(s.clock.Running, limits.Retry) {
 		s.seekFrom++
 		p := up[s.seekFrom%len(up)]
 		p.requests.ask(dispatchKind, dispatches...)

@@ -6,22 +6,24 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // confirm has some agents confirm a lock.
-func (b *bench) confirm(l *protocol.Lock, regions ...int) {
+func (b *bench) confirm(l *signed.Lock, regions ...int) {
 	digest := l.Outcome().ConfirmationDigest()
 	for _, region := range regions {
-		b.send(pool.Agent(region), &protocol.Confirmation{Digest: digest, Share: b.p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
+		b.send(pool.Agent(region), &signed.Confirmation{Digest: digest, Share: b.p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
 	}
 }
 
-func (b *bench) receipted() bool { return b.says(protocol.Receipted, "") }
+func (b *bench) receipted() bool { return b.says(machine.Receipted, "") }
 
 // locked returns a witness that has checked a dispatch, and holds the lock on it.
-func locked(t *testing.T) (*bench, *protocol.Lock) {
+func locked(t *testing.T) (*bench, *signed.Lock) {
 	b := ready(t).close()
 	final := b.run.Final()
 	lock := b.run.Lock(final)
@@ -69,7 +71,7 @@ func TestNoReceiptIsGivenForADispatchWhoseStandInsAreNotAtHand(t *testing.T) {
 	b := ready(t)
 	o := b.p.NextDispatch()
 	lock := b.p.Lock(o, ballot(1, 9))
-	b.shelf.Put(&protocol.Content{Head: *o.Head, Parts: o.Parts})
+	b.shelf.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
 	b.send(leader1, lock)
 	if b.confirm(lock, 1, 2, 3); b.receipted() {
 		t.Error("the replica gave its receipt")
@@ -130,17 +132,17 @@ func fetching(t *testing.T) *bench {
 }
 
 func TestNothingFromAForgedRecordOnIsAppended(t *testing.T) {
-	for name, forge := range map[string]func(*bench, *protocol.Record){
+	for name, forge := range map[string]func(*bench, *machine.Record){
 		"nothing":       nil,
-		"its reason":    func(_ *bench, r *protocol.Record) { r.Outcome.Refusal.Reason = "forged" },
-		"its receipts":  func(_ *bench, r *protocol.Record) { r.Outcome.Receipts = r.Outcome.Receipts[:1] },
-		"its place":     func(b *bench, r *protocol.Record) { *r = *b.p.Records[3] },
-		"its aggregate": func(b *bench, r *protocol.Record) { r.Outcome.Confirmed = b.p.Records[3].Outcome.Confirmed },
+		"its reason":    func(_ *bench, r *machine.Record) { r.Outcome.Refusal.Reason = "forged" },
+		"its receipts":  func(_ *bench, r *machine.Record) { r.Outcome.Receipts = r.Outcome.Receipts[:1] },
+		"its place":     func(b *bench, r *machine.Record) { *r = *b.p.Records[3] },
+		"its aggregate": func(b *bench, r *machine.Record) { r.Outcome.Confirmed = b.p.Records[3].Outcome.Confirmed },
 	} {
 		b, want := fetching(t), uint64(40)
 		records := slices.Clone(b.p.Records)
 		if forge != nil {
-			records[20], want = with(records[20], func(r *protocol.Record) { forge(b, r) }), 20
+			records[20], want = with(records[20], func(r *machine.Record) { forge(b, r) }), 20
 		}
 		batch := offer(records...)
 		if b.send(peer2, batch); b.ledger.Last() != want || b.bars(leader1) {
@@ -199,7 +201,7 @@ func TestAReadWaitsForAnOutcomeThatMayBeSettledElsewhere(t *testing.T) {
 func TestNoReplicaLeadsTheTurnInWhichItStarted(t *testing.T) {
 	b := started(t, Founded())
 	b.send(leader1, b.statusOfPeer(3))
-	if !b.wait(time.Second).says(protocol.Deposed, "restarted") || b.self.leads() {
+	if !b.wait(time.Second).says(machine.Deposed, "restarted") || b.self.leads() {
 		t.Errorf("it may have signed anything in that turn before: %v", b.events)
 	}
 }
@@ -231,7 +233,7 @@ func TestAReplicaThatIsBehindThoseWhoEchoDoesNotSayThatItHasRejoined(t *testing.
 		ahead.Settled = 5
 		b.send(peer, ahead)
 	}
-	if b.says(protocol.Rejoined, "") {
+	if b.says(machine.Rejoined, "") {
 		t.Errorf("got %v", b.events)
 	}
 }

@@ -10,8 +10,11 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -28,8 +31,8 @@ func wide(t *testing.T) *bench {
 
 // padded is region 1's answer to a round. It watches every line, and has so many rows of slopes.
 // A thousand take 4 MB.
-func (b *bench) padded(h protocol.Header, rows int) *protocol.Report {
-	return b.run.Alter(0, func(rep *protocol.Report) {
+func (b *bench) padded(h signed.Header, rows int) *signed.Report {
+	return b.run.Alter(0, func(rep *signed.Report) {
 		rep.Round, rep.Answers = h.Round, h.Digest()
 		v := &rep.Values
 		v.Residuals, v.Watched, v.Slopes, v.Bids = new(admm.Residuals), nil, nil, nil
@@ -58,18 +61,18 @@ func TestAnAgentCannotFillAReplicaByPaddingItsAnswers(t *testing.T) {
 	for _, rep := range b.it.reports.Of(0) {
 		held += wire.Measure(rep.Report).Memory
 	}
-	if share := protocol.PeerShare(b.it.roster); held > 2*share {
+	if share := limits.PeerShare(b.it.roster); held > 2*share {
 		t.Errorf("the replica holds %d bytes of one agent's answers, whose share is %d", held, share)
 	}
 }
 
 // A replica encodes what it lends in its own loop, and the asker need not even read it.
 func TestAFewBytesOfRequestsCannotKeepAReplicaEncoding(t *testing.T) {
-	requests := map[string]func(*protocol.Report) protocol.Message{
-		"by digest": func(rep *protocol.Report) protocol.Message {
-			return &protocol.Need{Digests: []protocol.Hash{rep.Digest()}}
+	requests := map[string]func(*signed.Report) message.Message{
+		"by digest": func(rep *signed.Report) message.Message {
+			return &message.Need{Digests: []pool.Hash{rep.Digest()}}
 		},
-		"by region": func(*protocol.Report) protocol.Message { return &protocol.Lack{Interval: 1, Regions: []int{1}} },
+		"by region": func(*signed.Report) message.Message { return &message.Lack{Interval: 1, Regions: []int{1}} },
 	}
 	for name, request := range requests {
 		b := wide(t)
@@ -84,8 +87,8 @@ func TestAFewBytesOfRequestsCannotKeepAReplicaEncoding(t *testing.T) {
 		}
 		lent := 0
 		for _, e := range b.sent {
-			if _, ok := e.Message.(*protocol.Materials); ok && e.To == leader1 {
-				lent += protocol.Size(e.Message)
+			if _, ok := e.Message.(*signed.Materials); ok && e.To == leader1 {
+				lent += message.Size(e.Message)
 			}
 		}
 		if lent == 0 || lent > 35*megabyte {
@@ -101,11 +104,11 @@ func TestAnAgentsGarbageIsNotPutDownToTheReplicaThatPassesItOn(t *testing.T) {
 	b.run = b.p.Open()
 	b.send(pool.Agent(1), b.run.Equivalents[0])
 	b.send(pool.Agent(2), b.run.Equivalents[1])
-	garbage := b.run.Alter(0, func(rep *protocol.Report) { rep.Values.BaseMW = nil })
-	b.send(peer2, &protocol.Materials{Reports: []*protocol.Report{garbage, b.run.Reports[1]}})
+	garbage := b.run.Alter(0, func(rep *signed.Report) { rep.Values.BaseMW = nil })
+	b.send(peer2, &signed.Materials{Reports: []*signed.Report{garbage, b.run.Reports[1]}})
 	var blamed []pool.Party
 	for _, e := range b.events {
-		if e.Kind == protocol.Rejected {
+		if e.Kind == machine.Rejected {
 			blamed = append(blamed, e.Party)
 		}
 	}
@@ -120,7 +123,7 @@ func TestAnAgentsGarbageIsNotPutDownToTheReplicaThatPassesItOn(t *testing.T) {
 // A link drops a frame that it holds already, so the asker shuffles its requests.
 func TestAPeerThatAsksAndNeverReadsCannotFillAQueue(t *testing.T) {
 	b := wide(t)
-	var digests []protocol.Hash
+	var digests []pool.Hash
 	h := b.run.Round().Header
 	for h.Round = 1; h.Round <= 20; h.Round++ {
 		h.Sign(b.p.Secret(leader1))
@@ -130,19 +133,19 @@ func TestAPeerThatAsksAndNeverReadsCannotFillAQueue(t *testing.T) {
 		digests = append(digests, answer.Digest())
 	}
 	queued, random := 0, rand.New(rand.NewPCG(1, 2))
-	link := outbox.New(protocol.QueueBytes(b.p.Pool.Current()), func(frame []byte, fate outbox.Fate) {
+	link := outbox.New(limits.QueueBytes(b.p.Pool.Current()), func(frame []byte, fate outbox.Fate) {
 		if fate == outbox.Queued {
 			queued += len(frame)
 		}
 	})
 	for range 20 {
 		b.forget()
-		b.now = b.now.Add(protocol.Heartbeat)
+		b.now = b.now.Add(limits.Heartbeat)
 		random.Shuffle(len(digests), func(i, j int) { digests[i], digests[j] = digests[j], digests[i] })
-		b.send(peer2, b.statusOfPeer(1), &protocol.Need{Digests: digests})
+		b.send(peer2, b.statusOfPeer(1), &message.Need{Digests: digests})
 		for _, e := range b.sent {
 			if e.To == peer2 {
-				_ = link.Push(protocol.Encode(e.Message), outbox.RouteOf(e.Message))
+				_ = link.Push(message.Encode(e.Message), outbox.RouteOf(e.Message))
 			}
 		}
 	}
@@ -153,13 +156,13 @@ func TestAPeerThatAsksAndNeverReadsCannotFillAQueue(t *testing.T) {
 
 func TestAForgerHasNoHistoryHeldWhileItRests(t *testing.T) {
 	b := wide(t)
-	forged := &protocol.Record{Outcome: *b.p.NextDispatch()}
-	batch := offer(slices.Repeat([]*protocol.Record{forged}, protocol.FetchBytes/protocol.Size(&forged.Outcome)-1)...)
+	forged := &machine.Record{Outcome: *b.p.NextDispatch()}
+	batch := offer(slices.Repeat([]*machine.Record{forged}, limits.FetchBytes/message.Size(&forged.Outcome)-1)...)
 	before := liveHeap()
 	for range 3 {
 		b.send(leader1, batch)
 	}
-	if grown := liveHeap() - before; grown > megabyte || !b.says(protocol.Rejected, "") {
+	if grown := liveHeap() - before; grown > megabyte || !b.says(machine.Rejected, "") {
 		t.Errorf("the replica holds %.0f bytes more, and says %v", grown, b.events)
 	}
 }
@@ -169,19 +172,19 @@ func TestNobodyCanFillAReplicasLineByAskingForOldAmendments(t *testing.T) {
 	for range 20 {
 		b.amend(pool.Agent(2))
 	}
-	for from, claim := range map[pool.Party]protocol.Message{pool.Agent(1): new(protocol.Standing), peer2: new(protocol.Status)} {
+	for from, claim := range map[pool.Party]message.Message{pool.Agent(1): new(message.Standing), peer2: new(message.Status)} {
 		b.forget()
 		for range 100 {
-			b.now = b.now.Add(protocol.Heartbeat)
+			b.now = b.now.Add(limits.Heartbeat)
 			b.send(from, claim)
 		}
 		bytes := 0
 		for _, e := range b.sent {
-			if _, ok := e.Message.(*protocol.Amendments); ok && e.To == from {
-				bytes += protocol.Size(e.Message)
+			if _, ok := e.Message.(*message.Amendments); ok && e.To == from {
+				bytes += message.Size(e.Message)
 			}
 		}
-		if bytes == 0 || protocol.TransferTime(bytes) > 5*time.Second {
+		if bytes == 0 || limits.TransferTime(bytes) > 5*time.Second {
 			t.Errorf("in ten seconds %s was sent %d bytes of them", from, bytes)
 		}
 	}
@@ -197,7 +200,7 @@ func TestABarredReplicaCannotKeepTheLoopReadingItsProofs(t *testing.T) {
 	again := ballast.Confession()
 	again.Round.Header.Signature[0]++ // so that reading it would show
 	b.forget()
-	if b.send(leader1, again); b.says(protocol.Rejected, "") {
+	if b.send(leader1, again); b.says(machine.Rejected, "") {
 		t.Error("its next proof was read")
 	}
 }

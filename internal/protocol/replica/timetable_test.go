@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestAgentsClocksHoldUpARefusalOnlyIfTooManyToBeLying(t *testing.T) {
@@ -15,7 +16,7 @@ func TestAgentsClocksHoldUpARefusalOnlyIfTooManyToBeLying(t *testing.T) {
 		b.now = b.now.Add(55 * time.Second)
 		b.wait(time.Second)
 		for region := 1; region <= early; region++ {
-			b.deliver(pool.Agent(region), &protocol.Standing{ClockMs: before.UnixMilli()})
+			b.deliver(pool.Agent(region), &message.Standing{ClockMs: before.UnixMilli()})
 		}
 		if b.countersigns(b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil)) != signs {
 			t.Errorf("with %d agents' clocks before the opening, the witness signs: %t", early, !signs)
@@ -31,7 +32,7 @@ func TestReplicaThatHasJustStartedRefusesOnlyWithTheAgentsWord(t *testing.T) {
 		if b.countersigns(refusal) {
 			t.Fatalf("the witness signed on the word of %d agents", region-1)
 		}
-		b.deliver(pool.Agent(region), &protocol.Standing{ClockMs: b.now.UnixMilli()})
+		b.deliver(pool.Agent(region), &message.Standing{ClockMs: b.now.UnixMilli()})
 	}
 	if !b.countersigns(refusal) {
 		t.Errorf("the witness did not sign, though two agents agree on the time: %v", b.events)
@@ -41,9 +42,9 @@ func TestReplicaThatHasJustStartedRefusesOnlyWithTheAgentsWord(t *testing.T) {
 func TestWitnessJudgesARoundThatItsLeaderHasDropped(t *testing.T) {
 	b := ready(t)
 	honest := b.run.Round()
-	lie := b.changed(honest, func(rd *protocol.Round) { rd.Update.Slices[0].Prices[0] += 10 })
+	lie := b.changed(honest, func(rd *signed.Round) { rd.Update.Slices[0].Prices[0] += 10 })
 	b.deliver(leader1, lie)
-	if b.countersigns(b.changed(honest, func(rd *protocol.Round) { rd.Header.Round++ })) || !b.wait(time.Second).bars(leader1) {
+	if b.countersigns(b.changed(honest, func(rd *signed.Round) { rd.Header.Round++ })) || !b.wait(time.Second).bars(leader1) {
 		t.Errorf("the leader took its lie back unnamed: %v", b.events)
 	}
 }
@@ -58,6 +59,6 @@ func TestOnDemandARefusalDoesNotWaitForTheAgentsClocks(t *testing.T) {
 func TestALeaderCannotEscapeAnObjectionByDroppingItsRound(t *testing.T) {
 	b := ready(t)
 	honest := b.run.Round()
-	b.deliver(leader1, b.changed(honest, func(rd *protocol.Round) { rd.Header.Previous[0]++ }))
-	b.objects(b.changed(honest, func(rd *protocol.Round) { rd.Header.Round++ }), "does not build on")
+	b.deliver(leader1, b.changed(honest, func(rd *signed.Round) { rd.Header.Previous[0]++ }))
+	b.objects(b.changed(honest, func(rd *signed.Round) { rd.Header.Round++ }), "does not build on")
 }

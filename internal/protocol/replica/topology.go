@@ -1,11 +1,12 @@
 package replica
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func (in *intake) onEquivalent(from pool.Party, e *protocol.Equivalent) error {
+func (in *intake) onEquivalent(from pool.Party, e *signed.Equivalent) error {
 	if err := e.Verify(); err != nil {
 		return err
 	}
@@ -14,7 +15,7 @@ func (in *intake) onEquivalent(from pool.Party, e *protocol.Equivalent) error {
 	return nil
 }
 
-func (in *intake) onLines(from pool.Party, lines *protocol.Lines) error {
+func (in *intake) onLines(from pool.Party, lines *signed.Lines) error {
 	if err := lines.Verify(); err != nil {
 		return err
 	}
@@ -26,17 +27,17 @@ func (in *intake) onLines(from pool.Party, lines *protocol.Lines) error {
 }
 
 // retake tries again with a report that was waiting for its topology.
-func (in *intake) retake(from pool.Party, m *protocol.Report) { in.out.reject(from, in.take(from, m)) }
+func (in *intake) retake(from pool.Party, m *signed.Report) { in.out.reject(from, in.take(from, m)) }
 
 func (in *intake) askForTopologies() {
-	in.topologies.Ask(in.clock.Running, func(from pool.Party, digest protocol.Hash, lines bool) bool {
+	in.topologies.Ask(in.clock.Running, func(from pool.Party, digest pool.Hash, lines bool) bool {
 		switch p := in.peers.find(from); {
 		case p != nil:
 			p.requests.remind(digest)
 		case lines && !in.mayAskForLines(from.ID, digest):
 			return false
 		default:
-			in.out.Post(from, &protocol.Need{Digests: []protocol.Hash{digest}})
+			in.out.Post(from, &message.Need{Digests: []pool.Hash{digest}})
 		}
 		return true
 	})

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
@@ -29,7 +31,7 @@ type witness struct {
 	chain     *history.Chain
 	shelf     *history.Shelf
 	docket    *evidence.Docket
-	headers   *protocol.Archive
+	headers   *evidence.Archive
 	peers     *peers
 	worker    *worker
 	court     *court
@@ -40,7 +42,7 @@ type witness struct {
 
 	round       *rounds.Round // the one that it is dealing with: see rounds.Book.Next
 	checking    bool
-	signed      *protocol.Countersignature
+	signed      *signed.Countersignature
 	ask, repeat timer.Timer
 	askClosing  timer.Timer // for the round that a dispatch closes on
 	objection   error       // something that an honest leader would not have done
@@ -66,7 +68,7 @@ func (w *witness) step() error {
 	}
 	if rd := w.it.book.Next(w.turns.Turn()); rd != w.round {
 		w.round, w.checking, w.signed = rd, false, nil
-		w.ask.Set(w.clock.Running + protocol.InFlight)
+		w.ask.Set(w.clock.Running + limits.InFlight)
 	}
 	if w.round != nil {
 		w.object(w.follow(leader, w.round))
@@ -87,7 +89,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 	case !w.headers.Holds(w.it.roster, &rd.Header):
 		return errors.New("it buries its round under a flood of headers")
 	case rd.Content() == nil:
-		if w.ask.Due(w.clock.Running, protocol.Retry) {
+		if w.ask.Due(w.clock.Running, limits.Retry) {
 			leader.requests.remind(rd.Digest)
 		}
 		if rd.Certificate == nil && w.clock.Since(rd.Seen) > w.it.watch.Scale(w.it.timing.Objection) {
@@ -103,7 +105,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 		if rd.Certificate == nil && w.certifiesFirst(rd) {
 			w.certifier.certify(rd)
 		}
-		if rd.Certificate == nil && w.repeat.Due(w.clock.Running, protocol.Retry) {
+		if rd.Certificate == nil && w.repeat.Due(w.clock.Running, limits.Retry) {
 			w.repeatSignature(leader, rd)
 		}
 	default:
@@ -114,7 +116,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 		}
 		agreed, err := w.agreeOnAbsent(leader, rd)
 		// A refusal may be certified without the agents, so it waits for them only briefly.
-		shown := w.certifier.shownByAll(rd) || rd.Header.Refuses && w.clock.Since(rd.Seen) > protocol.LongGrace
+		shown := w.certifier.shownByAll(rd) || rd.Header.Refuses && w.clock.Since(rd.Seen) > limits.LongGrace
 		if shown && agreed && rd.Checked && rd.Certificate == nil {
 			w.countersign(leader, rd)
 		}
@@ -146,7 +148,7 @@ func (w *witness) countersign(leader *peer, rd *rounds.Round) {
 	}
 	if rd.Certificate == nil {
 		w.out.Post(leader.party, w.signed)
-		w.repeat.Set(w.clock.Running + protocol.Retry)
+		w.repeat.Set(w.clock.Running + limits.Retry)
 	}
 }
 
@@ -158,7 +160,7 @@ func (w *witness) certifiesFirst(rd *rounds.Round) bool {
 	if w.it.roster.Majority() != 2 || rd.Header.Final {
 		return false
 	}
-	next := w.peers.find(pool.Replica(protocol.LeaderOf(w.it.roster, w.turns.Turn()+1)))
+	next := w.peers.find(pool.Replica(signed.LeaderOf(w.it.roster, w.turns.Turn()+1)))
 	return next == nil || !w.peers.hears(next) || next.lags(w.it.timing) || next.status.HeldBack || !next.status.Follows
 }
 
@@ -168,7 +170,7 @@ func (w *witness) certifiesFirst(rd *rounds.Round) bool {
 func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, err error) {
 	it, absent := w.it, 0
 	agreed = true
-	var forward protocol.Materials
+	var forward signed.Materials
 	for position := 0; rd.Body != nil && position < len(it.roster.Agents); position++ {
 		if !rd.LeavesOut(position) {
 			agreed = agreed && !(rd.Header.Final && w.docket.Bars(w.it.agent(position))) // the leader will soon hold the proof too
@@ -201,7 +203,7 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 }
 
 // forward adds a report to those for the leader, unless it has been sent already.
-func (w *witness) forward(rep *rounds.Report, to *protocol.Materials) {
+func (w *witness) forward(rep *rounds.Report, to *signed.Materials) {
 	if w.forwarded[rep.Position].report == rep {
 		return
 	}
@@ -214,9 +216,9 @@ func (w *witness) forward(rep *rounds.Report, to *protocol.Materials) {
 
 // checkShutOut forwards the reports that an update should have used by now, and
 // objects if the leader goes on ignoring them.
-func (w *witness) checkShutOut(leader *peer, body *protocol.Round) (err error) {
+func (w *witness) checkShutOut(leader *peer, body *signed.Round) (err error) {
 	it := w.it
-	var forward protocol.Materials
+	var forward signed.Materials
 	for position, in := range body.Inputs {
 		used, sent := it.reports.Find(in.Digest), w.forwarded[position]
 		if in.Absent || used == nil {
@@ -256,7 +258,7 @@ type trial struct {
 
 // working reports whether a trial is under way, and taking long.
 func (w *witness) working() bool {
-	return w.trial.running && w.clock.Since(w.trial.since) > protocol.LongJob
+	return w.trial.running && w.clock.Since(w.trial.since) > limits.LongJob
 }
 
 // tryWhenSlow starts a trial if the leader is taking a good while over its next round.
@@ -296,6 +298,6 @@ func (w *witness) try() {
 func (w *witness) askAround() {
 	if rd := w.round; rd != nil {
 		lacks := func(position int) bool { return w.it.awaitsShare(rd, position) }
-		w.shortfall.ask(w.it, w.clock.Running, w.peers, protocol.Lack{Interval: w.it.number, Header: rd.Digest}, lacks)
+		w.shortfall.ask(w.it, w.clock.Running, w.peers, message.Lack{Interval: w.it.number, Header: rd.Digest}, lacks)
 	}
 }

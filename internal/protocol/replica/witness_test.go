@@ -5,17 +5,20 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestAWrongUpdateIsProvedAndNeverSigned(t *testing.T) {
 	b := ready(t)
-	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Update.Slices[1].Prices[0] += 5 }), "")
-	if proof := sent[protocol.Proof](b); proof == nil || proof.Verify(b.p.Pool) != nil || !b.bars(leader1) {
+	b.objects(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Update.Slices[1].Prices[0] += 5 }), "")
+	if proof := sent[signed.Proof](b); proof == nil || proof.Verify(b.p.Pool) != nil || !b.bars(leader1) {
 		t.Fatal("the leader is not convicted")
 	}
-	if b.countersigns(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = 2 })) {
+	if b.countersigns(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Round = 2 })) {
 		t.Error("the witness signed for a barred leader")
 	}
 }
@@ -23,11 +26,11 @@ func TestAWrongUpdateIsProvedAndNeverSigned(t *testing.T) {
 func TestARoundMustContinueTheChain(t *testing.T) {
 	for _, c := range []struct {
 		reason string
-		change func(*protocol.Round)
+		change func(*signed.Round)
 	}{
-		{"does not build on the dispatch in force", func(rd *protocol.Round) { rd.Header.Previous[0]++ }},
-		{"does not follow a certified round", func(rd *protocol.Round) { rd.Parent = nil }},
-		{"does not follow a certified round", func(rd *protocol.Round) { rd.Header.Parent[0]++ }},
+		{"does not build on the dispatch in force", func(rd *signed.Round) { rd.Header.Previous[0]++ }},
+		{"does not follow a certified round", func(rd *signed.Round) { rd.Parent = nil }},
+		{"does not follow a certified round", func(rd *signed.Round) { rd.Header.Parent[0]++ }},
 	} {
 		b := ready(t).play()
 		b.objects(b.changed(b.run.Round(), c.change), c.reason)
@@ -36,8 +39,8 @@ func TestARoundMustContinueTheChain(t *testing.T) {
 
 func TestARoundNumberFarAheadIsAnObjection(t *testing.T) {
 	b := ready(t)
-	rd := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round = 1000 })
-	b.run.Alter(0, func(rep *protocol.Report) { rep.Life++ })
+	rd := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Round = 1000 })
+	b.run.Alter(0, func(rep *signed.Report) { rep.Life++ })
 	rd.Inputs, _ = b.run.Inputs() // so that the witness is still waiting for a report
 	b.objects(b.run.Sign(rd), "far ahead")
 }
@@ -45,15 +48,15 @@ func TestARoundNumberFarAheadIsAnObjection(t *testing.T) {
 func TestARoundNumberThatIsCertifiedIsNotSignedAgain(t *testing.T) {
 	b := ready(t)
 	rd := b.run.Round()
-	b.send(peer2, b.statusOfPeer(4), b.run.Certify(b.changed(rd, func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 }).Header))
-	if b.countersigns(b.changed(rd, func(rd *protocol.Round) { rd.Header.Turn = 4 })) {
+	b.send(peer2, b.statusOfPeer(4), b.run.Certify(b.changed(rd, func(rd *signed.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 }).Header))
+	if b.countersigns(b.changed(rd, func(rd *signed.Round) { rd.Header.Turn = 4 })) {
 		t.Error("the witness signed a second round 1")
 	}
 }
 
 func TestARoundOfATurnThatHasNotBegunIsNotSigned(t *testing.T) {
 	b := ready(t)
-	if b.countersigns(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Turn = 4 })) {
+	if b.countersigns(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Turn = 4 })) {
 		t.Error("the witness signed in turn 4, while in turn 1")
 	}
 }
@@ -63,9 +66,9 @@ func TestAWitnessWaitsForTheAgentsHeadersAndSoCatchesASplit(t *testing.T) {
 	rd := b.run.Round()
 	b.send(leader1, rd)
 	for region := 1; region <= 3; region++ {
-		b.send(pool.Agent(region), &protocol.Share{Header: rd.Header})
+		b.send(pool.Agent(region), &message.Share{Header: rd.Header})
 	}
-	b.send(pool.Agent(4), &protocol.Share{Header: b.changed(rd, func(rd *protocol.Round) { rd.Update.Slices[3].Prices[0]++ }).Header})
+	b.send(pool.Agent(4), &message.Share{Header: b.changed(rd, func(rd *signed.Round) { rd.Update.Slices[3].Prices[0]++ }).Header})
 	if b.wait(time.Second).signed(rd) || !b.bars(leader1) {
 		t.Errorf("signed: %t; barred: %t", b.signed(rd), b.bars(leader1))
 	}
@@ -73,16 +76,16 @@ func TestAWitnessWaitsForTheAgentsHeadersAndSoCatchesASplit(t *testing.T) {
 
 func TestAHeaderThatTheWitnessesAreNotShownIsAnObjection(t *testing.T) {
 	b := ready(t)
-	if b.show(b.run.Round().Header); !b.wait(3*time.Second).says(protocol.Deposed, "does not show the witnesses") {
+	if b.show(b.run.Round().Header); !b.wait(3*time.Second).says(machine.Deposed, "does not show the witnesses") {
 		t.Errorf("got %v", b.events)
 	}
 }
 
 func TestARoundIsNotSignedUntilItsReportsAreAtHand(t *testing.T) {
 	b := ready(t)
-	b.run.Alter(1, func(rep *protocol.Report) { rep.Life = 0 }) // older than the one that the witness holds
+	b.run.Alter(1, func(rep *signed.Report) { rep.Life = 0 }) // older than the one that the witness holds
 	rd := b.run.Round()
-	if b.countersigns(rd) || sent[protocol.Need](b) == nil || b.wait(time.Second).says(protocol.Deposed, "") {
+	if b.countersigns(rd) || sent[message.Need](b) == nil || b.wait(time.Second).says(machine.Deposed, "") {
 		t.Fatalf("the witness must ask for the report, and blame nobody: %v", b.events)
 	}
 	_, lent := b.run.Inputs()
@@ -93,7 +96,7 @@ func TestARoundIsNotSignedUntilItsReportsAreAtHand(t *testing.T) {
 
 func TestOneRegionsReportCannotStandForAnothers(t *testing.T) {
 	b := ready(t)
-	if rd := b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[0] = rd.Inputs[1] }); b.countersigns(rd) || sent[protocol.Need](b) == nil {
+	if rd := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[0] = rd.Inputs[1] }); b.countersigns(rd) || sent[message.Need](b) == nil {
 		t.Errorf("the witness took region 2's report for region 1's: %v", b.events)
 	}
 }
@@ -102,11 +105,11 @@ func TestARegionThatAnswersCannotBeCalledAbsent(t *testing.T) {
 	b := readyWithout(t)
 	b.run = b.p.Open(3)
 	rd := b.run.Round()
-	if b.countersigns(rd); b.wait(protocol.Retry).says(protocol.Deposed, "") {
+	if b.countersigns(rd); b.wait(limits.Retry).says(machine.Deposed, "") {
 		t.Error("the leader had no time to use the region's report")
 	}
 	b.objects(rd, "calls region 3 absent")
-	if m := sent[protocol.Materials](b); m == nil || m.Reports[0].Region != 3 {
+	if m := sent[signed.Materials](b); m == nil || m.Reports[0].Region != 3 {
 		t.Error("the leader was not sent the region's report")
 	}
 }
@@ -114,7 +117,7 @@ func TestARegionThatAnswersCannotBeCalledAbsent(t *testing.T) {
 func TestASilentRegionIsLeftOutOfTheDispatchOnlyAfterThePatience(t *testing.T) {
 	b := readyWithout(t, 3)
 	rd := b.run.Round()
-	if b.countersigns(rd) || b.wait(3*time.Second).signed(rd) || b.says(protocol.Deposed, "") || !b.wait(1500*time.Millisecond).signed(rd) {
+	if b.countersigns(rd) || b.wait(3*time.Second).signed(rd) || b.says(machine.Deposed, "") || !b.wait(1500*time.Millisecond).signed(rd) {
 		t.Fatalf("the round must be signed when the patience is nearly up, and not before: %v", b.events)
 	}
 }
@@ -127,9 +130,9 @@ func TestNoMoreRegionsAreLeftOutThanThePoolAllows(t *testing.T) {
 
 func TestAnAbsentRegionIsHeldByTheStandInThatItLeft(t *testing.T) {
 	b := readyWithout(t, 3)
-	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[2].Digest[0]++ }), "not the one that the region left")
+	b.objects(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[2].Digest[0]++ }), "not the one that the region left")
 	b = ready(t)
-	b.objects(b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Inputs[2].Absent = true }), "not the one that the region left")
+	b.objects(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[2].Absent = true }), "not the one that the region left")
 }
 
 // An agent could also play this trick on honest leaders, so a witness objects only
@@ -137,19 +140,19 @@ func TestAnAbsentRegionIsHeldByTheStandInThatItLeft(t *testing.T) {
 func TestALeaderCannotGoOnIgnoringARegionsReports(t *testing.T) {
 	b := ready(t)
 	rd, round := b.run.Round(), uint64(0)
-	b.send(pool.Agent(2), b.run.Alter(1, func(rep *protocol.Report) { rep.Life++ }))
+	b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Life++ }))
 	for _, turn := range []uint64{1, 4, 7} {
 		b.forget()
 		b.send(peer2, b.statusOfPeer(turn))
-		for i := 0; i < 10 && (i <= 3 || !b.says(protocol.Deposed, "")); i++ { // a later leader has longer, up to the patience
-			if i == 3 && b.says(protocol.Deposed, "") || round == 1 && sent[protocol.Materials](b) != nil {
+		for i := 0; i < 10 && (i <= 3 || !b.says(machine.Deposed, "")); i++ { // a later leader has longer, up to the patience
+			if i == 3 && b.says(machine.Deposed, "") || round == 1 && sent[signed.Materials](b) != nil {
 				t.Fatalf("the leader had no time to use the report: %v", b.events)
 			}
 			round++
-			b.countersigns(b.changed(rd, func(rd *protocol.Round) { rd.Header.Turn, rd.Header.Round = turn, round }))
+			b.countersigns(b.changed(rd, func(rd *signed.Round) { rd.Header.Turn, rd.Header.Round = turn, round }))
 			b.wait(600 * time.Millisecond)
 		}
-		if b.says(protocol.Deposed, "ignores the reports of region 2") != (turn < 7) {
+		if b.says(machine.Deposed, "ignores the reports of region 2") != (turn < 7) {
 			t.Errorf("in turn %d: %v", turn, b.events)
 		}
 	}
@@ -169,22 +172,22 @@ func TestOnlyARefusalIsSignedWithoutTheAgentsAndNotAtOnce(t *testing.T) {
 
 func TestALeaderIsNotBlamedForWhatTheWitnessHasMissed(t *testing.T) {
 	b := ready(t)
-	if b.send(peer2, b.run.Certify(b.run.Round().Header)); b.wait(3*time.Second).says(protocol.Deposed, "") {
+	if b.send(peer2, b.run.Certify(b.run.Round().Header)); b.wait(3*time.Second).says(machine.Deposed, "") {
 		t.Errorf("another witness has signed that round: %v", b.events)
 	}
 	b = readyWithout(t, 2, 3)
 	b.run = b.p.Open(3)
-	if rd := b.run.Round(); b.countersigns(rd) || b.wait(3*time.Second).says(protocol.Deposed, "") {
+	if rd := b.run.Round(); b.countersigns(rd) || b.wait(3*time.Second).says(machine.Deposed, "") {
 		t.Errorf("the witness hears no quorum, and so cannot tell who is absent: %v", b.events)
 	}
 }
 
 // request is a first round that asks the regions for their data.
-func (b *bench) request() *protocol.Round {
+func (b *bench) request() *signed.Round {
 	inputs, m := b.run.Inputs()
 	problem, _ := m.Problem(b.p.Pool.Current(), 1, inputs)
 	request, _ := (&admm.Solver{Overdue: true}).Solve(problem)
-	return b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Update = request })
+	return b.changed(b.run.Round(), func(rd *signed.Round) { rd.Update = request })
 }
 
 func TestALeaderCannotAskForTheRegionsDataAtWill(t *testing.T) {
@@ -195,7 +198,7 @@ func TestALeaderCannotAskForTheRegionsDataAtWill(t *testing.T) {
 func TestTwoChecksNeverShareTheSolver(t *testing.T) {
 	b, jobs := ready(t), 0
 	for round := range uint64(2) {
-		b.deliver(leader1, b.changed(b.run.Round(), func(rd *protocol.Round) { rd.Header.Round += round }))
+		b.deliver(leader1, b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Round += round }))
 		jobs += len(b.Step(b.now).Jobs)
 	}
 	if jobs != 1 {
@@ -218,13 +221,13 @@ func TestACheckFromAnEndedTurnStillHoldsTheSolver(t *testing.T) {
 
 func TestAWitnessWhoseSignerRefusesSendsNothingInPlaceOfASignature(t *testing.T) {
 	b := ready(t).close()
-	final := b.changed(b.run.Final(), func(rd *protocol.Round) { rd.Header.Round = 31 })
+	final := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Header.Round = 31 })
 	b.send(leader1, b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 30)))
 	b.heartbeat()
 	b.forget()
 	b.countersigns(final)
 	for _, e := range b.sent {
-		if _, ok := e.Message.(*protocol.Countersignature); ok {
+		if _, ok := e.Message.(*signed.Countersignature); ok {
 			t.Errorf("it sent %v to %v", e.Message, e.To)
 		}
 	}

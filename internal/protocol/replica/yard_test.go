@@ -14,7 +14,9 @@ import (
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -60,7 +62,7 @@ type yard struct {
 	pipes  []*pipe
 	agenda map[time.Duration][]func()
 	// plot, if set, decides what is sent in a message's place. It may return nil.
-	plot func(from, to int, m protocol.Message) protocol.Message
+	plot func(from, to int, m message.Message) message.Message
 }
 
 type host struct {
@@ -121,7 +123,7 @@ func newYard(t *testing.T, p *pooltest.Pool, held ...int) *yard {
 }
 
 func (l *pipe) open() {
-	l.queued, l.outbox = 0, outbox.New(2*protocol.MaxFrameBytes, func(frame []byte, fate outbox.Fate) {
+	l.queued, l.outbox = 0, outbox.New(2*limits.MaxFrameBytes, func(frame []byte, fate outbox.Fate) {
 		if fate == outbox.Queued {
 			l.queued += len(frame)
 			l.peak = max(l.peak, l.queued)
@@ -151,8 +153,8 @@ func (y *yard) every(period time.Duration, do func()) {
 }
 
 // send posts a message, which no plot sees. A link whose outbox is full is made anew.
-func (y *yard) send(from, to int, m protocol.Message) {
-	y.sendFrame(from, to, protocol.Encode(m), outbox.RouteOf(m))
+func (y *yard) send(from, to int, m message.Message) {
+	y.sendFrame(from, to, message.Encode(m), outbox.RouteOf(m))
 }
 
 func (y *yard) sendFrame(from, to int, frame []byte, route outbox.Route) {
@@ -237,7 +239,7 @@ func (y *yard) carryChunk(l *pipe) bool {
 	}
 	if c.Last() {
 		y.after(yardLatency, func() {
-			if m, err := protocol.Read(y.p.Pool.Current(), c.Frame, pool.Replica(l.from.id), pool.ReplicaRole); err == nil && l.to.Replica != nil {
+			if m, err := message.Read(y.p.Pool.Current(), c.Frame, pool.Replica(l.from.id), pool.ReplicaRole); err == nil && l.to.Replica != nil {
 				l.to.Receive(y.epoch.Add(y.now), pool.Replica(l.from.id), m)
 			}
 		})
@@ -268,17 +270,17 @@ func (y *yard) damage(id int, interval uint64) {
 }
 
 // record is what a replica would serve for an interval.
-func (y *yard) record(id int, interval uint64) (r *protocol.Record, size int, err error) {
+func (y *yard) record(id int, interval uint64) (r *machine.Record, size int, err error) {
 	stored, err := y.hosts[id].ledger.Get(interval)
-	if r = new(protocol.Record); err == nil {
+	if r = new(machine.Record); err == nil {
 		err = wire.Decode(stored.Data, r)
 	}
 	return r, len(stored.Data), err
 }
 
 // claiming is a status with another end of the ledger, or else the message as it is.
-func claiming(m protocol.Message, settled uint64) protocol.Message {
-	if s, ok := m.(*protocol.Status); ok {
+func claiming(m message.Message, settled uint64) message.Message {
+	if s, ok := m.(*message.Status); ok {
 		claim := *s
 		claim.Settled = settled
 		return &claim

@@ -11,26 +11,30 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/secure"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/attendance"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/evidence"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/vote"
 )
 
 // A Round is one header, and what has gathered around it.
 type Round struct {
-	Header protocol.Header
-	Digest protocol.Hash
+	Header signed.Header
+	Digest pool.Hash
 	Seen   time.Duration
 
 	// At most one of these is set. Neither is if the replica has only been
 	// shown the header.
-	Body     *protocol.Round
-	Proposal *protocol.Proposal
+	Body     *signed.Round
+	Proposal *signed.Proposal
 	// Checked says that this replica made the content, or found it right.
 	Checked bool
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
-	// AuditTime is what its auditors are allowed for their work: see protocol.AuditTime.
+	// AuditTime is what its auditors are allowed for their work: see dispatch.AuditTime.
 	AuditTime time.Duration
 	Briefs    []*secure.Brief // of a checked new dispatch, by position, if the pool has contingencies
 	Exhibited map[int]int     // how many exhibits this replica has sent each region
@@ -40,19 +44,19 @@ type Round struct {
 	Shares    *vote.Tally
 	Seal      Seal
 	Declined  bool // by some agent
-	Witnesses map[int]*protocol.Countersignature
+	Witnesses map[int]*signed.Countersignature
 
-	Certificate *protocol.Certificate
+	Certificate *signed.Certificate
 	CertifiedAt time.Duration
 	Announced   bool            // by this replica
 	Answered    attendance.Roll // the agents that have reported on it
 
-	cut      func(position int) protocol.Message
-	openings protocol.Openings
+	cut      func(position int) message.Message
+	openings dispatch.Openings
 }
 
 // Content is the round as a witness gets it, or nil.
-func (rd *Round) Content() protocol.Message {
+func (rd *Round) Content() message.Message {
 	switch {
 	case rd.Body != nil:
 		return rd.Body
@@ -63,7 +67,7 @@ func (rd *Round) Content() protocol.Message {
 }
 
 // Draft is the new dispatch that the round carries, or nil.
-func (rd *Round) Draft() *protocol.Draft {
+func (rd *Round) Draft() *dispatch.Draft {
 	if rd.Body == nil {
 		return nil
 	}
@@ -90,7 +94,7 @@ func (rd *Round) Discloses() bool {
 }
 
 // For is the round as one agent gets it, or nil if there is nothing to send.
-func (rd *Round) For(roster *pool.Roster, position int) protocol.Message {
+func (rd *Round) For(roster *pool.Roster, position int) message.Message {
 	if rd.Content() == nil || rd.LeavesOut(position) {
 		return nil
 	}
@@ -101,7 +105,7 @@ func (rd *Round) For(roster *pool.Roster, position int) protocol.Message {
 }
 
 // Openings are those of the round's new dispatch.
-func (rd *Round) Openings() protocol.Openings {
+func (rd *Round) Openings() dispatch.Openings {
 	if rd.openings == nil {
 		rd.openings = rd.Draft().Openings()
 	}
@@ -116,29 +120,29 @@ func (rd *Round) Brief(position int) *secure.Brief {
 	return rd.Briefs[position]
 }
 
-func (rd *Round) cutter(roster *pool.Roster) func(position int) protocol.Message {
+func (rd *Round) cutter(roster *pool.Roster) func(position int) message.Message {
 	if p := rd.Proposal; p != nil {
-		short := &protocol.Proposal{Header: p.Header, Earlier: p.Earlier, Refusal: p.Refusal}
-		return func(int) protocol.Message { return short }
+		short := &signed.Proposal{Header: p.Header, Earlier: p.Earlier, Refusal: p.Refusal}
+		return func(int) message.Message { return short }
 	}
 	if rd.Header.Final {
-		return func(i int) protocol.Message {
-			f := rd.Body.Final(roster, i, rd.Openings())
+		return func(i int) message.Message {
+			f := message.FinalOf(rd.Body, roster, i, rd.Openings())
 			f.Brief = rd.Brief(i)
 			return f
 		}
 	}
 	updates := rd.Body.Updates()
-	return func(i int) protocol.Message { return updates(i) }
+	return func(i int) message.Message { return updates(i) }
 }
 
 // Assemble makes a certificate of the agents' aggregate, which may be nil, and
 // the countersignatures. It returns nil if those are not enough.
-func (rd *Round) Assemble(roster *pool.Roster, agents *protocol.Aggregate) *protocol.Certificate {
-	if !protocol.Enough(roster, agents != nil, 1+len(rd.Witnesses), rd.Header.Refuses) {
+func (rd *Round) Assemble(roster *pool.Roster, agents *signed.Aggregate) *signed.Certificate {
+	if !signed.Enough(roster, agents != nil, 1+len(rd.Witnesses), rd.Header.Refuses) {
 		return nil
 	}
-	c := &protocol.Certificate{Header: rd.Header, Agents: agents}
+	c := &signed.Certificate{Header: rd.Header, Agents: agents}
 	for _, id := range slices.Sorted(maps.Keys(rd.Witnesses)) {
 		c.Witnesses = append(c.Witnesses, *rd.Witnesses[id])
 	}
@@ -150,9 +154,9 @@ type Book struct {
 	roster *pool.Roster
 	rounds []*Round
 
-	certified map[protocol.Hash]uint64 // the number of every certified round, by its digest
-	newest    *Round                   // of those
-	update    *Round                   // the newest of those whose update is at hand
+	certified map[pool.Hash]uint64 // the number of every certified round, by its digest
+	newest    *Round               // of those
+	update    *Round               // the newest of those whose update is at hand
 	// finals are the two highest numbers of final rounds in finalsTurn.
 	finals     [2]uint64
 	finalsTurn uint64
@@ -160,14 +164,14 @@ type Book struct {
 
 // NewBook returns an empty book.
 func NewBook(roster *pool.Roster) *Book {
-	return &Book{roster: roster, certified: map[protocol.Hash]uint64{}}
+	return &Book{roster: roster, certified: map[pool.Hash]uint64{}}
 }
 
 // All lists the rounds in the order in which they were first seen.
 func (b *Book) All() []*Round { return b.rounds }
 
 // Find returns the round whose header has this digest, or nil.
-func (b *Book) Find(digest protocol.Hash) *Round {
+func (b *Book) Find(digest pool.Hash) *Round {
 	for _, rd := range slices.Backward(b.rounds) {
 		if rd.Digest == digest {
 			return rd
@@ -177,7 +181,7 @@ func (b *Book) Find(digest protocol.Hash) *Round {
 }
 
 // Recipients returns the agents' signatures on the header with this digest, or nil.
-func (b *Book) Recipients(digest protocol.Hash) *protocol.Recipients {
+func (b *Book) Recipients(digest pool.Hash) *evidence.Recipients {
 	rd := b.Find(digest)
 	if rd == nil {
 		return nil
@@ -191,7 +195,7 @@ func (b *Book) Recipients(digest protocol.Hash) *protocol.Recipients {
 
 // Holding returns the round with exactly this header, or nil. It spares hashing
 // and checking a header that hundreds of agents show.
-func (b *Book) Holding(h *protocol.Header) *Round {
+func (b *Book) Holding(h *signed.Header) *Round {
 	for _, rd := range slices.Backward(b.rounds) {
 		if rd.Header == *h {
 			return rd
@@ -201,7 +205,7 @@ func (b *Book) Holding(h *protocol.Header) *Round {
 }
 
 // Rival returns another header in the book that fills the same slot, or nil.
-func (b *Book) Rival(h *protocol.Header) *protocol.Header {
+func (b *Book) Rival(h *signed.Header) *signed.Header {
 	for _, rd := range b.rounds {
 		if rd.Header.Slot() == h.Slot() && rd.Digest != h.Digest() {
 			return &rd.Header
@@ -212,7 +216,7 @@ func (b *Book) Rival(h *protocol.Header) *protocol.Header {
 
 // Add files a header whose signature has been checked. A replica that floods the
 // book displaces only its own headers.
-func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
+func (b *Book) Add(h *signed.Header, now time.Duration) *Round {
 	digest := h.Digest()
 	if rd := b.Find(digest); rd != nil {
 		return rd
@@ -226,10 +230,10 @@ func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
 			}
 		}
 	}
-	if count >= protocol.RoundWindow {
+	if count >= limits.RoundWindow {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
 	}
-	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]time.Duration{}, Exhibited: map[int]int{}, Witnesses: map[int]*protocol.Countersignature{}}
+	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]time.Duration{}, Exhibited: map[int]int{}, Witnesses: map[int]*signed.Countersignature{}}
 	b.rounds = append(b.rounds, rd)
 	return rd
 }
@@ -237,7 +241,7 @@ func (b *Book) Add(h *protocol.Header, now time.Duration) *Round {
 // Latest is the highest round that a turn's leader is known to have signed in
 // that turn, or claiming a later one. It is nil if there is none.
 func (b *Book) Latest(turn uint64) (latest *Round) {
-	leader := protocol.LeaderOf(b.roster, turn)
+	leader := signed.LeaderOf(b.roster, turn)
 	for _, rd := range b.rounds {
 		if h := &rd.Header; h.Leader == leader && h.Turn >= turn && (latest == nil || h.Round > latest.Header.Round) {
 			latest = rd
@@ -282,7 +286,7 @@ func (b *Book) Highest(turn uint64) (highest uint64) {
 func (b *Book) Trim(leader int) {
 	const uncertifiedKept = 4
 	loose := slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd.Header.Leader != leader || !rd.loose() })
-	excess := loose[:protocol.Excess(b.roster, loose, uncertifiedKept, (*Round).Content)]
+	excess := loose[:message.Excess(b.roster, loose, uncertifiedKept, (*Round).Content)]
 	if len(excess) > 0 {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return slices.Contains(excess, rd) })
 	}
@@ -305,7 +309,7 @@ func (b *Book) Forget(over func(*Round) bool) {
 }
 
 // NoteFinal remembers a header for Rivalled, if it is a final one of the present turn.
-func (b *Book) NoteFinal(h *protocol.Header, turn uint64) {
+func (b *Book) NoteFinal(h *signed.Header, turn uint64) {
 	if !h.Final || h.Turn != turn || !h.InTurn(b.roster) {
 		return
 	}
@@ -325,7 +329,7 @@ func (b *Book) Rivalled(final *Round, closing uint64) bool {
 }
 
 // Certify records a round's verified certificate.
-func (b *Book) Certify(rd *Round, c *protocol.Certificate, now time.Duration) {
+func (b *Book) Certify(rd *Round, c *signed.Certificate, now time.Duration) {
 	rd.Certificate, rd.CertifiedAt, b.certified[rd.Digest] = c, now, rd.Header.Round
 	if b.newest == nil || rd.Header.Round > b.newest.Header.Round {
 		b.newest = rd
@@ -340,7 +344,7 @@ func (b *Book) Certified() *Round { return b.newest }
 
 // Certifies reports whether a round with this digest and number was certified,
 // even if it has since left the book.
-func (b *Book) Certifies(digest protocol.Hash, number uint64) bool {
+func (b *Book) Certifies(digest pool.Hash, number uint64) bool {
 	return number > 0 && b.certified[digest] == number
 }
 

@@ -6,29 +6,30 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 var roster = pooltest.New(4, 3).Pool.Current()
 
 // A book checks no signatures, so these headers have none.
-func header(leader int, turn, round uint64) *protocol.Header {
-	return &protocol.Header{Leader: leader, Turn: turn, Round: round}
+func header(leader int, turn, round uint64) *signed.Header {
+	return &signed.Header{Leader: leader, Turn: turn, Round: round}
 }
 
 func TestAFloodDisplacesNeitherAnothersRoundsNorTheNewestCertified(t *testing.T) {
 	b := NewBook(roster)
 	honest, old, update, newest := b.Add(header(2, 2, 9), 0), b.Add(header(1, 1, 1), 0), b.Add(header(1, 1, 2), 0), b.Add(header(1, 1, 3), 0)
-	update.Body = new(protocol.Round)
+	update.Body = new(signed.Round)
 	for _, rd := range []*Round{old, newest, update} {
-		b.Certify(rd, new(protocol.Certificate), 0)
+		b.Certify(rd, new(signed.Certificate), 0)
 	}
 	b.Update()
-	for round := range uint64(10 * protocol.RoundWindow) {
+	for round := range uint64(10 * limits.RoundWindow) {
 		b.Add(header(1, 4, 10+round), 0)
 	}
-	if len(b.All()) > protocol.RoundWindow+3 || b.Find(honest.Digest) == nil || b.Find(newest.Digest) != b.Certified() || b.Find(update.Digest) != b.Update() {
+	if len(b.All()) > limits.RoundWindow+3 || b.Find(honest.Digest) == nil || b.Find(newest.Digest) != b.Certified() || b.Find(update.Digest) != b.Update() {
 		t.Errorf("the book holds %d rounds, or has lost one that is needed", len(b.All()))
 	}
 	if !b.Certifies(old.Digest, 1) || b.Certifies(old.Digest, 2) || b.Certifies(honest.Digest, 0) {
@@ -48,7 +49,7 @@ func TestAHeaderOutOfTurnUsesUpNoRoundNumbers(t *testing.T) {
 
 func TestOnlyItsOwnLeadersOtherDispatchExcusesAMissingSeal(t *testing.T) {
 	for _, c := range []struct {
-		other *protocol.Header
+		other *signed.Header
 		want  bool
 	}{{header(1, 1, 6), true}, {header(1, 1, 8), true}, {header(1, 1, 4), false}, {header(2, 1, 6), false}, {header(2, 2, 6), false}} {
 		b, final := NewBook(roster), header(1, 1, 7)
@@ -62,14 +63,14 @@ func TestOnlyItsOwnLeadersOtherDispatchExcusesAMissingSeal(t *testing.T) {
 
 func TestTheReplicasAloneCertifyOnlyARefusalAndOnlyAllTogether(t *testing.T) {
 	rd := NewBook(roster).Add(header(1, 1, 1), 0)
-	if rd.Assemble(roster, new(protocol.Aggregate)) != nil {
+	if rd.Assemble(roster, new(signed.Aggregate)) != nil {
 		t.Error("the leader needs no witness")
 	}
-	rd.Witnesses[3], rd.Header.Refuses = &protocol.Countersignature{Witness: 3}, true
+	rd.Witnesses[3], rd.Header.Refuses = &signed.Countersignature{Witness: 3}, true
 	if rd.Assemble(roster, nil) != nil {
 		t.Error("a majority refused without the agents")
 	}
-	rd.Witnesses[2] = &protocol.Countersignature{Witness: 2}
+	rd.Witnesses[2] = &signed.Countersignature{Witness: 2}
 	if c := rd.Assemble(roster, nil); c == nil || c.Witnesses[0].Witness != 2 {
 		t.Error("all the replicas could not refuse")
 	}
@@ -80,7 +81,7 @@ func TestTheReplicasAloneCertifyOnlyARefusalAndOnlyAllTogether(t *testing.T) {
 
 // sealing returns a dispatch without region 4, the three good shares of its seal,
 // and a way to open a Seal for it.
-func sealing(t *testing.T) (final *protocol.Round, shares []musig.Share, open func(*Seal)) {
+func sealing(t *testing.T) (final *signed.Round, shares []musig.Share, open func(*Seal)) {
 	p := pooltest.New(4, 3)
 	p.Open().Save()
 	run := p.Open(4).Finish()
@@ -135,9 +136,9 @@ func TestAWitnessCannotFrameAnAgentWithARelayedShare(t *testing.T) {
 func TestALeadersUncertifiedRoundsDisplaceOnlyItsOwn(t *testing.T) {
 	b := NewBook(roster)
 	honest := b.Add(header(2, 2, 1), 0)
-	honest.Proposal = &protocol.Proposal{Refusal: new(protocol.Refusal)}
+	honest.Proposal = &signed.Proposal{Refusal: new(signed.Refusal)}
 	for round := range uint64(20) {
-		b.Add(header(1, 1, 1+round), 1).Proposal = &protocol.Proposal{Refusal: new(protocol.Refusal)}
+		b.Add(header(1, 1, 1+round), 1).Proposal = &signed.Proposal{Refusal: new(signed.Refusal)}
 		b.Trim(1)
 	}
 	if b.Find(honest.Digest) == nil || len(b.All()) != 5 {

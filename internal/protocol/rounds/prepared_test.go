@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestPreparingAReportChangesNoVerdict(t *testing.T) {
@@ -13,7 +13,7 @@ func TestPreparingAReportChangesNoVerdict(t *testing.T) {
 	opening := b.run.Reports[0]
 	run := b.run.Finish()
 	good, own, other := run.Reports[0], run.Topologies[0], run.Topologies[1]
-	altered := func(change func(*protocol.Report)) *protocol.Report {
+	altered := func(change func(*signed.Report)) *signed.Report {
 		run.Reports[0] = good
 		return run.Alter(0, change)
 	}
@@ -21,22 +21,22 @@ func TestPreparingAReportChangesNoVerdict(t *testing.T) {
 	forged.Life++
 	lie := b.p.Contradiction().Reports[0]
 	for name, c := range map[string]struct {
-		report        *protocol.Report
-		guessed, held protocol.Topology
+		report        *signed.Report
+		guessed, held signed.Topology
 		spared        bool
 	}{
 		"good":               {good, own, own, true},
-		"no guess":           {opening, protocol.Topology{}, own, false},
-		"unknown roster":     {altered(func(rep *protocol.Report) { rep.Roster[0]++ }), own, own, false},
-		"no lines":           {good, protocol.Topology{Equivalent: own.Equivalent}, own, false},
+		"no guess":           {opening, signed.Topology{}, own, false},
+		"unknown roster":     {altered(func(rep *signed.Report) { rep.Roster[0]++ }), own, own, false},
+		"no lines":           {good, signed.Topology{Equivalent: own.Equivalent}, own, false},
 		"wrong guess":        {good, other, own, false},
 		"another's topology": {good, own, other, false},
 		"forged":             {forged, own, own, false},
-		"unfit":              {altered(func(rep *protocol.Report) { rep.Equivalent[0]++ }), own, own, false},
-		"garbled":            {altered(func(rep *protocol.Report) { rep.Result.Boundary.Angles = nil }), own, own, false},
+		"unfit":              {altered(func(rep *signed.Report) { rep.Equivalent[0]++ }), own, own, false},
+		"garbled":            {altered(func(rep *signed.Report) { rep.Result.Boundary.Angles = nil }), own, own, false},
 		"contradictory":      {lie, lie.Topology(), lie.Topology(), false},
 	} {
-		verdict := func(m *protocol.Report) string {
+		verdict := func(m *signed.Report) string {
 			rep, proof, err := NewReports(b.roster).Admit(m, c.held, 0)
 			return fmt.Sprint(rep != nil && rep.Topology() == c.held, proof != nil, err)
 		}

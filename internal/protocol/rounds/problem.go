@@ -4,7 +4,10 @@ import (
 	"errors"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 var errNotAsked = errors.New("it answers a round that held no update for it")
@@ -12,17 +15,17 @@ var errNotAsked = errors.New("it answers a round that held no update for it")
 // A Problem is a round's inputs, laid out for the optimiser and for a proof.
 type Problem struct {
 	Inputs    []admm.Input
-	Materials protocol.Materials
+	Materials signed.Materials
 }
 
 // LookUp finds what a round's inputs name, or else lists the digests that are
 // missing. saved is the stand-in that a region left in the dispatch in force, or nil.
 // An input that is absent must name that one, or the empty one. The reports count as in use: see trim.
-func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.StandIn) (p Problem, missing []protocol.Hash) {
+func (rs *Reports) LookUp(inputs signed.Inputs, saved func(region int) *admm.StandIn) (p Problem, missing []pool.Hash) {
 	for i, in := range inputs {
 		region, rep := rs.roster.Region(i), rs.byDigest[in.Digest]
 		standIn := saved(region)
-		if in.Absent && in.Digest == protocol.Undispatched(region).StandIn {
+		if in.Absent && in.Digest == dispatch.Undispatched(region).StandIn {
 			standIn = admm.EmptyStandIn(region)
 		}
 		switch {
@@ -47,8 +50,8 @@ func (rs *Reports) LookUp(inputs protocol.Inputs, saved func(region int) *admm.S
 }
 
 // Topologies indexes the equivalents and the lines of the reports by their digests.
-func (rs *Reports) Topologies() map[protocol.Hash]protocol.Message {
-	index := map[protocol.Hash]protocol.Message{}
+func (rs *Reports) Topologies() map[pool.Hash]message.Message {
+	index := map[pool.Hash]message.Message{}
 	for _, rep := range rs.byDigest {
 		if index[rep.Equivalent] = rep.Network; rep.NeedsLines() {
 			index[rep.Network.Lines] = rep.Topology().Lines
@@ -58,7 +61,7 @@ func (rs *Reports) Topologies() map[protocol.Hash]protocol.Message {
 }
 
 // Result finds the report that holds a part's stand-in, or returns nil.
-func (rs *Reports) Result(part *protocol.Part) *protocol.Report {
+func (rs *Reports) Result(part *dispatch.Part) *signed.Report {
 	if position, ok := rs.roster.Position(part.Region); ok {
 		for _, rep := range rs.Of(position) {
 			if rep.Result != nil && rep.Part().StandIn == part.StandIn {
@@ -71,7 +74,7 @@ func (rs *Reports) Result(part *protocol.Part) *protocol.Report {
 
 // LinkAnswers gives each of a problem's reports the update that it answers, as far as the book has those. It
 // returns the digest of a round that it lacks, or else zero.
-func (b *Book) LinkAnswers(p Problem) (lacking protocol.Hash) {
+func (b *Book) LinkAnswers(p Problem) (lacking pool.Hash) {
 	reports := p.Materials.Reports
 	for i := range p.Inputs {
 		if p.Inputs[i].Report == nil {

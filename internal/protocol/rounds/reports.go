@@ -5,15 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Report is a protocol.Report whose signatures and own figures are in order.
+// A Report is a signed.Report whose signatures and own figures are in order.
 type Report struct {
-	*protocol.Report
-	Network  *protocol.Equivalent
+	*signed.Report
+	Network  *signed.Equivalent
 	Position int
 	Arrived  time.Duration
 
@@ -43,7 +46,7 @@ func (a *Report) Later(b *Report) bool {
 type Reports struct {
 	roster   *pool.Roster
 	agents   []series // by position
-	byDigest map[protocol.Hash]*Report
+	byDigest map[pool.Hash]*Report
 }
 
 // A series is what one agent has reported. It is that agent's own share of the store, so no
@@ -58,7 +61,7 @@ type series struct {
 	// its earlier lives, and those that were borrowed.
 	named []*Report
 	// loose are the newest few that were neither filed nor borrowed, to compare with later ones.
-	loose []*protocol.Report
+	loose []*signed.Report
 	// used are the last few that a round was made of or checked with, or that were borrowed for that.
 	used []*Report
 }
@@ -69,12 +72,12 @@ const looseKept, usedKept = 4, 3
 
 // NewReports returns an empty store.
 func NewReports(roster *pool.Roster) *Reports {
-	return &Reports{roster: roster, agents: make([]series, len(roster.Agents)), byDigest: map[protocol.Hash]*Report{}}
+	return &Reports{roster: roster, agents: make([]series, len(roster.Agents)), byDigest: map[pool.Hash]*Report{}}
 }
 
 // Admit checks a report of this interval and roster by itself, and against the
 // agent's others. A report that convicts its agent yields the proof.
-func (rs *Reports) Admit(m *protocol.Report, t protocol.Topology, now time.Duration) (*Report, *protocol.Proof, error) {
+func (rs *Reports) Admit(m *signed.Report, t signed.Topology, now time.Duration) (*Report, *signed.Proof, error) {
 	if err := m.Verify(rs.roster); err != nil {
 		return nil, nil, err
 	}
@@ -94,7 +97,7 @@ func (rs *Reports) Admit(m *protocol.Report, t protocol.Topology, now time.Durat
 			return nil, proof, err
 		}
 		if err := whole.Consistent(rs.roster, e); err != nil {
-			return nil, protocol.ProveContradiction(whole, e), err
+			return nil, signed.ProveContradiction(whole, e), err
 		}
 	}
 	return &Report{Report: whole, Network: e, Position: position, Arrived: now}, proof, nil
@@ -103,7 +106,7 @@ func (rs *Reports) Admit(m *protocol.Report, t protocol.Topology, now time.Durat
 // Compare sets a verified report of this interval and roster beside all that are held of its
 // agent, and returns a proof if one contradicts it. A report that has been filed or borrowed is
 // compared for as long as a round could use it, whatever else its agent sends.
-func (rs *Reports) Compare(m *protocol.Report) (proof *protocol.Proof) {
+func (rs *Reports) Compare(m *signed.Report) (proof *signed.Proof) {
 	position, _ := rs.roster.Position(m.Region)
 	s, known := &rs.agents[position], false
 	held := slices.Clone(s.loose)
@@ -113,12 +116,12 @@ func (rs *Reports) Compare(m *protocol.Report) (proof *protocol.Proof) {
 	for _, other := range held {
 		known = known || other.Digest() == m.Digest()
 		if m.Contradicts(other) {
-			proof = protocol.ProveDoubleReport(other, m)
+			proof = signed.ProveDoubleReport(other, m)
 		}
 	}
 	if !known {
 		s.loose = append(s.loose, m)
-		s.loose = slices.Delete(s.loose, 0, protocol.Excess(rs.roster, s.loose, looseKept, func(m *protocol.Report) protocol.Message { return m }))
+		s.loose = slices.Delete(s.loose, 0, message.Excess(rs.roster, s.loose, looseKept, func(m *signed.Report) message.Message { return m }))
 	}
 	return proof
 }
@@ -133,7 +136,7 @@ func (rs *Reports) Judge(rep *Report, rd *Round) (judged bool, fault error) {
 	if rd.Header.Final || rd.LeavesOut(rep.Position) {
 		rep.judged, rep.fault = true, errNotAsked
 	} else if basedOn := rs.byDigest[rd.Body.Inputs[rep.Position].Digest]; basedOn != nil {
-		rep.judged, rep.fault = true, rep.Follows(rs.roster, basedOn.Report, rep.Network, &rd.Body.Update.Slices[rep.Position])
+		rep.judged, rep.fault = true, figures.CheckAnswer(rep.Report, rs.roster, basedOn.Report, rep.Network, &rd.Body.Update.Slices[rep.Position])
 	}
 	return rep.judged, rep.fault
 }
@@ -144,7 +147,7 @@ func (rs *Reports) Judge(rep *Report, rd *Round) (judged bool, fault error) {
 func (rs *Reports) File(rep *Report) (filed, newLife bool) {
 	s, old := &rs.agents[rep.Position], rs.Newest(rep.Position)
 	newLife = old == nil || old.Life != rep.Life
-	if old != nil && !rep.Later(old) || newLife && s.lives >= protocol.MaxLives {
+	if old != nil && !rep.Later(old) || newLife && s.lives >= limits.MaxLives {
 		return false, false
 	}
 	if !newLife && (rep.After != old.After || rep.BornMs != old.BornMs) {
@@ -152,7 +155,7 @@ func (rs *Reports) File(rep *Report) (filed, newLife bool) {
 	}
 	if newLife && old != nil {
 		cost := rep.Cost().Memory + wire.Measure(rep.Network).Memory
-		if s.restarts > 0 && s.restarts+cost > 2*protocol.PeerShare(rs.roster) {
+		if s.restarts > 0 && s.restarts+cost > 2*limits.PeerShare(rs.roster) {
 			return false, false
 		}
 		s.restarts += cost
@@ -163,7 +166,7 @@ func (rs *Reports) File(rep *Report) (filed, newLife bool) {
 		rs.keepNamed(s, s.life...)
 		s.life, s.lives = nil, s.lives+1
 	}
-	if len(s.life) == protocol.RoundWindow {
+	if len(s.life) == limits.RoundWindow {
 		delete(rs.byDigest, s.life[0].Digest())
 		s.life = slices.Delete(s.life, 0, 1)
 	}
@@ -202,7 +205,7 @@ func (rs *Reports) trim(s *series) {
 		if rep == newest || slices.Contains(s.used, rep) {
 			continue
 		}
-		if weight += rep.weightBeside(newest); weight > protocol.PeerShare(rs.roster) {
+		if weight += rep.weightBeside(newest); weight > limits.PeerShare(rs.roster) {
 			delete(rs.byDigest, rep.Digest())
 			s.named = slices.DeleteFunc(s.named, func(other *Report) bool { return other == rep })
 			s.life = slices.DeleteFunc(slices.Clone(s.life), func(other *Report) bool { return other == rep })
@@ -225,20 +228,20 @@ func (a *Report) weightBeside(other *Report) int {
 // keepNamed adds to an agent's named reports, and lets the oldest go if there are many.
 func (rs *Reports) keepNamed(s *series, reports ...*Report) {
 	s.named = append(s.named, reports...)
-	for len(s.named) > protocol.RoundWindow {
+	for len(s.named) > limits.RoundWindow {
 		delete(rs.byDigest, s.named[0].Digest())
 		s.named = slices.Delete(s.named, 0, 1)
 	}
 }
 
 // forget takes a report out of the named and the loose, before it is given another place.
-func (s *series) forget(digest protocol.Hash) {
+func (s *series) forget(digest pool.Hash) {
 	s.named = slices.DeleteFunc(s.named, func(rep *Report) bool { return rep.Digest() == digest })
-	s.loose = slices.DeleteFunc(s.loose, func(m *protocol.Report) bool { return m.Digest() == digest })
+	s.loose = slices.DeleteFunc(s.loose, func(m *signed.Report) bool { return m.Digest() == digest })
 }
 
 // Find returns the report with this digest, or nil.
-func (rs *Reports) Find(digest protocol.Hash) *Report { return rs.byDigest[digest] }
+func (rs *Reports) Find(digest pool.Hash) *Report { return rs.byDigest[digest] }
 
 // Of lists an agent's reports of its present life, oldest first.
 func (rs *Reports) Of(position int) []*Report { return rs.agents[position].life }
@@ -283,7 +286,7 @@ func (rs *Reports) Expects(position int, rd *Round) bool {
 	}
 	basedOn := rs.byDigest[rd.Body.Inputs[position].Digest]
 	// Age goes by round numbers, since this replica may have missed any number of the agent's answers.
-	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round+protocol.RoundWindow > newest.Round)
+	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round+limits.RoundWindow > newest.Round)
 }
 
 // Withheld reports whether a certified round may have used a report of the agent that this replica has not

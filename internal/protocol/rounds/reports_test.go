@@ -5,8 +5,10 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A bench follows region 1's reports.
@@ -22,7 +24,7 @@ func newBench(t *testing.T) *bench {
 	return &bench{t, NewReports(p.Pool.Current()), p, p.Open()}
 }
 
-func (b *bench) admit(change func(*protocol.Report)) *Report {
+func (b *bench) admit(change func(*signed.Report)) *Report {
 	rep, proof, err := b.Admit(b.run.Alter(0, change), b.run.Topologies[0], 0)
 	if proof != nil || err != nil {
 		b.Fatal(proof, err)
@@ -35,13 +37,13 @@ func (b *bench) files(rep *Report) bool {
 	return filed
 }
 
-func life(n uint64) func(*protocol.Report) { return func(rep *protocol.Report) { rep.Life = n } }
+func life(n uint64) func(*signed.Report) { return func(rep *signed.Report) { rep.Life = n } }
 
 // answer plays a round, and returns it with region 1's answer.
 func (b *bench) answer() (*Round, *Report) {
 	body := b.run.Round()
 	b.run.Answer(body)
-	return &Round{Header: body.Header, Digest: body.Header.Digest(), Body: body}, b.admit(func(*protocol.Report) {})
+	return &Round{Header: body.Header, Digest: body.Header.Digest(), Body: body}, b.admit(func(*signed.Report) {})
 }
 
 func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
@@ -57,7 +59,7 @@ func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
 	if rep, proof, err := b.Admit(b.run.Reports[1], e, 0); rep != nil || proof != nil || err == nil {
 		t.Error("a report with another's equivalent is admitted, or is proof")
 	}
-	if _, proof, _ := b.Admit(b.run.Alter(0, func(rep *protocol.Report) { rep.Values.BaseMW[0]++ }), e, 0); proof == nil || proof.Verify(b.p.Pool) != nil {
+	if _, proof, _ := b.Admit(b.run.Alter(0, func(rep *signed.Report) { rep.Values.BaseMW[0]++ }), e, 0); proof == nil || proof.Verify(b.p.Pool) != nil {
 		t.Error("a second answer to one round is no proof")
 	}
 	lie := b.p.Contradiction()
@@ -68,8 +70,8 @@ func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
 
 func TestAPeerCannotTakeAnAgentBackToAnOldLifeOrRound(t *testing.T) {
 	b := newBench(t)
-	later := b.admit(func(rep *protocol.Report) { rep.Life, rep.BornMs = 0, 1 })
-	old, opening := b.admit(func(rep *protocol.Report) { rep.Life, rep.BornMs = 1, 0 }), b.admit(life(2))
+	later := b.admit(func(rep *signed.Report) { rep.Life, rep.BornMs = 0, 1 })
+	old, opening := b.admit(func(rep *signed.Report) { rep.Life, rep.BornMs = 1, 0 }), b.admit(life(2))
 	_, answer := b.answer()
 	if !b.files(answer) || b.files(opening) || b.files(old) {
 		t.Error("an old report became the newest")
@@ -82,17 +84,17 @@ func TestAPeerCannotTakeAnAgentBackToAnOldLifeOrRound(t *testing.T) {
 func TestNoFloodOfReportsOutgrowsTheStore(t *testing.T) {
 	b := newBench(t)
 	for n := range uint64(100) {
-		if b.files(b.admit(life(n+1))) != (n < protocol.MaxLives) {
+		if b.files(b.admit(life(n+1))) != (n < limits.MaxLives) {
 			t.Fatalf("life %d", n+1)
 		}
 	}
-	b.admit(life(protocol.MaxLives))
+	b.admit(life(limits.MaxLives))
 	b.answer()
-	for round := range uint64(10 * protocol.RoundWindow) {
-		b.File(b.admit(func(rep *protocol.Report) { rep.Round = 2 + round }))
-		b.Borrow(b.admit(func(rep *protocol.Report) { rep.Round = 1000 + round }))
+	for round := range uint64(10 * limits.RoundWindow) {
+		b.File(b.admit(func(rep *signed.Report) { rep.Round = 2 + round }))
+		b.Borrow(b.admit(func(rep *signed.Report) { rep.Round = 1000 + round }))
 	}
-	if s := b.agents[0]; len(b.byDigest) > 2*protocol.RoundWindow || len(s.loose) > looseKept || b.Find(b.Newest(0).Digest()) == nil {
+	if s := b.agents[0]; len(b.byDigest) > 2*limits.RoundWindow || len(s.loose) > looseKept || b.Find(b.Newest(0).Digest()) == nil {
 		t.Errorf("it holds %d and %d reports, or has lost the newest", len(b.byDigest), len(s.loose))
 	}
 }
@@ -136,7 +138,7 @@ func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 	b := newBench(t)
 	rep := b.admit(life(1))
 	b.File(rep)
-	inputs := protocol.Inputs{{Absent: true, Digest: rep.Digest()}, {Digest: rep.Digest()}, {Digest: protocol.Hash{1}}}
+	inputs := signed.Inputs{{Absent: true, Digest: rep.Digest()}, {Digest: rep.Digest()}, {Digest: pool.Hash{1}}}
 	saved := func(region int) *admm.StandIn { return map[int]*admm.StandIn{3: {}}[region] }
 	if p, missing := b.LookUp(inputs, saved); len(p.Inputs) != 0 || len(missing) != 3 {
 		t.Errorf("it found %+v", p.Inputs)
@@ -147,14 +149,14 @@ func TestAnAgentCannotSkipRoundsInMidLife(t *testing.T) {
 	b := newBench(t)
 	b.File(b.admit(life(1)))
 	b.run.Answer(b.run.Round())
-	if b.files(b.admit(func(rep *protocol.Report) { rep.After = 50 })) {
+	if b.files(b.admit(func(rep *signed.Report) { rep.After = 50 })) {
 		t.Error("it can excuse itself from answering")
 	}
 }
 
 func TestAResultThatCannotBeRestoredIsGarbage(t *testing.T) {
 	b := newBench(t)
-	spoiled := b.run.Finish().Alter(0, func(rep *protocol.Report) { rep.Result.Boundary.Angles = nil })
+	spoiled := b.run.Finish().Alter(0, func(rep *signed.Report) { rep.Result.Boundary.Angles = nil })
 	if rep, proof, err := b.Admit(pooltest.Copy(spoiled), b.run.Topologies[0], 0); rep != nil || proof != nil || err == nil {
 		t.Error("it is admitted, or is proof")
 	}
@@ -164,8 +166,8 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 	b := newBench(t)
 	opening := b.admit(life(1))
 	filed := 0
-	for n := range uint64(protocol.MaxLives) {
-		heavy := &protocol.Report{Region: 1, Life: n, Values: admm.Report{BaseMW: make([]float64, protocol.PeerShare(b.roster)/9)}}
+	for n := range uint64(limits.MaxLives) {
+		heavy := &signed.Report{Region: 1, Life: n, Values: admm.Report{BaseMW: make([]float64, limits.PeerShare(b.roster)/9)}}
 		if b.files(&Report{Report: heavy, Network: opening.Network}) {
 			filed++
 		}
@@ -183,13 +185,13 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
 	b := newBench(t)
 	opening := b.admit(life(1))
-	ballast := make([]float64, protocol.PeerShare(b.roster)/20)
+	ballast := make([]float64, limits.PeerShare(b.roster)/20)
 	var filed []*Report
 	for round := range uint64(8) {
-		heavy := &protocol.Report{Region: 1, Round: round, Values: admm.Report{BaseMW: ballast}}
+		heavy := &signed.Report{Region: 1, Round: round, Values: admm.Report{BaseMW: ballast}}
 		filed = append(filed, &Report{Report: heavy, Network: opening.Network})
 		if b.File(filed[round]); round == 1 {
-			b.LookUp(protocol.Inputs{{Digest: heavy.Digest()}}, func(int) *admm.StandIn { return nil })
+			b.LookUp(signed.Inputs{{Digest: heavy.Digest()}}, func(int) *admm.StandIn { return nil })
 		}
 	}
 	for round, rep := range filed {
@@ -212,9 +214,9 @@ func TestABorrowedReportCanBeExtended(t *testing.T) {
 }
 
 func TestAnAnswerKeepsTheDateAndTheStartOfItsLife(t *testing.T) {
-	for _, change := range []func(*protocol.Report){
-		func(rep *protocol.Report) { rep.BornMs++ },
-		func(rep *protocol.Report) { rep.After++ },
+	for _, change := range []func(*signed.Report){
+		func(rep *signed.Report) { rep.BornMs++ },
+		func(rep *signed.Report) { rep.After++ },
 	} {
 		b := newBench(t)
 		b.File(b.admit(life(1)))
@@ -230,7 +232,7 @@ func TestAnAnswerKeepsTheDateAndTheStartOfItsLife(t *testing.T) {
 func TestARoundMayBeLookedUpBeforeAnyOfItsReportsHasCome(t *testing.T) {
 	b := newBench(t)
 	inputs, _ := b.run.Inputs()
-	inputs[0] = protocol.Input{Absent: true, Digest: protocol.Undispatched(1).StandIn}
+	inputs[0] = signed.Input{Absent: true, Digest: dispatch.Undispatched(1).StandIn}
 	if _, missing := b.LookUp(inputs, func(int) *admm.StandIn { return nil }); len(missing) != len(inputs)-1 {
 		t.Errorf("%d reports are missing", len(missing))
 	}

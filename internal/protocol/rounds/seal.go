@@ -2,8 +2,8 @@ package rounds
 
 import (
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Seal gathers the agents' shares of the seal of a new dispatch. Shares go to
@@ -18,7 +18,7 @@ type Seal struct {
 // A session is what it takes to tell a good share from a bad one.
 type session struct {
 	group   *musig.Group
-	header  *protocol.Header
+	header  *signed.Header
 	signers []int // positions, in the group's order
 	index   map[int]int
 	nonces  []musig.PublicNonce
@@ -26,7 +26,7 @@ type session struct {
 
 // Open is called once the dispatch has been checked, with the nonce of each
 // region that it covers, in order. Their sum must be the one in the header.
-func (s *Seal) Open(roster *pool.Roster, body *protocol.Round, nonces []musig.PublicNonce) error {
+func (s *Seal) Open(roster *pool.Roster, body *signed.Round, nonces []musig.PublicNonce) error {
 	group, err := roster.SealGroup(body.Draft.Head.Absent)
 	if err != nil {
 		return err

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // skeletonsKept is enough for an agent that has missed some intervals with switching. One that
@@ -14,19 +16,19 @@ const skeletonsKept = 16
 // Skeletons holds the pool's newest few networks from interval to interval, so that an agent
 // need only be sent what has changed since the one that it holds. The zero value is ready.
 type Skeletons struct {
-	recent []*protocol.Skeleton // the last used last
+	recent []*message.Skeleton // the last used last
 }
 
 // Add keeps a skeleton, unless it is nil.
-func (ss *Skeletons) Add(s *protocol.Skeleton) {
+func (ss *Skeletons) Add(s *message.Skeleton) {
 	if s != nil {
-		ss.recent = append(slices.DeleteFunc(ss.recent, func(old *protocol.Skeleton) bool { return old.Digest() == s.Digest() }), s)
+		ss.recent = append(slices.DeleteFunc(ss.recent, func(old *message.Skeleton) bool { return old.Digest() == s.Digest() }), s)
 		ss.recent = slices.Delete(ss.recent, 0, max(len(ss.recent)-skeletonsKept, 0))
 	}
 }
 
 // Find returns the skeleton with this digest, or nil.
-func (ss *Skeletons) Find(digest protocol.Hash) *protocol.Skeleton {
+func (ss *Skeletons) Find(digest pool.Hash) *message.Skeleton {
 	for _, s := range slices.Backward(ss.recent) {
 		if s.Digest() == digest {
 			return s
@@ -45,14 +47,14 @@ type Surveys struct {
 }
 
 type survey struct {
-	skeleton protocol.Hash
+	skeleton pool.Hash
 	life     uint64
 	at       time.Duration
 }
 
 // OnItsWay reports whether an update can go without its survey, because the agent that signed basedOn was
 // sent that less than wait ago, in the same life. If not, it notes that the survey is now being sent.
-func (ss *Surveys) OnItsWay(basedOn *protocol.Report, u *protocol.Update, now, wait time.Duration) bool {
+func (ss *Surveys) OnItsWay(basedOn *signed.Report, u *signed.Update, now, wait time.Duration) bool {
 	if len(u.Survey) < manyEquivalents {
 		return false
 	}

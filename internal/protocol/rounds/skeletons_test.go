@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestALargeSurveyIsNotRepeatedWhileItIsOnItsWay(t *testing.T) {
@@ -26,8 +27,8 @@ func TestALargeSurveyIsNotRepeatedWhileItIsOnItsWay(t *testing.T) {
 		{"after a restart", 1, manyEquivalents, 2, 1, 10 * time.Second, false},
 		{"after switching", 1, manyEquivalents, 2, 2, 10 * time.Second, false},
 	} {
-		u := &protocol.Update{Skeleton: protocol.Hash{step.skeleton}, Survey: make([]admm.Equivalent, step.equivalents)}
-		if got := ss.OnItsWay(&protocol.Report{Region: step.region, Life: step.life}, u, step.at, 10*time.Second); got != step.leftOut {
+		u := &signed.Update{Skeleton: pool.Hash{step.skeleton}, Survey: make([]admm.Equivalent, step.equivalents)}
+		if got := ss.OnItsWay(&signed.Report{Region: step.region, Life: step.life}, u, step.at, 10*time.Second); got != step.leftOut {
 			t.Errorf("%s is left out: %v", step.what, got)
 		}
 	}

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/timer"
 )
 
@@ -24,17 +25,17 @@ type Topologies struct {
 }
 
 type slot struct {
-	protocol.Topology
+	signed.Topology
 	from  pool.Party
 	order int // makes requests leave in the same order in every run
 
-	report *protocol.Report // its newest, if that cannot be read yet
-	wanted protocol.Hash
+	report *signed.Report // its newest, if that cannot be read yet
+	wanted pool.Hash
 	ask    timer.Backoff
 }
 
 // NewTopologies starts from those that a replica has stored.
-func NewTopologies(stored []protocol.Topology) *Topologies {
+func NewTopologies(stored []signed.Topology) *Topologies {
 	ts := &Topologies{regions: map[int]*[pool.MaxReplicas + 1]*slot{}, asking: map[*slot]bool{}}
 	for _, t := range stored {
 		ts.slot(pool.Agent(t.Lines.Region), t.Lines.Region).Topology = t
@@ -62,7 +63,7 @@ func (ts *Topologies) slot(from pool.Party, region int) *slot {
 }
 
 // awaiting returns the sender's slot if it has been asked for this digest.
-func (ts *Topologies) awaiting(from pool.Party, region int, digest protocol.Hash) *slot {
+func (ts *Topologies) awaiting(from pool.Party, region int, digest pool.Hash) *slot {
 	if slots := ts.regions[region]; slots != nil && (from.IsReplica() || from.ID == region) {
 		if s := slots[place(from)]; s != nil && s.wanted == digest {
 			return s
@@ -72,7 +73,7 @@ func (ts *Topologies) awaiting(from pool.Party, region int, digest protocol.Hash
 }
 
 // Find returns as much as is held of the topology with this equivalent.
-func (ts *Topologies) Find(region int, equivalent protocol.Hash) (t protocol.Topology) {
+func (ts *Topologies) Find(region int, equivalent pool.Hash) (t signed.Topology) {
 	if ts.regions[region] == nil {
 		return t
 	}
@@ -91,14 +92,14 @@ func (ts *Topologies) Find(region int, equivalent protocol.Hash) (t protocol.Top
 
 // For returns the topology of a report whose signature is good, and whether that is
 // enough to read it. If not, the report waits in place of the sender's last.
-func (ts *Topologies) For(from pool.Party, rep *protocol.Report) (t protocol.Topology, enough bool) {
+func (ts *Topologies) For(from pool.Party, rep *signed.Report) (t signed.Topology, enough bool) {
 	s := ts.slot(from, rep.Region)
 	t = ts.Find(rep.Region, rep.Equivalent)
 	enough = t.Equivalent != nil && (!rep.NeedsLines() || t.Lines != nil)
 	if s.report = nil; !enough {
 		s.report = rep
 	}
-	var wanted protocol.Hash
+	var wanted pool.Hash
 	if t.Equivalent == nil {
 		wanted = rep.Equivalent
 	} else if t.Lines == nil && (!enough || !from.IsReplica()) {
@@ -113,11 +114,11 @@ func (ts *Topologies) For(from pool.Party, rep *protocol.Report) (t protocol.Top
 }
 
 // names reports whether a slot holds the equivalent that a report names.
-func (s *slot) names(rep *protocol.Report) bool {
+func (s *slot) names(rep *signed.Report) bool {
 	return s != nil && s.Equivalent != nil && s.Equivalent.Digest() == rep.Equivalent
 }
 
-func (ts *Topologies) want(s *slot, digest protocol.Hash) {
+func (ts *Topologies) want(s *slot, digest pool.Hash) {
 	if digest != s.wanted {
 		s.wanted, s.ask, ts.fresh = digest, timer.Backoff{}, append(ts.fresh, s)
 	}
@@ -127,7 +128,7 @@ func (ts *Topologies) want(s *slot, digest protocol.Hash) {
 }
 
 // PutEquivalent keeps a verified equivalent, if it is the sender's own or was asked for.
-func (ts *Topologies) PutEquivalent(from pool.Party, e *protocol.Equivalent) {
+func (ts *Topologies) PutEquivalent(from pool.Party, e *signed.Equivalent) {
 	region := e.Network.Region
 	if from != pool.Agent(region) && ts.awaiting(from, region, e.Digest()) == nil {
 		return
@@ -140,7 +141,7 @@ func (ts *Topologies) PutEquivalent(from pool.Party, e *protocol.Equivalent) {
 
 // PutLines keeps verified lines if they are wanted, and reports whether they are news.
 // Those that are wanted of the agent are as good from a replica.
-func (ts *Topologies) PutLines(from pool.Party, l *protocol.Lines) (news bool) {
+func (ts *Topologies) PutLines(from pool.Party, l *signed.Lines) (news bool) {
 	senders := []pool.Party{from}
 	if from.IsReplica() {
 		senders = append(senders, pool.Agent(l.Region))
@@ -156,7 +157,7 @@ func (ts *Topologies) PutLines(from pool.Party, l *protocol.Lines) (news bool) {
 func (s *slot) hasWanted() bool { return s.Lines != nil && s.Lines.Digest() == s.wanted }
 
 // Retry calls take with each report of a region that is waiting, and its sender.
-func (ts *Topologies) Retry(region int, take func(from pool.Party, rep *protocol.Report)) {
+func (ts *Topologies) Retry(region int, take func(from pool.Party, rep *signed.Report)) {
 	if slots := ts.regions[region]; slots != nil {
 		for _, s := range slots {
 			if s != nil && s.report != nil {
@@ -169,7 +170,7 @@ func (ts *Topologies) Retry(region int, take func(from pool.Party, rep *protocol
 // Waiting is a report of the region that cannot be read until its agent has sent more,
 // or nil. One from a peer counts only if it names the agent's present equivalent, since
 // a peer could replay an old report whose lines nobody has any more.
-func (ts *Topologies) Waiting(region int) *protocol.Report {
+func (ts *Topologies) Waiting(region int) *signed.Report {
 	if slots := ts.regions[region]; slots != nil {
 		for i, s := range slots {
 			if s != nil && s.report != nil && (i == 0 || slots[0].names(s.report)) {
@@ -195,15 +196,15 @@ func (ts *Topologies) Overtaken() (regions []int) {
 
 // Ask calls ask for whatever is still lacking, and says whether that is a region's
 // lines. It calls ever more seldom, unless ask answers that it has put the request off.
-func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest protocol.Hash, lines bool) (sent bool)) {
+func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest pool.Hash, lines bool) (sent bool)) {
 	due := ts.fresh
-	if ts.fresh = nil; ts.again.Due(now, protocol.Tick) {
+	if ts.fresh = nil; ts.again.Due(now, limits.Tick) {
 		due = slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order })
 	}
 	for _, s := range due {
 		if s.wanted.IsZero() || s.hasWanted() {
 			delete(ts.asking, s)
-		} else if s.ask.Due(now, protocol.Retry) && !ask(s.from, s.wanted, s.Equivalent != nil && s.Equivalent.Lines == s.wanted) {
+		} else if s.ask.Due(now, limits.Retry) && !ask(s.from, s.wanted, s.Equivalent != nil && s.Equivalent.Lines == s.wanted) {
 			s.ask = timer.Backoff{}
 		}
 	}

@@ -4,17 +4,17 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestNobodyButItsAgentReplacesARegionsTopology(t *testing.T) {
 	c, ts := pooltest.New(4, 12).Close(), NewTopologies(nil)
 	rep, own, agent := c.Answers.Reports[0], c.Topologies[0], pool.Agent(1)
-	var asked []protocol.Hash
+	var asked []pool.Hash
 	readable := func() bool {
 		_, enough := ts.For(agent, rep)
-		ts.Ask(0, func(_ pool.Party, digest protocol.Hash, _ bool) bool {
+		ts.Ask(0, func(_ pool.Party, digest pool.Hash, _ bool) bool {
 			asked = append(asked, digest)
 			return true
 		})
@@ -27,7 +27,7 @@ func TestNobodyButItsAgentReplacesARegionsTopology(t *testing.T) {
 	if ts.PutLines(agent, own.Lines); !readable() || len(asked) != 2 || asked[0] != rep.Equivalent || asked[1] != own.Lines.Digest() {
 		t.Fatalf("the agent was asked for %v", asked)
 	}
-	other := protocol.Topology{Equivalent: &protocol.Equivalent{Network: own.Equivalent.Network}, Lines: &protocol.Lines{Region: 1}}
+	other := signed.Topology{Equivalent: &signed.Equivalent{Network: own.Equivalent.Network}, Lines: &signed.Lines{Region: 1}}
 	for _, from := range []pool.Party{pool.Agent(2), pool.Replica(1)} {
 		ts.PutEquivalent(from, other.Equivalent)
 		if ts.PutLines(from, other.Lines); !readable() || ts.Find(1, other.Equivalent.Digest()).Equivalent != nil {

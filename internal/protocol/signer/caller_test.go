@@ -13,8 +13,11 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
 
@@ -100,22 +103,22 @@ type party struct {
 	forgot bool   // it has come back with one of those
 	knew   uint64 // the newest interval that was settled when it started
 
-	out    protocol.Output
-	latest *protocol.Outcome // which the same step appends to its ledger
-	unsent []func()          // the signatures that wait for that output to be stored
+	out    machine.Output
+	latest *signed.Outcome // which the same step appends to its ledger
+	unsent []func()        // the signatures that wait for that output to be stored
 }
 
 type disk struct {
 	store  map[string][]byte
-	latest *protocol.Outcome
+	latest *signed.Outcome
 }
 
 // A shelf is a replica's. It holds every dispatch in memory, and stores one under its digest.
 type shelf struct{}
 
-func (shelf) Dispatch(protocol.Hash) *protocol.Content { return new(protocol.Content) }
+func (shelf) Dispatch(pool.Hash) *dispatch.Content { return new(dispatch.Content) }
 
-func (shelf) Store(digest protocol.Hash, out *protocol.Output) { out.Put(digest.String(), &digest) }
+func (shelf) Store(digest pool.Hash, out *machine.Output) { out.Put(digest.String(), &digest) }
 
 type caller struct {
 	*record
@@ -219,7 +222,7 @@ func (c *caller) finishStep(p *party) {
 		send()
 	}
 	prepared := p.out.Prepare
-	p.out, p.unsent = protocol.Output{}, nil
+	p.out, p.unsent = machine.Output{}, nil
 	if busy && c.random.Float64() < c.frail {
 		c.start(p)
 		c.rejoin(p)
@@ -246,11 +249,11 @@ func (c *caller) start(p *party) {
 		p.agent = must(signer.NewAgent(cfg))
 		p.Signer = &p.agent.Signer
 	}
-	p.out, p.unsent, p.latest, p.knew = protocol.Output{}, nil, nil, c.newest().Last()
+	p.out, p.unsent, p.latest, p.knew = machine.Output{}, nil, nil, c.newest().Last()
 	c.advance(p, p.disk.latest)
 }
 
-func (c *caller) advance(p *party, o *protocol.Outcome) {
+func (c *caller) advance(p *party, o *signed.Outcome) {
 	if p.IsReplica() {
 		p.replica.Advance(o)
 	} else {
@@ -301,7 +304,7 @@ func (c *caller) rejoin(p *party) {
 			p.Turns().Reach(heard.Turn, &p.out)
 			c.advance(p, c.outcomeOf(heard.Settled))
 		}
-		lock := pick(c, []*protocol.Lock{nil, pick(c, c.locks)})
+		lock := pick(c, []*signed.Lock{nil, pick(c, c.locks)})
 		if try > 0 {
 			lock = recent(c, c.locks)
 		}
@@ -314,17 +317,17 @@ func (c *caller) rejoin(p *party) {
 }
 
 // position is what a party that has a signer truly tells the others.
-func (c *caller) position(p *party) protocol.Position {
+func (c *caller) position(p *party) signed.Position {
 	if len(p.out.Store) > 0 || p.latest != p.disk.latest {
 		c.write(p, p.out.Store)
 	}
-	return protocol.Position{Version: 1, Turn: p.Turns().Turn(), Settled: p.latest.Last(), Locked: p.Lock().Ballot()}
+	return signed.Position{Version: 1, Turn: p.Turns().Turn(), Settled: p.latest.Last(), Locked: p.Lock().Ballot()}
 }
 
 // hear passes a party the positions of some voters, and the liars' claims. It returns the furthest turn
 // and outcome among them.
-func (c *caller) hear(p *party, voters []*party) (furthest protocol.Position) {
-	tell := func(from pool.Party, fresh bool, at protocol.Position) {
+func (c *caller) hear(p *party, voters []*party) (furthest signed.Position) {
+	tell := func(from pool.Party, fresh bool, at signed.Position) {
 		furthest.Turn, furthest.Settled = max(furthest.Turn, at.Turn), max(furthest.Settled, at.Settled)
 		switch {
 		case p.IsReplica() && fresh:
@@ -338,16 +341,16 @@ func (c *caller) hear(p *party, voters []*party) (furthest protocol.Position) {
 		}
 	}
 	for _, liar := range c.liars {
-		tell(liar, true, protocol.Position{})
+		tell(liar, true, signed.Position{})
 		if p.IsReplica() {
-			tell(liar, true, protocol.Position{Turn: p.Turns().Turn()})
+			tell(liar, true, signed.Position{Turn: p.Turns().Turn()})
 		}
 	}
 	unread := c.random.IntN(6) == 0
 	for _, v := range voters {
 		switch at := c.position(v); {
 		case v.IsReplica() && unread: // it cannot read its ledger yet, and so repeats no fresh number
-			tell(v.Party, false, protocol.Position{Turn: at.Turn})
+			tell(v.Party, false, signed.Position{Turn: at.Turn})
 		case p.IsReplica():
 			tell(v.Party, true, at)
 		case v.IsReplica():
@@ -358,18 +361,18 @@ func (c *caller) hear(p *party, voters []*party) (furthest protocol.Position) {
 }
 
 // probed is the least that a replica knows once a probe has passed: the newest outcome, or a lock on it.
-func (c *caller) probed() protocol.Position {
+func (c *caller) probed() signed.Position {
 	o := c.newest()
 	if o == nil {
-		return protocol.Position{}
+		return signed.Position{}
 	}
-	return protocol.Position{Settled: o.Last() - 1, Locked: o.Ballot}
+	return signed.Position{Settled: o.Last() - 1, Locked: o.Ballot}
 }
 
 // changeTurn tells some parties of a turn, which most often is the next, or replica 1's next.
 func (c *caller) changeTurn() {
 	turn := c.turn + 1
-	for c.random.IntN(4) > 0 && protocol.LeaderOf(c.roster, turn) != 1 {
+	for c.random.IntN(4) > 0 && signed.LeaderOf(c.roster, turn) != 1 {
 		turn++
 	}
 	if !c.careful() {
@@ -390,35 +393,35 @@ func (c *caller) catchUp() {
 }
 
 // newRound makes up a round of some turn for the interval after an outcome.
-func (c *caller) newRound(turn uint64, after *protocol.Outcome, kind kind) *round {
-	first := protocol.LastRound(max(turn, 1) - 1)
+func (c *caller) newRound(turn uint64, after *signed.Outcome, kind kind) *round {
+	first := signed.LastRound(max(turn, 1) - 1)
 	rd := &round{kind: kind, signed: map[pool.Party]bool{}, sealed: map[pool.Party]bool{}, confirmed: map[pool.Party]bool{}}
 	inForce, previous := after.InForce()
 	h := &rd.header
-	*h = protocol.Header{Roster: c.roster.Hash, Interval: after.Last() + 1, Turn: turn, Leader: protocol.LeaderOf(c.roster, turn), Previous: previous}
-	h.Inputs = protocol.RandomHash(c.entropy)
+	*h = signed.Header{Roster: c.roster.Hash, Interval: after.Last() + 1, Turn: turn, Leader: signed.LeaderOf(c.roster, turn), Previous: previous}
+	h.Inputs = pool.RandomHash(c.entropy)
 	// Numbers come from a few small ranges, so that they often meet.
-	h.Round = pick(c, []uint64{0, 0, first, first + protocol.RoundsSetAside, c.highest[h.Interval], c.highest[h.Interval]}) + 1 + c.random.Uint64N(2)
+	h.Round = pick(c, []uint64{0, 0, first, first + limits.RoundsSetAside, c.highest[h.Interval], c.highest[h.Interval]}) + 1 + c.random.Uint64N(2)
 	if !c.careful() {
-		h.Round = protocol.LastRound(c.random.Uint64N(turn+4)) + pick(c, []uint64{1, protocol.RoundsSetAside + 1})
+		h.Round = signed.LastRound(c.random.Uint64N(turn+4)) + pick(c, []uint64{1, limits.RoundsSetAside + 1})
 	}
 	switch kind {
 	case update:
-		rd.basedOn = map[int]protocol.Hash{}
+		rd.basedOn = map[int]pool.Hash{}
 		for _, p := range c.honest {
 			if rep := recent(c, c.reports[p.Party]); rep != nil {
 				rd.basedOn[p.ID] = rep.Digest()
 			}
 		}
 		return rd
-	case dispatch:
+	case newDispatch:
 		h.Nonces = c.nonces
-		rd.outcome = &protocol.Outcome{Head: &protocol.Head{Roster: h.Roster, Interval: h.Interval, Previous: previous, Parts: h.Inputs}}
+		rd.outcome = &signed.Outcome{Head: &dispatch.Head{Roster: h.Roster, Interval: h.Interval, Previous: previous, Parts: h.Inputs}}
 		if closing := recent(c, c.updates); closing != nil {
 			rd.outcome.Head.Rounds = closing.header.Digest()
 		}
 	case again:
-		rd.earlier = pick(c, slices.DeleteFunc(slices.Clone(c.locks), func(l *protocol.Lock) bool { return l.Outcome().Last() != h.Interval }))
+		rd.earlier = pick(c, slices.DeleteFunc(slices.Clone(c.locks), func(l *signed.Lock) bool { return l.Outcome().Last() != h.Interval }))
 		if rd.earlier != nil && rd.earlier.Ballot().Before(h.Ballot()) {
 			rd.outcome = rd.earlier.Outcome()
 			break
@@ -426,7 +429,7 @@ func (c *caller) newRound(turn uint64, after *protocol.Outcome, kind kind) *roun
 		rd.earlier = nil
 		fallthrough
 	case refusal:
-		rd.outcome = &protocol.Outcome{Refusal: &protocol.Refusal{
+		rd.outcome = &signed.Outcome{Refusal: &signed.Refusal{
 			Roster: h.Roster, First: h.Interval, Last: h.Interval, InForce: inForce, Previous: previous, Reason: h.Inputs.Short(),
 		}}
 	}
@@ -435,7 +438,7 @@ func (c *caller) newRound(turn uint64, after *protocol.Outcome, kind kind) *roun
 }
 
 // grounds is the lock that a signer is shown with a round: the round's own, or just any.
-func (c *caller) grounds(rd *round) *protocol.Lock {
+func (c *caller) grounds(rd *round) *signed.Lock {
 	if c.careful() {
 		return rd.earlier
 	}
@@ -447,19 +450,19 @@ func (c *caller) lead() { c.issue(pick(c, []kind{update, update, refusal, again}
 // issue has a replica sign a new round, after it has heard from some followers. It returns nil if the
 // replica refuses.
 func (c *caller) issue(kind kind, followers []*party) *round {
-	p := c.party(pool.Replica(protocol.LeaderOf(c.roster, c.turn)))
+	p := c.party(pool.Replica(signed.LeaderOf(c.roster, c.turn)))
 	if c.random.IntN(4) == 0 {
 		p = c.party(pool.Replica(1 + c.random.IntN(3)))
 	}
 	if p == nil { // a liar, who may well go back to an interval that some have not heard the end of
-		return c.lie(kind, pick(c, []*protocol.Outcome{c.newest(), pick(c, c.honest).latest}))
+		return c.lie(kind, pick(c, []*signed.Outcome{c.newest(), pick(c, c.honest).latest}))
 	}
 	return c.issueAs(p, kind, followers)
 }
 
 // lie has a lying replica, of which there must be one, sign a round in its next turn.
-func (c *caller) lie(kind kind, after *protocol.Outcome) *round {
-	for c.party(pool.Replica(protocol.LeaderOf(c.roster, c.turn))) != nil {
+func (c *caller) lie(kind kind, after *signed.Outcome) *round {
+	for c.party(pool.Replica(signed.LeaderOf(c.roster, c.turn))) != nil {
 		c.turn++
 	}
 	rd := c.newRound(c.turn, after, kind)
@@ -468,7 +471,7 @@ func (c *caller) lie(kind kind, after *protocol.Outcome) *round {
 }
 
 func (c *caller) issueAs(p *party, kind kind, followers []*party) *round {
-	for c.careful() && protocol.LeaderOf(c.roster, p.Turns().Turn()) != p.ID {
+	for c.careful() && signed.LeaderOf(c.roster, p.Turns().Turn()) != p.ID {
 		p.Turns().Reach(p.Turns().Turn()+1, &p.out)
 	}
 	turn, after := p.Turns().Turn(), p.latest
@@ -483,7 +486,7 @@ func (c *caller) issueAs(p *party, kind kind, followers []*party) *round {
 		c.hear(p, followers)
 	}
 	if !c.careful() {
-		turn, after = pick(c, []uint64{turn, c.random.Uint64N(turn + 4)}), pick(c, []*protocol.Outcome{after, nil, pick(c, c.history)})
+		turn, after = pick(c, []uint64{turn, c.random.Uint64N(turn + 4)}), pick(c, []*signed.Outcome{after, nil, pick(c, c.history)})
 		c.advance(p, after)
 	}
 	for range 4 {
@@ -513,7 +516,7 @@ func (c *caller) put(rd *round, voters []*party) {
 		if p.IsReplica() {
 			_, err = p.replica.Countersign(h, c.grounds(rd), shelf{}, &p.out)
 		} else {
-			if rd.kind == dispatch {
+			if rd.kind == newDispatch {
 				if _, err := p.agent.Seal(h, rd.outcome.Head); c.granted(err) {
 					p.unsent = append(p.unsent, func() { c.sealed(p, rd) })
 				}
@@ -532,7 +535,7 @@ func (c *caller) put(rd *round, voters []*party) {
 func (c *caller) confirm() { c.ask(recent(c, c.locks), c.group()) }
 
 // ask asks some voters to confirm a lock.
-func (c *caller) ask(l *protocol.Lock, voters []*party) {
+func (c *caller) ask(l *signed.Lock, voters []*party) {
 	for i := 0; l != nil && i < len(voters); i++ {
 		p := voters[i]
 		before := p.Lock()
@@ -557,7 +560,7 @@ func (c *caller) report() { c.answer(recent(c, c.updates), c.group()) }
 // to open a new life, or to answer once more.
 func (c *caller) answer(rd *round, agents []*party) {
 	for _, p := range slices.DeleteFunc(slices.Clone(agents), (*party).IsReplica) {
-		rep := &protocol.Report{BornMs: c.random.Uint64N(1 << 40)}
+		rep := &signed.Report{BornMs: c.random.Uint64N(1 << 40)}
 		var err error
 		if rd == nil || c.random.IntN(16) == 0 {
 			err = p.agent.Open(rep, &p.out)
@@ -566,8 +569,8 @@ func (c *caller) answer(rd *round, agents []*party) {
 			if !c.careful() {
 				shown = c.newRound(rd.header.Turn, p.latest, update)
 			}
-			c.granted(p.agent.Act(&protocol.Certificate{Header: rd.header}, &protocol.Update{Header: shown.header, BasedOn: shown.basedOn[p.ID]}, &p.out))
-			rep.Result = new(protocol.Result)
+			c.granted(p.agent.Act(&signed.Certificate{Header: rd.header}, &signed.Update{Header: shown.header, BasedOn: shown.basedOn[p.ID]}, &p.out))
+			rep.Result = new(signed.Result)
 			err = p.agent.Answer(rep)
 		}
 		if c.granted(err) {
@@ -596,13 +599,13 @@ func (c *caller) runDispatch() {
 	c.put(rd, voters)
 	if slices.Contains(c.updates, rd) {
 		c.answer(rd, voters)
-		c.finish(dispatch, voters)
+		c.finish(newDispatch, voters)
 	}
 }
 
 // runRace runs two final rounds before it asks for either to be confirmed.
 func (c *caller) runRace() {
-	var locks []*protocol.Lock
+	var locks []*signed.Lock
 	for range 2 {
 		voters := c.group()
 		rd := c.issue(refusal, voters)

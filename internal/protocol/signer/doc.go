@@ -3,7 +3,7 @@
 // whether to give it. So a bug in a state machine can cost time, but never a signature.
 //
 // A signer has no clock, socket or disk. Each request returns a signature or a [Refusal], and
-// puts whatever must be remembered into a protocol.Output, which the node makes durable before it
+// puts whatever must be remembered into a machine.Output, which the node makes durable before it
 // sends anything.
 //
 // # What a signer guarantees
@@ -32,7 +32,7 @@
 //
 //   - Headers, updates, certificates, locks and outcomes have passed their own checks in package
 //     protocol, and are not changed afterwards. The signer does not repeat those checks.
-//   - The node keeps the contract of protocol.Output.
+//   - The node keeps the contract of machine.Output.
 //   - A position is what its sender said over an authenticated link, and the outcomes on the
 //     party's disk are passed to [Signer.Advance] before it rejoins. The first matters only with an
 //     old disk, and failing at the second is the same as having one.

@@ -1,8 +1,9 @@
 package signer
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // This file keeps an honest replica from signing two headers for one round, which would be proof
@@ -20,7 +21,7 @@ import (
 //   - The numbers set aside. Sets of different kinds may share no sound voter. So with the replicas
 //     alone it uses only numbers that it never uses with the agents, and that belong to this turn.
 //   - The jump. In an interval that it may have led in an earlier turn, it uses only numbers that no
-//     earlier turn was allowed: those above protocol.LastRound.
+//     earlier turn was allowed: those above signed.LastRound.
 
 // These are a replica's refusals to lead.
 const (
@@ -30,7 +31,7 @@ const (
 	ErrMayBeUsed   Refusal = "the replica may have signed a header with that round number"
 )
 
-// A Set is one of the two kinds of set of voters that are enough: see protocol.Enough.
+// A Set is one of the two kinds of set of voters that are enough: see signed.Enough.
 type Set int
 
 const (
@@ -40,12 +41,12 @@ const (
 
 // Sign signs a header as its leader. For a final round that is the leader's vote too: see
 // [Voter.Sign], which also explains earlier.
-func (r *Replica) Sign(h *protocol.Header, earlier *protocol.Lock, shelf Shelf, out *protocol.Output) error {
+func (r *Replica) Sign(h *signed.Header, earlier *signed.Lock, shelf Shelf, out *machine.Output) error {
 	if err := r.Heeds(h); err != nil {
 		return err
 	}
 	set := WithAgents
-	if protocol.SetAside(h.Round) {
+	if signed.SetAside(h.Round) {
 		set = ReplicasAlone
 	}
 	switch {
@@ -69,7 +70,7 @@ func (r *Replica) Sign(h *protocol.Header, earlier *protocol.Lock, shelf Shelf, 
 // Leads reports whether the present turn is the replica's, and began after it rejoined.
 func (r *Replica) Leads() bool {
 	turn := r.turns.Turn()
-	return r.rejoined && protocol.LeaderOf(r.roster(), turn) == r.self.ID && turn > r.startedIn
+	return r.rejoined && signed.LeaderOf(r.roster(), turn) == r.self.ID && turn > r.startedIn
 }
 
 // shook is the handshake: it reports whether a set of voters has reached the present turn.
@@ -94,7 +95,7 @@ func (r *Replica) Used(set Set) (round uint64) {
 		round = r.last.Round
 	}
 	if set == ReplicasAlone || r.mayHaveLed() {
-		round = max(round, protocol.LastRound(max(r.turns.Turn(), 1)-1))
+		round = max(round, signed.LastRound(max(r.turns.Turn(), 1)-1))
 	}
 	return round
 }
@@ -123,7 +124,7 @@ func (r *Replica) savedSinceStart() bool {
 func (r *Replica) enough(set Set, of sightings, passes func(sighting) bool) bool {
 	roster := r.roster()
 	quorum := set == WithAgents && of.count(roster.Agents, passes) >= roster.Quorum()
-	return protocol.Enough(roster, quorum, 1+of.count(roster.Replicas, passes), set == ReplicasAlone)
+	return signed.Enough(roster, quorum, 1+of.count(roster.Replicas, passes), set == ReplicasAlone)
 }
 
 // sightings say where each of the other voters has been seen since the replica started.
@@ -132,11 +133,11 @@ type sightings map[pool.Party]sighting
 // A sighting is the least and the most that a voter has claimed. A sound voter only moves forward,
 // so those are its first word and its last. A liar gains nothing by it: it could have said either.
 type sighting struct {
-	earliest     protocol.Position
+	earliest     signed.Position
 	furthestTurn uint64
 }
 
-func (all sightings) add(voter pool.Party, at protocol.Position) {
+func (all sightings) add(voter pool.Party, at signed.Position) {
 	s, seen := all[voter]
 	if !seen {
 		s.earliest = at
@@ -161,7 +162,7 @@ func (all sightings) count(members []*pool.Member, passes func(sighting) bool) (
 
 // confirmed is the newest interval whose outcome the voter may have confirmed when it was first seen.
 func (s sighting) confirmed() uint64 {
-	if s.earliest.Locked != (protocol.Ballot{}) {
+	if s.earliest.Locked != (signed.Ballot{}) {
 		return s.earliest.Settled + 1
 	}
 	return s.earliest.Settled

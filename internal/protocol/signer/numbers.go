@@ -1,7 +1,9 @@
 package signer
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -24,7 +26,7 @@ type numbers struct {
 
 func loadNumbers(stored map[string][]byte) (*numbers, error) {
 	n := new(numbers)
-	err := protocol.Load(stored, numbersKey, n)
+	err := machine.Load(stored, numbersKey, n)
 	n.signed, n.acted = n.reserved, n.reserved
 	return n, err
 }
@@ -37,20 +39,20 @@ func (n *numbers) advance(interval uint64) {
 	}
 }
 
-func (n *numbers) maySign(h *protocol.Header) bool {
+func (n *numbers) maySign(h *signed.Header) bool {
 	return h.Interval == n.interval && h.Round > max(n.signed, n.acted)
 }
 
-func (n *numbers) mayAct(h *protocol.Header) bool {
+func (n *numbers) mayAct(h *signed.Header) bool {
 	return h.Interval == n.interval && h.Round > n.acted
 }
 
-func (n *numbers) sign(round uint64, out *protocol.Output) {
+func (n *numbers) sign(round uint64, out *machine.Output) {
 	n.signed = round
 	n.cover(round, out)
 }
 
-func (n *numbers) act(round uint64, out *protocol.Output) {
+func (n *numbers) act(round uint64, out *machine.Output) {
 	n.acted = round
 	n.cover(round, out)
 	n.prepare(round, out)
@@ -58,9 +60,9 @@ func (n *numbers) act(round uint64, out *protocol.Output) {
 
 // cover extends the block before anything is sent, if a round has jumped past the block, or if
 // the block was extended in this very step and so is not on the disk yet.
-func (n *numbers) cover(round uint64, out *protocol.Output) {
+func (n *numbers) cover(round uint64, out *machine.Output) {
 	if round > n.reserved || out.Prepare[numbersKey] != nil {
-		n.reserved = max(n.reserved, round+protocol.RoundsReserved)
+		n.reserved = max(n.reserved, round+limits.RoundsReserved)
 		out.Put(numbersKey, n)
 		delete(out.Prepare, numbersKey)
 	}
@@ -68,9 +70,9 @@ func (n *numbers) cover(round uint64, out *protocol.Output) {
 
 // prepare extends the block, after the agent's report has left, if the round
 // after this one would not fit.
-func (n *numbers) prepare(round uint64, out *protocol.Output) {
+func (n *numbers) prepare(round uint64, out *machine.Output) {
 	if round >= n.reserved {
-		n.reserved = round + protocol.RoundsReserved
+		n.reserved = round + limits.RoundsReserved
 		out.Prepare = map[string][]byte{numbersKey: wire.Encode(n)}
 	}
 }

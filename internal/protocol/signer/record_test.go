@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A record holds every signature that has left a party, and makes of them all that could be made: a
@@ -20,9 +20,9 @@ type record struct {
 	rounds  []*round
 	highest map[uint64]uint64 // by interval: the number of the last round that was certified
 	updates []*round          // those that are certified
-	locks   []*protocol.Lock
-	history []*protocol.Outcome // by interval, from 1
-	reports map[pool.Party][]*protocol.Report
+	locks   []*signed.Lock
+	history []*signed.Outcome // by interval, from 1
+	reports map[pool.Party][]*signed.Report
 
 	broken  error
 	reached map[string]int
@@ -32,26 +32,26 @@ type record struct {
 type kind int
 
 const (
-	update   kind = iota
-	dispatch      // a new one, to be sealed
-	refusal       // a new one
-	again         // the outcome of an earlier lock
+	update      kind = iota
+	newDispatch      // a new one, to be sealed
+	refusal          // a new one
+	again            // the outcome of an earlier lock
 )
 
 type round struct {
 	kind    kind
-	header  protocol.Header
-	basedOn map[int]protocol.Hash // of an update: by region, the report that its slice names
-	outcome *protocol.Outcome     // of any other
-	earlier *protocol.Lock
+	header  signed.Header
+	basedOn map[int]pool.Hash // of an update: by region, the report that its slice names
+	outcome *signed.Outcome   // of any other
+	earlier *signed.Lock
 
 	signed, sealed, confirmed map[pool.Party]bool
 	certified, byAgents       bool
-	lock                      *protocol.Lock
+	lock                      *signed.Lock
 }
 
 func newRecord(c cast, roster *pool.Roster) *record {
-	r := &record{cast: c, roster: roster, highest: map[uint64]uint64{}, reports: map[pool.Party][]*protocol.Report{}, reached: map[string]int{}}
+	r := &record{cast: c, roster: roster, highest: map[uint64]uint64{}, reports: map[pool.Party][]*signed.Report{}, reached: map[string]int{}}
 	faults := slices.Concat(c.replicas[:], c.agents[:])
 	for i, m := range slices.Concat(roster.Replicas, roster.Agents) {
 		if faults[i] == lying {
@@ -72,14 +72,14 @@ func (r *record) party(name pool.Party) *party {
 }
 
 // outcomeOf returns nil for interval 0.
-func (r *record) outcomeOf(interval uint64) *protocol.Outcome {
+func (r *record) outcomeOf(interval uint64) *signed.Outcome {
 	if interval == 0 {
 		return nil
 	}
 	return r.history[interval-1]
 }
 
-func (r *record) newest() *protocol.Outcome { return r.outcomeOf(uint64(len(r.history))) }
+func (r *record) newest() *signed.Outcome { return r.outcomeOf(uint64(len(r.history))) }
 
 func (r *record) breaks(format string, args ...any) {
 	if r.broken == nil {
@@ -98,7 +98,7 @@ func (r *record) enough(voters map[pool.Party]bool, refuses bool) (enough, quoru
 		return n
 	}
 	quorum = count(r.roster.Agents) >= r.roster.Quorum()
-	return protocol.Enough(r.roster, quorum, count(r.roster.Replicas), refuses), quorum
+	return signed.Enough(r.roster, quorum, count(r.roster.Replicas), refuses), quorum
 }
 
 // issued takes a header from its leader, which is nil if that is a liar.
@@ -172,15 +172,15 @@ func (r *record) count(rd *round) {
 			r.updates = append(r.updates, rd)
 		}
 	}
-	unsealed := rd.kind == dispatch && slices.ContainsFunc(r.honest, func(p *party) bool { return !p.IsReplica() && !rd.sealed[p.Party] })
+	unsealed := rd.kind == newDispatch && slices.ContainsFunc(r.honest, func(p *party) bool { return !p.IsReplica() && !rd.sealed[p.Party] })
 	if h.Final && rd.lock == nil && !unsealed {
-		rd.lock = &protocol.Lock{Certificate: protocol.Certificate{Header: *h}, Head: rd.outcome.Head, Refusal: rd.outcome.Refusal}
+		rd.lock = &signed.Lock{Certificate: signed.Certificate{Header: *h}, Head: rd.outcome.Head, Refusal: rd.outcome.Refusal}
 		r.locks = append(r.locks, rd.lock)
 		r.settle(rd)
 	}
 }
 
-func (r *record) confirmed(p *party, lock *protocol.Lock) {
+func (r *record) confirmed(p *party, lock *signed.Lock) {
 	rd := r.rounds[slices.IndexFunc(r.rounds, func(rd *round) bool { return rd.lock == lock })]
 	r.checkKept(p, rd)
 	rd.confirmed[p.Party] = true
@@ -207,7 +207,7 @@ func (r *record) settle(rd *round) {
 	}
 }
 
-func (r *record) reported(p *party, rep *protocol.Report) {
+func (r *record) reported(p *party, rep *signed.Report) {
 	for _, other := range r.reports[p.Party] {
 		if rep.Contradicts(other) {
 			r.breaks("%s has signed two reports for round %d", p.Party, rep.Round)

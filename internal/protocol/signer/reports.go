@@ -1,11 +1,13 @@
 package signer
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // This file keeps an honest agent from signing two reports for one round, which would convict it:
-// see protocol.Report.Contradicts. Two reports convict if they are of one life and one round
+// see signed.Report.Contradicts. Two reports convict if they are of one life and one round
 // number, or if they answer one header.
 //
 // The first cannot happen, because a life is drawn at random, opens once, and answers each round
@@ -23,33 +25,33 @@ const (
 // A life is a series of reports in one interval. It ends when the agent crashes or starts over.
 type life struct {
 	number  uint64
-	after   uint64                 // see protocol.Report.After
-	reports map[protocol.Hash]bool // the digests of those that it has signed
-	owed    *protocol.Header       // the round that it has acted on and not yet answered, or nil
-	nonces  map[protocol.Hash]nonce
+	after   uint64             // see signed.Report.After
+	reports map[pool.Hash]bool // the digests of those that it has signed
+	owed    *signed.Header     // the round that it has acted on and not yet answered, or nil
+	nonces  map[pool.Hash]nonce
 }
 
 // Open begins a new life in the open interval, and signs rep as its opening report. It fills in
 // the fields that say whose report that is, and of which life and round.
-func (a *Agent) Open(rep *protocol.Report, out *protocol.Output) error {
+func (a *Agent) Open(rep *signed.Report, out *machine.Output) error {
 	if err := a.Ready(); err != nil {
 		return err
 	}
-	a.life = &life{number: protocol.RandomNumber(a.random), reports: map[protocol.Hash]bool{}, nonces: map[protocol.Hash]nonce{}}
+	a.life = &life{number: pool.RandomNumber(a.random), reports: map[pool.Hash]bool{}, nonces: map[pool.Hash]nonce{}}
 	if a.numbers.interval == a.interval() {
 		a.life.after = a.numbers.acted
 		a.numbers.prepare(0, out)
 	}
-	a.report(rep, 0, protocol.RandomHash(a.random))
+	a.report(rep, 0, pool.RandomHash(a.random))
 	return nil
 }
 
 // Fresh reports whether a round is later than any that the agent has acted on.
-func (a *Agent) Fresh(h *protocol.Header) bool { return a.numbers.mayAct(h) }
+func (a *Agent) Fresh(h *signed.Header) bool { return a.numbers.mayAct(h) }
 
 // Act returns nil if the agent may act on an update. Its round number is then used up, and
 // [Agent.Answer] will sign one report for it.
-func (a *Agent) Act(c *protocol.Certificate, u *protocol.Update, out *protocol.Output) error {
+func (a *Agent) Act(c *signed.Certificate, u *signed.Update, out *machine.Output) error {
 	h := c.Header
 	if err := a.Follows(&h); err != nil {
 		return err
@@ -69,7 +71,7 @@ func (a *Agent) Act(c *protocol.Certificate, u *protocol.Update, out *protocol.O
 
 // Answer signs rep as the answer to the round that the agent has just acted on. It fills in the
 // same fields as [Agent.Open], and gives a result its nonce.
-func (a *Agent) Answer(rep *protocol.Report) error {
+func (a *Agent) Answer(rep *signed.Report) error {
 	if a.life == nil || a.life.owed == nil {
 		return ErrUnasked
 	}
@@ -85,7 +87,7 @@ func (a *Agent) Answer(rep *protocol.Report) error {
 	return nil
 }
 
-func (a *Agent) report(rep *protocol.Report, round uint64, answers protocol.Hash) {
+func (a *Agent) report(rep *signed.Report, round uint64, answers pool.Hash) {
 	rep.Roster, rep.Interval, rep.Region = a.roster().Hash, a.interval(), a.self.ID
 	rep.Life, rep.After = a.life.number, a.life.after
 	rep.Round, rep.Answers = round, answers

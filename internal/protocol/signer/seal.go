@@ -2,7 +2,8 @@ package signer
 
 import (
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A seal is one MuSig2 signature by every agent that a dispatch covers. It binds nobody, so there
@@ -17,11 +18,11 @@ const (
 
 // A nonce went out with the agent's answer to the round of this ballot.
 type nonce struct {
-	round  protocol.Ballot
+	round  signed.Ballot
 	secret *musig.SecretNonce
 }
 
-func (a *Agent) drawNonce(round *protocol.Header) musig.PublicNonce {
+func (a *Agent) drawNonce(round *signed.Header) musig.PublicNonce {
 	secret, err := musig.NewNonce(a.random, a.secret().Seal)
 	if err != nil {
 		panic("signer: the source of randomness failed: " + err.Error())
@@ -32,11 +33,11 @@ func (a *Agent) drawNonce(round *protocol.Header) musig.PublicNonce {
 
 // MaySeal returns nil if the agent could seal the dispatch in a final round. The dispatch must
 // close on an earlier round of the same turn, for which the agent's nonce is unused.
-func (a *Agent) MaySeal(h *protocol.Header, head *protocol.Head) error {
+func (a *Agent) MaySeal(h *signed.Header, head *dispatch.Head) error {
 	if err := a.Heeds(h); err != nil {
 		return err
 	}
-	if !h.Proposes(&protocol.Outcome{Head: head}) {
+	if !h.Proposes(&signed.Outcome{Head: head}) {
 		return ErrOtherDispatch
 	}
 	if a.life == nil {
@@ -51,7 +52,7 @@ func (a *Agent) MaySeal(h *protocol.Header, head *protocol.Head) error {
 
 // Seal returns the agent's share of a dispatch's seal. That says that the region's part is right,
 // which the state machine must have checked.
-func (a *Agent) Seal(h *protocol.Header, head *protocol.Head) (musig.Share, error) {
+func (a *Agent) Seal(h *signed.Header, head *dispatch.Head) (musig.Share, error) {
 	if err := a.MaySeal(h, head); err != nil {
 		return musig.Share{}, err
 	}
@@ -67,7 +68,7 @@ func (a *Agent) Seal(h *protocol.Header, head *protocol.Head) (musig.Share, erro
 }
 
 // Decline erases the nonce that a dispatch would use.
-func (a *Agent) Decline(head *protocol.Head) {
+func (a *Agent) Decline(head *dispatch.Head) {
 	if a.life != nil {
 		delete(a.life.nonces, head.Rounds)
 	}

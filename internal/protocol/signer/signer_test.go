@@ -11,8 +11,10 @@ import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // caller_test.go shows that the rules are enough. These tests are for the refusals that it has no
@@ -63,7 +65,7 @@ type bench struct {
 	p   *pooltest.Pool
 	a   *Agent
 	r   *Replica
-	out *protocol.Output
+	out *machine.Output
 }
 
 func ready(t *testing.T) *bench {
@@ -72,12 +74,12 @@ func ready(t *testing.T) *bench {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b := &bench{t, p, a, replicaOf(t, p), new(protocol.Output)}
-	b.want(ErrHeldBack, b.a.Open(new(protocol.Report), b.out), b.r.Done(0, b.out), errorOf(b.a.Confirm(b.lock(), b.out)))
+	b := &bench{t, p, a, replicaOf(t, p), new(machine.Output)}
+	b.want(ErrHeldBack, b.a.Open(new(signed.Report), b.out), b.r.Done(0, b.out), errorOf(b.a.Confirm(b.lock(), b.out)))
 	for turn := range uint64(2) {
 		for _, m := range p.Pool.Current().Members() {
-			b.r.Heard(m.Party, b.r.FirstProbe(), protocol.Position{Turn: turn})
-			b.a.Heard(m.Party.ID, b.a.Challenge(), protocol.Position{})
+			b.r.Heard(m.Party, b.r.FirstProbe(), signed.Position{Turn: turn})
+			b.a.Heard(m.Party.ID, b.a.Challenge(), signed.Position{})
 		}
 	}
 	if !b.a.Rejoin(nil, b.out) || !b.r.Rejoin(nil, b.out) || b.a.Rejoin(nil, b.out) || b.r.Rejoin(nil, b.out) || b.a.Challenge() != 0 {
@@ -99,26 +101,26 @@ func (b *bench) want(want error, got ...error) {
 	}
 }
 
-func (b *bench) header(round uint64) *protocol.Header {
-	return &protocol.Header{Roster: b.p.Pool.Current().Hash, Interval: 1, Turn: 1, Round: round, Leader: 1}
+func (b *bench) header(round uint64) *signed.Header {
+	return &signed.Header{Roster: b.p.Pool.Current().Hash, Interval: 1, Turn: 1, Round: round, Leader: 1}
 }
 
-func (b *bench) lock() *protocol.Lock {
-	return b.p.Lock(b.p.NextDispatch(), protocol.Ballot{Turn: 1, Round: 5})
+func (b *bench) lock() *signed.Lock {
+	return b.p.Lock(b.p.NextDispatch(), signed.Ballot{Turn: 1, Round: 5})
 }
 
 // act has the agent open the interval, and act on a round.
-func (b *bench) act(h *protocol.Header) error {
-	opening := new(protocol.Report)
+func (b *bench) act(h *signed.Header) error {
+	opening := new(signed.Report)
 	b.want(nil, b.a.Open(opening, b.out))
-	return b.a.Act(&protocol.Certificate{Header: *h}, &protocol.Update{Header: *h, BasedOn: opening.Digest()}, b.out)
+	return b.a.Act(&signed.Certificate{Header: *h}, &signed.Update{Header: *h, BasedOn: opening.Digest()}, b.out)
 }
 
 // dispatch has the agent answer round 3 with a result, and returns a dispatch that closes on that.
-func (b *bench) dispatch() (*protocol.Header, *protocol.Head) {
-	answer := &protocol.Report{Result: new(protocol.Result)}
+func (b *bench) dispatch() (*signed.Header, *dispatch.Head) {
+	answer := &signed.Report{Result: new(signed.Result)}
 	b.want(nil, b.act(b.header(3)), b.a.Answer(answer))
-	h, head := b.header(4), &protocol.Head{Roster: answer.Roster, Interval: 1, Rounds: answer.Answers}
+	h, head := b.header(4), &dispatch.Head{Roster: answer.Roster, Interval: 1, Rounds: answer.Answers}
 	h.Final, h.Update, h.Nonces = true, head.Digest(), answer.Result.Nonce
 	return h, head
 }
@@ -126,9 +128,9 @@ func (b *bench) dispatch() (*protocol.Header, *protocol.Head) {
 // A bare shelf holds nothing.
 type bare struct{}
 
-func (bare) Dispatch(protocol.Hash) *protocol.Content { return nil }
+func (bare) Dispatch(pool.Hash) *dispatch.Content { return nil }
 
-func (bare) Store(protocol.Hash, *protocol.Output) { panic("there is nothing to store") }
+func (bare) Store(pool.Hash, *machine.Output) { panic("there is nothing to store") }
 
 func TestANonceSealsOneDispatchOfItsOwnTurn(t *testing.T) {
 	b := ready(t)
@@ -152,10 +154,10 @@ func TestANonceSealsOneDispatchOfItsOwnTurn(t *testing.T) {
 }
 
 func TestDecliningOrANewLifeErasesTheNonce(t *testing.T) {
-	for _, erase := range []func(*bench, *protocol.Head){
-		func(b *bench, head *protocol.Head) { b.a.Decline(head) },
-		func(b *bench, _ *protocol.Head) { b.want(nil, b.a.Open(new(protocol.Report), b.out)) },
-		func(b *bench, head *protocol.Head) { b.a = ready(t).a; b.a.Decline(head) },
+	for _, erase := range []func(*bench, *dispatch.Head){
+		func(b *bench, head *dispatch.Head) { b.a.Decline(head) },
+		func(b *bench, _ *dispatch.Head) { b.want(nil, b.a.Open(new(signed.Report), b.out)) },
+		func(b *bench, head *dispatch.Head) { b.a = ready(t).a; b.a.Decline(head) },
 	} {
 		b := ready(t)
 		h, head := b.dispatch()
@@ -168,7 +170,7 @@ func TestAnOldOutcomeEndsNoLife(t *testing.T) {
 	b := ready(t)
 	b.want(nil, b.act(b.header(1)))
 	b.a.Advance(nil)
-	b.want(nil, b.a.Answer(new(protocol.Report)))
+	b.want(nil, b.a.Answer(new(signed.Report)))
 }
 
 func TestNothingIsSignedOnAnotherHistory(t *testing.T) {
@@ -189,13 +191,13 @@ func TestNothingIsSignedUnderARetiredRoster(t *testing.T) {
 		t.Error("the signer took an amendment that nobody consented to")
 	}
 	b.want(nil, b.a.Amend([]*pool.Amendment{amendment}, b.out))
-	b.want(ErrOtherRoster, b.a.Answer(new(protocol.Report)), errorOf(b.a.Sign(h, nil, b.out)), errorOf(b.a.Confirm(l, b.out)))
-	var again protocol.Output
+	b.want(ErrOtherRoster, b.a.Answer(new(signed.Report)), errorOf(b.a.Sign(h, nil, b.out)), errorOf(b.a.Confirm(l, b.out)))
+	var again machine.Output
 	if b.a.Amend([]*pool.Amendment{amendment}, &again) != nil || again.Store != nil {
 		t.Error("an amendment that the signer holds cost a write")
 	}
 	b.want(nil, b.a.Amend([]*pool.Amendment{b.p.Rotate(pool.Agent(1))}, b.out))
-	b.want(ErrNoKey, b.a.Open(new(protocol.Report), b.out), errorOf(b.a.Sign(b.header(2), nil, b.out)))
+	b.want(ErrNoKey, b.a.Open(new(signed.Report), b.out), errorOf(b.a.Sign(b.header(2), nil, b.out)))
 }
 
 func TestAReplicaVotesOnlyForADispatchThatItHolds(t *testing.T) {
@@ -241,7 +243,7 @@ func TestALockCountsOnlyInItsOwnInterval(t *testing.T) {
 		t.Fatalf("interval 2's lock passes for interval 1's: %v", err)
 	}
 	for id := 1; id <= 3; id++ {
-		a.Heard(id, a.Challenge(), protocol.Position{Locked: later.Ballot()})
+		a.Heard(id, a.Challenge(), signed.Position{Locked: later.Ballot()})
 	}
 	if a.Rejoin(later, b.out) {
 		t.Error("the agent has rejoined without the lock that the replicas hold")

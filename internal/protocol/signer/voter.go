@@ -1,7 +1,8 @@
 package signer
 
 import (
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -9,7 +10,7 @@ import (
 // same two rules, which are Tendermint's lock with the votes gathered into certificates.
 //
 // An outcome is put to the voters in a final round. If enough of them sign that round (see
-// protocol.Enough) it has a certificate. The certificate, with the seal if the outcome is a
+// signed.Enough) it has a certificate. The certificate, with the seal if the outcome is a
 // dispatch, is then put to them as a lock. If enough confirm the lock, the outcome is settled.
 //
 // Why can no second outcome be settled? Suppose that one is settled in some ballot, and take the
@@ -34,14 +35,14 @@ const voterKey = "voter"
 // makes it. It holds no key. It is exported so that the formal model can be held to it.
 type Voter struct {
 	interval uint64
-	promised protocol.Ballot // the latest that it has signed in
-	lock     *protocol.Lock  // the last that it confirmed or adopted
+	promised signed.Ballot // the latest that it has signed in
+	lock     *signed.Lock  // the last that it confirmed or adopted
 }
 
 // LoadVoter returns the voter that earlier outputs stored.
 func LoadVoter(stored map[string][]byte) (*Voter, error) {
 	v := new(Voter)
-	return v, protocol.Load(stored, voterKey, v)
+	return v, machine.Load(stored, voterKey, v)
 }
 
 // Advance forgets the promises about intervals before this one, which are settled. It never goes
@@ -57,14 +58,14 @@ func (v *Voter) Advance(interval uint64) {
 func (v *Voter) Interval() uint64 { return v.interval }
 
 // Lock is the last lock that the voter confirmed or adopted, or nil.
-func (v *Voter) Lock() *protocol.Lock { return v.lock }
+func (v *Voter) Lock() *signed.Lock { return v.lock }
 
 // Sign is the first rule. A voter signs final rounds in rising order of their ballots. Once it is
 // locked it signs for no other outcome, unless it is shown a certificate for that outcome from a
 // later ballot than its lock's. earlier is such a certificate, or nil.
 //
 // If Sign returns nil, the voter has promised that it signs h.
-func (v *Voter) Sign(h *protocol.Header, earlier *protocol.Lock, out *protocol.Output) error {
+func (v *Voter) Sign(h *signed.Header, earlier *signed.Lock, out *machine.Output) error {
 	released := earlier != nil && earlier.Digest() == h.Update && v.lock.Ballot().Before(earlier.Ballot())
 	switch {
 	case h.Interval != v.interval:
@@ -88,7 +89,7 @@ func (v *Voter) Sign(h *protocol.Header, earlier *protocol.Lock, out *protocol.O
 // honest leader gives up, and have voters lock on it to spoil the next.
 //
 // If Confirm returns nil, the voter is locked on l.
-func (v *Voter) Confirm(l *protocol.Lock, turn uint64, out *protocol.Output) error {
+func (v *Voter) Confirm(l *signed.Lock, turn uint64, out *machine.Output) error {
 	switch {
 	case l.Certificate.Header.Interval != v.interval:
 		return ErrForgotten
@@ -106,7 +107,7 @@ func (v *Voter) Confirm(l *protocol.Lock, turn uint64, out *protocol.Output) err
 //
 // A voter must not adopt every lock that it sees. A liar could then reveal one after each of an
 // honest leader's tries, and the leader would never catch up.
-func (v *Voter) Adopt(l *protocol.Lock, out *protocol.Output) {
+func (v *Voter) Adopt(l *signed.Lock, out *machine.Output) {
 	if l == nil || l.Certificate.Header.Interval != v.interval || !v.lock.Ballot().Before(l.Ballot()) {
 		return
 	}

@@ -3,23 +3,25 @@ package signer
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A voter checks no signatures, so these locks have none. Outcomes are named by a letter.
-func lock(outcome byte, turn, round uint64) *protocol.Lock {
-	return &protocol.Lock{Certificate: protocol.Certificate{Header: *final(outcome, turn, round)}, Refusal: new(protocol.Refusal)}
+func lock(outcome byte, turn, round uint64) *signed.Lock {
+	return &signed.Lock{Certificate: signed.Certificate{Header: *final(outcome, turn, round)}, Refusal: new(signed.Refusal)}
 }
 
-func final(outcome byte, turn, round uint64) *protocol.Header {
-	return &protocol.Header{Interval: 1, Turn: turn, Round: round, Final: true, Update: protocol.Hash{outcome}}
+func final(outcome byte, turn, round uint64) *signed.Header {
+	return &signed.Header{Interval: 1, Turn: turn, Round: round, Final: true, Update: pool.Hash{outcome}}
 }
 
 // A forgetful voter restarts from its disk before each vote, so a promise that it
 // does not store is lost.
 type forgetful struct {
 	*testing.T
-	out protocol.Output
+	out machine.Output
 }
 
 func (f *forgetful) load() *Voter {
@@ -31,11 +33,11 @@ func (f *forgetful) load() *Voter {
 	return v
 }
 
-func (f *forgetful) sign(h *protocol.Header, earlier *protocol.Lock) bool {
+func (f *forgetful) sign(h *signed.Header, earlier *signed.Lock) bool {
 	return f.load().Sign(h, earlier, &f.out) == nil
 }
 
-func (f *forgetful) confirm(l *protocol.Lock, turn uint64) bool {
+func (f *forgetful) confirm(l *signed.Lock, turn uint64) bool {
 	return f.load().Confirm(l, turn, &f.out) == nil
 }
 
@@ -49,7 +51,7 @@ func TestBallotsAreSignedOnceAndInRisingOrder(t *testing.T) {
 func TestOnlyALaterCertificateForThatOutcomeReleasesALock(t *testing.T) {
 	v := &forgetful{T: t}
 	v.confirm(lock('a', 2, 5), 2)
-	for name, earlier := range map[string]*protocol.Lock{
+	for name, earlier := range map[string]*signed.Lock{
 		"no certificate": nil, "an older one": lock('b', 1, 4), "one of the same ballot": lock('b', 2, 5), "one for a third outcome": lock('c', 3, 6),
 	} {
 		if v.sign(final('b', 4, 9), earlier) {
@@ -75,12 +77,12 @@ func TestALockIsNotConfirmedAfterALaterBallotOrInAnotherTurn(t *testing.T) {
 }
 
 func TestAdoptingALockNeverWeakensAPromise(t *testing.T) {
-	var out protocol.Output
+	var out machine.Output
 	v := &Voter{interval: 1}
 	later := lock('c', 9, 99)
 	later.Certificate.Header.Interval = 2
-	for _, l := range []*protocol.Lock{lock('a', 2, 5), lock('b', 1, 4), nil, later} {
-		if v.Adopt(l, &out); v.Lock().Digest() != (protocol.Hash{'a'}) {
+	for _, l := range []*signed.Lock{lock('a', 2, 5), lock('b', 1, 4), nil, later} {
+		if v.Adopt(l, &out); v.Lock().Digest() != (pool.Hash{'a'}) {
 			t.Fatalf("the voter has let go of its lock for %v", l.Ballot())
 		}
 	}
@@ -90,7 +92,7 @@ func TestAdoptingALockNeverWeakensAPromise(t *testing.T) {
 }
 
 func TestAVoterWhoseLedgerHasLostItsEndVotesOnNothing(t *testing.T) {
-	var out protocol.Output
+	var out machine.Output
 	v := new(Voter)
 	v.Advance(2)
 	if v.Advance(1); v.Sign(final('a', 1, 1), nil, &out) == nil || v.Confirm(lock('a', 1, 1), 1, &out) == nil {

@@ -14,8 +14,9 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -25,23 +26,23 @@ const storeKey = "turn"
 // show it. The turn never goes back, and is stored before anyone is told of it.
 type Tracker struct {
 	turn     uint64
-	handover protocol.Handover // its list is replaced, never modified
+	handover signed.Handover // its list is replaced, never modified
 }
 
 // Load returns the tracker that earlier outputs stored.
 func Load(stored map[string][]byte) (*Tracker, error) {
 	t := new(Tracker)
-	return t, protocol.Load(stored, storeKey, t)
+	return t, machine.Load(stored, storeKey, t)
 }
 
 // Turn is the present turn.
 func (t *Tracker) Turn() uint64 { return t.turn }
 
 // Handover shows another party that the present turn has begun.
-func (t *Tracker) Handover() *protocol.Handover { return new(t.handover) }
+func (t *Tracker) Handover() *signed.Handover { return new(t.handover) }
 
 // Done is the newest Done that a replica is known to have signed, or nil.
-func (t *Tracker) Done(replica int) *protocol.Done {
+func (t *Tracker) Done(replica int) *signed.Done {
 	if i, found := t.find(replica); found {
 		return &t.handover.Done[i]
 	}
@@ -55,7 +56,7 @@ func (t *Tracker) IsDone(replica int) bool {
 }
 
 func (t *Tracker) find(replica int) (int, bool) {
-	return slices.BinarySearchFunc(t.handover.Done, replica, func(d protocol.Done, id int) int { return cmp.Compare(d.Replica, id) })
+	return slices.BinarySearchFunc(t.handover.Done, replica, func(d signed.Done, id int) int { return cmp.Compare(d.Replica, id) })
 }
 
 // Add takes signatures from anyone, and moves on to the turn that they show.
@@ -63,8 +64,8 @@ func (t *Tracker) find(replica int) (int, bool) {
 // It keeps none from a roster older than oldest, which is the version of the
 // latest outcome. Otherwise keys that were stolen years apart, and retired, could
 // one day add up to a majority. Replicas sign anew under each roster.
-func (t *Tracker) Add(p *pool.Pool, oldest int, list []protocol.Done, out *protocol.Output) (err error) {
-	version := func(d *protocol.Done) int {
+func (t *Tracker) Add(p *pool.Pool, oldest int, list []signed.Done, out *machine.Output) (err error) {
+	version := func(d *signed.Done) int {
 		if r, err := p.Roster(d.Roster); err == nil && r.Version >= oldest {
 			return r.Version
 		}
@@ -80,7 +81,7 @@ func (t *Tracker) Add(p *pool.Pool, oldest int, list []protocol.Done, out *proto
 			err = errors.Join(err, bad)
 			continue
 		}
-		kept := slices.DeleteFunc(slices.Clone(t.handover.Done), func(old protocol.Done) bool { return old.Replica == d.Replica })
+		kept := slices.DeleteFunc(slices.Clone(t.handover.Done), func(old signed.Done) bool { return old.Replica == d.Replica })
 		t.handover.Done = slices.Insert(kept, i, d)
 	}
 	var turns []uint64
@@ -98,7 +99,7 @@ func (t *Tracker) Add(p *pool.Pool, oldest int, list []protocol.Done, out *proto
 
 // Reach moves on to a turn that is known to have begun. A certificate shows that
 // too, since honest voters sign only in the present turn.
-func (t *Tracker) Reach(turn uint64, out *protocol.Output) {
+func (t *Tracker) Reach(turn uint64, out *machine.Output) {
 	if turn > t.turn {
 		t.turn = turn
 		out.Put(storeKey, t)

@@ -5,17 +5,19 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func done(p *pooltest.Pool, replica int, turn uint64) protocol.Done {
-	return protocol.NewDone(p.Pool.Current(), turn, replica, p.Secret(pool.Replica(replica)))
+func done(p *pooltest.Pool, replica int, turn uint64) signed.Done {
+	return signed.NewDone(p.Pool.Current(), turn, replica, p.Secret(pool.Replica(replica)))
 }
 
 // add gives a tracker some signatures, and returns its turn.
-func add(t *Tracker, p *pooltest.Pool, oldest int, list ...protocol.Done) uint64 {
-	_ = t.Add(p.Pool, oldest, list, new(protocol.Output))
+func add(t *Tracker, p *pooltest.Pool, oldest int, list ...signed.Done) uint64 {
+	_ = t.Add(p.Pool, oldest, list, new(machine.Output))
 	return t.Turn()
 }
 
@@ -32,8 +34,8 @@ func TestAMinorityCanNeitherEndATurnNorSkipAny(t *testing.T) {
 func TestAForgedSignatureDoesNotCountOrHideTheGoodOnes(t *testing.T) {
 	p, tracker := pooltest.New(4, 2), new(Tracker)
 	forged, stranger := done(p, 1, 2), done(p, 1, 50)
-	forged.Turn, stranger.Roster = 50, protocol.Hash{1}
-	if err := tracker.Add(p.Pool, 0, []protocol.Done{forged, stranger, done(p, 2, 50), done(p, 3, 2)}, new(protocol.Output)); err == nil || tracker.Turn() != 3 {
+	forged.Turn, stranger.Roster = 50, pool.Hash{1}
+	if err := tracker.Add(p.Pool, 0, []signed.Done{forged, stranger, done(p, 2, 50), done(p, 3, 2)}, new(machine.Output)); err == nil || tracker.Turn() != 3 {
 		t.Errorf("turn %d, %v", tracker.Turn(), err)
 	}
 }
@@ -61,7 +63,7 @@ func TestKeysStolenYearsApartDoNotAddUp(t *testing.T) {
 
 func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
 	p, tracker := pooltest.New(4, 2), new(Tracker)
-	var out protocol.Output
+	var out machine.Output
 	_ = tracker.Add(p.Pool, 0, p.Handover(6).Done, &out)
 	restarted, err := Load(out.Store)
 	if restarted.Reach(2, &out); err != nil || restarted.Turn() != 6 || add(new(Tracker), p, 0, restarted.Handover().Done...) != 6 {
@@ -69,7 +71,7 @@ func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
 	}
 }
 
-var timing = protocol.TimingOf(&pool.Roster{Settings: pool.Settings{DeadlineMs: 60_000}, Replicas: make([]*pool.Member, 3)})
+var timing = limits.TimingOf(&pool.Roster{Settings: pool.Settings{DeadlineMs: 60_000}, Replicas: make([]*pool.Member, 3)})
 
 // lasts is how many seconds a leader gets, if each second goes as given.
 func lasts(w *Watch, second func()) (seconds int) {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 // A Watch times the leaders of one interval. Every replica keeps one, the leader too.
@@ -22,7 +22,7 @@ import (
 // share grows by twice the time that this replica spent on long solves in the turn before. A liar
 // can only lengthen the next leader's turn that way, and never its own.
 type Watch struct {
-	timing protocol.Timing
+	timing limits.Timing
 
 	overdue bool          // the refusal is due
 	ended   int           // turns, since the interval opened or the refusal fell due
@@ -48,7 +48,7 @@ const (
 )
 
 // NewWatch starts to time an interval.
-func NewWatch(timing protocol.Timing) *Watch { return &Watch{timing: timing, share: timing.Turn} }
+func NewWatch(timing limits.Timing) *Watch { return &Watch{timing: timing, share: timing.Turn} }
 
 // Begin starts the timing of a new turn.
 func (w *Watch) Begin() {
@@ -73,7 +73,7 @@ func (w *Watch) Run(elapsed, age time.Duration, wait Wait) {
 	case ForLeader:
 		w.idle += elapsed
 	case Unexplained:
-		w.idle += elapsed / protocol.BenefitOfDoubt
+		w.idle += elapsed / limits.BenefitOfDoubt
 	case ForSolver:
 		w.solving += elapsed
 	}

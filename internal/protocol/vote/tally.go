@@ -6,8 +6,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/bls"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Tally gathers agents' shares on one digest until a quorum of them are good.
@@ -15,15 +16,15 @@ import (
 // share proves nothing against its sender, and counts as silence.
 type Tally struct {
 	roster *pool.Roster
-	digest protocol.Hash
+	digest pool.Hash
 
 	shares    map[int]bls.Share // by position
 	spoiled   map[int]bool
-	aggregate *protocol.Aggregate
+	aggregate *signed.Aggregate
 }
 
 // NewTally starts to count the shares of a roster's agents on a digest.
-func NewTally(roster *pool.Roster, digest protocol.Hash) *Tally {
+func NewTally(roster *pool.Roster, digest pool.Hash) *Tally {
 	return &Tally{roster: roster, digest: digest, shares: map[int]bls.Share{}, spoiled: map[int]bool{}}
 }
 
@@ -36,10 +37,10 @@ func (t *Tally) Add(position int, share bls.Share) {
 }
 
 // Received is all that the tally holds, whether it has been checked or not.
-func (t *Tally) Received() *protocol.Recipients {
-	received := &protocol.Recipients{Aggregate: t.aggregate}
+func (t *Tally) Received() *evidence.Recipients {
+	received := &evidence.Recipients{Aggregate: t.aggregate}
 	for _, position := range slices.Sorted(maps.Keys(t.shares)) {
-		received.Shares = append(received.Shares, protocol.SingleShare{Position: position, Share: t.shares[position]})
+		received.Shares = append(received.Shares, evidence.SingleShare{Position: position, Share: t.shares[position]})
 	}
 	return received
 }
@@ -52,7 +53,7 @@ func (t *Tally) Wants(position int) bool {
 
 // Sum adds up the shares that have come from some positions, for a peer to check. It
 // returns nil if there are none.
-func (t *Tally) Sum(positions []int) *protocol.Aggregate {
+func (t *Tally) Sum(positions []int) *signed.Aggregate {
 	shares := map[int]bls.Share{}
 	for _, position := range positions {
 		if share, ok := t.shares[position]; ok {
@@ -64,7 +65,7 @@ func (t *Tally) Sum(positions []int) *protocol.Aggregate {
 		return nil
 	}
 	signature, signers := group.Sum(shares)
-	return &protocol.Aggregate{Signers: signers, Signature: signature}
+	return &signed.Aggregate{Signers: signers, Signature: signature}
 }
 
 // Aggregate returns one signature by a quorum, or nil if there is none yet. It
@@ -72,7 +73,7 @@ func (t *Tally) Sum(positions []int) *protocol.Aggregate {
 //
 // Finding bad shares is slow. So the caller keeps a set of suspects from one
 // tally to the next, and their shares are used only if the rest are too few.
-func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *protocol.Aggregate, bad []int) {
+func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *signed.Aggregate, bad []int) {
 	if t.aggregate != nil || len(t.shares) < t.roster.Quorum() {
 		return t.aggregate, nil
 	}
@@ -92,7 +93,7 @@ func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *protocol.Aggregate,
 			t.spoiled[position], suspects[position], bad = true, true, append(bad, position)
 		}
 		if signers.Count() >= t.roster.Quorum() {
-			t.aggregate = &protocol.Aggregate{Signers: signers, Signature: signature}
+			t.aggregate = &signed.Aggregate{Signers: signers, Signature: signature}
 			break
 		}
 	}

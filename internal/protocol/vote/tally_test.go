@@ -5,17 +5,16 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-var digest, another = protocol.Hash{1}, protocol.Hash{2}
+var digest, another = pool.Hash{1}, pool.Hash{2}
 
 // tallyOfFour returns a tally that needs three shares, and a way to give it some.
-func tallyOfFour() (tally *Tally, roster *pool.Roster, add func(on protocol.Hash, positions ...int)) {
+func tallyOfFour() (tally *Tally, roster *pool.Roster, add func(on pool.Hash, positions ...int)) {
 	p := pooltest.New(4, 2)
 	tally = NewTally(p.Pool.Current(), digest)
-	return tally, p.Pool.Current(), func(on protocol.Hash, positions ...int) {
+	return tally, p.Pool.Current(), func(on pool.Hash, positions ...int) {
 		for _, i := range positions {
 			tally.Add(i, p.Secret(pool.Agent(i+1)).Round.Sign(on[:]))
 		}

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"strconv"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Contrast sets a proof's two statements side by side, for people. It is no
@@ -38,7 +39,7 @@ func (c *Contrast) add(field string, left, right any) {
 }
 
 // NewContrast explains a proof that has been verified.
-func NewContrast(p *pool.Pool, proof *protocol.Proof) (*Contrast, error) {
+func NewContrast(p *pool.Pool, proof *signed.Proof) (*Contrast, error) {
 	hash, interval, round := proof.When()
 	r, err := p.Roster(hash)
 	if err != nil {
@@ -47,16 +48,16 @@ func NewContrast(p *pool.Pool, proof *protocol.Proof) (*Contrast, error) {
 	c := &Contrast{}
 	deed := ""
 	switch {
-	case proof.Offence == protocol.Equivocation:
+	case proof.Offence == signed.Equivocation:
 		deed = "two different headers"
 		c.headers(&proof.Headers[0], &proof.Headers[1])
-	case proof.Offence == protocol.DoubleReport:
+	case proof.Offence == signed.DoubleReport:
 		deed = "two different reports"
 		c.reports(proof.Reports[0], proof.Reports[1])
-	case proof.Offence == protocol.Contradiction:
+	case proof.Offence == signed.Contradiction:
 		deed = "a report whose figures contradict one another"
 		c.Left, c.Right = "the agent signed", "an honest report has"
-		if rep, err := proof.Reports[0].Whole(r, protocol.Topology{Equivalent: proof.Equivalent, Lines: proof.Lines}); err == nil {
+		if rep, err := proof.Reports[0].Whole(r, signed.Topology{Equivalent: proof.Equivalent, Lines: proof.Lines}); err == nil {
 			c.add("figures", rep.Consistent(r, proof.Equivalent), "figures that agree")
 		}
 	case proof.Pair != nil:
@@ -75,7 +76,7 @@ func NewContrast(p *pool.Pool, proof *protocol.Proof) (*Contrast, error) {
 	return c, err
 }
 
-func (c *Contrast) headers(a, b *protocol.Header) {
+func (c *Contrast) headers(a, b *signed.Header) {
 	c.Left, c.Right = "one header", "the other"
 	c.add("leader", pool.Replica(a.Leader), pool.Replica(b.Leader))
 	c.add("interval", a.Interval, b.Interval)
@@ -94,7 +95,7 @@ func (c *Contrast) headers(a, b *protocol.Header) {
 	c.add("signature", fmt.Sprintf("%x", a.Signature), fmt.Sprintf("%x", b.Signature))
 }
 
-func (c *Contrast) reports(a, b *protocol.Report) {
+func (c *Contrast) reports(a, b *signed.Report) {
 	c.Left, c.Right = "one report", "the other"
 	c.add("agent", pool.Agent(a.Region), pool.Agent(b.Region))
 	c.add("interval", a.Interval, b.Interval)
@@ -106,7 +107,7 @@ func (c *Contrast) reports(a, b *protocol.Report) {
 }
 
 // draft can show only one side. The proof holds no genuine part to compare.
-func (c *Contrast) draft(r *pool.Roster, d *protocol.Draft) {
+func (c *Contrast) draft(r *pool.Roster, d *dispatch.Draft) {
 	c.Left, c.Right = "the leader signed", "the region signed"
 	for i := range d.Parts {
 		p := &d.Parts[i]
@@ -117,7 +118,7 @@ func (c *Contrast) draft(r *pool.Roster, d *protocol.Draft) {
 }
 
 // update shows which of the market's conditions the update breaks.
-func (c *Contrast) update(r *pool.Roster, proof *protocol.Proof) error {
+func (c *Contrast) update(r *pool.Roster, proof *signed.Proof) error {
 	c.Left, c.Right = "the leader signed", "its other figures give"
 	flaw, err := proof.Flaw(r)
 	if err != nil {

@@ -6,8 +6,9 @@ import (
 
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/secure"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Dispatch is a saved interval. Its lists are sorted by ID.
@@ -24,7 +25,7 @@ type Dispatch struct {
 	Buses       []Bus                `json:"buses"`
 	Constraints []Constraint         `json:"constraints"`
 	Regions     []Region             `json:"regions"`
-	Violations  []protocol.Violation `json:"violations"`
+	Violations  []dispatch.Violation `json:"violations"`
 	Exchanges   []Exchange           `json:"exchanges"`
 	Count
 	Certificate Seal `json:"certificate"`
@@ -114,7 +115,7 @@ func convert[A, B any](list []A, f func(A) B) []B {
 }
 
 // CostPerH adds up the regions' costs, in order, so that the sum is the same in every language.
-func CostPerH(parts []protocol.Part) float64 {
+func CostPerH(parts []dispatch.Part) float64 {
 	sum := 0.0
 	for i := range parts {
 		sum += parts[i].Outputs.CostPerH
@@ -123,7 +124,7 @@ func CostPerH(parts []protocol.Part) float64 {
 }
 
 // NewDispatch lays out a saved outcome.
-func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
+func NewDispatch(p *pool.Pool, o *signed.Outcome) (*Dispatch, error) {
 	r, err := o.Roster(p)
 	if err != nil {
 		return nil, err
@@ -138,8 +139,8 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 		CostPerH: CostPerH(o.Parts), Absent: append([]int{}, h.Absent...), Constraints: []Constraint{}, Exchanges: []Exchange{},
 		Certificate: Seal{origin(p, r), h.Rounds, h.Parts, h.Outages, pool.Key(group.Key()), o.Seal, showVotes(o)},
 	}
-	d.Violations = protocol.Violations(r.Settings.Market.Penalties, o.Parts...)
-	d.PenaltyPerH = protocol.PenaltyPerH(d.Violations)
+	d.Violations = dispatch.Violations(r.Settings.Market.Penalties, o.Parts...)
+	d.PenaltyPerH = dispatch.PenaltyPerH(d.Violations)
 	d.reserve(o.Parts)
 	for i := range o.Parts {
 		d.add(&o.Parts[i])
@@ -149,7 +150,7 @@ func NewDispatch(p *pool.Pool, o *protocol.Outcome) (*Dispatch, error) {
 	return d, nil
 }
 
-func (d *Dispatch) reserve(parts []protocol.Part) {
+func (d *Dispatch) reserve(parts []dispatch.Part) {
 	gens, prices := 0, 0
 	for i := range parts {
 		gens, prices = gens+len(parts[i].Outputs.Gens), prices+len(parts[i].Outputs.Prices)
@@ -157,7 +158,7 @@ func (d *Dispatch) reserve(parts []protocol.Part) {
 	d.Generators, d.Buses, d.Regions = make([]Generator, 0, gens), make([]Bus, 0, prices), make([]Region, 0, len(parts))
 }
 
-func (d *Dispatch) add(part *protocol.Part) {
+func (d *Dispatch) add(part *dispatch.Part) {
 	out := &part.Outputs
 	for _, g := range out.Gens {
 		d.Generators = append(d.Generators, Generator{g.Gen, g.MW, part.Region})
@@ -185,16 +186,16 @@ func (d *Dispatch) add(part *protocol.Part) {
 	d.Regions = append(d.Regions, region)
 }
 
-func (d *Dispatch) outcome() (*protocol.Outcome, error) {
+func (d *Dispatch) outcome() (*signed.Outcome, error) {
 	c := &d.Certificate
-	o := &protocol.Outcome{
-		Head: &protocol.Head{
+	o := &signed.Outcome{
+		Head: &dispatch.Head{
 			Roster: c.Roster, Interval: d.Interval, OpenedMs: d.OpenedMs, Previous: d.Previous,
 			Rounds: c.Rounds, Absent: d.Absent, Parts: c.Parts, Outages: c.Outages,
 		},
 		Seal: c.Seal, Parts: convert(d.Regions, Region.part),
 	}
-	parts := make(map[int]*protocol.Part, len(o.Parts))
+	parts := make(map[int]*dispatch.Part, len(o.Parts))
 	for i := range o.Parts {
 		parts[o.Parts[i].Region] = &o.Parts[i]
 	}
@@ -227,13 +228,13 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 	for _, v := range d.Violations {
 		switch p := parts[v.Region]; {
 		case p == nil, v.Contingency != 0, v.Interface != 0:
-		case v.Held && v.Kind == protocol.Shortage:
+		case v.Held && v.Kind == dispatch.Shortage:
 			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: v.MW})
 		case v.Held:
 			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: -v.MW})
-		case v.Kind == protocol.Shortage:
+		case v.Kind == dispatch.Shortage:
 			p.Outputs.Shortages = append(p.Outputs.Shortages, admm.Unbalance{Bus: v.Bus, MW: v.MW})
-		case v.Kind == protocol.Surplus:
+		case v.Kind == dispatch.Surplus:
 			p.Outputs.Surpluses = append(p.Outputs.Surpluses, admm.Unbalance{Bus: v.Bus, MW: v.MW})
 		default:
 			p.Overloads = append(p.Overloads, admm.Overload{Branch: v.Branch, MW: v.MW})
@@ -250,11 +251,11 @@ func (d *Dispatch) outcome() (*protocol.Outcome, error) {
 	return o, c.rebuild(o)
 }
 
-func (r Region) part() protocol.Part {
+func (r Region) part() dispatch.Part {
 	out := admm.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW}
 	if r.LoadPaymentPerH != nil && r.GenRevenuePerH != nil {
 		out.LoadPaymentPerH, out.GenRevenuePerH = *r.LoadPaymentPerH, *r.GenRevenuePerH
 	}
-	return protocol.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out,
+	return dispatch.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out,
 		Listing: admm.Listing{Count: secure.Count(r.Count)}, Boundary: r.Boundary, StandIn: r.StandIn}
 }

@@ -14,8 +14,8 @@ import (
 	"fmt"
 	"sync"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -46,7 +46,7 @@ func Kind(data []byte) (string, error) {
 }
 
 // WriteOutcome returns the document of a settled outcome, on one line.
-func WriteOutcome(p *pool.Pool, o *protocol.Outcome) ([]byte, error) {
+func WriteOutcome(p *pool.Pool, o *signed.Outcome) ([]byte, error) {
 	if o.Saved() {
 		return write(NewDispatch(p, o))
 	}
@@ -54,7 +54,7 @@ func WriteOutcome(p *pool.Pool, o *protocol.Outcome) ([]byte, error) {
 }
 
 // WriteProof returns the document of a proof, indented for people to read.
-func WriteProof(p *pool.Pool, proof *protocol.Proof) ([]byte, error) {
+func WriteProof(p *pool.Pool, proof *signed.Proof) ([]byte, error) {
 	doc, err := NewProof(p, proof)
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func parse(data []byte, doc any) error {
 
 // A Verified is an outcome that has passed every check, in both its forms.
 type Verified struct {
-	Outcome  *protocol.Outcome
+	Outcome  *signed.Outcome
 	Dispatch *Dispatch // nil if the interval was refused
 	Refusal  *Refusal  // nil if it was saved
 }
@@ -108,19 +108,19 @@ func ReadOutcome(p *pool.Pool, data []byte) (*Verified, error) {
 }
 
 // ReadProof verifies the document of a proof.
-func ReadProof(p *pool.Pool, data []byte) (*protocol.Proof, error) {
-	proof, _, err := read(p, data, func(d *Proof) (*protocol.Proof, error) { return d.proof(p) }, NewProof)
+func ReadProof(p *pool.Pool, data []byte) (*signed.Proof, error) {
+	proof, _, err := read(p, data, func(d *Proof) (*signed.Proof, error) { return d.proof(p) }, NewProof)
 	return proof, err
 }
 
-// signed is an outcome or a proof.
-type signed[S any] interface {
+// verifiable is an outcome or a proof.
+type verifiable[S any] interface {
 	wire.Pointer[S]
 	Verify(*pool.Pool) error
 }
 
 // read is the one way in which a document comes to be believed.
-func read[D, S any, P signed[S]](p *pool.Pool, data []byte, rebuild func(*D) (P, error), show func(*pool.Pool, P) (*D, error)) (P, *D, error) {
+func read[D, S any, P verifiable[S]](p *pool.Pool, data []byte, rebuild func(*D) (P, error), show func(*pool.Pool, P) (*D, error)) (P, *D, error) {
 	if countValues(data) > maxValues(p) {
 		return nil, nil, fmt.Errorf("it holds too many values: %w", pool.ErrUnknownRoster)
 	}

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func must[T any](value T, err error) T {
@@ -27,7 +27,7 @@ func must[T any](value T, err error) T {
 // samples has a document of every shape, each with no signature to spare.
 func samples() (*pool.Pool, map[string][]byte) {
 	p := pooltest.New(4, 2)
-	outcomes := map[string]*protocol.Outcome{"first": p.Save(), "partial": p.Save(3), "refused": p.Refuse(3, "the pool was <down> & out")}
+	outcomes := map[string]*signed.Outcome{"first": p.Save(), "partial": p.Save(3), "refused": p.Refuse(3, "the pool was <down> & out")}
 	sealed := p.NextDispatch()
 	acrossRosters := p.EquivocationAcrossRosters()
 	outcomes["confirmed after an amendment"] = p.Settle(sealed)
@@ -36,7 +36,7 @@ func samples() (*pool.Pool, map[string][]byte) {
 	for name, o := range outcomes {
 		docs[name] = must(WriteOutcome(p.Pool, o))
 	}
-	for name, proof := range map[string]*protocol.Proof{
+	for name, proof := range map[string]*signed.Proof{
 		"equivocation": p.Equivocation(), "double report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "forgery": p.Forgery(),
 		"equivocation across rosters": acrossRosters, "contradiction": p.Contradiction(),
 	} {
@@ -241,7 +241,7 @@ func TestTheSealIsAStockEd25519Signature(t *testing.T) {
 
 func TestAContrastShowsTheLie(t *testing.T) {
 	p := pooltest.New(4, 2)
-	for want, proof := range map[string]*protocol.Proof{
+	for want, proof := range map[string]*signed.Proof{
 		"update": p.Equivocation(), "boundary value 2, MW": p.DoubleReport(), "region 2, bus ": p.Miscomputation(), "region 1's outputs": p.Forgery(),
 	} {
 		rows := must(NewContrast(p.Pool, proof)).Rows

@@ -4,26 +4,27 @@ import (
 	"errors"
 	"fmt"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // An Excerpt is an outcome with only one region's part. It verifies by itself, so
 // a week of one region's prices can be checked without a week of whole dispatches.
 type Excerpt struct {
-	Outcome *protocol.Outcome // a summary
+	Outcome *signed.Outcome // a summary
 	// Part is nil in a refusal, and if the region was not then in the pool.
-	Part *protocol.Part
-	Path protocol.Path // from the part to the dispatch's digest
+	Part *dispatch.Part
+	Path dispatch.Path // from the part to the dispatch's digest
 }
 
 // NewExcerpt cuts a region's excerpt out of a whole outcome.
-func NewExcerpt(o *protocol.Outcome, region int) *Excerpt {
+func NewExcerpt(o *signed.Outcome, region int) *Excerpt {
 	e := &Excerpt{Outcome: o.Summary()}
 	for i, part := range o.Parts {
 		if part.Region == region {
-			e.Part, e.Path = &part, protocol.PartsTree(o.Parts).Path(i) // a copy, which keeps no other part in memory
+			e.Part, e.Path = &part, dispatch.PartsTree(o.Parts).Path(i) // a copy, which keeps no other part in memory
 		}
 	}
 	return e

@@ -10,7 +10,10 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -33,7 +36,7 @@ func maxValues(p *pool.Pool) int {
 	const perPair, perOverloadedPair = 4, 6
 	total, perBranch := maxOtherValues, 0
 	if hasHadContingencies(p) {
-		perBranch = perPair*protocol.PairsPerBranch + perOverloadedPair
+		perBranch = perPair*bounds.PairsPerBranch + perOverloadedPair
 	}
 	count := func(members []*pool.Member) {
 		for _, m := range members {
@@ -59,12 +62,12 @@ func hasHadContingencies(p *pool.Pool) bool {
 // MaxBytes is the length of the longest document of this pool, as a replica writes it.
 func MaxBytes(p *pool.Pool) int {
 	const bytesPerValue, besideEvidence = 26, 1 << 20
-	return max(bytesPerValue*maxValues(p), base64.StdEncoding.EncodedLen(protocol.ProofLimit(p.Current()).Bytes)+besideEvidence)
+	return max(bytesPerValue*maxValues(p), base64.StdEncoding.EncodedLen(limits.ProofLimit(p.Current()).Bytes)+besideEvidence)
 }
 
 // decode reads the encoding of something signed, in the memory that a proof may take and a little to spare.
 func decode(p *pool.Pool, data []byte, v wire.Value) error {
-	err := wire.DecodeWithin(data, v, protocol.ProofLimit(p.Current()).Memory*9/8)
+	err := wire.DecodeWithin(data, v, limits.ProofLimit(p.Current()).Memory*9/8)
 	if errors.Is(err, wire.ErrNoRoom) { // a larger pool would have more room
 		return fmt.Errorf("%w: %w", err, pool.ErrUnknownRoster)
 	}
@@ -102,7 +105,7 @@ type (
 		Buses       []weighed[Bus, struct{}]
 		Constraints []weighed[Constraint, struct{}]
 		Regions     []weighed[Region, struct{}]
-		Violations  []weighed[protocol.Violation, struct{}]
+		Violations  []weighed[dispatch.Violation, struct{}]
 		Exchanges   []weighed[Exchange, struct{}]
 		Headers     []weighed[Header, struct{}]
 		Reports     []weighed[Report, struct{}]
@@ -157,5 +160,5 @@ func ParseAmendments(p *pool.Pool, data []byte) ([]*pool.Amendment, error) {
 	if err := unmarshal(data, &file); err != nil {
 		return nil, err
 	}
-	return file.Amendments, protocol.CheckBounds(p, &protocol.Amendments{List: file.Amendments})
+	return file.Amendments, bounds.Check(p, &message.Amendments{List: file.Amendments})
 }

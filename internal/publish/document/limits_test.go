@@ -8,7 +8,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -16,10 +18,10 @@ func TestADispatchWithAllThePairsThatItsBoundsAllowCanBeRead(t *testing.T) {
 	p := pooltest.New(4, 100)
 	p.SaveSecure()
 	agents := p.Pool.Current().Agents
-	o := p.SaveAltered(func(parts []protocol.Part) {
+	o := p.SaveAltered(func(parts []dispatch.Part) {
 		for i := range parts {
 			for _, line := range agents[i].Territory.Lines {
-				for _, outage := range agents[(i+1)%len(parts)].Territory.Lines[:protocol.PairsPerBranch] {
+				for _, outage := range agents[(i+1)%len(parts)].Territory.Lines[:bounds.PairsPerBranch] {
 					parts[i].Listing.Sums = append(parts[i].Listing.Sums, admm.BindingSum{Branch: line, Contingency: outage, Shadow: 1.000001})
 				}
 			}
@@ -42,7 +44,7 @@ func TestOnlyAPoolThatHasHadContingenciesHasRoomForPairs(t *testing.T) {
 func TestWhatWouldTakeMuchMemoryIsTurnedAwayBeforeItIsBuilt(t *testing.T) {
 	p := pooltest.New(4, 2).Pool
 	slice := admm.Slice{Pricing: admm.Pricing{Sums: make([]admm.PricedSum, 1<<17)}}
-	hollow := protocol.ProveMiscomputation(protocol.Round{Update: &admm.Update{Slices: slices.Repeat([]admm.Slice{slice}, 3)}}, protocol.Materials{})
+	hollow := signed.ProveMiscomputation(signed.Round{Update: &admm.Update{Slices: slices.Repeat([]admm.Slice{slice}, 3)}}, signed.Materials{})
 	for want, data := range map[string]string{
 		"too many values":          `{"kind":"proof","reports":[` + strings.Repeat("0,", maxValues(p)+1) + `0]}`,
 		"too short to be complete": `{"kind":"proof","headers":[{}]}`,

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -62,7 +62,7 @@ type Report struct {
 }
 
 // NewProof lays out a proof that has been verified.
-func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
+func NewProof(p *pool.Pool, proof *signed.Proof) (*Proof, error) {
 	hash, interval, round := proof.When()
 	r, err := p.Roster(hash)
 	if err != nil {
@@ -73,13 +73,13 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 		Digest: proof.Digest(), Origin: origin(p, r), Key: proof.Key(p),
 	}
 	switch proof.Offence {
-	case protocol.Equivocation:
+	case signed.Equivocation:
 		d.Headers = []Header{Header(proof.Headers[0]), Header(proof.Headers[1])}
-	case protocol.Miscomputation:
+	case signed.Miscomputation:
 		d.Headers, d.Evidence = []Header{Header(proof.Round.Header)}, wire.Encode(proof)
-	case protocol.DoubleReport:
+	case signed.DoubleReport:
 		d.Reports = convert(proof.Reports[:], showReport)
-	case protocol.Contradiction:
+	case signed.Contradiction:
 		d.Reports, d.Equivalent = convert(proof.Reports[:1], showReport), wire.Encode(proof.Equivalent)
 		if proof.Lines != nil {
 			d.Lines = wire.Encode(proof.Lines)
@@ -88,28 +88,28 @@ func NewProof(p *pool.Pool, proof *protocol.Proof) (*Proof, error) {
 	return d, nil
 }
 
-func showReport(rep *protocol.Report) Report {
+func showReport(rep *signed.Report) Report {
 	// Adding zero turns a negative zero into the zero that was signed.
 	baseMW := convert(rep.Values.BaseMW[:min(len(rep.Values.BaseMW), maxShown)], func(mw float64) float64 { return mw + 0 })
 	return Report{rep.Interval, rep.Region, rep.Round, rep.Life, rep.Answers, baseMW, rep.Digest(), rep.Signature, wire.Encode(rep)}
 }
 
-func (d *Proof) proof(p *pool.Pool) (*protocol.Proof, error) {
-	proof := &protocol.Proof{}
+func (d *Proof) proof(p *pool.Pool) (*signed.Proof, error) {
+	proof := &signed.Proof{}
 	var err error
 	switch {
-	case d.Offence == protocol.Equivocation.String() && len(d.Headers) == 2:
-		proof.Offence, proof.Headers = protocol.Equivocation, [2]protocol.Header{protocol.Header(d.Headers[0]), protocol.Header(d.Headers[1])}
-	case d.Offence == protocol.Miscomputation.String():
+	case d.Offence == signed.Equivocation.String() && len(d.Headers) == 2:
+		proof.Offence, proof.Headers = signed.Equivocation, [2]signed.Header{signed.Header(d.Headers[0]), signed.Header(d.Headers[1])}
+	case d.Offence == signed.Miscomputation.String():
 		err = decode(p, d.Evidence, proof)
-	case d.Offence == protocol.DoubleReport.String() && len(d.Reports) == 2:
-		proof.Offence, proof.Reports = protocol.DoubleReport, [2]*protocol.Report{{}, {}}
+	case d.Offence == signed.DoubleReport.String() && len(d.Reports) == 2:
+		proof.Offence, proof.Reports = signed.DoubleReport, [2]*signed.Report{{}, {}}
 		err = errors.Join(decode(p, d.Reports[0].Encoding, proof.Reports[0]), decode(p, d.Reports[1].Encoding, proof.Reports[1]))
-	case d.Offence == protocol.Contradiction.String() && len(d.Reports) == 1:
-		proof = protocol.ProveContradiction(&protocol.Report{}, &protocol.Equivalent{})
+	case d.Offence == signed.Contradiction.String() && len(d.Reports) == 1:
+		proof = signed.ProveContradiction(&signed.Report{}, &signed.Equivalent{})
 		err = errors.Join(decode(p, d.Reports[0].Encoding, proof.Reports[0]), decode(p, d.Equivalent, proof.Equivalent))
 		if d.Lines != nil {
-			proof.Lines = new(protocol.Lines)
+			proof.Lines = new(signed.Lines)
 			err = errors.Join(err, decode(p, d.Lines, proof.Lines))
 		}
 	default:

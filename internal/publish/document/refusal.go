@@ -4,8 +4,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Refusal says that no dispatch was saved from interval First to Interval.
@@ -30,7 +30,7 @@ type Settlement struct {
 }
 
 // NewRefusal lays out a refused outcome.
-func NewRefusal(p *pool.Pool, o *protocol.Outcome) (*Refusal, error) {
+func NewRefusal(p *pool.Pool, o *signed.Outcome) (*Refusal, error) {
 	r, err := o.Roster(p)
 	if err != nil {
 		return nil, err
@@ -47,10 +47,10 @@ func NewRefusal(p *pool.Pool, o *protocol.Outcome) (*Refusal, error) {
 	return d, nil
 }
 
-func (d *Refusal) outcome() (*protocol.Outcome, error) {
+func (d *Refusal) outcome() (*signed.Outcome, error) {
 	c := &d.Certificate
-	o := &protocol.Outcome{
-		Refusal: &protocol.Refusal{Roster: c.Roster, First: d.First, Last: d.Interval, InForce: d.InForce, Previous: d.Previous, Reason: d.Reason},
+	o := &signed.Outcome{
+		Refusal: &signed.Refusal{Roster: c.Roster, First: d.First, Last: d.Interval, InForce: d.InForce, Previous: d.Previous, Reason: d.Reason},
 	}
 	if d.ReasonBytes != nil {
 		o.Refusal.Reason = string(d.ReasonBytes)

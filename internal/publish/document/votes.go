@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"tieline.dev/tieline/internal/crypto/bls"
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // Votes are the confirmations that settled a dispatch or a refusal. They were
@@ -37,8 +37,8 @@ type Receipt struct {
 	Signature pool.Signature `json:"signature"`
 }
 
-func showVotes(o *protocol.Outcome) Votes {
-	v := Votes{Voters: o.Voters, Ballot: Ballot(o.Ballot), Receipts: convert(o.Receipts, func(rc protocol.Receipt) Receipt { return Receipt(rc) })}
+func showVotes(o *signed.Outcome) Votes {
+	v := Votes{Voters: o.Voters, Ballot: Ballot(o.Ballot), Receipts: convert(o.Receipts, func(rc signed.Receipt) Receipt { return Receipt(rc) })}
 	if a := o.Confirmed; a != nil {
 		v.Confirmed = &Aggregate{hex.EncodeToString(a.Signers), pool.BLSSignature(a.Signature)}
 	}
@@ -46,9 +46,9 @@ func showVotes(o *protocol.Outcome) Votes {
 }
 
 // rebuild puts the votes into an outcome.
-func (v *Votes) rebuild(o *protocol.Outcome) error {
-	o.Voters, o.Ballot = v.Voters, protocol.Ballot(v.Ballot)
-	o.Receipts = convert(v.Receipts, func(rc Receipt) protocol.Receipt { return protocol.Receipt(rc) })
+func (v *Votes) rebuild(o *signed.Outcome) error {
+	o.Voters, o.Ballot = v.Voters, signed.Ballot(v.Ballot)
+	o.Receipts = convert(v.Receipts, func(rc Receipt) signed.Receipt { return signed.Receipt(rc) })
 	if v.Confirmed == nil {
 		return nil
 	}
@@ -56,6 +56,6 @@ func (v *Votes) rebuild(o *protocol.Outcome) error {
 	if err != nil {
 		return errors.New("the signers of the agents' confirmation are not hexadecimal")
 	}
-	o.Confirmed = &protocol.Aggregate{Signers: signers, Signature: bls.Signature(v.Confirmed.Signature)}
+	o.Confirmed = &signed.Aggregate{Signers: signers, Signature: bls.Signature(v.Confirmed.Signature)}
 	return nil
 }

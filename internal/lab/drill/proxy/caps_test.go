@@ -83,7 +83,7 @@ func TestASenderFeelsALinkThatIsFullOrCut(t *testing.T) {
 			t.Fatal(err)
 		}
 		conn := &countedConn{Conn: raw}
-		link, err := transport.Client(context.Background(), conn, r.agentKey, transport.KeyOf(r.keys.Load().replicas[0]), limits)
+		link, err := transport.Client(context.Background(), conn, r.agentKey, transport.KeyOf(r.keys.Load().replicas[0]), linkLimits)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -16,7 +16,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/transport"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -78,7 +78,7 @@ type Traffic struct {
 	Messages, Bytes, Links int64
 }
 
-var limits = transport.Limits{MaxFrameBytes: protocol.MaxFrameBytes, MaxQueueBytes: maxHeldBytes}
+var linkLimits = transport.Limits{MaxFrameBytes: limits.MaxFrameBytes, MaxQueueBytes: maxHeldBytes}
 
 // A Proxy carries the links that are dialled at its fronts.
 type Proxy struct {
@@ -187,7 +187,7 @@ func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 	defer ahead.Close()
 	defer behind.Close()
 	keys, path := p.keys.Load(), &tamperable{Conn: ahead}
-	front, err := transport.Accept(ctx, path, keys.replicas[replica-1], keys.knows, limits)
+	front, err := transport.Accept(ctx, path, keys.replicas[replica-1], keys.knows, linkLimits)
 	if err != nil {
 		return
 	}
@@ -197,7 +197,7 @@ func (p *Proxy) join(ctx context.Context, raw net.Conn, replica int) {
 	}
 	called := time.Now() // a paused replica may answer only when the caller is long gone
 	caller, callee := keys.holders[front.Peer()], pool.Replica(replica)
-	back, err := transport.Client(ctx, behind, caller.key, transport.KeyOf(keys.replicas[replica-1]), limits)
+	back, err := transport.Client(ctx, behind, caller.key, transport.KeyOf(keys.replicas[replica-1]), linkLimits)
 	if err != nil {
 		return
 	}

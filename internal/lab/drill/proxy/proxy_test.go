@@ -62,7 +62,7 @@ func newTappedRig(t testing.TB, network workload.Network, tap func(Frame, func(F
 		return keys.replicas[0]
 	}
 	go transport.Serve(ctx, l, transport.NewLobby(64), key, anyKey,
-		func(transport.Key) transport.Limits { return limits }, func(link *transport.Link) {
+		func(transport.Key) transport.Limits { return linkLimits }, func(link *transport.Link) {
 			for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
 				link.Send(frame)
 			}
@@ -77,7 +77,7 @@ func newTappedRig(t testing.TB, network workload.Network, tap func(Frame, func(F
 }
 
 func (r *rig) dial() (*transport.Link, error) {
-	return transport.Dial(r.Context(), r.config.Fronts[0], r.agentKey, transport.KeyOf(r.keys.Load().replicas[0]), limits)
+	return transport.Dial(r.Context(), r.config.Fronts[0], r.agentKey, transport.KeyOf(r.keys.Load().replicas[0]), linkLimits)
 }
 
 func (r *rig) link() *transport.Link {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -15,7 +15,7 @@ type absence struct{}
 
 func (*absence) check(f *facts, observation any) error {
 	// A lying leader needs few witnesses to agree, so none that is sound may be misled.
-	if logged, ok := loggedHonestly(f, observation, protocol.Absent); ok {
+	if logged, ok := loggedHonestly(f, observation, machine.Absent); ok {
 		e := logged.Event
 		if f.honest(e.Party) && f.keptUp(e.Interval, e.Party, logged.Party) && f.canSave(f.hinderedSince(f.opened[e.Interval]-aftermath)) {
 			return fmt.Errorf("%s would leave %s out of interval %d, although both are sound: %s", logged.Party, e.Party, e.Interval, e.Detail)

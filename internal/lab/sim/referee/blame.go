@@ -3,15 +3,16 @@ package referee
 import (
 	"fmt"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // blame checks promise 5: no honest party is named, nor ever signs two things
 // that anyone could put side by side to name it.
 type blame struct {
 	headers map[slot]hash
-	reports map[answer]*protocol.Report
+	reports map[answer]*signed.Report
 }
 
 // An answer is a place for which an agent may sign one report.
@@ -23,17 +24,17 @@ type answer struct {
 	answers hash   // or this
 }
 
-func newBlame() *blame { return &blame{map[slot]hash{}, map[answer]*protocol.Report{}} }
+func newBlame() *blame { return &blame{map[slot]hash{}, map[answer]*signed.Report{}} }
 
 func (c *blame) check(f *facts, observation any) error {
-	if logged, ok := loggedHonestly(f, observation, protocol.Proved); ok && f.honest(logged.Event.Party) {
+	if logged, ok := loggedHonestly(f, observation, machine.Proved); ok && f.honest(logged.Event.Party) {
 		return fmt.Errorf("%s names %s", logged.Party, logged.Event.Party)
 	}
 	switch o := observation.(type) {
 	case Said:
 		return c.checkSaid(f, o)
 	case Heard:
-		if proof, ok := o.Message.(*protocol.Proof); ok {
+		if proof, ok := o.Message.(*signed.Proof); ok {
 			return checkProof(f, proof)
 		}
 	case Served:
@@ -46,7 +47,7 @@ func (c *blame) check(f *facts, observation any) error {
 	return nil
 }
 
-func checkProof(f *facts, proof *protocol.Proof) error {
+func checkProof(f *facts, proof *signed.Proof) error {
 	if accused := proof.Accused(); f.honest(accused) && proof.Verify(f.Pool()) == nil {
 		return fmt.Errorf("a proof of %s by %s passes", proof.Offence, accused)
 	}
@@ -60,7 +61,7 @@ func (c *blame) checkSaid(f *facts, said Said) error {
 		}
 		c.headers[f.slot(h)] = h.Digest()
 	}
-	if _, rep, ok := saidHonestly[*protocol.Report](f, said); ok {
+	if _, rep, ok := saidHonestly[*signed.Report](f, said); ok {
 		at := place{rep.Interval, rep.Round}
 		for _, key := range []answer{{rep.Roster, at, said.From, rep.Life, hash{}}, {rep.Roster, at, said.From, 0, rep.Answers}} {
 			if other, ok := c.reports[key]; ok && other.Digest() != rep.Digest() {
@@ -71,7 +72,7 @@ func (c *blame) checkSaid(f *facts, said Said) error {
 		// Whatever the rule above says, the real check must not accept a pair.
 		key := answer{roster: rep.Roster, place: at, agent: said.From}
 		if other := c.reports[key]; other != nil {
-			if err := checkProof(f, protocol.ProveDoubleReport(other, rep)); err != nil {
+			if err := checkProof(f, signed.ProveDoubleReport(other, rep)); err != nil {
 				return err
 			}
 		}

@@ -3,8 +3,8 @@ package referee
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The referee does its own counting, so that a mistake in the pool's cannot hide.
@@ -19,11 +19,11 @@ func (f *facts) roster(h hash) *pool.Roster {
 
 // A slot is a round of one leader's key. A new key does not answer for the old.
 type slot struct {
-	protocol.Slot
+	signed.Slot
 	key pool.Key
 }
 
-func (f *facts) slot(h *protocol.Header) slot {
+func (f *facts) slot(h *signed.Header) slot {
 	return slot{h.Slot(), f.roster(h.Roster).Member(pool.Replica(h.Leader)).Keys.Message}
 }
 
@@ -54,7 +54,7 @@ func (f *facts) quorum(r *pool.Roster, signers map[pool.Party]bool) bool {
 
 // enough reports whether some honest voters, with all the dishonest ones, are
 // enough for a header. All the replicas are enough for a refusal.
-func (f *facts) enough(h *protocol.Header, voters map[pool.Party]bool) bool {
+func (f *facts) enough(h *signed.Header, voters map[pool.Party]bool) bool {
 	r := f.roster(h.Roster)
 	return f.quorum(r, voters) && f.majority(r, voters) || h.Refuses && f.count(r.Replicas, voters) == len(r.Replicas)
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -67,7 +67,7 @@ func (c *equivocation) hear(f *facts, heard Heard) {
 		return
 	}
 	s := f.slot(h)
-	if _, share := heard.Message.(*protocol.Share); share && f.honest(heard.From) {
+	if _, share := heard.Message.(*message.Share); share && f.honest(heard.From) {
 		c.shown.add(showing{heard.To, s}, digest)
 	}
 	offers := c.offers[s]

@@ -4,12 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
-type hash = protocol.Hash
+type hash = pool.Hash
 
 // A table holds a set of values for each key.
 type table[K, V comparable] map[K]map[V]bool
@@ -34,23 +37,23 @@ type facts struct {
 	now  time.Duration
 	news news
 
-	headers  map[hash]*protocol.Header // that their leaders really signed
-	attested table[hash, pool.Party]   // by header: its leader, witnesses and agents
-	rounds   table[uint64, uint64]     // by interval, as sent to agents
-	turn     uint64                    // the newest that an honest party has signed in
-	reached  place                     // the newest that is certifiable, or that an honest leader has begun
+	headers  map[hash]*signed.Header // that their leaders really signed
+	attested table[hash, pool.Party] // by header: its leader, witnesses and agents
+	rounds   table[uint64, uint64]   // by interval, as sent to agents
+	turn     uint64                  // the newest that an honest party has signed in
+	reached  place                   // the newest that is certifiable, or that an honest leader has begun
 
 	named map[pool.Party]bool // by an honest party, with proof
 
-	heads      map[hash]*protocol.Head
-	parts      map[hash][]protocol.Part // by their root
-	refusals   map[hash]*protocol.Refusal
+	heads      map[hash]*dispatch.Head
+	parts      map[hash][]dispatch.Part // by their root
+	refusals   map[hash]*signed.Refusal
 	sealers    table[hash, pool.Party] // by dispatch
 	finals     map[uint64][]hash       // the final rounds of each interval
 	confirms   map[hash][]hash         // from a confirmation's digest to the final rounds that it could be for
 	confirmers table[hash, pool.Party] // by confirmation
 
-	history map[uint64]*protocol.Outcome // the first that an honest party called settled
+	history map[uint64]*signed.Outcome // the first that an honest party called settled
 	settled uint64
 	// decided is the newest interval for which anyone, holding every signature,
 	// could show an outcome. It can be ahead of what honest parties know.
@@ -80,7 +83,7 @@ func (f *facts) noteMarket(roster hash) {
 type news struct {
 	signed, confirmed []vote
 	sealed            bool
-	outcome           *protocol.Outcome // that an honest party is the first to call settled
+	outcome           *signed.Outcome // that an honest party is the first to call settled
 }
 
 // A vote is an honest party's signature on a header, or its confirmation of one.
@@ -99,11 +102,11 @@ func (n *news) headers() (list []hash) {
 func newFacts(cfg Config) *facts {
 	return &facts{
 		Config: cfg, troubles: newTroubles(),
-		headers: map[hash]*protocol.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint64]{},
-		named: map[pool.Party]bool{}, heads: map[hash]*protocol.Head{}, parts: map[hash][]protocol.Part{},
-		refusals: map[hash]*protocol.Refusal{}, sealers: table[hash, pool.Party]{}, finals: map[uint64][]hash{},
+		headers: map[hash]*signed.Header{}, attested: table[hash, pool.Party]{}, rounds: table[uint64, uint64]{},
+		named: map[pool.Party]bool{}, heads: map[hash]*dispatch.Head{}, parts: map[hash][]dispatch.Part{},
+		refusals: map[hash]*signed.Refusal{}, sealers: table[hash, pool.Party]{}, finals: map[uint64][]hash{},
 		confirms: map[hash][]hash{}, confirmers: table[hash, pool.Party]{},
-		history: map[uint64]*protocol.Outcome{}, held: ledgers{},
+		history: map[uint64]*signed.Outcome{}, held: ledgers{},
 	}
 }
 
@@ -119,10 +122,10 @@ func (f *facts) take(at time.Duration, observation any) {
 	case Forged:
 		f.takeContent(o.Message)
 	case Logged:
-		if o.Event.Kind == protocol.Amended {
+		if o.Event.Kind == machine.Amended {
 			f.noteMarket(o.Event.Digest)
 		}
-		if o.Event.Kind == protocol.Proved && f.honest(o.Party) {
+		if o.Event.Kind == machine.Proved && f.honest(o.Party) {
 			f.named[o.Event.Party] = true
 		}
 	case Served:
@@ -153,7 +156,7 @@ func (f *facts) take(at time.Duration, observation any) {
 }
 
 // confirmation is what voters sign in the confirming round.
-func confirmation(voters hash, b protocol.Ballot, outcome hash) hash {
+func confirmation(voters hash, b signed.Ballot, outcome hash) hash {
 	return pool.Digest("confirmation", pool.Fields(func(c *wire.Coder) {
 		voters.Code(c)
 		b.Code(c)
@@ -161,23 +164,23 @@ func confirmation(voters hash, b protocol.Ballot, outcome hash) hash {
 	}))
 }
 
-func (f *facts) takeContent(m protocol.Message) {
+func (f *facts) takeContent(m message.Message) {
 	if h := headerOf(m); h != nil {
 		f.takeHeader(h)
 	}
 	switch m := m.(type) {
-	case *protocol.Final:
-		f.takeOutcome(&protocol.Outcome{Head: &m.Head})
-	case *protocol.Round:
+	case *message.Final:
+		f.takeOutcome(&signed.Outcome{Head: &m.Head})
+	case *signed.Round:
 		if m.Draft != nil {
-			f.takeOutcome(&protocol.Outcome{Head: &m.Draft.Head, Parts: m.Draft.Parts})
+			f.takeOutcome(&signed.Outcome{Head: &m.Draft.Head, Parts: m.Draft.Parts})
 		}
-	case *protocol.Proposal:
+	case *signed.Proposal:
 		f.takeOutcome(m.Outcome())
 	}
 }
 
-func (f *facts) takeHeader(h *protocol.Header) {
+func (f *facts) takeHeader(h *signed.Header) {
 	digest := h.Digest()
 	if f.headers[digest] != nil {
 		return
@@ -196,35 +199,35 @@ func (f *facts) takeHeader(h *protocol.Header) {
 	}
 }
 
-func (f *facts) takeOutcome(o *protocol.Outcome) {
+func (f *facts) takeOutcome(o *signed.Outcome) {
 	if !o.Saved() {
 		f.refusals[o.Digest()] = o.Refusal
 		return
 	}
 	f.heads[o.Digest()] = o.Head
-	if root := o.Head.Parts; f.parts[root] == nil && len(o.Parts) > 0 && protocol.PartsTree(o.Parts).Root() == root {
+	if root := o.Head.Parts; f.parts[root] == nil && len(o.Parts) > 0 && dispatch.PartsTree(o.Parts).Root() == root {
 		f.parts[root] = o.Parts
 	}
 }
 
-func (f *facts) takeSignature(from pool.Party, m protocol.Message) {
-	var certificate *protocol.Certificate
+func (f *facts) takeSignature(from pool.Party, m message.Message) {
+	var certificate *signed.Certificate
 	switch m := m.(type) {
-	case *protocol.Share:
+	case *message.Share:
 		if m.Signed {
 			f.takeAttestation(from, m.Header.Digest())
 		}
 		f.news.sealed = m.Sealed && f.sealers.add(m.Header.Update, from)
-	case *protocol.Countersignature:
+	case *signed.Countersignature:
 		f.takeAttestation(pool.Replica(m.Witness), m.Header)
-	case *protocol.Certificate:
+	case *signed.Certificate:
 		certificate = m
-	case *protocol.Lock:
+	case *signed.Lock:
 		certificate = &m.Certificate
-	case *protocol.Confirmation:
+	case *signed.Confirmation:
 		f.takeConfirmation(from, m.Digest)
 	}
-	if certificate != nil && from.IsReplica() && slices.ContainsFunc(certificate.Witnesses, func(s protocol.Countersignature) bool { return s.Witness == from.ID }) {
+	if certificate != nil && from.IsReplica() && slices.ContainsFunc(certificate.Witnesses, func(s signed.Countersignature) bool { return s.Witness == from.ID }) {
 		f.takeAttestation(from, certificate.Header.Digest())
 	}
 }
@@ -261,7 +264,7 @@ func (f *facts) confirmed(confirmation hash) hash {
 }
 
 // partsOf is the content of a dispatch, or nil if no replica was ever shown it.
-func (f *facts) partsOf(dispatch hash) []protocol.Part {
+func (f *facts) partsOf(dispatch hash) []dispatch.Part {
 	if head := f.heads[dispatch]; head != nil {
 		return f.parts[head.Parts]
 	}
@@ -269,7 +272,7 @@ func (f *facts) partsOf(dispatch hash) []protocol.Part {
 }
 
 // last is the newest interval that a final round's outcome covers.
-func (f *facts) last(h *protocol.Header) uint64 {
+func (f *facts) last(h *signed.Header) uint64 {
 	if refusal := f.refusals[h.Update]; refusal != nil {
 		return refusal.Last
 	}

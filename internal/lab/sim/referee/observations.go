@@ -1,37 +1,41 @@
 package referee
 
-import "tieline.dev/tieline/internal/protocol"
+import (
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
 
 // offered is the header of a message that asks an agent to attest a round.
-func offered(m protocol.Message) *protocol.Header {
+func offered(m message.Message) *signed.Header {
 	switch m := m.(type) {
-	case *protocol.Update:
+	case *signed.Update:
 		return &m.Header
-	case *protocol.Final:
+	case *message.Final:
 		return &m.Header
-	case *protocol.Proposal:
+	case *signed.Proposal:
 		return &m.Header
 	}
 	return nil
 }
 
-func headerOf(m protocol.Message) *protocol.Header {
+func headerOf(m message.Message) *signed.Header {
 	switch m := m.(type) {
-	case *protocol.Round:
+	case *signed.Round:
 		return &m.Header
-	case *protocol.Certificate:
+	case *signed.Certificate:
 		return &m.Header
-	case *protocol.Lock:
+	case *signed.Lock:
 		return &m.Certificate.Header
-	case *protocol.Share:
+	case *message.Share:
 		return &m.Header
 	}
 	return offered(m)
 }
 
 // vouchedFor lists the outcomes, settled or not, that an honest party lets out.
-func (f *facts) vouchedFor(observation any) (list []*protocol.Outcome) {
-	add := func(outcomes ...*protocol.Outcome) {
+func (f *facts) vouchedFor(observation any) (list []*signed.Outcome) {
+	add := func(outcomes ...*signed.Outcome) {
 		for _, o := range outcomes {
 			if o != nil {
 				list = append(list, o)
@@ -40,7 +44,7 @@ func (f *facts) vouchedFor(observation any) (list []*protocol.Outcome) {
 	}
 	add(f.calledSettled(observation))
 	if said, ok := observation.(Said); ok && f.honest(said.From) {
-		if o, ok := said.Message.(*protocol.Outcome); ok {
+		if o, ok := said.Message.(*signed.Outcome); ok {
 			add(o)
 		}
 	}
@@ -48,7 +52,7 @@ func (f *facts) vouchedFor(observation any) (list []*protocol.Outcome) {
 }
 
 // calledSettled is the outcome that an honest party presents as final, or nil.
-func (f *facts) calledSettled(observation any) *protocol.Outcome {
+func (f *facts) calledSettled(observation any) *signed.Outcome {
 	switch o := observation.(type) {
 	case Served:
 		if f.honest(o.Replica) {
@@ -63,7 +67,7 @@ func (f *facts) calledSettled(observation any) *protocol.Outcome {
 }
 
 // saidHonestly picks out an honest party's message of one type.
-func saidHonestly[M protocol.Message](f *facts, observation any) (said Said, m M, ok bool) {
+func saidHonestly[M message.Message](f *facts, observation any) (said Said, m M, ok bool) {
 	if said, ok = observation.(Said); ok && f.honest(said.From) {
 		m, ok = said.Message.(M)
 		return said, m, ok
@@ -72,7 +76,7 @@ func saidHonestly[M protocol.Message](f *facts, observation any) (said Said, m M
 }
 
 // loggedHonestly picks out an honest party's event of one kind.
-func loggedHonestly(f *facts, observation any, kind protocol.EventKind) (Logged, bool) {
+func loggedHonestly(f *facts, observation any, kind machine.EventKind) (Logged, bool) {
 	logged, ok := observation.(Logged)
 	return logged, ok && logged.Event.Kind == kind && f.honest(logged.Party)
 }

@@ -9,7 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/solve"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -41,7 +41,7 @@ func (c *progress) check(f *facts, observation any) error {
 	}
 	interval := f.settled + 1
 	opened, open := f.opened[interval]
-	timing := protocol.TimingOf(f.Pool().Current())
+	timing := limits.TimingOf(f.Pool().Current())
 	if _, waited := observation.(Waited); !waited || !open || f.now <= opened+timing.Deadline {
 		return nil
 	}
@@ -79,7 +79,7 @@ func (c *progress) checkMissed(f *facts, tried *pool.Roster, interval uint64, fa
 	}
 	// A wrong clock excuses nothing, unless it makes the faulty parties more than is assumed.
 	unable := f.those(func(p pool.Party) bool { return faulty[p] || f.outOfTime(p, interval) })
-	if !f.Owed && (!f.canSave(unable) || c.timeNeeded(f, interval, faulty, doubtful) > protocol.TimingOf(f.Pool().Current()).GiveUp) {
+	if !f.Owed && (!f.canSave(unable) || c.timeNeeded(f, interval, faulty, doubtful) > limits.TimingOf(f.Pool().Current()).GiveUp) {
 		return nil
 	}
 	if !c.feasible(f, tried, interval, nil, doubtful) {
@@ -118,7 +118,7 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 // timeNeeded is the most that an interval can take, given its faults.
 func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]bool, doubtful []int) time.Duration {
 	roster, opened := f.Pool().Current(), f.opened[interval]
-	timing := protocol.TimingOf(roster)
+	timing := limits.TimingOf(roster)
 	cold := new(solve.Pool).Interval(context.Background(), f.regions(roster, interval), solve.Options{Method: roster.Settings.Optimiser()})
 	rounds := max(cold.Rounds, int(roster.Settings.MinRounds))
 	solving := time.Duration(rounds+3) * f.RoundTime

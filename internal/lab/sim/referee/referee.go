@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // Config is what the referee knows that no party does.
@@ -40,33 +42,33 @@ type (
 	// Said is a message that left a state machine, before any attacker saw it.
 	Said struct {
 		From    pool.Party
-		Message protocol.Message
+		Message message.Message
 		Clock   time.Time // the party's own
 	}
 	// Forged is a round that an attacker has made, whoever is then shown it.
-	Forged struct{ Message protocol.Message }
+	Forged struct{ Message message.Message }
 	// Heard is a message as it arrived.
 	Heard struct {
 		From, To pool.Party
-		Message  protocol.Message
+		Message  message.Message
 	}
 	// Logged is a state machine's event.
 	Logged struct {
 		Party pool.Party
-		Event protocol.Event
+		Event machine.Event
 		Clock time.Time // the party's own
 	}
 	// Served is a record that a replica's ledger would give to a client.
 	Served struct {
 		Replica pool.Party
-		Record  *protocol.Record
-		Proofs  []*protocol.Proof // those that the record names
-		Reread  bool              // it was on the disk already, and is not being written now
+		Record  *machine.Record
+		Proofs  []*signed.Proof // those that the record names
+		Reread  bool            // it was on the disk already, and is not being written now
 	}
 	// Obeyed is what an agent tells its operator to follow.
 	Obeyed struct {
 		Agent  pool.Party
-		Notice *protocol.Notice
+		Notice *message.Notice
 	}
 	// Asked begins a client's read, and Answered ends it.
 	Asked struct {
@@ -96,7 +98,7 @@ type (
 	Waited struct{}
 	// Ended gives each replica's whole ledger, once all faults are long over.
 	Ended struct {
-		Ledgers map[pool.Party][]*protocol.Record
+		Ledgers map[pool.Party][]*machine.Record
 	}
 )
 
@@ -161,7 +163,7 @@ func (r *Referee) Observe(at time.Duration, observation any) *Violation {
 func (r *Referee) Settled() uint64 { return r.facts.settled }
 
 // Outcome is what honest parties call the interval's outcome, or nil.
-func (r *Referee) Outcome(interval uint64) *protocol.Outcome { return r.facts.history[interval] }
+func (r *Referee) Outcome(interval uint64) *signed.Outcome { return r.facts.history[interval] }
 
 // Tolerates reports whether the faults of this moment leave enough voters for the
 // pool to go on.

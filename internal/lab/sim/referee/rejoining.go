@@ -3,8 +3,8 @@ package referee
 import (
 	"fmt"
 
-	"tieline.dev/tieline/internal/protocol"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // rejoining checks promise 7: a party that has restarted, on whatever disk,
@@ -43,7 +43,7 @@ func (c *rejoining) check(f *facts, observation any) error {
 	case Answered:
 		return c.checkCaughtUp(f, o.Replica, "answered a read")
 	case Said:
-		if _, report := o.Message.(*protocol.Report); report {
+		if _, report := o.Message.(*signed.Report); report {
 			return c.checkCaughtUp(f, o.From, "sent a report")
 		}
 	}
@@ -62,7 +62,7 @@ func (c *rejoining) check(f *facts, observation any) error {
 // restores reports whether a vote is for the one outcome that the voter lacks, after a
 // lost disk has left that outcome with a minority. The pool must not wait for its last
 // holder, so settling it again from its lock is how the others catch up.
-func (c *rejoining) restores(f *facts, voter pool.Party, h *protocol.Header) bool {
+func (c *rejoining) restores(f *facts, voter pool.Party, h *signed.Header) bool {
 	return h != nil && h.Final && c.lost[h.Interval] && h.Interval == c.holds[voter]+1 && f.last(h) == c.owes[voter] &&
 		h.Update == f.history[h.Interval].Digest()
 }

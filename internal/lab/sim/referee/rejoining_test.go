@@ -4,8 +4,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The pool has several defences against a vote from behind, so no single planted bug
@@ -27,7 +28,7 @@ func TestVoterThatIsBehindMayOnlyRestoreALostOutcome(t *testing.T) {
 	} {
 		f, checker := newFacts(Config{Pool: func() *pool.Pool { return p }}), newRejoining()
 		for n := uint64(1); n <= c.settled; n++ {
-			f.history[n] = &protocol.Outcome{Head: &protocol.Head{Interval: n}}
+			f.history[n] = &signed.Outcome{Head: &dispatch.Head{Interval: n}}
 		}
 		f.settled = c.settled
 		for id := 1; id <= c.holders; id++ {
@@ -38,7 +39,7 @@ func TestVoterThatIsBehindMayOnlyRestoreALostOutcome(t *testing.T) {
 		if err := checker.check(f, started); err != nil {
 			t.Fatal(err)
 		}
-		h := &protocol.Header{Interval: 1, Final: c.final, Update: f.history[1].Digest()}
+		h := &signed.Header{Interval: 1, Final: c.final, Update: f.history[1].Digest()}
 		if !c.same {
 			h.Update[0]++
 		}

@@ -3,8 +3,9 @@ package referee
 import (
 	"fmt"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -41,23 +42,23 @@ func (c *acting) check(f *facts, observation any) error {
 			delete(c.last, o.Party)
 		}
 	case Said:
-		if m, ok := o.Message.(*protocol.Certificate); ok {
+		if m, ok := o.Message.(*signed.Certificate); ok {
 			c.genuine[string(wire.Encode(m))] = true
 		}
 	case Heard:
 		switch m := o.Message.(type) {
-		case *protocol.Update:
+		case *signed.Update:
 			c.sent.add(o.To, m.Header.Digest())
-		case *protocol.Certificate:
+		case *signed.Certificate:
 			if !o.To.IsReplica() && c.valid(f, m) {
 				c.shown.add(o.To, m.Header.Digest())
 			}
 		}
 	}
-	if logged, ok := loggedHonestly(f, observation, protocol.Acted); ok {
+	if logged, ok := loggedHonestly(f, observation, machine.Acted); ok {
 		return c.checkAct(f, logged.Party, place{logged.Event.Interval, logged.Event.Round}, logged.Event.Digest)
 	}
-	if said, rep, ok := saidHonestly[*protocol.Report](f, observation); ok && rep.Round > 0 && !c.acted[said.From][rep.Answers] {
+	if said, rep, ok := saidHonestly[*signed.Report](f, observation); ok && rep.Round > 0 && !c.acted[said.From][rep.Answers] {
 		return fmt.Errorf("%s answered %v without having logged that it acted", said.From, place{rep.Interval, rep.Round})
 	}
 	return nil
@@ -65,7 +66,7 @@ func (c *acting) check(f *facts, observation any) error {
 
 // valid counts a certificate's signers, and checks the signatures of one that an
 // attacker has made.
-func (c *acting) valid(f *facts, cert *protocol.Certificate) bool {
+func (c *acting) valid(f *facts, cert *signed.Certificate) bool {
 	digest := cert.Header.Digest()
 	if h := f.headers[digest]; h == nil || *h != cert.Header || cert.Agents == nil {
 		return false

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -44,7 +47,7 @@ func (c *saving) check(f *facts, observation any) error {
 		return nil
 	}
 	if served, ok := observation.(Served); ok {
-		if protocol.PartsTree(o.Parts).Root() != o.Head.Parts {
+		if dispatch.PartsTree(o.Parts).Root() != o.Head.Parts {
 			return fmt.Errorf("%s serves interval %d with outputs that its digest does not cover", served.Replica, o.Last())
 		}
 		if err := c.checkReceipt(f, served.Replica, o); err != nil {
@@ -55,7 +58,7 @@ func (c *saving) check(f *facts, observation any) error {
 }
 
 // checkReceipt inspects a replica's disk as its receipt first comes to light.
-func (c *saving) checkReceipt(f *facts, replica pool.Party, o *protocol.Outcome) error {
+func (c *saving) checkReceipt(f *facts, replica pool.Party, o *signed.Outcome) error {
 	if !o.Saved() || !o.HasReceipt(replica.ID) || !c.stored.add(o.Digest(), replica) {
 		return nil
 	}
@@ -67,7 +70,7 @@ func (c *saving) checkReceipt(f *facts, replica pool.Party, o *protocol.Outcome)
 	return nil
 }
 
-func (c *saving) checkSaved(f *facts, o *protocol.Outcome) error {
+func (c *saving) checkSaved(f *facts, o *signed.Outcome) error {
 	digest, roster := o.Digest(), f.roster(o.Head.Roster)
 	receipts := map[pool.Party]bool{}
 	for _, rc := range o.Receipts {
@@ -103,7 +106,7 @@ func (c *saving) checkKept(f *facts, ended Ended) error {
 		records, running := ended.Ledgers[m.Party]
 		for n := uint64(1); n <= f.settled && running && f.honest(m.Party); n++ {
 			saved := f.history[n]
-			kept := func(r *protocol.Record) bool { return r.Outcome.Digest() == saved.Digest() }
+			kept := func(r *machine.Record) bool { return r.Outcome.Digest() == saved.Digest() }
 			if saved != nil && saved.Saved() && !slices.ContainsFunc(records, kept) {
 				return fmt.Errorf("%s has lost the dispatch of interval %d", m.Party, n)
 			}
@@ -122,10 +125,10 @@ type refusing struct {
 func newRefusing() *refusing { return &refusing{map[pool.Party]time.Time{}, map[pool.Party]uint64{}} }
 
 func (c *refusing) check(f *facts, observation any) error {
-	if logged, ok := loggedHonestly(f, observation, protocol.Opened); ok {
+	if logged, ok := loggedHonestly(f, observation, machine.Opened); ok {
 		c.opened[logged.Party] = logged.Clock
 	}
-	if said, share, ok := saidHonestly[*protocol.Share](f, observation); ok && f.news.sealed {
+	if said, share, ok := saidHonestly[*message.Share](f, observation); ok && f.news.sealed {
 		return c.checkInTime(f, said, &share.Header)
 	}
 	if started, ok := observation.(Started); ok {
@@ -142,7 +145,7 @@ func (c *refusing) check(f *facts, observation any) error {
 	return nil
 }
 
-func (c *refusing) checkInTime(f *facts, sealed Said, h *protocol.Header) error {
+func (c *refusing) checkInTime(f *facts, sealed Said, h *signed.Header) error {
 	settings, opened := f.roster(h.Roster).Settings, c.opened[sealed.From]
 	if settings.PeriodMs > 0 {
 		opened = time.UnixMilli(settings.StartMs + int64(h.Interval-1)*settings.PeriodMs)
@@ -154,7 +157,7 @@ func (c *refusing) checkInTime(f *facts, sealed Said, h *protocol.Header) error 
 }
 
 // checkChain sees that an outcome names the last dispatch saved before it.
-func checkChain(f *facts, o *protocol.Outcome) error {
+func checkChain(f *facts, o *signed.Outcome) error {
 	first, _ := o.Span()
 	if first > 1 && f.history[first-1] == nil {
 		return fmt.Errorf("interval %d is settled before interval %d", first, first-1)
@@ -175,12 +178,12 @@ func (c *refusing) checkObeyed(f *facts, o Obeyed) error {
 	if o.Notice.Part == nil {
 		// Only a region that has joined since that dispatch has no part in it.
 		parts := f.partsOf(digest)
-		if inForce > 0 && (len(parts) == 0 || slices.ContainsFunc(parts, func(p protocol.Part) bool { return p.Region == o.Agent.ID })) {
+		if inForce > 0 && (len(parts) == 0 || slices.ContainsFunc(parts, func(p dispatch.Part) bool { return p.Region == o.Agent.ID })) {
 			return errors.New(o.Agent.String() + " has no set points although a dispatch is in force")
 		}
 		return nil
 	}
-	if !slices.ContainsFunc(f.partsOf(digest), func(p protocol.Part) bool { return p.Region == o.Agent.ID && p.Leaf() == o.Notice.Part.Leaf() }) {
+	if !slices.ContainsFunc(f.partsOf(digest), func(p dispatch.Part) bool { return p.Region == o.Agent.ID && p.Leaf() == o.Notice.Part.Leaf() }) {
 		return fmt.Errorf("%s follows set points that are not those of interval %d", o.Agent, inForce)
 	}
 	return nil

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -40,7 +40,7 @@ func (c *service) check(f *facts, observation any) error {
 		pay(o.Party, func(d due) bool { return d.interval == 0 })
 		c.dues = append(c.dues, due{party: o.Party, since: f.now})
 	case Logged:
-		if o.Event.Kind == protocol.Rejoined {
+		if o.Event.Kind == machine.Rejoined {
 			pay(o.Party, func(d due) bool { return d.interval == 0 && d.read == 0 })
 		}
 	case Served:

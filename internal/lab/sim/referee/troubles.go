@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -55,7 +56,7 @@ func (f *facts) takeTrouble(observation any) {
 			mark(f.forgot, o.Party, true)
 		}
 	case Logged:
-		if o.Event.Kind == protocol.Rejoined {
+		if o.Event.Kind == machine.Rejoined {
 			mark(f.forgot, o.Party, false)
 		}
 	case Leapt:
@@ -109,13 +110,13 @@ func (f *facts) hinderedSince(since time.Duration) map[pool.Party]bool {
 // brief is the longest trouble that must cost a region nothing but time: a
 // machine that is gone for two seconds, at the usual patience.
 func (f *facts) brief() time.Duration {
-	return min(2*time.Second, protocol.TimingOf(f.Pool().Current()).Patience*2/5)
+	return min(2*time.Second, limits.TimingOf(f.Pool().Current()).Patience*2/5)
 }
 
 // tolerableDelay is how late all of a region's answers may be, with no harm to it: a second,
 // unless the deadline is so short that the slack is less.
 func (f *facts) tolerableDelay() time.Duration {
-	return min(time.Second, protocol.TimingOf(f.Pool().Current()).Slack*20/21)
+	return min(time.Second, limits.TimingOf(f.Pool().Current()).Slack*20/21)
 }
 
 // faulty returns the parties whose trouble in an interval has been more than brief.
@@ -134,7 +135,7 @@ func (f *facts) outOfTime(p pool.Party, interval uint64) bool {
 			ahead += l.by
 		}
 	}
-	timing := protocol.TimingOf(f.Pool().Current())
+	timing := limits.TimingOf(f.Pool().Current())
 	return ahead > 0 && f.now-f.opened[interval]+ahead >= timing.GiveUp-timing.ClockError()
 }
 

@@ -5,8 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // truth checks promise 6: an update that is not what the reports lead to can
@@ -20,7 +22,7 @@ import (
 type truth struct {
 	// computed is by the digest of the inputs. They can lead to two right updates,
 	// since a leader that is short of time asks for the regions' data instead of prices.
-	computed map[hash][]*protocol.Round
+	computed map[hash][]*signed.Round
 	versions map[pool.Party]int    // of the roster that each party has last adopted
 	skewed   map[hash]bool         // by header
 	requests map[hash]bool         // the skewed ones that only ask for the regions' data
@@ -38,7 +40,7 @@ const (
 )
 
 func newTruth() *truth {
-	return &truth{map[hash][]*protocol.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}, 0, map[pool.Party]uint64{}}
+	return &truth{map[hash][]*signed.Round{}, map[pool.Party]int{}, map[hash]bool{}, map[hash]bool{}, map[hash]pool.Party{}, 0, map[pool.Party]uint64{}}
 }
 
 func (c *truth) check(f *facts, observation any) error {
@@ -48,14 +50,14 @@ func (c *truth) check(f *facts, observation any) error {
 	suspects := f.news.headers()
 	switch o := observation.(type) {
 	case Said:
-		if r, ok := o.Message.(*protocol.Round); ok && r.Update != nil && r.Header.Leader == o.From.ID {
+		if r, ok := o.Message.(*signed.Round); ok && r.Update != nil && r.Header.Leader == o.From.ID {
 			c.computed[r.Header.Inputs] = append(c.computed[r.Header.Inputs], r)
 		}
 	case Logged:
-		if o.Event.Kind == protocol.Amended {
+		if o.Event.Kind == machine.Amended {
 			c.versions[o.Party] = f.roster(o.Event.Digest).Version
 		}
-		if o.Event.Kind == protocol.Following {
+		if o.Event.Kind == machine.Following {
 			var turn uint64
 			if _, err := fmt.Sscanf(o.Event.Detail, "turn %d", &turn); err != nil {
 				return fmt.Errorf("%s does not say which turn it follows: %w", o.Party, err)
@@ -63,13 +65,13 @@ func (c *truth) check(f *facts, observation any) error {
 			c.begun, c.turns[o.Party] = max(c.begun, turn), turn
 		}
 	case Heard:
-		if u, ok := o.Message.(*protocol.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
+		if u, ok := o.Message.(*signed.Update); ok && !f.honest(pool.Replica(u.Header.Leader)) && c.isSkewed(f, o.To, u) {
 			c.skewed[u.Header.Digest()], suspects = true, append(suspects, u.Header.Digest())
 			c.requests[u.Header.Digest()] = u.Slice.Disclose && !slices.ContainsFunc(u.Slice.Prices, func(price float64) bool { return price != 0 })
 		}
-		if r, ok := o.Message.(*protocol.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
+		if r, ok := o.Message.(*signed.Round); ok && f.honest(o.To) && !f.honest(o.From) && f.headers[r.Header.Digest()] != nil && r.Verify(f.roster(r.Header.Roster)) == nil {
 			// Only the present turn's leader has rounds. Witnesses throw others' away unchecked.
-			leads := r.Header.Turn >= max(f.turn, c.turns[o.To]) && r.Header.Leader == protocol.LeaderOf(f.roster(r.Header.Roster), r.Header.Turn)
+			leads := r.Header.Turn >= max(f.turn, c.turns[o.To]) && r.Header.Leader == signed.LeaderOf(f.roster(r.Header.Roster), r.Header.Turn)
 			if leads && !f.movedOn(place{r.Header.Interval, r.Header.Round}) {
 				c.shown[r.Header.Digest()] = o.To
 			}
@@ -93,17 +95,17 @@ func (c *truth) check(f *facts, observation any) error {
 	return nil
 }
 
-func (c *truth) isSkewed(f *facts, agent pool.Party, u *protocol.Update) bool {
+func (c *truth) isSkewed(f *facts, agent pool.Party, u *signed.Update) bool {
 	right := c.computed[u.Header.Inputs]
 	if !u.Slice.Disclose { // a request says nothing of the right prices, and another start may clear what the leader's could not
-		right = slices.DeleteFunc(slices.Clone(right), func(r *protocol.Round) bool { return r.Update.Slices[0].Disclose && !r.Update.Slices[0].Closing })
+		right = slices.DeleteFunc(slices.Clone(right), func(r *signed.Round) bool { return r.Update.Slices[0].Disclose && !r.Update.Slices[0].Closing })
 	}
-	return len(right) > 0 && !slices.ContainsFunc(right, func(r *protocol.Round) bool { return !departs(f, agent, u, r) })
+	return len(right) > 0 && !slices.ContainsFunc(right, func(r *signed.Round) bool { return !departs(f, agent, u, r) })
 }
 
 // departs reports whether an agent's update has other prices than a round has for it,
 // or takes other bids.
-func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Round) bool {
+func departs(f *facts, agent pool.Party, u *signed.Update, right *signed.Round) bool {
 	if f.headers[u.Header.Digest()] == nil || right.Header.Update == u.Header.Update {
 		return false
 	}
@@ -123,7 +125,7 @@ func departs(f *facts, agent pool.Party, u *protocol.Update, right *protocol.Rou
 }
 
 // biddingIsOver allows for a witness, which agrees to end the rounds a little before a leader would ask.
-func biddingIsOver(f *facts, h *protocol.Header) bool {
-	timing := protocol.TimingOf(f.roster(h.Roster))
+func biddingIsOver(f *facts, h *signed.Header) bool {
+	timing := limits.TimingOf(f.roster(h.Roster))
 	return f.now-f.opened[h.Interval] >= timing.Hurry-timing.ClockError()
 }

@@ -5,8 +5,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/protocol"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (oneOutcome) check(f *facts, observation any) error {
 }
 
 // showsEnough reports whether an outcome itself carries enough signatures.
-func showsEnough(r *pool.Roster, o *protocol.Outcome) bool {
+func showsEnough(r *pool.Roster, o *signed.Outcome) bool {
 	return o.Confirmed != nil && o.Confirmed.Signers.Count() >= quorumOf(r) && 2*len(o.Receipts) > len(r.Replicas) ||
 		!o.Saved() && len(o.Receipts) == len(r.Replicas)
 }
@@ -56,7 +57,7 @@ type voting struct{ voters map[pool.Party]*voter }
 // A voter is what a party has promised since it last lost its disk.
 type voter struct {
 	round          place
-	promised, lock *protocol.Header
+	promised, lock *signed.Header
 }
 
 func newVoting() *voting { return &voting{map[pool.Party]*voter{}} }
@@ -88,7 +89,7 @@ func (c *voting) check(f *facts, observation any) error {
 	return nil
 }
 
-func (v *voter) sign(f *facts, p pool.Party, h *protocol.Header) error {
+func (v *voter) sign(f *facts, p pool.Party, h *signed.Header) error {
 	at := place{h.Interval, h.Round}
 	if !p.IsReplica() && !v.round.before(at) {
 		return fmt.Errorf("%s signed %v after %v", p, at, v.round)
@@ -110,7 +111,7 @@ func (v *voter) sign(f *facts, p pool.Party, h *protocol.Header) error {
 	return nil
 }
 
-func (v *voter) confirm(f *facts, p pool.Party, h *protocol.Header) error {
+func (v *voter) confirm(f *facts, p pool.Party, h *signed.Header) error {
 	if v.promised != nil && v.promised.Interval == h.Interval && h.Ballot().Before(v.promised.Ballot()) {
 		return fmt.Errorf("%s confirmed ballot %v of interval %d after it signed ballot %v", p, h.Ballot(), h.Interval, v.promised.Ballot())
 	}
@@ -138,13 +139,13 @@ type spending struct {
 func newNonces() *nonces { return &nonces{map[musig.PublicNonce]hash{}, map[spending]musig.Share{}} }
 
 func (c *nonces) check(f *facts, observation any) error {
-	if said, rep, ok := saidHonestly[*protocol.Report](f, observation); ok && rep.Result != nil {
+	if said, rep, ok := saidHonestly[*signed.Report](f, observation); ok && rep.Result != nil {
 		if other, ok := c.offered[rep.Result.Nonce]; ok && other != rep.Digest() {
 			return fmt.Errorf("%s offered one nonce in two reports", said.From)
 		}
 		c.offered[rep.Result.Nonce] = rep.Digest()
 	}
-	said, share, ok := saidHonestly[*protocol.Share](f, observation)
+	said, share, ok := saidHonestly[*message.Share](f, observation)
 	if !ok || !share.Sealed {
 		return nil
 	}

@@ -1,0 +1,287 @@
+// Package bounds holds every number and length in a message to what an honest party could send.
+package bounds
+
+import (
+	"math"
+	"reflect"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// This file gives every number and length in every message its bound. CheckBounds applies
+// them before anything else reads a message, and a test fails on a field that has none.
+//
+// A bound is never reached by rounding or by bad luck: no honest party can exceed one, whatever
+// it has been sent. It makes a message safe to hold and to count with. Whether the figures are
+// right is for the checks that follow.
+
+// A bound is the most that a number, or the length of a list or a text, may be. It is given the
+// pool's extents, and that of the region to which the field belongs: see owners.
+type bound func(all *pool.Extents, own pool.Extent) uint64
+
+func atMost(most uint64) bound { return func(*pool.Extents, pool.Extent) uint64 { return most } }
+
+func ofPool(count func(*pool.Extents) int) bound {
+	return func(all *pool.Extents, _ pool.Extent) uint64 { return uint64(count(all)) }
+}
+
+func ofRegion(count func(pool.Extent) int) bound {
+	return func(_ *pool.Extents, own pool.Extent) uint64 { return uint64(count(own)) }
+}
+
+// maxFigure bounds every float, so that no product of three can overflow. Package admm holds
+// each kind of figure to a range of its own as well.
+const maxFigure = 1e100
+
+// Bounds that are the same in every pool.
+var (
+	// aToken is only ever compared or echoed, and never counted on from.
+	aToken = atMost(math.MaxUint64)
+	// aCount is exact in JSON, and no sum of a thousand can overflow.
+	aCount = atMost(1<<53 - 1)
+	// anID names a region, a bus, a generator or a branch.
+	anID  = atMost(math.MaxInt32)
+	aTurn = atMost(limits.MaxTurn)
+	// aRound leaves room for the numbers that an agent reserves beyond the last turn's.
+	aRound = atMost((limits.MaxTurn + 1) * limits.RoundsPerTurn)
+	// aBitmap has a bit for each agent.
+	aBitmap = ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })
+	// aTime is in milliseconds. It ends in the year 2248, and fits a time.Duration.
+	aTime = atMost(1 << 43)
+	// enrolled is for what an amendment brings, which no roster so far can know of.
+	enrolled = atMost(1 << 20)
+)
+
+// Bounds that follow from the roster.
+var (
+	agents   = ofPool(func(x *pool.Extents) int { return x.Agents })
+	replicas = ofPool(func(x *pool.Extents) int { return x.Replicas })
+	members  = ofPool(func(x *pool.Extents) int { return x.Agents + x.Replicas })
+	// requested is how many things one request may name: a round needs two for each region.
+	requested   = ofPool(func(x *pool.Extents) int { return limits.MaxRequested(x.Agents) })
+	allBranches = ofPool(func(x *pool.Extents) int { return x.Total.Lines + x.Total.Ties })
+	allPairs    = ofPool(func(x *pool.Extents) int { return PairsPerBranch * (x.Total.Lines + x.Total.Ties) })
+	// allLimits has each branch in each direction, after the loss of any other or of none, each
+	// interface in each direction, and each island's balance.
+	allLimits = ofPool(func(x *pool.Extents) int {
+		n := x.Total.Lines + x.Total.Ties
+		return 2*n*n + 2*grid.MaxInterfaces + x.Total.Buses
+	})
+)
+
+// Bounds that follow from a region's territory. Outages can make an island, and so a boundary
+// bus, of every bus.
+var (
+	buses = ofRegion(func(e pool.Extent) int { return e.Buses })
+	// terms and links keep small what other agents must be sent of a region: see linkedBuses.
+	terms    = ofRegion(linkedBuses)
+	links    = ofRegion(func(e pool.Extent) int { return linkedBuses(e)*linkedBuses(e)/2 + e.Lines })
+	gens     = ofRegion(func(e pool.Extent) int { return e.Gens })
+	lines    = ofRegion(func(e pool.Extent) int { return e.Lines })
+	ties     = ofRegion(func(e pool.Extent) int { return e.Ties })
+	branches = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties })
+	// columns are those of a report's model: its boundary buses, and the lines that it watches.
+	columns    = ofRegion(func(e pool.Extent) int { return e.Buses + e.Lines })
+	notedPairs = ofRegion(func(e pool.Extent) int { return secure.MaxPerLine * e.Lines })
+	listedSums = ofRegion(func(e pool.Extent) int { return PairsPerBranch*(e.Lines+e.Ties) + grid.MaxInterfaces })
+	// units are the pieces of the generators' offers, and a shortage and a surplus at each bus.
+	units = ofRegion(limits.UnitsIn)
+	// bids are those units, and as many blocks.
+	bids = ofRegion(func(e pool.Extent) int { return 2 * limits.UnitsIn(e) })
+)
+
+// PairsPerBranch are a region's own, those that a round was cleared with, and those found since.
+const PairsPerBranch = 3 * secure.MaxPerLine
+
+// linkedBuses is how many boundary buses one piece of a region can have. They are the ends of
+// its ties, and the odd bus that cannot be eliminated because its reactances cancel exactly.
+func linkedBuses(e pool.Extent) int {
+	const cancelling = 16
+	return min(e.Buses, e.Ties+cancelling)
+}
+
+// messageOwners says which field names the region that a whole value belongs to. The outermost
+// counts, so a report cannot borrow another region's room. What has no owner is held to the
+// widest territory.
+var messageOwners = map[string]string{"Report": "Region", "Lines": "Region", "Part": "Region"}
+
+// owners does the same for the types that messages hold.
+var owners = map[reflect.Type]string{
+	reflect.TypeFor[admm.Equivalent](): "Region",
+	reflect.TypeFor[admm.Boundary]():   "Region",
+	reflect.TypeFor[admm.StandIn]():    "Equivalent.Region",
+}
+
+// fields gives some fields of a struct, named with spaces between, their bounds: one for each
+// level of list or text, and then one for an integer. So a []int takes two, and a []float64 or
+// a []Part one. Floats, booleans, arrays of bytes and structs take none.
+type fields map[string][]bound
+
+// messageBounds has the types of packages dispatch, signed and message. They go by their names,
+// because those packages import this one.
+var messageBounds = map[string]fields{
+	// Where a party stands.
+	"Position": {"Version": {anID}, "Turn": {aTurn}, "Settled": {aCount}},
+	"Ballot":   {"Turn": {aTurn}, "Round": {aRound}},
+	"Standing": {
+		"Challenge Echo":         {aToken},
+		"Signed Certified Acted": {aRound},
+		"Interval ClockMs":       {aCount},
+		"AgeMs":                  {aTime},
+		"ReportBytes":            {atMost(math.MaxInt32)},
+	},
+	"View":     {"Challenge Probe Life BornMs": {aToken}},
+	"Status":   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(limits.MaxRetiredKeys)}, "Awaited": {aBitmap}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
+	"Handover": {"Done": {replicas}},
+	"Done":     {"Turn": {aTurn}, "Replica": {replicas}},
+
+	// Rounds. Two headers for one round are proof of a lie whatever its number. But one whose
+	// number is beyond its turn's is never filed, signed or certified: see Header.InTurn.
+	"Header":           {"Interval": {aCount}, "Turn": {aTurn}, "Round": {aToken}, "Leader": {replicas}},
+	"Round":            {"Inputs": {agents}},
+	"Update":           {"Path": {atMost(limits.MaxPathLength)}, "Survey": {agents}},
+	"Countersignature": {"Witness": {replicas}},
+	"Certificate":      {"Witnesses": {replicas}},
+	"Aggregate":        {"Signers": {aBitmap}},
+	"Report":           {"Interval": {aCount}, "Region": {anID}, "Life BornMs": {aToken}, "Round After": {aRound}},
+	"Result":           {"Overloads": {branches}, "Inputs": {aCount}},
+	"Lines":            {"Region": {anID}, "List": {lines}},
+
+	// Outcomes.
+	"Head":     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
+	"Part":     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
+	"Leaf":     {"Region": {anID}, "Covered Inputs": {aCount}},
+	"Draft":    {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
+	"Final":    {"Openings Partners": {agents}},
+	"Opening":  {"Exchanges": {ties}, "Path": {atMost(limits.MaxPathLength)}},
+	"Inquiry":  {"Region": {anID}, "Show": {agents, anID}},
+	"Exhibit":  {"Region": {anID}, "Interval": {aCount}, "Openings Partners": {agents}},
+	"Held":     {"Path": {atMost(limits.MaxPathLength)}},
+	"Proposal": {"Inputs": {agents}},
+	"Refusal":  {"First Last InForce": {aCount}, "Reason": {atMost(limits.MaxReasonBytes)}},
+	"Outcome":  {"Parts": {agents}, "Receipts": {replicas}},
+	"Receipt":  {"Replica": {replicas}},
+	"Notice":   {"Path": {atMost(limits.MaxPathLength)}},
+
+	// What replicas ask of each other.
+	"Need":      {"Digests": {requested}},
+	"Materials": {"Reports Equivalents StandIns": {requested}},
+	"Content":   {"Parts": {agents}},
+	"Lack":      {"Interval": {aCount}, "Round": {aRound}, "Regions": {agents, anID}},
+	"Relay":     {"Seals": {agents}},
+	"SealShare": {"Region": {anID}},
+
+	// History and proofs. Package raftlog holds an index to the length of its own log.
+	"Records": {"After": {aToken}, "Outcomes": {atMost(limits.FetchRecords)}},
+	"Learned": {"Index Last": {aToken}},
+	"Fetch":   {"Interval": {aCount}},
+	"Proof":   {"Offence": {atMost(math.MaxUint8)}, "Sheets": {atMost(2)}},
+
+	"Amendments": {"List": {atMost(limits.MaxAmendments)}},
+}
+
+// heldBounds has the types of other packages that messages hold.
+var heldBounds = map[reflect.Type]fields{
+	// A region's network.
+	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},
+	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {links}, "Ties": {ties}},
+	reflect.TypeFor[sparse.Edge]():     {"From To": {buses}},
+	reflect.TypeFor[secure.Line]():     {"Branch": {anID}, "Terms": {terms}},
+	reflect.TypeFor[admm.Limit]():      {"Branch": {anID}, "Terms": {terms}},
+	reflect.TypeFor[admm.Term]():       {"Bus": {buses}},
+	reflect.TypeFor[admm.StandIn]():    {"InjectionsMW": {buses}, "Guards": {lines}},
+	reflect.TypeFor[grid.Region]():     {"ID": {anID}, "Buses": {buses}, "Gens": {gens}, "Lines": {lines}, "Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}, "Outside": {enrolled}},
+	reflect.TypeFor[grid.Outside]():    {"ID": {anID}, "Gateways": {buses}},
+	reflect.TypeFor[grid.Gateway]():    {"Bus": {anID}},
+	reflect.TypeFor[grid.Bus]():        {"ID": {anID}},
+	reflect.TypeFor[grid.Gen]():        {"ID Bus": {anID}, "Curve": {atMost(grid.MaxCurvePoints)}},
+	reflect.TypeFor[grid.Branch]():     {"ID From To": {anID}},
+	reflect.TypeFor[grid.Tie]():        {"Neighbour": {anID}},
+
+	// Its reports.
+	reflect.TypeFor[admm.Report]():      {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
+	reflect.TypeFor[admm.Ratings]():     {"Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
+	reflect.TypeFor[admm.Bids]():        {"Offers Blocks": {units}},
+	reflect.TypeFor[admm.Bid]():         {"Twin": {units}, "Footprint": {columns}},
+	reflect.TypeFor[admm.Abridgement](): {"Since": {aRound}, "Tails": {ofRegion(func(e pool.Extent) int { return e.Buses * e.Lines })}},
+	reflect.TypeFor[admm.Reach]():       {"Prices": {columns}},
+
+	// The leader's answers.
+	reflect.TypeFor[admm.Update](): {"Slices": {agents}, "Pairs": {allPairs}},
+	reflect.TypeFor[admm.Slice](): {
+		"Prices Angles FinePrices FineAngles": {buses},
+		"TieShadows Islands":                  {ties},
+		"Curtail":                             {buses},
+		"LineShadows":                         {lines},
+		"TakenMW":                             {bids},
+		"Watch":                               {branches, anID},
+	},
+	reflect.TypeFor[admm.IslandTie]():  {"RootRegion RootBus Depth": {anID}},
+	reflect.TypeFor[admm.Signals]():    {"Step": {anID}},
+	reflect.TypeFor[admm.Schedule]():   {"OutputMW": {units}, "InjectionsMW": {buses}, "Binding": {lines}},
+	reflect.TypeFor[admm.Pricing]():    {"Sums": {allLimits}, "Meters": {branches}},
+	reflect.TypeFor[admm.Sum]():        {"Kind": {atMost(math.MaxUint8)}, "Group Case": {aCount}, "Parts": {allBranches}},
+	reflect.TypeFor[admm.Part]():       {"Region Branch": {anID}},
+	reflect.TypeFor[admm.Meter]():      {"Branch": {anID}},
+	reflect.TypeFor[admm.Infeasible](): {"Cause": {atMost(limits.MaxReasonBytes)}, "Regions": {agents, anID}, "Weights": {allLimits}},
+	reflect.TypeFor[admm.Weight]():     {"Kind": {atMost(math.MaxUint8)}, "Case Region Branch Bus": {aCount}},
+
+	// Contingencies.
+	reflect.TypeFor[secure.Note]():     {"LocalMW RatesMW": {lines}, "Pairs": {notedPairs}},
+	reflect.TypeFor[admm.Screened]():   {"Sheet RatesMW": {lines}, "Pairs": {notedPairs}, "Kept": {lines, anID}},
+	reflect.TypeFor[secure.Name]():     {"Line Outage": {anID}},
+	reflect.TypeFor[secure.Pair]():     {"Regions": {anID}},
+	reflect.TypeFor[secure.Evidence](): {"Regions": {anID}, "Along": {ofPool(func(x *pool.Extents) int { return x.Total.Buses })}},
+	reflect.TypeFor[secure.Count]():    {"Checked Skipped": {branches}},
+	reflect.TypeFor[secure.Brief]():    {"Tops Excerpts": {agents}, "Grades": {branches}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[secure.Excerpt]():  {"Position": {agents}, "Outages": {branches}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[secure.Outage]():   {"Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[secure.Tail]():     {"Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[admm.PricedSum]():  {"Lister": {anID}},
+	reflect.TypeFor[admm.Listing]():    {"Sums": {listedSums}},
+	reflect.TypeFor[admm.BindingSum](): {"Branch Contingency Interface": {anID}},
+
+	// A region's result.
+	reflect.TypeFor[admm.Result]():      {"Priced": {lines}},
+	reflect.TypeFor[admm.Outputs]():     {"Gens": {gens}, "Prices Shortages Surpluses": {buses}, "Constraints": {branches}},
+	reflect.TypeFor[admm.Output]():      {"Gen": {anID}},
+	reflect.TypeFor[admm.Price]():       {"Bus": {anID}},
+	reflect.TypeFor[admm.Constraint]():  {"Branch": {anID}},
+	reflect.TypeFor[admm.Unbalance]():   {"Bus": {anID}},
+	reflect.TypeFor[admm.Overload]():    {"Branch": {anID}},
+	reflect.TypeFor[admm.Curtailment](): {"Bus": {anID}},
+	reflect.TypeFor[admm.Boundary](): {
+		"Region":                              {anID},
+		"Buses":                               {buses, anID},
+		"Angles Prices FineAngles FinePrices": {buses},
+		"Ties TieShadows":                     {ties},
+		"Islands":                             {ties},
+		"Curtail Curtailed":                   {buses},
+		"Binding":                             {lines},
+		"InterfaceLinesMW":                    {atMost(grid.MaxInterfaces)},
+	},
+
+	// Amendments. Package pool holds them to more, once a quorum's consents have been checked.
+	reflect.TypeFor[pool.Amendment]():     {"Version": {anID}, "Reason Enrol Consents": {enrolled}, "Remove": {enrolled, anID}},
+	reflect.TypeFor[pool.Consent]():       {"Region": {anID}},
+	reflect.TypeFor[pool.Member]():        {"Name Address API": {enrolled}},
+	reflect.TypeFor[pool.Party]():         {"Role": {atMost(math.MaxUint8)}, "ID": {anID}},
+	reflect.TypeFor[pool.Territory]():     {"Buses Gens Lines": {enrolled, anID}, "Ties": {enrolled}},
+	reflect.TypeFor[pool.Tie]():           {"Branch From To Neighbour": {anID}},
+	reflect.TypeFor[grid.Outline]():       {"GenBuses": {enrolled, anID}},
+	reflect.TypeFor[grid.Names]():         {"Buses Gens Branches": {enrolled}},
+	reflect.TypeFor[grid.Name]():          {"ID": {anID}, "Name": {enrolled}},
+	reflect.TypeFor[grid.Market]():        {"Interfaces": {atMost(grid.MaxInterfaces)}},
+	reflect.TypeFor[grid.Interface]():     {"ID": {anID}, "Branches": {atMost(grid.MaxInterfaceBranches), anID}},
+	reflect.TypeFor[grid.Contingencies](): {"Branches": {atMost(grid.MaxContingencies), anID}},
+	reflect.TypeFor[pool.Settings](): {
+		"StartMs PeriodMs DeadlineMs PatienceMs": {aTime},
+		"MaxAbsent MinRounds Quorum WindowCents": {aCount},
+		"Method":                                 {enrolled},
+	},
+}

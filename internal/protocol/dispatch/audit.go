@@ -1,0 +1,188 @@
+package dispatch
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An absent region cannot check its own part of a dispatch. The witnesses check it,
+// and so do some of the agents, in case the witnesses lie too. Each agent audits a
+// few absent regions before it seals, and draws them from its own randomness once
+// it holds the dispatch. The digest has by then fixed every figure and who must
+// seal, so nothing that the leader chooses has any bearing on who checks what.
+
+// auditShare is the chance with which an agent must audit each absent region. try counts
+// the dispatches that it has drawn for in this interval, from 1.
+//
+// Suppose that as many of the agents who are present are dishonest as the pool
+// allows. The share is the least at which all the others miss a given region with a
+// chance below AuditMiss/try². That shrinks so that a leader gains little by trying
+// again and again.
+func auditShare(r *pool.Roster, absent, try int) float64 {
+	n := len(r.Agents)
+	honest := max(n-absent-(2*r.Quorum()-n-1), 1)
+	return 1 - math.Pow(limits.AuditMiss/float64(try*try), 1/float64(honest))
+}
+
+// AuditSize is an agent's share of the absent regions, rounded up. There are always more honest
+// agents than absent regions, so it has a bound that is the same for every pool: 14 at the first try.
+func AuditSize(r *pool.Roster, absent, try int) int {
+	return int(math.Ceil(auditShare(r, absent, try) * float64(absent)))
+}
+
+// MostAudited bounds a draw, which rounds the small regions and the large ones separately.
+func MostAudited(r *pool.Roster, absent, try int) int {
+	return min(AuditSize(r, absent, try)+1, absent)
+}
+
+// ExhibitBytes guesses the size of a region's exhibit from its enrolment. A stand-in has
+// about a number for each pair of a line and a tie.
+func ExhibitBytes(r *pool.Roster, region int) int {
+	const bytesPerNumber = 8
+	t := &r.Member(pool.Agent(region)).Territory
+	return bytesPerNumber * len(t.Lines) * len(t.Ties)
+}
+
+// DrawAudit picks the regions that an agent audits. random must be secure.
+//
+// Of the small regions it takes its share, rounded up, in one run from a random start and round
+// the end. Regions with close numbers tend to be neighbours, so they need many of the same openings.
+//
+// Of the large ones it takes no more than its share on average, or one large region would be
+// sent to every agent. It takes them at even steps through their order of size, so their
+// bytes come to at most its share of them all, and one region's more.
+func DrawAudit(r *pool.Roster, absent []int, try int, random io.Reader) []int {
+	share := auditShare(r, len(absent), try)
+	var small, large []int
+	for _, region := range absent {
+		if ExhibitBytes(r, region) > limits.LargeExhibitBytes {
+			large = append(large, region)
+		} else {
+			small = append(small, region)
+		}
+	}
+	var drawn []int
+	if len(small) > 0 {
+		start := pool.RandomNumber(random) % uint64(len(small))
+		drawn = slices.Concat(small[start:], small[:start])[:int(math.Ceil(share*float64(len(small))))]
+	}
+	slices.SortStableFunc(large, func(x, y int) int { return ExhibitBytes(r, x) - ExhibitBytes(r, y) })
+	owed := float64(pool.RandomNumber(random)>>11) / (1 << 53) // from 0 up to 1
+	for _, region := range large {
+		owed += share
+		if owed >= 1 {
+			drawn = append(drawn, region)
+			owed--
+		}
+	}
+	return drawn
+}
+
+// AuditTime is how much longer than the others an agent may take over its share of
+// the seal, because it may have drawn the largest of these stand-ins.
+func AuditTime(r *pool.Roster, standIns []*admm.StandIn) time.Duration {
+	var sizes []int
+	for _, s := range standIns {
+		sizes = append(sizes, len(wire.Append(nil, s)))
+	}
+	slices.Sort(sizes)
+	var total time.Duration
+	for _, bytes := range sizes[len(sizes)-MostAudited(r, len(sizes), 1):] {
+		total += limits.TransferTime(bytes)
+	}
+	return min(total, limits.TimingOf(r).Objection)
+}
+
+// An Inquiry asks a replica for one absent region of a new dispatch.
+type Inquiry struct {
+	Final  pool.Hash // the digest of that dispatch's header
+	Region int
+	Show   []int // whose openings to send, of the region and its neighbours
+}
+
+// Inquiries asks for all that v lacks to check some absent regions, each opening once.
+func (v Vicinity) Inquiries(r *pool.Roster, final pool.Hash, regions []int) (list []*Inquiry) {
+	asked := map[int]bool{}
+	alone := r.Settings.Market.Contingencies.On() // a brief is checked as it comes, against its region's neighbours
+	for _, region := range regions {
+		q := &Inquiry{Final: final, Region: region}
+		for _, near := range Surroundings(r, region) {
+			// A region's own opening comes with its stand-in, which is checked against it.
+			if v[near] == nil && (near == region || alone || !asked[near] && !slices.Contains(regions, near)) {
+				q.Show, asked[near] = append(q.Show, near), true
+			}
+		}
+		list = append(list, q)
+	}
+	return list
+}
+
+// An Exhibit answers an Inquiry. The dispatch's digest and the one before it commit
+// to all of it, so it is as good from one replica as from another.
+type Exhibit struct {
+	Final    pool.Hash
+	Region   int
+	Interval uint64
+	Held     Held
+	Openings []Opening
+	Partners []Opening     // as in a Final
+	Brief    *secure.Brief // likewise
+}
+
+// Answer is the exhibit that an inquiry asks for, but for its brief.
+func (q *Inquiry) Answer(r *pool.Roster, interval uint64, held Held, all Openings) *Exhibit {
+	unwanted := func(o Opening) bool { return !slices.Contains(q.Show, o.Leaf.Region) }
+	return &Exhibit{Final: q.Final, Region: q.Region, Interval: interval, Held: held,
+		Openings: slices.DeleteFunc(all.Around(r, q.Region), unwanted), Partners: all.Partners(r, q.Region)}
+}
+
+// Take checks that an exhibit answers one of v's own Inquiries with what the head
+// commits to, and that the region is held as it last signed. It keeps the openings.
+func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Exhibit) error {
+	if err := v.Add(r, head, q.Show, e.Openings); err != nil {
+		return err
+	}
+	return cmp.Or(e.Held.Opens(g, v[q.Region]), v.AddPartners(r, head, q.Region, e.Partners))
+}
+
+// CheckHeld sees that an absent region's stand-in is in balance and within its limits,
+// but for the overloads that it lists, that the prices around it agree, and that its exchanges are right.
+// v must have taken an answer to every inquiry.
+func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *admm.StandIn) error {
+	if err := StandsIn(r, region, s); err != nil {
+		return err
+	}
+	if !s.HasRoomAt(v[region].Boundary.SlackMW) {
+		return errors.New("limits must give way further than in the dispatch that left the stand-in")
+	}
+	if err := admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {
+		return err
+	}
+	return cmp.Or(v[region].CheckOverloads(r), v.CheckExchanges(r, head, region), v.CheckSums(r, region))
+}
+
+func (q *Inquiry) Code(c *wire.Coder) {
+	q.Final.Code(c)
+	wire.Uint(c, &q.Region)
+	wire.Each(c, &q.Show, pool.MaxAgents, wire.Uint[int])
+}
+
+func (e *Exhibit) Code(c *wire.Coder) {
+	e.Final.Code(c)
+	wire.Uint(c, &e.Region)
+	wire.Uint(c, &e.Interval)
+	e.Held.Code(c)
+	wire.List(c, &e.Openings, pool.MaxAgents)
+	wire.List(c, &e.Partners, pool.MaxAgents)
+	wire.Optional(c, &e.Brief)
+}

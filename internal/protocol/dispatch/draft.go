@@ -1,0 +1,156 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Draft is a dispatch that is not yet sealed, with all that its agents need
+// to check it. The lists are by position. The absent regions' stand-ins are not
+// in it, since every replica has them from the last dispatch.
+type Draft struct {
+	Head         Head
+	Parts        []Part
+	Boundaries   []admm.Boundary
+	Endorsements []pool.Signature // zero for an absent region
+	Grades       [][]secure.Grade // of each region's outages; none in a pool without contingencies
+}
+
+// An Opening shows one region's boundary values and exchanges under a dispatch's digest.
+type Opening struct {
+	Leaf      Leaf
+	Boundary  admm.Boundary
+	Exchanges admm.Exchanges
+	Path      Path
+}
+
+// VerifyShape sees that the lists of a draft are those that its head commits to.
+func (d *Draft) VerifyShape(r *pool.Roster) error {
+	if err := d.Head.Check(r); err != nil {
+		return err
+	}
+	if err := d.Head.CheckParts(r, d.Parts); err != nil {
+		return err
+	}
+	if len(d.Boundaries) != len(d.Parts) || len(d.Endorsements) != len(d.Parts) {
+		return errors.New("the draft's lists differ in length")
+	}
+	for i := range d.Parts {
+		if BoundaryDigest(&d.Boundaries[i]) != d.Parts[i].Boundary {
+			return fmt.Errorf("region %d's boundary values are not those of its part", d.Parts[i].Region)
+		}
+	}
+	return nil
+}
+
+// CheckEndorsements sees that each present region's part is its own work.
+func (d *Draft) CheckEndorsements(r *pool.Roster) error {
+	for i := range d.Parts {
+		if p := &d.Parts[i]; d.Head.Covers(p.Region) {
+			if err := p.Leaf().Endorsed(r, d.Endorsements[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Openings are those of a draft's regions, by position.
+type Openings []Opening
+
+// Openings opens every region of the draft.
+func (d *Draft) Openings() Openings {
+	tree := PartsTree(d.Parts)
+	return parallel.Map(len(d.Parts), func(i int) Opening {
+		return Opening{d.Parts[i].Leaf(), d.Boundaries[i], d.Parts[i].Exchanges, tree.Path(i)}
+	})
+}
+
+func (all Openings) of(r *pool.Roster, regions []int) (openings []Opening) {
+	for _, region := range regions {
+		i, _ := r.Position(region)
+		openings = append(openings, all[i])
+	}
+	return openings
+}
+
+// Around picks out a region and its neighbours.
+func (all Openings) Around(r *pool.Roster, region int) []Opening {
+	return all.of(r, Surroundings(r, region))
+}
+
+// Partners picks out a region's partners.
+func (all Openings) Partners(r *pool.Roster, region int) []Opening {
+	i, _ := r.Position(region)
+	return all.of(r, partners(r, region, &all[i].Boundary))
+}
+
+// Surroundings lists a region and its neighbours, in order.
+func Surroundings(r *pool.Roster, region int) []int {
+	i, _ := r.Position(region)
+	near := []int{region}
+	for _, tie := range r.Agents[i].Territory.Ties {
+		if _, ok := r.Position(tie.Neighbour); ok {
+			near = append(near, tie.Neighbour)
+		}
+	}
+	slices.Sort(near)
+	return slices.Compact(near)
+}
+
+// A Vicinity holds checked openings of one dispatch, by region.
+type Vicinity map[int]*Opening
+
+// Around picks out the boundary values of a region's neighbours.
+func (v Vicinity) Around(r *pool.Roster, region int) map[int]*admm.Boundary {
+	return Neighbours(r, region, func(j int) *admm.Boundary { return &v[r.Region(j)].Boundary })
+}
+
+// Add keeps some openings, which must be those of these regions under the head.
+func (v Vicinity) Add(r *pool.Roster, head *Head, regions []int, openings []Opening) error {
+	if len(regions) != len(openings) {
+		return errors.New("a region or its neighbour is not shown")
+	}
+	for k, region := range regions {
+		o := &openings[k]
+		if o.Leaf.Region != region || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || o.Leaf.Exchanges != ExchangesDigest(o.Exchanges) ||
+			!o.Leaf.In(r, head, o.Path) {
+			return fmt.Errorf("region %d's boundary values are not those of the dispatch", region)
+		}
+		v[region] = o
+	}
+	return nil
+}
+
+// Neighbours picks out the boundary values of a region's neighbours.
+func Neighbours(r *pool.Roster, region int, boundary func(position int) *admm.Boundary) map[int]*admm.Boundary {
+	near := map[int]*admm.Boundary{}
+	for _, tie := range r.Member(pool.Agent(region)).Territory.Ties {
+		if j, ok := r.Position(tie.Neighbour); ok {
+			near[tie.Neighbour] = boundary(j)
+		}
+	}
+	return near
+}
+
+func (d *Draft) Code(c *wire.Coder) {
+	d.Head.Code(c)
+	wire.List(c, &d.Parts, pool.MaxAgents)
+	wire.List(c, &d.Boundaries, pool.MaxAgents)
+	wire.List(c, &d.Endorsements, pool.MaxAgents)
+	wire.Each(c, &d.Grades, pool.MaxAgents, secure.CodeGrades)
+}
+
+func (o *Opening) Code(c *wire.Coder) {
+	o.Leaf.Code(c)
+	o.Boundary.Code(c)
+	o.Exchanges.Code(c)
+	o.Path.Code(c)
+}

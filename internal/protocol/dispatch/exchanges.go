@@ -1,0 +1,67 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// What a region owes its neighbours is never its own word: see admm.Exchange. The leader works the
+// exchanges out from the boundary values, so a region's endorsement does not cover them. The witnesses
+// work out all of them again. Each agent does so for its own, and for the absent regions that it audits,
+// and sees that every neighbour lists the same figures with the signs reversed.
+
+// ExchangesDigest names a region's exchanges in its leaf.
+func ExchangesDigest(list admm.Exchanges) pool.Hash { return pool.Digest("exchanges", &list) }
+
+// Commit gives each part its exchanges, and the head the root of the parts. The boundary
+// values must be valid, and the head must list the absent.
+func (d *Draft) Commit(r *pool.Roster) {
+	for i := range d.Parts {
+		d.Parts[i].Exchanges = d.Boundaries[i].Exchanges(d.Around(r, i), d.Head.Covers)
+	}
+	d.Head.Parts = PartsTree(d.Parts).Root()
+}
+
+// Around picks out the boundary values of the neighbours of the region at a position.
+func (d *Draft) Around(r *pool.Roster, position int) map[int]*admm.Boundary {
+	return Neighbours(r, r.Region(position), func(j int) *admm.Boundary { return &d.Boundaries[j] })
+}
+
+var ErrExchanges = errors.New("its exchanges are not its tie flows at the boundary prices")
+
+// CheckExchanges checks both sides of every exchange that a region has. v must hold the region and
+// its neighbours, with valid boundary values.
+func (v Vicinity) CheckExchanges(r *pool.Roster, head *Head, region int) error {
+	own, near := v[region], v.Around(r, region)
+	if !slices.Equal(own.Exchanges, own.Boundary.Exchanges(near, head.Covers)) {
+		return ErrExchanges
+	}
+	for _, x := range own.Exchanges {
+		if !v[x.Neighbour].Exchanges.Mirrors(region, x) {
+			return errMirror(x.Neighbour)
+		}
+	}
+	return nil
+}
+
+// checkExchanges is the check that needs only what is published: each of a part's exchanges is
+// with a neighbour, which lists it too. parts must have passed CheckParts.
+func (p *Part) checkExchanges(r *pool.Roster, parts []Part) error {
+	ties := r.Member(pool.Agent(p.Region)).Territory.Ties
+	for _, x := range p.Exchanges {
+		position, member := r.Position(x.Neighbour)
+		adjacent := slices.ContainsFunc(ties, func(t pool.Tie) bool { return t.Neighbour == x.Neighbour })
+		if !member || !adjacent || !parts[position].Exchanges.Mirrors(p.Region, x) {
+			return errMirror(x.Neighbour)
+		}
+	}
+	return nil
+}
+
+func errMirror(neighbour int) error {
+	return fmt.Errorf("its exchange with region %d is not listed by such a neighbour, with the signs reversed", neighbour)
+}

@@ -1,0 +1,166 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An absent region is held as the last saved dispatch left it. If that dispatch
+// has nothing to hold it at, the region is undispatched: it has no outputs, prices
+// or load, and its ties count as open, just as if it were not in the pool. It takes
+// part from the first interval in which it answers.
+//
+// Which of the two applies is not the leader's choice. Every agent works it out
+// from the last dispatch's head and the rosters.
+
+// Undispatched is the part of an absent region that cannot be held, but for the
+// digest of its boundary values.
+func Undispatched(region int) Part {
+	return Part{Region: region, StandIn: StandInDigest(admm.EmptyStandIn(region))}
+}
+
+// A Holding says which of an interval's absent regions keep their part of the last
+// saved dispatch.
+type Holding struct {
+	last   *Head
+	then   *pool.Roster // of last
+	lapsed map[int]bool
+}
+
+// NewHolding works that out for some absent regions, which are sorted, under the
+// roster r. last is nil before the first dispatch.
+//
+// A stand-in lapses when an amendment takes away something that it rests on: see
+// restsOnLess. Otherwise its fixed injections might have nowhere to go, and no
+// interval could be saved until its region came back. The stand-ins of its absent
+// neighbours rest on it in turn, so they lapse with it. Every stand-in also rests on
+// which limits give way, and on its region's part of the map of interfaces.
+func NewHolding(p *pool.Pool, r *pool.Roster, last *Head, absent []int) (*Holding, error) {
+	g := &Holding{last: last, then: r, lapsed: map[int]bool{}}
+	if last == nil || last.Roster == r.Hash {
+		return g, nil
+	}
+	var err error
+	if g.then, err = p.Roster(last.Roster); err != nil {
+		return nil, err
+	}
+	var lapse func(region int)
+	lapse = func(region int) {
+		if _, out := slices.BinarySearch(absent, region); out && g.Keeps(region) {
+			g.lapsed[region] = true
+			for _, tie := range g.then.Member(pool.Agent(region)).Territory.Ties {
+				lapse(tie.Neighbour)
+			}
+		}
+	}
+	for _, region := range absent {
+		if g.Keeps(region) && (restsOnLess(g.then, r, pool.Agent(region)) || !givesWayAlike(g.then, r) ||
+			!slices.EqualFunc(g.then.InterfacesOf(region), r.InterfacesOf(region), grid.Interface.Equal)) {
+			lapse(region)
+		}
+	}
+	return g, nil
+}
+
+// restsOnLess reports whether a member of two rosters has lost, from one to the
+// other, a bus, a generator, a line, a tie as it was, or the region across a tie.
+// What it has gained does not matter: that stays out of service until the region answers.
+func restsOnLess(then, now *pool.Roster, agent pool.Party) bool {
+	had, has := &then.Member(agent).Territory, &now.Member(agent).Territory
+	return !Subset(had.Buses, has.Buses) || !Subset(had.Gens, has.Gens) || !Subset(had.Lines, has.Lines) || slices.ContainsFunc(had.Ties, func(tie pool.Tie) bool {
+		far := pool.Agent(tie.Neighbour)
+		return !slices.Contains(has.Ties, tie) || then.Member(far) != nil && now.Member(far) == nil
+	})
+}
+
+// givesWayAlike reports whether the same limits have penalty prices under two rosters,
+// whatever those prices are. A stand-in that was left under hard limits does not guard the
+// lines that others protect, so their overloads would go unlisted once those others gave way.
+// One that was left under penalty prices may hold violations that hard limits forbid.
+// One that was left without contingencies has no sheet.
+func givesWayAlike(then, now *pool.Roster) bool {
+	soft := func(m grid.Market) [5]bool {
+		secure := m.Contingencies.On()
+		return [5]bool{m.ShortagePrice > 0, m.SurplusPrice > 0, m.LinePriceCap > 0, secure, secure && m.ContingencyPriceCap > 0}
+	}
+	return soft(then.Settings.Market) == soft(now.Settings.Market)
+}
+
+// Subset reports whether all of some numbers are in a sorted list.
+func Subset(some, sorted []int) bool {
+	return !slices.ContainsFunc(some, func(id int) bool {
+		_, found := slices.BinarySearch(sorted, id)
+		return !found
+	})
+}
+
+// Keeps reports whether an absent region repeats its part of the last dispatch,
+// which may itself be Undispatched.
+func (g *Holding) Keeps(region int) bool {
+	return g.last != nil && g.then.Member(pool.Agent(region)) != nil && !g.lapsed[region]
+}
+
+// Hold returns an absent region's part with this dispatch's boundary values, and their overloads.
+// It has no prices, and its exchanges are yet to be given.
+func (p Part) Hold(b *admm.Boundary) Part {
+	p.Outputs, p.Exchanges = p.Outputs.Unpriced(), nil
+	p.Boundary, p.Overloads = BoundaryDigest(b), b.Overloads()
+	p.Curtailed, p.Listing = b.Curtailed, b.Listing()
+	return p
+}
+
+// StandsIn sees that a stand-in is one that a region could have left. It may be from before an
+// amendment, and so have less than the region's territory, but never anything else: see restsOnLess.
+func StandsIn(r *pool.Roster, region int, s *admm.StandIn) error {
+	t, e := &r.Member(pool.Agent(region)).Territory, &s.Equivalent
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	if e.Region != region || !Subset(e.Buses, t.Buses) || !t.HasAllOf(e.Ties) || !OwnLines(t, s.Guards) {
+		return fmt.Errorf("the stand-in in region %d's place has buses, ties or lines that are not its own", region)
+	}
+	return nil
+}
+
+// Held shows that an absent region is kept as the last dispatch left it.
+type Held struct {
+	StandIn admm.StandIn
+	Before  Leaf // its leaf in the last saved dispatch; zero if it does not keep that
+	Path    Path
+}
+
+// Opens sees that an absent region's leaf repeats what it last signed, as the
+// last saved dispatch has it, and that the stand-in is that leaf's. Only its
+// boundary values, its overloads and its exchanges are new, and it has no prices.
+func (h *Held) Opens(g *Holding, now *Opening) error {
+	region, kept := now.Leaf.Region, h.Before
+	shown := g.Keeps(region) && h.Before.In(g.then, g.last, h.Path)
+	if !g.Keeps(region) {
+		kept, shown = new(Undispatched(region)).Leaf(), h.Before == Leaf{} && len(h.Path) == 0
+	}
+	kept.Prices = PricesDigest(new(admm.Outputs))
+	kept.Boundary, kept.Overloads, kept.Exchanges = now.Leaf.Boundary, now.Leaf.Overloads, now.Leaf.Exchanges
+	if !shown || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
+		return fmt.Errorf("absent region %d is not held as it last signed", region)
+	}
+	return nil
+}
+
+func (h *Held) Code(c *wire.Coder) {
+	h.StandIn.Code(c)
+	h.Before.Code(c)
+	h.Path.Code(c)
+}
+
+// OwnLines reports whether all the limits are on lines of the territory.
+func OwnLines(t *pool.Territory, limits []admm.Limit) bool {
+	return len(limits) <= len(t.Lines) && !slices.ContainsFunc(limits, func(l admm.Limit) bool {
+		_, own := slices.BinarySearch(t.Lines, l.Branch)
+		return !own
+	})
+}

@@ -1,0 +1,110 @@
+package dispatch_test
+
+import (
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func TestLeaderCannotDisconnectARegionThatHasAStandIn(t *testing.T) {
+	p := pooltest.New(7, 2)
+	last := p.Save(3).Head
+	parts := p.Latest().Parts
+	opens := func(last *dispatch.Head, region int, shown bool) error {
+		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{region})
+		held := dispatch.Held{StandIn: *admm.EmptyStandIn(region)}
+		if shown {
+			held.Before, held.Path = parts[region-1].Leaf(), dispatch.PartsTree(parts).Path(region-1)
+		}
+		return held.Opens(holding, &dispatch.Opening{Leaf: new(dispatch.Undispatched(region)).Leaf()})
+	}
+	for range 2 {
+		pooltest.WantError(t, opens(last, 2, false), "not held as it last signed")
+		pooltest.WantError(t, opens(last, 2, true), "not held as it last signed")
+		if err := opens(last, 3, true); err != nil {
+			t.Error("a region cannot stay undispatched:", err)
+		}
+		p.Rotate(pool.Agent(2)) // new keys are no reason either
+	}
+	if err := opens(nil, 2, false); err != nil {
+		t.Error("the first dispatch cannot leave a region out:", err)
+	}
+}
+
+func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
+	edit := func(region int, change func(*pool.Territory)) func(*pooltest.Pool, *pool.Amendment) {
+		return func(p *pooltest.Pool, a *pool.Amendment) {
+			m := *p.Pool.Current().Member(pool.Agent(region))
+			m.Territory = pool.TerritoryOf(p.Regions[region-1])
+			change(&m.Territory)
+			a.Enrol = append(a.Enrol, pool.Enrol("Example", m, p.Secret(m.Party)))
+		}
+	}
+	remove := func(region int) func(*pooltest.Pool, *pool.Amendment) {
+		return func(_ *pooltest.Pool, a *pool.Amendment) { a.Remove = []int{region} }
+	}
+	market := func(change func(*grid.Market)) func(*pooltest.Pool, *pool.Amendment) {
+		return func(p *pooltest.Pool, a *pool.Amendment) {
+			a.Settings = new(p.Pool.Current().Settings)
+			change(&a.Settings.Market)
+		}
+	}
+	// In a ring of ten, region 1 is not in the pool. Regions 2, 4, 5 and 7 are absent.
+	absent := []int{2, 4, 5, 7}
+	for name, c := range map[string]struct {
+		amend  func(*pooltest.Pool, *pool.Amendment)
+		lapsed []int
+	}{
+		"a new bus":              {edit(4, func(t *pool.Territory) { t.Buses = append(t.Buses, 99) }), nil},
+		"a retired generator":    {edit(7, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), []int{7}},
+		"a lost bus":             {edit(5, func(t *pool.Territory) { t.Buses = slices.Delete(t.Buses, 1, 2) }), []int{4, 5}},
+		"a lost line":            {edit(7, func(t *pool.Territory) { t.Lines = t.Lines[1:] }), []int{7}},
+		"other prices":           {market(func(m *grid.Market) { m.ShortagePrice, m.LinePriceCap, m.RampMinutes = 1, 2, 0 }), nil},
+		"no more shortages":      {market(func(m *grid.Market) { m.ShortagePrice = 0 }), absent},
+		"no more overloads":      {market(func(m *grid.Market) { m.LinePriceCap = 0 }), absent},
+		"a first surplus price":  {market(func(m *grid.Market) { m.SurplusPrice = 1 }), absent},
+		"a neighbour leaves":     {remove(3), []int{2, 4, 5}},
+		"another region leaves":  {remove(9), nil},
+		"a tie to a non-member":  {edit(2, func(t *pool.Territory) { t.Ties[0].MWPerRad *= 2 }), []int{2}},
+		"a present region's own": {edit(3, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), nil},
+	} {
+		p := pooltest.New(10, 3)
+		amend := func(fill func(*pooltest.Pool, *pool.Amendment)) {
+			r := p.Pool.Current()
+			a := &pool.Amendment{Version: r.Version + 1, Parent: r.Hash}
+			fill(p, a)
+			for _, m := range r.Agents {
+				a.Consent(m.Party.ID, p.Secret(m.Party))
+			}
+			var err error
+			if p.Pool, err = p.Pool.Amend(a); err != nil {
+				t.Fatal(name, err)
+			}
+		}
+		amend(remove(1))
+		amend(market(func(m *grid.Market) { m.RampMinutes, m.ShortagePrice, m.LinePriceCap = 5, 5000, 7000 }))
+		last := p.Save().Head
+		amend(c.amend)
+		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, absent)
+		if lapsed := slices.DeleteFunc(slices.Clone(absent), holding.Keeps); !slices.Equal(lapsed, c.lapsed) {
+			t.Errorf("%s: the stand-ins of %v lapse, and those of %v should", name, lapsed, c.lapsed)
+		}
+	}
+}
+
+func TestUndispatchedRegionHasNoFigures(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	o := p.SaveAltered(func(parts []dispatch.Part) { parts[2].Covered, parts[2].Inputs = 0, 0 }, 3)
+	pooltest.WantError(t, o.Verify(p.Pool), "undispatched")
+	o = p.SaveAltered(func(parts []dispatch.Part) {
+		parts[2] = dispatch.Undispatched(3)
+		parts[2].Overloads = admm.Overloads{{Branch: 3, MW: 1}}
+	}, 3)
+	pooltest.WantError(t, o.Verify(p.Pool), "undispatched")
+}

@@ -1,0 +1,10 @@
+package dispatch_test
+
+import (
+	"os"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+)
+
+func TestMain(m *testing.M) { os.Exit(pooltest.UnderBothMethods(m)) }

@@ -1,0 +1,87 @@
+package dispatch
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// In a pool with contingencies, agents need two things that no neighbour can give them: see package secure.
+//
+// One is the skeleton, which is every region's equivalent. A round names it by digest. Each report says
+// which skeleton its agent holds, and the update that answers it brings only the equivalents that differ.
+//
+// The other is a brief of the outages that could matter to a region. The dispatch's head commits to
+// every region's outages, and a brief comes with the final round or with an exhibit.
+//
+// Neither is signed apart from its digest, so any replica can supply it. An agent does not take a copy
+// that is false or incomplete, and so a leader cannot make it late with one: a witness sends another.
+
+// OutagesDigest is what a head holds of a skeleton and of the outages that a brief shows some of.
+func OutagesDigest(skeleton pool.Hash, b *secure.Brief) pool.Hash {
+	return pool.Digest("outages", pool.Fields(func(c *wire.Coder) {
+		skeleton.Code(c)
+		secure.CodeGrades(c, &b.Tops)
+		c.Fixed(b.Root[:])
+	}))
+}
+
+// partners lists, in order, the regions that one with these boundary values must be shown though they are not
+// its neighbours: those that its priced pairs name, and those that share an interface with it.
+func partners(r *pool.Roster, region int, b *admm.Boundary) []int {
+	regions, near := b.Partners(), Surroundings(r, region)
+	if len(b.Ratings.Interfaces) > 0 {
+		regions = append(regions, r.SharingInterfaces(region)...)
+	}
+	regions = slices.DeleteFunc(regions, func(region int) bool {
+		_, member := r.Position(region)
+		return !member || slices.Contains(near, region)
+	})
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}
+
+// AddPartners keeps the openings of the partners of a region that v holds.
+func (v Vicinity) AddPartners(r *pool.Roster, head *Head, region int, openings []Opening) error {
+	return v.Add(r, head, partners(r, region, &v[region].Boundary), openings)
+}
+
+// CheckSums sees that every pair and interface that a region shares is priced alike for all who share it, and
+// that its interfaces hold. v must hold the region, its neighbours and its partners.
+func (v Vicinity) CheckSums(r *pool.Roster, region int) error {
+	own, others := &v[region].Boundary, v.Around(r, region)
+	for _, partner := range partners(r, region, own) {
+		others[partner] = &v[partner].Boundary
+	}
+	if err := admm.CheckPairs(own, others, r.Settings.Market); err != nil || len(own.Ratings.Interfaces) == 0 {
+		return err
+	}
+	return admm.CheckInterfaces(own, others)
+}
+
+// OpenHeld is OpenBrief for an exhibit that v has taken. skeleton is the factored one with that digest.
+func (v Vicinity) OpenHeld(r *pool.Roster, head *Head, e *Exhibit, digest pool.Hash, skeleton *secure.Skeleton) (*secure.Audit, error) {
+	s := &e.Held.StandIn
+	if err := StandsIn(r, e.Region, s); err != nil {
+		return nil, err
+	}
+	patch, err := s.Patch(skeleton, r.Settings.Market.Contingencies, true)
+	if err != nil {
+		return nil, err
+	}
+	return v.OpenBrief(r, head, e.Region, s, digest, patch, e.Brief)
+}
+
+// OpenBrief begins the check of a region against every outage in the pool. The stand-in must be that of the
+// region's leaf, and the patch that stand-in's on the skeleton with this digest. v must hold the region and its
+// neighbours. A failure may be the fault of whoever sent the brief.
+func (v Vicinity) OpenBrief(r *pool.Roster, head *Head, region int, s *admm.StandIn, skeleton pool.Hash, p *secure.Patch, b *secure.Brief) (*secure.Audit, error) {
+	if b == nil || OutagesDigest(skeleton, b) != head.Outages {
+		return nil, errors.New("the outages shown are not those of the dispatch, on the network that it was solved on")
+	}
+	return admm.OpenBrief(p, s, &v[region].Boundary, v.Around(r, region), !head.Covers(region), b)
+}

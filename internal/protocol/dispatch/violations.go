@@ -1,0 +1,155 @@
+package dispatch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Shortages and surpluses are among a region's outputs, and are held with them while it is
+// absent. Overloads are not: its neighbours' power still flows through an absent region, so
+// every part lists them as they are in this dispatch. They are a copy of those in the
+// region's boundary values, which are checked against the flows but are not published.
+// The same goes for the curtailments of a held exchange, which are listed as shortages and
+// surpluses at the absent region's boundary buses, and marked as held.
+
+// The kinds of Violation.
+const (
+	Shortage = "shortage" // load at a bus that is not served
+	Surplus  = "surplus"  // output at a bus that has nowhere to go
+	Overload = "overload" // flow on a branch beyond its limit
+)
+
+// A Violation is a limit that gave way at its penalty price, in the form that is published.
+type Violation struct {
+	Kind   string `json:"kind"`
+	Bus    int    `json:"bus,omitempty"`    // of a shortage or a surplus
+	Branch int    `json:"branch,omitempty"` // of an overload
+	// Contingency is the branch's worst, if the overload is of its emergency rating.
+	Contingency int     `json:"contingency,omitempty"`
+	Interface   int     `json:"interface,omitempty"` // of an overload, in place of a branch
+	MW          float64 `json:"mw"`
+	Price       float64 `json:"price"` // the pool's for this kind, in $/MWh
+	Region      int     `json:"region"`
+	// Held marks the part of an absent region's held exchange that its island could not balance.
+	Held bool `json:"held,omitempty"`
+}
+
+// Violations lists those of some parts by kind, then by bus or branch with the interfaces last, and then in the
+// parts' order. prices are those of the dispatch's roster. The list is never nil.
+func Violations(prices grid.Penalties, parts ...Part) []Violation {
+	var shortages, surpluses, overloads []Violation
+	for i := range parts {
+		p := &parts[i]
+		for _, v := range p.Outputs.Shortages {
+			shortages = append(shortages, Violation{Kind: Shortage, Bus: v.Bus, MW: v.MW, Price: prices.ShortagePrice, Region: p.Region})
+		}
+		for _, v := range p.Outputs.Surpluses {
+			surpluses = append(surpluses, Violation{Kind: Surplus, Bus: v.Bus, MW: v.MW, Price: prices.SurplusPrice, Region: p.Region})
+		}
+		for _, v := range p.Curtailed {
+			if v.MW > 0 {
+				shortages = append(shortages, Violation{Kind: Shortage, Bus: v.Bus, MW: v.MW, Price: prices.ShortagePrice, Region: p.Region, Held: true})
+			} else {
+				surpluses = append(surpluses, Violation{Kind: Surplus, Bus: v.Bus, MW: -v.MW, Price: prices.SurplusPrice, Region: p.Region, Held: true})
+			}
+		}
+		for _, v := range p.Overloads {
+			overloads = append(overloads, Violation{Kind: Overload, Branch: v.Branch, MW: v.MW, Price: prices.LinePriceCap, Region: p.Region})
+		}
+		for _, s := range p.Listing.Sums {
+			if s.OverMW > 0 {
+				overloads = append(overloads, Violation{Kind: Overload, Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface,
+					MW: s.OverMW, Price: s.Cap(prices), Region: p.Region})
+			}
+		}
+	}
+	all := []Violation{}
+	for _, list := range [][]Violation{shortages, surpluses, overloads} {
+		slices.SortStableFunc(list, func(a, b Violation) int { return cmp.Or(a.Bus-b.Bus, a.Interface-b.Interface, a.Branch-b.Branch) })
+		all = append(all, list...)
+	}
+	return all
+}
+
+// PenaltyPerH is what some violations cost, to four decimals. Each operation is rounded by
+// itself, so that the result is the same on every processor and in every language.
+func PenaltyPerH(list []Violation) float64 {
+	sum := 0.0
+	for _, v := range list {
+		sum += float64(v.MW * v.Price)
+	}
+	return math.Floor(float64(sum*1e4)+0.5) / 1e4
+}
+
+// OverloadsDigest names a region's overloads in its leaf, and with them its curtailments. Those
+// are the violations that are not held with its outputs.
+func OverloadsDigest(list admm.Overloads, curtailed admm.Curtailments, listing admm.Listing) pool.Hash {
+	return pool.Digest("overloads", pool.Fields(func(c *wire.Coder) {
+		list.Code(c)
+		curtailed.Code(c)
+		if !listing.IsZero() {
+			listing.Code(c)
+		}
+	}))
+}
+
+// checkViolations makes the checks of a part's violations that need only what is published.
+// An absent region has no prices, so only a fresh part's are compared with its violations.
+func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
+	t, prices := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market.Penalties
+	for _, v := range Violations(prices, *p) {
+		if v.Price == 0 {
+			return fmt.Errorf("it lists a %s, but the pool has no price for one", v.Kind)
+		}
+		if !t.HasBus(v.Bus) && !t.Prices(v.Branch) && v.Interface == 0 {
+			return fmt.Errorf("it lists a %s that is not in its territory", v.Kind)
+		}
+	}
+	if !fresh {
+		return nil
+	}
+	for _, o := range p.Overloads {
+		const lastDigit = 1e-6
+		shadow, list := 0.0, p.Outputs.Constraints
+		if i, ok := slices.BinarySearchFunc(list, o.Branch, func(c admm.Constraint, branch int) int { return c.Branch - branch }); ok {
+			shadow = list[i].Shadow
+		}
+		if math.Abs(shadow) < prices.LinePriceCap-lastDigit {
+			return fmt.Errorf("it overloads branch %d, which is not priced at the pool's cap", o.Branch)
+		}
+	}
+	return p.Outputs.CheckPenalties(prices)
+}
+
+// checkListing sees that a part lists only pairs on its own branches, and only limits that the pool has.
+func (p *Part) checkListing(r *pool.Roster) error {
+	t, m, l := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market, &p.Listing
+	for _, s := range l.Sums {
+		isPair := t.Prices(s.Branch) && m.Contingencies.Has(s.Contingency)
+		if !isPair && !slices.ContainsFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == s.Interface }) {
+			return errors.New("it lists a pair that is not on its own branch, or a contingency or an interface that the pool does not have")
+		}
+	}
+	return l.CheckCaps(m.Penalties)
+}
+
+// CheckOverloads sees that a region's boundary values are for the pool's cap on shadow
+// prices, and that its leaf lists just the overloads that they have. Whoever checks those
+// values against the flows thereby checks what is published. They must be valid.
+func (o *Opening) CheckOverloads(r *pool.Roster) error {
+	if o.Boundary.LineCap != r.Settings.Market.LinePriceCap {
+		return errors.New("its boundary values are for another cap on shadow prices than the pool's")
+	}
+	if o.Leaf.Overloads != OverloadsDigest(o.Boundary.Overloads(), o.Boundary.Curtailed, o.Boundary.Listing()) {
+		return errors.New("its published overloads are not those of its boundary values")
+	}
+	return nil
+}

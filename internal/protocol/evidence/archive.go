@@ -1,0 +1,69 @@
+package evidence
+
+import (
+	"cmp"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// An Archive remembers the headers that each replica has signed, and notices when two
+// fill one slot. When it is full it keeps those nearest to the present round, on either
+// side. So neither a flood of headers for the future nor a replay of old ones can make
+// it forget the round under way. The zero Archive is ready to use.
+type Archive struct {
+	// Headers are kept by key, since a replica that has been given a new one does
+	// not answer for the old.
+	byKey   map[pool.Key][]*signed.Header // in order
+	present signed.Header                 // only its interval and round
+}
+
+// Reach tells the archive the open interval, and its newest certified round.
+func (a *Archive) Reach(interval, round uint64) {
+	a.present = signed.Header{Interval: interval, Round: round}
+}
+
+func bySlot(x, y *signed.Header) int {
+	return cmp.Or(cmp.Compare(x.Interval, y.Interval), cmp.Compare(x.Round, y.Round))
+}
+
+func (a *Archive) find(r *pool.Roster, h *signed.Header) (key pool.Key, i int, found bool) {
+	key = r.Member(pool.Replica(h.Leader)).Keys.Message
+	i, found = slices.BinarySearchFunc(a.byKey[key], h, bySlot)
+	return key, i, found
+}
+
+// Add files a header whose signature has been checked under a roster. It reports
+// whether the slot was empty, and returns a proof if another header filled it.
+func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *signed.Proof) {
+	key, i, found := a.find(r, h)
+	if found {
+		old := *a.byKey[key][i]
+		if old.Signature = h.Signature; old == *h {
+			return false, nil
+		}
+		return false, signed.ProveEquivocation(*a.byKey[key][i], *h)
+	}
+	if a.byKey == nil {
+		a.byKey = map[pool.Key][]*signed.Header{}
+	}
+	kept := slices.Insert(a.byKey[key], i, new(*h))
+	if a.byKey[key] = kept; len(kept) > limits.HeadersKept {
+		if past, _ := slices.BinarySearchFunc(kept, &a.present, bySlot); past > limits.HeadersKept/2 {
+			a.byKey[key] = kept[1:]
+		} else {
+			a.byKey[key] = kept[:limits.HeadersKept]
+		}
+	}
+	return true, nil
+}
+
+// Holds reports whether a header that was added is still there. If it is not, its
+// signer has flooded the archive with nearer ones, and a second header for its slot
+// could have gone unnoticed.
+func (a *Archive) Holds(r *pool.Roster, h *signed.Header) bool {
+	_, _, found := a.find(r, h)
+	return found
+}

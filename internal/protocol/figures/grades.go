@@ -1,0 +1,63 @@
+package figures
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// standInsOf returns those that a draft's regions leave in it. m is as for Check.
+func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Materials) []*admm.StandIn {
+	standIns := make([]*admm.StandIn, len(d.Parts))
+	for i := range standIns {
+		if k, absent := slices.BinarySearch(d.Head.Absent, r.Region(i)); absent {
+			standIns[i] = m.StandIns[k]
+		} else {
+			standIns[i] = &m.Reports[i-k].Result.StandIn
+		}
+	}
+	return standIns
+}
+
+// Grade is the leader's last step in making a draft, in a pool with contingencies: it commits the head to
+// every region's outages. skeleton is that of the round that the draft closes on. It returns the briefs, by position.
+func Grade(d *dispatch.Draft, r *pool.Roster, solver *admm.Solver, skeleton pool.Hash, m signed.Materials) (briefs []*secure.Brief, err error) {
+	if !r.Settings.Market.Contingencies.On() {
+		return nil, nil
+	}
+	if d.Grades, briefs, err = solver.Briefs(d.Head.Interval, standInsOf(d, r, m), d.Head.Absent, d.Boundaries, nil); err == nil {
+		d.Head.Outages = dispatch.OutagesDigest(skeleton, briefs[0])
+	}
+	return briefs, err
+}
+
+// CheckGrades is a witness's check of that step, for a draft that has passed Check. It returns the same briefs.
+func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *admm.Solver, skeleton pool.Hash, m signed.Materials) ([]*secure.Brief, error) {
+	if !r.Settings.Market.Contingencies.On() {
+		return nil, nil
+	}
+	_, briefs, err := solver.Briefs(d.Head.Interval, standInsOf(d, r, m), d.Head.Absent, d.Boundaries, d.Grades)
+	if err == nil && d.Head.Outages != dispatch.OutagesDigest(skeleton, briefs[0]) {
+		err = errors.New("its dispatch does not commit to the outages that the regions signed")
+	}
+	return briefs, err
+}
+
+// checkSums is Vicinity.CheckSums for every region of a draft at once, and a little stricter.
+func checkSums(d *dispatch.Draft, r *pool.Roster) error {
+	all := make(map[int]*admm.Boundary, len(d.Boundaries))
+	for i := range d.Boundaries {
+		all[r.Region(i)] = &d.Boundaries[i]
+	}
+	var err error
+	for i := range d.Boundaries {
+		err = cmp.Or(err, admm.CheckPairs(&d.Boundaries[i], all, r.Settings.Market))
+	}
+	return cmp.Or(err, admm.CheckAllInterfaces(all))
+}

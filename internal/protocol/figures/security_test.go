@@ -1,0 +1,214 @@
+package figures_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+func TestAReportsNoteAndInterfacesAreThoseOfItsRegionInThePool(t *testing.T) {
+	p := pooltest.NewSecure()
+	r, run := p.Pool.Current(), p.Open()
+	type report = *signed.Report
+	pooltest.EachSpoiled(t, run.Reports[0], func(rep report) error {
+		if err := rep.Fits(r, run.Equivalents[0]); err != nil {
+			return err
+		}
+		_, err := rep.Whole(r, run.Topologies[0])
+		return err
+	}, []pooltest.Spoiler[report]{
+		{"part of the pool's map", func(rep report) { rep.Values.Ratings.Interfaces = nil }},
+		{"needs a note", func(rep report) { rep.Values.Note = nil }},
+		{"its own lines only", func(rep report) {
+			rep.Values.Note.Pairs = []secure.OwnPair{{Name: secure.Name{Line: p.Regions[1].Lines[0].ID}, RateMW: 1}}
+		}},
+		{"for another sheet", func(rep report) { rep.Values.Note = &secure.Note{RatesMW: make([]float64, 9)} }},
+	}...)
+}
+
+func TestARegionCannotPublishAnotherListingThanItsBoundaryValuesHave(t *testing.T) {
+	p := pooltest.New(4, 3)
+	answers := p.Close().Answers
+	answers.Reports[0].Result.Listing.Checked++
+	pooltest.WantError(t, answers.Reports[0].Consistent(p.Pool.Current(), answers.Equivalents[0]), "not those of its boundary values")
+}
+
+func TestAnAgentIsShownTheRegionsThatShareItsInterface(t *testing.T) {
+	p := pooltest.NewSecure()
+	r := p.Pool.Current()
+	type final = *message.Final
+	pooltest.EachSpoiled(t, message.FinalsOf(p.Open().Finish().Final(), r)(0), func(f final) error { _, err := f.Open(r, 1); return err },
+		pooltest.Spoiler[final]{"is not shown", func(f final) { f.Partners = nil }})
+}
+
+func TestAWitnessPassesNoDispatchThatOverloadsAnInterface(t *testing.T) {
+	p := pooltest.NewSecure()
+	run := p.Open().Finish()
+	run.Alter(0, func(rep *signed.Report) {
+		for _, ratings := range []*admm.Ratings{&rep.Values.Ratings, &rep.Result.Boundary.Ratings, &rep.Result.StandIn.Ratings} {
+			ratings.Interfaces[0].MaxMW = 1
+		}
+	})
+	_, m := run.Inputs()
+	pooltest.WantError(t, figures.CheckDraft(run.Final().Draft, p.Pool, p.Pool.Current(), nil, nil, m), "interface 1")
+}
+
+func TestAnAuditorChecksAnAbsentRegionsInterfaceAndSlack(t *testing.T) {
+	p := pooltest.NewSecure()
+	last := p.Open().Save().Head
+	r, run := p.Pool.Current(), p.Open(3)
+	final := run.Finish().Final()
+	head := &final.Draft.Head
+	holding, _ := dispatch.NewHolding(p.Pool, r, last, head.Absent)
+	q := dispatch.Vicinity{}.Inquiries(r, final.Header.Digest(), head.Absent)[0]
+	taken := func() (dispatch.Vicinity, *admm.StandIn) {
+		v, e := dispatch.Vicinity{}, run.Exhibit(final, q)
+		pooltest.Expect(t, "the exhibit", v.Take(r, head, holding, q, e), "")
+		pooltest.Expect(t, "the region", v.CheckHeld(r, head, 3, &e.Held.StandIn), "")
+		return v, &e.Held.StandIn
+	}
+	v, standIn := taken()
+	v[1].Boundary.Ratings.Interfaces[0].MaxMW = 1
+	pooltest.WantError(t, v.CheckHeld(r, head, 3, standIn), "interface 1")
+
+	v, standIn = taken()
+	standIn.SlackMW = 0.004
+	pooltest.WantError(t, v.CheckHeld(r, head, 3, standIn), "must give way further")
+
+	e := run.Exhibit(final, q)
+	e.Partners = nil
+	pooltest.WantError(t, dispatch.Vicinity{}.Take(r, head, holding, q, e), "is not shown")
+}
+
+func TestAStandInLapsesOnlyIfEmergencyRatingsGiveWayDifferently(t *testing.T) {
+	for contingencies, keeps := range map[bool]bool{false: true, true: false} {
+		p := pooltest.New(4, 2)
+		m := grid.Market{Contingencies: grid.Contingencies{All: contingencies}}
+		p.SetMarket(m)
+		last := p.Save().Head
+		m.ContingencyPriceCap = 3000
+		p.SetMarket(m)
+		if holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{2}); holding.Keeps(2) != keeps {
+			t.Errorf("contingencies: %t. After a first cap on their prices, the stand-in is kept: %t", contingencies, !keeps)
+		}
+	}
+}
+
+func TestAProofAboutAnUpdateCannotBeDressedAsOneAboutAPair(t *testing.T) {
+	p := pooltest.New(4, 3)
+	type proof = *signed.Proof
+	pooltest.EachSpoiled(t, p.Miscomputation(), func(m proof) error { return m.Verify(p.Pool) }, []pooltest.Spoiler[proof]{
+		{"more than it needs", func(m proof) { m.Sheets = []*signed.Lines{{Region: 1}} }},
+		{"lacks the sheet", func(m proof) { m.Pair = &secure.Evidence{Regions: [2]int{1, 2}} }},
+	}...)
+}
+
+func TestAnUpdateBringsJustTheSkeletonThatItNames(t *testing.T) {
+	p := pooltest.NewSecure()
+	r, run := p.Pool.Current(), p.Open()
+	whole, u := run.Skeleton(), run.Round().Updates()(0)
+	if s, _ := message.Surveyed(u, r, whole); s != whole {
+		t.Error("the skeleton that the agent holds is not used again")
+	}
+	older := slices.Clone(whole.Equivalents)
+	older[2].Links = nil
+	u.Survey = whole.Equivalents[2:3]
+	_, err := message.Surveyed(u, r, message.NewSkeleton(older))
+	pooltest.Expect(t, "with only the region that has changed", err, "")
+
+	u.Survey = whole.Equivalents
+	type update = *signed.Update
+	pooltest.EachSpoiled(t, u, func(u update) error { _, err := message.Surveyed(u, r, nil); return err }, []pooltest.Spoiler[update]{
+		{"does not bring", func(u update) { u.Survey = nil }},
+		{"does not bring", func(u update) { u.Survey[1].Links[0].Weight++ }},
+		{"does not bring", func(u update) {
+			u.Survey[1].Links[0].Weight = 0
+			u.Skeleton = message.NewSkeleton(u.Survey).Digest()
+		}},
+	}...)
+	pooltest.WantError(t, new(message.Skeleton).Validate(), "needs a region")
+	pooltest.WantError(t, message.NewSkeleton([]admm.Equivalent{whole.Equivalents[1], whole.Equivalents[0]}).Validate(), "in order")
+}
+
+func TestADispatchCommitsToTheOutagesThatTheRegionsSigned(t *testing.T) {
+	p := pooltest.NewSecure()
+	r, run := p.Pool.Current(), p.Open().Finish()
+	_, m := run.Inputs()
+	solver := admm.NewSolver(r.Settings.Market.Penalties)
+	solver.Contingencies = r.Settings.Market.Contingencies
+	type draft = *dispatch.Draft
+	pooltest.EachSpoiled(t, run.Final().Draft, func(d draft) error {
+		_, err := figures.CheckGrades(d, r, solver, run.Skeleton().Digest(), m)
+		return err
+	}, []pooltest.Spoiler[draft]{
+		{"does not commit", func(d draft) { d.Head.Outages[0]++ }},
+		{"misgraded", func(d draft) { d.Grades[0][0] = 0 }},
+	}...)
+}
+
+// Region 1's tie to region 2 binds after the loss of region 2's first line.
+func TestAPricedPairIsThePoolsAndTheSameForBothItsRegions(t *testing.T) {
+	p := pooltest.NewSecure()
+	for i, tie := range p.Regions[0].Ties {
+		if tie.Neighbour == 2 {
+			p.Regions[0].Ties[i].EmergencyMW = 21
+		}
+	}
+	r, run := p.Pool.Current(), p.Open().Finish()
+	final := run.Final()
+	const noPair, untold = "no pair under the pool's rules", "was not told the same"
+	for i, c := range []struct {
+		want  string
+		spoil func(own, other *admm.Boundary)
+	}{
+		{"", func(_, _ *admm.Boundary) {}},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Parts[0].Weight *= 2 }},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Cap = 5 }},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Lister = 2 }},
+		{noPair, func(own, _ *admm.Boundary) { own.Sums = append(own.Sums, own.Sums[0]) }},
+		{untold, func(_, other *admm.Boundary) { other.Sums[0].Shadow++ }},
+		{"after an outage, branch", func(own, other *admm.Boundary) { own.Sums[0].OverMW, other.Sums[0].OverMW = 1, 1 }},
+	} {
+		v, err := pooltest.Copy(message.FinalsOf(final, r)(0)).Open(r, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.spoil(&v[1].Boundary, &v[2].Boundary)
+		pooltest.Expect(t, fmt.Sprint("case ", i), v.CheckSums(r, 1), c.want)
+	}
+	own, m := &final.Draft.Boundaries[0], r.Settings.Market
+	pooltest.WantError(t, admm.CheckPairs(own, nil, m), untold)
+	m.Contingencies = grid.Contingencies{Branches: []int{p.Regions[3].Lines[0].ID}}
+	pooltest.WantError(t, admm.CheckPairs(own, nil, m), noPair)
+
+	run.Alter(0, func(rep *signed.Report) { rep.Result.Boundary.Sums[0].HighMW += 1e-9 })
+	_, answers := run.Inputs()
+	pooltest.WantError(t, figures.CheckDraft(run.Final().Draft, p.Pool, r, nil, nil, answers), untold)
+}
+
+func TestAnAuditorOpensOnlyTheDispatchsBriefOfAStandInThatFits(t *testing.T) {
+	p := pooltest.NewSecure()
+	last := p.Open().Save().Head
+	r, run := p.Pool.Current(), p.Open(3)
+	final := run.Finish().Final()
+	head, v := &final.Draft.Head, dispatch.Vicinity{}
+	holding, _ := dispatch.NewHolding(p.Pool, r, last, head.Absent)
+	q := v.Inquiries(r, final.Header.Digest(), head.Absent)[0]
+	pooltest.Expect(t, "the exhibit", v.Take(r, head, holding, q, run.Exhibit(final, q)), "")
+	skeleton, _ := run.Skeleton().Factor()
+	type exhibit = *dispatch.Exhibit
+	pooltest.EachSpoiled(t, run.Exhibit(final, q), func(e exhibit) error { _, err := v.OpenHeld(r, head, e, run.Skeleton().Digest(), skeleton); return err }, []pooltest.Spoiler[exhibit]{
+		{"outages shown are not", func(e exhibit) { e.Brief.Tops[0]++ }},
+		{"sane injection", func(e exhibit) { e.Held.StandIn.InjectionsMW = nil }},
+		{"does not have the stand-in", func(e exhibit) { e.Held.StandIn.Equivalent.Links[0].Weight++ }},
+	}...)
+}

@@ -1,0 +1,65 @@
+package limits
+
+import (
+	"cmp"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// An agent's line is thin and the replicas' are not, so what is large crosses the
+// agent's line once. The agent sends a large report only to the leader, and only the
+// leader asks for a large region's lines. Whichever replica gets either from the agent
+// passes it on to the rest. Both are signed, so that replica cannot alter them.
+//
+// It could keep them to itself. So the agent tells every replica of each large report
+// in a Standing, and a replica that is kept waiting asks the agent for its own copy.
+// The replicas ask one after another, in the order of their turns, and the agent is
+// not charged for that time: see attendance.Register.Transfer. A replica that gets
+// the report passed on after all says so, and the agent withdraws that copy. Otherwise
+// the copies would delay the next report, and be asked for again in every round.
+
+// TransferTime is how long some bytes take on the slowest link that a pool allows for.
+func TransferTime(bytes int) time.Duration {
+	return time.Duration(bytes) * (time.Second / SlowestLinkBytesPerS)
+}
+
+// Large reports whether the witnesses' copies of a message would take longer on such
+// a link than a round waits. Anything smaller goes to every replica at once, so that
+// no one link can hold it up.
+func Large(r *pool.Roster, bytes int) bool {
+	return TransferTime(bytes*(len(r.Replicas)-1)) > LongGrace
+}
+
+// LargeReport reports whether a region's report of this size is passed on. One that is
+// larger than its territory explains is not, and earns no time either. So a small
+// region cannot claim a large one's allowance, or fill the replicas' links.
+func LargeReport(r *pool.Roster, region, bytes int) bool {
+	if !Large(r, bytes) || r.Member(pool.Agent(region)) == nil {
+		return false
+	}
+	// Slopes and footprints have a row for each bus at most, and a column for each end of
+	// a tie and each line. Beside them come a few figures for each part of the region.
+	const bytesPerSlope, bytesPerPart = 9, 64
+	t := &r.Member(pool.Agent(region)).Territory
+	parts := len(t.Buses) + len(t.Gens) + len(t.Lines) + len(t.Ties)
+	return bytes <= bytesPerSlope*len(t.Buses)*(len(t.Ties)+len(t.Lines))+LinesBytes(r, region)+bytesPerPart*parts
+}
+
+// AnswerBytes is the most that an agent puts into one answer, given the rate of its line or 0 if
+// that is not known. It is what crosses the line within the slack, so other regions can never
+// make the agent late by giving it more to say. However fast the line, a whole report of three
+// answers' worth leaves room in its frame for a result.
+func AnswerBytes(r *pool.Roster, uplinkMbitS float64) int {
+	const bytesPerMbit = 125_000
+	bytes := cmp.Or(uplinkMbitS, SlowestLinkMbitS) * bytesPerMbit * TimingOf(r).Slack.Seconds()
+	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/4)
+}
+
+// LinesBytes is about the most that a region's Lines can take. Each line has at most
+// one term for each end of a tie.
+func LinesBytes(r *pool.Roster, region int) int {
+	const bytesPerTerm = 10
+	t := &r.Member(pool.Agent(region)).Territory
+	return len(t.Lines) * min(len(t.Ties), len(t.Buses)) * bytesPerTerm
+}

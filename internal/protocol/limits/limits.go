@@ -1,0 +1,278 @@
+// Package limits has every limit of the protocol. Counts and times are in limits.go, the sizes of
+// frames in frames.go, and what counts as large on an agent's thin line in large.go.
+package limits
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// Sizes. Whatever a peer sends, these bound what a node keeps.
+const (
+	// MaxFrameBytes bounds a frame in any pool. Those that a member may send are far smaller: see LimitOf.
+	MaxFrameBytes = 256 << 20
+	// MaxQueuedForAgentBytes bounds what waits on either end of an agent's link.
+	MaxQueuedForAgentBytes = 32 << 20
+	// SmallProofBytes is the largest proof that is sent to the peers before they show that they lack it.
+	SmallProofBytes = 32 << 10
+	// MaxRetiredKeys is how many convicted and replaced keys a status lists.
+	MaxRetiredKeys = 1024
+	// MaxReasonBytes bounds the text of a refusal.
+	MaxReasonBytes = 1024
+	// MaxRounds is the most rounds that a leader runs for one interval.
+	MaxRounds = 2500
+	// RoundWindow is how many recent rounds a party remembers. An answer to an
+	// older round still informs the next update, but cannot end the interval.
+	RoundWindow = 32
+	// RoundsPerTurn is how many round numbers each turn adds: see LastRound.
+	RoundsPerTurn = 100_000
+	// RoundsSetAside is how many of those are for refusing without the agents: see SetAside.
+	RoundsSetAside = 10
+	// MaxRoundJump is how far past the last certified round a new one may lie.
+	MaxRoundJump = 64
+	// RoundsReserved is how many round numbers an agent marks as used on its
+	// disk at a time, so that it need not write in every round.
+	RoundsReserved = 16
+	// MaxLives is how often an agent may start over within an interval.
+	MaxLives = 8
+	// MaxFinalTries is how often in an interval leaders go back to the rounds at once
+	// because an agent declined a dispatch that passed every check.
+	MaxFinalTries = 3
+	// MaxDispatchesPerTurn is how many dispatches a witness signs, and so
+	// stores, for one interval in one turn.
+	MaxDispatchesPerTurn = 16
+	// AuditMiss bounds the chance that no honest agent audits a given absent
+	// region of a dispatch: see AuditSize.
+	AuditMiss = 1e-6
+	// LargeExhibitBytes is the size beyond which an absent region is audited by no more
+	// agents than that takes: see DrawAudit.
+	LargeExhibitBytes = 16 << 10
+	// MaxInquiries is how many of an agent's inquiries a replica keeps until it can answer
+	// them. A first audit makes at most 15.
+	MaxInquiries = 16
+	// MaxShownPerSecond is how many headers of one replica an agent shows the
+	// others without signing them. That takes under a tenth of the slowest link.
+	MaxShownPerSecond = 8
+	// MaxSignedInVainPerSecond is how many more of one replica's headers it signs than it sees certified.
+	MaxSignedInVainPerSecond = 8
+	// HeadersKept is how many headers of each replica a party remembers, to
+	// compare with those that turn up late.
+	HeadersKept = 4096
+	// SlowestLinkBytesPerS is the rate at which an agent is given time to send a large
+	// report or a new topology. It is 1 Mbit/s.
+	SlowestLinkBytesPerS = 125_000
+	// SlowestLinkMbitS is the same rate. An agent assumes it for its own line, unless it is told another.
+	SlowestLinkMbitS = 1
+	// FetchBytes bounds the outcomes in one Records message, unless it has only one.
+	FetchBytes = 4 << 20
+	// FetchMemory likewise bounds what they take once decoded. Equal prices take eight times their
+	// bytes, and a receiver throws away a frame that takes more than its limit: see LimitOf.
+	FetchMemory = MemoryPerByte * leastCeiling
+	// FetchRecords is the most outcomes that it carries.
+	FetchRecords = 1024
+
+	// MaxTurn keeps the last turn's round numbers exact in JSON.
+	MaxTurn = 1 << 36
+	// MaxPathLength bounds a path in a Merkle tree.
+	MaxPathLength = 32
+	// MaxBlobs bounds a list of digests, reports or stand-ins while it is decoded.
+	MaxBlobs = 1 << 16
+	// MaxAmendments bounds a list of amendments.
+	MaxAmendments = 1 << 16
+)
+
+// The rest of this file has all the protocol's time limits: seven about networks, which are the
+// same in every pool, and the eight of a Timing. Every other wait is worked out here from those.
+// None affects safety, only how soon the pool moves on.
+const (
+	// LongGrace is how long a round waits, after a quorum, for agents that have been keeping
+	// up. Once an interval has lost its GraceBudget to such waits, a round waits ShortGrace.
+	LongGrace  = 300 * time.Millisecond
+	ShortGrace = 10 * time.Millisecond
+	// Tick is how often a replica takes attendance, and meets one peer's requests.
+	Tick = 25 * time.Millisecond
+	// Heartbeat is how often replicas send their Status.
+	Heartbeat = 100 * time.Millisecond
+	// IdleStanding is how often an agent sends its Standing between intervals.
+	IdleStanding = time.Second
+	// InFlight is the age below which a message may still be on its way, so
+	// that a party's lacking it is no reason to send it again.
+	InFlight = 150 * time.Millisecond
+	// Retry is how long a party waits before it repeats itself, or asks again.
+	Retry = 250 * time.Millisecond
+)
+
+const (
+	// GraceBudget bounds the time that an interval loses to graces that end in nothing.
+	GraceBudget = 2 * LongGrace
+	// LongestStep is the longest gap between a replica's steps that counts as running. Any more was a pause.
+	LongestStep = Retry
+	// LongJob is how long a solve or check has taken when a replica tells its peers that it is at work.
+	LongJob = Retry
+)
+
+// RetryOf is Retry for an agent's message of some size. Replicas that keep asking must not fill a
+// thin line, so none gets a large message again until the line could have carried it to each.
+func RetryOf(r *pool.Roster, bytes int) time.Duration {
+	if !Large(r, bytes) {
+		return Retry
+	}
+	return TransferTime(len(r.Replicas) * bytes)
+}
+
+// sendingToAll is how long a replica may need merely to send something to every agent.
+func sendingToAll(agents int) time.Duration { return time.Duration(agents) * time.Millisecond / 2 }
+
+// NudgeAfter is how long an agent waits for the next step before it sends its
+// Standing. Rounds take longer in a very large pool, and nudges would slow them.
+func NudgeAfter(agents int) time.Duration {
+	return min(max(Retry+InFlight, sendingToAll(agents)/2), IdleStanding)
+}
+
+// ExhibitWait is how long an agent waits for a small exhibit before it asks another
+// replica. In a very large pool a witness takes longer to get the dispatch, and has
+// thousands of inquiries to answer. Asking the others too would only triple those.
+func ExhibitWait(agents int) time.Duration { return max(LongGrace, sendingToAll(agents)) }
+
+// Timing holds the limits that follow from a pool's deadline. The figures in the comments
+// are for the usual 60 s, with three replicas. "The time limits" in docs/protocol.md adds them up.
+type Timing struct {
+	Deadline time.Duration
+	// GiveUp (56 s) is how long after its opening an unsaved interval is
+	// refused: early enough for the refusal to be read by the deadline.
+	GiveUp time.Duration
+	// Hurry (26 s) is when rounds that have led nowhere are ended with a central solve, and
+	// agents get no more second chances. It leaves the Reserve, if the deadline is long enough.
+	Hurry time.Duration
+	// Turn (10 s) is a leader's share of the interval.
+	Turn time.Duration
+
+	// Patience (5 s) is how long a region may owe an answer that a quorum has
+	// given. It leaves room for a machine that is gone for two seconds and then
+	// has to restart.
+	Patience time.Duration
+	// Slack (1.05 s) is how late every one of an agent's answers may be, at no cost.
+	Slack time.Duration
+
+	// Silence (1 s) is how long a replica may go unheard before it counts as down.
+	Silence time.Duration
+	// Idle (1.5 s) is how long a leader may leave the whole pool with nothing to do. It is
+	// longer among more than 3,000 agents, where merely sending an update to all takes a while.
+	Idle time.Duration
+	// Objection (2 s) is how long a witness lets a leader go on with something
+	// that an honest leader would have put right in one round trip.
+	Objection time.Duration
+}
+
+// BenefitOfDoubt is how many times longer than Idle a leader may keep the pool waiting for
+// a reason that the other replicas cannot confirm.
+const BenefitOfDoubt = 5
+
+// Stall (7.5 s) is that time, for the first leader of an interval.
+func (t Timing) Stall() time.Duration { return BenefitOfDoubt * t.Idle }
+
+// TimingOf works out a roster's limits.
+func TimingOf(r *pool.Roster) Timing { return timingOf(r.Settings, len(r.Agents), len(r.Replicas)) }
+
+func timingOf(settings pool.Settings, agents, replicas int) Timing {
+	deadline := settings.Deadline()
+	t := Timing{Deadline: deadline, Patience: PatienceOf(settings)}
+	t.GiveUp = deadline - min(deadline/5, 4*time.Second)
+	t.Slack = max(t.Patience/5, min(t.Patience/2, SlowRegion+SlowRegion/20))
+	t.Silence = min(max(deadline/20, 5*Heartbeat), time.Second)
+	t.Objection = max(min(deadline/10, 2*time.Second), t.Silence)
+	t.Idle = max(t.Silence*3/2, min(sendingToAll(agents), t.Patience))
+	t.Turn = max(deadline/time.Duration(max(replicas+1, 6)), min(deadline/2, 3*time.Second))
+	// A central solve shows the replicas every region's data. So however short the deadline,
+	// the rounds get more time than one bad leader can waste.
+	t.Hurry = max(t.GiveUp-t.Reserve(), deadline/3)
+	return t
+}
+
+// PatienceOf is a pool's own patience or else a twelfth of its deadline, up to 5 s. Only
+// a deadline of a few seconds gives more, since a busy machine is late by a second.
+func PatienceOf(settings pool.Settings) time.Duration {
+	if settings.PatienceMs != 0 {
+		return time.Duration(settings.PatienceMs) * time.Millisecond
+	}
+	deadline := settings.Deadline()
+	return max(min(deadline/12, 5*time.Second), min(deadline/3, 1500*time.Millisecond))
+}
+
+// Allowance (3.95 s) is how much lateness beyond the slack an agent has for a whole interval.
+func (t Timing) Allowance() time.Duration { return t.Patience - t.Slack }
+
+// RestartPrice (0.4 s) comes out of the allowance of an agent that starts an interval over.
+func (t Timing) RestartPrice() time.Duration { return t.Allowance() / 10 }
+
+// GoneWait (0.5 s) is how long an interval waits for a region that was gone before the
+// opening. It lets one in whose link has only just come back.
+func (t Timing) GoneWait() time.Duration { return t.Silence / 2 }
+
+// Absence (2.5 s) is how long a region must have been silent to be taken back when it speaks.
+func (t Timing) Absence() time.Duration { return t.Patience / 2 }
+
+// HelpAfter (0.26 s) is how late an agent is when the witnesses send it the round themselves.
+func (t Timing) HelpAfter() time.Duration { return t.Slack / 4 }
+
+// ClockError (1 s) is how far a witness lets the leader's clock be ahead of its own.
+func (t Timing) ClockError() time.Duration { return min(t.Silence, t.Deadline/10) }
+
+// Transfer is how long a witness waits for the leader to pass on a large report. The copies that
+// faulty replicas could swallow, one after another, take at most two fifths of the patience.
+func (t Timing) Transfer(bytes int, r *pool.Roster) time.Duration {
+	faulty := time.Duration(max(len(r.Replicas)-r.Majority(), 1))
+	return min(TransferTime(bytes)+LongGrace, t.Slack, t.Patience*2/5/faulty)
+}
+
+// LinesWait (15 s) is the most for which a large region's clock stands while its lines travel.
+func (t Timing) LinesWait() time.Duration { return t.Deadline / 4 }
+
+// What the sum of the limits assumes, and how many answers it counts from the slowest region.
+const (
+	// SlowRegion is how late every answer of an honest region may be.
+	SlowRegion = time.Second
+	// RoundTime is a round with nobody late: two round trips of 40 ms, and the solve.
+	RoundTime = 100 * time.Millisecond
+
+	// AnswersToEnd end an interval from any point: the answer that is under way, the region's
+	// data, its result, and its share of the seal.
+	AnswersToEnd = 4
+	// AnswersToRestart are the last three of those, which a region gives again after a restart.
+	AnswersToRestart = 3
+	// AnswersToReseal are the last two, which are needed again without a region or under a new leader.
+	AnswersToReseal = 2
+)
+
+// Reserve is the most that an interval can take once the pool hurries, with one hostile
+// party, one ordinary fault and a slow region.
+func (t Timing) Reserve() time.Duration {
+	answer := t.Slack + RoundTime
+	hostileAgent := (AnswersToRestart+AnswersToReseal)*answer + t.Allowance()
+	hostileLeader := t.Turn
+	// A party falls silent and may then restart. Or a witness does, and times a bad leader afresh.
+	fault := t.Patience + AnswersToRestart*answer
+	faultBesideLeader := max(fault, t.Turn-AnswersToReseal*answer)
+	work := AnswersToEnd*answer + max(hostileAgent+fault, hostileLeader+faultBesideLeader)
+	// Honest leaders' turns run out meanwhile, and each change lengthens the time in which they can.
+	change := AnswersToReseal * answer
+	changes := 1 + work/max(t.Turn-change, 1)
+	return work + min(changes, t.Deadline/change)*change
+}
+
+// Fits reports whether the limits add up: an interval is then saved in spite of one hostile
+// party and one ordinary fault, with a slow region still in it.
+func (t Timing) Fits() bool { return t.Slack > SlowRegion && t.Hurry+t.Reserve() <= t.GiveUp }
+
+// ShortestDeadline is the least, in whole seconds, that Fits a pool with its other settings as
+// they are. It is 0 if none does, which takes a patience that is too short for a slow region.
+func ShortestDeadline(r *pool.Roster) time.Duration {
+	settings := r.Settings
+	for settings.DeadlineMs = 1000; settings.Deadline() <= 24*time.Hour; settings.DeadlineMs += 1000 {
+		if timingOf(settings, len(r.Agents), len(r.Replicas)).Fits() {
+			return settings.Deadline()
+		}
+	}
+	return 0
+}

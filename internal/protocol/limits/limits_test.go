@@ -1,0 +1,118 @@
+package limits_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+func rosterWith(deadline, patience time.Duration, replicas int) *pool.Roster {
+	return &pool.Roster{
+		Settings: pool.Settings{DeadlineMs: deadline.Milliseconds(), PatienceMs: patience.Milliseconds()},
+		Agents:   make([]*pool.Member, 40), Replicas: make([]*pool.Member, replicas),
+	}
+}
+
+// A term is a row of the sum in docs/protocol.md, with a hostile agent and with a hostile leader.
+type term struct {
+	name          string
+	agent, leader time.Duration
+}
+
+// theSum works out that table from the limits, without Timing.Reserve.
+func theSum(t limits.Timing) []term {
+	answer := t.Slack + limits.RoundTime
+	silentParty := t.Patience + 3*answer
+	terms := []term{
+		{name: "until the pool hurries", agent: t.Hurry, leader: t.Hurry},
+		{name: "the last four answers", agent: 4 * answer, leader: 4 * answer},
+		{name: "the hostile party", agent: 5*answer + t.Allowance(), leader: t.Turn},
+		{name: "the ordinary fault", agent: silentParty, leader: max(silentParty, t.Turn-2*answer)},
+	}
+	// The first turn may be about to end, and then each lasts its share.
+	changes := time.Duration(1)
+	for ; changes < 100; changes++ {
+		if total := sumOf(terms[1:]); max(total.agent, total.leader)+changes*2*answer < changes*t.Turn {
+			break
+		}
+	}
+	terms = append(terms, term{name: fmt.Sprintf("%d changes of leader", changes), agent: changes * 2 * answer, leader: changes * 2 * answer})
+	return append(terms, sumOf(terms))
+}
+
+func sumOf(terms []term) term {
+	total := term{name: "in all"}
+	for _, row := range terms {
+		total.agent += row.agent
+		total.leader += row.leader
+	}
+	return total
+}
+
+func addsUp(t limits.Timing) bool {
+	terms := theSum(t)
+	total := terms[len(terms)-1]
+	return max(total.agent, total.leader) <= t.GiveUp && t.Slack > limits.SlowRegion
+}
+
+func TestTheTimeLimitsAddUpFromTheShortestDeadlineOn(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		shortest := limits.ShortestDeadline(rosterWith(time.Minute, 0, replicas))
+		for deadline := time.Second; deadline <= 10*time.Minute; deadline += time.Second {
+			timing := limits.TimingOf(rosterWith(deadline, 0, replicas))
+			if want := deadline >= shortest; addsUp(timing) != want || timing.Fits() != want {
+				t.Errorf("%d replicas, %v: the sum holds: %t, and Fits says %t, with %v the shortest", replicas, deadline, addsUp(timing), timing.Fits(), shortest)
+			}
+		}
+	}
+}
+
+func TestAPatienceCanBeTooLongOrTooShortForTheSum(t *testing.T) {
+	long, short := rosterWith(time.Minute, 20*time.Second, 3), rosterWith(time.Minute, time.Second, 3)
+	if limits.TimingOf(long).Fits() || limits.ShortestDeadline(long) <= time.Minute {
+		t.Error("two such patiences do not fit a minute")
+	}
+	if limits.TimingOf(short).Fits() || limits.ShortestDeadline(short) != 0 {
+		t.Error("no deadline makes room for a slow region within that patience")
+	}
+}
+
+func TestOneBadLeaderCannotWasteTheTimeUntilTheCentralSolve(t *testing.T) {
+	for deadline := 15 * time.Second; deadline <= 10*time.Minute; deadline += time.Second {
+		if timing := limits.TimingOf(rosterWith(deadline, 0, 3)); timing.Turn >= timing.Hurry-timing.ClockError() {
+			t.Errorf("%v: a turn of %v, and a central solve after %v", deadline, timing.Turn, timing.Hurry)
+		}
+	}
+}
+
+func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/protocol.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	roster := rosterWith(time.Minute, 0, 3)
+	timing := limits.TimingOf(roster)
+	seconds := func(d time.Duration) string { return fmt.Sprintf("%g s", float64(d.Milliseconds())/1000) }
+	want := []string{"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**"}
+	for name, limit := range map[string]time.Duration{
+		"GiveUp": timing.GiveUp, "Hurry": timing.Hurry, "Turn": timing.Turn, "Patience": timing.Patience, "Slack": timing.Slack,
+		"Silence": timing.Silence, "Idle": timing.Idle, "Objection": timing.Objection,
+		"LongGrace": limits.LongGrace, "ShortGrace": limits.ShortGrace, "Tick": limits.Tick, "Heartbeat": limits.Heartbeat,
+		"IdleStanding": limits.IdleStanding, "InFlight": limits.InFlight, "Retry": limits.Retry,
+	} {
+		want = append(want, fmt.Sprintf("| `%s` | %s |", name, seconds(limit)))
+	}
+	for _, row := range theSum(timing) {
+		want = append(want, fmt.Sprintf("| %s | %s | %s |", row.name, seconds(row.agent), seconds(row.leader)))
+	}
+	for _, text := range want {
+		if !strings.Contains(string(page), text) {
+			t.Errorf("the page should say %q", text)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package message
+
+import (
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// The messages in this file pass between an agent and a replica. The link
+// tells who sent them; they prove nothing to anyone else but for the signed
+// things that they carry.
+
+// A Share shows the replicas a header that the agent was sent, and signs it if
+// the agent may.
+type Share struct {
+	Header signed.Header
+	Signed bool
+	Share  bls.Share // on the header's digest, if Signed
+
+	// An agent that a new dispatch covers checks its own part, and then either
+	// gives its share of the seal or declines. If regions are absent, it first
+	// says that it is auditing some.
+	Auditing bool
+	Sealed   bool
+	Seal     musig.Share
+	Declined bool
+}
+
+// A Standing says how far an agent has got. It is the first message on a link,
+// answers a probe or a new turn, announces a large report, and is repeated while the agent is kept waiting.
+type Standing struct {
+	signed.Position
+	Challenge uint64 // drawn at each start; zero once the agent has caught up
+	Echo      uint64 // the newest Probe of the replica that this is sent to
+	ClockMs   int64  // what the agent's clock shows, since 1970
+
+	// These are of the oldest interval that is not settled.
+	Signed    uint64    // the agent signs only later rounds than this
+	Certified uint64    // the newest round whose certificate it holds
+	Shown     pool.Hash // the last header that it showed
+
+	Interval    uint64    // the interval that it has open, or 0
+	AgeMs       int64     // since it opened that interval, by its running time: a leap of its clock must not age the interval
+	Report      pool.Hash // its newest report
+	ReportBytes int       // the size of that: see Large
+	Acted       uint64    // it acts only on later rounds than this
+
+	// Withdraws ends the sending of the last report, which the replica has got another
+	// way (see View.HasReport), or which a certified round has used.
+	Withdraws bool
+}
+
+// A View tells an agent where one replica stands. A replica sends one when it
+// wants something of the agent, or to let in an agent that has just started.
+type View struct {
+	signed.Position
+	// Challenge repeats the agent's own, once the replica has made a probe since
+	// it heard that number. Position then covers all that was settled or locked
+	// before the agent started.
+	Challenge uint64
+	Probe     uint64 // a new number asks for a Standing at once
+
+	LacksReport bool
+	LacksVotes  bool // the agent's shares, certificates or confirmation
+	// HasReport, unless it is nil, names a large report that the replica has asked for,
+	// and has meanwhile got in another way.
+	HasReport *pool.Hash
+	// Life and BornMs are those of the agent's newest report that the replica holds, or zero.
+	// An agent whose clock has gone back learns from them how to date a later life.
+	Life, BornMs uint64
+}
+
+// A Notice tells an agent the newest outcome, and its own part of the dispatch
+// in force.
+type Notice struct {
+	Latest  *signed.Outcome // a summary
+	InForce *signed.Outcome // a summary; nil if there is none, or if it is Latest
+	Part    *dispatch.Part  // nil if that dispatch has none for the region
+	Path    dispatch.Path
+}
+
+// Dispatch is the summary of the dispatch in force, or nil.
+func (n *Notice) Dispatch() *signed.Outcome {
+	if n.Latest.Saved() {
+		return n.Latest
+	}
+	return n.InForce
+}
+
+// Amendments bring a party's roster up to date. Any party may send them.
+type Amendments struct {
+	List []*pool.Amendment
+}
+
+func (s *Share) Code(c *wire.Coder) {
+	s.Header.Code(c)
+	if c.Bool(&s.Signed); s.Signed {
+		c.Fixed(s.Share[:])
+	}
+	if c.Bool(&s.Sealed); s.Sealed {
+		c.Fixed(s.Seal[:])
+	}
+	c.Bool(&s.Declined)
+	c.Bool(&s.Auditing)
+}
+
+func (s *Standing) Code(c *wire.Coder) {
+	s.Position.Code(c)
+	wire.Uint(c, &s.Challenge)
+	wire.Uint(c, &s.Echo)
+	wire.Uint(c, &s.ClockMs)
+	wire.Uint(c, &s.Signed)
+	wire.Uint(c, &s.Certified)
+	s.Shown.Code(c)
+	wire.Uint(c, &s.Interval)
+	wire.Uint(c, &s.AgeMs)
+	s.Report.Code(c)
+	wire.Uint(c, &s.ReportBytes)
+	wire.Uint(c, &s.Acted)
+	c.Bool(&s.Withdraws)
+}
+
+func (v *View) Code(c *wire.Coder) {
+	v.Position.Code(c)
+	wire.Uint(c, &v.Challenge)
+	wire.Uint(c, &v.Probe)
+	c.Bool(&v.LacksReport)
+	c.Bool(&v.LacksVotes)
+	wire.Optional(c, &v.HasReport)
+	wire.Uint(c, &v.Life)
+	wire.Uint(c, &v.BornMs)
+}
+
+func (n *Notice) Code(c *wire.Coder) {
+	wire.Ref(c, &n.Latest)
+	wire.Optional(c, &n.InForce)
+	wire.Optional(c, &n.Part)
+	n.Path.Code(c)
+}
+
+func (a *Amendments) Code(c *wire.Coder) {
+	wire.Each(c, &a.List, limits.MaxAmendments, wire.Ref[pool.Amendment])
+}

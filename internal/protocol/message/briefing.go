@@ -1,0 +1,28 @@
+package message
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A Briefing paces the amendments that one peer is sent. A few bytes can claim to lack them all, and
+// they add up over the years. So one peer gets them no faster than would take a quarter of the slowest line.
+type Briefing struct {
+	version int // of the pool, when they were last sent
+	next    timer.Timer
+}
+
+// Due returns the amendments that a peer at some version lacks, or nil if it is to be sent none now.
+func (b *Briefing) Due(now time.Duration, p *pool.Pool, version int) *Amendments {
+	own := p.Current().Version
+	if version >= own || own == b.version && !b.next.Due(now, 0) {
+		return nil
+	}
+	lacked := &Amendments{List: p.Since(version)}
+	b.version = own
+	b.next.Set(now + 4*limits.TransferTime(Size(lacked)))
+	return lacked
+}

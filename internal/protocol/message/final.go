@@ -1,0 +1,71 @@
+package message
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Final is one agent's share of the final round.
+type Final struct {
+	Header      signed.Header
+	Head        dispatch.Head
+	Outputs     admm.Outputs // the agent's own
+	Endorsement pool.Signature
+	Openings    []dispatch.Opening // of the agent's region and its neighbours
+	Partners    []dispatch.Opening // of the other regions that share a priced pair or an interface with it
+	Brief       *secure.Brief      // see security.go
+}
+
+// FinalOf is the share of a final round that the agent at a position is sent, but for its brief.
+func FinalOf(r *signed.Round, roster *pool.Roster, position int, all dispatch.Openings) *Final {
+	d, region := r.Draft, roster.Region(position)
+	return &Final{Header: r.Header, Head: d.Head, Outputs: d.Parts[position].Outputs, Endorsement: d.Endorsements[position],
+		Openings: all.Around(roster, region), Partners: all.Partners(roster, region)}
+}
+
+// FinalsOf cuts a final round into what each agent is sent, but for the briefs.
+func FinalsOf(r *signed.Round, roster *pool.Roster) func(position int) *Final {
+	all := r.Draft.Openings()
+	return func(i int) *Final { return FinalOf(r, roster, i, all) }
+}
+
+// Open checks that the final round's header commits to this head, and the head
+// to these outputs and boundary values, and returns the openings by region.
+// None that the region needs is missing.
+func (f *Final) Open(r *pool.Roster, region int) (dispatch.Vicinity, error) {
+	h, head := &f.Header, &f.Head
+	if !h.Proposes(&signed.Outcome{Head: head}) || !h.AsksForSeal() {
+		return nil, errors.New("the dispatch is not the one that the header commits to")
+	}
+	if err := head.Check(r); err != nil {
+		return nil, err
+	}
+	opened := dispatch.Vicinity{}
+	if err := opened.Add(r, head, dispatch.Surroundings(r, region), f.Openings); err != nil {
+		return nil, err
+	}
+	if err := opened.AddPartners(r, head, region, f.Partners); err != nil {
+		return nil, err
+	}
+	own := opened[region].Leaf
+	if !head.Covers(region) || own.Covered != head.Interval || own.Outputs != dispatch.QuantitiesDigest(&f.Outputs) || own.Prices != dispatch.PricesDigest(&f.Outputs) {
+		return nil, errors.New("the region's outputs are not those of the dispatch")
+	}
+	return opened, own.Endorsed(r, f.Endorsement)
+}
+
+func (f *Final) Code(c *wire.Coder) {
+	f.Header.Code(c)
+	f.Head.Code(c)
+	f.Outputs.Code(c)
+	f.Endorsement.Code(c)
+	wire.List(c, &f.Openings, pool.MaxAgents)
+	wire.List(c, &f.Partners, pool.MaxAgents)
+	wire.Optional(c, &f.Brief)
+}

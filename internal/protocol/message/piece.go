@@ -1,0 +1,43 @@
+package message
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Piece is what one agent holds of a dispatch that it has sealed. It answers a Need
+// for that dispatch, from a replica that can get the content from none of its peers.
+type Piece struct {
+	Final   Final
+	StandIn admm.StandIn
+}
+
+// Open checks that the piece's head commits to all of it. It returns the region's part,
+// and the openings of the region and its neighbours.
+func (p *Piece) Open(r *pool.Roster, region int) (dispatch.Part, dispatch.Vicinity, error) {
+	if _, member := r.Position(region); !member {
+		return dispatch.Part{}, nil, errors.New("the dispatch is for a roster without this region")
+	}
+	opened, err := p.Final.Open(r, region)
+	if err != nil {
+		return dispatch.Part{}, nil, err
+	}
+	own := opened[region]
+	part := dispatch.Part{
+		Region: region, Covered: own.Leaf.Covered, Inputs: own.Leaf.Inputs, Outputs: p.Final.Outputs,
+		Overloads: own.Boundary.Overloads(), Listing: own.Boundary.Listing(), Exchanges: own.Exchanges, Boundary: own.Leaf.Boundary, StandIn: dispatch.StandInDigest(&p.StandIn),
+	}
+	if part.Leaf() != own.Leaf {
+		return dispatch.Part{}, nil, errors.New("the stand-in is not that of the dispatch")
+	}
+	return part, opened, p.StandIn.Validate()
+}
+
+func (p *Piece) Code(c *wire.Coder) {
+	p.Final.Code(c)
+	p.StandIn.Code(c)
+}

@@ -1,0 +1,108 @@
+package message
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// Precheck does a message's costly checks ahead of time, so that the goroutine
+// of each link bears the cost of what it delivers. The state machines never
+// rely on it: they make the same checks, and find the successes remembered.
+// A message that fails is of no use to them, and may be dropped.
+func Precheck(p *pool.Pool, m Message) error {
+	if err := bounds.Check(p, m); err != nil {
+		return unlessEarly(err)
+	}
+	return precheck(p, m)
+}
+
+func precheck(p *pool.Pool, m Message) error {
+	under := func(hash pool.Hash, verify func(*pool.Roster) error) error {
+		r, err := p.Roster(hash)
+		if err != nil {
+			return unlessEarly(err)
+		}
+		return verify(r)
+	}
+	switch m := m.(type) {
+	case *signed.Equivalent:
+		return m.Verify()
+	case *signed.Lines:
+		return m.Verify()
+	case *signed.Report:
+		if m.Abridged() { // only a replica's state machine holds what it leaves out
+			return nil
+		}
+		return under(m.Roster, m.Verify)
+	case *Share:
+		return under(m.Header.Roster, m.Header.Verify)
+	case *signed.Certificate:
+		return under(m.Header.Roster, m.Verify)
+	case *signed.Lock:
+		return unlessEarly(m.Verify(p))
+	case *signed.Proposal:
+		// The receiver must see a signed header even if the content is bad, since it
+		// may be the leader's second for that round. It then rejects the content itself.
+		_ = m.Verify(p)
+		return under(m.Header.Roster, m.Header.Verify)
+	case *signed.Round:
+		if m.Parent != nil {
+			return precheck(p, m.Parent)
+		}
+	case *signed.Proof:
+		return unlessEarly(m.Verify(p))
+	case *signed.Outcome:
+		return unlessEarly(m.VerifySignatures(p))
+	case *Records:
+		// Only a lone outcome can be larger than a batch, and no forgery of that size may wait for its check.
+		if len(m.Outcomes) == 1 && Size(m) > limits.FetchBytes {
+			return unlessEarly(m.Outcomes[0].Verify(p))
+		}
+	case *Notice:
+		if err := precheck(p, m.Latest); err != nil || m.InForce == nil {
+			return err
+		}
+		return precheck(p, m.InForce)
+	case *Amendments:
+		_, err := p.Amend(m.List...)
+		return err
+	case *signed.Materials:
+		for _, rep := range m.Reports {
+			if err := precheck(p, rep); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unlessEarly forgives a message for naming a roster that is not known yet,
+// since the amendment may be just ahead of it in the queue.
+func unlessEarly(err error) error {
+	if errors.Is(err, pool.ErrUnknownRoster) {
+		return nil
+	}
+	return err
+}
+
+// PrecheckFrame is Precheck for a message that Decode has just read from this frame.
+// A report has one encoding, so the bytes that came are the bytes that were signed,
+// and they are hashed as they are.
+func PrecheckFrame(p *pool.Pool, frame []byte, m Message) error {
+	rep, ok := m.(*signed.Report)
+	if !ok || rep.Abridged() {
+		return Precheck(p, m)
+	}
+	r, err := p.Roster(rep.Roster)
+	if err == nil {
+		err = bounds.Check(p, rep)
+	}
+	if err != nil {
+		return unlessEarly(err)
+	}
+	return rep.VerifyEncoded(r, frame[1:])
+}

@@ -1,0 +1,103 @@
+package message
+
+import (
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// The messages in this file pass between replicas only.
+
+// A Status is a replica's heartbeat to the others.
+type Status struct {
+	signed.Position
+	Handover  signed.Handover
+	Certified uint64 // the newest certified round of the oldest unsettled interval
+	Barred    []pool.Party
+	Retired   []pool.Hash // the convicted keys that the roster no longer lists
+	// Awaited has, by position, the regions that it would not let a round of that interval leave out.
+	Awaited bls.Bitmap
+
+	HeldBack bool // it has restarted, and is still catching up
+	Founded  bool // its disk has been part of this pool
+	Follows  bool // it hears the leader of its turn
+	Working  bool // it is in the middle of a long solve or check
+
+	// A replica answers a new Probe at once, with that number as its Echo. The
+	// asker then knows that the status was written after it asked.
+	Probe, Echo uint64
+	// MyMs is the sender's own clock. YourMs is the last MyMs that it got from the
+	// receiver, plus the time since, which lets the receiver time the round trip.
+	MyMs, YourMs int64
+	ClockMs      int64 // the time of day by the sender's clock, in Unix milliseconds; only people use it
+}
+
+// A Need asks for things by their digests. Reports and stand-ins come back as
+// Materials, a header's content as a Round or a Proposal, and a dispatch as
+// Content. An Equivalent and Lines come as they are, and an agent may be asked for those.
+type Need struct {
+	Digests []pool.Hash
+}
+
+// A Lack asks the other replicas for agents' answers that have not reached this
+// one. They send reports as Materials, and shares as a Relay.
+type Lack struct {
+	Interval uint64
+	Round    uint64    // the reports must answer this round or a later one
+	Header   pool.Hash // if set, shares on this header are wanted instead
+	Regions  []int     // sorted
+}
+
+// A Relay passes on shares that agents sent to this replica.
+type Relay struct {
+	Header pool.Hash
+	Signed *signed.Aggregate // the sum of their shares on the header, which need not be a quorum's
+	Seals  []SealShare
+}
+
+// A SealShare is one region's share of a seal.
+type SealShare struct {
+	Region int
+	Share  musig.Share
+}
+
+func (s *Status) Code(c *wire.Coder) {
+	s.Position.Code(c)
+	s.Handover.Code(c)
+	wire.Uint(c, &s.Certified)
+	wire.List(c, &s.Barred, pool.MaxAgents)
+	wire.List(c, &s.Retired, limits.MaxRetiredKeys)
+	signed.CodeSigners(c, &s.Awaited)
+	c.Bool(&s.HeldBack)
+	c.Bool(&s.Founded)
+	c.Bool(&s.Follows)
+	c.Bool(&s.Working)
+	wire.Uint(c, &s.Probe)
+	wire.Uint(c, &s.Echo)
+	wire.Uint(c, &s.MyMs)
+	wire.Uint(c, &s.YourMs)
+	wire.Uint(c, &s.ClockMs)
+}
+
+func (n *Need) Code(c *wire.Coder) { wire.List(c, &n.Digests, limits.MaxBlobs) }
+
+func (l *Lack) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Interval)
+	wire.Uint(c, &l.Round)
+	l.Header.Code(c)
+	wire.Each(c, &l.Regions, pool.MaxAgents, wire.Uint[int])
+}
+
+func (r *Relay) Code(c *wire.Coder) {
+	r.Header.Code(c)
+	wire.Optional(c, &r.Signed)
+	wire.List(c, &r.Seals, pool.MaxAgents)
+}
+
+func (s *SealShare) Code(c *wire.Coder) {
+	wire.Uint(c, &s.Region)
+	c.Fixed(s.Share[:])
+}

@@ -1,0 +1,46 @@
+package signed
+
+import (
+	"cmp"
+	"fmt"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// CheckRelayed holds a report that a replica passes on to the limit on its own agent's frames.
+func CheckRelayed(r *pool.Roster, rep *Report) error {
+	most := limits.OwnCeiling(&r.Extents, rep.Region)
+	if !wire.Measure(rep).Within(limits.Limit{Bytes: most, Memory: limits.MemoryPerByte * most}) {
+		return fmt.Errorf("it passes on a report that region %d could not have sent", rep.Region)
+	}
+	return nil
+}
+
+// Abridged reports whether the report has come without what it repeats of an earlier one. The
+// signature covers the whole, so nothing can be checked until it is Restored.
+func (rep *Report) Abridged() bool { return rep.Values.Abridgement() != nil }
+
+// Restored makes an abridged report whole, given the one that it adds to, and holds it to the
+// bounds and the size that it would have had to keep if it had been sent whole.
+func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Report, error) {
+	values, err := rep.Values.Restored(&earlier.Values)
+	if err != nil {
+		return nil, err
+	}
+	whole := rep.WithValues(values)
+	return whole, cmp.Or(bounds.Check(p, whole), CheckRelayed(r, whole))
+}
+
+// WithValues returns a copy of the report with its values abridged or restored.
+func (rep *Report) WithValues(values *admm.Report) *Report {
+	other := *rep
+	other.Values, other.verified, other.prepared = *values, pool.Hash{}, preparation{}
+	if mark := values.Abridgement(); mark != nil {
+		mark.Whole = rep.Digest()
+	}
+	return &other
+}

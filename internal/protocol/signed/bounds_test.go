@@ -1,0 +1,84 @@
+package signed_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Every replica stores a proof, and sends it on.
+func TestLiarCannotMakeItsProofTooLargeToKeep(t *testing.T) {
+	p := pooltest.New(4, 3)
+	for floats, valid := range map[int]bool{3: true, 100: false, 6 << 20: false} {
+		proof := p.Miscomputation()
+		proof.Round.Update.Slices[0].Prices = make([]float64, floats)
+		proof.Round.Sign(p.Secret(pool.Replica(1)))
+		if err := proof.Verify(p.Pool); (err == nil) != valid {
+			t.Errorf("with a slice of %d prices: %v", floats, err)
+		}
+	}
+}
+
+// Each watched line adds a row and a column to what replicas keep and solve.
+func TestReportCannotOutgrowItsTerritory(t *testing.T) {
+	p := pooltest.New(4, 3)
+	m, roster := p.Miscomputation().Materials, p.Pool.Current()
+	own, foreign := roster.Agents[0].Territory.Lines, roster.Agents[1].Territory.Lines
+	for _, c := range []struct {
+		lines []int
+		fits  bool
+	}{{own, true}, {foreign[:1], false}, {slices.Repeat(own, 2), false}} {
+		rep := signed.Report{Region: m.Reports[0].Region, Equivalent: m.Reports[0].Equivalent, Values: m.Reports[0].Values}
+		for _, line := range c.lines {
+			rep.Values.Watched = append(rep.Values.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
+			rep.Values.BaseMW = append(rep.Values.BaseMW, 0)
+		}
+		if err := rep.Fits(roster, m.Equivalents[0]); (err == nil) != c.fits {
+			t.Errorf("watching lines %v: %v", c.lines, err)
+		}
+	}
+}
+
+// A zero takes one byte in a frame and eight in memory. Each report has few enough to be
+// decoded by itself, but the two together have too many.
+func TestAProofIsValidOnlyIfItsReceiverCanDecodeIt(t *testing.T) {
+	p := pooltest.New(4, 2000)
+	proof, footprint := p.DoubleReport(), make([]float64, 2000)
+	for offers := 250; offers <= 8000; offers += offers / 2 {
+		for _, rep := range proof.Reports {
+			rep.Values.Bids = &admm.Bids{Offers: slices.Repeat([]admm.Bid{{Footprint: footprint}}, offers/2), Blocks: slices.Repeat([]admm.Bid{{Footprint: footprint}}, offers/2)}
+			rep.Sign(p.Secret(proof.Accused()))
+		}
+		proof = signed.ProveDoubleReport(proof.Reports[0], proof.Reports[1])
+		if wire.Decode(wire.Encode(proof), new(signed.Proof)) == nil {
+			continue
+		}
+		if err := proof.Verify(p.Pool); err == nil || !strings.Contains(err.Error(), "could read") {
+			t.Errorf("with %d bids: %v", offers, err)
+		}
+		return
+	}
+	t.Error("every proof could be decoded, so this shows nothing")
+}
+
+// A stand-in outlives its author, and agents must fetch it whole to audit the region while it is absent.
+func TestAStandInsGuardsCannotHaveATermForEveryBus(t *testing.T) {
+	p := pooltest.New(4, 500)
+	territory := &p.Pool.Current().Agents[0].Territory
+	s := &admm.StandIn{Equivalent: admm.Equivalent{Region: 1, Buses: territory.Buses}}
+	for _, line := range territory.Lines {
+		s.Guards = append(s.Guards, admm.Limit{Branch: line, Terms: make([]admm.Term, len(territory.Buses))})
+	}
+	if bounds.Check(p.Pool, s) == nil {
+		t.Errorf("it may have %d bytes, and auditors allow for %d", message.Size(s), dispatch.ExhibitBytes(p.Pool.Current(), 1))
+	}
+}

@@ -1,0 +1,332 @@
+package signed
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An Offence is something that no honest party does, whatever befalls it.
+type Offence uint8
+
+const (
+	// Equivocation is two headers by one replica for one slot.
+	Equivocation Offence = iota + 1
+	// Miscomputation is a header whose content does not follow from the signed
+	// reports that it names.
+	Miscomputation
+	// DoubleReport is two reports by one agent for one round.
+	DoubleReport
+	// Contradiction is a report whose figures contradict one another.
+	Contradiction
+)
+
+func (o Offence) String() string {
+	return [...]string{
+		Equivocation: "equivocation", Miscomputation: "miscomputation", DoubleReport: "double-report", Contradiction: "contradiction",
+	}[o]
+}
+
+// A Proof convicts a party by its own signatures. Anyone can check it with
+// pool.json alone. A pair is sorted by digest, so that it has one form.
+type Proof struct {
+	Offence Offence
+
+	Headers [2]Header // of an Equivocation
+
+	Round     *Round    // of a Miscomputation; only what its header commits to
+	Materials Materials // what that round names, unless it is final and Pair is nil
+	// Pair is set if the round is wrong about a contingency. Sheets are then those of its
+	// regions that are present.
+	Pair   *secure.Evidence
+	Sheets []*Lines
+
+	Reports    [2]*Report  // of a DoubleReport; a Contradiction has only the first
+	Equivalent *Equivalent // the one that a Contradiction's report names
+	Lines      *Lines      // those that it names, if the report has a result
+}
+
+func sorted(a, b pool.Hash) bool { return bytes.Compare(a[:], b[:]) < 0 }
+
+// ProveEquivocation puts two different headers for one slot in order.
+func ProveEquivocation(a, b Header) *Proof {
+	if !sorted(a.Digest(), b.Digest()) {
+		a, b = b, a
+	}
+	return &Proof{Offence: Equivocation, Headers: [2]Header{a, b}}
+}
+
+// ProveDoubleReport puts two different reports for one round in order.
+func ProveDoubleReport(a, b *Report) *Proof {
+	if !sorted(a.Digest(), b.Digest()) {
+		a, b = b, a
+	}
+	return &Proof{Offence: DoubleReport, Reports: [2]*Report{a, b}}
+}
+
+// ProveContradiction holds up a report that Whole has returned, and that is not
+// Consistent.
+func ProveContradiction(rep *Report, e *Equivalent) *Proof {
+	return &Proof{Offence: Contradiction, Reports: [2]*Report{rep}, Equivalent: e, Lines: rep.topology.Lines}
+}
+
+// ProveMiscomputation sets a round beside the materials that contradict it.
+func ProveMiscomputation(r Round, m Materials) *Proof {
+	r.Parent = nil
+	if r.Draft != nil {
+		m = Materials{}
+	}
+	return &Proof{Offence: Miscomputation, Round: &r, Materials: m}
+}
+
+// ProvePair is ProveMiscomputation for a round that is wrong about one pair. The reports must be whole.
+func ProvePair(r Round, m Materials, pair *secure.Evidence) *Proof {
+	r.Parent = nil
+	p := &Proof{Offence: Miscomputation, Round: &r, Materials: m, Pair: pair}
+	for _, rep := range m.Reports {
+		if rep.NeedsLines() && slices.Contains(pair.Regions[:], rep.Region) {
+			p.Sheets = append(p.Sheets, rep.topology.Lines)
+		}
+	}
+	return p
+}
+
+func (p *Proof) againstAgent() bool { return p.Offence == DoubleReport || p.Offence == Contradiction }
+
+// header is the accused replica's header, or one of them.
+func (p *Proof) header() *Header {
+	if p.Offence == Miscomputation {
+		return &p.Round.Header
+	}
+	return &p.Headers[0]
+}
+
+// Accused is the party that the proof names.
+func (p *Proof) Accused() pool.Party {
+	if p.againstAgent() {
+		return pool.Agent(p.Reports[0].Region)
+	}
+	return pool.Replica(p.header().Leader)
+}
+
+// When says under which roster, and in which interval and round, the party lied.
+func (p *Proof) When() (roster pool.Hash, interval uint64, round uint64) {
+	if p.againstAgent() {
+		return p.Reports[0].Roster, p.Reports[0].Interval, p.Reports[0].Round
+	}
+	h := p.header()
+	return h.Roster, h.Interval, h.Round
+}
+
+// Key is the key that a verified proof convicts.
+func (p *Proof) Key(of *pool.Pool) pool.Key {
+	hash, _, _ := p.When()
+	r, _ := of.Roster(hash)
+	return r.Member(p.Accused()).Keys.Message
+}
+
+// Bars reports whether a verified proof convicts a key that r still lists. A
+// party stays barred until the pool readmits it with a new one.
+func (p *Proof) Bars(of *pool.Pool, r *pool.Roster) bool {
+	m := r.Member(p.Accused())
+	return m != nil && m.Keys.Message == p.Key(of)
+}
+
+// Digest names the proof.
+func (p *Proof) Digest() pool.Hash { return pool.Digest("proof", p) }
+
+// Verify checks the proof: first its shape, then its signatures.
+func (p *Proof) Verify(of *pool.Pool) error {
+	hash, _, _ := p.When()
+	r, err := of.Roster(hash)
+	if err != nil {
+		return err
+	}
+	// The bounds are those of the lie's own roster, so that every verifier agrees.
+	if err := bounds.CheckUnder(of, r, p); err != nil {
+		return err
+	}
+	return r.Once(p.Digest(), func() error {
+		// Its parts came in messages of their own, so nothing else shows that it can be sent.
+		if cost := wire.Measure(p); !cost.Within(limits.ProofLimit(r)) || !cost.Decodes() {
+			return errors.New("the proof is so large that nobody else could read it")
+		}
+		switch p.Offence {
+		case Equivocation:
+			return p.verifyEquivocation(of, r)
+		case DoubleReport:
+			return p.verifyDoubleReport(r)
+		case Contradiction:
+			return p.verifyContradiction(r)
+		}
+		return p.verifyMiscomputation(r)
+	})
+}
+
+// verifyEquivocation lets the headers name different rosters, as long as both
+// list the same key for the replica.
+func (p *Proof) verifyEquivocation(of *pool.Pool, r *pool.Roster) error {
+	a, b := &p.Headers[0], &p.Headers[1]
+	if a.Slot() != b.Slot() || !sorted(a.Digest(), b.Digest()) {
+		return errors.New("these are not two different headers, in order, by one replica for one round")
+	}
+	other, err := of.Roster(b.Roster)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(a.Verify(r), b.Verify(other)); err != nil {
+		return err
+	}
+	if !p.Bars(of, other) {
+		return errors.New("the two headers are signed with different keys")
+	}
+	return nil
+}
+
+func (p *Proof) verifyDoubleReport(r *pool.Roster) error {
+	a, b := p.Reports[0], p.Reports[1]
+	if !a.Contradicts(b) || !sorted(a.Digest(), b.Digest()) {
+		return errors.New("these are not two different reports, in order, by one agent for one round")
+	}
+	_, errA := a.VerifySignature(r)
+	_, errB := b.VerifySignature(r)
+	return errors.Join(errA, errB)
+}
+
+// verifyContradiction relies only on what the agent signed: the report names the
+// equivalent by its digest, that names the lines, and the roster goes by its hash.
+func (p *Proof) verifyContradiction(r *pool.Roster) error {
+	rep := p.Reports[0]
+	if err := rep.Verify(r); err != nil {
+		return err
+	}
+	if err := rep.Fits(r, p.Equivalent); err != nil {
+		return err
+	}
+	if rep.NeedsLines() != (p.Lines != nil) {
+		return errors.New("the proof must hold the region's lines if the report has a result or a note, and only then")
+	}
+	rep, err := rep.Whole(r, Topology{p.Equivalent, p.Lines})
+	if err != nil {
+		return err
+	}
+	if rep.Consistent(r, p.Equivalent) == nil {
+		return errors.New("that report's figures agree, as far as rounding lets anyone tell")
+	}
+	return nil
+}
+
+// verifyMiscomputation relies on nothing that the header does not commit to,
+// or the accuser could have supplied the fault.
+func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
+	round := p.Round
+	m := &p.Materials
+	if round.Parent != nil || p.Pair == nil && len(p.Sheets) > 0 ||
+		p.Pair == nil && round.Draft != nil && len(m.Reports)+len(m.Equivalents)+len(m.StandIns) > 0 {
+		return errors.New("the proof holds more than it needs")
+	}
+	if err := round.Verify(r); err != nil {
+		return err
+	}
+	if round.Header.Final && p.Pair == nil {
+		if round.Draft.CheckEndorsements(r) == nil {
+			return errors.New("every region signed its part of that dispatch")
+		}
+		return nil
+	}
+	_, err := p.Flaw(r)
+	return err
+}
+
+// Flaw is what is wrong with the update, or the pair, in a proof of Miscomputation, under the roster that the
+// proof names. It puts the update into the market's equations, and solves nothing.
+func (p *Proof) Flaw(r *pool.Roster) (*admm.Flaw, error) {
+	problem, err := p.Materials.Problem(r, p.Round.Header.Interval, p.Round.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	if p.Pair != nil {
+		return p.pairFlaw(r, problem)
+	}
+	flaw := admm.NewSolver(r.Settings.Market.Penalties).Disprove(problem, p.Round.Update)
+	if flaw == nil {
+		return nil, errors.New("that update follows from its reports, as far as rounding lets anyone tell")
+	}
+	return flaw, nil
+}
+
+// pairFlaw relies only on what the header commits to: it names the reports, those their equivalents, and
+// those the sheets. The evidence's angles are the accuser's, and count only as far as they prove right.
+func (p *Proof) pairFlaw(r *pool.Roster, problem []admm.Input) (flaw *admm.Flaw, err error) {
+	sheets, draft := p.Sheets, p.Round.Draft
+	for k, rep := range p.Materials.Reports {
+		if !slices.Contains(p.Pair.Regions[:], rep.Region) {
+			continue
+		}
+		if len(sheets) == 0 || draft != nil && rep.Result == nil || draft == nil && rep.Values.Note == nil {
+			return nil, errors.New("the proof lacks the sheet or the flows of one of the pair's regions")
+		}
+		whole, err := rep.Whole(r, Topology{p.Materials.Equivalents[k], sheets[0]})
+		if err != nil {
+			return nil, err
+		}
+		i, _ := r.Position(rep.Region)
+		if problem[i].Lines, sheets = sheets[0].List, sheets[1:]; draft != nil {
+			problem[i] = admm.Input{Region: rep.Region, StandIn: &whole.Result.StandIn, Present: true}
+		}
+	}
+	if len(sheets) > 0 {
+		return nil, errors.New("the proof holds more than it needs")
+	}
+	if contingencies := r.Settings.Market.Contingencies; draft != nil {
+		flaw = admm.DisproveSecure(problem, contingencies, draft.Boundaries, p.Pair)
+	} else {
+		flaw = admm.DisprovePair(problem, contingencies, p.Round.Update, p.Pair)
+	}
+	if flaw == nil {
+		return nil, errors.New("that round is right about that pair, as far as rounding lets anyone tell")
+	}
+	return flaw, nil
+}
+
+func (p *Proof) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Offence)
+	switch p.Offence {
+	case Equivocation:
+		p.Headers[0].Code(c)
+		p.Headers[1].Code(c)
+	case Miscomputation:
+		wire.Ref(c, &p.Round)
+		p.Materials.Code(c)
+		wire.Optional(c, &p.Pair)
+		wire.Each(c, &p.Sheets, 2, wire.Ref[Lines])
+	case DoubleReport:
+		wire.Ref(c, &p.Reports[0])
+		wire.Ref(c, &p.Reports[1])
+	case Contradiction:
+		wire.Ref(c, &p.Reports[0])
+		wire.Ref(c, &p.Equivalent)
+		wire.Optional(c, &p.Lines)
+	default:
+		c.Fail("unknown offence")
+	}
+}
+
+// Told lists the headers with which a replica lied: two for an equivocation, one for
+// a miscomputation, and none in a proof against an agent.
+func (p *Proof) Told() []Header {
+	switch p.Offence {
+	case Equivocation:
+		return slices.Clone(p.Headers[:])
+	case Miscomputation:
+		return []Header{p.Round.Header}
+	}
+	return nil
+}

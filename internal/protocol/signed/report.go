@@ -1,0 +1,230 @@
+package signed
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Report is an agent's signed boundary values: its answer to one certified
+// round or, as round 0, its opening of the interval.
+//
+// An agent that restarts has forgotten what it signed, so it opens again, in a
+// new Life. Two opening reports therefore prove nothing unless they are of one
+// life: see Contradicts.
+type Report struct {
+	Roster   pool.Hash
+	Interval uint64
+	Region   int
+	Life     uint64 // drawn at random, so that no fault of a clock or a disk can repeat it
+	Round    uint64
+	Answers  pool.Hash // the round's header; random in an opening report
+	// After says that in this life the agent acts only on later rounds than this,
+	// because it may have acted on this one in an earlier life.
+	After uint64
+	// BornMs is the agent's clock when this life began. It only puts lives in order, so it is
+	// later than that of any earlier life, whatever the clock shows: see View.BornMs.
+	BornMs uint64
+
+	Equivalent pool.Hash // the region's network, which is sent apart
+	Skeleton   pool.Hash // the pool's, as far as the agent holds it; zero if it holds none
+	Values     admm.Report
+	Result     *Result // only if this round may be the last
+
+	Signature pool.Signature
+
+	// Verify remembers its success, so that the work can be done before the
+	// report reaches a state machine.
+	verified pool.Hash
+	prepared preparation // see Prepare
+	// Whole sets these.
+	topology      Topology
+	contradiction error // in the result
+}
+
+// A Result is what a region would put into the dispatch. It travels without what
+// the region's Topology says, so one that has been decoded needs Report.Whole.
+type Result struct {
+	admm.Result
+	StandIn admm.StandIn
+	// Sign sets these, from the whole boundary values and the whole stand-in.
+	BoundaryDigest, StandInDigest pool.Hash
+	Overloads                     admm.Overloads
+	Listing                       admm.Listing
+
+	Inputs uint64 // see Part
+	// Endorsement signs the region's leaf of the dispatch by itself, so that
+	// the leaf can be checked without the report, even by a restarted agent.
+	Endorsement pool.Signature
+	// Nonce is for the agent's share of the seal. It signs once.
+	Nonce musig.PublicNonce
+}
+
+// Part is the report's result as it would stand in the dispatch, but for its exchanges.
+func (rep *Report) Part() dispatch.Part {
+	res := rep.Result
+	return dispatch.Part{
+		Region: rep.Region, Covered: rep.Interval, Inputs: res.Inputs, Outputs: res.Outputs,
+		Overloads: res.Overloads, Listing: res.Listing, Boundary: res.BoundaryDigest, StandIn: res.StandInDigest,
+	}
+}
+
+const reportLabel = "report"
+
+// Digest is what the agent signs.
+func (rep *Report) Digest() pool.Hash {
+	if !rep.verified.IsZero() {
+		return rep.verified
+	}
+	if mark := rep.Values.Abridgement(); mark != nil {
+		return mark.Whole // its sender's word, which never verifies
+	}
+	return pool.Digest(reportLabel, pool.Fields(rep.codeSigned))
+}
+
+// Contradicts reports whether no honest agent would sign both reports. One life
+// opens once and answers a round number once, and a header is based on a report of one life,
+// which alone can answer it. The round number by itself is not enough: if all
+// parties restart at once, nobody remembers which numbers were used.
+func (rep *Report) Contradicts(other *Report) bool {
+	return rep.Region == other.Region && rep.Interval == other.Interval && rep.Round == other.Round &&
+		(rep.Life == other.Life || rep.Round > 0 && rep.Answers == other.Answers) && rep.Digest() != other.Digest()
+}
+
+// Sign signs the report, and endorses its result, which must be whole. It returns the report's digest.
+func (rep *Report) Sign(secret *pool.Secret) pool.Hash {
+	rep.verified, rep.topology, rep.prepared = pool.Hash{}, Topology{}, preparation{}
+	if res := rep.Result; res != nil {
+		res.BoundaryDigest, res.StandInDigest = dispatch.BoundaryDigest(&res.Boundary), dispatch.StandInDigest(&res.StandIn)
+		res.Overloads, res.Listing = res.Boundary.Overloads(), res.Boundary.Listing()
+		part := rep.Part()
+		res.Endorsement = part.Leaf().Endorse(rep.Roster, secret)
+	}
+	digest := rep.Digest()
+	rep.Signature = secret.Sign(digest)
+	return digest
+}
+
+// VerifySignature checks only that the region's agent signed the report.
+func (rep *Report) VerifySignature(r *pool.Roster) (pool.Hash, error) {
+	digest := rep.Digest()
+	return digest, rep.verifySignature(r, digest)
+}
+
+func (rep *Report) verifySignature(r *pool.Roster, digest pool.Hash) error {
+	m := r.Member(pool.Agent(rep.Region))
+	if rep.Abridged() || rep.Roster != r.Hash || m == nil || !m.Keys.Message.Verify(digest, rep.Signature) {
+		return fmt.Errorf("the report's signature is not agent-%d's", rep.Region)
+	}
+	return nil
+}
+
+// Verify checks the signatures, and that a result speaks for exactly the
+// region's own territory. The report must not change afterwards.
+func (rep *Report) Verify(r *pool.Roster) error {
+	if !rep.verified.IsZero() && rep.Roster == r.Hash {
+		return nil
+	}
+	return rep.verify(r, rep.Digest())
+}
+
+// VerifyEncoded is Verify for a report that has just been decoded from these bytes.
+func (rep *Report) VerifyEncoded(r *pool.Roster, encoded []byte) error {
+	covered := encoded[:len(encoded)-len(rep.Signature)]
+	return rep.verify(r, pool.Digest(reportLabel, pool.Fields(func(c *wire.Coder) { c.Fixed(covered) })))
+}
+
+func (rep *Report) verify(r *pool.Roster, digest pool.Hash) error {
+	if err := rep.verifySignature(r, digest); err != nil {
+		return err
+	}
+	if res := rep.Result; res != nil {
+		part := rep.Part()
+		if err := errors.Join(part.CheckTerritory(r), res.Outputs.Validate(), musig.CheckNonce(res.Nonce), part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
+			return err
+		}
+	}
+	rep.verified = digest
+	return nil
+}
+
+// Fits checks the shape of the report's values against the equivalent that it
+// names, and that against the roster. What fails is garbage. What passes is safe to
+// hand to the optimiser, and no larger than an honest report of that territory could
+// be. Whole does the same for its result.
+func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
+	if err := e.Verify(); err != nil {
+		return err
+	}
+	territory := &r.Member(pool.Agent(rep.Region)).Territory
+	if e.Digest() != rep.Equivalent || e.Network.Region != rep.Region || !territory.HasTies(e.Network.Ties) ||
+		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
+		return errors.New("the region's ties or buses are not those of the roster")
+	}
+	if (rep.Round == 0) != (rep.Values.Residuals == nil) {
+		return errors.New("an opening report has no residuals, and every other has")
+	}
+	if !dispatch.OwnLines(territory, rep.Values.Watched) {
+		return errors.New("the report watches lines that are not the region's")
+	}
+	if !r.FitsInterfaces(rep.Region, rep.Values.Ratings.Interfaces) {
+		return errors.New("the region's interfaces are not its part of the pool's map")
+	}
+	if note := rep.Values.Note; (note != nil) != (r.Settings.Market.Contingencies.On() && rep.Values.Disclosure == nil) ||
+		note != nil && !ownPairs(territory, note.Pairs) {
+		return errors.New("a report needs a note just if the pool has contingencies, with pairs of its own lines only")
+	}
+	if d := rep.Values.Disclosure; d != nil {
+		if outline := pool.TerritoryOf(&d.Region); !territory.Equal(&outline) {
+			return errors.New("the disclosed data is not for the region's territory")
+		}
+	}
+	return rep.Values.Validate(&e.Network)
+}
+
+func ownPairs(t *pool.Territory, pairs []secure.OwnPair) bool {
+	return !slices.ContainsFunc(pairs, func(p secure.OwnPair) bool { return !dispatch.Subset([]int{p.Line, cmp.Or(p.Outage, p.Line)}, t.Lines) })
+}
+
+// NeedsLines reports whether the report can be read only with its region's Lines.
+func (rep *Report) NeedsLines() bool { return rep.Result != nil || rep.Values.Note != nil }
+
+func (rep *Report) codeSigned(c *wire.Coder) {
+	rep.Roster.Code(c)
+	wire.Uint(c, &rep.Interval)
+	wire.Uint(c, &rep.Region)
+	wire.Uint(c, &rep.Life)
+	wire.Uint(c, &rep.Round)
+	rep.Answers.Code(c)
+	wire.Uint(c, &rep.After)
+	wire.Uint(c, &rep.BornMs)
+	rep.Equivalent.Code(c)
+	dispatch.CodeRare(c, &rep.Skeleton)
+	rep.Values.Code(c)
+	wire.Optional(c, &rep.Result)
+}
+
+func (rep *Report) Code(c *wire.Coder) {
+	rep.codeSigned(c)
+	rep.Signature.Code(c)
+}
+
+func (res *Result) Code(c *wire.Coder) {
+	res.Result.CodeAbridged(c)
+	res.StandIn.CodeAbridged(c)
+	res.BoundaryDigest.Code(c)
+	res.StandInDigest.Code(c)
+	res.Overloads.Code(c)
+	res.Listing.Code(c)
+	wire.Uint(c, &res.Inputs)
+	res.Endorsement.Code(c)
+	c.Fixed(res.Nonce[:])
+}

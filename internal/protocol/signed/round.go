@@ -1,0 +1,240 @@
+package signed
+
+import (
+	"errors"
+	"fmt"
+
+	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Round is all that a header commits to, as the witnesses get it.
+type Round struct {
+	Header Header
+	Parent *Certificate // of Header.Parent; nil in the first round
+
+	Inputs Inputs          // if the round is final, the reports that hold its results
+	Update *admm.Update    // unless the round is final
+	Draft  *dispatch.Draft // if it is
+	// Skeleton names the equivalents of an update's inputs. It is zero in a pool without contingencies.
+	Skeleton pool.Hash
+
+	signed *merkle.Tree // kept by Commit, for Updates
+}
+
+// Inputs say what an update was computed from, region by region.
+type Inputs []Input
+
+// An Input names a region's report or, if the region is absent, its stand-in.
+type Input struct {
+	Absent bool
+	Digest pool.Hash
+}
+
+// An Update is one agent's share of a round: its slice, and the path from that
+// to the header's root. The roster fixes the leaf's position, so one root
+// cannot hold two slices for one agent.
+type Update struct {
+	Header  Header
+	BasedOn pool.Hash // the agent's report that the slice was computed from
+	Slice   admm.Slice
+	Path    dispatch.Path
+
+	// Skeleton is the round's, and Survey has those of its equivalents that the report BasedOn
+	// did not hold: see security.go.
+	Skeleton pool.Hash
+	Survey   []admm.Equivalent
+}
+
+func sliceLeaf(in Input, s *admm.Slice, skeleton pool.Hash) merkle.Hash {
+	digest := pool.Digest("slice", pool.Fields(func(c *wire.Coder) {
+		in.Code(c)
+		s.Code(c)
+		dispatch.CodeRare(c, &skeleton)
+	}))
+	return merkle.Leaf(digest[:])
+}
+
+// An update is its slices, which their tree covers, and its pairs, which are hashed with the inputs.
+var _ = struct {
+	Slices []admm.Slice
+	Pairs  []secure.Pair
+}(admm.Update{})
+
+func (r *Round) tree() *merkle.Tree {
+	return merkle.New(parallel.Map(len(r.Inputs), func(i int) merkle.Hash { return sliceLeaf(r.Inputs[i], &r.Update.Slices[i], r.Skeleton) }))
+}
+
+// roots are what the header's Inputs and Update must be. Unless the round is
+// final, the second is that of a tree.
+func (r *Round) roots() (inputs, update pool.Hash, tree *merkle.Tree) {
+	if r.Draft == nil {
+		tree = r.tree()
+		return pool.Digest("inputs", pool.Fields(func(c *wire.Coder) {
+			r.Inputs.Code(c)
+			wire.List(c, &r.Update.Pairs, secure.MaxPairs)
+		})), tree.Root(), tree
+	}
+	return pool.Digest("final-inputs", pool.Fields(func(c *wire.Coder) {
+		r.Inputs.Code(c)
+		wire.List(c, &r.Draft.Endorsements, pool.MaxAgents)
+		wire.Each(c, &r.Draft.Grades, pool.MaxAgents, secure.CodeGrades)
+	})), r.Draft.Head.Digest(), nil
+}
+
+// Commit binds the header, which has yet to be signed, to the round's content.
+func (r *Round) Commit() {
+	r.Header.Final = r.Draft != nil
+	r.Header.Inputs, r.Header.Update, r.signed = r.roots()
+}
+
+// Sign commits the header and signs it, whatever it says. An honest leader asks its signer instead.
+func (r *Round) Sign(secret *pool.Secret) {
+	r.Commit()
+	r.Header.Sign(secret)
+}
+
+// Verify checks that this content is what the leader signed. It does not check
+// that the content is right.
+func (r *Round) Verify(roster *pool.Roster) error {
+	if err := r.Header.Verify(roster); err != nil {
+		return err
+	}
+	if n := len(roster.Agents); len(r.Inputs) != n || !r.Header.Final && len(r.Update.Slices) != n {
+		return fmt.Errorf("the round is not for %d regions", n)
+	}
+	if r.Header.Final {
+		if err := r.Draft.VerifyShape(roster); err != nil {
+			return err
+		}
+	}
+	if inputs, update, _ := r.roots(); inputs != r.Header.Inputs || update != r.Header.Update {
+		return errors.New("the round's content is not what its header commits to")
+	}
+	return nil
+}
+
+// Absent reports whether the round goes on without the region at a position.
+func (r *Round) Absent(position int) bool {
+	if r.Draft != nil {
+		return r.Draft.Parts[position].Covered != r.Draft.Head.Interval
+	}
+	return r.Inputs[position].Absent
+}
+
+// Updates cuts a round that is not final into what each agent is sent.
+func (r *Round) Updates() func(position int) *Update {
+	tree := r.signed
+	if tree == nil {
+		tree = r.tree()
+	}
+	return func(i int) *Update {
+		return &Update{Header: r.Header, BasedOn: r.Inputs[i].Digest, Slice: r.Update.Slices[i], Path: tree.Path(i), Skeleton: r.Skeleton}
+	}
+}
+
+// Opens checks that the slice is the one that the header holds for a position.
+func (u *Update) Opens(r *pool.Roster, position int) bool {
+	leaf := sliceLeaf(Input{Digest: u.BasedOn}, &u.Slice, u.Skeleton)
+	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, position, len(r.Agents), u.Path)
+}
+
+// Materials are the things that Inputs and reports name by digest. A proof has
+// each report's equivalent. Replicas leave those out, and ask for any that they lack.
+type Materials struct {
+	Reports     []*Report
+	Equivalents []*Equivalent
+	StandIns    []*admm.StandIn
+
+	lent bool // see Lent
+}
+
+// Lent returns materials for a peer that has asked for them. It will ask again, so its link
+// need not queue them while much is waiting.
+func Lent() *Materials { return &Materials{lent: true} }
+
+// IsLent reports whether m was made by Lent.
+func (m *Materials) IsLent() bool { return m.lent }
+
+// Batch returns some of m's reports and stand-ins as materials of their own, which are lent if m is.
+func (m *Materials) Batch(reports []*Report, standIns []*admm.StandIn) *Materials {
+	return &Materials{Reports: reports, StandIns: standIns, lent: m.lent}
+}
+
+// Problem checks the materials and lays them out as the optimiser takes them.
+// They must be exactly those that the inputs name, in the same order.
+func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]admm.Input, error) {
+	if len(m.Reports) != len(m.Equivalents) || len(m.Reports)+len(m.StandIns) != len(inputs) {
+		return nil, errors.New("there must be a report or a stand-in for each region")
+	}
+	problem := make([]admm.Input, len(inputs))
+	reports, standIns := 0, 0
+	for i, in := range inputs {
+		region := r.Region(i)
+		switch {
+		case in.Absent && standIns < len(m.StandIns) && dispatch.StandInDigest(m.StandIns[standIns]) == in.Digest:
+			s := m.StandIns[standIns]
+			if err := dispatch.StandsIn(r, region, s); err != nil {
+				return nil, err
+			}
+			problem[i] = admm.Input{Region: region, Interval: interval, StandIn: s}
+			standIns++
+		case !in.Absent && reports < len(m.Reports) && m.Reports[reports].Digest() == in.Digest:
+			rep, e := m.Reports[reports], m.Equivalents[reports]
+			if rep.Region != region || rep.Interval != interval {
+				return nil, fmt.Errorf("the report in region %d's place is not its own for this interval", region)
+			}
+			if err := rep.Verify(r); err != nil {
+				return nil, err
+			}
+			if err := rep.Fits(r, e); err != nil {
+				return nil, err
+			}
+			problem[i] = admm.Input{Region: region, Interval: interval, Equivalent: &e.Network, Report: &rep.Values, Round: rep.Round}
+			reports++
+		default:
+			return nil, fmt.Errorf("region %d's input is not the one that the header names", region)
+		}
+	}
+	return problem, nil
+}
+
+func (r *Round) Code(c *wire.Coder) {
+	r.Header.Code(c)
+	wire.Optional(c, &r.Parent)
+	r.Inputs.Code(c)
+	if r.Header.Final {
+		wire.Ref(c, &r.Draft)
+	} else {
+		wire.Ref(c, &r.Update)
+		dispatch.CodeRare(c, &r.Skeleton)
+	}
+}
+
+func (in *Inputs) Code(c *wire.Coder) { wire.List(c, (*[]Input)(in), pool.MaxAgents) }
+
+func (in *Input) Code(c *wire.Coder) {
+	c.Bool(&in.Absent)
+	in.Digest.Code(c)
+}
+
+func (u *Update) Code(c *wire.Coder) {
+	u.Header.Code(c)
+	u.BasedOn.Code(c)
+	u.Slice.Code(c)
+	u.Path.Code(c)
+	dispatch.CodeRare(c, &u.Skeleton)
+	wire.List(c, &u.Survey, pool.MaxAgents)
+}
+
+func (m *Materials) Code(c *wire.Coder) {
+	wire.Each(c, &m.Reports, limits.MaxBlobs, wire.Ref[Report])
+	wire.Each(c, &m.Equivalents, limits.MaxBlobs, wire.Ref[Equivalent])
+	wire.Each(c, &m.StandIns, limits.MaxBlobs, wire.Ref[admm.StandIn])
+}

@@ -1,0 +1,158 @@
+package signed
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// What changes only with a region's topology is sent once, apart from the reports.
+// A report signs the digest of its Equivalent, and that holds the digest of its
+// Lines, so both are the agent's word, whoever passes them on.
+//
+// An agent sends a new Equivalent unasked, since the first round needs it. Lines are
+// ten times as large and only a result needs them, so a replica that lacks them asks
+// with a Need, and they come behind everything else while the rounds go on. A large
+// region is asked by one replica only: see Large. In a pool with contingencies the lines are the
+// region's sheet, and every round needs them.
+
+// An Equivalent is a region's network as seen from its boundary, and its ties.
+type Equivalent struct {
+	Network admm.Equivalent
+	Lines   pool.Hash
+
+	verified pool.Hash
+}
+
+// Lines are the terms of the guards in a region's stand-ins.
+type Lines struct {
+	Region int
+	List   admm.Lines
+
+	verified pool.Hash
+}
+
+// A Topology is an equivalent and the lines that it names.
+type Topology struct {
+	Equivalent *Equivalent
+	Lines      *Lines
+}
+
+// NewTopology describes a region, given what its optimiser's Open returned.
+func NewTopology(network *admm.Equivalent, region *admm.Region) Topology {
+	lines := &Lines{Region: network.Region, List: region.Lines()}
+	_ = lines.Verify() // to remember the digest; replicas will say if it fails
+	return Topology{&Equivalent{Network: *network, Lines: lines.Digest()}, lines}
+}
+
+// Digest names the equivalent in a report.
+func (e *Equivalent) Digest() pool.Hash {
+	if !e.verified.IsZero() {
+		return e.verified
+	}
+	return pool.Digest("equivalent", e)
+}
+
+// Verify checks the equivalent's shape. It must not change afterwards.
+func (e *Equivalent) Verify() error {
+	if !e.verified.IsZero() {
+		return nil
+	}
+	if err := e.Network.Validate(); err != nil {
+		return err
+	}
+	e.verified = e.Digest()
+	return nil
+}
+
+// Digest names the lines in an equivalent.
+func (l *Lines) Digest() pool.Hash {
+	if !l.verified.IsZero() {
+		return l.verified
+	}
+	return pool.Digest("lines", l)
+}
+
+// Verify checks the order of the lines. They must not change afterwards.
+func (l *Lines) Verify() error {
+	if !l.verified.IsZero() {
+		return nil
+	}
+	if err := l.List.Validate(); err != nil {
+		return err
+	}
+	l.verified = l.Digest()
+	return nil
+}
+
+// fit sees that the lines are those that the equivalent names, and no larger than
+// the territory's could be, since replicas store them.
+func (l *Lines) fit(e *Equivalent, t *pool.Territory) error {
+	if err := l.Verify(); err != nil {
+		return err
+	}
+	if l.Digest() != e.Lines || l.Region != e.Network.Region || slices.ContainsFunc(l.List, func(line admm.Line) bool {
+		_, own := slices.BinarySearch(t.Lines, line.Branch)
+		return !own || len(line.Terms) > len(e.Network.Buses)
+	}) {
+		return errors.New("the lines are not the region's, or not those that its equivalent names")
+	}
+	return nil
+}
+
+// Whole returns a report that has passed Verify and Fits, with what its result
+// leaves out on the wire restored and checked. What fails is garbage. A report with
+// neither a result nor a note is whole already, and needs no lines.
+func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
+	if !rep.NeedsLines() {
+		return rep, nil
+	}
+	territory, network := &r.Member(pool.Agent(rep.Region)).Territory, &t.Equivalent.Network
+	if err := t.Lines.fit(t.Equivalent, territory); err != nil {
+		return nil, err
+	}
+	whole := *rep
+	if whole.topology = t; rep.Values.Note != nil {
+		if err := t.Lines.List.ValidateSheet(network); err != nil || !rep.Values.Note.Fits(t.Lines.List) {
+			return nil, cmp.Or(err, errors.New("the note is for another sheet than the region's"))
+		}
+	}
+	if rep.Result == nil {
+		return &whole, nil
+	}
+	res := *rep.Result
+	res.StandIn = res.StandIn.Restored(network, t.Lines.List)
+	res.Result = res.Restored(network)
+	if err := errors.Join(res.Validate(), res.StandIn.Validate()); err != nil {
+		return nil, err
+	}
+	if dispatch.BoundaryDigest(&res.Boundary) != res.BoundaryDigest || dispatch.StandInDigest(&res.StandIn) != res.StandInDigest ||
+		len(res.Boundary.Binding) > len(territory.Lines) {
+		return nil, errors.New("the result is for another network than the report")
+	}
+	// A guard's branch is published as overloaded, should it ever be, while the region is absent.
+	if !dispatch.OwnLines(territory, res.StandIn.Guards) {
+		return nil, errors.New("the stand-in guards lines that are not the region's")
+	}
+	whole.Result = &res
+	whole.contradiction = whole.checkClaim(r)
+	return &whole, nil
+}
+
+// Topology is what Whole restored the report's result from.
+func (rep *Report) Topology() Topology { return rep.topology }
+
+func (e *Equivalent) Code(c *wire.Coder) {
+	e.Network.Code(c)
+	e.Lines.Code(c)
+}
+
+func (l *Lines) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Region)
+	l.List.Code(c)
+}

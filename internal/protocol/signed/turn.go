@@ -1,0 +1,91 @@
+package signed
+
+import (
+	"fmt"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// LeaderOf is the replica to whom a turn belongs. Turn 1 is replica 1's, turn 2
+// is replica 2's, and so on round the pool. A new pool starts in turn 0, which
+// nobody leads in, because no replica leads the turn in which it started.
+func LeaderOf(r *pool.Roster, turn uint64) int {
+	n := uint64(len(r.Replicas))
+	return int((turn+n-1)%n) + 1
+}
+
+// A Done is a replica's signed word that it is done with a turn, and with every
+// turn before it.
+type Done struct {
+	Roster    pool.Hash
+	Turn      uint64
+	Replica   int
+	Signature pool.Signature
+}
+
+// NewDone signs that a replica is done with a turn.
+func NewDone(r *pool.Roster, turn uint64, replica int, secret *pool.Secret) Done {
+	d := Done{Roster: r.Hash, Turn: turn, Replica: replica}
+	d.Signature = secret.Sign(d.digest())
+	return d
+}
+
+func (d *Done) digest() pool.Hash { return pool.Digest("done", pool.Fields(d.codeSigned)) }
+
+// Verify checks the replica's signature, under the roster that d names.
+func (d *Done) Verify(r *pool.Roster) error {
+	return r.Once(pool.Digest("check/done", d), func() error {
+		m := r.Member(pool.Replica(d.Replica))
+		if d.Roster != r.Hash || m == nil || !m.Keys.Message.Verify(d.digest(), d.Signature) {
+			return fmt.Errorf("replica-%d did not sign that it is done with turn %d", d.Replica, d.Turn)
+		}
+		return nil
+	})
+}
+
+// A Handover holds the newest Done of each replica. It shows anyone which turn
+// has begun: the one after the last that a majority are done with.
+type Handover struct {
+	Done []Done // sorted by replica
+}
+
+// Each turn may use the round numbers of all earlier turns, and RoundsPerTurn
+// more. So however many a liar uses up, the next leader has fresh ones, and a
+// leader that has forgotten which it signed can start above them all.
+
+// LastRound is the highest round number that a header of this turn may have.
+func LastRound(turn uint64) uint64 { return turn * limits.RoundsPerTurn }
+
+// SetAside reports whether a round number is one of the first few that a turn adds.
+// Those are for a leader that only the replicas follow, and others skip them. Turn 1
+// sets none aside, so that an interval's rounds ordinarily count from 1.
+func SetAside(round uint64) bool {
+	return round > limits.RoundsPerTurn && (round-1)%limits.RoundsPerTurn < limits.RoundsSetAside
+}
+
+// RoundCeiling is the highest round number that an agent signs in a turn, given
+// the newest round that it knows to be certified.
+func RoundCeiling(turn, certified uint64) uint64 {
+	return min(max(LastRound(max(turn, 1)-1), certified)+limits.MaxRoundJump, LastRound(turn))
+}
+
+func codeTurn(c *wire.Coder, turn *uint64) {
+	if wire.Uint(c, turn); *turn > limits.MaxTurn {
+		c.Fail("a turn is out of range")
+	}
+}
+
+func (d *Done) codeSigned(c *wire.Coder) {
+	d.Roster.Code(c)
+	codeTurn(c, &d.Turn)
+	wire.Uint(c, &d.Replica)
+}
+
+func (d *Done) Code(c *wire.Coder) {
+	d.codeSigned(c)
+	d.Signature.Code(c)
+}
+
+func (h *Handover) Code(c *wire.Coder) { wire.List(c, &h.Done, pool.MaxReplicas) }

@@ -1,0 +1,190 @@
+package tables
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// A Table is one kind of market data, with rows for each region's part.
+type Table struct {
+	Name    string
+	columns []string
+	rows    func(part *dispatch.Part, d *dispatched, emit emitter)
+	// named is the heading for the names of what the rows are about, if that is equipment.
+	named string
+}
+
+// An emitter takes a row's own values, and the name of what the row is about.
+type emitter func(about string, values ...any)
+
+// dispatched is what a part's rows need of the whole dispatch.
+type dispatched struct {
+	energy    float64
+	penalties grid.Penalties
+	roster    *pool.Roster // for its names
+}
+
+// member is a region's entry in the roster, which is empty if the region has left since.
+func (d *dispatched) member(region int) *pool.Member {
+	return cmp.Or(d.roster.Member(pool.Agent(region)), new(pool.Member))
+}
+
+// id leaves a cell empty where a row is about no such equipment.
+func id(n int) any {
+	if n == 0 {
+		return nil
+	}
+	return n
+}
+
+// Tables are all that there are. The columns of prices are gridstatus's.
+var Tables = []Table{
+	{"prices", []string{"Market", "Location", "Location Type", "LMP", "Energy", "Congestion", "Loss"},
+		func(part *dispatch.Part, d *dispatched, emit emitter) {
+			names := d.member(part.Region).Names.Buses
+			for _, p := range part.Outputs.Prices {
+				emit(names.Of(p.Bus), "REAL_TIME_5_MIN", p.Bus, "Node", p.LMP, d.energy, round(p.LMP-d.energy, 1e6), 0)
+			}
+		}, "Location Name"},
+	{"setpoints", []string{"Generator", "MW"},
+		func(part *dispatch.Part, d *dispatched, emit emitter) {
+			names := d.member(part.Region).Names.Gens
+			for _, g := range part.Outputs.Gens {
+				emit(names.Of(g.Gen), g.Gen, g.MW)
+			}
+		}, "Generator Name"},
+	{"constraints", []string{"Branch", "Contingency", "Interface", "Direction", "Shadow Price", "Overload MW"},
+		func(part *dispatch.Part, d *dispatched, emit emitter) {
+			for _, b := range BindingIn(*part) {
+				emit(d.roster.WithNames(b.Limit.String()), id(b.Branch), id(b.Contingency), id(b.Interface), b.Direction(), b.ShadowPrice, b.OverloadMW)
+			}
+		}, "Constraint Name"},
+	{"violations", []string{"Kind", "Bus", "Branch", "Contingency", "Interface", "Held", "MW", "Price", "Penalty"},
+		func(part *dispatch.Part, d *dispatched, emit emitter) {
+			for _, v := range dispatch.Violations(d.penalties, *part) {
+				emit(d.roster.WithNames(Place(v)), v.Kind, id(v.Bus), id(v.Branch), id(v.Contingency), id(v.Interface), v.Held, v.MW, v.Price, round(v.MW*v.Price, 1e4))
+			}
+		}, "Name"},
+	// Settlement is the sum of a region's exchanges. The Own columns are its operator's word.
+	{"regions", []string{"Generation MW", "Load MW", "Net Interchange MW", "Mean LMP", "Settlement", "Own Cost", "Own Load Payment",
+		"Own Generator Revenue", "Shortage MW", "Surplus MW", "Contingencies Checked", "Contingencies Skipped"},
+		func(part *dispatch.Part, _ *dispatched, emit emitter) {
+			t := Sum(*part)
+			var meanLMP, payment, revenue any
+			if t.Prices != nil {
+				meanLMP, payment, revenue = t.MeanLMP, t.LoadPaymentPerH, t.GenRevenuePerH
+			}
+			emit("", t.GenerationMW, t.LoadMW, t.NetExportMW, meanLMP, t.SettlementPerH, t.CostPerH, payment, revenue, t.ShortageMW, t.SurplusMW,
+				t.Checked, t.Skipped)
+		}, ""},
+	{"exchanges", []string{"Neighbour", "Import MW", "Payment"},
+		func(part *dispatch.Part, _ *dispatched, emit emitter) {
+			for _, x := range part.Exchanges {
+				emit("", x.Neighbour, x.ImportMW, x.PaymentPerH)
+			}
+		}, ""},
+}
+
+// Lookup finds a table by its name.
+func Lookup(name string) (*Table, error) {
+	var names []string
+	for i := range Tables {
+		names = append(names, Tables[i].Name)
+		if Tables[i].Name == name {
+			return &Tables[i], nil
+		}
+	}
+	return nil, fmt.Errorf("there is no table %.40q; choose one of %s", name, strings.Join(names, ", "))
+}
+
+// Columns are the table's headings. Source Interval is the interval in which
+// the row's region computed its values: an earlier one if the region is absent
+// or the interval was refused. An absent region has no prices, and its exchanges are
+// always those of the dispatch in force. Inputs Interval is the one from which the loads and
+// offers behind those values date. An undispatched region has a row only among the
+// regions, with the State "undispatched".
+//
+// Names come last. They are the roster's, and empty where it has none. A limit or a violation
+// is always named in words, such as "branch 12, for the loss of branch 31".
+func (t *Table) Columns() []string {
+	columns := slices.Concat([]string{"Interval Start", "Interval End"}, t.columns,
+		[]string{"Region", "Interval", "State", "Source Interval", "Inputs Interval", "Region Name"})
+	if t.named != "" {
+		columns = append(columns, t.named)
+	}
+	return columns
+}
+
+// Walk emits the rows of the intervals from one to another, which must all be
+// settled. A refused interval repeats the dispatch that stayed in force, which
+// is what the market settles on. A row's memory is reused for the next.
+func (t *Table) Walk(p *pool.Pool, from, to uint64, get func(uint64) (*signed.Outcome, error), emit func(row []any) error) error {
+	var o, dispatch *signed.Outcome
+	var err error
+	for n := from; n <= to; n++ {
+		if n > o.Last() {
+			if o, err = get(n); err != nil {
+				return err
+			}
+		}
+		switch inForce, _ := o.InForce(); {
+		case inForce == 0:
+			continue
+		case o.Saved():
+			dispatch = o
+		case dispatch.Last() != inForce:
+			if dispatch, err = get(inForce); err != nil {
+				return err
+			}
+		}
+		if err := t.interval(p, n, o, dispatch, emit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Table) interval(p *pool.Pool, n uint64, o, dispatch *signed.Outcome, emit func([]any) error) (err error) {
+	r := p.Current()
+	start, end := span(r.Settings, n, o)
+	d, state := &dispatched{Sum(dispatch.Parts...).MeanLMP, dispatch.Penalties(p), r}, string(StateAfter(o))
+	var row []any
+	for i := range dispatch.Parts {
+		part, state := &dispatch.Parts[i], state
+		if part.Covered == 0 {
+			state = "undispatched"
+		}
+		member := d.member(part.Region)
+		t.rows(part, d, func(about string, values ...any) {
+			if err == nil {
+				row = append(append(append(row[:0], start, end), values...), part.Region, n, state, part.Covered, part.Inputs, name(member.Name))
+				if t.named != "" {
+					row = append(row, name(about))
+				}
+				err = emit(row)
+			}
+		})
+	}
+	return err
+}
+
+// span is when an interval starts and ends, in UTC. In a pool that runs on
+// demand only a saved interval has a start, and none has an end.
+func span(s pool.Settings, n uint64, o *signed.Outcome) (start, end string) {
+	format := func(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+	switch {
+	case !s.OnDemand():
+		return format(s.Opening(n)), format(s.Opening(n + 1))
+	case o.Saved():
+		return format(time.UnixMilli(o.Head.OpenedMs)), ""
+	}
+	return "", ""
+}

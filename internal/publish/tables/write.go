@@ -1,0 +1,82 @@
+package tables
+
+import (
+	"bufio"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// A Writer formats a table's rows. Nothing is complete before Flush.
+type Writer struct {
+	Row   func([]any) error
+	Flush func() error
+}
+
+// CSV writes a line of headings, and then one for each row.
+func CSV(w io.Writer, t *Table) Writer {
+	out, fields := csv.NewWriter(w), t.Columns()
+	out.Write(fields) // a failure is remembered, and Flush returns it
+	return Writer{
+		Row: func(row []any) error {
+			for i, v := range row {
+				fields[i] = text(v)
+			}
+			return out.Write(fields)
+		},
+		Flush: func() error {
+			out.Flush()
+			return out.Error()
+		},
+	}
+}
+
+// A name is text that a member of the pool has chosen.
+type name string
+
+// cell makes a name safe to open in a spreadsheet, which would run a formula, and
+// to print on a terminal, which would obey a control character.
+func (n name) cell() string {
+	plain := strings.TrimSpace(strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) || r == ';' { // some spreadsheets begin a new cell at a semicolon
+			return ' '
+		}
+		return r
+	}, string(n)))
+	if strings.IndexAny(plain, "=+-@") == 0 {
+		return "'" + plain
+	}
+	return plain
+}
+
+func text(v any) string {
+	if n, ok := v.(name); ok {
+		return n.cell()
+	}
+	if v == nil {
+		return ""
+	}
+	if x, ok := v.(float64); ok {
+		return strconv.FormatFloat(x, 'f', -1, 64) // spreadsheets misread exponents
+	}
+	return fmt.Sprint(v)
+}
+
+// JSONLines writes each row as an object on a line, keyed by the headings.
+func JSONLines(w io.Writer, t *Table) Writer {
+	out, columns, object := bufio.NewWriter(w), t.Columns(), map[string]any{}
+	encoder := json.NewEncoder(out)
+	return Writer{
+		Row: func(row []any) error {
+			for i, v := range row {
+				object[columns[i]] = v
+			}
+			return encoder.Encode(object)
+		},
+		Flush: out.Flush,
+	}
+}
