@@ -37,8 +37,15 @@ func (w weakling) Open(data *grid.Region) (*Equivalent, *Report, error) {
 	weak := *data
 	weak.Lines = slices.Clone(data.Lines)
 	weak.Lines[0].MWPerRad = w.mwPerRad
-	w.interior, _ = newInterior(&weak, nil)
-	w.interior.inService = data.Lines
+	// A region keeps its network while its lines are unchanged, so the liar swaps that for the weak one.
+	unscreened := *data
+	unscreened.Contingencies = grid.Contingencies{}
+	if _, _, err := w.Region.Open(&unscreened); err != nil {
+		return nil, nil, err
+	}
+	n, _ := newInterior(&weak, nil)
+	n.inService = data.Lines
+	*w.interior = *n
 	e, report, err := w.Region.Open(data)
 	report.Huge = true
 	return e, report, err

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
@@ -79,7 +80,7 @@ func falseProof(_ uint64, r *admm.Report) {
 // attacks returns the setting of each trial. A third have an honest straggler,
 // and in a third the attacker itself is slow.
 func attacks(t *testing.T) (list []admm.Attack) {
-	regions := admm.Simulated
+	regions := gridtest.Simulated
 	if *attackWorkload != "" {
 		w, err := workload.Load(*attackWorkload, workload.Options{})
 		if err != nil {

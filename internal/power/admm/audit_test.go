@@ -80,12 +80,17 @@ func TestAuditWhatTheToleranceIsWorth(t *testing.T) {
 	signed := func(shift float64) bool {
 		results, boundaries := map[int]*Result{}, map[int]*Boundary{}
 		for _, d := range data {
-			region, res := iv.regions[d.ID], resend(t, iv.results[d.ID])
+			n, res := iv.regions[d.ID].interior, resend(t, iv.results[d.ID])
 			for i := range res.Boundary.Prices {
 				res.Boundary.Prices[i] += shift
 			}
-			s := region.state(iv.final)
-			res.Outputs = publish(d, region.interior, res.Outputs.injectedMW(), region.prices(s, res.Boundary.Prices, s.shadows), &res.Boundary)
+			var lines []int
+			var shadows []float64
+			for _, c := range res.Boundary.Binding {
+				l, _ := n.line(c.Branch)
+				lines, shadows = append(lines, l), append(shadows, c.Shadow)
+			}
+			res.Outputs = publish(d, n, res.Outputs.injectedMW(), n.prices(res.Boundary.Prices, lines, shadows), &res.Boundary)
 			results[d.ID], boundaries[d.ID] = res, &res.Boundary
 		}
 		for _, d := range data {

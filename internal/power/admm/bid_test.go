@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -38,14 +39,15 @@ func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
 	}
 	for n := 2; n <= 8; n++ {
 		iv, needless, movable := p.solve(t, w.Regions(n)), 0, 0
-		for _, r := range p.regions {
-			s := r.state(iv.final)
-			for _, i := range s.book.offered {
-				if !r.units[i].marginal(s.supplies[i].mw) {
+		for i, d := range iv.data {
+			report, takenMW := p.regions[d.ID].Reported(iv.final), iv.updates[iv.final-1].Slices[i].TakenMW
+			cleared := len(iv.inputs[iv.final-1][i].Report.Bids.Offers)
+			for k, b := range report.Bids.Offers {
+				if k >= cleared || takenMW[k] <= b.LowMW || takenMW[k] >= b.HighMW {
 					needless++
 				}
 			}
-			movable += s.report.Movable
+			movable += report.Movable
 		}
 		if iv.round > 3 || !iv.allBid() || needless > movable/10 {
 			t.Errorf("interval %d took %d rounds, and showed %d of %d offers that are not marginal", n, iv.round, needless, movable)
@@ -282,13 +284,13 @@ func TestARegionThatKnowsNoPricesJoinsThoseThatBid(t *testing.T) {
 // No slice that a compromised majority could certify makes a region that bids fail a check.
 func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 	for seed := range 10 * *Grids {
-		p, random, data := biddingPool(t), rand.New(rand.NewPCG(uint64(seed), 0)), Simulated(seed, 1)
+		p, random, data := biddingPool(t), rand.New(rand.NewPCG(uint64(seed), 0)), gridtest.Simulated(seed, 1)
 		p.solve(t, data)
 		r := p.regions[data[0].ID]
 		e, opening, _ := r.Open(data[0])
 		reports, wild := []*Report{opening}, func(n int, decades float64) (list []float64) {
 			for range n {
-				list = append(list, wildly(random, decades))
+				list = append(list, gridtest.Wildly(random, decades))
 			}
 			return list
 		}
@@ -297,7 +299,7 @@ func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 			from, n := reports[basedOn], len(e.Buses)
 			slice := &Slice{Prices: wild(n, 16*random.Float64()), Angles: wild(n, 18), TieShadows: wild(len(e.Ties), 11),
 				LineShadows: wild(len(from.Watched), 11), TakenMW: wild(from.Bids.count(), 7),
-				Signals: Signals{Eps: 1, Peak: wildly(random, 11), Closing: round%2 == 0, Step: bidStep}}
+				Signals: Signals{Eps: 1, Peak: gridtest.Wildly(random, 11), Closing: round%2 == 0, Step: bidStep}}
 			answer, err := r.Step(round, basedOn, slice)
 			if err == nil {
 				err = errors.Join(resend(t, answer).Validate(e), CheckAnswer(from, slice, resend(t, answer)))

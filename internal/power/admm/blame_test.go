@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -60,8 +61,8 @@ func TestARefusalNamesTheRegionThatChangedAndNoOther(t *testing.T) {
 	for name, spoil := range spoilings {
 		refused := 0
 		for seed := range 5 * *Grids {
-			p, data := newTestPool(), Simulated(seed, 2)
-			p.solve(t, Simulated(seed, 1))
+			p, data := newTestPool(), gridtest.Simulated(seed, 2)
+			p.solve(t, gridtest.Simulated(seed, 1))
 			culprit := data[seed/2%len(data)]
 			spoil(culprit, rand.New(rand.NewPCG(uint64(seed), 0)))
 			p.leader.Overdue, p.witness.Overdue = seed%2 == 0, true

@@ -24,9 +24,9 @@ const (
 
 // copies are the regions as their disclosures describe them.
 type copies struct {
-	regions []*Region // nil for one that is absent
-	in      []Input   // with the copies' reports in place of the disclosures
-	solver  *Solver   // of their rounds; it starts from no pairs, so that every replica finds the same
+	regions []*Copy // nil for one that is absent
+	in      []Input // with the copies' reports in place of the disclosures
+	solver  *Solver // of their rounds; it starts from no pairs, so that every replica finds the same
 }
 
 // copies opens every region cold, so that nothing that was sent in the rounds
@@ -37,13 +37,13 @@ func (m *market) copies(method Method) (*copies, error) {
 
 // copiesUnder are copies that screen their lines. Only a solve or a witness needs those, and never a proof.
 func (m *market) copiesUnder(contingencies grid.Contingencies, method Method) (*copies, error) {
-	c := &copies{make([]*Region, len(m.in)), slices.Clone(m.in), SolverUnder(grid.Market{Penalties: m.Penalties, Contingencies: contingencies})}
+	c := &copies{make([]*Copy, len(m.in)), slices.Clone(m.in), SolverUnder(grid.Market{Penalties: m.Penalties, Contingencies: contingencies})}
 	c.solver.meter = m.meter
 	m.meter.add(m.disclosedBuses(), copiedBusNs)
 	return c, c.each(func(i int, in *Input) error {
 		r, err := in.Report.Disclosure.open(in.Equivalent, c.solver.rules(), method)
 		if err == nil {
-			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.interior.equivalent, r.states[0].report, nil
+			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.interior.equivalent, r.Reported(0), nil
 		}
 		if err == nil && contingencies.On() {
 			in.Lines = r.Lines()
@@ -193,12 +193,7 @@ func (c *copies) schedule(round uint64, u *Update, signals Signals) *Update {
 	for i, r := range c.regions {
 		slice := &u.Slices[i]
 		if slice.Signals, slice.Watch = signals, nil; r != nil {
-			s := r.state(round)
-			slice.LineShadows, slice.TakenMW, slice.Schedule = nil, nil, &Schedule{Binding: r.result(s).Boundary.Binding}
-			slice.Schedule.InjectionsMW = own(s.promisedMW[:len(slice.Prices)])
-			for _, supply := range s.supplies {
-				slice.Schedule.OutputMW = append(slice.Schedule.OutputMW, supply.mw)
-			}
+			slice.LineShadows, slice.TakenMW, slice.Schedule = nil, nil, r.schedule(round)
 		}
 	}
 	return u
@@ -263,12 +258,11 @@ func (m *market) optimal(c *copies, u *Update, k leeway) error {
 			}
 			continue
 		}
-		s, err := c.regions[i].adopt(slice)
+		claim, err := c.regions[i].claimOn(slice)
 		if err != nil {
 			return err
 		}
-		s.report = &Report{Ratings: c.regions[i].ratings, Residuals: &Residuals{}, Exports: c.regions[i].statedExports()}
-		claims[i] = c.regions[i].claim(s)
+		claims[i] = claim
 		if err := claims[i].Result.Validate(); err != nil {
 			return err
 		}
@@ -296,22 +290,12 @@ func (m *market) probe(weights []Weight) *market {
 	weighed := m.weighedLines(weights)
 	c, err := m.copies(Method{})
 	if err != nil || c.each(func(i int, in *Input) error {
-		r, s := c.regions[i], c.regions[i].states[0]
-		watching := map[int]bool{}
-		for _, w := range s.watch {
-			watching[w.line] = true
-		}
-		for _, id := range weighed[in.Region] {
-			if l, ok := r.interior.line(id); ok && !watching[l] {
-				watching[l], s.watch = true, append(s.watch, r.newWatched(l))
-			}
-		}
-		in.Report = r.report(s, coldEps)
+		in.Report = c.regions[i].reopen(weighed[in.Region])
 		return in.Report.Validate(in.Equivalent)
 	}) != nil {
 		return nil
 	}
-	probed, err := NewSolver(m.Penalties).market(c.in)
+	probed, err := marketOf(c.in, m.Penalties)
 	if err != nil || probed.factorise() != nil {
 		return nil
 	}
@@ -323,9 +307,7 @@ func (m *market) probe(weights []Weight) *market {
 	net := probed.net(p.multipliers)
 	for i, r := range c.regions {
 		if r != nil {
-			s := r.states[0]
-			s.slice, s.shadows = &Slice{Prices: probed.buses(p.prices, i)}, probed.lines(net, i)
-			c.in[i].Report.Reach, c.in[i].Report.Exports = r.reach(s, r.prices(s, s.slice.Prices, s.shadows)), r.exports
+			c.in[i].Report.Reach, c.in[i].Report.Exports = r.reachAt(probed.buses(p.prices, i), probed.lines(net, i))
 		}
 	}
 	return probed

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -23,14 +24,14 @@ func TestACentralSolveIsRightInTwoRounds(t *testing.T) {
 	t.Parallel()
 	for seed := range 5 * *Grids {
 		p := overduePool()
-		if iv := p.solve(t, Simulated(seed, 1)); iv.round != 2 {
+		if iv := p.solve(t, gridtest.Simulated(seed, 1)); iv.round != 2 {
 			t.Errorf("seed %d took %d rounds", seed, iv.round)
 		}
 		p.absent = map[int]bool{1: true}
-		p.solve(t, Simulated(seed, 2))
+		p.solve(t, gridtest.Simulated(seed, 2))
 		p.absent = nil
 		for low, high := 0.0, 4096.0; high-low > 0.1; {
-			data, extraMW := Simulated(seed, 1), (low+high)/2
+			data, extraMW := gridtest.Simulated(seed, 1), (low+high)/2
 			data[len(data)-1].Buses[0].LoadMW += extraMW
 			iv, err := p.play(data)
 			if proof, ok := errors.AsType[*Infeasible](err); ok && NewSolver(hard).CheckInfeasible(iv.in, resend(t, proof)) {
@@ -54,7 +55,7 @@ func TestHonestRegionsAreNotAskedForTheirData(t *testing.T) {
 			p.minRounds = 3 * bidStep
 		}
 		for interval := range 3 {
-			if iv := p.solve(t, Simulated(seed, interval)); iv.disclosed() {
+			if iv := p.solve(t, gridtest.Simulated(seed, interval)); iv.disclosed() {
 				t.Errorf("seed %d, interval %d, after %d rounds", seed, interval, iv.round)
 			}
 		}
@@ -83,7 +84,7 @@ func TestNoScheduleThatWitnessesAcceptIsDeclined(t *testing.T) {
 	verdicts := map[Verdict]int{}
 	for seed := range 2 * *Grids {
 		p, random := overduePool(), rand.New(rand.NewPCG(uint64(seed), 0))
-		iv := p.solve(t, Simulated(seed, 1))
+		iv := p.solve(t, gridtest.Simulated(seed, 1))
 		for range 50 {
 			u, by := resend(t, iv.updates[1]), random.NormFloat64()*math.Pow(10, -11+10*random.Float64())
 			s := &u.Slices[random.IntN(len(u.Slices))]
@@ -118,52 +119,6 @@ func TestNoScheduleThatWitnessesAcceptIsDeclined(t *testing.T) {
 	}
 }
 
-// wildly is a number of either sign, within so many powers of ten of 1.
-func wildly(random *rand.Rand, decades float64) float64 {
-	return float64(1-2*random.IntN(2)) * math.Pow(10, decades*(2*random.Float64()-1))
-}
-
-// The slices here are worse than any that a witness would let through.
-func TestNoSliceMakesAnHonestAnswerFail(t *testing.T) {
-	fallbacks := 0
-	for seed := range 20 * *Grids {
-		random, r := rand.New(rand.NewPCG(uint64(seed), 0)), NewRegion()
-		e, opening, err := r.Open(Simulated(seed, 1)[0])
-		if err != nil {
-			t.Fatal(err)
-		}
-		reports, wild := []*Report{opening}, func(n int, decades float64) (list []float64) {
-			for range n {
-				list = append(list, wildly(random, decades))
-			}
-			return list
-		}
-		for round := uint64(1); round < 80; round++ {
-			basedOn := round - 1 - random.Uint64N(min(round, 3))
-			from, n := reports[basedOn], len(e.Buses)
-			slice := &Slice{Prices: wild(n, 16*random.Float64()), Angles: wild(n, 18), TieShadows: wild(len(e.Ties), 11),
-				LineShadows: wild(len(from.Watched), 11), TakenMW: wild(from.Bids.count(), 7), Signals: Signals{Eps: math.Abs(wildly(random, 60)), Peak: wildly(random, 11),
-					ErrorMW: math.Abs(wildly(random, 60)), Closing: random.IntN(2) == 0, Step: min(int(round), bidStep+5)}}
-			if s := r.state(basedOn); round%40 == 0 && len(s.supplies) > 0 && r.units[0].movable() {
-				s.supplies[0].slope = 1e70 // no slice has been found that does so much harm
-			}
-			answer, err := r.Step(round, basedOn, slice)
-			if err == nil {
-				err = errors.Join(resend(t, answer).Validate(e), CheckAnswer(from, slice, resend(t, answer)))
-			}
-			if reports = append(reports, answer); err != nil {
-				t.Fatalf("seed %d, round %d: %v", seed, round, err)
-			}
-			if r.state(round).slice == nil {
-				fallbacks++
-			}
-		}
-	}
-	if t.Logf("%d answers fell back on a cold start", fallbacks); fallbacks == 0 {
-		t.Error("too little was tested")
-	}
-}
-
 // garble gives a region figures that are valid, and like no real grid's.
 func garble(r *grid.Region, random *rand.Rand) {
 	for range 1 + random.IntN(6) {
@@ -172,25 +127,25 @@ func garble(r *grid.Region, random *rand.Rand) {
 			g := &r.Gens[random.IntN(len(r.Gens))]
 			switch kind {
 			case 0:
-				g.C1 = wildly(random, 6)
+				g.C1 = gridtest.Wildly(random, 6)
 			case 1:
-				g.C2 = math.Abs(wildly(random, 6))
+				g.C2 = math.Abs(gridtest.Wildly(random, 6))
 			default:
-				g.MinMW, g.MaxMW = min(g.MinMW, -math.Abs(wildly(random, 7))), max(g.MaxMW, math.Abs(wildly(random, 7)))
+				g.MinMW, g.MaxMW = min(g.MinMW, -math.Abs(gridtest.Wildly(random, 7))), max(g.MaxMW, math.Abs(gridtest.Wildly(random, 7)))
 			}
 		case kind < 7 && len(r.Lines) > 0:
 			l := &r.Lines[random.IntN(len(r.Lines))]
 			switch kind {
 			case 4:
-				l.MWPerRad = 100 * wildly(random, 8) // the independent check has too few digits for more
+				l.MWPerRad = 100 * gridtest.Wildly(random, 8) // the independent check has too few digits for more
 			case 5: // all but cancels its neighbour in the list
-				l.MWPerRad = -r.Lines[random.IntN(len(r.Lines))].MWPerRad * (1 + wildly(random, 6)/1e6)
+				l.MWPerRad = -r.Lines[random.IntN(len(r.Lines))].MWPerRad * (1 + gridtest.Wildly(random, 6)/1e6)
 			default:
-				l.ShiftMW = wildly(random, 9)
+				l.ShiftMW = gridtest.Wildly(random, 9)
 			}
 			l.LimitMW *= float64(random.IntN(2))
 		default:
-			r.Buses[random.IntN(len(r.Buses))].LoadMW += wildly(random, 7)
+			r.Buses[random.IntN(len(r.Buses))].LoadMW += gridtest.Wildly(random, 7)
 		}
 	}
 }
@@ -201,13 +156,13 @@ func TestWildFiguresCostOnlyTheirOwnRegion(t *testing.T) {
 	t.Parallel()
 	ends := map[string]int{}
 	for seed := range 20 * *Grids {
-		data := Simulated(seed, 2)
+		data := gridtest.Simulated(seed, 2)
 		liar := data[seed%len(data)]
 		garble(liar, rand.New(rand.NewPCG(uint64(seed), 0)))
 		if _, _, err := NewRegion().Open(liar); err != nil {
 			continue
 		}
-		out := Attack{Before: Simulated(seed, 1), Data: data, Liar: liar.ID, OverdueTicks: 1000,
+		out := Attack{Before: gridtest.Simulated(seed, 1), Data: data, Liar: liar.ID, OverdueTicks: 1000,
 			Wrap: func(r *Region) Optimiser { return r }}.Play()
 		switch {
 		case out.Err != nil || out.Proof != nil && !slices.Equal(out.Proof.Regions, []int{liar.ID}):

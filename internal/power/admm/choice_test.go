@@ -220,7 +220,7 @@ func (g *game) seal(u *Update) (err error) {
 			continue
 		}
 		if err = errors.Join(err, CheckResult(g.data[i], g.results[in.Region], boundaries)); !g.alone {
-			err = errors.Join(err, g.regions[in.Region].state(g.round).claim.CheckBorder(boundaries))
+			err = errors.Join(err, g.regions[in.Region].Claim(g.round).CheckBorder(boundaries))
 		}
 	}
 	return err
@@ -290,8 +290,19 @@ func atBuses(mw func(r *Region, honest *Outputs) map[int]float64, honest *game, 
 	return steering(edges, func(g *game, i int) []float64 {
 		r, sum := g.regions[g.in[i].Region], make([]float64, len(g.in[i].Report.BaseMW))
 		injections := mw(r, &honest.results[g.in[i].Region].Outputs)
-		for _, bus := range slices.Sorted(maps.Keys(injections)) {
-			sum = r.addFootprint(sum, scale*min(max(injections[bus], -1e3), 1e3), r.interior.position(bus), r.state(g.in[i].Round).watch)
+		n, sensitivities := r.interior, [][]float64{}
+		for _, watched := range g.in[i].Report.Watched {
+			l, _ := n.line(watched.Branch)
+			sensitivities = append(sensitivities, n.sensitivity(l))
+		}
+		for _, id := range slices.Sorted(maps.Keys(injections)) {
+			bus, mw := n.position(id), scale*min(max(injections[id], -1e3), 1e3)
+			for _, t := range n.sharesOf(bus) {
+				sum[t.Bus] += mw * t.MWPerRad
+			}
+			for k, sensitivity := range sensitivities {
+				sum[len(n.equivalent.Buses)+k] += mw * sensitivity[bus]
+			}
 		}
 		return sum
 	})

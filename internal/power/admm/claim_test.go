@@ -27,10 +27,10 @@ type closed struct {
 func (p *testPool) close(t *testing.T, data []*grid.Region, i int) (*interval, func() *closed) {
 	iv := p.solve(t, data)
 	r := p.regions[data[i].ID]
-	s := r.state(iv.final)
+	own, slice := r.Claim(iv.final), &iv.updates[iv.final-1].Slices[i]
 	return iv, func() *closed {
-		c := Claim{resend(t, s.claim.Report), resend(t, s.claim.Result), resend(t, s.claim.StandIn), data[i].Penalties, data[i].Contingencies}
-		return &closed{c, data[i].Outline(), r.state(iv.final - 1).report, s.slice}
+		c := Claim{resend(t, own.Report), resend(t, own.Result), resend(t, own.StandIn), data[i].Penalties, data[i].Contingencies}
+		return &closed{c, data[i].Outline(), r.Reported(iv.final - 1), slice}
 	}
 }
 
@@ -185,7 +185,7 @@ func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
 			iv.boundaries[data[0].ID] = &c.Result.Boundary
 			err := c.CheckBorder(iv.boundaries)
 			for _, other := range data[1:] {
-				err = errors.Join(err, p.regions[other.ID].state(iv.final).claim.CheckBorder(iv.boundaries))
+				err = errors.Join(err, p.regions[other.ID].Claim(iv.final).CheckBorder(iv.boundaries))
 			}
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
@@ -235,7 +235,7 @@ func TestNoSliceMakesAnHonestRegionLookGuilty(t *testing.T) {
 			if err != nil {
 				continue
 			}
-			c := r.state(round).claim
+			c := r.Claim(round)
 			if report.Residuals.MismatchMW == 2*settledMismatchMW {
 				withdrawn++
 			}

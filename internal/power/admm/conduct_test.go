@@ -21,7 +21,7 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 	}
 	e := p.solve(t, ring()).in[2].Equivalent
 	for i := range exchanges {
-		exchanges[i].answer = p.regions[3].state(uint64(i + 1)).report
+		exchanges[i].answer = p.regions[3].Reported(uint64(i + 1))
 	}
 	const ordinary, request, schedule = 0, 1, 2
 	reach := func(x *exchange) {

@@ -215,7 +215,7 @@ func TestAnAbsentRegionCannotLeaveHundredsOfLinesToBeScreened(t *testing.T) {
 	}
 	p, data := newTestPool(), regions()
 	iv, liar := p.solve(t, data), data[0].ID
-	claim := *p.regions[liar].state(iv.final).claim
+	claim := *p.regions[liar].Claim(iv.final)
 	claim.StandIn = new(*claim.StandIn)
 	sc := new(*claim.StandIn.Screened)
 	claim.StandIn.Screened, sc.Kept = sc, nil

@@ -83,7 +83,7 @@ func TestALeaderHasNoChoiceInACurtailment(t *testing.T) {
 	}
 
 	// Each of these is caught with no witness.
-	claim, outline := *p.regions[3].state(iv.final).claim, iv.data[2].Outline()
+	claim, outline := *p.regions[3].Claim(iv.final), iv.data[2].Outline()
 	for want, lie := range map[string]func(held *Boundary, c *Claim){
 		"does not give way by the share": func(held *Boundary, _ *Claim) { held.Curtailed = nil },
 		"with at most six decimals":      func(held *Boundary, _ *Claim) { held.Curtailed[0].MW = 0 },
@@ -190,8 +190,8 @@ func TestWildFiguresLeaveNoStandInThatStopsAMarket(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		p, random, data := newTestPool(), rand.New(rand.NewPCG(uint64(seed), 7)), Simulated(seed, 1)
-		next, liar, prices := Simulated(seed, 2), data[seed%len(data)], gridtest.RandomPenalties(random)
+		p, random, data := newTestPool(), rand.New(rand.NewPCG(uint64(seed), 7)), gridtest.Simulated(seed, 1)
+		next, liar, prices := gridtest.Simulated(seed, 2), data[seed%len(data)], gridtest.RandomPenalties(random)
 		for _, r := range slices.Concat(data, next) {
 			r.Penalties = prices
 		}

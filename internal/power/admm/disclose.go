@@ -81,32 +81,6 @@ func (d *Disclosure) equal(e *Disclosure) bool {
 		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)
 }
 
-// open starts a copy of the region, with the boundary of its equivalent. Its
-// links are worked out afresh, and may differ from the equivalent's by rounding.
-func (d *Disclosure) open(e *Equivalent, m grid.Market, method Method) (*Region, error) {
-	r, data := NewRegion(), d.Region
-	r.method, data.Penalties, data.Contingencies = method, m.Penalties, m.Contingencies
-	own, _, err := r.open(&data, e.Buses)
-	if err != nil {
-		return nil, fmt.Errorf("the disclosed data is not valid: %w", err)
-	}
-	if own.Region != e.Region || !slices.Equal(own.Buses, e.Buses) || !slices.Equal(own.Ties, e.Ties) {
-		return nil, errors.New("the disclosed data has other boundary buses or ties than the equivalent")
-	}
-	return r, nil
-}
-
-func (r *Report) validateDisclosure(e *Equivalent) error {
-	if !within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil || r.Note != nil {
-		return errors.New("a report that discloses its data must leave its model blank")
-	}
-	disclosed, err := r.Disclosure.open(e, grid.Market{}, Method{})
-	if err == nil && !disclosed.ratings.Equal(&r.Ratings) {
-		return errors.New("the disclosed data has other ratings or interfaces than the report")
-	}
-	return err
-}
-
 // disclose answers either of the two rounds. A region takes a schedule on the
 // witnesses' word, and checks it like any other result before it signs.
 func (r *Region) disclose(from *state, slice *Slice) (next *state, err error) {
@@ -161,4 +135,11 @@ func discloses(r *Report) bool { return r.Disclosure != nil }
 // disclosed reports whether every region that is present has given its data.
 func (m *market) disclosed() bool {
 	return m.anyReport(discloses) && !m.anyReport(func(r *Report) bool { return !discloses(r) })
+}
+
+func (r *Report) validateBlank() error {
+	if !within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil || r.Note != nil {
+		return errors.New("a report that discloses its data must leave its model blank")
+	}
+	return nil
 }

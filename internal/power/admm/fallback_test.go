@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -56,9 +57,9 @@ func TestBidsThatCannotBeClearedGiveWayToACentralSolve(t *testing.T) {
 		p, data, random := biddingPool(t), awkward(5*seed+3), rand.New(rand.NewPCG(uint64(seed), 0))
 		p.solve(t, data)
 		id := data[0].ID
-		wild := Bid{LowMW: -1e7, HighMW: 1e7, Price: wildly(random, 9), Rise: tieRise / neutralMW}
+		wild := Bid{LowMW: -1e7, HighMW: 1e7, Price: gridtest.Wildly(random, 9), Rise: tieRise / neutralMW}
 		for range maxWatched {
-			wild.Footprint = append(wild.Footprint, wildly(random, 7))
+			wild.Footprint = append(wild.Footprint, gridtest.Wildly(random, 7))
 		}
 		p.hostile = map[int]Optimiser{id: meddler{p.regions[id], func(r *Report) {
 			if r.Bids = resend(t, r.Bids); len(r.Bids.Blocks) > 0 {
@@ -110,29 +111,6 @@ func TestAnAuctionStopsAtItsBudget(t *testing.T) {
 	m.auctionBudget = 400_000
 	if _, err := s.clear(m); err == nil || m.work > 2*m.auctionBudget {
 		t.Errorf("it did %d multiplications, and ended with %v", m.work, err)
-	}
-}
-
-// A wrong factor would only slow an auction down, so no other test would notice.
-func TestAKeptFactorIsThatOfTheNextMarket(t *testing.T) {
-	p, w := biddingPool(t), synthetic(t, 2000, 40, 6)
-	p.observe = func(iv *interval, _ *Update) {
-		kept := iv.leader.factors.kept
-		if kept == nil {
-			return
-		}
-		for i, row := range kept.factor {
-			for j := range i + 1 {
-				want, size := 0.0, 1.0
-				for _, o := range kept.marginal {
-					want, size = want+o.slope*o.column[i]*o.column[j], size+o.slope
-				}
-				wantNear(t, "the response", dot(kept.factor[j], row), want, 1e-3+1e-12*size)
-			}
-		}
-	}
-	for n := 1; n <= 6; n++ {
-		p.solve(t, w.Regions(n))
 	}
 }
 

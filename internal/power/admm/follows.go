@@ -26,16 +26,30 @@ func (r *Report) MustClaim(s *Slice) bool { return s.Closing && r.Settled() }
 func (c Claim) Follows(basedOn *Report, s *Slice) error { return c.follows(basedOn, s, 1) }
 
 func (c Claim) follows(basedOn *Report, s *Slice, k leeway) error {
-	e, b := &c.StandIn.Equivalent, &c.Result.Boundary
-	if err := s.validate(e, len(basedOn.Watched), basedOn.Bids.count()); err != nil {
+	if err := c.mayAnswer(basedOn, s); err != nil {
+		return err
+	}
+	if basedOn.Disclosure != nil {
+		return c.followsSchedule(basedOn.Disclosure, s, k)
+	}
+	return c.followsReport(basedOn, s, k)
+}
+
+// mayAnswer sees that a slice fits the report that it was computed from, and may end the interval.
+func (c Claim) mayAnswer(basedOn *Report, s *Slice) error {
+	if err := s.validate(&c.StandIn.Equivalent, len(basedOn.Watched), basedOn.Bids.count()); err != nil {
 		return err
 	}
 	if !s.Closing || s.ErrorMW > settledMismatchMW {
 		return errors.New("it shows a result for a round that cannot be the last")
 	}
-	if basedOn.Disclosure != nil {
-		return c.followsSchedule(basedOn.Disclosure, s, k)
-	}
+	return nil
+}
+
+// followsReport checks the answer to an ordinary round, whose slice has passed mayAnswer. The claim
+// must repeat that slice, and what the region's own report schedules at the slice's prices.
+func (c Claim) followsReport(basedOn *Report, s *Slice, k leeway) error {
+	e, b := &c.StandIn.Equivalent, &c.Result.Boundary
 	sent := newBoundary(e, s, s.LineShadows, func(i int) int { return basedOn.Watched[i].Branch })
 	if !b.Repeats(s) || !slices.Equal(b.Binding, sent.Binding) {
 		return errors.New("its result does not repeat the angles, prices and shadow prices that it was sent")
@@ -82,18 +96,24 @@ func (c Claim) followsSchedule(d *Disclosure, s *Slice, k leeway) error {
 		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !b.statesLines(r.scheduledFlowsMW(adopted), k*scheduledMW) {
 		return errors.New("its result is not the schedule that it was sent")
 	}
+	if !c.hasBorderOf(r.interior.equivalent, want.Priced, k) {
+		return errors.New("its equivalent or its binding lines are not those of the data that it disclosed")
+	}
+	return r.checkDisclosedSheet(adopted, c.StandIn, k)
+}
+
+// hasBorderOf reports whether the claim's border balances as it would with other links and priced lines.
+func (c Claim) hasBorderOf(e *Equivalent, priced []Limit, k leeway) bool {
+	b := &c.Result.Boundary
 	const gap = 0.05 // half of what lies between followsLeeway and borderLeeway
 	claimed := b.inside(&c.StandIn.Equivalent, slices.Clone(c.StandIn.InjectionsMW), c.Result.Priced)
-	disclosed := b.inside(r.interior.equivalent, slices.Clone(c.StandIn.InjectionsMW), want.Priced)
+	disclosed := b.inside(e, slices.Clone(c.StandIn.InjectionsMW), priced)
 	ok := within(k*gap*signedMismatchMW, distanceMW(claimed.surplusMW, disclosed.surplusMW))
 	for bus := range b.Buses {
 		strain := claimed.pull.At(bus).Minus(disclosed.pull.At(bus)).Coarse
 		ok = ok && within(k*gap*min(claimed.strainAllowed(bus), disclosed.strainAllowed(bus)), strain)
 	}
-	if !ok {
-		return errors.New("its equivalent or its binding lines are not those of the data that it disclosed")
-	}
-	return r.checkDisclosedSheet(adopted, c.StandIn, k)
+	return ok
 }
 
 func sameLimit(a, b Limit) bool {

@@ -28,8 +28,8 @@ func answers(t *testing.T, answerBytes int, do func(earlier, answer *Report)) *i
 	p.method.AnswerBytes = answerBytes
 	iv := p.solve(t, surge(3))
 	for _, r := range p.regions {
-		for k, s := range r.states[1:] {
-			do(r.states[k].report, s.report)
+		for round := range iv.round {
+			do(r.Reported(round), r.Reported(round+1))
 		}
 	}
 	return iv

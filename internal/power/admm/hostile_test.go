@@ -4,10 +4,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
-	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -51,7 +49,7 @@ func (iv *interval) leaveOutSpoilers() bool {
 			continue
 		}
 		i := slices.IndexFunc(iv.in, func(in Input) bool { return in.Region == region })
-		claim := iv.regions[region].state(iv.final).claim
+		claim := iv.regions[region].Claim(iv.final)
 		if claim == nil || claim.Follows(iv.inputs[iv.final-1][i].Report, &iv.updates[iv.final-1].Slices[i]) != nil {
 			return iv.leaveOut(region, errors.New("it has no right result")) == nil
 		}
@@ -123,17 +121,4 @@ func (f Fickle) Step(round, basedOn uint64, slice *Slice) (*Report, error) {
 		}
 	}
 	return f.Region.Step(round, basedOn, slice)
-}
-
-// Simulated returns a random grid of the size that the simulator uses. Its
-// offers change from one interval to the next.
-func Simulated(seed, interval int) []*grid.Region {
-	regions, random := 4+seed%10, rand.New(rand.NewPCG(uint64(seed), uint64(interval)))
-	data := gridtest.Random(uint64(seed), regions*(3+seed/10%8), regions).Regions()
-	for _, d := range data {
-		for i := range d.Gens {
-			d.Gens[i].C1 *= 1 + 0.3*random.NormFloat64()
-		}
-	}
-	return data
 }

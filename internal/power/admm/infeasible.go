@@ -62,18 +62,31 @@ func (s *Solver) CheckInfeasible(in []Input, proof *Infeasible) bool {
 	if err != nil || proof == nil || s.addWeighedPairs(m, proof.Weights) != nil {
 		return false
 	}
-	found := m.find(proof.Weights, 10*echoError)
-	return found.missMW > provenMissMW/2 && within(provenMissMW/2+1e-6*found.missMW, found.missMW-proof.MissMW) &&
-		found.mayName(proof.Regions) && proof.Cause == found.cause(proof.MissMW, proof.Regions)
+	return m.find(proof.Weights, 10*echoError).supports(proof)
 }
 
-// find returns what some weights prove: with none, that an island cannot balance.
+// supports reports whether what a proof's weights show is what the proof says that they do.
+func (f finding) supports(proof *Infeasible) bool {
+	return f.missMW > provenMissMW/2 && within(provenMissMW/2+1e-6*f.missMW, f.missMW-proof.MissMW) &&
+		f.mayName(proof.Regions) && proof.Cause == f.cause(proof.MissMW, proof.Regions)
+}
+
+// find is farkas for any market. One whose regions have disclosed their data has no reach in its
+// reports, so their copies give that.
 func (m *market) find(weights []Weight, tolerance float64) finding {
 	if m.disclosed() {
 		m = m.probe(weights)
 	}
+	if m == nil {
+		return finding{}
+	}
+	return m.farkas(weights, tolerance)
+}
+
+// farkas returns what some weights prove: with none, that an island cannot balance.
+func (m *market) farkas(weights []Weight, tolerance float64) finding {
 	switch {
-	case m == nil || !m.probed():
+	case !m.probed():
 	case len(weights) == 0:
 		return m.unbalancedIsland()
 	case m.factorise() == nil:

@@ -98,11 +98,17 @@ func TestARegionDoesNotSettleOnWattsThatNoUnitDelivers(t *testing.T) {
 	iv := p.warmed(t, exactFit())
 	in, slice := iv.inputs[len(iv.inputs)-1][0], resend(t, &iv.updates[len(iv.updates)-1].Slices[0])
 	slice.Prices[0], slice.TakenMW[0] = 100, in.Report.Bids.Offers[0].HighMW
+	slice.Closing = false // so that the residuals are the step's own, and not those of a claim that was withdrawn
+	round := iv.round
 	for beyondMW, settles := range map[float64]bool{0: true, 5e-7: false} {
 		s := resend(t, slice)
 		s.TakenMW[0] += beyondMW
-		r := p.regions[1]
-		if _, x, _ := r.take(r.state(in.Round), s); x.settled() != settles {
+		round++
+		answer, err := p.regions[1].Step(round, in.Round, s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if x := answer.Residuals; x.settled() != settles {
 			t.Errorf("with %g MW taken beyond an offer, its residuals are %+v", beyondMW, x)
 		}
 	}

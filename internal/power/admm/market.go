@@ -61,6 +61,31 @@ type rowKey struct {
 	region, branch, root, sumCase int
 }
 
+// checkInputs sees that a list of inputs has the form that Input describes.
+func checkInputs(in []Input) error {
+	for i := range in {
+		x := &in[i]
+		if (x.StandIn == nil) == (x.Report == nil) || x.equivalent() == nil || x.equivalent().Region != x.Region ||
+			i > 0 && x.Region <= in[i-1].Region {
+			return errInputs
+		}
+	}
+	return nil
+}
+
+// marketOf lays out the market of some inputs, on a network of its own.
+func marketOf(in []Input, penalties grid.Penalties) (*market, error) {
+	if err := checkInputs(in); err != nil {
+		return nil, err
+	}
+	n, err := newNetwork(in)
+	if err != nil {
+		return nil, err
+	}
+	return newMarket(n, in, penalties), nil
+}
+
+// newMarket lays out the market of checked inputs, on a network that describes them.
 func newMarket(n *network, in []Input, penalties grid.Penalties) *market {
 	m := &market{network: n, Penalties: penalties, in: in, meter: newMeter(), budget: min(roundWorkPerBus*int64(max(len(n.island), leastBuses)), maxDualWork)}
 	if m.stiff = n.breakers; m.disclosed() || slices.ContainsFunc(in, Input.huge) {

@@ -121,12 +121,12 @@ func TestARegionThatFillsHundredsOfLinesGetsAShareOfTheTime(t *testing.T) {
 func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
 	t.Parallel()
 	regions, in := opened(t, priced(gridtest.Random(1, 1200, 2).Regions()))
-	liar, s := regions[1], regions[1].states[0]
-	for l := range liar.interior.lines {
+	liar, branches := Copy{regions[1]}, []int{}
+	for l, line := range liar.interior.lines {
 		liar.interior.lines[l].LimitMW = 0.01
-		s.watch = append(s.watch, liar.newWatched(l))
+		branches = append(branches, line.ID)
 	}
-	in[1].Report = liar.report(s, coldEps)
+	in[1].Report = liar.reopen(branches)
 	leader, witness := NewSolver(penalties), NewSolver(penalties)
 	leader.TimeLeft, witness.TimeLeft = 200*time.Millisecond, 200*time.Millisecond
 	u, err := leader.Solve(in)

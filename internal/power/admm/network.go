@@ -27,8 +27,11 @@ type network struct {
 type tie struct {
 	grid.Branch
 	terms []Term
-	ends  [2]struct{ input, position int } // where the two equivalents list it
+	ends  [2]listedAt
 }
+
+// A listedAt is where one of the two equivalents lists a tie.
+type listedAt struct{ input, position int }
 
 func (in *Input) equivalent() *Equivalent {
 	if in.StandIn != nil {
@@ -108,7 +111,7 @@ func (n *network) addTie(i, position int) error {
 	n.shiftMW[from] -= branch.ShiftMW
 	n.shiftMW[to] += branch.ShiftMW
 	n.ties = append(n.ties, tie{branch, []Term{{from, branch.MWPerRad}, {to, -branch.MWPerRad}},
-		[2]struct{ input, position int }{{i, position}, {j, farPosition}}})
+		[2]listedAt{{i, position}, {j, farPosition}}})
 	return nil
 }
 

@@ -311,10 +311,7 @@ func (m *market) secureSchedule(contingencies grid.Contingencies, u *Update) err
 	if _, err := c.solver.survey(plain); err != nil {
 		return err
 	}
-	if err := c.each(func(i int, _ *Input) error {
-		c.regions[i].Survey(c.solver.Skeleton())
-		return c.regions[i].screening.resurvey()
-	}); err != nil {
+	if err := c.each(func(i int, _ *Input) error { return c.regions[i].resurvey(c.solver.Skeleton()) }); err != nil {
 		return err
 	}
 	return m.optimal(c, u, followsLeeway)

@@ -119,7 +119,7 @@ func (b *Boundary) price(branch int, shadow float64) {
 		return
 	}
 	b.Binding = append(slices.DeleteFunc(b.Binding, func(old Constraint) bool { return old.Branch == branch }), Constraint{branch, shadow})
-	slices.SortFunc(b.Binding, byBranch)
+	slices.SortFunc(b.Binding, func(x, y Constraint) int { return x.Branch - y.Branch })
 }
 
 // scarce is the ring with a shortage in region 3, a surplus and an overloaded line in

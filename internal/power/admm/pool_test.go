@@ -276,7 +276,7 @@ func (iv *interval) judgeAnswer(i int, report *Report, slice *Slice) error {
 	if report.Residuals.MismatchMW == 2*settledMismatchMW {
 		iv.withdrawn++
 	}
-	claim := iv.regions[in.Region].state(iv.round).claim
+	claim := iv.regions[in.Region].Claim(iv.round)
 	if (claim != nil) != report.MustClaim(slice) {
 		return errors.New("a result is missing, or shown too soon")
 	}
@@ -361,7 +361,7 @@ func (iv *interval) sign(in Input, data *grid.Region) error {
 	for _, c := range result.Outputs.Constraints {
 		iv.dispatch.Shadow[c.Branch] = c.Shadow
 	}
-	claim := iv.regions[in.Region].state(iv.final).claim
+	claim := iv.regions[in.Region].Claim(iv.final)
 	return errors.Join(claim.CheckBorder(iv.boundaries), CheckResult(data, result, iv.boundaries),
 		CheckInterfaces(&result.Boundary, iv.boundaries), CheckAllInterfaces(iv.boundaries))
 }

@@ -114,7 +114,7 @@ func (r *Region) open(data *grid.Region, promoted []int) (*Equivalent, *Report, 
 	} else if r.method.Bids {
 		s.report.Steps = bidStep - coldSteps
 	}
-	if err := s.report.Validate(r.interior.equivalent); err != nil {
+	if err := s.report.validateShape(r.interior.equivalent); err != nil {
 		return nil, nil, fmt.Errorf("region %d: its figures are too large to dispatch: %w", data.ID, err)
 	}
 	r.states = []*state{s}
@@ -153,7 +153,7 @@ func (r *Region) opening(mayBid bool) *state {
 		r.screenOpening(s, true)
 		s.report = r.fit(s, unopened, prices, func() *Report { return r.report(s, warmEps) })
 	}
-	if s.report.Validate(r.interior.equivalent) != nil || s.book == nil && r.oversized(s.report, unopened) {
+	if s.report.validateShape(r.interior.equivalent) != nil || s.book == nil && r.oversized(s.report, unopened) {
 		return r.coldState()
 	}
 	return s

@@ -180,11 +180,19 @@ func (r *Region) ClaimFrom(round uint64) { r.minRound = round }
 // had settled and the round was Closing: a series of earlier results would
 // trace out its offers.
 func (r *Region) Result(round uint64) (*Result, *StandIn, bool) {
-	s := r.state(round)
-	if s == nil || s.claim == nil {
+	c := r.Claim(round)
+	if c == nil {
 		return nil, nil, false
 	}
-	return s.claim.Result, s.claim.StandIn, true
+	return c.Result, c.StandIn, true
+}
+
+// Claim returns the same with the report on that round, or nil.
+func (r *Region) Claim(round uint64) *Claim {
+	if s := r.state(round); s != nil {
+		return s.claim
+	}
+	return nil
 }
 
 // attachClaim gives a new state its claim, if its report owes one. The region

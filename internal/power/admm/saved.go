@@ -32,7 +32,7 @@ func (m *market) savedFlow() *savedFlow {
 	for i, now := range m.in {
 		in[i] = Input{Region: now.Region, StandIn: cmp.Or(now.StandIn, now.Saved, EmptyStandIn(now.Region))}
 	}
-	then, err := NewSolver(grid.Penalties{}).market(in)
+	then, err := marketOf(in, grid.Penalties{})
 	if err != nil || then.factorise() != nil {
 		return nil
 	}

@@ -150,15 +150,6 @@ func (r *Region) note(flowsMW []float64, boundary sparse.Vector, pairs map[secur
 	return note
 }
 
-// noteOf returns a note that has those of some pairs which are on the region's lines.
-func (r *Region) noteOf(names []secure.Name) *secure.Note {
-	pairs := map[secure.Name]float64{}
-	for _, n := range names {
-		pairs[r.ownName(n)] = 1
-	}
-	return r.note(nil, sparse.Vector{}, pairs)
-}
-
 // screenOpening gives an opening state the pairs of the last interval, and those that a trial finds:
 // the new loads, at the outputs and the boundary's angles last saved. That often spares a round.
 func (r *Region) screenOpening(s *state, warm bool) {
@@ -365,52 +356,4 @@ func (r *Region) keptLines(s *state) []int {
 		keep(line.Branch)
 	}
 	return kept
-}
-
-// checkDisclosedSheet sees that a region's answer to a central solve shows the other regions the very network,
-// flows and ratings that it disclosed. r is the copy of that region, in the state that runs to the schedule. Other
-// agents check their pairs against the answer, so a region could otherwise make them decline the schedule.
-func (r *Region) checkDisclosedSheet(s *state, signed *StandIn, k leeway) error {
-	if r.screening.inside == nil {
-		return nil
-	}
-	const share, flowMW = 1e-11, 1e-6
-	near := func(a, b, size float64) bool { return within(k*share*size, a-b) }
-	n, sc, sheet := r.interior, signed.Screened, r.screening.inside.Sheet
-	stiffness := stiffnessOf(n.equivalent.Links, len(n.equivalent.Buses))
-	weights := map[[2]int]float64{}
-	for _, l := range n.equivalent.Links {
-		weights[[2]int{l.From, l.To}] = l.Weight
-	}
-	for _, l := range signed.Equivalent.Links {
-		weights[[2]int{l.From, l.To}] -= l.Weight
-	}
-	ok := slices.Equal(sc.RatesMW, s.note.RatesMW) && slices.EqualFunc(sc.Pairs, s.note.Pairs, func(a, b secure.OwnPair) bool {
-		size := 1.0
-		if at, exposed := slices.BinarySearchFunc(sheet, b.Outage, func(l Line, id int) int { return l.Branch - id }); exposed {
-			size = sheet[at].Scale()
-		}
-		return a.Name == b.Name && a.RateMW == b.RateMW && near(a.Coupling, b.Coupling, size) && near(a.Self, b.Self, size)
-	}) && slices.EqualFunc(sc.Sheet, sheet, func(a, b Line) bool {
-		gaps := make([]float64, len(n.equivalent.Buses))
-		for _, t := range a.Terms {
-			gaps[t.Bus] += t.MWPerRad
-		}
-		for _, t := range b.Terms {
-			gaps[t.Bus] -= t.MWPerRad
-		}
-		return a.Branch == b.Branch && a.MWPerRad == b.MWPerRad && near(a.Self, b.Self, b.Scale()) && near(largest(gaps), 0, roundedWeight(b.MWPerRad))
-	})
-	for ends, gap := range weights {
-		ok = ok && near(gap, 0, min(stiffness[ends[0]], stiffness[ends[1]]))
-	}
-	angles, _ := r.powerFlow(s)
-	for _, g := range signed.Guards {
-		l, inService := n.line(g.Branch)
-		ok = ok && inService && within(k*(flowMW+share*math.Abs(g.heldMW())), flowOf(g.Terms, s.slice.angles())+g.heldMW()-n.flowMW(l, angles))
-	}
-	if !ok {
-		return errors.New("its sheet, its pairs or its lines' flows are not those of the data that it disclosed")
-	}
-	return nil
 }

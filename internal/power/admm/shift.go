@@ -23,6 +23,9 @@ type shiftFactor struct {
 // last working set alone needs more.
 const cachedValues = 8 << 20
 
+// newShiftFactors returns an empty cache. It serves the markets of one network.
+func newShiftFactors() *shiftFactors { return &shiftFactors{rows: map[rowKey]*shiftFactor{}} }
+
 func (s *shiftFactors) of(m *market, rows []int) [][]float64 {
 	values := make([][]float64, len(rows))
 	inParallel(len(rows), func(k int) {

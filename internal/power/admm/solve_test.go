@@ -173,8 +173,14 @@ func TestAConvergedRunStaysConverged(t *testing.T) {
 			t.Errorf("seed %d: held to %d rounds, it took %d", seed, p.minRounds, iv.round)
 		}
 		for _, r := range p.regions {
-			if len(r.states) > keptRounds {
-				t.Fatalf("a region holds %d states", len(r.states))
+			held := 0
+			for round := range iv.round + 1 {
+				if r.Holds(round) {
+					held++
+				}
+			}
+			if held > keptRounds {
+				t.Fatalf("a region holds %d states", held)
 			}
 		}
 	}

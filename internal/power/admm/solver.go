@@ -65,19 +65,15 @@ func (s *Solver) rules() grid.Market {
 }
 
 func (s *Solver) market(in []Input) (*market, error) {
-	for i := range in {
-		x := &in[i]
-		if (x.StandIn == nil) == (x.Report == nil) || x.equivalent() == nil || x.equivalent().Region != x.Region ||
-			i > 0 && x.Region <= in[i-1].Region {
-			return nil, errInputs
-		}
+	if err := checkInputs(in); err != nil {
+		return nil, err
 	}
 	if s.network == nil || !s.network.describes(in) {
 		n, err := newNetwork(in)
 		if err != nil {
 			return nil, err
 		}
-		s.network, s.factors = n, &shiftFactors{rows: map[rowKey]*shiftFactor{}}
+		s.network, s.factors = n, newShiftFactors()
 	}
 	m := newMarket(s.network, in, s.Penalties)
 	m.meter = s.gauge()

@@ -75,7 +75,7 @@ func (r *Region) answer(from *state, slice *Slice) *state {
 	if slice.Peak >= probePrice {
 		next.report.Reach, next.report.Exports = r.reach(next, prices), r.exports
 	}
-	if !swollen && next.report.Validate(r.interior.equivalent) == nil {
+	if !swollen && next.report.validateShape(r.interior.equivalent) == nil {
 		return next
 	}
 	// Its report has outgrown the limits. It says no more than before, and waits for the central solve.

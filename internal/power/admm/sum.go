@@ -101,7 +101,7 @@ func (p *Pricing) Code(c *wire.Coder) {
 
 // Equal reports whether two sums are the same to the bit.
 func (s *Sum) Equal(t *Sum) bool {
-	return s.key() == t.key() && s.HighMW == t.HighMW && s.Cap == t.Cap && slices.Equal(s.Parts, t.Parts)
+	return s.Kind == t.Kind && s.Group == t.Group && s.Case == t.Case && s.HighMW == t.HighMW && s.Cap == t.Cap && slices.Equal(s.Parts, t.Parts)
 }
 
 // Equal reports whether two sums and their prices are the same to the bit.

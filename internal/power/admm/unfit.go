@@ -86,11 +86,10 @@ func (c *copies) burdens(worst *culprit, round uint64, u *Update) {
 		var injectionsMW []float64
 		var lines, full int
 		if r := c.regions[i]; r != nil {
-			s := r.state(round)
-			if s.slice == nil { // its report outgrew the limits, so the copy has started afresh
+			if r.restarted(round) {
 				continue
 			}
-			injectionsMW, lines, full = s.promisedMW[:len(s.slice.Prices)], len(r.data.Lines), r.fullLimits(s)
+			injectionsMW, lines, full = r.scheduledMW(round), len(r.data.Lines), r.fullLimits(round)
 		} else {
 			injectionsMW, lines = in.StandIn.InjectionsMW, len(in.StandIn.Guards)
 		}
@@ -115,8 +114,9 @@ func (c *copies) burdens(worst *culprit, round uint64, u *Update) {
 	}
 }
 
-// fullLimits counts the lines that a state watches, or has yet to, and its pairs.
-func (r *Region) fullLimits(s *state) int {
+// fullLimits counts the lines that the copy watches in a round, or has yet to, and its pairs.
+func (r Copy) fullLimits(round uint64) int {
+	s := r.state(round)
 	angles, _ := r.powerFlow(s)
 	over := 0
 	for l, line := range r.interior.lines {
@@ -223,7 +223,7 @@ func (r *Region) strangestAmount() (o oddity) {
 }
 
 // strangest looks at the region's network too.
-func (r *Region) strangest(saved *StandIn) oddity {
+func (r Copy) strangest(saved *StandIn) oddity {
 	o := r.strangestAmount()
 	note := o.note
 	// An outage that would throw more onto the other regions than any real line carries can overload

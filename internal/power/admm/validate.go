@@ -128,9 +128,10 @@ func validateLimits(limits []Limit, e *Equivalent) error {
 	return nil
 }
 
-// Validate checks a report from a sender who may be hostile, against that
-// sender's equivalent, which must be valid.
-func (r *Report) Validate(e *Equivalent) error {
+// validateShape checks a report from a sender who may be hostile, against that sender's equivalent,
+// which must be valid. It does not look inside a disclosure: that takes a copy of the region, and
+// a report from another party is valid only once that has been opened too.
+func (r *Report) validateShape(e *Equivalent) error {
 	size := len(e.Buses) + len(r.Watched)
 	if len(r.Watched) > maxWatched || len(r.BaseMW) != size || !within(maxBaseMW, r.BaseMW...) {
 		return errors.New("a report needs one sane base value for each boundary bus and watched line")
@@ -161,7 +162,7 @@ func (r *Report) Validate(e *Equivalent) error {
 		}
 	}
 	if r.Disclosure != nil {
-		return r.validateDisclosure(e)
+		return r.validateBlank()
 	}
 	if err := r.validateNote(); err != nil {
 		return err

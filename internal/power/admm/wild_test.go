@@ -13,7 +13,9 @@ import (
 // wildReport is like no region's, but is mostly valid. It bids, or has slopes.
 func wildReport(random *rand.Rand, e *Equivalent) *Report {
 	scale := random.Float64()
-	wild := func(decades float64) float64 { return wildly(random, scale*decades) * float64(min(1, random.IntN(5))) }
+	wild := func(decades float64) float64 {
+		return gridtest.Wildly(random, scale*decades) * float64(min(1, random.IntN(5)))
+	}
 	list := func(n int, decades float64) (values []float64) {
 		for range n {
 			values = append(values, wild(decades))
@@ -23,7 +25,7 @@ func wildReport(random *rand.Rand, e *Equivalent) *Report {
 	r := &Report{Eps: warmEps, Peak: math.Abs(wild(11)), Huge: random.IntN(2) == 0}
 	for i := range random.IntN(4) {
 		low := wild(12)
-		r.Watched = append(r.Watched, Limit{Branch: 1e6 + i, LowMW: low, HighMW: low + math.Abs(wildly(random, scale*12))})
+		r.Watched = append(r.Watched, Limit{Branch: 1e6 + i, LowMW: low, HighMW: low + math.Abs(gridtest.Wildly(random, scale*12))})
 	}
 	size := len(e.Buses) + len(r.Watched)
 	r.BaseMW = list(size, 13*random.Float64())
@@ -35,7 +37,7 @@ func wildReport(random *rand.Rand, e *Equivalent) *Report {
 	}
 	r.Bids = &Bids{}
 	for range random.IntN(12) {
-		b := Bid{LowMW: -math.Abs(wild(8.9)), HighMW: math.Abs(wildly(random, scale*8.9)), Price: wild(16), Footprint: list(size, 7)}
+		b := Bid{LowMW: -math.Abs(wild(8.9)), HighMW: math.Abs(gridtest.Wildly(random, scale*8.9)), Price: wild(16), Footprint: list(size, 7)}
 		b.Rise = max(math.Abs(wild(16)), tieRise/min(b.HighMW-b.LowMW, neutralMW))
 		r.Bids.Offers = append(r.Bids.Offers, b)
 	}
@@ -91,14 +93,14 @@ func TestAnAuctionThatRunsOutOfWorkIssuesNothingWrong(t *testing.T) {
 func garbleMarket(r *grid.Region, random *rand.Rand) {
 	for range random.IntN(3) {
 		if len(r.Gens) == 0 || random.IntN(4) == 0 {
-			r.Buses[random.IntN(len(r.Buses))].LoadMW = wildly(random, 8)
+			r.Buses[random.IntN(len(r.Buses))].LoadMW = gridtest.Wildly(random, 8)
 			continue
 		}
 		g, scale := &r.Gens[random.IntN(len(r.Gens))], 0.3+0.7*random.Float64()
-		g.C2, g.C1, g.Curve = 0, 0, grid.Curve{{MW: g.MinMW + random.Float64()*(g.MaxMW-g.MinMW), Price: wildly(random, 4)}}
+		g.C2, g.C1, g.Curve = 0, 0, grid.Curve{{MW: g.MinMW + random.Float64()*(g.MaxMW-g.MinMW), Price: gridtest.Wildly(random, 4)}}
 		for range random.IntN(10) {
 			last := g.Curve[len(g.Curve)-1]
-			g.Curve = append(g.Curve, grid.Point{MW: last.MW + math.Abs(wildly(random, 6*scale))/1e3, Price: last.Price + math.Abs(wildly(random, 5*scale))})
+			g.Curve = append(g.Curve, grid.Point{MW: last.MW + math.Abs(gridtest.Wildly(random, 6*scale))/1e3, Price: last.Price + math.Abs(gridtest.Wildly(random, 5*scale))})
 		}
 	}
 }
@@ -108,7 +110,7 @@ func garbleMarket(r *grid.Region, random *rand.Rand) {
 func TestWildFiguresCannotStopAMarket(t *testing.T) {
 	t.Parallel()
 	for seed := range 20 * *Grids {
-		random, before, data := rand.New(rand.NewPCG(uint64(seed), 0)), Simulated(seed, 1), Simulated(seed, 2)
+		random, before, data := rand.New(rand.NewPCG(uint64(seed), 0)), gridtest.Simulated(seed, 1), gridtest.Simulated(seed, 2)
 		penalties, liar := gridtest.RandomPenalties(random), data[seed%len(data)]
 		for _, r := range slices.Concat(before, data) {
 			r.Penalties = penalties
