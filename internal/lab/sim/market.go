@@ -35,13 +35,13 @@ type market struct {
 	given  func(uint64) []*grid.Region
 	known  map[uint64][]*grid.Region
 
-	tradesUntil uint64
-	rules       grid.Market // as the pool is founded
+	tradesUntil, reratesUntil uint64
+	rules                     grid.Market // as the pool is founded
 }
 
 func newMarket(s Scenario) *market {
 	buses := s.Regions * (2 + int(s.Seed%3))
-	m := &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), s.Data, map[uint64][]*grid.Region{}, s.TradesUntil, s.Settings.Market}
+	m := &market{s.Seed, s.Twists, gridtest.Random(s.Seed, buses, s.Regions), s.Data, map[uint64][]*grid.Region{}, s.TradesUntil, s.ReratesUntil, s.Settings.Market}
 	if m.tradesUntil > 0 {
 		m.addResponsiveUnits()
 	}
@@ -90,9 +90,24 @@ func (m *market) data(interval uint64) []*grid.Region {
 			}
 		}
 	}
-	m.rate(c.Branches, interval)
-	m.known[interval] = m.limitInterfaces(c.Split(m.grid.RegionOf), interval)
+	m.known[interval] = m.split(&c, interval)
 	return m.known[interval]
+}
+
+// split gives each region its part of a case, and its limits for an interval.
+func (m *market) split(c *grid.Case, interval uint64) []*grid.Region {
+	if m.reratesUntil == 0 {
+		m.rate(c.Branches, interval)
+		return m.limitInterfaces(c.Split(m.grid.RegionOf), interval)
+	}
+	regions := c.Split(m.grid.RegionOf)
+	for i, r := range regions {
+		regions[i] = r.WithInterfaces(m.rules.Interfaces)
+	}
+	if 0 < interval && interval <= m.reratesUntil {
+		m.rerate(regions, interval)
+	}
+	return regions
 }
 
 func (m *market) region(interval uint64, id int) *grid.Region {

@@ -20,8 +20,7 @@ func Secured(s Scenario) Scenario {
 	return s
 }
 
-// rate gives the branches emergency ratings near their usual ones. A tie's stays as it is, since the
-// referee knows only one rating for each tie, and an absent end keeps the one that it last gave.
+// rate gives the branches emergency ratings near their usual ones. A tie's stays as it is.
 func (m *market) rate(branches []grid.CaseBranch, interval uint64) {
 	if !m.rules.Contingencies.On() {
 		return

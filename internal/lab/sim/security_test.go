@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -26,6 +27,30 @@ func TestASecurePoolBreaksNoPromiseUnderMixedFaults(t *testing.T) {
 func TestNoOnePartyStopsASecurePoolWhileOthersCrash(t *testing.T) {
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](3, 10), func(seed uint64) Scenario { return Secured(Siege(seed)) }, nil)
+}
+
+func TestAPoolWithDrawnLimitsBreaksNoPromiseUnderMixedFaults(t *testing.T) {
+	t.Parallel()
+	campaign(t, longtest.Choose[uint64](10, 30), func(seed uint64) Scenario { return Limited(Mixed(seed)) }, nil)
+}
+
+func TestNoOnePartyStopsAPoolWithDrawnLimits(t *testing.T) {
+	t.Parallel()
+	campaign(t, longtest.Choose[uint64](3, 10), func(seed uint64) Scenario { return Limited(Siege(seed)) }, nil)
+}
+
+// A region's sheet follows from the contingencies, though no branch of it has changed.
+func TestARunningPoolCanChangeItsContingencies(t *testing.T) {
+	t.Parallel()
+	s := Calm(116)
+	s.Regions, s.Intervals = 4, 4
+	s = Secured(s)
+	for i, contingencies := range []grid.Contingencies{{}, {Branches: []int{2, 3, 5}}, {All: true}} {
+		m := s.Settings.Market
+		m.Contingencies = contingencies
+		s.Faults = append(s.Faults, Fault{At: Moment{Interval: uint64(i + 2)}, Whom: Leader, What: NewMarket(m)})
+	}
+	play(t, s, allSaved)
 }
 
 // pairsBind is a calm pool in whose second interval pairs bind, both inside a region and across two.

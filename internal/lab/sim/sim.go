@@ -36,6 +36,8 @@ type Scenario struct {
 	// TradesUntil is the last interval in which that grid's generators have offer
 	// curves, ramp rates and telemetry.
 	TradesUntil uint64
+	// ReratesUntil is likewise the last in which operators change their ratings and interface limits: see Limited.
+	ReratesUntil uint64
 	// Joiners are the regions that the pool is founded without: see Join.
 	Joiners []int
 

@@ -115,7 +115,7 @@ func (a *Agent) begin() {
 		a.interval = nil
 		return
 	}
-	changed := a.region.adopt(equivalent)
+	changed := a.region.adopt(equivalent, it.data.Contingencies)
 	if changed {
 		a.line.describe(a.region.topology)
 	}

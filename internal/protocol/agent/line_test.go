@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -40,7 +41,7 @@ func TestARegionOpensOnlyOnItsOwnTerritoryAndDescribesItOnce(t *testing.T) {
 	}
 	for _, first := range []bool{true, false} {
 		network, _, err := r.open(p.Pool.Current(), &interval{inputs: p.Regions[0]}, nil)
-		if err != nil || r.adopt(network) != first {
+		if err != nil || r.adopt(network, grid.Contingencies{}) != first {
 			t.Errorf("its network must be news the first time only: %v", err)
 		}
 	}

@@ -22,7 +22,8 @@ type region struct {
 	event       func(machine.Event)
 
 	optimiser *admm.Region
-	network   *admm.Equivalent // the optimiser's, which is the same until a branch changes
+	network   *admm.Equivalent   // the optimiser's, which is the same until a branch changes
+	under     grid.Contingencies // that the topology was described under
 	topology  signed.Topology
 	survey    survey
 	outlier   string // the figure that the operator was last warned of
@@ -50,10 +51,12 @@ func (r *region) open(roster *pool.Roster, it *interval, notice *message.Notice)
 }
 
 // adopt takes the equivalent that the optimiser has opened with, and reports whether the replicas need it.
-func (r *region) adopt(network *admm.Equivalent) (changed bool) {
-	if network == r.network {
+// The lines that it names depend on the pool's contingencies too, which an amendment may have changed.
+func (r *region) adopt(network *admm.Equivalent, under grid.Contingencies) (changed bool) {
+	if network == r.network && under.Equal(r.under) {
 		return false
 	}
+	r.under = under
 	old := r.topology.Equivalent
 	r.network, r.topology = network, signed.NewTopology(network, r.optimiser)
 	e := r.topology.Equivalent

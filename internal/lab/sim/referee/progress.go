@@ -99,7 +99,7 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 		return len(absent) < roster.Settings.MaxAbsent && (inForce > 0 || !roster.Settings.BeginTogether) &&
 			c.feasible(f, roster, interval, append(slices.Clone(absent), doubtful[0]), doubtful[1:]) && c.feasible(f, roster, interval, absent, doubtful[1:])
 	}
-	if hardLimits(roster) == [3]bool{} { // even a held exchange gives way
+	if hardLimits(roster) == [4]bool{} { // even a held exchange gives way
 		return true
 	}
 	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
@@ -109,10 +109,14 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 			regions[position] = hold(f, roster, held[region])
 		}
 	}
-	if len(held) > 0 {
-		return gridtest.FeasibleHeld(connected(regions))
+	regions = connected(regions)
+	for _, r := range regions {
+		r.Contingencies = roster.Settings.Market.Contingencies
 	}
-	return gridtest.Feasible(connected(regions))
+	if len(held) > 0 {
+		return gridtest.FeasibleHeld(regions)
+	}
+	return gridtest.Feasible(regions)
 }
 
 // timeNeeded is the most that an interval can take, given its faults.
