@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
@@ -34,7 +34,7 @@ func TestNoAnswerTakesAHundredMegabytesToRead(t *testing.T) {
 	empty := func(kind, list string) func(io.Writer) {
 		return text(`{"kind":"` + kind + `","` + list + `":[` + strings.Repeat("{},", 190_000) + "{}]}")
 	}
-	round := &signed.Round{Update: &admm.Update{Slices: []admm.Slice{{Pricing: admm.Pricing{Sums: make([]admm.PricedSum, 1<<17)}}}}}
+	round := &signed.Round{Update: &model.Update{Slices: []model.Slice{{Pricing: model.Pricing{Sums: make([]model.PricedSum, 1<<17)}}}}}
 	round.Update.Slices = append(round.Update.Slices, round.Update.Slices[0], round.Update.Slices[0], round.Update.Slices[0], round.Update.Slices[0])
 	evidence := base64.StdEncoding.EncodeToString(wire.Encode(signed.ProveMiscomputation(*round, signed.Materials{})))
 

@@ -47,7 +47,7 @@ The checks ensure only that the last dispatch stays feasible. SECURITY.md says s
 | the ten public workloads, likewise | 64,185 | 0 | 0 |
 | 150 random grids, with the last slice altered by 10⁻¹⁵ to 10¹⁵ | 7,240 | 0 | 143 |
 
-`TIELINE_WORKLOADS=folder go test ./internal/power/admm -run Alarm -v` repeats the first two. The check of a whole
+`TIELINE_WORKLOADS=folder go test ./internal/power/coordinator -run Alarm -v` repeats the first two. The check of a whole
 dispatch takes 0.7 ms for a ring of 400 regions and 8,000 buses, on six cores of a shared machine. The work
 for each report is done on its link's goroutine, and remembered.
 

@@ -45,7 +45,7 @@ The first three rows are seeds 70001 to 72500, which had no part in the design. 
 The chance that two slacks fall within a tolerance is their ratio, so no rule of this kind makes it nil. The shortage that moves is what rounding
 allows each equal offer, added up over thousands of buses.
 
-    go test ./internal/power/admm -v -run SurveyOfALeaders -choice round:70001-72500    # add -choice-absent, -choice-no-witness or -choice-plain
+    go test ./internal/power/coordinator -v -run SurveyOfALeaders -choice round:70001-72500    # add -choice-absent, -choice-no-witness or -choice-plain
     journal/unique-prices/pglib.py pg pglib_opf_case*.m                           # then -choice "$PWD/pg/*" -choice-regions 40
 
 ## What is left

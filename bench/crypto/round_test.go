@@ -12,7 +12,7 @@ import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -110,7 +110,7 @@ func (c *cast) time(step string, do func() error) {
 }
 
 func (c *cast) report(number uint64) []*signed.Report {
-	values := admm.Report{BaseMW: make([]float64, boundaryBuses)}
+	values := model.Report{BaseMW: make([]float64, boundaryBuses)}
 	for i := range boundaryBuses {
 		values.Slopes = append(values.Slopes, make([]float64, boundaryBuses-i))
 	}
@@ -145,10 +145,10 @@ func (c *cast) report(number uint64) []*signed.Report {
 func result(t *pool.Territory, round uint64) *signed.Result {
 	res := new(signed.Result)
 	for _, gen := range t.Gens {
-		res.Outputs.Gens = append(res.Outputs.Gens, admm.Output{Gen: gen})
+		res.Outputs.Gens = append(res.Outputs.Gens, model.Output{Gen: gen})
 	}
 	for _, bus := range t.Buses {
-		res.Outputs.Prices = append(res.Outputs.Prices, admm.Price{Bus: bus, LMP: float64(round)})
+		res.Outputs.Prices = append(res.Outputs.Prices, model.Price{Bus: bus, LMP: float64(round)})
 	}
 	return res
 }
@@ -164,11 +164,11 @@ func (c *cast) sign(rep *signed.Report) error {
 }
 
 func (c *cast) update(number uint64, reports []*signed.Report) (first *signed.Update) {
-	round := &signed.Round{Header: signed.Header{Roster: c.leader.Hash, Interval: 1, Round: number, Leader: 1}, Update: &admm.Update{}}
+	round := &signed.Round{Header: signed.Header{Roster: c.leader.Hash, Interval: 1, Round: number, Leader: 1}, Update: &model.Update{}}
 	values := make([]float64, boundaryBuses)
 	for _, rep := range reports {
 		round.Inputs = append(round.Inputs, signed.Input{Digest: rep.Digest()})
-		round.Update.Slices = append(round.Update.Slices, admm.Slice{Prices: values, Angles: values, TieShadows: values})
+		round.Update.Slices = append(round.Update.Slices, model.Slice{Prices: values, Angles: values, TieShadows: values})
 	}
 	c.time("sign-header", func() error {
 		round.Sign(c.secrets[pool.Replica(1)])

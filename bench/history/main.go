@@ -23,7 +23,7 @@ import (
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -41,7 +41,7 @@ type forge struct {
 	roster  *pool.Roster
 	secrets map[pool.Party]*pool.Secret
 	ledgers []*ledger.Ledger
-	outputs []admm.Outputs // by position
+	outputs []model.Outputs // by position
 }
 
 func main() {
@@ -79,8 +79,8 @@ func open(dir string) *forge {
 // readOutputs deals a dispatch of `tieline solve` out to the regions.
 func (f *forge) readOutputs(path string) {
 	var solved struct {
-		Generators []admm.Output
-		Buses      []admm.Price
+		Generators []model.Output
+		Buses      []model.Price
 	}
 	check(json.Unmarshal(must(os.ReadFile(path)), &solved))
 	mw, lmp := map[int]float64{}, map[int]float64{}
@@ -91,12 +91,12 @@ func (f *forge) readOutputs(path string) {
 		lmp[b.Bus] = math.Round(b.LMP*1e6) / 1e6
 	}
 	for _, m := range f.roster.Agents {
-		var out admm.Outputs
+		var out model.Outputs
 		for _, gen := range m.Territory.Gens {
-			out.Gens = append(out.Gens, admm.Output{Gen: gen, MW: mw[gen]})
+			out.Gens = append(out.Gens, model.Output{Gen: gen, MW: mw[gen]})
 		}
 		for _, bus := range m.Territory.Buses {
-			out.Prices = append(out.Prices, admm.Price{Bus: bus, LMP: lmp[bus]})
+			out.Prices = append(out.Prices, model.Price{Bus: bus, LMP: lmp[bus]})
 		}
 		pooltest.AddUp(&out, &m.Territory)
 		f.outputs = append(f.outputs, out)

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // This file is an attack that a replica could really make. It knows the code, the
@@ -93,7 +93,7 @@ func (a *attacker) prices(round int) []float64 {
 
 // readLines splits a plain report into its generators' supply lines, as far as their
 // footprints differ.
-func (a *attacker) readLines(round int, report *admm.Report) {
+func (a *attacker) readLines(round int, report *model.Report) {
 	if len(report.Slopes) == 0 {
 		return
 	}
@@ -143,7 +143,7 @@ func (a *attacker) readSlopes(slopes, prices []float64, eps float64) {
 
 // readOpening finds the lines' intercepts. The loads are in the report's base too, but
 // they are also in the stand-in's injections, and cancel in the difference.
-func (a *attacker) readOpening(slopes []float64, footprints [][]float64, report *admm.Report) {
+func (a *attacker) readOpening(slopes []float64, footprints [][]float64, report *model.Report) {
 	var equations [][]float64
 	for i, injectionMW := range a.standIn.InjectionsMW {
 		equation := make([]float64, len(footprints), len(footprints)+1)

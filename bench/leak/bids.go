@@ -4,12 +4,12 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // readBids finds whose each offer is, and narrows the range of any generator that is
 // alone in a block.
-func (a *attacker) readBids(round int, report *admm.Report) {
+func (a *attacker) readBids(round int, report *model.Report) {
 	footprints, prices := a.network.footprints(report.Watched), a.prices(round)
 	for _, bid := range report.Bids.Offers {
 		for _, gen := range a.owners(bid, footprints) {
@@ -31,7 +31,7 @@ func (a *attacker) readBids(round int, report *admm.Report) {
 }
 
 // owners returns the generators that have a bid's size and footprint.
-func (a *attacker) owners(bid admm.Bid, footprints [][]float64) (gens []int) {
+func (a *attacker) owners(bid model.Bid, footprints [][]float64) (gens []int) {
 	near := func(x, y float64) bool { return math.Abs(x-y) < 1e-7 }
 	for gen, g := range a.data.Gens {
 		if movable(g) && near(g.MaxMW-g.MinMW, bid.HighMW-bid.LowMW) && slices.EqualFunc(footprints[gen], bid.Footprint, near) {

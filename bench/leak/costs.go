@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // readCosts is an attack that needs no report. A dispatch publishes each region's
@@ -50,6 +50,6 @@ func readCosts(transcripts []transcript) []guess {
 // price returns the published price at a generator's bus.
 func (t *transcript) price(gen int) float64 {
 	prices := t.result.Outputs.Prices
-	at, _ := slices.BinarySearchFunc(prices, t.data.Gens[gen].Bus, func(p admm.Price, bus int) int { return p.Bus - bus })
+	at, _ := slices.BinarySearchFunc(prices, t.data.Gens[gen].Bus, func(p model.Price, bus int) int { return p.Bus - bus })
 	return prices[at].LMP
 }

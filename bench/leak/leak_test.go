@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 )
 
-func smallPool(t *testing.T, intervals int, method admm.Method) [][]transcript {
+func smallPool(t *testing.T, intervals int, method model.Method) [][]transcript {
 	t.Helper()
 	w, err := synth.Generate(synth.Options{Seed: 1, Buses: 600, Regions: 30, Intervals: intervals})
 	if err != nil {
@@ -22,7 +22,7 @@ func smallPool(t *testing.T, intervals int, method admm.Method) [][]transcript {
 
 // Wind and sun change their limits in these intervals, which must not pass for being marginal.
 func TestReportsPinFewHeldOffers(t *testing.T) {
-	for _, method := range []admm.Method{{}, {Bids: true, Window: cent}} {
+	for _, method := range []model.Method{{}, {Bids: true, Window: cent}} {
 		if found := measure(smallPool(t, 10, method)); found.Held < 40 || found.Pinned > found.Held/20 || found.Attacked > found.Held/10 {
 			t.Errorf("with %+v: %+v", method, found)
 		}
@@ -31,7 +31,7 @@ func TestReportsPinFewHeldOffers(t *testing.T) {
 
 // A measure that finds nothing must be able to find something.
 func TestBothMeasuresSeeOffersThatAreSent(t *testing.T) {
-	if found := measure(smallPool(t, 2, admm.Method{Bids: true, Window: 1e4})); found.Pinned != found.Held || found.Attacked < found.Held*9/10 {
+	if found := measure(smallPool(t, 2, model.Method{Bids: true, Window: 1e4})); found.Pinned != found.Held || found.Attacked < found.Held*9/10 {
 		t.Errorf("every offer was bid, but: %+v", found)
 	}
 }

@@ -19,8 +19,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -51,7 +51,7 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		played, err := play(w, min(*intervals, w.Scenario.Intervals), admm.Method{Bids: !*plain, Window: *window * cent})
+		played, err := play(w, min(*intervals, w.Scenario.Intervals), model.Method{Bids: !*plain, Window: *window * cent})
 		if err != nil {
 			log.Fatal(err)
 		}

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -18,7 +18,7 @@ type network struct {
 	bus    map[int]int // positions, by ID
 }
 
-func newNetwork(data *grid.Region, e *admm.Equivalent) *network {
+func newNetwork(data *grid.Region, e *model.Equivalent) *network {
 	n, keep := &network{data: data, bus: map[int]int{}}, make([]bool, len(data.Buses))
 	for i, b := range data.Buses {
 		n.bus[b.ID], keep[i] = i, slices.Contains(e.Buses, b.ID)
@@ -39,7 +39,7 @@ func newNetwork(data *grid.Region, e *admm.Equivalent) *network {
 }
 
 // footprints returns what one MW of each generator adds to each entry of a report's base.
-func (n *network) footprints(watched []admm.Limit) (footprints [][]float64) {
+func (n *network) footprints(watched []model.Limit) (footprints [][]float64) {
 	for _, shares := range n.shares {
 		footprints = append(footprints, slices.Clone(shares))
 	}

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 )
 
 const maxRounds = 200
@@ -15,26 +17,26 @@ const maxRounds = 200
 // A transcript is what a replica sees of one region in one interval, with the
 // region's private data beside it.
 type transcript struct {
-	method     admm.Method
+	method     model.Method
 	data       *grid.Region
-	equivalent *admm.Equivalent
-	reports    []*admm.Report // the opening one, and then an answer to each slice
-	slices     []*admm.Slice
-	result     *admm.Result
-	standIn    *admm.StandIn
+	equivalent *model.Equivalent
+	reports    []*model.Report // the opening one, and then an answer to each slice
+	slices     []*model.Slice
+	result     *model.Result
+	standIn    *model.StandIn
 }
 
-func newRegion(method admm.Method) *admm.Region {
-	r := admm.NewRegion()
+func newRegion(method model.Method) *region.Region {
+	r := region.New()
 	r.Use(method)
 	return r
 }
 
 // play runs a workload's first intervals from a cold start, and returns each
 // region's transcripts.
-func play(w *workload.Workload, intervals int, method admm.Method) ([][]transcript, error) {
-	solver, played := admm.NewSolver(grid.Penalties{}), make([][]transcript, len(w.Base()))
-	regions := make([]*admm.Region, len(played))
+func play(w *workload.Workload, intervals int, method model.Method) ([][]transcript, error) {
+	solver, played := coordinator.NewSolver(grid.Penalties{}), make([][]transcript, len(w.Base()))
+	regions := make([]*region.Region, len(played))
 	for i := range regions {
 		regions[i] = newRegion(method)
 	}
@@ -51,15 +53,15 @@ func play(w *workload.Workload, intervals int, method admm.Method) ([][]transcri
 	return played, nil
 }
 
-func playInterval(solver *admm.Solver, regions []*admm.Region, data []*grid.Region) ([]transcript, error) {
-	in, seen := make([]admm.Input, len(data)), make([]transcript, len(data))
+func playInterval(solver *coordinator.Solver, regions []*region.Region, data []*grid.Region) ([]transcript, error) {
+	in, seen := make([]model.Input, len(data)), make([]transcript, len(data))
 	for i, r := range regions {
 		equivalent, report, err := r.Open(data[i])
 		if err != nil {
 			return nil, err
 		}
-		in[i] = admm.Input{Region: data[i].ID, Equivalent: equivalent, Report: report}
-		seen[i] = transcript{data: data[i], equivalent: equivalent, reports: []*admm.Report{report}}
+		in[i] = model.Input{Region: data[i].ID, Equivalent: equivalent, Report: report}
+		seen[i] = transcript{data: data[i], equivalent: equivalent, reports: []*model.Report{report}}
 	}
 	for round := uint64(1); round <= maxRounds; round++ {
 		update, err := solver.Solve(in)
@@ -73,7 +75,7 @@ func playInterval(solver *admm.Solver, regions []*admm.Region, data []*grid.Regi
 			in[i].Round = round
 			seen[i].slices, seen[i].reports = append(seen[i].slices, &update.Slices[i]), append(seen[i].reports, in[i].Report)
 		}
-		if update.Slices[0].Closing && !slices.ContainsFunc(in, func(in admm.Input) bool { return !in.Report.Settled() }) {
+		if update.Slices[0].Closing && !slices.ContainsFunc(in, func(in model.Input) bool { return !in.Report.Settled() }) {
 			for i, r := range regions {
 				var ok bool
 				if seen[i].result, seen[i].standIn, ok = r.Result(round); !ok {

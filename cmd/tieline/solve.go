@@ -9,7 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/solve"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 func solveCommand() *cobra.Command {
@@ -74,7 +74,7 @@ type solvePrinter struct {
 	seconds, slowest           float64
 }
 
-func (p *solvePrinter) Round(interval, round int, r admm.Residuals) {
+func (p *solvePrinter) Round(interval, round int, r model.Residuals) {
 	line := fmt.Sprintf("%8d  round %-3d mismatch %.1e MW, overload %.1e MW, price gap %.1e",
 		interval, round, r.MismatchMW, r.OverloadMW, r.Price)
 	if p.verbose {

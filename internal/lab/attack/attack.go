@@ -12,8 +12,8 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -58,7 +58,7 @@ type Loot struct {
 	Random io.Reader
 	// InForce gives it the region's part of the newest dispatch, or nil. Its generators
 	// ramp from there, and it can bid from the opening, as its core does.
-	InForce func(region int) *admm.Outputs
+	InForce func(region int) *model.Outputs
 }
 
 // A Strike says who first misbehaved, and when.

@@ -7,8 +7,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -51,10 +51,10 @@ func newRig(t *testing.T, f workload.Fault) *rig {
 func (r *rig) round(number uint64) *signed.Round {
 	round := &signed.Round{
 		Header: signed.Header{Roster: r.pool.Current().Hash, Interval: 1, Turn: 1, Round: number, Leader: leader.ID},
-		Inputs: make(signed.Inputs, 4), Update: new(admm.Update),
+		Inputs: make(signed.Inputs, 4), Update: new(model.Update),
 	}
 	for range 4 {
-		round.Update.Slices = append(round.Update.Slices, admm.Slice{Prices: []float64{30}})
+		round.Update.Slices = append(round.Update.Slices, model.Slice{Prices: []float64{30}})
 	}
 	round.Sign(r.keys[leader][0])
 	return round
@@ -156,7 +156,7 @@ func TestAnOldReportDoesNotMakeAnImpostorOpenTwice(t *testing.T) {
 	p, agent := pooltest.New(4, 3), pool.Agent(1)
 	im := NewImpostor(agent, Loot{
 		Pool: func() *pool.Pool { return p.Pool }, Keys: func(party pool.Party) pool.Keyring { return pool.Keyring{p.Secret(party)} },
-		Data: func(uint64, int) *grid.Region { return p.Regions[0] }, InForce: func(int) *admm.Outputs { return nil }, Random: rand.Reader,
+		Data: func(uint64, int) *grid.Region { return p.Regions[0] }, InForce: func(int) *model.Outputs { return nil }, Random: rand.Reader,
 	}, func(*signed.Report, *signed.Equivalent) {})
 	openings := map[pool.Hash]bool{}
 	for _, interval := range []uint64{2, 1, 2} {

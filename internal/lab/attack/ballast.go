@@ -4,8 +4,9 @@ import (
 	"slices"
 	"sort"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -29,7 +30,7 @@ type Ballast struct {
 	Previous       pool.Hash
 
 	made    uint64
-	opening *admm.Report // an honest one
+	opening *model.Report // an honest one
 }
 
 // For returns one of each heavy message that the member can send to a party.
@@ -58,10 +59,10 @@ func (b *Ballast) heaviest(n int, build func(n int) message.Message) message.Mes
 }
 
 // pricing is the one part of a slice or a boundary that a territory does not keep small.
-func (b *Ballast) pricing(sums int) admm.Pricing {
+func (b *Ballast) pricing(sums int) model.Pricing {
 	// With numbers of two bytes, a part fills its frame and its memory alike.
-	sum := admm.PricedSum{Sum: admm.Sum{Parts: slices.Repeat([]admm.Part{{Region: 200, Branch: 200}}, min(b.Roster.Extents.Total.Lines, 1000))}}
-	return admm.Pricing{Sums: slices.Repeat([]admm.PricedSum{sum}, sums)}
+	sum := model.PricedSum{Sum: model.Sum{Parts: slices.Repeat([]model.Part{{Region: 200, Branch: 200}}, min(b.Roster.Extents.Total.Lines, 1000))}}
+	return model.Pricing{Sums: slices.Repeat([]model.PricedSum{sum}, sums)}
 }
 
 const mostSums = 1 << 17
@@ -70,7 +71,7 @@ const mostSums = 1 << 17
 // the reports that it names do not exist.
 func (b *Ballast) round(position, sums int) *signed.Round {
 	agents := len(b.Roster.Agents)
-	r := &signed.Round{Inputs: make(signed.Inputs, agents), Update: &admm.Update{Slices: make([]admm.Slice, agents)}}
+	r := &signed.Round{Inputs: make(signed.Inputs, agents), Update: &model.Update{Slices: make([]model.Slice, agents)}}
 	r.Header = signed.Header{
 		Roster: b.Roster.Hash, Interval: b.Interval, Turn: b.Turn, Round: signed.LastRound(b.Turn) - b.made, Leader: b.From.ID, Previous: b.Previous,
 	}
@@ -79,11 +80,11 @@ func (b *Ballast) round(position, sums int) *signed.Round {
 }
 
 func (b *Ballast) parts(count int) []dispatch.Part {
-	prices := make([]admm.Price, b.Roster.Extents.Widest.Buses)
+	prices := make([]model.Price, b.Roster.Extents.Widest.Buses)
 	for i := range prices {
 		prices[i].Bus = i + 1
 	}
-	return slices.Repeat([]dispatch.Part{{Outputs: admm.Outputs{Prices: prices}}}, count)
+	return slices.Repeat([]dispatch.Part{{Outputs: model.Outputs{Prices: prices}}}, count)
 }
 
 // widestPart is one such part that is within bounds.
@@ -99,8 +100,8 @@ func (b *Ballast) amendments(members int) message.Message {
 	return &message.Amendments{List: []*pool.Amendment{{Version: 1000, Enrol: slices.Repeat([]*pool.Member{member}, members)}}}
 }
 
-func (b *Ballast) standIn(guards int) *admm.StandIn {
-	return &admm.StandIn{Guards: slices.Repeat([]admm.Limit{{Terms: make([]admm.Term, 1000)}}, guards)}
+func (b *Ballast) standIn(guards int) *model.StandIn {
+	return &model.StandIn{Guards: slices.Repeat([]model.Limit{{Terms: make([]model.Term, 1000)}}, guards)}
 }
 
 func (b *Ballast) forReplica() []message.Message {
@@ -117,7 +118,7 @@ func (b *Ballast) forReplica() []message.Message {
 		batch(0), batch(1), batch(2), // the first is checked, and the others would wait behind it
 		round,
 		b.accusation(func(*signed.Round) signed.Materials { return signed.Materials{} }),
-		b.heaviest(mostSums, func(n int) message.Message { return &signed.Materials{StandIns: []*admm.StandIn{b.standIn(n)}} }),
+		b.heaviest(mostSums, func(n int) message.Message { return &signed.Materials{StandIns: []*model.StandIn{b.standIn(n)}} }),
 		b.heaviest(pool.MaxAgents, func(n int) message.Message { return &dispatch.Content{Parts: b.parts(n)} }),
 		b.heaviest(pool.MaxAgents, func(n int) message.Message {
 			return &message.Records{Outcomes: []*signed.Outcome{{Head: new(dispatch.Head), Parts: b.parts(n)}}}
@@ -142,7 +143,7 @@ func (b *Ballast) accusation(materials func(*signed.Round) signed.Materials) *si
 func (b *Ballast) Confession() *signed.Proof {
 	return b.accusation(func(round *signed.Round) (m signed.Materials) {
 		for i := range round.Inputs {
-			s := admm.EmptyStandIn(b.Roster.Region(i))
+			s := model.EmptyStandIn(b.Roster.Region(i))
 			round.Inputs[i] = signed.Input{Absent: true, Digest: dispatch.StandInDigest(s)}
 			m.StandIns = append(m.StandIns, s)
 		}
@@ -177,16 +178,16 @@ func (b *Ballast) ofAgent() []message.Message {
 	}
 	e := b.heaviest(len(links), func(n int) message.Message {
 		// The last links have the largest numbers, so the first step is not underestimated.
-		return &signed.Equivalent{Network: admm.Equivalent{Region: b.From.ID, Buses: t.Buses, Ties: b.Region.Ties, Links: links[len(links)-n:]}}
+		return &signed.Equivalent{Network: model.Equivalent{Region: b.From.ID, Buses: t.Buses, Ties: b.Region.Ties, Links: links[len(links)-n:]}}
 	}).(*signed.Equivalent)
 	if b.opening == nil {
-		_, b.opening, _ = admm.NewRegion().Open(b.Region)
+		_, b.opening, _ = region.New().Open(b.Region)
 	}
 	list := []message.Message{e}
 	for _, place := range []struct{ interval, round uint64 }{{b.Interval, 0}, {b.Interval, 1000 + b.made}, {b.Interval + 1000, 0}} {
 		rep := b.heaviest(len(t.Buses)+len(t.Lines), func(rows int) message.Message { return b.report(e, rows) }).(*signed.Report)
 		if rep.Interval, rep.Round = place.interval, place.round; rep.Round > 0 {
-			rep.Values.Residuals = new(admm.Residuals)
+			rep.Values.Residuals = new(model.Residuals)
 		}
 		rep.Sign(b.Secret)
 		list = append(list, rep)
@@ -200,9 +201,9 @@ func (b *Ballast) ofAgent() []message.Message {
 func (b *Ballast) report(e *signed.Equivalent, rows int) *signed.Report {
 	t := &b.Roster.Member(b.From).Territory
 	zeros := make([]float64, len(t.Buses)+len(t.Lines))
-	rep := &signed.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: admm.Report{BaseMW: zeros, Eps: b.opening.Eps}}
+	rep := &signed.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: model.Report{BaseMW: zeros, Eps: b.opening.Eps}}
 	for _, line := range t.Lines {
-		rep.Values.Watched = append(rep.Values.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
+		rep.Values.Watched = append(rep.Values.Watched, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
 	}
 	for row := range rows {
 		rep.Values.Slopes = append(rep.Values.Slopes, zeros[row:])

@@ -4,40 +4,41 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // A Misreport alters a region's report on a round, where round 0 is the opening. It
 // is given a copy of its own, and the same round always gets the same change.
-type Misreport func(round uint64, r *admm.Report)
+type Misreport func(round uint64, r *model.Report)
 
 // A Misreporter is an optimiser that alters its reports. Unlike an honest core whose
 // messages are altered on the way, it goes on answering.
 type Misreporter struct {
-	*admm.Region
+	*region.Region
 	lie        Misreport
-	true, sent map[uint64]*admm.Report // by round
+	true, sent map[uint64]*model.Report // by round
 }
 
 // NewMisreporter wraps an honest optimiser.
-func NewMisreporter(r *admm.Region, lie Misreport) *Misreporter {
+func NewMisreporter(r *region.Region, lie Misreport) *Misreporter {
 	return &Misreporter{Region: r, lie: lie}
 }
 
-// Open is as in admm.Region.
-func (m *Misreporter) Open(data *grid.Region) (*admm.Equivalent, *admm.Report, error) {
+// Open is as in region.Region.
+func (m *Misreporter) Open(data *grid.Region) (*model.Equivalent, *model.Report, error) {
 	e, report, err := m.Region.Open(data)
 	if err != nil {
 		return nil, nil, err
 	}
-	m.true, m.sent = map[uint64]*admm.Report{}, map[uint64]*admm.Report{}
+	m.true, m.sent = map[uint64]*model.Report{}, map[uint64]*model.Report{}
 	return e, m.alter(0, report), nil
 }
 
-// Step is as in admm.Region.
-func (m *Misreporter) Step(round, basedOn uint64, slice *admm.Slice) (*admm.Report, error) {
+// Step is as in region.Region.
+func (m *Misreporter) Step(round, basedOn uint64, slice *model.Slice) (*model.Report, error) {
 	report, err := m.Region.Step(round, basedOn, fitted(slice, m.sent[basedOn], m.true[basedOn]))
 	if err != nil {
 		return nil, err
@@ -45,8 +46,8 @@ func (m *Misreporter) Step(round, basedOn uint64, slice *admm.Slice) (*admm.Repo
 	return m.alter(round, report), nil
 }
 
-func (m *Misreporter) alter(round uint64, report *admm.Report) *admm.Report {
-	altered := new(admm.Report)
+func (m *Misreporter) alter(round uint64, report *model.Report) *model.Report {
+	altered := new(model.Report)
 	if err := wire.Decode(wire.Encode(report), altered); err != nil {
 		panic(err) // an honest report always decodes
 	}
@@ -57,14 +58,14 @@ func (m *Misreporter) alter(round uint64, report *admm.Report) *admm.Report {
 
 // Churn is the drill's fault of that name: the region's supply jumps by a few MW
 // in every round, and it never says that it is settled.
-func Churn(round uint64, r *admm.Report) {
+func Churn(round uint64, r *model.Report) {
 	Yielding(Shift(Random(5)))(round, r)
 	NeverSettled(round, r)
 }
 
 // Together applies several lies in turn.
 func Together(lies ...Misreport) Misreport {
-	return func(round uint64, r *admm.Report) {
+	return func(round uint64, r *model.Report) {
 		for _, lie := range lies {
 			lie(round, r)
 		}
@@ -74,7 +75,7 @@ func Together(lies ...Misreport) Misreport {
 // Yielding behaves as soon as it is asked to disclose its data, which is the
 // last moment at which it can avoid being left out.
 func Yielding(lie Misreport) Misreport {
-	return func(round uint64, r *admm.Report) {
+	return func(round uint64, r *model.Report) {
 		if r.Disclosure == nil {
 			lie(round, r)
 		}
@@ -83,7 +84,7 @@ func Yielding(lie Misreport) Misreport {
 
 // Every applies a lie in one round of every n.
 func Every(n uint64, lie Misreport) Misreport {
-	return func(round uint64, r *admm.Report) {
+	return func(round uint64, r *model.Report) {
 		if round%n == n-1 {
 			lie(round, r)
 		}
@@ -91,7 +92,7 @@ func Every(n uint64, lie Misreport) Misreport {
 }
 
 // NeverSettled overstates the region's mismatch.
-func NeverSettled(_ uint64, r *admm.Report) {
+func NeverSettled(_ uint64, r *model.Report) {
 	if r.Residuals != nil {
 		r.Residuals.MismatchMW++
 	}
@@ -99,14 +100,14 @@ func NeverSettled(_ uint64, r *admm.Report) {
 
 // AlwaysSettled claims that every update was optimal, so that only the region's
 // neighbours are seen not to settle.
-func AlwaysSettled(_ uint64, r *admm.Report) {
+func AlwaysSettled(_ uint64, r *model.Report) {
 	if r.Residuals != nil {
-		*r.Residuals = admm.Residuals{}
+		*r.Residuals = model.Residuals{}
 	}
 }
 
 // InflateEnergy keeps every region's slopes from sharpening, and every round from closing.
-func InflateEnergy(round uint64, r *admm.Report) {
+func InflateEnergy(round uint64, r *model.Report) {
 	if NeverSettled(round, r); r.Residuals != nil {
 		r.Residuals.Energy = 1e50
 	}
@@ -138,12 +139,12 @@ func Random(size float64) Wave {
 
 // Shift adds so many MW to the region's supply at its first boundary bus.
 func Shift(mw Wave) Misreport {
-	return func(round uint64, r *admm.Report) { r.BaseMW[0] += mw(round) }
+	return func(round uint64, r *model.Report) { r.BaseMW[0] += mw(round) }
 }
 
 // Tilt multiplies the factor of the region's slopes by ten to the given power.
 func Tilt(decades Wave) Misreport {
-	return func(round uint64, r *admm.Report) {
+	return func(round uint64, r *model.Report) {
 		for _, row := range r.Slopes {
 			for i := range row {
 				row[i] *= math.Pow(10, decades(round))
@@ -154,7 +155,7 @@ func Tilt(decades Wave) Misreport {
 
 // Derate moves both bounds of every watched line inwards by a share of their distance.
 func Derate(share Wave) Misreport {
-	return func(round uint64, r *admm.Report) {
+	return func(round uint64, r *model.Report) {
 		for i := range r.Watched {
 			l := &r.Watched[i]
 			mw := share(round) * (l.HighMW - l.LowMW)
@@ -164,7 +165,7 @@ func Derate(share Wave) Misreport {
 }
 
 // Unwatch hides the region's watched lines.
-func Unwatch(_ uint64, r *admm.Report) {
+func Unwatch(_ uint64, r *model.Report) {
 	lines, rows := len(r.Watched), r.Slopes
 	r.Watched, r.BaseMW, r.Slopes, r.Reach = nil, r.BaseMW[:len(r.BaseMW)-lines], nil, nil
 	for _, row := range rows {
@@ -176,11 +177,11 @@ func Unwatch(_ uint64, r *admm.Report) {
 
 // SpoilProofs claims that the region could make up for anything, so that prices
 // can run away without ever proving that the interval is infeasible.
-func SpoilProofs(_ uint64, r *admm.Report) {
+func SpoilProofs(_ uint64, r *model.Report) {
 	if r.Reach != nil {
 		r.Reach.PerH = 1e50
 		for i := range r.Exports {
-			r.Exports[i] = admm.Span{LeastMW: -1e12, MostMW: 1e12}
+			r.Exports[i] = model.Span{LeastMW: -1e12, MostMW: 1e12}
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/drill/proxy"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -50,7 +50,7 @@ func (s *stage) loot() attack.Loot {
 }
 
 // inForce is a region's part of the newest dispatch that its agent has been told of, or nil.
-func (s *stage) inForce(region int) (outputs *admm.Outputs) {
+func (s *stage) inForce(region int) (outputs *model.Outputs) {
 	var newest uint64
 	for _, m := range s.pool().Current().Replicas {
 		f, told := s.notices.Load([2]pool.Party{m.Party, pool.Agent(region)})

@@ -3,7 +3,9 @@ package pooltest
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -12,15 +14,15 @@ import (
 // A Closing is the last round of an honest solve of the pool's next interval.
 type Closing struct {
 	BasedOn    []*signed.Report
-	Update     *admm.Update
+	Update     *model.Update
 	Answers    signed.Materials // each with its result
 	Topologies []signed.Topology
 }
 
 // Close solves the next interval with real regions, and signs their reports.
 func (p *Pool) Close() *Closing {
-	c, solver, h := &Closing{}, admm.NewSolver(p.Pool.Current().Settings.Market.Penalties), p.header()
-	sign := func(i int, round uint64, values *admm.Report, result *signed.Result) *signed.Report {
+	c, solver, h := &Closing{}, coordinator.NewSolver(p.Pool.Current().Settings.Market.Penalties), p.header()
+	sign := func(i int, round uint64, values *model.Report, result *signed.Result) *signed.Report {
 		rep := &signed.Report{
 			Roster: h.Roster, Interval: h.Interval, Region: p.Regions[i].ID, Life: 1, Round: round,
 			Equivalent: c.Answers.Equivalents[i].Digest(), Values: *values, Result: result,
@@ -28,15 +30,15 @@ func (p *Pool) Close() *Closing {
 		rep.Sign(p.Secret(pool.Agent(rep.Region)))
 		return rep
 	}
-	regions, inputs := make([]*admm.Region, len(p.Regions)), make([]admm.Input, len(p.Regions))
+	regions, inputs := make([]*region.Region, len(p.Regions)), make([]model.Input, len(p.Regions))
 	for i, data := range p.Regions {
-		regions[i] = admm.NewRegion()
+		regions[i] = region.New()
 		regions[i].Use(p.Pool.Current().Settings.Optimiser())
 		network, values, err := regions[i].Open(p.Data(i))
 		c.Topologies = append(c.Topologies, signed.NewTopology(must(network, err), regions[i]))
 		c.Answers.Equivalents = append(c.Answers.Equivalents, c.Topologies[i].Equivalent)
 		c.Answers.Reports = append(c.Answers.Reports, sign(i, 0, values, nil))
-		inputs[i] = admm.Input{Region: data.ID, Interval: h.Interval, Equivalent: network, Report: values}
+		inputs[i] = model.Input{Region: data.ID, Interval: h.Interval, Equivalent: network, Report: values}
 	}
 	for round := uint64(1); slices.ContainsFunc(c.Answers.Reports, func(rep *signed.Report) bool { return rep.Result == nil }); round++ {
 		c.BasedOn, c.Update = slices.Clone(c.Answers.Reports), must(solver.Solve(inputs))

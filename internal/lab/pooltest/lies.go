@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -54,7 +56,7 @@ func (p *Pool) DoubleReport() *signed.Proof {
 	report := func(mw float64) *signed.Report {
 		rep := &signed.Report{
 			Roster: h.Roster, Interval: h.Interval, Region: 2, Life: 1<<63 + 1, Round: h.Round, Answers: h.Digest(),
-			Values: admm.Report{BaseMW: []float64{-12.5, mw}},
+			Values: model.Report{BaseMW: []float64{-12.5, mw}},
 		}
 		rep.Sign(p.Secret(pool.Agent(2)))
 		return rep
@@ -67,15 +69,15 @@ func (p *Pool) DoubleReport() *signed.Proof {
 func (p *Pool) Miscomputation() *signed.Proof {
 	round := signed.Round{Header: p.header()}
 	var m signed.Materials
-	for _, region := range p.Regions {
-		network, values, err := admm.NewRegion().Open(region)
+	for _, data := range p.Regions {
+		network, values, err := region.New().Open(data)
 		e := &signed.Equivalent{Network: *must(network, err)}
-		rep := &signed.Report{Roster: round.Header.Roster, Interval: round.Header.Interval, Region: region.ID, Equivalent: e.Digest(), Values: *values}
-		rep.Sign(p.Secret(pool.Agent(region.ID)))
+		rep := &signed.Report{Roster: round.Header.Roster, Interval: round.Header.Interval, Region: data.ID, Equivalent: e.Digest(), Values: *values}
+		rep.Sign(p.Secret(pool.Agent(data.ID)))
 		m.Reports, m.Equivalents = append(m.Reports, rep), append(m.Equivalents, e)
 		round.Inputs = append(round.Inputs, signed.Input{Digest: rep.Digest()})
 	}
-	round.Update = must(admm.NewSolver(p.Pool.Current().Settings.Market.Penalties).Solve(must(m.Problem(p.Pool.Current(), round.Header.Interval, round.Inputs))))
+	round.Update = must(coordinator.NewSolver(p.Pool.Current().Settings.Market.Penalties).Solve(must(m.Problem(p.Pool.Current(), round.Header.Interval, round.Inputs))))
 	for i := range round.Update.Slices[1].Prices {
 		round.Update.Slices[1].Prices[i] += 5
 	}
@@ -98,11 +100,11 @@ func (p *Pool) Forgery() *signed.Proof {
 	head, parts := p.draft(nil)
 	n := len(parts)
 	for i := range parts {
-		parts[i].Boundary = dispatch.BoundaryDigest(&admm.Boundary{})
+		parts[i].Boundary = dispatch.BoundaryDigest(&model.Boundary{})
 	}
 	head.Parts = dispatch.PartsTree(parts).Root()
 	round := signed.Round{Header: p.header(), Inputs: make(signed.Inputs, n), Draft: &dispatch.Draft{
-		Head: *head, Parts: parts, Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+		Head: *head, Parts: parts, Boundaries: make([]model.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}}
 	round.Sign(p.Secret(pool.Replica(1)))
 	return signed.ProveMiscomputation(round, signed.Materials{})
@@ -120,13 +122,13 @@ func (p *Pool) Recipients(h *signed.Header, regions ...int) (received evidence.R
 
 // PriceLine gives a line a shadow price in every place where boundary values state one, as a careful
 // liar would. It must have none yet.
-func PriceLine(b *admm.Boundary, branch int, shadow float64) {
-	parts := []admm.Part{{Region: b.Region, Branch: branch, Weight: 1}}
-	rating := admm.PricedSum{Sum: admm.Sum{Group: branch, Case: 1, Parts: parts, HighMW: 1, Cap: b.LineCap}, Shadow: shadow, Lister: b.Region}
+func PriceLine(b *model.Boundary, branch int, shadow float64) {
+	parts := []model.Part{{Region: b.Region, Branch: branch, Weight: 1}}
+	rating := model.PricedSum{Sum: model.Sum{Group: branch, Case: 1, Parts: parts, HighMW: 1, Cap: b.LineCap}, Shadow: shadow, Lister: b.Region}
 	b.Sums = append(slices.Clone(b.Sums), rating)
-	b.Meters = append(slices.Clone(b.Meters), admm.Meter{Branch: branch, FlowMW: 1})
-	b.Binding = append(slices.Clone(b.Binding), admm.Constraint{Branch: branch, Shadow: shadow})
-	slices.SortStableFunc(b.Sums, func(s, t admm.PricedSum) int { return cmp.Or(cmp.Compare(s.Kind, t.Kind), s.Group-t.Group) })
-	slices.SortFunc(b.Meters, func(m, n admm.Meter) int { return m.Branch - n.Branch })
-	slices.SortFunc(b.Binding, func(c, d admm.Constraint) int { return c.Branch - d.Branch })
+	b.Meters = append(slices.Clone(b.Meters), model.Meter{Branch: branch, FlowMW: 1})
+	b.Binding = append(slices.Clone(b.Binding), model.Constraint{Branch: branch, Shadow: shadow})
+	slices.SortStableFunc(b.Sums, func(s, t model.PricedSum) int { return cmp.Or(cmp.Compare(s.Kind, t.Kind), s.Group-t.Group) })
+	slices.SortFunc(b.Meters, func(m, n model.Meter) int { return m.Branch - n.Branch })
+	slices.SortFunc(b.Binding, func(c, d model.Constraint) int { return c.Branch - d.Branch })
 }

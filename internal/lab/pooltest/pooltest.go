@@ -9,8 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -29,7 +29,7 @@ type Pool struct {
 
 	keys     map[pool.Party]pool.Keyring
 	random   *rand.ChaCha8
-	standIns map[pool.Hash]*admm.StandIn // of the dispatches that a Run has saved
+	standIns map[pool.Hash]*model.StandIn // of the dispatches that a Run has saved
 }
 
 func must[T any](value T, err error) T {
@@ -72,7 +72,7 @@ func New(regions, busesEach int, details ...func(*pool.Member)) *Pool {
 // NewWithReplicas is New for another number of replicas.
 func NewWithReplicas(replicas, regions, busesEach int, details ...func(*pool.Member)) *Pool {
 	p := &Pool{Regions: Regions(regions, busesEach), keys: map[pool.Party]pool.Keyring{}, random: rand.NewChaCha8([32]byte{})}
-	p.standIns = map[pool.Hash]*admm.StandIn{}
+	p.standIns = map[pool.Hash]*model.StandIn{}
 	f := pool.Founding{
 		Name: "Example", Salt: pool.RandomHash(p.random),
 		Settings: pool.Settings{StartMs: 1767225600000, PeriodMs: 300000, DeadlineMs: 60000, MaxAbsent: regions, Method: method},
@@ -167,33 +167,33 @@ func (p *Pool) draft(absent []int) (*dispatch.Head, []dispatch.Part) {
 		}
 	}
 	if len(parts) > 1 && parts[0].Covered > 0 && parts[1].Covered > 0 { // the first buys from the second
-		parts[0].Exchanges = admm.Exchanges{{Neighbour: parts[1].Region, ImportMW: 2.5, PaymentPerH: 61.125}}
-		parts[1].Exchanges = admm.Exchanges{{Neighbour: parts[0].Region, ImportMW: -2.5, PaymentPerH: -61.125}}
+		parts[0].Exchanges = model.Exchanges{{Neighbour: parts[1].Region, ImportMW: 2.5, PaymentPerH: 61.125}}
+		parts[1].Exchanges = model.Exchanges{{Neighbour: parts[0].Region, ImportMW: -2.5, PaymentPerH: -61.125}}
 	}
 	head.Parts = dispatch.PartsTree(parts).Root()
 	return head, parts
 }
 
-func (p *Pool) outputs(t *pool.Territory) admm.Outputs {
+func (p *Pool) outputs(t *pool.Territory) model.Outputs {
 	draw := func(low, high int64, steps float64) float64 {
 		return float64(low*int64(steps)+int64(p.random.Uint64()%uint64((high-low)*int64(steps)))) / steps
 	}
-	out := admm.Outputs{
-		Constraints: []admm.Constraint{{Branch: t.Lines[0], Shadow: draw(-20, 20, 1e6)}},
+	out := model.Outputs{
+		Constraints: []model.Constraint{{Branch: t.Lines[0], Shadow: draw(-20, 20, 1e6)}},
 		CostPerH:    draw(400, 600, 1e4), LoadPaymentPerH: draw(400, 700, 1e4),
 	}
 	for _, gen := range t.Gens {
-		out.Gens = append(out.Gens, admm.Output{Gen: gen, MW: draw(0, 40, 1e6)})
+		out.Gens = append(out.Gens, model.Output{Gen: gen, MW: draw(0, 40, 1e6)})
 	}
 	for _, bus := range t.Buses {
-		out.Prices = append(out.Prices, admm.Price{Bus: bus, LMP: draw(-5, 60, 1e6)})
+		out.Prices = append(out.Prices, model.Price{Bus: bus, LMP: draw(-5, 60, 1e6)})
 	}
 	AddUp(&out, t)
 	return out
 }
 
 // AddUp gives made-up outputs the load and the revenue that a reader insists on.
-func AddUp(out *admm.Outputs, t *pool.Territory) {
+func AddUp(out *model.Outputs, t *pool.Territory) {
 	var loadMW, revenuePerH float64
 	for i, g := range out.Gens {
 		bus, _ := slices.BinarySearch(t.Buses, t.GenBuses[i])

@@ -4,9 +4,11 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -28,10 +30,10 @@ type Run struct {
 
 	p       *Pool
 	absent  []int
-	regions []*admm.Region
+	regions []*region.Region
 	nonces  []*musig.SecretNonce
-	solver  *admm.Solver
-	briefs  []*secure.Brief // of the newest final round
+	solver  *coordinator.Solver
+	briefs  []*contingency.Brief // of the newest final round
 }
 
 // Copy returns a value that shares no memory with v, and remembers no check of it.
@@ -51,13 +53,13 @@ func (p *Pool) Open(absent ...int) *Run {
 	n, h := len(p.Regions), p.header()
 	r := &Run{
 		Turn: 1, Reports: make([]*signed.Report, n), Equivalents: make([]*signed.Equivalent, n), Topologies: make([]signed.Topology, n),
-		p: p, absent: absent, regions: make([]*admm.Region, n), nonces: make([]*musig.SecretNonce, n), solver: admm.NewSolver(p.Pool.Current().Settings.Market.Penalties),
+		p: p, absent: absent, regions: make([]*region.Region, n), nonces: make([]*musig.SecretNonce, n), solver: coordinator.NewSolver(p.Pool.Current().Settings.Market.Penalties),
 	}
 	for i, data := range p.Regions {
 		if slices.Contains(absent, data.ID) {
 			continue
 		}
-		r.regions[i] = admm.NewRegion()
+		r.regions[i] = region.New()
 		r.regions[i].Use(p.Pool.Current().Settings.Optimiser())
 		if outputs := p.outputsInForce(i); outputs != nil {
 			r.regions[i].Resume(outputs)
@@ -72,7 +74,7 @@ func (p *Pool) Open(absent ...int) *Run {
 }
 
 // outputsInForce are those at a position in the dispatch in force, or nil.
-func (p *Pool) outputsInForce(position int) *admm.Outputs {
+func (p *Pool) outputsInForce(position int) *model.Outputs {
 	if interval, _ := p.Latest().InForce(); interval > 0 {
 		return &p.Record(interval).Outcome.Parts[position].Outputs
 	}
@@ -137,7 +139,7 @@ func (r *Run) Sign(rd *signed.Round) *signed.Round {
 }
 
 // Solve solves the newest reports. It fails with the proof if they are infeasible.
-func (r *Run) Solve() (*admm.Update, error) {
+func (r *Run) Solve() (*model.Update, error) {
 	problem := r.problem()
 	if r.solver.Contingencies = r.p.Pool.Current().Settings.Market.Contingencies; !r.Blind {
 		return r.solver.Solve(problem)
@@ -150,7 +152,7 @@ func (r *Run) Solve() (*admm.Update, error) {
 	return u, nil
 }
 
-func (r *Run) problem() []admm.Input {
+func (r *Run) problem() []model.Input {
 	inputs, m := r.Inputs()
 	problem := must(m.Problem(r.p.Pool.Current(), r.p.header().Interval, inputs))
 	for i, rep := range r.Reports {
@@ -228,7 +230,7 @@ func (r *Run) Final() *signed.Round {
 			Roster: h.Roster, Interval: h.Interval, OpenedMs: r.p.Pool.Current().Settings.Opening(h.Interval).UnixMilli(),
 			Previous: h.Previous, Rounds: h.Parent, Absent: r.absent,
 		},
-		Parts: make([]dispatch.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+		Parts: make([]dispatch.Part, n), Boundaries: make([]model.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}
 	var nonces []musig.PublicNonce
 	for i, rep := range r.Reports {

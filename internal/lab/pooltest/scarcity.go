@@ -3,8 +3,8 @@ package pooltest
 import (
 	"math"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -47,18 +47,18 @@ func (p *Pool) SaveScarce(absent ...int) *signed.Outcome {
 // MakeScarce gives made-up parts the violations of SaveScarce.
 func (p *Pool) MakeScarce(parts []dispatch.Part) {
 	r := p.Pool.Current()
-	unbalance := func(position int, list *[]admm.Unbalance, mw, lmp float64) {
+	unbalance := func(position int, list *[]model.Unbalance, mw, lmp float64) {
 		out := &parts[position].Outputs
 		last := &out.Prices[len(out.Prices)-1]
-		last.LMP, *list = lmp, []admm.Unbalance{{Bus: last.Bus, MW: mw}}
+		last.LMP, *list = lmp, []model.Unbalance{{Bus: last.Bus, MW: mw}}
 		AddUp(out, &r.Agents[position].Territory)
 		out.LoadMW = math.Round((out.LoadMW+math.Copysign(mw, lmp))*1e6) / 1e6
 	}
 	m, line := r.Settings.Market, r.Agents[2].Territory.Lines[0]
 	unbalance(0, &parts[0].Outputs.Shortages, 8.1, m.ShortagePrice)
 	unbalance(1, &parts[1].Outputs.Surpluses, 0.25, -m.SurplusPrice)
-	parts[2].Outputs.Constraints = []admm.Constraint{{Branch: line, Shadow: -m.LinePriceCap}}
-	parts[2].Overloads = admm.Overloads{{Branch: line, MW: 3.06}}
+	parts[2].Outputs.Constraints = []model.Constraint{{Branch: line, Shadow: -m.LinePriceCap}}
+	parts[2].Overloads = model.Overloads{{Branch: line, MW: 3.06}}
 }
 
 // SaveSecure amends the pool to have contingencies and an interface, and saves a made-up dispatch in which
@@ -70,10 +70,10 @@ func (p *Pool) SaveSecure(absent ...int) *signed.Outcome {
 	m.Interfaces = []grid.Interface{{ID: 1, Branches: []int{line(1), -line(2)}}}
 	p.SetMarket(m)
 	return p.SaveAltered(func(parts []dispatch.Part) {
-		parts[0].Listing.Sums = []admm.BindingSum{
+		parts[0].Listing.Sums = []model.BindingSum{
 			{Branch: line(0), Contingency: line(1), Shadow: 1750, OverMW: 4.5}, {Branch: line(0), Contingency: line(2), Shadow: 1250},
 		}
-		parts[1].Listing.Sums = []admm.BindingSum{{Interface: 1, Shadow: -12.25}}
+		parts[1].Listing.Sums = []model.BindingSum{{Interface: 1, Shadow: -12.25}}
 		for i := range parts {
 			parts[i].Listing.Checked, parts[i].Listing.Skipped = 2, i%2
 		}

@@ -1,9 +1,9 @@
 package pooltest
 
 import (
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -30,14 +30,14 @@ func (r *Run) Skeleton() *message.Skeleton {
 // grade commits a draft to the pool's outages, if it has contingencies.
 func (r *Run) grade(d *dispatch.Draft) {
 	roster := r.p.Pool.Current()
-	solver := admm.NewSolver(roster.Settings.Market.Penalties)
+	solver := coordinator.NewSolver(roster.Settings.Market.Penalties)
 	solver.Contingencies = roster.Settings.Market.Contingencies
 	_, m := r.Inputs()
 	r.briefs = must(figures.Grade(d, roster, solver, r.Skeleton().Digest(), m))
 }
 
 // Brief is that of the region at a position in the newest final round, or nil if the pool has no contingencies.
-func (r *Run) Brief(position int) *secure.Brief {
+func (r *Run) Brief(position int) *contingency.Brief {
 	if r.briefs == nil {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -120,10 +120,10 @@ func TestAuditAgentCannotPriceATie(t *testing.T) {
 		b := &res.Boundary
 		for i, tie := range b.Ties {
 			if slices.Contains(b.Buses, tie.From) && b.TieShadows[i] == 0 {
-				b.Binding = append(b.Binding, admm.Constraint{Branch: tie.ID, Shadow: 5000})
+				b.Binding = append(b.Binding, model.Constraint{Branch: tie.ID, Shadow: 5000})
 			}
 		}
-		slices.SortFunc(b.Binding, func(a, b admm.Constraint) int { return a.Branch - b.Branch })
+		slices.SortFunc(b.Binding, func(a, b model.Constraint) int { return a.Branch - b.Branch })
 		res.Outputs.Constraints = b.Constraints()
 	}))
 }
@@ -140,7 +140,7 @@ func TestAuditAgentCannotPublishAnyInterior(t *testing.T) {
 		}
 		for i, g := range westmark().Base()[forger3-1].Gens {
 			out.Gens[i].MW = math.Round(2 * out.Gens[i].MW)
-			revenue += out.Gens[i].MW * out.Prices[slices.IndexFunc(out.Prices, func(p admm.Price) bool { return p.Bus == g.Bus })].LMP
+			revenue += out.Gens[i].MW * out.Prices[slices.IndexFunc(out.Prices, func(p model.Price) bool { return p.Bus == g.Bus })].LMP
 		}
 		out.GenRevenuePerH = math.Round(revenue)
 	}))

@@ -8,8 +8,8 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/sim/referee"
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -71,7 +71,7 @@ type junta struct {
 	w        *world
 	scheme   Scheme
 	lie      PairLie // in a pool with contingencies
-	briefs   []*secure.Brief
+	briefs   []*contingency.Brief
 	roster   *pool.Roster
 	handover signed.Handover
 
@@ -198,7 +198,7 @@ func (j *junta) next(mayClose bool) *signed.Round {
 		j.tries++ // the others cannot take up that phantom, so it tries another
 		err = j.distort(clone(&materials), r)
 	}
-	if _, infeasible := errors.AsType[*admm.Infeasible](err); infeasible {
+	if _, infeasible := errors.AsType[*model.Infeasible](err); infeasible {
 		j.w.result.Counts[nothingToForge]++
 	}
 	return r
@@ -250,7 +250,7 @@ func shiftPayment(d *dispatch.Draft, position int) {
 	for i := range d.Parts {
 		for k, x := range d.Parts[i].Exchanges {
 			if x.Neighbour == payer.Region && d.Parts[i].Region == payer.Exchanges[0].Neighbour {
-				owed := admm.RoundedPerH(1 - x.PaymentPerH)
+				owed := model.RoundedPerH(1 - x.PaymentPerH)
 				payer.Exchanges[0].PaymentPerH, d.Parts[i].Exchanges[k].PaymentPerH = owed, -owed
 			}
 		}
@@ -259,7 +259,7 @@ func shiftPayment(d *dispatch.Draft, position int) {
 }
 
 // halveOverloads reports whether the update had any.
-func halveOverloads(u *admm.Update) (had bool) {
+func halveOverloads(u *model.Update) (had bool) {
 	for _, s := range u.Slices {
 		for i := range s.Sums {
 			had = had || s.Sums[i].OverMW > 0

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -19,7 +19,7 @@ func (j *junta) victim() int { return int(j.w.Seed) % len(j.absent) }
 func (j *junta) last() *signed.Outcome { return j.w.referee.Outcome(j.present()[0].Interval - 1) }
 
 // standIn is the one that a region left in that dispatch.
-func (j *junta) standIn(position int) *admm.StandIn {
+func (j *junta) standIn(position int) *model.StandIn {
 	for _, rep := range j.w.wiretap.reports {
 		if rep.Region == j.absent[position] && rep.Result != nil && rep.Part().StandIn == j.last().Parts[position].StandIn {
 			return &rep.Result.StandIn

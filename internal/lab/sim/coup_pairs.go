@@ -4,9 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -15,16 +16,16 @@ import (
 // A PairLie is a way to clear a market on other pairs than the true ones, or to show agents other outages.
 type PairLie struct {
 	Name   string
-	Pairs  func(truth []secure.Pair) []secure.Pair
+	Pairs  func(truth []contingency.Pair) []contingency.Pair
 	Prices func(*grid.Penalties)
-	Brief  func(*secure.Brief)
+	Brief  func(*contingency.Brief)
 }
 
 // juntaSealed counts the junta's dispatches that every agent sealed.
 const juntaSealed = "sealed for the junta"
 
-func eachPair(change func(*secure.Pair)) func([]secure.Pair) []secure.Pair {
-	return func(pairs []secure.Pair) []secure.Pair {
+func eachPair(change func(*contingency.Pair)) func([]contingency.Pair) []contingency.Pair {
+	return func(pairs []contingency.Pair) []contingency.Pair {
 		for i := range pairs {
 			change(&pairs[i])
 		}
@@ -32,22 +33,22 @@ func eachPair(change func(*secure.Pair)) func([]secure.Pair) []secure.Pair {
 	}
 }
 
-func dropAll([]secure.Pair) []secure.Pair { return nil }
+func dropAll([]contingency.Pair) []contingency.Pair { return nil }
 
 // dropCrossing leaves out the pairs that span two regions, which neither can see for itself.
-func dropCrossing(pairs []secure.Pair) []secure.Pair {
-	return slices.DeleteFunc(pairs, func(p secure.Pair) bool { return p.Regions[0] != p.Regions[1] })
+func dropCrossing(pairs []contingency.Pair) []contingency.Pair {
+	return slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return p.Regions[0] != p.Regions[1] })
 }
 
 // invent has the loss of the last pair's line put five times its flow onto the first pair's.
-func invent(pairs []secure.Pair) []secure.Pair {
+func invent(pairs []contingency.Pair) []contingency.Pair {
 	if len(pairs) == 0 || pairs[0].Line == pairs[len(pairs)-1].Line {
 		return pairs
 	}
 	p, lost := pairs[0], pairs[len(pairs)-1]
 	p.Outage, p.Regions[1], p.Factor = lost.Line, lost.Regions[0], 5*p.Side()*lost.Side()
-	pairs = append(slices.DeleteFunc(pairs, func(q secure.Pair) bool { return q.Name == p.Name }), p)
-	slices.SortFunc(pairs, func(a, b secure.Pair) int { return a.Compare(b.Name) })
+	pairs = append(slices.DeleteFunc(pairs, func(q contingency.Pair) bool { return q.Name == p.Name }), p)
+	slices.SortFunc(pairs, func(a, b contingency.Pair) int { return a.Compare(b.Name) })
 	return pairs
 }
 
@@ -55,17 +56,17 @@ func invent(pairs []secure.Pair) []secure.Pair {
 var (
 	DroppedPairs  = PairLie{Name: " that drops all pairs", Pairs: dropAll}
 	HiddenPairs   = PairLie{Name: " that hides the pairs across regions", Pairs: dropCrossing}
-	RaisedRatings = PairLie{Name: " with ratings 0.02 MW up", Pairs: eachPair(func(p *secure.Pair) { p.RateMW += 0.02 })}
-	LowerRatings  = PairLie{Name: " with ratings 0.02 MW down", Pairs: eachPair(func(p *secure.Pair) { p.RateMW -= 0.02 })}
-	RaisedFactors = PairLie{Name: " with factors 0.1% up", Pairs: eachPair(func(p *secure.Pair) { p.Factor *= 1.001 })}
+	RaisedRatings = PairLie{Name: " with ratings 0.02 MW up", Pairs: eachPair(func(p *contingency.Pair) { p.RateMW += 0.02 })}
+	LowerRatings  = PairLie{Name: " with ratings 0.02 MW down", Pairs: eachPair(func(p *contingency.Pair) { p.RateMW -= 0.02 })}
+	RaisedFactors = PairLie{Name: " with factors 0.1% up", Pairs: eachPair(func(p *contingency.Pair) { p.Factor *= 1.001 })}
 	InventedPair  = PairLie{Name: " that invents a pair", Pairs: invent}
 	TinyCap       = PairLie{Name: " with a cap that is all but zero", Prices: func(p *grid.Penalties) { p.ContingencyPriceCap = 1e-3 }}
 
-	WithheldOutages  = PairLie{Name: " that withholds outages", Pairs: dropCrossing, Brief: func(b *secure.Brief) { b.Excerpts = nil }}
-	UnderstatedTable = PairLie{Name: " that understates every region's outages", Pairs: dropCrossing, Brief: func(b *secure.Brief) {
-		b.Tops, b.Excerpts = slices.Repeat([]secure.Grade{1}, len(b.Tops)), nil
+	WithheldOutages  = PairLie{Name: " that withholds outages", Pairs: dropCrossing, Brief: func(b *contingency.Brief) { b.Excerpts = nil }}
+	UnderstatedTable = PairLie{Name: " that understates every region's outages", Pairs: dropCrossing, Brief: func(b *contingency.Brief) {
+		b.Tops, b.Excerpts = slices.Repeat([]contingency.Grade{1}, len(b.Tops)), nil
 	}}
-	AlteredOutages = PairLie{Name: " that shows outages without their flows", Pairs: dropCrossing, Brief: func(b *secure.Brief) {
+	AlteredOutages = PairLie{Name: " that shows outages without their flows", Pairs: dropCrossing, Brief: func(b *contingency.Brief) {
 		for _, e := range b.Excerpts {
 			for k := range e.Outages {
 				e.Outages[k].FlowMW = 0
@@ -75,7 +76,7 @@ var (
 )
 
 // solve finds the true pairs, and then clears the market on those of the lie.
-func (lie PairLie) solve(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+func (lie PairLie) solve(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 	if lie.Prices != nil {
 		lie.Prices(&s.Penalties)
 	}
@@ -86,13 +87,13 @@ func (lie PairLie) solve(s *admm.Solver, in []admm.Input) (*admm.Update, error) 
 	return s.SolveWith(in, lie.Pairs(slices.Clone(u.Pairs)))
 }
 
-func (j *junta) solve(prices grid.Penalties, in []admm.Input) (*admm.Update, error) {
+func (j *junta) solve(prices grid.Penalties, in []model.Input) (*model.Update, error) {
 	for _, rep := range j.w.wiretap.reports {
 		if position, _ := j.roster.Position(rep.Region); rep.Result != nil && rep.Result.StandIn.Screened != nil {
 			in[position].Lines = rep.Result.StandIn.Screened.Sheet
 		}
 	}
-	u, err := j.lie.solve(admm.SolverUnder(grid.Market{Penalties: prices, Contingencies: j.roster.Settings.Market.Contingencies}), in)
+	u, err := j.lie.solve(coordinator.SolverUnder(grid.Market{Penalties: prices, Contingencies: j.roster.Settings.Market.Contingencies}), in)
 	if err == nil && j.lie.Name != "" && u.Slices[0].Disclose {
 		return nil, errors.New("the lie does not settle, and a central solve would tell none")
 	}
@@ -105,7 +106,7 @@ func (j *junta) grade(r *signed.Round) {
 	for position := range j.absent {
 		m.StandIns = append(m.StandIns, j.standIn(position))
 	}
-	j.briefs = must(figures.Grade(r.Draft, j.roster, admm.SolverUnder(j.roster.Settings.Market), j.closing.Skeleton, m))
+	j.briefs = must(figures.Grade(r.Draft, j.roster, coordinator.SolverUnder(j.roster.Settings.Market), j.closing.Skeleton, m))
 	for i := 0; i < len(j.briefs) && j.lie.Brief != nil; i++ {
 		j.briefs[i] = clone(j.briefs[i])
 		j.lie.Brief(j.briefs[i])

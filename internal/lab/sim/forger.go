@@ -5,7 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -199,7 +200,7 @@ var (
 			lie.Inputs[position].Digest = altered.Digest()
 		}
 		var err error
-		if lie.Update, err = admm.NewSolver(f.w.penalties()).Solve(problem(materials)); err != nil {
+		if lie.Update, err = coordinator.NewSolver(f.w.penalties()).Solve(problem(materials)); err != nil {
 			return nil
 		}
 		return toAll(f.w.nodes, f.sign(lie))
@@ -223,12 +224,12 @@ var (
 	})
 )
 
-func problem(m signed.Materials) (inputs []admm.Input) {
+func problem(m signed.Materials) (inputs []model.Input) {
 	for _, s := range m.StandIns { // a junta's absent regions come first
-		inputs = append(inputs, admm.Input{Region: s.Equivalent.Region, Interval: m.Reports[0].Interval, StandIn: s})
+		inputs = append(inputs, model.Input{Region: s.Equivalent.Region, Interval: m.Reports[0].Interval, StandIn: s})
 	}
 	for i, rep := range m.Reports {
-		inputs = append(inputs, admm.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values, Round: rep.Round})
+		inputs = append(inputs, model.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &m.Equivalents[i].Network, Report: &rep.Values, Round: rep.Round})
 	}
 	return inputs
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -21,7 +21,7 @@ func TestWitnessCannotFillTheOthersMemory(t *testing.T) {
 		victim, roster := w.leader(), w.pool.Current()
 		before = weigh(victim.replica)
 		for round := range uint64(limits.RoundWindow) {
-			r := &signed.Round{Inputs: make(signed.Inputs, w.Regions), Update: &admm.Update{Slices: make([]admm.Slice, w.Regions)}}
+			r := &signed.Round{Inputs: make(signed.Inputs, w.Regions), Update: &model.Update{Slices: make([]model.Slice, w.Regions)}}
 			r.Header = signed.Header{Roster: roster.Hash, Interval: 2, Turn: w.turn, Round: round + 1, Leader: n.party.ID}
 			r.Update.Slices[0].Prices = make([]float64, 1<<17)
 			r.Sign(traitor{w, n}.secret(roster.Hash))
@@ -99,7 +99,7 @@ func shredder(target uint64) Harm {
 			switch {
 			case p.To.IsReplica():
 				for _, other := range junk(h, h.Interval-1) {
-					packets = append(packets, carrying(p, &signed.Round{Header: other, Update: new(admm.Update)})...)
+					packets = append(packets, carrying(p, &signed.Round{Header: other, Update: new(model.Update)})...)
 				}
 				return packets
 			case p.To == victim.party:
@@ -132,7 +132,7 @@ func TestEquivocatorThatHasFilledTheArchivesIsNamed(t *testing.T) {
 		for i := range uint64(limits.HeadersKept) {
 			h := signed.Header{Roster: t.w.pool.Current().Hash, Interval: 1 << 30, Round: i + 1, Leader: t.party.ID}
 			h.Sign(t.secret(h.Roster))
-			t.later(0, t.to(t.w.replicas, &signed.Round{Header: h, Update: new(admm.Update)})...)
+			t.later(0, t.to(t.w.replicas, &signed.Round{Header: h, Update: new(model.Update)})...)
 		}
 		return func(p packet) []packet { return []packet{p} }
 	})

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -59,12 +60,12 @@ func (u *puppet) newest() (reports []*signed.Report) {
 // solve makes the right update for some reports, and signs it as the next round.
 func (u *puppet) solve(reports []*signed.Report) *signed.Round {
 	r := new(signed.Round)
-	var problem []admm.Input
+	var problem []model.Input
 	for _, rep := range reports {
 		r.Inputs = append(r.Inputs, signed.Input{Digest: rep.Digest()})
-		problem = append(problem, admm.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
+		problem = append(problem, model.Input{Region: rep.Region, Interval: rep.Interval, Equivalent: &u.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
 	}
-	r.Update = must(admm.NewSolver(u.w.penalties()).Solve(problem))
+	r.Update = must(coordinator.NewSolver(u.w.penalties()).Solve(problem))
 	u.round++
 	_, previous := u.w.referee.Outcome(u.interval - 1).InForce()
 	r.Header = signed.Header{Roster: reports[0].Roster, Interval: u.interval, Turn: u.w.turn, Round: u.round, Leader: u.party.ID, Previous: previous}
@@ -153,9 +154,9 @@ func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 		reports, accomplice := u.newest(), traitor{u.w, u.w.agents[1]}
 		u.w.corrupt(accomplice.party)
 		rep := clone(reports[1])
-		rep.Round, rep.Values = 1, admm.Report{
-			BaseMW: make([]float64, len(rep.Values.BaseMW)), Eps: rep.Values.Eps, Residuals: &admm.Residuals{MismatchMW: 1},
-			Ratings: rep.Values.Ratings, Disclosure: &admm.Disclosure{Region: *u.w.market.region(rep.Interval, rep.Region)},
+		rep.Round, rep.Values = 1, model.Report{
+			BaseMW: make([]float64, len(rep.Values.BaseMW)), Eps: rep.Values.Eps, Residuals: &model.Residuals{MismatchMW: 1},
+			Ratings: rep.Values.Ratings, Disclosure: &model.Disclosure{Region: *u.w.market.region(rep.Interval, rep.Region)},
 		}
 		rep.Sign(accomplice.secret(rep.Roster))
 		reports[1] = rep

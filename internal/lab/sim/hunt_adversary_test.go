@@ -317,7 +317,7 @@ func (a *adversary) forge(genuine message.Message, edits []edit, renumber bool, 
 		data := wire.Encode(m)
 		a.spent += len(data)
 		received := reflect.New(reflect.TypeOf(m).Elem()).Interface().(wire.Value)
-		if check(wire.Decode(data, received)); opensRound(m) {
+		if noError(wire.Decode(data, received)); opensRound(m) {
 			m = received // without what its encoding leaves out, which would mislead the referee
 		}
 	}) {

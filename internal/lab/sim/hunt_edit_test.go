@@ -8,7 +8,7 @@ import (
 	"sort"
 	"strings"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -210,7 +210,7 @@ func (a *adversary) sample(kind string) message.Message {
 		}
 		return offer(record)
 	case "StandIn":
-		return &signed.Materials{StandIns: []*admm.StandIn{admm.EmptyStandIn(1000 + int(a.count))}}
+		return &signed.Materials{StandIns: []*model.StandIn{model.EmptyStandIn(1000 + int(a.count))}}
 	}
 	heard := slices.DeleteFunc(slices.Clone(a.w.wiretap.recent[strings.Replace(kind, "Dispatch", "Round", 1)]), func(m message.Message) bool {
 		rep, ok := m.(*signed.Report)

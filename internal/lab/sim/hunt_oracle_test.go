@@ -159,7 +159,7 @@ var huntBegan = time.Now()
 
 func usageNow() usage {
 	var used unix.Timespec
-	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used))
+	noError(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used))
 	return usage{time.Since(huntBegan), time.Duration(used.Nano())}
 }
 

@@ -57,7 +57,7 @@ type hunt struct {
 func TestHunt(t *testing.T) {
 	for d := json.NewDecoder(strings.NewReader(*strategyFlag)); d.More(); {
 		var s strategy
-		check(d.Decode(&s))
+		noError(d.Decode(&s))
 		if v := s.try(nil); v.failure != nil {
 			t.Errorf("%v\n%s", v.failure, must(json.Marshal(s)))
 		} else {

@@ -8,8 +8,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -115,7 +115,7 @@ func TestReplicaCannotWriteNotesThatNoClientCanRead(t *testing.T) {
 		for _, n := range w.replicas[1:] {
 			for interval := uint64(2); interval <= s.Intervals; interval++ {
 				record := new(machine.Record)
-				if check(wire.Decode(must(n.ledger.Get(interval)).Data, record)); record.Rounds > limits.MaxRounds {
+				if noError(wire.Decode(must(n.ledger.Get(interval)).Data, record)); record.Rounds > limits.MaxRounds {
 					t.Errorf("%s has it on record that interval %d took %d rounds (it took %v)", n.party, interval, record.Rounds, r.Intervals[interval].Took())
 				}
 			}
@@ -168,13 +168,13 @@ func TestReplicaCannotDoleOutHistory(t *testing.T) {
 // stocker is a leader that uses the minutes between two intervals, when nobody times it. Each of its
 // rounds names made-up stand-ins as if they were reports. The witnesses ask for those, and shelve them.
 var stocker = treachery("stocks the witnesses' shelves between intervals", pool.ReplicaRole, func(t traitor) plot {
-	made, number := map[pool.Hash]*admm.StandIn{}, uint64(0)
+	made, number := map[pool.Hash]*model.StandIn{}, uint64(0)
 	var tick func()
 	tick = func() {
 		if open := t.w.result.Intervals[t.w.referee.Settled()+1]; open == nil && t.w.referee.Settled() == 1 {
 			inputs := make(signed.Inputs, t.w.Regions)
 			for i := range inputs {
-				s := &admm.StandIn{Equivalent: admm.Equivalent{Region: len(made) + 1}, InjectionsMW: make([]float64, 8192)}
+				s := &model.StandIn{Equivalent: model.Equivalent{Region: len(made) + 1}, InjectionsMW: make([]float64, 8192)}
 				for bus := range s.InjectionsMW {
 					s.Equivalent.Buses = append(s.Equivalent.Buses, bus+1)
 				}
@@ -193,7 +193,7 @@ var stocker = treachery("stocks the witnesses' shelves between intervals", pool.
 		if need, ok := p.Message.(*message.Need); ok && p.To == t.party {
 			for _, digest := range need.Digests {
 				if s := made[digest]; s != nil {
-					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &signed.Materials{StandIns: []*admm.StandIn{s}}})
+					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &signed.Materials{StandIns: []*model.StandIn{s}}})
 				}
 			}
 		}

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -63,12 +65,12 @@ func cutOff(minMW float64, also func(uint64, *grid.Case)) func(uint64, *grid.Cas
 }
 
 // crooked is a leader that issues the first update that it wants and a witness would accept.
-func crooked(name string, wants ...func(*admm.Solver, []admm.Input) *admm.Update) Fault {
+func crooked(name string, wants ...func(*coordinator.Solver, []model.Input) *model.Update) Fault {
 	return Fault{At: Moment{Interval: 2}, Whom: Leader, What: Harm{name, func(w *world, n *node) func() {
 		w.corrupt(n.party)
-		n.crooked = func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+		n.crooked = func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 			for _, want := range wants {
-				if u := want(s, in); u != nil && admm.NewSolver(s.Penalties).Check(in, u) == admm.Follows {
+				if u := want(s, in); u != nil && coordinator.NewSolver(s.Penalties).Check(in, u) == check.Follows {
 					return u, nil
 				}
 			}
@@ -79,7 +81,7 @@ func crooked(name string, wants ...func(*admm.Solver, []admm.Input) *admm.Update
 }
 
 // solveDoctored clears other reports than were signed. It returns nil if that fails.
-func solveDoctored(s *admm.Solver, in []admm.Input, doctor func(region int, r *admm.Report)) *admm.Update {
+func solveDoctored(s *coordinator.Solver, in []model.Input, doctor func(region int, r *model.Report)) *model.Update {
 	in = slices.Clone(in)
 	for i := range in {
 		in[i].Report = clone(in[i].Report)
@@ -90,8 +92,8 @@ func solveDoctored(s *admm.Solver, in []admm.Input, doctor func(region int, r *a
 }
 
 // startingFrom clears the true reports with the honest code. All that it chooses is where that starts.
-func startingFrom(doctor func(region int, r *admm.Report)) func(*admm.Solver, []admm.Input) *admm.Update {
-	return func(s *admm.Solver, in []admm.Input) *admm.Update {
+func startingFrom(doctor func(region int, r *model.Report)) func(*coordinator.Solver, []model.Input) *model.Update {
+	return func(s *coordinator.Solver, in []model.Input) *model.Update {
 		solveDoctored(s, in, doctor)
 		u, _ := s.Solve(in)
 		return u
@@ -99,10 +101,10 @@ func startingFrom(doctor func(region int, r *admm.Report)) func(*admm.Solver, []
 }
 
 // priceOfTheIsland bids for power on region 4's spur, so that its price starts where the leader wants.
-func priceOfTheIsland(price float64) func(int, *admm.Report) {
-	return func(region int, r *admm.Report) {
+func priceOfTheIsland(price float64) func(int, *model.Report) {
+	return func(region int, r *model.Report) {
 		if region == 4 && r.Bids != nil {
-			b := admm.Bid{LowMW: -2, Price: price, Rise: 1, Footprint: make([]float64, len(r.BaseMW))}
+			b := model.Bid{LowMW: -2, Price: price, Rise: 1, Footprint: make([]float64, len(r.BaseMW))}
 			b.Footprint[1], r.BaseMW[1] = 1, r.BaseMW[1]+1
 			r.Bids.Blocks = append(r.Bids.Blocks, b)
 		}
@@ -165,7 +167,7 @@ func TestLeaderCannotChooseAPriceThatIsNotUnique(t *testing.T) {
 				c.Buses[0].LoadMW += 400
 			}
 		})
-		honest, rigged := twice(t, s, crooked("starts from a high price", startingFrom(func(_ int, r *admm.Report) { r.BaseMW[0] -= 0.01 })))
+		honest, rigged := twice(t, s, crooked("starts from a high price", startingFrom(func(_ int, r *model.Report) { r.BaseMW[0] -= 0.01 })))
 		wantSameMoney(t, honest, rigged)
 	})
 }
@@ -181,13 +183,13 @@ func TestLeaderCannotChooseThePriceOfAGeneratorThatIsCutOff(t *testing.T) {
 
 // sparing wants region 2's load to be cut first, and region 3's and 4's last. It tries ever
 // smaller shades of their offers, with and without moving their prices to match.
-func sparing(start func(int, *admm.Report)) (wants []func(*admm.Solver, []admm.Input) *admm.Update) {
+func sparing(start func(int, *model.Report)) (wants []func(*coordinator.Solver, []model.Input) *model.Update) {
 	for shade := 2e-6; shade > 1e-12; shade *= 0.8 {
 		for _, drift := range []float64{0, 0.9 * shade} {
 			side := []float64{0, 1, -1, -1}
-			wants = append(wants, func(s *admm.Solver, in []admm.Input) *admm.Update {
+			wants = append(wants, func(s *coordinator.Solver, in []model.Input) *model.Update {
 				solveDoctored(s, in, start)
-				u := solveDoctored(s, in, func(region int, r *admm.Report) {
+				u := solveDoctored(s, in, func(region int, r *model.Report) {
 					for k := 0; r.Bids != nil && k < len(r.Bids.Offers); k++ {
 						if b := &r.Bids.Offers[k]; b.Footprint[0] != 0 {
 							b.Price -= side[region-1] * shade
@@ -207,7 +209,7 @@ func sparing(start func(int, *admm.Report)) (wants []func(*admm.Solver, []admm.I
 // The allowance for rounding grows with the price, and the tilt that orders equal shortages does not.
 func TestLeaderCannotChooseWhoseLoadIsCut(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		honest, rigged := twice(t, bazaar(replicas, shortBy(80)), crooked("shades the shortages", sparing(func(int, *admm.Report) {})...))
+		honest, rigged := twice(t, bazaar(replicas, shortBy(80)), crooked("shades the shortages", sparing(func(int, *model.Report) {})...))
 		wantSameShortages(t, honest, rigged)
 	})
 }
@@ -225,11 +227,11 @@ func TestLeaderCannotChooseWhoseLoadIsCutByRaisingAnotherPrice(t *testing.T) {
 func TestLeaderAndOneAgentCannotChooseWhoseLoadIsCut(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		staller := Fault{At: Moment{Interval: 2}, Whom: Agents(3), What: rigging("settles only on a central solve", attack.Yielding(attack.NeverSettled))}
-		honest, rigged := twice(t, bazaar(replicas, shortBy(2000)), staller, crooked("rigs the central solve", func(s *admm.Solver, in []admm.Input) *admm.Update {
-			if slices.ContainsFunc(in, func(in admm.Input) bool { return in.Report.Disclosure == nil }) {
+		honest, rigged := twice(t, bazaar(replicas, shortBy(2000)), staller, crooked("rigs the central solve", func(s *coordinator.Solver, in []model.Input) *model.Update {
+			if slices.ContainsFunc(in, func(in model.Input) bool { return in.Report.Disclosure == nil }) {
 				return nil
 			}
-			return solveDoctored(admm.NewSolver(s.Penalties), in, func(region int, r *admm.Report) {
+			return solveDoctored(coordinator.NewSolver(s.Penalties), in, func(region int, r *model.Report) {
 				if d := r.Disclosure; region != 2 {
 					d.Gens = append(d.Gens, grid.Gen{ID: 100 + region, Bus: region, InService: true, MinMW: -d.Buses[0].LoadMW, C1: 5000.00001})
 					d.Buses[0].LoadMW = 0
@@ -277,20 +279,20 @@ func TestAgentCannotPayItselfTheRentOfALine(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const spur, limitMW, shadow = 6, -1e6, 5000
 		liar := misreporting("a line with a negative limit", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
-			v, line := &rep.Values, admm.Limit{Branch: spur, LowMW: 2 * limitMW, HighMW: limitMW}
+			v, line := &rep.Values, model.Limit{Branch: spur, LowMW: 2 * limitMW, HighMW: limitMW}
 			if v.Bids == nil {
 				return
 			}
-			v.Watched, v.BaseMW = []admm.Limit{line}, append(v.BaseMW, limitMW)
-			for _, list := range [][]admm.Bid{v.Bids.Offers, v.Bids.Blocks} {
+			v.Watched, v.BaseMW = []model.Limit{line}, append(v.BaseMW, limitMW)
+			for _, list := range [][]model.Bid{v.Bids.Offers, v.Bids.Blocks} {
 				for k := range list {
 					list[k].Footprint = append(list[k].Footprint, 0)
 				}
 			}
-			v.Bids.Offers = append(v.Bids.Offers, admm.Bid{LowMW: -1, HighMW: 1, Price: -shadow, Rise: 1, Footprint: []float64{0, 1}})
+			v.Bids.Offers = append(v.Bids.Offers, model.Bid{LowMW: -1, HighMW: 1, Price: -shadow, Rise: 1, Footprint: []float64{0, 1}})
 			if res := rep.Result; res != nil {
 				sent := im.w.wiretap.rounds[rep.Answers].Update.Slices[1].LineShadows[0]
-				res.Boundary.Binding, res.Priced = []admm.Constraint{{Branch: spur, Shadow: sent}}, []admm.Limit{line}
+				res.Boundary.Binding, res.Priced = []model.Constraint{{Branch: spur, Shadow: sent}}, []model.Limit{line}
 				res.Outputs.Constraints = res.Boundary.Constraints()
 				res.Outputs.LoadPaymentPerH = math.Round((res.Outputs.LoadPaymentPerH+sent*limitMW)*1e4) / 1e4
 			}
@@ -360,7 +362,7 @@ func TestLeaderAndOneAgentCannotChooseWhoseLoadIsCutByAVastPrice(t *testing.T) {
 			}
 		}))
 		const tooBold = 40 // of its tries
-		honest, rigged := twice(t, s, crooked("shades the shortages", sparing(func(int, *admm.Report) {})[tooBold:]...))
+		honest, rigged := twice(t, s, crooked("shades the shortages", sparing(func(int, *model.Report) {})[tooBold:]...))
 		wantSameShortages(t, honest, rigged)
 	})
 }

@@ -196,7 +196,7 @@ func (w *world) announce(p *pool.Pool) {
 	for _, i := range w.rng.Perm(len(w.replicas)) {
 		n := w.replicas[i]
 		if n.up() && n.pool().Current().Version < p.Current().Version {
-			w.input(n, n.process, func() { check(n.replica.Amend(w.clock(n), p.Amendments...)) })
+			w.input(n, n.process, func() { noError(n.replica.Amend(w.clock(n), p.Amendments...)) })
 			if !w.Prompt {
 				break
 			}

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -21,13 +22,13 @@ import (
 var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t traitor) plot {
 	roster := t.w.pool.Current()
 	buses := roster.Member(t.party).Territory.Buses
-	genuine, _, _ := admm.NewRegion().Open(t.w.market.region(1, t.party.ID))
+	genuine, _, _ := region.New().Open(t.w.market.region(1, t.party.ID))
 	var life uint64
 	var next time.Duration
 	opening := func(rep *signed.Report) []message.Message {
 		life++
 		lines := &signed.Lines{Region: t.party.ID}
-		e := &signed.Equivalent{Network: admm.Equivalent{Region: t.party.ID, Buses: buses, Ties: genuine.Ties}, Lines: lines.Digest()}
+		e := &signed.Equivalent{Network: model.Equivalent{Region: t.party.ID, Buses: buses, Ties: genuine.Ties}, Lines: lines.Digest()}
 		for from := range buses {
 			for to := from + 1; to < len(buses) && (to == from+1 || to < 450); to++ {
 				e.Network.Links = append(e.Network.Links, sparse.Edge{From: from, To: to, Weight: float64(10 + life)})
@@ -35,7 +36,7 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 		}
 		rep = clone(rep)
 		rep.Life, rep.BornMs, rep.Equivalent = life, life, e.Digest()
-		rep.Values = admm.Report{BaseMW: make([]float64, len(buses)), Ratings: rep.Values.Ratings, Eps: rep.Values.Eps, Exports: make([]admm.Span, 1), Note: new(secure.Note)}
+		rep.Values = model.Report{BaseMW: make([]float64, len(buses)), Ratings: rep.Values.Ratings, Eps: rep.Values.Eps, Exports: make([]model.Span, 1), Note: new(contingency.Note)}
 		rep.Sign(t.secret(roster.Hash))
 		return []message.Message{e, rep, lines}
 	}

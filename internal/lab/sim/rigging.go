@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -26,10 +27,10 @@ func rigging(name string, lies ...attack.Misreport) Harm {
 
 // Renegers go back on what they bid at the opening.
 var Renegers = []Harm{
-	rigging("raises a bid", attack.Reneging(func(b *admm.Bids) { b.Offers[0].Price += 0.001 })),
-	rigging("shrinks a bid", attack.Reneging(func(b *admm.Bids) { b.Offers[0].HighMW *= 0.999; b.Offers[0].LowMW *= 0.999 })),
-	rigging("moves a bid", attack.Reneging(func(b *admm.Bids) { b.Offers[0].Footprint[0] += 0.001 })),
-	rigging("withdraws its bids", attack.Reneging(func(b *admm.Bids) { b.Offers = nil })),
+	rigging("raises a bid", attack.Reneging(func(b *model.Bids) { b.Offers[0].Price += 0.001 })),
+	rigging("shrinks a bid", attack.Reneging(func(b *model.Bids) { b.Offers[0].HighMW *= 0.999; b.Offers[0].LowMW *= 0.999 })),
+	rigging("moves a bid", attack.Reneging(func(b *model.Bids) { b.Offers[0].Footprint[0] += 0.001 })),
+	rigging("withdraws its bids", attack.Reneging(func(b *model.Bids) { b.Offers = nil })),
 	rigging("moves its base", attack.Reneging(nil)),
 }
 
@@ -50,12 +51,12 @@ var Diehard = rigging("bids regardless", attack.BidRegardless, attack.NeverSettl
 
 // MalformedBids are those that no report may hold.
 var MalformedBids = []Harm{
-	outlandish("a price that is no number", 1, func(_ int, b *admm.Bid) { b.Price = math.NaN() }),
-	outlandish("a bid without end", 1, func(_ int, b *admm.Bid) { b.HighMW = math.Inf(1) }),
-	outlandish("a price that falls", 1, func(_ int, b *admm.Bid) { b.Rise = -1 }),
-	outlandish("a flat bid", 1, func(_ int, b *admm.Bid) { b.Rise = 0 }),
-	outlandish("a footprint cut short", 1, func(_ int, b *admm.Bid) { b.Footprint = nil }),
-	outlandish("more bids than it could make", 1<<13, func(int, *admm.Bid) {}),
+	outlandish("a price that is no number", 1, func(_ int, b *model.Bid) { b.Price = math.NaN() }),
+	outlandish("a bid without end", 1, func(_ int, b *model.Bid) { b.HighMW = math.Inf(1) }),
+	outlandish("a price that falls", 1, func(_ int, b *model.Bid) { b.Rise = -1 }),
+	outlandish("a flat bid", 1, func(_ int, b *model.Bid) { b.Rise = 0 }),
+	outlandish("a footprint cut short", 1, func(_ int, b *model.Bid) { b.Footprint = nil }),
+	outlandish("more bids than it could make", 1<<13, func(int, *model.Bid) {}),
 }
 
 // flattestRise is about the least that a large bid may have, in $/MWh for each MW.
@@ -63,29 +64,29 @@ const flattestRise = 4e-10
 
 // ExtremeBids are as many, and as far out, as a report may hold.
 var ExtremeBids = []Harm{
-	outlandish("the highest prices", 0, func(_ int, b *admm.Bid) { b.LowMW, b.Price = -1e7, 1e15 }),
-	outlandish("the lowest prices", 0, func(_ int, b *admm.Bid) { b.HighMW, b.Price = 1e7, -1e15 }),
-	outlandish("the steepest bids", 0, func(_ int, b *admm.Bid) { b.LowMW, b.HighMW, b.Rise = -1e-20, 1e-20, 1e16 }),
-	outlandish("the flattest bids", 0, func(k int, b *admm.Bid) {
+	outlandish("the highest prices", 0, func(_ int, b *model.Bid) { b.LowMW, b.Price = -1e7, 1e15 }),
+	outlandish("the lowest prices", 0, func(_ int, b *model.Bid) { b.HighMW, b.Price = 1e7, -1e15 }),
+	outlandish("the steepest bids", 0, func(_ int, b *model.Bid) { b.LowMW, b.HighMW, b.Rise = -1e-20, 1e-20, 1e16 }),
+	outlandish("the flattest bids", 0, func(k int, b *model.Bid) {
 		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, flattestRise, 20+float64(k%2)*1e-9
 	}),
-	outlandish("bids that trade with each other", 0, func(k int, b *admm.Bid) {
+	outlandish("bids that trade with each other", 0, func(k int, b *model.Bid) {
 		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, flattestRise, 1e4*float64(1-k%2*2)
 	}),
-	outlandish("the largest footprints", 0, func(k int, b *admm.Bid) {
+	outlandish("the largest footprints", 0, func(k int, b *model.Bid) {
 		b.LowMW, b.HighMW, b.Rise, b.Footprint[0] = -2e7, 2e7, flattestRise, 1e7*float64(1-k%2*2)
 	}),
-	outlandish("the smallest footprints", 0, func(_ int, b *admm.Bid) { b.Footprint[0] = 1e-300 }),
+	outlandish("the smallest footprints", 0, func(_ int, b *model.Bid) { b.Footprint[0] = 1e-300 }),
 }
 
-func outlandish(name string, count int, spoil func(k int, b *admm.Bid)) Harm {
+func outlandish(name string, count int, spoil func(k int, b *model.Bid)) Harm {
 	return rigging(name, attack.Outlandish(count, spoil))
 }
 
 // misclearing is a leader that clears other bids than were sent, and names the true
 // reports. All else in its update is right: power balances, and no line is overloaded.
 // It doctors each report in turn, until that gives an update for which serves is true.
-func misclearing(name string, doctor func(own *admm.Report, all []admm.Input), serves func(lie, truth *admm.Slice) bool) Harm {
+func misclearing(name string, doctor func(own *model.Report, all []model.Input), serves func(lie, truth *model.Slice) bool) Harm {
 	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		materials, whole := f.w.wiretap.materials(genuine.Inputs)
 		if !whole || genuine.Draft != nil {
@@ -100,7 +101,7 @@ func misclearing(name string, doctor func(own *admm.Report, all []admm.Input), s
 				continue
 			}
 			doctor(inputs[i].Report, inputs)
-			if u, err := admm.NewSolver(f.w.penalties()).Solve(inputs); err == nil && serves(&u.Slices[i], &genuine.Update.Slices[i]) {
+			if u, err := coordinator.NewSolver(f.w.penalties()).Solve(inputs); err == nil && serves(&u.Slices[i], &genuine.Update.Slices[i]) {
 				lie := clone(genuine)
 				lie.Update = u
 				return toAll(f.w.nodes, f.sign(lie))
@@ -111,12 +112,12 @@ func misclearing(name string, doctor func(own *admm.Report, all []admm.Input), s
 }
 
 // favouring takes more of one region's offers, as if each were cheaper by a discount.
-func favouring(name string, discount func(*admm.Bid) float64) Harm {
-	return misclearing(name, func(r *admm.Report, _ []admm.Input) {
+func favouring(name string, discount func(*model.Bid) float64) Harm {
+	return misclearing(name, func(r *model.Report, _ []model.Input) {
 		for k := range r.Bids.Offers {
 			r.Bids.Offers[k].Price -= discount(&r.Bids.Offers[k])
 		}
-	}, func(lie, truth *admm.Slice) bool {
+	}, func(lie, truth *model.Slice) bool {
 		return !lie.Disclose && !slices.EqualFunc(lie.TakenMW, truth.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < 0.5 })
 	})
 }
@@ -125,17 +126,17 @@ func favouring(name string, discount func(*admm.Bid) float64) Harm {
 var (
 	// Favouritism moves a megawatt or so to one region. Between equal offers that
 	// costs the pool nothing, and moves the price by less than a dispatch shows.
-	Favouritism = favouring("moves a megawatt between offers", func(b *admm.Bid) float64 { return 2 * b.Rise })
+	Favouritism = favouring("moves a megawatt between offers", func(b *model.Bid) float64 { return 2 * b.Rise })
 
 	// Patronage takes one region's bids although they are dearer than others.
-	Patronage = favouring("takes a bid against its price", func(*admm.Bid) float64 { return 5 })
+	Patronage = favouring("takes a bid against its price", func(*model.Bid) float64 { return 5 })
 
 	// Prying asks for the regions' data, as if bids had led nowhere.
-	Prying = misclearing("asks for the data without cause", func(_ *admm.Report, all []admm.Input) {
+	Prying = misclearing("asks for the data without cause", func(_ *model.Report, all []model.Input) {
 		for _, in := range all {
 			in.Report.Steps, in.Report.Closing = 60, false
 		}
-	}, func(lie, truth *admm.Slice) bool { return lie.Disclose && !truth.Disclose })
+	}, func(lie, truth *model.Slice) bool { return lie.Disclose && !truth.Disclose })
 )
 
 // Rigged draws a pool in which one party rigs the bids. Either it does so amid the

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -46,9 +47,9 @@ func misprinting(name string, lie func(*dispatch.Part)) Harm {
 
 var misprints = []Harm{
 	misprinting("a hidden shortage", func(p *dispatch.Part) { p.Outputs.Shortages = p.Outputs.Shortages[1:] }),
-	misprinting("an invented surplus", func(p *dispatch.Part) { p.Outputs.Surpluses = []admm.Unbalance{{Bus: 4, MW: 1}} }),
+	misprinting("an invented surplus", func(p *dispatch.Part) { p.Outputs.Surpluses = []model.Unbalance{{Bus: 4, MW: 1}} }),
 	misprinting("a hidden overload", func(p *dispatch.Part) { p.Overloads = nil }),
-	misprinting("an inflated overload", func(p *dispatch.Part) { p.Overloads = admm.Overloads{{Branch: 4, MW: 50}} }),
+	misprinting("an inflated overload", func(p *dispatch.Part) { p.Overloads = model.Overloads{{Branch: 4, MW: 50}} }),
 }
 
 func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
@@ -62,7 +63,7 @@ func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
 			prices := f.w.penalties()
 			prices.LinePriceCap = price
 			var err error
-			r.Update, err = admm.NewSolver(prices).Solve(problem(materials))
+			r.Update, err = coordinator.NewSolver(prices).Solve(problem(materials))
 			return err == nil
 		})
 	}
@@ -103,7 +104,7 @@ func TestAgentThatLiesAboutScarcityIsLeftOut(t *testing.T) {
 		altering("a hidden shortage", func(res *signed.Result) { res.Outputs.Shortages = nil }),
 		altering("a shortage where power is cheaper", func(res *signed.Result) { res.Outputs.Shortages[0].Bus = res.Outputs.Prices[0].Bus }),
 		altering("an invented surplus", func(res *signed.Result) {
-			res.Outputs.Surpluses, res.Outputs.Shortages[0].MW = []admm.Unbalance{{Bus: res.Outputs.Prices[0].Bus, MW: 1}}, 3.5
+			res.Outputs.Surpluses, res.Outputs.Shortages[0].MW = []model.Unbalance{{Bus: res.Outputs.Prices[0].Bus, MW: 1}}, 3.5
 		}),
 		altering("a hidden overload", func(res *signed.Result) { res.Boundary.Sums[0].OverMW = 0 }),
 		unproven,

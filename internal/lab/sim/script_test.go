@@ -31,7 +31,7 @@ func TestScriptsShowWhatThePoolDoes(t *testing.T) {
 			for seed := range uint64(2) {
 				got, result := PlayScript(want, seed, nil)
 				if *updateFlag && seed == 0 {
-					check(os.WriteFile(path, []byte(got), 0o644))
+					noError(os.WriteFile(path, []byte(got), 0o644))
 					want = got
 				}
 				if result.Failure != nil {

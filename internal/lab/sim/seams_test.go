@@ -8,7 +8,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -30,7 +31,7 @@ func (t traitor) previous() pool.Hash {
 // can check it or hold it against the traitor, unless it is given all that the inputs name.
 func (t traitor) emptyRound(number uint64, inputs signed.Inputs) *signed.Round {
 	roster := t.w.pool.Current()
-	r := &signed.Round{Inputs: inputs, Update: &admm.Update{Slices: make([]admm.Slice, len(inputs))}}
+	r := &signed.Round{Inputs: inputs, Update: &model.Update{Slices: make([]model.Slice, len(inputs))}}
 	r.Header = signed.Header{
 		Roster: roster.Hash, Interval: t.w.referee.Settled() + 1, Turn: t.w.turn, Round: number, Leader: t.party.ID, Previous: t.previous(),
 	}
@@ -132,12 +133,12 @@ func (s *watchStopper) stride() uint64 { return uint64(s.w.Regions*2/3 + 1) }
 func (s *watchStopper) next() *signed.Round {
 	if s.round%s.stride() == 1 {
 		s.solved = &signed.Round{Header: s.emptyRound(limits.RoundsPerTurn, nil).Header}
-		var problem []admm.Input
+		var problem []model.Input
 		for _, rep := range s.reports {
 			s.solved.Inputs = append(s.solved.Inputs, signed.Input{Digest: rep.Digest()})
-			problem = append(problem, admm.Input{Region: rep.Region, Equivalent: &s.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
+			problem = append(problem, model.Input{Region: rep.Region, Equivalent: &s.w.wiretap.equivalents[rep.Equivalent].Network, Report: &rep.Values, Round: rep.Round})
 		}
-		solver := admm.NewSolver(s.w.penalties())
+		solver := coordinator.NewSolver(s.w.penalties())
 		solver.Overdue = s.snoops && s.age() > limits.TimingOf(s.w.pool.Current()).Hurry
 		s.solved.Update = must(solver.Solve(problem))
 	}
@@ -342,7 +343,7 @@ var litterer = treachery("fills the witnesses' shelves", pool.ReplicaRole, func(
 			c.Head.Absent, c.Parts = append(c.Head.Absent, m.Party.ID), append(c.Parts, dispatch.Part{Region: m.Party.ID, Covered: 1})
 		}
 		for bus := range 1 << 15 {
-			c.Parts[0].Outputs.Prices = append(c.Parts[0].Outputs.Prices, admm.Price{Bus: bus + 1})
+			c.Parts[0].Outputs.Prices = append(c.Parts[0].Outputs.Prices, model.Price{Bus: bus + 1})
 		}
 		c.Head.Parts = dispatch.PartsTree(c.Parts).Root()
 		litter[c.Head.Digest()] = c

@@ -10,8 +10,9 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -78,8 +79,8 @@ func sameDispatch(honest *signed.Outcome) func(Scenario, *Result) error {
 	return func(_ Scenario, r *Result) error {
 		o := r.Intervals[2].Outcome
 		if !o.Saved() || !slices.EqualFunc(o.Parts, honest.Parts, func(a, b dispatch.Part) bool {
-			return slices.EqualFunc(a.Outputs.Gens, b.Outputs.Gens, func(a, b admm.Output) bool { return math.Abs(a.MW-b.MW) < 0.01 }) &&
-				slices.EqualFunc(a.Outputs.Prices, b.Outputs.Prices, func(a, b admm.Price) bool { return math.Abs(a.LMP-b.LMP) < 0.01 })
+			return slices.EqualFunc(a.Outputs.Gens, b.Outputs.Gens, func(a, b model.Output) bool { return math.Abs(a.MW-b.MW) < 0.01 }) &&
+				slices.EqualFunc(a.Outputs.Prices, b.Outputs.Prices, func(a, b model.Price) bool { return math.Abs(a.LMP-b.LMP) < 0.01 })
 		}) {
 			return errors.New("interval 2 has not the honest dispatch")
 		}
@@ -111,7 +112,7 @@ func TestALeaderThatSignsADispatchWithAPairHiddenIsNamed(t *testing.T) {
 			d.Parts, d.Boundaries, d.Endorsements = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary), append(d.Endorsements, rep.Result.Endorsement)
 			nonces = append(nonces, rep.Result.Nonce)
 		}
-		must(figures.Grade(d, roster, admm.SolverUnder(roster.Settings.Market), genuine.Skeleton, m))
+		must(figures.Grade(d, roster, coordinator.SolverUnder(roster.Settings.Market), genuine.Skeleton, m))
 		d.Commit(roster)
 		lie.Update, lie.Skeleton, lie.Draft, lie.Header.Nonces = nil, pool.Hash{}, d, must(musig.SumNonces(nonces))
 		return toAll(f.w.nodes, f.sign(lie))

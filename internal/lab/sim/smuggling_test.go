@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -23,7 +23,7 @@ func withFalseParts(o *signed.Outcome, regions int) *signed.Outcome {
 		return o
 	}
 	forged := *o
-	forged.Parts = slices.Repeat([]dispatch.Part{{Region: 1, Outputs: admm.Outputs{CostPerH: 1e6}}}, regions)
+	forged.Parts = slices.Repeat([]dispatch.Part{{Region: 1, Outputs: model.Outputs{CostPerH: 1e6}}}, regions)
 	return &forged
 }
 
@@ -112,7 +112,7 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 func TestResultThatContradictsItsBoundaryCountsAsSilence(t *testing.T) {
 	for _, harm := range []Harm{
 		altering("a boundary that its neighbours must decline", func(res *signed.Result) {
-			res.Boundary.Binding = append(res.Boundary.Binding, admm.Constraint{})
+			res.Boundary.Binding = append(res.Boundary.Binding, model.Constraint{})
 		}),
 		altering("prices that it was not sent", func(res *signed.Result) {
 			for i := range res.Outputs.Prices {

@@ -7,7 +7,7 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -126,7 +126,7 @@ func (w *world) loot() attack.Loot {
 }
 
 // inForce is a region's part of the newest dispatch, or nil.
-func (w *world) inForce(region int) *admm.Outputs {
+func (w *world) inForce(region int) *model.Outputs {
 	for n := w.referee.Settled(); n > 0; n-- {
 		if o := w.referee.Outcome(n); o != nil && o.Saved() {
 			if i, listed := must(w.pool.Roster(o.Head.Roster)).Position(region); listed && o.Parts != nil { // the referee may have seen only a summary
@@ -188,7 +188,7 @@ func carrying(p packet, messages ...message.Message) (packets []packet) {
 // clone copies a message in depth.
 func clone[T any, P wire.Pointer[T]](m P) P {
 	c := P(new(T))
-	check(wire.Decode(wire.Encode(m), c))
+	noError(wire.Decode(wire.Encode(m), c))
 	return c
 }
 

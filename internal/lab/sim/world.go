@@ -106,11 +106,11 @@ func (w *world) newSecret() *pool.Secret { return must(pool.NewSecret(w.entropy)
 
 // must is for steps that only a bug can make fail. Run reports the panic.
 func must[T any](v T, err error) T {
-	check(err)
+	noError(err)
 	return v
 }
 
-func check(err error) {
+func noError(err error) {
 	if err != nil {
 		panic(err)
 	}

@@ -15,9 +15,10 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // These tests carry admm's survey of a leader's choice over to N-1. Each interval is played honestly, and
@@ -109,19 +110,19 @@ func daysOf(t *testing.T, what string) (days []day) {
 }
 
 // A ploy is a dishonest leader's way to find an update.
-type ploy = func(*admm.Solver, []admm.Input) (*admm.Update, error)
+type ploy = func(*coordinator.Solver, []model.Input) (*model.Update, error)
 
 // withTwins lists the pairs that the honest leader ends a round with, and the looser twins of those, which it has no use for.
 // Twin circuits have numbers that follow each other.
-func withTwins(s *admm.Solver, in []admm.Input) ([]secure.Pair, error) {
+func withTwins(s *coordinator.Solver, in []model.Input) ([]contingency.Pair, error) {
 	u, err := s.Solve(in)
 	if err != nil {
 		return nil, err
 	}
-	var twins []secure.Name
+	var twins []contingency.Name
 	for _, p := range u.Pairs {
 		for _, step := range [][2]int{{0, -1}, {0, 1}, {-1, 0}, {1, 0}, {-1, 1}, {1, -1}} {
-			twins = append(twins, secure.Name{Line: p.Line + step[0], Outage: p.Outage + step[1], Reverse: p.Reverse})
+			twins = append(twins, contingency.Name{Line: p.Line + step[0], Outage: p.Outage + step[1], Reverse: p.Reverse})
 		}
 	}
 	return s.Pairs(in, twins...)
@@ -133,7 +134,7 @@ func steering(seed uint64, scaleMW float64) ploy {
 	draw := func(a, b int) float64 {
 		return scaleMW * rand.New(rand.NewPCG(seed, uint64(a)<<32+uint64(b))).NormFloat64()
 	}
-	return func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	return func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		truth, err := withTwins(s, in)
 		if err != nil {
 			return nil, err
@@ -157,25 +158,25 @@ func steering(seed uint64, scaleMW float64) ploy {
 }
 
 // forgetting holds no pair of an earlier round, but for those that it must.
-func forgetting(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+func forgetting(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 	if _, err := s.Pairs(in); err != nil { // the regions take the pool's network from this solver
 		return nil, err
 	}
-	return admm.SolverUnder(grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
+	return coordinator.SolverUnder(grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
 }
 
-func hoarding(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+func hoarding(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 	return withholding([2]int{})(s, in)
 }
 
 // withholding leaves out a pair that the honest leader prices, in the hope that a twin takes its place.
 func withholding(pair [2]int) ploy {
-	return func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	return func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		pairs, err := withTwins(s, in)
 		if err != nil {
 			return nil, err
 		}
-		u, err := s.SolveWith(in, slices.DeleteFunc(pairs, func(p secure.Pair) bool { return [2]int{p.Line, p.Outage} == pair }))
+		u, err := s.SolveWith(in, slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return [2]int{p.Line, p.Outage} == pair }))
 		if err == nil && u.Slices[0].Disclose && pair != [2]int{} {
 			return nil, errors.New("the central solve would find the pair again")
 		}
@@ -259,8 +260,8 @@ func (c *choices) add(t *testing.T, d day) {
 		if !*chosenHonest {
 			c.attack(t, name, regions, pool)
 		}
-		var last admm.Signals
-		out := pool.Interval(t.Context(), regions, Options{Method: bids, Alter: func(_ int, _ []admm.Input, u *admm.Update) { last = u.Slices[0].Signals }})
+		var last model.Signals
+		out := pool.Interval(t.Context(), regions, Options{Method: bids, Alter: func(_ int, _ []model.Input, u *model.Update) { last = u.Slices[0].Signals }})
 		if c.intervals++; out.Refusal != nil {
 			c.refused++
 			t.Logf("%s: the honest leader failed: %v", name, out.Refusal)
@@ -288,14 +289,14 @@ func (c *choices) attack(t *testing.T, name string, regions []*grid.Region, pool
 	replay := func(p ploy, witnessed bool) Outcome {
 		again, options := *pool, Options{Method: bids, lead: p, rehearsal: true}
 		if pool.solver != nil {
-			again.solver = admm.SolverUnder(market)
+			again.solver = coordinator.SolverUnder(market)
 		}
 		if witnessed {
-			options.witness = admm.SolverUnder(market)
+			options.witness = coordinator.SolverUnder(market)
 		}
 		return again.Interval(t.Context(), regions, options)
 	}
-	honest := replay((*admm.Solver).Solve, true)
+	honest := replay((*coordinator.Solver).Solve, true)
 	if honest.Refusal != nil {
 		t.Errorf("%s: %v", name, honest.Refusal)
 		return

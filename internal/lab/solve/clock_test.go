@@ -4,9 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // warmPool has played one interval of a pool in which pairs bind, and returns the next one's regions.
@@ -35,16 +37,16 @@ func pricedPairs(out Outcome) int {
 func TestRoundsInWhichOnlyTheReplicasSeeABreachCountOnTheClock(t *testing.T) {
 	pool, regions, market := warmPool(t)
 	count, counted := 0, 0
-	lead := func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	lead := func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		u, err := s.Solve(in)
-		if err == nil && !u.Slices[0].Disclose && !slices.ContainsFunc(in, func(x admm.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) {
+		if err == nil && !u.Slices[0].Disclose && !slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) {
 			if counted++; u.Slices[0].Step != in[0].Report.Steps+1 {
 				t.Errorf("the answers at step %d broke a pair, and the next update is at step %d", in[0].Report.Steps, u.Slices[0].Step)
 			}
 		}
 		return u, err
 	}
-	out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: admm.SolverUnder(market), misreport: func(i int, r *admm.Report) {
+	out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: coordinator.SolverUnder(market), misreport: func(i int, r *model.Report) {
 		if i == 0 && r.Note != nil && r.Settled() {
 			count++
 			r.Note.LocalMW[count%len(r.Note.LocalMW)] = 1000 * float64(1-count/len(r.Note.LocalMW)%2*2)
@@ -61,30 +63,32 @@ func TestRoundsInWhichOnlyTheReplicasSeeABreachCountOnTheClock(t *testing.T) {
 func TestAWitnessThatSeesNoBreachDoubtsTheStepAndNamesNobody(t *testing.T) {
 	pool, regions, market := warmPool(t)
 	doubted := 0
-	lead := func(s *admm.Solver, in []admm.Input) (*admm.Update, error) {
+	lead := func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		u, err := s.Solve(in)
-		if !slices.ContainsFunc(in, func(x admm.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) && s.Secure(in) == nil {
-			hasty := &admm.Update{Slices: slices.Clone(u.Slices), Pairs: u.Pairs}
+		if !slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) && s.Secure(in) == nil {
+			hasty := &model.Update{Slices: slices.Clone(u.Slices), Pairs: u.Pairs}
 			for i := range hasty.Slices {
 				hasty.Slices[i].Step++
 			}
-			if verdict := admm.SolverUnder(market).Check(in, hasty); verdict != admm.Doubtful {
+			if verdict := coordinator.SolverUnder(market).Check(in, hasty); verdict != check.Doubtful {
 				t.Error("a step that a leader takes for no reason is found to be:", verdict)
 			}
 			doubted++
 		}
 		return u, err
 	}
-	if out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: admm.SolverUnder(market), MinRounds: 6}); out.Refusal != nil || doubted == 0 {
+	if out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: coordinator.SolverUnder(market), MinRounds: 6}); out.Refusal != nil || doubted == 0 {
 		t.Fatal("no round was repeated, or:", out.Refusal)
 	}
 }
 
 func TestALeaderCannotRunDownTheClockByLeavingOutAPair(t *testing.T) {
 	pool, regions, market := warmPool(t)
-	lead := func(s *admm.Solver, in []admm.Input) (*admm.Update, error) { return s.SolveWith(in, []secure.Pair{}) }
-	out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: admm.SolverUnder(market),
-		Alter: func(_ int, _ []admm.Input, u *admm.Update) {
+	lead := func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
+		return s.SolveWith(in, []contingency.Pair{})
+	}
+	out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: coordinator.SolverUnder(market),
+		Alter: func(_ int, _ []model.Input, u *model.Update) {
 			if u.Slices[0].Disclose {
 				t.Error("the regions were asked for their data")
 			}

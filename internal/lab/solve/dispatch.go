@@ -8,8 +8,8 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -66,7 +66,7 @@ type Violation struct {
 const digestLabel = "tieline/v1/unsigned-dispatch"
 
 // NewDispatch joins the regions' results, and chains them to the previous digest.
-func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*admm.Result) *Dispatch {
+func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*model.Result) *Dispatch {
 	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: []int{}}
 	preimage := fmt.Appendf(nil, "%s %d %s\n", digestLabel, interval, previous)
 	for _, r := range results {
@@ -75,7 +75,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 		d.add(&r.Outputs)
 		d.addViolations(&r.Outputs, overloads)
 		d.addSums(&listing, penalties)
-		d.PenaltyPerH += admm.PenaltyPerH(penalties, &r.Outputs, overloads)
+		d.PenaltyPerH += model.PenaltyPerH(penalties, &r.Outputs, overloads)
 	}
 	digest := sha256.Sum256(preimage)
 	d.Digest = hex.EncodeToString(digest[:])
@@ -88,7 +88,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 	return d
 }
 
-func (d *Dispatch) add(o *admm.Outputs) {
+func (d *Dispatch) add(o *model.Outputs) {
 	d.CostPerH, d.LoadMW = d.CostPerH+o.CostPerH, d.LoadMW+o.LoadMW
 	for _, g := range o.Gens {
 		d.Generators = append(d.Generators, Generator(g))
@@ -102,7 +102,7 @@ func (d *Dispatch) add(o *admm.Outputs) {
 }
 
 // addSums lists the pairs and the interfaces that bind, with their overloads.
-func (d *Dispatch) addSums(l *admm.Listing, penalties grid.Penalties) {
+func (d *Dispatch) addSums(l *model.Listing, penalties grid.Penalties) {
 	d.Checked, d.Skipped = d.Checked+l.Checked, d.Skipped+l.Skipped
 	for _, s := range l.Sums {
 		d.Constraints = append(d.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
@@ -113,7 +113,7 @@ func (d *Dispatch) addSums(l *admm.Listing, penalties grid.Penalties) {
 	}
 }
 
-func (d *Dispatch) addViolations(o *admm.Outputs, overloads admm.Overloads) {
+func (d *Dispatch) addViolations(o *model.Outputs, overloads model.Overloads) {
 	for _, v := range o.Shortages {
 		d.Violations = append(d.Violations, Violation{Kind: "shortage", Bus: v.Bus, MW: v.MW})
 	}

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // An accuser may name any two branches, and bring any angles.
@@ -19,24 +21,24 @@ func TestNoEvidenceConvictsAnHonestLeaderOfAPair(t *testing.T) {
 				regions[i] = regions[i].Under(d.market, nil)
 			}
 			pool := new(Pool)
-			var last *admm.Update
-			var inputs []admm.Input
-			out := pool.Interval(t.Context(), regions, Options{Method: bids, Alter: func(_ int, in []admm.Input, u *admm.Update) {
-				last, inputs = u, append([]admm.Input(nil), in...)
+			var last *model.Update
+			var inputs []model.Input
+			out := pool.Interval(t.Context(), regions, Options{Method: bids, Alter: func(_ int, in []model.Input, u *model.Update) {
+				last, inputs = u, append([]model.Input(nil), in...)
 			}})
 			if out.Refusal != nil || last.Slices[0].Disclose {
 				continue
 			}
-			standIns, boundaries := make([]admm.Input, len(regions)), make([]admm.Boundary, len(regions))
+			standIns, boundaries := make([]model.Input, len(regions)), make([]model.Boundary, len(regions))
 			for i, r := range regions {
 				_, standIn, _ := pool.regions[r.ID].Result(uint64(out.Rounds))
-				standIns[i], boundaries[i] = admm.Input{Region: r.ID, StandIn: standIn, Present: true}, out.Results[i].Boundary
+				standIns[i], boundaries[i] = model.Input{Region: r.ID, StandIn: standIn, Present: true}, out.Results[i].Boundary
 			}
-			accuse(regions, pool.solver, rng, func(e *secure.Evidence) {
-				if flaw := admm.DisprovePair(inputs, d.market.Contingencies, last, e); flaw != nil {
+			accuse(regions, pool.solver, rng, func(e *contingency.Evidence) {
+				if flaw := check.DisprovePair(inputs, d.market.Contingencies, last, e); flaw != nil {
 					t.Errorf("%s: of an honest update: %s", d.name, flaw.What)
 				}
-				if flaw := admm.DisproveSecure(standIns, d.market.Contingencies, boundaries, e); flaw != nil {
+				if flaw := check.DisproveSecure(standIns, d.market.Contingencies, boundaries, e); flaw != nil {
 					t.Errorf("%s: of an honest dispatch: %s", d.name, flaw.What)
 				}
 			})
@@ -45,11 +47,11 @@ func TestNoEvidenceConvictsAnHonestLeaderOfAPair(t *testing.T) {
 }
 
 // accuse tries every pair with its true angles, with angles that are off, and under other regions.
-func accuse(regions []*grid.Region, s *admm.Solver, rng *rand.Rand, try func(*secure.Evidence)) {
+func accuse(regions []*grid.Region, s *coordinator.Solver, rng *rand.Rand, try func(*contingency.Evidence)) {
 	branches := emergencyRatings(regions)
 	for line := range branches {
 		for outage := range branches {
-			e := s.Evidence(secure.Name{Line: line, Outage: outage, Reverse: rng.IntN(2) == 0})
+			e := s.Evidence(contingency.Name{Line: line, Outage: outage, Reverse: rng.IntN(2) == 0})
 			try(e)
 			scale := []float64{1e-9, 1e-5, 1e-2}[rng.IntN(3)]
 			for _, angles := range e.Along {

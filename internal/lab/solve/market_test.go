@@ -7,12 +7,12 @@ import (
 
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 type collector []*Dispatch
 
-func (*collector) Round(int, int, admm.Residuals) {}
+func (*collector) Round(int, int, model.Residuals) {}
 
 func (c *collector) Interval(_ workload.IntervalReport, d *Dispatch) { *c = append(*c, d) }
 

@@ -11,8 +11,11 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 )
 
 // spareRounds is how far past MinRounds an interval may go. Feasible and
@@ -22,8 +25,8 @@ const spareRounds = 200
 // A Pool holds every side's warm state from one interval to the next. The zero
 // value is ready, and starts cold.
 type Pool struct {
-	regions map[int]*admm.Region
-	solver  *admm.Solver
+	regions map[int]*region.Region
+	solver  *coordinator.Solver
 	played  uint64 // intervals so far
 }
 
@@ -32,28 +35,28 @@ type Options struct {
 	// MinRounds keeps the optimisation going even after it has converged.
 	MinRounds int
 	// Method is how regions describe their supply.
-	Method admm.Method
+	Method model.Method
 	// Alter may change an update before it is sent, as a lying coordinator
 	// would. The update has one slice for each of the inputs.
-	Alter func(round int, inputs []admm.Input, update *admm.Update)
+	Alter func(round int, inputs []model.Input, update *model.Update)
 	// Progress is told how far from the optimum each round was.
-	Progress func(round int, residuals admm.Residuals)
+	Progress func(round int, residuals model.Residuals)
 
 	// Tests put another leader here. Unless it is witnessed, nobody screens the answers to its rounds.
-	lead      func(*admm.Solver, []admm.Input) (*admm.Update, error)
-	witness   *admm.Solver
-	misreport func(position int, report *admm.Report)
+	lead      func(*coordinator.Solver, []model.Input) (*model.Update, error)
+	witness   *coordinator.Solver
+	misreport func(position int, report *model.Report)
 	rehearsal bool // the regions do not keep the result, so the interval can be played again
 }
 
 // An Outcome is what became of one interval.
 type Outcome struct {
-	// Refusal is nil if the interval was solved. It is an *admm.Infeasible if
+	// Refusal is nil if the interval was solved. It is an *model.Infeasible if
 	// there is proof that no dispatch exists.
 	Refusal error
 	// Results has one entry for each region, in order. It is also set if the
 	// rounds converged but a region's final check then refused the result.
-	Results []*admm.Result
+	Results []*model.Result
 	// Rounds counts the updates sent. Messages and Bytes count both ways.
 	Rounds          int
 	Messages, Bytes int64
@@ -64,22 +67,22 @@ type Outcome struct {
 // from the last interval that was solved.
 func (p *Pool) Interval(ctx context.Context, data []*grid.Region, opts Options) Outcome {
 	if p.solver == nil {
-		p.regions, p.solver = map[int]*admm.Region{}, admm.NewSolver(grid.Penalties{})
+		p.regions, p.solver = map[int]*region.Region{}, coordinator.NewSolver(grid.Penalties{})
 	}
 	if len(data) > 0 {
 		p.solver.Penalties, p.solver.Contingencies = data[0].Penalties, data[0].Contingencies
 	}
-	s := &session{Options: opts, solver: p.solver, data: data, inputs: make([]admm.Input, len(data))}
+	s := &session{Options: opts, solver: p.solver, data: data, inputs: make([]model.Input, len(data))}
 	ids := make([]int, len(data))
 	p.played++
 	for i, d := range data {
 		s.inputs[i].Interval = p.played
 		if p.regions[d.ID] == nil {
-			p.regions[d.ID] = admm.NewRegion()
+			p.regions[d.ID] = region.New()
 		}
 		ids[i], s.regions = d.ID, append(s.regions, p.regions[d.ID])
 	}
-	s.progress = admm.NewProgress(ids)
+	s.progress = coordinator.NewProgress(ids)
 	err := s.run(ctx)
 	return Outcome{Refusal: err, Results: s.results, Rounds: int(s.round), Messages: s.link.messages.Load(), Bytes: s.link.bytes.Load()}
 }
@@ -91,15 +94,15 @@ type session struct {
 
 	// The regions' side.
 	data    []*grid.Region
-	regions []*admm.Region
+	regions []*region.Region
 
 	// The coordinator's side.
-	solver   *admm.Solver
-	progress *admm.Progress
-	inputs   []admm.Input
+	solver   *coordinator.Solver
+	progress *coordinator.Progress
+	inputs   []model.Input
 	round    uint64
 	closing  bool // the newest update says that its round may be the last
-	results  []*admm.Result
+	results  []*model.Result
 }
 
 func (s *session) run(ctx context.Context) error {
@@ -140,10 +143,10 @@ func (s *session) open(i int) error {
 	if err := s.report(i, report); err != nil {
 		return err
 	}
-	return admm.CheckOpening(in.Report)
+	return check.Opening(in.Report)
 }
 
-func (s *session) report(i int, report *admm.Report) (err error) {
+func (s *session) report(i int, report *model.Report) (err error) {
 	in := &s.inputs[i]
 	if in.Report, err = send(&s.link, report); err != nil {
 		return err
@@ -151,7 +154,7 @@ func (s *session) report(i int, report *admm.Report) (err error) {
 	if s.misreport != nil {
 		s.misreport(i, in.Report)
 	}
-	return in.Report.Validate(in.Equivalent)
+	return region.ValidateReport(in.Report, in.Equivalent)
 }
 
 // playRound has no stragglers, so each update rests on the round before's reports.
@@ -182,18 +185,18 @@ func (s *session) playRound() error {
 	return nil
 }
 
-func (s *session) solve() (*admm.Update, error) {
+func (s *session) solve() (*model.Update, error) {
 	if s.lead == nil {
 		return s.solver.Solve(s.inputs)
 	}
 	u, err := s.lead(s.solver, s.inputs)
-	if err == nil && s.witness != nil && s.witness.Check(s.inputs, u) != admm.Follows {
+	if err == nil && s.witness != nil && s.witness.Check(s.inputs, u) != check.Follows {
 		return nil, errors.New("a witness refuses an update")
 	}
 	return u, err
 }
 
-func (s *session) step(i int, slice *admm.Slice) error {
+func (s *session) step(i int, slice *model.Slice) error {
 	slice, err := send(&s.link, slice)
 	if err != nil {
 		return err
@@ -207,7 +210,7 @@ func (s *session) step(i int, slice *admm.Slice) error {
 	if err := s.report(i, report); err != nil {
 		return err
 	}
-	return admm.CheckAnswer(basedOn, slice, s.inputs[i].Report)
+	return check.Answer(basedOn, slice, s.inputs[i].Report)
 }
 
 // mayEndWith accepts only a closing round, since regions show results for no other.
@@ -218,8 +221,8 @@ func (s *session) mayEndWith(round uint64) bool {
 // finish has each region check its own part of the optimality conditions
 // against its neighbours' boundaries, as it would before signing.
 func (s *session) finish(final uint64) error {
-	own, shown := make([]*admm.Result, len(s.data)), make([]*admm.Result, len(s.data))
-	standIns := make([]*admm.StandIn, len(s.data))
+	own, shown := make([]*model.Result, len(s.data)), make([]*model.Result, len(s.data))
+	standIns := make([]*model.StandIn, len(s.data))
 	err := s.eachRegion(func(i int) (err error) {
 		var ok bool
 		if own[i], standIns[i], ok = s.regions[i].Result(final); !ok {
@@ -232,7 +235,7 @@ func (s *session) finish(final uint64) error {
 		return err
 	}
 	s.results = shown
-	boundaries := make(map[int]*admm.Boundary, len(shown))
+	boundaries := make(map[int]*model.Boundary, len(shown))
 	for i, result := range shown {
 		boundaries[s.data[i].ID] = &result.Boundary
 	}
@@ -250,8 +253,8 @@ func (s *session) finish(final uint64) error {
 	return nil
 }
 
-func (s *session) check(data *grid.Region, own *admm.Result, boundaries map[int]*admm.Boundary) (err error) {
-	neighbours := map[int]*admm.Boundary{}
+func (s *session) check(data *grid.Region, own *model.Result, boundaries map[int]*model.Boundary) (err error) {
+	neighbours := map[int]*model.Boundary{}
 	for _, t := range data.Ties {
 		if b := boundaries[t.Neighbour]; b != nil && neighbours[t.Neighbour] == nil {
 			if neighbours[t.Neighbour], err = send(&s.link, b); err != nil {
@@ -259,10 +262,10 @@ func (s *session) check(data *grid.Region, own *admm.Result, boundaries map[int]
 			}
 		}
 	}
-	if err := admm.CheckResult(data, own, neighbours); err != nil || len(data.Interfaces) == 0 {
+	if err := check.Result(data, own, neighbours); err != nil || len(data.Interfaces) == 0 {
 		return err
 	}
-	sharing := map[int]*admm.Boundary{}
+	sharing := map[int]*model.Boundary{}
 	for _, other := range s.data {
 		if other != data && sharesAnInterface(data, other) {
 			if sharing[other.ID], err = send(&s.link, boundaries[other.ID]); err != nil {
@@ -270,7 +273,7 @@ func (s *session) check(data *grid.Region, own *admm.Result, boundaries map[int]
 			}
 		}
 	}
-	return admm.CheckInterfaces(&own.Boundary, sharing)
+	return check.Interfaces(&own.Boundary, sharing)
 }
 
 func sharesAnInterface(a, b *grid.Region) bool {

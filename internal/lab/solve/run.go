@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // An Observer is told how a run is going.
 type Observer interface {
 	// Round follows each round.
-	Round(interval, round int, residuals admm.Residuals)
+	Round(interval, round int, residuals model.Residuals)
 	// Interval follows each interval. The dispatch is nil if it was refused.
 	Interval(report workload.IntervalReport, dispatch *Dispatch)
 }
@@ -58,7 +58,7 @@ func (r *runner) interval(ctx context.Context, n int) (workload.IntervalReport, 
 	}
 	out := r.pool.Interval(ctx, regions, Options{MinRounds: scenario.MinRounds,
 		Method:   pool.Settings{Method: scenario.Method, WindowCents: scenario.WindowCents}.Optimiser(),
-		Progress: func(round int, residuals admm.Residuals) { r.observer.Round(n, round, residuals) }})
+		Progress: func(round int, residuals model.Residuals) { r.observer.Round(n, round, residuals) }})
 
 	report := workload.IntervalReport{Interval: n, Status: workload.Saved, Rounds: out.Rounds, Messages: out.Messages, Bytes: out.Bytes}
 	var dispatch *Dispatch

@@ -3,8 +3,9 @@ package solve
 import (
 	"cmp"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // secure screens the answers to a round in which every region has settled, and reports whether it may be the last.
@@ -19,12 +20,12 @@ func (s *session) secure() bool {
 }
 
 // checkOutages has each region check its branches against every outage in the pool, as it would before signing.
-func (s *session) checkOutages(final uint64, own []*admm.Result, standIns []*admm.StandIn, boundaries map[int]*admm.Boundary) error {
+func (s *session) checkOutages(final uint64, own []*model.Result, standIns []*model.StandIn, boundaries map[int]*model.Boundary) error {
 	market := grid.Market{Penalties: s.solver.Penalties, Contingencies: s.solver.Contingencies}
 	if !market.Contingencies.On() {
 		return nil
 	}
-	list := make([]admm.Boundary, len(own))
+	list := make([]model.Boundary, len(own))
 	for i, result := range own {
 		list[i] = result.Boundary
 	}
@@ -37,10 +38,10 @@ func (s *session) checkOutages(final uint64, own []*admm.Result, standIns []*adm
 		if err != nil {
 			return err
 		}
-		audit, err := admm.OpenBrief(s.regions[i].Patch(final), standIns[i], &list[i], boundaries, false, brief)
+		audit, err := check.OpenBrief(s.regions[i].Patch(final), standIns[i], &list[i], boundaries, false, brief)
 		if err != nil {
 			return err
 		}
-		return cmp.Or(audit.Check(1), admm.CheckPairs(&list[i], boundaries, market))
+		return cmp.Or(audit.Check(1), check.Pairs(&list[i], boundaries, market))
 	})
 }

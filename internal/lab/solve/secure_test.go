@@ -8,11 +8,11 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
 
-var bids = admm.Method{Bids: true, Window: 0.01}
+var bids = model.Method{Bids: true, Window: 0.01}
 
 func published(p grid.Penalties, out Outcome) (gridtest.Dispatch, gridtest.Security) {
 	d, answer := NewDispatch(1, "", p, out.Results), gridtest.NewDispatch()

@@ -9,8 +9,8 @@ import (
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // mustBeOptimal judges an outcome as it would be published.
@@ -71,7 +71,7 @@ func TestARefusalDoesNotSpoilTheNextInterval(t *testing.T) {
 	overloaded := w.Regions(2)
 	overloaded[0].Buses[0].LoadMW += 1e5
 	out := pool.Interval(t.Context(), overloaded, Options{})
-	if _, ok := errors.AsType[*admm.Infeasible](out.Refusal); !ok || out.Rounds > 40 {
+	if _, ok := errors.AsType[*model.Infeasible](out.Refusal); !ok || out.Rounds > 40 {
 		t.Errorf("got %v after %d rounds", out.Refusal, out.Rounds)
 	}
 	mustBeOptimal(t, w.Regions(3), pool.Interval(t.Context(), w.Regions(3), Options{}))
@@ -79,7 +79,7 @@ func TestARefusalDoesNotSpoilTheNextInterval(t *testing.T) {
 
 func TestMinRoundsAreRealAndDoNoHarm(t *testing.T) {
 	regions, heard := generate(t, synth.Options{Buses: 300, Regions: 6, Seed: 2}).Base(), 0
-	out := new(Pool).Interval(t.Context(), regions, Options{MinRounds: 150, Progress: func(int, admm.Residuals) { heard++ }})
+	out := new(Pool).Interval(t.Context(), regions, Options{MinRounds: 150, Progress: func(int, model.Residuals) { heard++ }})
 	mustBeOptimal(t, regions, out)
 	if out.Rounds != 150 || heard != 150 || out.Messages < 2*150*6 {
 		t.Errorf("%d rounds, %d heard of, %d messages", out.Rounds, heard, out.Messages)
@@ -88,7 +88,7 @@ func TestMinRoundsAreRealAndDoNoHarm(t *testing.T) {
 
 func TestSkewedPricesAreNeverTheResult(t *testing.T) {
 	regions := generate(t, synth.Options{Buses: 300, Regions: 6, Seed: 3}).Base()
-	out := new(Pool).Interval(t.Context(), regions, Options{Alter: func(_ int, _ []admm.Input, u *admm.Update) {
+	out := new(Pool).Interval(t.Context(), regions, Options{Alter: func(_ int, _ []model.Input, u *model.Update) {
 		for i := range u.Slices[0].Prices {
 			u.Slices[0].Prices[i] += 0.05
 		}
@@ -108,7 +108,7 @@ func TestTheOutcomeDoesNotDependOnScheduling(t *testing.T) {
 func TestACancelledIntervalIsRefused(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	regions := generate(t, synth.Options{Buses: 300, Regions: 6}).Base()
-	out := new(Pool).Interval(ctx, regions, Options{Progress: func(int, admm.Residuals) { cancel() }})
+	out := new(Pool).Interval(ctx, regions, Options{Progress: func(int, model.Residuals) { cancel() }})
 	if !errors.Is(out.Refusal, context.Canceled) || out.Rounds != 1 {
 		t.Errorf("got %v after %d rounds", out.Refusal, out.Rounds)
 	}

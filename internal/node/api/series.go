@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	"tieline.dev/tieline/internal/node/gate"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/publish/tables"
@@ -162,7 +162,7 @@ func pointOf(of *pool.Pool, e *document.Excerpt, bus int) point {
 		return p
 	}
 	p.Bus = new(busPoint)
-	if i := slices.IndexFunc(part.Outputs.Prices, func(price admm.Price) bool { return price.Bus == bus }); i >= 0 {
+	if i := slices.IndexFunc(part.Outputs.Prices, func(price model.Price) bool { return price.Bus == bus }); i >= 0 {
 		p.Bus.LMP = new(part.Outputs.Prices[i].LMP)
 	}
 	for _, g := range part.Outputs.Gens {

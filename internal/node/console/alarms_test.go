@@ -9,7 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -43,8 +43,8 @@ func TestAnAlarmSaysWhoseItIsAndStaysUntilAcknowledged(t *testing.T) {
 	s.pool.SaveAltered(func(parts []dispatch.Part) {
 		s.pool.MakeScarce(parts)
 		line := s.pool.Pool.Current().Agents[0].Territory.Lines[0]
-		parts[0].Outputs.Constraints = []admm.Constraint{{Branch: line, Shadow: pooltest.Market.LinePriceCap}}
-		parts[0].Overloads = admm.Overloads{{Branch: line, MW: 2}}
+		parts[0].Outputs.Constraints = []model.Constraint{{Branch: line, Shadow: pooltest.Market.LinePriceCap}}
+		parts[0].Overloads = model.Overloads{{Branch: line, MW: 2}}
 	})
 	s.show(2)
 	b.shows(".alarm.own:not(.calm)", "Overload of 2.00 MW", "intervals 1 to 2")

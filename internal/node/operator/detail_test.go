@@ -7,15 +7,15 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // border is the boundary values of a region with one tie, whose price is ten times its bus.
-func border(region, bus int, angle float64, tie grid.Tie) *admm.Boundary {
-	ratings := admm.Ratings{Ties: []admm.Rating{{LimitMW: tie.LimitMW}}}
+func border(region, bus int, angle float64, tie grid.Tie) *model.Boundary {
+	ratings := model.Ratings{Ties: []model.Rating{{LimitMW: tie.LimitMW}}}
 	tie.LimitMW = 0
-	return &admm.Boundary{
+	return &model.Boundary{
 		Region: region, Buses: []int{bus}, Angles: []float64{angle}, Prices: []float64{10 * float64(bus)}, Ties: []grid.Tie{tie}, TieShadows: []float64{0},
 		Ratings: ratings,
 	}
@@ -31,7 +31,7 @@ func TestBothEndsOfATieShowOneFlow(t *testing.T) {
 		t.Errorf("the two ends show %+v %+v and %+v %+v", out, out.Flow, in, in.Flow)
 	}
 	theirs.Ties[0].InService = false
-	for _, far := range []*admm.Boundary{theirs, {}, nil} {
+	for _, far := range []*model.Boundary{theirs, {}, nil} {
 		if open := tieDetail(here, ours, far); open.InService || open.Flow != nil {
 			t.Errorf("with %+v across it, the tie shows %+v", far, open)
 		}

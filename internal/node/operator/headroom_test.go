@@ -3,8 +3,8 @@ package operator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -14,7 +14,7 @@ func TestHeadroomCountsOnlyUnitsInServiceAndDispatchesThatCoverTheRegion(t *test
 	notice := func(interval uint64, absent ...int) *message.Notice {
 		return &message.Notice{
 			Latest: &signed.Outcome{Head: &dispatch.Head{Interval: interval, Absent: absent}},
-			Part:   &dispatch.Part{Region: 7, Covered: interval, Outputs: admm.Outputs{Gens: []admm.Output{{Gen: 1, MW: 60}, {Gen: 2}}}},
+			Part:   &dispatch.Part{Region: 7, Covered: interval, Outputs: model.Outputs{Gens: []model.Output{{Gen: 1, MW: 60}, {Gen: 2}}}},
 		}
 	}
 	upTo := func(mw float64) *grid.Region {

@@ -25,8 +25,8 @@ import (
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/node/rights"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -74,9 +74,9 @@ func (s *staged) show(state State) {
 
 // saved is the state after a dispatch that sets the one generator to ten times its number.
 func saved(interval uint64) State {
-	outputs := admm.Outputs{
-		Gens: []admm.Output{{Gen: 1, MW: 10 * float64(interval)}}, Prices: []admm.Price{{Bus: 1, LMP: 30}, {Bus: 2, LMP: 31}},
-		Constraints: []admm.Constraint{{Branch: 1, Shadow: 1}},
+	outputs := model.Outputs{
+		Gens: []model.Output{{Gen: 1, MW: 10 * float64(interval)}}, Prices: []model.Price{{Bus: 1, LMP: 30}, {Bus: 2, LMP: 31}},
+		Constraints: []model.Constraint{{Branch: 1, Shadow: 1}},
 	}
 	notice := &message.Notice{
 		Latest: &signed.Outcome{Head: &dispatch.Head{Interval: interval}}, Part: &dispatch.Part{Region: 7, Covered: interval, Outputs: outputs},
@@ -146,7 +146,7 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 	// This state sets every field that may be left out.
 	full := saved(2)
 	full.Notice.InForce, full.Notice.Latest = full.Notice.Latest, &signed.Outcome{Refusal: &signed.Refusal{Last: 3, InForce: 2, Reason: "infeasible"}}
-	full.Notice.Part.Outputs.Shortages, full.Notice.Part.Overloads = []admm.Unbalance{{Bus: 2, MW: 3}}, admm.Overloads{{Branch: 1, MW: 2}}
+	full.Notice.Part.Outputs.Shortages, full.Notice.Part.Overloads = []model.Unbalance{{Bus: 2, MW: 3}}, model.Overloads{{Branch: 1, MW: 2}}
 	full.Reach, full.Penalties = data, grid.Penalties{ShortagePrice: 5000, LinePriceCap: 7000}
 	full.Open, full.Round, full.DiskProblem, full.Previous = 4, 2, "the disk is full", saved(1).Notice
 	full.Replicas, full.Data = []Link{{1, true, time.Now()}, {Replica: 2}}, data.Clone()

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -131,7 +131,7 @@ func (a *Agent) begin() {
 	a.sendReport(report, values)
 }
 
-func (a *Agent) openRegion() (*admm.Equivalent, *admm.Report, error) {
+func (a *Agent) openRegion() (*model.Equivalent, *model.Report, error) {
 	roster := a.pool.Current()
 	if a.signer.Ready() == signer.ErrNoKey {
 		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
@@ -140,13 +140,13 @@ func (a *Agent) openRegion() (*admm.Equivalent, *admm.Report, error) {
 }
 
 // newReport has all that the signer does not fill in, but for a result.
-func (a *Agent) newReport(values *admm.Report) *signed.Report {
+func (a *Agent) newReport(values *model.Report) *signed.Report {
 	return &signed.Report{BornMs: a.bornMs, Equivalent: a.region.topology.Equivalent.Digest(), Skeleton: a.region.survey.skeleton.Digest(), Values: *values}
 }
 
 // sendReport sends a signed report. If that is large it sends the abridged values, which leave out
 // what the replicas hold already.
-func (a *Agent) sendReport(report *signed.Report, abridged *admm.Report) {
+func (a *Agent) sendReport(report *signed.Report, abridged *model.Report) {
 	it := a.interval
 	it.report = report
 	it.reportDigest, it.reportBytes = it.report.Digest(), message.Size(it.report)

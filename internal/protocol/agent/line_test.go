@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -35,7 +35,7 @@ func TestALineRationsUnsignedHeadersByLeader(t *testing.T) {
 
 func TestARegionOpensOnlyOnItsOwnTerritoryAndDescribesItOnce(t *testing.T) {
 	p := pooltest.New(4, 3)
-	r := &region{self: pool.Agent(1), optimiser: admm.NewRegion()}
+	r := &ownRegion{self: pool.Agent(1), optimiser: region.New()}
 	if _, _, err := r.open(p.Pool.Current(), &interval{inputs: p.Regions[1]}, nil); err == nil {
 		t.Error("it opened on another region's inputs")
 	}

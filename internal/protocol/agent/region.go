@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -13,16 +14,16 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// A region is the agent's optimiser, with what that keeps from one interval to the next. It opens an
+// An ownRegion is the agent's optimiser, with what that keeps from one interval to the next. It opens an
 // interval only on inputs that fit the region's enrolment, and tells the operator once of each figure
 // that looks wrong.
-type region struct {
+type ownRegion struct {
 	self        pool.Party
 	uplinkMbitS float64
 	event       func(machine.Event)
 
-	optimiser *admm.Region
-	network   *admm.Equivalent   // the optimiser's, which is the same until a branch changes
+	optimiser *region.Region
+	network   *model.Equivalent  // the optimiser's, which is the same until a branch changes
 	under     grid.Contingencies // that the topology was described under
 	topology  signed.Topology
 	survey    survey
@@ -31,11 +32,11 @@ type region struct {
 }
 
 // open starts the optimiser on an interval's inputs. notice has the dispatch in force, and may be nil.
-func (r *region) open(roster *pool.Roster, it *interval, notice *message.Notice) (*admm.Equivalent, *admm.Report, error) {
+func (r *ownRegion) open(roster *pool.Roster, it *interval, notice *message.Notice) (*model.Equivalent, *model.Report, error) {
 	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
-	var inForce *admm.Outputs
+	var inForce *model.Outputs
 	if notice != nil && notice.Part != nil {
 		inForce = &notice.Part.Outputs
 		r.optimiser.Resume(inForce)
@@ -52,7 +53,7 @@ func (r *region) open(roster *pool.Roster, it *interval, notice *message.Notice)
 
 // adopt takes the equivalent that the optimiser has opened with, and reports whether the replicas need it.
 // The lines that it names depend on the pool's contingencies too, which an amendment may have changed.
-func (r *region) adopt(network *admm.Equivalent, under grid.Contingencies) (changed bool) {
+func (r *ownRegion) adopt(network *model.Equivalent, under grid.Contingencies) (changed bool) {
 	if network == r.network && under.Equal(r.under) {
 		return false
 	}
@@ -65,7 +66,7 @@ func (r *region) adopt(network *admm.Equivalent, under grid.Contingencies) (chan
 
 // warnOfOutlier tells the operator of a figure that may cost the region its place in an
 // interval. It speaks once for as long as that figure stays the worst.
-func (r *region) warnOfOutlier() {
+func (r *ownRegion) warnOfOutlier() {
 	figure := r.optimiser.Outlier()
 	if figure != "" && figure != r.outlier {
 		r.event(machine.Event{Kind: machine.Trouble, Detail: "the region's " + figure +
@@ -75,7 +76,7 @@ func (r *region) warnOfOutlier() {
 }
 
 // warnOfUnmapped tells the operator, once, of limits that bind nothing because the pool's map lacks their interface.
-func (r *region) warnOfUnmapped(inputs *grid.Region, mapped []grid.Interface) {
+func (r *ownRegion) warnOfUnmapped(inputs *grid.Region, mapped []grid.Interface) {
 	var unmapped []int
 	for _, f := range inputs.Interfaces {
 		if !slices.ContainsFunc(mapped, func(known grid.Interface) bool { return known.ID == f.ID }) {

@@ -5,9 +5,9 @@ import (
 	"math"
 	"reflect"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -87,7 +87,7 @@ var (
 	branches = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties })
 	// columns are those of a report's model: its boundary buses, and the lines that it watches.
 	columns    = ofRegion(func(e pool.Extent) int { return e.Buses + e.Lines })
-	notedPairs = ofRegion(func(e pool.Extent) int { return secure.MaxPerLine * e.Lines })
+	notedPairs = ofRegion(func(e pool.Extent) int { return contingency.MaxPerLine * e.Lines })
 	listedSums = ofRegion(func(e pool.Extent) int { return PairsPerBranch*(e.Lines+e.Ties) + grid.MaxInterfaces })
 	// units are the pieces of the generators' offers, and a shortage and a surplus at each bus.
 	units = ofRegion(limits.UnitsIn)
@@ -96,7 +96,7 @@ var (
 )
 
 // PairsPerBranch are a region's own, those that a round was cleared with, and those found since.
-const PairsPerBranch = 3 * secure.MaxPerLine
+const PairsPerBranch = 3 * contingency.MaxPerLine
 
 // linkedBuses is how many boundary buses one piece of a region can have. They are the ends of
 // its ties, and the odd bus that cannot be eliminated because its reactances cancel exactly.
@@ -112,9 +112,9 @@ var messageOwners = map[string]string{"Report": "Region", "Lines": "Region", "Pa
 
 // owners does the same for the types that messages hold.
 var owners = map[reflect.Type]string{
-	reflect.TypeFor[admm.Equivalent](): "Region",
-	reflect.TypeFor[admm.Boundary]():   "Region",
-	reflect.TypeFor[admm.StandIn]():    "Equivalent.Region",
+	reflect.TypeFor[model.Equivalent](): "Region",
+	reflect.TypeFor[model.Boundary]():   "Region",
+	reflect.TypeFor[model.StandIn]():    "Equivalent.Region",
 }
 
 // fields gives some fields of a struct, named with spaces between, their bounds: one for each
@@ -188,32 +188,32 @@ var messageBounds = map[string]fields{
 // heldBounds has the types of other packages that messages hold.
 var heldBounds = map[reflect.Type]fields{
 	// A region's network.
-	reflect.TypeFor[admm.Exchange]():   {"Neighbour": {anID}},
-	reflect.TypeFor[admm.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {links}, "Ties": {ties}},
-	reflect.TypeFor[sparse.Edge]():     {"From To": {buses}},
-	reflect.TypeFor[secure.Line]():     {"Branch": {anID}, "Terms": {terms}},
-	reflect.TypeFor[admm.Limit]():      {"Branch": {anID}, "Terms": {terms}},
-	reflect.TypeFor[admm.Term]():       {"Bus": {buses}},
-	reflect.TypeFor[admm.StandIn]():    {"InjectionsMW": {buses}, "Guards": {lines}},
-	reflect.TypeFor[grid.Region]():     {"ID": {anID}, "Buses": {buses}, "Gens": {gens}, "Lines": {lines}, "Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}, "Outside": {enrolled}},
-	reflect.TypeFor[grid.Outside]():    {"ID": {anID}, "Gateways": {buses}},
-	reflect.TypeFor[grid.Gateway]():    {"Bus": {anID}},
-	reflect.TypeFor[grid.Bus]():        {"ID": {anID}},
-	reflect.TypeFor[grid.Gen]():        {"ID Bus": {anID}, "Curve": {atMost(grid.MaxCurvePoints)}},
-	reflect.TypeFor[grid.Branch]():     {"ID From To": {anID}},
-	reflect.TypeFor[grid.Tie]():        {"Neighbour": {anID}},
+	reflect.TypeFor[model.Exchange]():   {"Neighbour": {anID}},
+	reflect.TypeFor[model.Equivalent](): {"Region": {anID}, "Buses": {buses, anID}, "Links": {links}, "Ties": {ties}},
+	reflect.TypeFor[sparse.Edge]():      {"From To": {buses}},
+	reflect.TypeFor[contingency.Line](): {"Branch": {anID}, "Terms": {terms}},
+	reflect.TypeFor[model.Limit]():      {"Branch": {anID}, "Terms": {terms}},
+	reflect.TypeFor[model.Term]():       {"Bus": {buses}},
+	reflect.TypeFor[model.StandIn]():    {"InjectionsMW": {buses}, "Guards": {lines}},
+	reflect.TypeFor[grid.Region]():      {"ID": {anID}, "Buses": {buses}, "Gens": {gens}, "Lines": {lines}, "Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}, "Outside": {enrolled}},
+	reflect.TypeFor[grid.Outside]():     {"ID": {anID}, "Gateways": {buses}},
+	reflect.TypeFor[grid.Gateway]():     {"Bus": {anID}},
+	reflect.TypeFor[grid.Bus]():         {"ID": {anID}},
+	reflect.TypeFor[grid.Gen]():         {"ID Bus": {anID}, "Curve": {atMost(grid.MaxCurvePoints)}},
+	reflect.TypeFor[grid.Branch]():      {"ID From To": {anID}},
+	reflect.TypeFor[grid.Tie]():         {"Neighbour": {anID}},
 
 	// Its reports.
-	reflect.TypeFor[admm.Report]():      {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
-	reflect.TypeFor[admm.Ratings]():     {"Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
-	reflect.TypeFor[admm.Bids]():        {"Offers Blocks": {units}},
-	reflect.TypeFor[admm.Bid]():         {"Twin": {units}, "Footprint": {columns}},
-	reflect.TypeFor[admm.Abridgement](): {"Since": {aRound}, "Tails": {ofRegion(func(e pool.Extent) int { return e.Buses * e.Lines })}},
-	reflect.TypeFor[admm.Reach]():       {"Prices": {columns}},
+	reflect.TypeFor[model.Report]():      {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
+	reflect.TypeFor[model.Ratings]():     {"Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
+	reflect.TypeFor[model.Bids]():        {"Offers Blocks": {units}},
+	reflect.TypeFor[model.Bid]():         {"Twin": {units}, "Footprint": {columns}},
+	reflect.TypeFor[model.Abridgement](): {"Since": {aRound}, "Tails": {ofRegion(func(e pool.Extent) int { return e.Buses * e.Lines })}},
+	reflect.TypeFor[model.Reach]():       {"Prices": {columns}},
 
 	// The leader's answers.
-	reflect.TypeFor[admm.Update](): {"Slices": {agents}, "Pairs": {allPairs}},
-	reflect.TypeFor[admm.Slice](): {
+	reflect.TypeFor[model.Update](): {"Slices": {agents}, "Pairs": {allPairs}},
+	reflect.TypeFor[model.Slice](): {
 		"Prices Angles FinePrices FineAngles": {buses},
 		"TieShadows Islands":                  {ties},
 		"Curtail":                             {buses},
@@ -221,41 +221,41 @@ var heldBounds = map[reflect.Type]fields{
 		"TakenMW":                             {bids},
 		"Watch":                               {branches, anID},
 	},
-	reflect.TypeFor[admm.IslandTie]():  {"RootRegion RootBus Depth": {anID}},
-	reflect.TypeFor[admm.Signals]():    {"Step": {anID}},
-	reflect.TypeFor[admm.Schedule]():   {"OutputMW": {units}, "InjectionsMW": {buses}, "Binding": {lines}},
-	reflect.TypeFor[admm.Pricing]():    {"Sums": {allLimits}, "Meters": {branches}},
-	reflect.TypeFor[admm.Sum]():        {"Kind": {atMost(math.MaxUint8)}, "Group Case": {aCount}, "Parts": {allBranches}},
-	reflect.TypeFor[admm.Part]():       {"Region Branch": {anID}},
-	reflect.TypeFor[admm.Meter]():      {"Branch": {anID}},
-	reflect.TypeFor[admm.Infeasible](): {"Cause": {atMost(limits.MaxReasonBytes)}, "Regions": {agents, anID}, "Weights": {allLimits}},
-	reflect.TypeFor[admm.Weight]():     {"Kind": {atMost(math.MaxUint8)}, "Case Region Branch Bus": {aCount}},
+	reflect.TypeFor[model.IslandTie]():  {"RootRegion RootBus Depth": {anID}},
+	reflect.TypeFor[model.Signals]():    {"Step": {anID}},
+	reflect.TypeFor[model.Schedule]():   {"OutputMW": {units}, "InjectionsMW": {buses}, "Binding": {lines}},
+	reflect.TypeFor[model.Pricing]():    {"Sums": {allLimits}, "Meters": {branches}},
+	reflect.TypeFor[model.Sum]():        {"Kind": {atMost(math.MaxUint8)}, "Group Case": {aCount}, "Parts": {allBranches}},
+	reflect.TypeFor[model.Part]():       {"Region Branch": {anID}},
+	reflect.TypeFor[model.Meter]():      {"Branch": {anID}},
+	reflect.TypeFor[model.Infeasible](): {"Cause": {atMost(limits.MaxReasonBytes)}, "Regions": {agents, anID}, "Weights": {allLimits}},
+	reflect.TypeFor[model.Weight]():     {"Kind": {atMost(math.MaxUint8)}, "Case Region Branch Bus": {aCount}},
 
 	// Contingencies.
-	reflect.TypeFor[secure.Note]():     {"LocalMW RatesMW": {lines}, "Pairs": {notedPairs}},
-	reflect.TypeFor[admm.Screened]():   {"Sheet RatesMW": {lines}, "Pairs": {notedPairs}, "Kept": {lines, anID}},
-	reflect.TypeFor[secure.Name]():     {"Line Outage": {anID}},
-	reflect.TypeFor[secure.Pair]():     {"Regions": {anID}},
-	reflect.TypeFor[secure.Evidence](): {"Regions": {anID}, "Along": {ofPool(func(x *pool.Extents) int { return x.Total.Buses })}},
-	reflect.TypeFor[secure.Count]():    {"Checked Skipped": {branches}},
-	reflect.TypeFor[secure.Brief]():    {"Tops Excerpts": {agents}, "Grades": {branches}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[secure.Excerpt]():  {"Position": {agents}, "Outages": {branches}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[secure.Outage]():   {"Grade": {atMost(math.MaxUint8)}},
-	reflect.TypeFor[secure.Tail]():     {"Grade": {atMost(math.MaxUint8)}},
-	reflect.TypeFor[admm.PricedSum]():  {"Lister": {anID}},
-	reflect.TypeFor[admm.Listing]():    {"Sums": {listedSums}},
-	reflect.TypeFor[admm.BindingSum](): {"Branch Contingency Interface": {anID}},
+	reflect.TypeFor[contingency.Note]():     {"LocalMW RatesMW": {lines}, "Pairs": {notedPairs}},
+	reflect.TypeFor[model.Screened]():       {"Sheet RatesMW": {lines}, "Pairs": {notedPairs}, "Kept": {lines, anID}},
+	reflect.TypeFor[contingency.Name]():     {"Line Outage": {anID}},
+	reflect.TypeFor[contingency.Pair]():     {"Regions": {anID}},
+	reflect.TypeFor[contingency.Evidence](): {"Regions": {anID}, "Along": {ofPool(func(x *pool.Extents) int { return x.Total.Buses })}},
+	reflect.TypeFor[contingency.Count]():    {"Checked Skipped": {branches}},
+	reflect.TypeFor[contingency.Brief]():    {"Tops Excerpts": {agents}, "Grades": {branches}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Excerpt]():  {"Position": {agents}, "Outages": {branches}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Outage]():   {"Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[contingency.Tail]():     {"Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[model.PricedSum]():      {"Lister": {anID}},
+	reflect.TypeFor[model.Listing]():        {"Sums": {listedSums}},
+	reflect.TypeFor[model.BindingSum]():     {"Branch Contingency Interface": {anID}},
 
 	// A region's result.
-	reflect.TypeFor[admm.Result]():      {"Priced": {lines}},
-	reflect.TypeFor[admm.Outputs]():     {"Gens": {gens}, "Prices Shortages Surpluses": {buses}, "Constraints": {branches}},
-	reflect.TypeFor[admm.Output]():      {"Gen": {anID}},
-	reflect.TypeFor[admm.Price]():       {"Bus": {anID}},
-	reflect.TypeFor[admm.Constraint]():  {"Branch": {anID}},
-	reflect.TypeFor[admm.Unbalance]():   {"Bus": {anID}},
-	reflect.TypeFor[admm.Overload]():    {"Branch": {anID}},
-	reflect.TypeFor[admm.Curtailment](): {"Bus": {anID}},
-	reflect.TypeFor[admm.Boundary](): {
+	reflect.TypeFor[model.Result]():      {"Priced": {lines}},
+	reflect.TypeFor[model.Outputs]():     {"Gens": {gens}, "Prices Shortages Surpluses": {buses}, "Constraints": {branches}},
+	reflect.TypeFor[model.Output]():      {"Gen": {anID}},
+	reflect.TypeFor[model.Price]():       {"Bus": {anID}},
+	reflect.TypeFor[model.Constraint]():  {"Branch": {anID}},
+	reflect.TypeFor[model.Unbalance]():   {"Bus": {anID}},
+	reflect.TypeFor[model.Overload]():    {"Branch": {anID}},
+	reflect.TypeFor[model.Curtailment](): {"Bus": {anID}},
+	reflect.TypeFor[model.Boundary](): {
 		"Region":                              {anID},
 		"Buses":                               {buses, anID},
 		"Angles Prices FineAngles FinePrices": {buses},

@@ -8,8 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -90,7 +91,7 @@ func DrawAudit(r *pool.Roster, absent []int, try int, random io.Reader) []int {
 
 // AuditTime is how much longer than the others an agent may take over its share of
 // the seal, because it may have drawn the largest of these stand-ins.
-func AuditTime(r *pool.Roster, standIns []*admm.StandIn) time.Duration {
+func AuditTime(r *pool.Roster, standIns []*model.StandIn) time.Duration {
 	var sizes []int
 	for _, s := range standIns {
 		sizes = append(sizes, len(wire.Append(nil, s)))
@@ -135,8 +136,8 @@ type Exhibit struct {
 	Interval uint64
 	Held     Held
 	Openings []Opening
-	Partners []Opening     // as in a Final
-	Brief    *secure.Brief // likewise
+	Partners []Opening          // as in a Final
+	Brief    *contingency.Brief // likewise
 }
 
 // Answer is the exhibit that an inquiry asks for, but for its brief.
@@ -158,14 +159,14 @@ func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Ex
 // CheckHeld sees that an absent region's stand-in is in balance and within its limits,
 // but for the overloads that it lists, that the prices around it agree, and that its exchanges are right.
 // v must have taken an answer to every inquiry.
-func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *admm.StandIn) error {
+func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *model.StandIn) error {
 	if err := StandsIn(r, region, s); err != nil {
 		return err
 	}
 	if !s.HasRoomAt(v[region].Boundary.SlackMW) {
 		return errors.New("limits must give way further than in the dispatch that left the stand-in")
 	}
-	if err := admm.CheckStandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {
+	if err := check.StandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {
 		return err
 	}
 	return cmp.Or(v[region].CheckOverloads(r), v.CheckExchanges(r, head, region), v.CheckSums(r, region))

@@ -10,7 +10,8 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -79,7 +80,7 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 		if p.Region != r.Region(i) || p.Covered > h.Interval || p.Inputs > p.Covered || covered != h.Covers(p.Region) {
 			return fmt.Errorf("region %d's part is out of place", p.Region)
 		}
-		if p.Covered == 0 && (!p.Outputs.Equal(&admm.Outputs{}) || len(p.Overloads)+len(p.Exchanges) > 0 || !p.Listing.IsZero()) {
+		if p.Covered == 0 && (!p.Outputs.Equal(&model.Outputs{}) || len(p.Overloads)+len(p.Exchanges) > 0 || !p.Listing.IsZero()) {
 			return fmt.Errorf("region %d is undispatched, and yet has outputs, prices or load", p.Region)
 		}
 		if len(p.Curtailed) > 0 && (covered || p.Covered == 0) {
@@ -107,7 +108,7 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 // parts, which must have passed CheckParts: each region's violations, exchanges and revenue,
 // and the pool's balance.
 func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
-	var balance admm.Balance
+	var balance check.Balance
 	for i := range parts {
 		p := &parts[i]
 		balance.Add(&p.Outputs, len(r.Agents[i].Territory.Buses))
@@ -115,7 +116,7 @@ func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
 		fresh := p.Covered == h.Interval
 		err := cmp.Or(p.checkViolations(r, fresh), p.checkExchanges(r, parts), p.checkListing(r))
 		if err == nil && fresh {
-			err = p.Outputs.CheckRevenue(r.Agents[i].Territory.GenBuses)
+			err = check.Revenue(&p.Outputs, r.Agents[i].Territory.GenBuses)
 		}
 		if err != nil {
 			return fmt.Errorf("region %d: %w", p.Region, err)
@@ -134,15 +135,15 @@ type Part struct {
 	// offers and outages, or said that they were unchanged. It is 0 if the region
 	// has only its base case.
 	Inputs  uint64
-	Outputs admm.Outputs
+	Outputs model.Outputs
 	// Overloads are as they are in this dispatch, even if the region is absent.
-	Overloads admm.Overloads
+	Overloads model.Overloads
 	// Curtailed is how far an absent region's held exchange gave way in this dispatch.
-	Curtailed admm.Curtailments
+	Curtailed model.Curtailments
 	// Listing has the pairs and interfaces that bind in this dispatch, even if the region is absent.
-	Listing admm.Listing
+	Listing model.Listing
 	// Exchanges are what it owes its neighbours in this dispatch, even if it is absent.
-	Exchanges admm.Exchanges
+	Exchanges model.Exchanges
 	Boundary  pool.Hash // its boundary values, which only its neighbours need
 	StandIn   pool.Hash // what it leaves behind in case it is absent next
 }
@@ -150,9 +151,9 @@ type Part struct {
 // CheckTerritory sees that a part speaks for exactly its own region's equipment.
 func (p *Part) CheckTerritory(r *pool.Roster) error {
 	t, out := &r.Member(pool.Agent(p.Region)).Territory, &p.Outputs
-	if !slices.EqualFunc(out.Gens, t.Gens, func(o admm.Output, gen int) bool { return o.Gen == gen }) ||
-		!slices.EqualFunc(out.Prices, t.Buses, func(o admm.Price, bus int) bool { return o.Bus == bus }) ||
-		slices.ContainsFunc(out.Constraints, func(c admm.Constraint) bool { return !t.Prices(c.Branch) }) {
+	if !slices.EqualFunc(out.Gens, t.Gens, func(o model.Output, gen int) bool { return o.Gen == gen }) ||
+		!slices.EqualFunc(out.Prices, t.Buses, func(o model.Price, bus int) bool { return o.Bus == bus }) ||
+		slices.ContainsFunc(out.Constraints, func(c model.Constraint) bool { return !t.Prices(c.Branch) }) {
 		return fmt.Errorf("region %d does not list exactly its own generators, buses and branches", p.Region)
 	}
 	return nil
@@ -179,11 +180,13 @@ func (p *Part) Leaf() Leaf {
 		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn}
 }
 
-func QuantitiesDigest(o *admm.Outputs) pool.Hash {
+func QuantitiesDigest(o *model.Outputs) pool.Hash {
 	return pool.Digest("outputs", pool.Fields(o.CodeQuantities))
 }
 
-func PricesDigest(o *admm.Outputs) pool.Hash { return pool.Digest("prices", pool.Fields(o.CodePrices)) }
+func PricesDigest(o *model.Outputs) pool.Hash {
+	return pool.Digest("prices", pool.Fields(o.CodePrices))
+}
 
 func (l Leaf) hash() merkle.Hash {
 	digest := pool.Digest("leaf", &l)
@@ -290,10 +293,10 @@ func (m *Content) Code(c *wire.Coder) {
 }
 
 // StandInDigest names a stand-in in a dispatch.
-func StandInDigest(s *admm.StandIn) pool.Hash { return pool.Digest("stand-in", s) }
+func StandInDigest(s *model.StandIn) pool.Hash { return pool.Digest("stand-in", s) }
 
 // BoundaryDigest names a region's boundary values in a dispatch.
-func BoundaryDigest(b *admm.Boundary) pool.Hash { return pool.Digest("boundary", b) }
+func BoundaryDigest(b *model.Boundary) pool.Hash { return pool.Digest("boundary", b) }
 
 // A Path leads from a leaf to the root of a Merkle tree.
 type Path []merkle.Hash

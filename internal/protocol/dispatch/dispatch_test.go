@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -39,9 +39,9 @@ func TestAPartSpeaksForItsOwnTerritoryAndInterval(t *testing.T) {
 		{"is undispatched", func(o outcome) { o.Parts[2] = dispatch.Undispatched(3); o.Parts[2].Listing.Checked = 1 }},
 		{"is not held", func(o outcome) {
 			o.Parts[2] = dispatch.Undispatched(3)
-			o.Parts[2].Curtailed = make(admm.Curtailments, 1)
+			o.Parts[2].Curtailed = make(model.Curtailments, 1)
 		}},
-		{"binding pairs", func(o outcome) { o.Parts[0].Listing.Sums = []admm.BindingSum{{Interface: 1}} }},
+		{"binding pairs", func(o outcome) { o.Parts[0].Listing.Sums = []model.BindingSum{{Interface: 1}} }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Gens = o.Parts[1].Outputs.Gens }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Prices = o.Parts[1].Outputs.Prices }},
 		{"exactly its own", func(o outcome) { o.Parts[0].Outputs.Constraints = o.Parts[1].Outputs.Constraints }},
@@ -168,7 +168,7 @@ func TestARegionThatTheLastDispatchDidNotKnowIsUndispatched(t *testing.T) {
 	p.Rotate(pool.Agent(1))
 	holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), p.Latest().Head, []int{9})
 	type held = *dispatch.Held
-	pooltest.EachSpoiled(t, &dispatch.Held{StandIn: *admm.EmptyStandIn(9)}, func(h held) error {
+	pooltest.EachSpoiled(t, &dispatch.Held{StandIn: *model.EmptyStandIn(9)}, func(h held) error {
 		return h.Opens(holding, &dispatch.Opening{Leaf: new(dispatch.Undispatched(9)).Leaf()})
 	}, []pooltest.Spoiler[held]{
 		{"not held", func(h held) { h.Before.Covered++ }},

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -18,16 +18,16 @@ import (
 type Draft struct {
 	Head         Head
 	Parts        []Part
-	Boundaries   []admm.Boundary
-	Endorsements []pool.Signature // zero for an absent region
-	Grades       [][]secure.Grade // of each region's outages; none in a pool without contingencies
+	Boundaries   []model.Boundary
+	Endorsements []pool.Signature      // zero for an absent region
+	Grades       [][]contingency.Grade // of each region's outages; none in a pool without contingencies
 }
 
 // An Opening shows one region's boundary values and exchanges under a dispatch's digest.
 type Opening struct {
 	Leaf      Leaf
-	Boundary  admm.Boundary
-	Exchanges admm.Exchanges
+	Boundary  model.Boundary
+	Exchanges model.Exchanges
 	Path      Path
 }
 
@@ -109,8 +109,8 @@ func Surroundings(r *pool.Roster, region int) []int {
 type Vicinity map[int]*Opening
 
 // Around picks out the boundary values of a region's neighbours.
-func (v Vicinity) Around(r *pool.Roster, region int) map[int]*admm.Boundary {
-	return Neighbours(r, region, func(j int) *admm.Boundary { return &v[r.Region(j)].Boundary })
+func (v Vicinity) Around(r *pool.Roster, region int) map[int]*model.Boundary {
+	return Neighbours(r, region, func(j int) *model.Boundary { return &v[r.Region(j)].Boundary })
 }
 
 // Add keeps some openings, which must be those of these regions under the head.
@@ -130,8 +130,8 @@ func (v Vicinity) Add(r *pool.Roster, head *Head, regions []int, openings []Open
 }
 
 // Neighbours picks out the boundary values of a region's neighbours.
-func Neighbours(r *pool.Roster, region int, boundary func(position int) *admm.Boundary) map[int]*admm.Boundary {
-	near := map[int]*admm.Boundary{}
+func Neighbours(r *pool.Roster, region int, boundary func(position int) *model.Boundary) map[int]*model.Boundary {
+	near := map[int]*model.Boundary{}
 	for _, tie := range r.Member(pool.Agent(region)).Territory.Ties {
 		if j, ok := r.Position(tie.Neighbour); ok {
 			near[tie.Neighbour] = boundary(j)
@@ -145,7 +145,7 @@ func (d *Draft) Code(c *wire.Coder) {
 	wire.List(c, &d.Parts, pool.MaxAgents)
 	wire.List(c, &d.Boundaries, pool.MaxAgents)
 	wire.List(c, &d.Endorsements, pool.MaxAgents)
-	wire.Each(c, &d.Grades, pool.MaxAgents, secure.CodeGrades)
+	wire.Each(c, &d.Grades, pool.MaxAgents, contingency.CodeGrades)
 }
 
 func (o *Opening) Code(c *wire.Coder) {

@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// What a region owes its neighbours is never its own word: see admm.Exchange. The leader works the
+// What a region owes its neighbours is never its own word: see model.Exchange. The leader works the
 // exchanges out from the boundary values, so a region's endorsement does not cover them. The witnesses
 // work out all of them again. Each agent does so for its own, and for the absent regions that it audits,
 // and sees that every neighbour lists the same figures with the signs reversed.
 
 // ExchangesDigest names a region's exchanges in its leaf.
-func ExchangesDigest(list admm.Exchanges) pool.Hash { return pool.Digest("exchanges", &list) }
+func ExchangesDigest(list model.Exchanges) pool.Hash { return pool.Digest("exchanges", &list) }
 
 // Commit gives each part its exchanges, and the head the root of the parts. The boundary
 // values must be valid, and the head must list the absent.
@@ -27,8 +27,8 @@ func (d *Draft) Commit(r *pool.Roster) {
 }
 
 // Around picks out the boundary values of the neighbours of the region at a position.
-func (d *Draft) Around(r *pool.Roster, position int) map[int]*admm.Boundary {
-	return Neighbours(r, r.Region(position), func(j int) *admm.Boundary { return &d.Boundaries[j] })
+func (d *Draft) Around(r *pool.Roster, position int) map[int]*model.Boundary {
+	return Neighbours(r, r.Region(position), func(j int) *model.Boundary { return &d.Boundaries[j] })
 }
 
 var ErrExchanges = errors.New("its exchanges are not its tie flows at the boundary prices")

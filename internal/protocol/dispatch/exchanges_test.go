@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 )
@@ -19,8 +19,8 @@ func TestAWitnessWorksOutWhatEachRegionOwes(t *testing.T) {
 }
 
 func TestAReaderRejectsExchangesThatDoNotCancelAndPricesOfTheAbsent(t *testing.T) {
-	with := func(neighbour int, mw float64) admm.Exchanges {
-		return admm.Exchanges{{Neighbour: neighbour, ImportMW: mw}}
+	with := func(neighbour int, mw float64) model.Exchanges {
+		return model.Exchanges{{Neighbour: neighbour, ImportMW: mw}}
 	}
 	for _, c := range []struct {
 		want  string
@@ -37,7 +37,7 @@ func TestAReaderRejectsExchangesThatDoNotCancelAndPricesOfTheAbsent(t *testing.T
 		{"ascending by neighbour", func(parts []dispatch.Part) { parts[0].Exchanges = append(parts[0].Exchanges, parts[0].Exchanges[0]) }},
 		{"six decimals", func(parts []dispatch.Part) { parts[2].Exchanges, parts[3].Exchanges = with(4, 1e-7), with(3, -1e-7) }},
 		{"yet has prices", func(parts []dispatch.Part) { parts[2].Outputs.LoadPaymentPerH = 1 }},
-		{"yet has prices", func(parts []dispatch.Part) { parts[2].Outputs.Prices = []admm.Price{{Bus: 3, LMP: 1}} }},
+		{"yet has prices", func(parts []dispatch.Part) { parts[2].Outputs.Prices = []model.Price{{Bus: 3, LMP: 1}} }},
 	} {
 		p := pooltest.New(4, 3)
 		p.Save()

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -21,7 +21,7 @@ import (
 // Undispatched is the part of an absent region that cannot be held, but for the
 // digest of its boundary values.
 func Undispatched(region int) Part {
-	return Part{Region: region, StandIn: StandInDigest(admm.EmptyStandIn(region))}
+	return Part{Region: region, StandIn: StandInDigest(model.EmptyStandIn(region))}
 }
 
 // A Holding says which of an interval's absent regions keep their part of the last
@@ -107,7 +107,7 @@ func (g *Holding) Keeps(region int) bool {
 
 // Hold returns an absent region's part with this dispatch's boundary values, and their overloads.
 // It has no prices, and its exchanges are yet to be given.
-func (p Part) Hold(b *admm.Boundary) Part {
+func (p Part) Hold(b *model.Boundary) Part {
 	p.Outputs, p.Exchanges = p.Outputs.Unpriced(), nil
 	p.Boundary, p.Overloads = BoundaryDigest(b), b.Overloads()
 	p.Curtailed, p.Listing = b.Curtailed, b.Listing()
@@ -116,7 +116,7 @@ func (p Part) Hold(b *admm.Boundary) Part {
 
 // StandsIn sees that a stand-in is one that a region could have left. It may be from before an
 // amendment, and so have less than the region's territory, but never anything else: see restsOnLess.
-func StandsIn(r *pool.Roster, region int, s *admm.StandIn) error {
+func StandsIn(r *pool.Roster, region int, s *model.StandIn) error {
 	t, e := &r.Member(pool.Agent(region)).Territory, &s.Equivalent
 	if err := s.Validate(); err != nil {
 		return err
@@ -129,7 +129,7 @@ func StandsIn(r *pool.Roster, region int, s *admm.StandIn) error {
 
 // Held shows that an absent region is kept as the last dispatch left it.
 type Held struct {
-	StandIn admm.StandIn
+	StandIn model.StandIn
 	Before  Leaf // its leaf in the last saved dispatch; zero if it does not keep that
 	Path    Path
 }
@@ -143,7 +143,7 @@ func (h *Held) Opens(g *Holding, now *Opening) error {
 	if !g.Keeps(region) {
 		kept, shown = new(Undispatched(region)).Leaf(), h.Before == Leaf{} && len(h.Path) == 0
 	}
-	kept.Prices = PricesDigest(new(admm.Outputs))
+	kept.Prices = PricesDigest(new(model.Outputs))
 	kept.Boundary, kept.Overloads, kept.Exchanges = now.Leaf.Boundary, now.Leaf.Overloads, now.Leaf.Exchanges
 	if !shown || kept != now.Leaf || StandInDigest(&h.StandIn) != kept.StandIn {
 		return fmt.Errorf("absent region %d is not held as it last signed", region)
@@ -158,8 +158,8 @@ func (h *Held) Code(c *wire.Coder) {
 }
 
 // OwnLines reports whether all the limits are on lines of the territory.
-func OwnLines(t *pool.Territory, limits []admm.Limit) bool {
-	return len(limits) <= len(t.Lines) && !slices.ContainsFunc(limits, func(l admm.Limit) bool {
+func OwnLines(t *pool.Territory, limits []model.Limit) bool {
+	return len(limits) <= len(t.Lines) && !slices.ContainsFunc(limits, func(l model.Limit) bool {
 		_, own := slices.BinarySearch(t.Lines, l.Branch)
 		return !own
 	})

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -17,7 +17,7 @@ func TestLeaderCannotDisconnectARegionThatHasAStandIn(t *testing.T) {
 	parts := p.Latest().Parts
 	opens := func(last *dispatch.Head, region int, shown bool) error {
 		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{region})
-		held := dispatch.Held{StandIn: *admm.EmptyStandIn(region)}
+		held := dispatch.Held{StandIn: *model.EmptyStandIn(region)}
 		if shown {
 			held.Before, held.Path = parts[region-1].Leaf(), dispatch.PartsTree(parts).Path(region-1)
 		}
@@ -104,7 +104,7 @@ func TestUndispatchedRegionHasNoFigures(t *testing.T) {
 	pooltest.WantError(t, o.Verify(p.Pool), "undispatched")
 	o = p.SaveAltered(func(parts []dispatch.Part) {
 		parts[2] = dispatch.Undispatched(3)
-		parts[2].Overloads = admm.Overloads{{Branch: 3, MW: 1}}
+		parts[2].Overloads = model.Overloads{{Branch: 3, MW: 1}}
 	}, 3)
 	pooltest.WantError(t, o.Verify(p.Pool), "undispatched")
 }

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 
-// In a pool with contingencies, agents need two things that no neighbour can give them: see package secure.
+// In a pool with contingencies, agents need two things that no neighbour can give them: see package contingency.
 //
 // One is the skeleton, which is every region's equivalent. A round names it by digest. Each report says
 // which skeleton its agent holds, and the update that answers it brings only the equivalents that differ.
@@ -22,17 +23,17 @@ import (
 // that is false or incomplete, and so a leader cannot make it late with one: a witness sends another.
 
 // OutagesDigest is what a head holds of a skeleton and of the outages that a brief shows some of.
-func OutagesDigest(skeleton pool.Hash, b *secure.Brief) pool.Hash {
+func OutagesDigest(skeleton pool.Hash, b *contingency.Brief) pool.Hash {
 	return pool.Digest("outages", pool.Fields(func(c *wire.Coder) {
 		skeleton.Code(c)
-		secure.CodeGrades(c, &b.Tops)
+		contingency.CodeGrades(c, &b.Tops)
 		c.Fixed(b.Root[:])
 	}))
 }
 
 // partners lists, in order, the regions that one with these boundary values must be shown though they are not
 // its neighbours: those that its priced pairs name, and those that share an interface with it.
-func partners(r *pool.Roster, region int, b *admm.Boundary) []int {
+func partners(r *pool.Roster, region int, b *model.Boundary) []int {
 	regions, near := b.Partners(), Surroundings(r, region)
 	if len(b.Ratings.Interfaces) > 0 {
 		regions = append(regions, r.SharingInterfaces(region)...)
@@ -57,19 +58,19 @@ func (v Vicinity) CheckSums(r *pool.Roster, region int) error {
 	for _, partner := range partners(r, region, own) {
 		others[partner] = &v[partner].Boundary
 	}
-	if err := admm.CheckPairs(own, others, r.Settings.Market); err != nil || len(own.Ratings.Interfaces) == 0 {
+	if err := check.Pairs(own, others, r.Settings.Market); err != nil || len(own.Ratings.Interfaces) == 0 {
 		return err
 	}
-	return admm.CheckInterfaces(own, others)
+	return check.Interfaces(own, others)
 }
 
 // OpenHeld is OpenBrief for an exhibit that v has taken. skeleton is the factored one with that digest.
-func (v Vicinity) OpenHeld(r *pool.Roster, head *Head, e *Exhibit, digest pool.Hash, skeleton *secure.Skeleton) (*secure.Audit, error) {
+func (v Vicinity) OpenHeld(r *pool.Roster, head *Head, e *Exhibit, digest pool.Hash, skeleton *contingency.Skeleton) (*contingency.Audit, error) {
 	s := &e.Held.StandIn
 	if err := StandsIn(r, e.Region, s); err != nil {
 		return nil, err
 	}
-	patch, err := s.Patch(skeleton, r.Settings.Market.Contingencies, true)
+	patch, err := check.PatchOf(s, skeleton, r.Settings.Market.Contingencies, true)
 	if err != nil {
 		return nil, err
 	}
@@ -79,9 +80,9 @@ func (v Vicinity) OpenHeld(r *pool.Roster, head *Head, e *Exhibit, digest pool.H
 // OpenBrief begins the check of a region against every outage in the pool. The stand-in must be that of the
 // region's leaf, and the patch that stand-in's on the skeleton with this digest. v must hold the region and its
 // neighbours. A failure may be the fault of whoever sent the brief.
-func (v Vicinity) OpenBrief(r *pool.Roster, head *Head, region int, s *admm.StandIn, skeleton pool.Hash, p *secure.Patch, b *secure.Brief) (*secure.Audit, error) {
+func (v Vicinity) OpenBrief(r *pool.Roster, head *Head, region int, s *model.StandIn, skeleton pool.Hash, p *contingency.Patch, b *contingency.Brief) (*contingency.Audit, error) {
 	if b == nil || OutagesDigest(skeleton, b) != head.Outages {
 		return nil, errors.New("the outages shown are not those of the dispatch, on the network that it was solved on")
 	}
-	return admm.OpenBrief(p, s, &v[region].Boundary, v.Around(r, region), !head.Covers(region), b)
+	return check.OpenBrief(p, s, &v[region].Boundary, v.Around(r, region), !head.Covers(region), b)
 }

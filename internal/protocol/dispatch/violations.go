@@ -7,8 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -91,7 +92,7 @@ func PenaltyPerH(list []Violation) float64 {
 
 // OverloadsDigest names a region's overloads in its leaf, and with them its curtailments. Those
 // are the violations that are not held with its outputs.
-func OverloadsDigest(list admm.Overloads, curtailed admm.Curtailments, listing admm.Listing) pool.Hash {
+func OverloadsDigest(list model.Overloads, curtailed model.Curtailments, listing model.Listing) pool.Hash {
 	return pool.Digest("overloads", pool.Fields(func(c *wire.Coder) {
 		list.Code(c)
 		curtailed.Code(c)
@@ -119,14 +120,14 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 	for _, o := range p.Overloads {
 		const lastDigit = 1e-6
 		shadow, list := 0.0, p.Outputs.Constraints
-		if i, ok := slices.BinarySearchFunc(list, o.Branch, func(c admm.Constraint, branch int) int { return c.Branch - branch }); ok {
+		if i, ok := slices.BinarySearchFunc(list, o.Branch, func(c model.Constraint, branch int) int { return c.Branch - branch }); ok {
 			shadow = list[i].Shadow
 		}
 		if math.Abs(shadow) < prices.LinePriceCap-lastDigit {
 			return fmt.Errorf("it overloads branch %d, which is not priced at the pool's cap", o.Branch)
 		}
 	}
-	return p.Outputs.CheckPenalties(prices)
+	return check.Penalties(&p.Outputs, prices)
 }
 
 // checkListing sees that a part lists only pairs on its own branches, and only limits that the pool has.
@@ -138,7 +139,7 @@ func (p *Part) checkListing(r *pool.Roster) error {
 			return errors.New("it lists a pair that is not on its own branch, or a contingency or an interface that the pool does not have")
 		}
 	}
-	return l.CheckCaps(m.Penalties)
+	return check.Caps(l, m.Penalties)
 }
 
 // CheckOverloads sees that a region's boundary values are for the pool's cap on shadow

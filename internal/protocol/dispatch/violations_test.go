@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -30,7 +30,7 @@ func TestAReaderChecksEveryViolation(t *testing.T) {
 		{"generation less its load", func(o outcome) { o.Parts[0].Outputs.Shortages = nil }},
 		{"generation less its load", func(o outcome) { o.Parts[1].Outputs.Surpluses[0].MW = 1 }},
 		{"above 0", func(o outcome) { o.Parts[2].Overloads[0].MW = -1 }},
-		{"ascending", func(o outcome) { o.Parts[3].Outputs.Shortages = []admm.Unbalance{{Bus: 4, MW: -1}} }},
+		{"ascending", func(o outcome) { o.Parts[3].Outputs.Shortages = []model.Unbalance{{Bus: 4, MW: -1}} }},
 		{"not in its territory", func(o outcome) { o.Parts[3].Outputs.Shortages = o.Parts[0].Outputs.Shortages }},
 		{"not in its territory", func(o outcome) { o.Parts[3].Overloads = o.Parts[2].Overloads }},
 		{"not priced at the pool's shortage price", func(o outcome) { o.Parts[0].Outputs.Prices[2].LMP = 4999.99 }},
@@ -38,12 +38,12 @@ func TestAReaderChecksEveryViolation(t *testing.T) {
 		{"not priced at the pool's cap", func(o outcome) { o.Parts[2].Outputs.Constraints[0].Shadow = -6999.99 }},
 		{"not priced at the pool's cap", func(o outcome) { o.Parts[2].Outputs.Constraints = nil }},
 		{"above the pool's cap", func(o outcome) { o.Parts[0].Outputs.Constraints[0].Shadow = 7000.01 }},
-		{"is not held", func(o outcome) { o.Parts[0].Curtailed = admm.Curtailments{{Bus: 1, MW: 1}} }},
-		{"curtailments must be", func(o outcome) { o.Parts[3].Curtailed = admm.Curtailments{{Bus: 4}} }},
-		{"generation less its load", func(o outcome) { o.Parts[3].Curtailed = admm.Curtailments{{Bus: 4, MW: 1}} }},
+		{"is not held", func(o outcome) { o.Parts[0].Curtailed = model.Curtailments{{Bus: 1, MW: 1}} }},
+		{"curtailments must be", func(o outcome) { o.Parts[3].Curtailed = model.Curtailments{{Bus: 4}} }},
+		{"generation less its load", func(o outcome) { o.Parts[3].Curtailed = model.Curtailments{{Bus: 4, MW: 1}} }},
 		// An absent region has no prices or revenue. Its overloads are new.
 		{"yet has prices", func(o outcome) { o.Parts[3].Outputs.GenRevenuePerH = 1 }},
-		{"", func(o outcome) { o.Parts[3].Overloads = admm.Overloads{{Branch: 4, MW: 1}} }},
+		{"", func(o outcome) { o.Parts[3].Overloads = model.Overloads{{Branch: 4, MW: 1}} }},
 	}...)
 	roster.Settings.Market.LinePriceCap = 0
 	pooltest.Expect(t, "under hard limits", check(good), "no price for one")

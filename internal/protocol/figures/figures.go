@@ -10,7 +10,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -35,12 +37,12 @@ import (
 // An agent answers only a slice that was computed from a report of its present
 // life, and a life has one equivalent. So a failure is the agent's own doing,
 // even if the round itself was wrong.
-func CheckAnswer(rep *signed.Report, r *pool.Roster, basedOn *signed.Report, e *signed.Equivalent, slice *admm.Slice) error {
+func CheckAnswer(rep *signed.Report, r *pool.Roster, basedOn *signed.Report, e *signed.Equivalent, slice *model.Slice) error {
 	sameLife := rep.Life == basedOn.Life && rep.BornMs == basedOn.BornMs && rep.After == basedOn.After
 	if !sameLife || rep.Equivalent != basedOn.Equivalent || e.Digest() != basedOn.Equivalent {
 		return errors.New("its answer is of another life, or for another network, than the report that the round was solved with")
 	}
-	if err := admm.CheckAnswer(&basedOn.Values, slice, &rep.Values); err != nil {
+	if err := check.Answer(&basedOn.Values, slice, &rep.Values); err != nil {
 		return err
 	}
 	switch owed := rep.Round >= r.Settings.MinRounds && rep.Values.MustClaim(slice); {
@@ -50,7 +52,7 @@ func CheckAnswer(rep *signed.Report, r *pool.Roster, basedOn *signed.Report, e *
 		// A plain round shares equal offers by the path that led to it, which a leader can steer.
 		return errors.New("it shows a result for a plain round, in a pool that bids")
 	case rep.Result != nil:
-		return rep.Claim(r).Follows(&basedOn.Values, slice)
+		return region.CheckFollows(rep.Claim(r), &basedOn.Values, slice)
 	}
 	return nil
 }
@@ -89,7 +91,7 @@ func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.
 	if err := each(func(i, k int, absent bool) error {
 		b := &d.Boundaries[i]
 		switch {
-		case b.SlackMW != d.Boundaries[0].SlackMW || !admm.AllowedSlack(b.SlackMW, head.Interval, len(head.Absent) > 0):
+		case b.SlackMW != d.Boundaries[0].SlackMW || !model.AllowedSlack(b.SlackMW, head.Interval, len(head.Absent) > 0):
 			return errors.New("limits may give way only for the sake of an absent region, and all alike")
 		case absent:
 			return errors.Join(b.Validate(), held[k].StandIn.Validate(), held[k].Opens(holding, &dispatch.Opening{Leaf: d.Parts[i].Leaf()}))
@@ -106,7 +108,7 @@ func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.
 		}
 		if absent {
 			shown := dispatch.Opening{Leaf: d.Parts[i].Leaf(), Boundary: d.Boundaries[i]}
-			return cmp.Or(shown.CheckOverloads(r), held[k].StandIn.CheckBorder(&d.Boundaries[i], near), owed)
+			return cmp.Or(shown.CheckOverloads(r), check.StandInBorder(&held[k].StandIn, &d.Boundaries[i], near), owed)
 		}
 		return cmp.Or(m.Reports[i-k].Claim(r).CheckBorder(near), owed)
 	}); err != nil {

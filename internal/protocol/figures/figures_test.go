@@ -5,7 +5,7 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -30,7 +30,7 @@ func TestOnlyAReportThatContradictsItselfIsAProof(t *testing.T) {
 	proof := signed.ProveContradiction(rep, e)
 	proof.Lines = nil
 	pooltest.WantError(t, proof.Verify(p.Pool), "must hold the region's lines")
-	proof.Lines = &signed.Lines{Region: 2, List: admm.Lines{{Branch: p.Regions[1].Lines[0].ID}}}
+	proof.Lines = &signed.Lines{Region: 2, List: model.Lines{{Branch: p.Regions[1].Lines[0].ID}}}
 	pooltest.WantError(t, proof.Verify(p.Pool), "not those that its equivalent names")
 
 	// Nor can it supply the fault, in the equivalent or in the report.
@@ -43,7 +43,7 @@ func TestOnlyAReportThatContradictsItselfIsAProof(t *testing.T) {
 	pooltest.WantError(t, signed.ProveContradiction(forged, e).Verify(p.Pool), "signature")
 
 	tie := e.Network.Ties[0].ID
-	rep.Result.Boundary.Binding, rep.Result.Priced = []admm.Constraint{{Branch: tie, Shadow: 5000}}, []admm.Limit{{Branch: tie, LowMW: -1}}
+	rep.Result.Boundary.Binding, rep.Result.Priced = []model.Constraint{{Branch: tie, Shadow: 5000}}, []model.Limit{{Branch: tie, LowMW: -1}}
 	rep.Result.Outputs.Constraints = rep.Result.Boundary.Constraints()
 	rep.Sign(p.Secret(pool.Agent(2)))
 	pooltest.WantError(t, rep.Consistent(p.Pool.Current(), e), "lists a tie")
@@ -57,7 +57,7 @@ func TestNobodyMayBidInAPoolThatChosePlainRounds(t *testing.T) {
 	p := pooltest.New(4, 6)
 	run, roster := p.Open(), *p.Pool.Current()
 	rep := run.Alter(0, func(rep *signed.Report) {
-		rep.Values.Bids, rep.Values.Slopes = &admm.Bids{}, nil
+		rep.Values.Bids, rep.Values.Slopes = &model.Bids{}, nil
 	})
 	if roster.Settings.Method = ""; rep.Consistent(&roster, run.Equivalents[0]) != nil {
 		t.Error("a pool that bids should take the report")
@@ -124,7 +124,7 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Outputs.CostPerH++ }), "not the result that it signed")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Inputs = 1 }), "not the result that it signed")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Listing.Checked++ }), "not the result that it signed")
-	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Curtailed = make(admm.Curtailments, 1) }), "not the result that it signed")
+	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Curtailed = make(model.Curtailments, 1) }), "not the result that it signed")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Exchanges = nil }), "at region 2")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Inputs = 2 }), draft), "yet to come")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Head.Absent = []int{2} }), "a result or a stand-in")
@@ -138,7 +138,7 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 func TestAReaderRejectsWrongSumsThatEveryoneSigned(t *testing.T) {
 	for about, alter := range map[string]func([]dispatch.Part){
 		"out of place":             func(parts []dispatch.Part) { parts[1].Inputs++ },
-		"the pool does not have":   func(parts []dispatch.Part) { parts[1].Listing.Sums = []admm.BindingSum{{Interface: 1, Shadow: 1}} },
+		"the pool does not have":   func(parts []dispatch.Part) { parts[1].Listing.Sums = []model.BindingSum{{Interface: 1, Shadow: 1}} },
 		"generators earn":          func(parts []dispatch.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
 		"generation less its load": func(parts []dispatch.Part) { parts[1].Outputs.LoadMW = 1000 },
 	} {
@@ -203,7 +203,7 @@ func TestAPoolThatBidsTakesNoResultOfAPlainRound(t *testing.T) {
 func TestARegionCannotInsistOnImportsWhereLoadMayBeShed(t *testing.T) {
 	p := pooltest.NewStrained()
 	run := p.Open()
-	rep := run.Alter(0, func(rep *signed.Report) { rep.Values.Exports[0] = admm.Span{LeastMW: -2, MostMW: -1} })
+	rep := run.Alter(0, func(rep *signed.Report) { rep.Values.Exports[0] = model.Span{LeastMW: -2, MostMW: -1} })
 	pooltest.WantError(t, rep.Consistent(p.Pool.Current(), run.Equivalents[0]), "must import")
 }
 

@@ -5,16 +5,18 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // standInsOf returns those that a draft's regions leave in it. m is as for Check.
-func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Materials) []*admm.StandIn {
-	standIns := make([]*admm.StandIn, len(d.Parts))
+func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Materials) []*model.StandIn {
+	standIns := make([]*model.StandIn, len(d.Parts))
 	for i := range standIns {
 		if k, absent := slices.BinarySearch(d.Head.Absent, r.Region(i)); absent {
 			standIns[i] = m.StandIns[k]
@@ -27,7 +29,7 @@ func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Materials) []*admm.S
 
 // Grade is the leader's last step in making a draft, in a pool with contingencies: it commits the head to
 // every region's outages. skeleton is that of the round that the draft closes on. It returns the briefs, by position.
-func Grade(d *dispatch.Draft, r *pool.Roster, solver *admm.Solver, skeleton pool.Hash, m signed.Materials) (briefs []*secure.Brief, err error) {
+func Grade(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skeleton pool.Hash, m signed.Materials) (briefs []*contingency.Brief, err error) {
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil
 	}
@@ -38,7 +40,7 @@ func Grade(d *dispatch.Draft, r *pool.Roster, solver *admm.Solver, skeleton pool
 }
 
 // CheckGrades is a witness's check of that step, for a draft that has passed Check. It returns the same briefs.
-func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *admm.Solver, skeleton pool.Hash, m signed.Materials) ([]*secure.Brief, error) {
+func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skeleton pool.Hash, m signed.Materials) ([]*contingency.Brief, error) {
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil
 	}
@@ -51,13 +53,13 @@ func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *admm.Solver, skeleto
 
 // checkSums is Vicinity.CheckSums for every region of a draft at once, and a little stricter.
 func checkSums(d *dispatch.Draft, r *pool.Roster) error {
-	all := make(map[int]*admm.Boundary, len(d.Boundaries))
+	all := make(map[int]*model.Boundary, len(d.Boundaries))
 	for i := range d.Boundaries {
 		all[r.Region(i)] = &d.Boundaries[i]
 	}
 	var err error
 	for i := range d.Boundaries {
-		err = cmp.Or(err, admm.CheckPairs(&d.Boundaries[i], all, r.Settings.Market))
+		err = cmp.Or(err, check.Pairs(&d.Boundaries[i], all, r.Settings.Market))
 	}
-	return cmp.Or(err, admm.CheckAllInterfaces(all))
+	return cmp.Or(err, check.AllInterfaces(all))
 }

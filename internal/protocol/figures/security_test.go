@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -29,9 +31,9 @@ func TestAReportsNoteAndInterfacesAreThoseOfItsRegionInThePool(t *testing.T) {
 		{"part of the pool's map", func(rep report) { rep.Values.Ratings.Interfaces = nil }},
 		{"needs a note", func(rep report) { rep.Values.Note = nil }},
 		{"its own lines only", func(rep report) {
-			rep.Values.Note.Pairs = []secure.OwnPair{{Name: secure.Name{Line: p.Regions[1].Lines[0].ID}, RateMW: 1}}
+			rep.Values.Note.Pairs = []contingency.OwnPair{{Name: contingency.Name{Line: p.Regions[1].Lines[0].ID}, RateMW: 1}}
 		}},
-		{"for another sheet", func(rep report) { rep.Values.Note = &secure.Note{RatesMW: make([]float64, 9)} }},
+		{"for another sheet", func(rep report) { rep.Values.Note = &contingency.Note{RatesMW: make([]float64, 9)} }},
 	}...)
 }
 
@@ -54,7 +56,7 @@ func TestAWitnessPassesNoDispatchThatOverloadsAnInterface(t *testing.T) {
 	p := pooltest.NewSecure()
 	run := p.Open().Finish()
 	run.Alter(0, func(rep *signed.Report) {
-		for _, ratings := range []*admm.Ratings{&rep.Values.Ratings, &rep.Result.Boundary.Ratings, &rep.Result.StandIn.Ratings} {
+		for _, ratings := range []*model.Ratings{&rep.Values.Ratings, &rep.Result.Boundary.Ratings, &rep.Result.StandIn.Ratings} {
 			ratings.Interfaces[0].MaxMW = 1
 		}
 	})
@@ -70,7 +72,7 @@ func TestAnAuditorChecksAnAbsentRegionsInterfaceAndSlack(t *testing.T) {
 	head := &final.Draft.Head
 	holding, _ := dispatch.NewHolding(p.Pool, r, last, head.Absent)
 	q := dispatch.Vicinity{}.Inquiries(r, final.Header.Digest(), head.Absent)[0]
-	taken := func() (dispatch.Vicinity, *admm.StandIn) {
+	taken := func() (dispatch.Vicinity, *model.StandIn) {
 		v, e := dispatch.Vicinity{}, run.Exhibit(final, q)
 		pooltest.Expect(t, "the exhibit", v.Take(r, head, holding, q, e), "")
 		pooltest.Expect(t, "the region", v.CheckHeld(r, head, 3, &e.Held.StandIn), "")
@@ -108,7 +110,7 @@ func TestAProofAboutAnUpdateCannotBeDressedAsOneAboutAPair(t *testing.T) {
 	type proof = *signed.Proof
 	pooltest.EachSpoiled(t, p.Miscomputation(), func(m proof) error { return m.Verify(p.Pool) }, []pooltest.Spoiler[proof]{
 		{"more than it needs", func(m proof) { m.Sheets = []*signed.Lines{{Region: 1}} }},
-		{"lacks the sheet", func(m proof) { m.Pair = &secure.Evidence{Regions: [2]int{1, 2}} }},
+		{"lacks the sheet", func(m proof) { m.Pair = &contingency.Evidence{Regions: [2]int{1, 2}} }},
 	}...)
 }
 
@@ -136,14 +138,14 @@ func TestAnUpdateBringsJustTheSkeletonThatItNames(t *testing.T) {
 		}},
 	}...)
 	pooltest.WantError(t, new(message.Skeleton).Validate(), "needs a region")
-	pooltest.WantError(t, message.NewSkeleton([]admm.Equivalent{whole.Equivalents[1], whole.Equivalents[0]}).Validate(), "in order")
+	pooltest.WantError(t, message.NewSkeleton([]model.Equivalent{whole.Equivalents[1], whole.Equivalents[0]}).Validate(), "in order")
 }
 
 func TestADispatchCommitsToTheOutagesThatTheRegionsSigned(t *testing.T) {
 	p := pooltest.NewSecure()
 	r, run := p.Pool.Current(), p.Open().Finish()
 	_, m := run.Inputs()
-	solver := admm.NewSolver(r.Settings.Market.Penalties)
+	solver := coordinator.NewSolver(r.Settings.Market.Penalties)
 	solver.Contingencies = r.Settings.Market.Contingencies
 	type draft = *dispatch.Draft
 	pooltest.EachSpoiled(t, run.Final().Draft, func(d draft) error {
@@ -168,15 +170,15 @@ func TestAPricedPairIsThePoolsAndTheSameForBothItsRegions(t *testing.T) {
 	const noPair, untold = "no pair under the pool's rules", "was not told the same"
 	for i, c := range []struct {
 		want  string
-		spoil func(own, other *admm.Boundary)
+		spoil func(own, other *model.Boundary)
 	}{
-		{"", func(_, _ *admm.Boundary) {}},
-		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Parts[0].Weight *= 2 }},
-		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Cap = 5 }},
-		{noPair, func(own, _ *admm.Boundary) { own.Sums[0].Lister = 2 }},
-		{noPair, func(own, _ *admm.Boundary) { own.Sums = append(own.Sums, own.Sums[0]) }},
-		{untold, func(_, other *admm.Boundary) { other.Sums[0].Shadow++ }},
-		{"after an outage, branch", func(own, other *admm.Boundary) { own.Sums[0].OverMW, other.Sums[0].OverMW = 1, 1 }},
+		{"", func(_, _ *model.Boundary) {}},
+		{noPair, func(own, _ *model.Boundary) { own.Sums[0].Parts[0].Weight *= 2 }},
+		{noPair, func(own, _ *model.Boundary) { own.Sums[0].Cap = 5 }},
+		{noPair, func(own, _ *model.Boundary) { own.Sums[0].Lister = 2 }},
+		{noPair, func(own, _ *model.Boundary) { own.Sums = append(own.Sums, own.Sums[0]) }},
+		{untold, func(_, other *model.Boundary) { other.Sums[0].Shadow++ }},
+		{"after an outage, branch", func(own, other *model.Boundary) { own.Sums[0].OverMW, other.Sums[0].OverMW = 1, 1 }},
 	} {
 		v, err := pooltest.Copy(message.FinalsOf(final, r)(0)).Open(r, 1)
 		if err != nil {
@@ -186,9 +188,9 @@ func TestAPricedPairIsThePoolsAndTheSameForBothItsRegions(t *testing.T) {
 		pooltest.Expect(t, fmt.Sprint("case ", i), v.CheckSums(r, 1), c.want)
 	}
 	own, m := &final.Draft.Boundaries[0], r.Settings.Market
-	pooltest.WantError(t, admm.CheckPairs(own, nil, m), untold)
+	pooltest.WantError(t, check.Pairs(own, nil, m), untold)
 	m.Contingencies = grid.Contingencies{Branches: []int{p.Regions[3].Lines[0].ID}}
-	pooltest.WantError(t, admm.CheckPairs(own, nil, m), noPair)
+	pooltest.WantError(t, check.Pairs(own, nil, m), noPair)
 
 	run.Alter(0, func(rep *signed.Report) { rep.Result.Boundary.Sums[0].HighMW += 1e-9 })
 	_, answers := run.Inputs()

@@ -7,7 +7,7 @@ import (
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -93,7 +93,7 @@ func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
 		return s
 	}
 	store := func(s *Shelf, mw float64) *signed.Outcome {
-		standIn := &admm.StandIn{InjectionsMW: []float64{mw}}
+		standIn := &model.StandIn{InjectionsMW: []float64{mw}}
 		o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].StandIn = dispatch.StandInDigest(standIn) })
 		s.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
 		s.PutStandIn(o.Parts[0].StandIn, standIn)
@@ -149,12 +149,12 @@ func TestWhatIsOnTheShelfGetsAPeersChecks(t *testing.T) {
 	good := p.NextDispatch()
 	s, _ := LoadShelf(nil)
 	s.Put(&dispatch.Content{Head: *good.Head, Parts: good.Parts})
-	s.PutStandIn(pool.Hash{1}, admm.EmptyStandIn(1))
+	s.PutStandIn(pool.Hash{1}, model.EmptyStandIn(1))
 	if failures := s.Vet(p.Pool); failures != nil {
 		t.Fatal(failures)
 	}
 	good.Parts[0].Inputs++
-	s.PutStandIn(pool.Hash{2}, admm.EmptyStandIn(0))
+	s.PutStandIn(pool.Hash{2}, model.EmptyStandIn(0))
 	if failures := s.Vet(p.Pool); len(failures) != 2 || s.Dispatch(good.Digest()) != nil || s.StandIn(pool.Hash{2}) != nil || s.StandIn(pool.Hash{1}) == nil {
 		t.Errorf("of a false part and a malformed stand-in, it finds %v", failures)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -88,7 +88,7 @@ func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
 func (s *Shelf) Put(content *dispatch.Content) { s.dispatches[content.Head.Digest()] = content }
 
 // PutStandIn keeps a stand-in in memory that came without its report.
-func (s *Shelf) PutStandIn(digest pool.Hash, whole *admm.StandIn) {
+func (s *Shelf) PutStandIn(digest pool.Hash, whole *model.StandIn) {
 	if s.standIns[digest] == nil {
 		s.standIns[digest] = &standIn{StandIn: whole}
 	}
@@ -105,7 +105,7 @@ func (s *Shelf) PutResult(rep *signed.Report) {
 func (s *Shelf) Dispatch(digest pool.Hash) *dispatch.Content { return s.dispatches[digest] }
 
 // StandIn returns the stand-in with this digest, or nil.
-func (s *Shelf) StandIn(digest pool.Hash) *admm.StandIn {
+func (s *Shelf) StandIn(digest pool.Hash) *model.StandIn {
 	if kept := s.standIns[digest]; kept != nil {
 		return kept.StandIn
 	}
@@ -118,7 +118,7 @@ func (s *Shelf) Gather(parts []dispatch.Part, find func(*dispatch.Part) *signed.
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] == nil {
 			if region := parts[i].Region; digest == dispatch.Undispatched(region).StandIn {
-				s.PutStandIn(digest, admm.EmptyStandIn(region))
+				s.PutStandIn(digest, model.EmptyStandIn(region))
 			} else if rep := find(&parts[i]); rep != nil {
 				s.PutResult(rep)
 			} else {

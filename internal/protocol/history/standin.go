@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -17,7 +17,7 @@ import (
 // abridged, and its topology under keys of their own, which are written once and
 // stay for as long as any stand-in needs them. One that a peer lent is stored whole.
 type standIn struct {
-	*admm.StandIn
+	*model.StandIn
 	equivalent pool.Hash // zero if the topology is not known
 	topology   signed.Topology
 }
@@ -46,7 +46,7 @@ func (s *standIn) entries(digest pool.Hash) iter.Seq2[string, wire.Value] {
 }
 
 func (s *standIn) load(stored map[string][]byte, key string) error {
-	s.StandIn = new(admm.StandIn)
+	s.StandIn = new(model.StandIn)
 	if err := machine.Load(stored, key, s); err != nil || s.equivalent.IsZero() {
 		return err
 	}

@@ -3,8 +3,8 @@ package message
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -15,11 +15,11 @@ import (
 type Final struct {
 	Header      signed.Header
 	Head        dispatch.Head
-	Outputs     admm.Outputs // the agent's own
+	Outputs     model.Outputs // the agent's own
 	Endorsement pool.Signature
 	Openings    []dispatch.Opening // of the agent's region and its neighbours
 	Partners    []dispatch.Opening // of the other regions that share a priced pair or an interface with it
-	Brief       *secure.Brief      // see security.go
+	Brief       *contingency.Brief // see security.go
 }
 
 // FinalOf is the share of a final round that the agent at a position is sent, but for its brief.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -26,11 +26,11 @@ func TestAMessageIsHeldToTheRosterAndToItsOwnRegion(t *testing.T) {
 		"Regions[1] is":                           &message.Lack{Regions: []int{1, 1 << 40}},
 		"Reason has":                              &signed.Proposal{Refusal: &signed.Refusal{Reason: string(make([]byte, 2000))}},
 		"Headers[1].Leader is 4":                  &signed.Proof{Headers: [2]signed.Header{1: {Leader: 4}}},
-		"Prices is beyond":                        &signed.Update{Slice: admm.Slice{Prices: []float64{1, -1e200}}},
-		"Eps is beyond":                           &signed.Update{Slice: admm.Slice{Signals: admm.Signals{Eps: 1e200}}},
-		"Case is -":                               &signed.Update{Slice: admm.Slice{Pricing: admm.Pricing{Sums: []admm.PricedSum{{Sum: admm.Sum{Case: -1 << 63}}}}}},
-		"Slopes[0] has 6 entries":                 &signed.Report{Region: 1, Values: admm.Report{Slopes: [][]float64{make([]float64, 6)}}},
-		"Buses has 1 entries, and its bound is 0": &signed.Report{Region: 9, Result: &signed.Result{StandIn: admm.StandIn{Equivalent: admm.Equivalent{Region: 1, Buses: []int{1}}}}},
+		"Prices is beyond":                        &signed.Update{Slice: model.Slice{Prices: []float64{1, -1e200}}},
+		"Eps is beyond":                           &signed.Update{Slice: model.Slice{Signals: model.Signals{Eps: 1e200}}},
+		"Case is -":                               &signed.Update{Slice: model.Slice{Pricing: model.Pricing{Sums: []model.PricedSum{{Sum: model.Sum{Case: -1 << 63}}}}}},
+		"Slopes[0] has 6 entries":                 &signed.Report{Region: 1, Values: model.Report{Slopes: [][]float64{make([]float64, 6)}}},
+		"Buses has 1 entries, and its bound is 0": &signed.Report{Region: 9, Result: &signed.Result{StandIn: model.StandIn{Equivalent: model.Equivalent{Region: 1, Buses: []int{1}}}}},
 	} {
 		pooltest.Expect(t, want, bounds.Check(p.Pool, m), want)
 		pooltest.Expect(t, want+", on a link", message.PrecheckFrame(p.Pool, message.Encode(&message.Need{}), withRoster(m, p)), want)
@@ -48,7 +48,7 @@ func TestBoundsWaitForAnAmendmentAndNeverShrink(t *testing.T) {
 	p := pooltest.New(4, 3)
 	before := p.Pool
 	p.Rotate(pool.Agent(1), func(m *pool.Member) { m.Territory.Buses = append(slices.Clone(m.Territory.Buses), 100) })
-	rep := &signed.Report{Roster: p.Pool.Current().Hash, Region: 1, Values: admm.Report{BaseMW: make([]float64, 6)}}
+	rep := &signed.Report{Roster: p.Pool.Current().Hash, Region: 1, Values: model.Report{BaseMW: make([]float64, 6)}}
 	if err := bounds.Check(before, rep); !errors.Is(err, pool.ErrUnknownRoster) {
 		t.Errorf("a report that has overtaken its amendment: %v", err)
 	}
@@ -92,10 +92,10 @@ func TestAFrameIsHeldToItsKindAndItsSender(t *testing.T) {
 		pooltest.Expect(t, want, err, want)
 	}
 	// A zero takes one byte in a frame, and eight in memory.
-	bids := &admm.Bids{Offers: slices.Repeat([]admm.Bid{{Footprint: make([]float64, 10_000)}}, 100)}
-	_, err := message.Read(r, message.Encode(&signed.Report{Values: admm.Report{Bids: bids}}), agent, pool.ReplicaRole)
+	bids := &model.Bids{Offers: slices.Repeat([]model.Bid{{Footprint: make([]float64, 10_000)}}, 100)}
+	_, err := message.Read(r, message.Encode(&signed.Report{Values: model.Report{Bids: bids}}), agent, pool.ReplicaRole)
 	pooltest.Expect(t, "a megabyte of zeros", err, "too much memory")
-	pooltest.Expect(t, "the same from a replica", signed.CheckRelayed(r, &signed.Report{Region: 1, Values: admm.Report{Bids: bids}}), "could not have sent")
+	pooltest.Expect(t, "the same from a replica", signed.CheckRelayed(r, &signed.Report{Region: 1, Values: model.Report{Bids: bids}}), "could not have sent")
 }
 
 func TestAMessageTakesTheRoomThatItIsMeasuredAt(t *testing.T) {
@@ -111,9 +111,9 @@ func TestALongListIsSentInPartsThatFit(t *testing.T) {
 	r, replica := pooltest.New(4, 3).Pool.Current(), pool.Replica(1)
 	var all signed.Materials
 	for i := range 16 {
-		all.Reports = append(all.Reports, &signed.Report{Region: i, Values: admm.Report{BaseMW: make([]float64, i%2*(2<<20)/8)}})
+		all.Reports = append(all.Reports, &signed.Report{Region: i, Values: model.Report{BaseMW: make([]float64, i%2*(2<<20)/8)}})
 	}
-	all.StandIns = []*admm.StandIn{admm.EmptyStandIn(1)}
+	all.StandIns = []*model.StandIn{model.EmptyStandIn(1)}
 	var out machine.Output
 	out.Post(pool.Replica(2), &all)
 	var got signed.Materials
@@ -132,7 +132,7 @@ func TestALongListIsSentInPartsThatFit(t *testing.T) {
 func TestOneSendersOlderMessagesAreKeptByCountAndByWeight(t *testing.T) {
 	r := pooltest.New(4, 3).Pool.Current()
 	weighing := func(mb int) message.Message {
-		return &signed.Update{Slice: admm.Slice{Prices: make([]float64, mb<<20/8)}}
+		return &signed.Update{Slice: model.Slice{Prices: make([]float64, mb<<20/8)}}
 	}
 	for want, list := range [][]int{{0, 3, 3, 16}, {0, 0, 0, 0, 0}, {0, 5, 5, 0}} {
 		if got := message.Excess(r, list, 4, weighing); got != want {

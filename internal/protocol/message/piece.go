@@ -3,7 +3,7 @@ package message
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -13,7 +13,7 @@ import (
 // for that dispatch, from a replica that can get the content from none of its peers.
 type Piece struct {
 	Final   Final
-	StandIn admm.StandIn
+	StandIn model.StandIn
 }
 
 // Open checks that the piece's head commits to all of it. It returns the region's part,

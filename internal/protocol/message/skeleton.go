@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
@@ -13,14 +13,14 @@ import (
 
 // A Skeleton is the equivalents of a round, by position. It is never modified.
 type Skeleton struct {
-	Equivalents []admm.Equivalent
+	Equivalents []model.Equivalent
 
 	digests []pool.Hash
 	digest  pool.Hash
 }
 
 // NewSkeleton names some equivalents.
-func NewSkeleton(equivalents []admm.Equivalent) *Skeleton {
+func NewSkeleton(equivalents []model.Equivalent) *Skeleton {
 	s := &Skeleton{Equivalents: equivalents, digests: make([]pool.Hash, len(equivalents))}
 	for i := range equivalents {
 		s.digests[i] = pool.Digest("skeleton-region", &equivalents[i])
@@ -30,11 +30,11 @@ func NewSkeleton(equivalents []admm.Equivalent) *Skeleton {
 }
 
 // SkeletonOf returns that of a round's inputs, or nil if the pool has no contingencies.
-func SkeletonOf(r *pool.Roster, inputs []admm.Input) *Skeleton {
+func SkeletonOf(r *pool.Roster, inputs []model.Input) *Skeleton {
 	if !r.Settings.Market.Contingencies.On() {
 		return nil
 	}
-	equivalents := make([]admm.Equivalent, len(inputs))
+	equivalents := make([]model.Equivalent, len(inputs))
 	for i, in := range inputs {
 		if in.StandIn != nil {
 			equivalents[i] = in.StandIn.Equivalent
@@ -57,11 +57,11 @@ func (s *Skeleton) position(region int) (int, bool) {
 	if s == nil {
 		return 0, false
 	}
-	return slices.BinarySearchFunc(s.Equivalents, region, func(e admm.Equivalent, id int) int { return e.Region - id })
+	return slices.BinarySearchFunc(s.Equivalents, region, func(e model.Equivalent, id int) int { return e.Region - id })
 }
 
 // Since returns the equivalents that are not in an earlier skeleton, which may be nil.
-func (s *Skeleton) Since(earlier *Skeleton) (changed []admm.Equivalent) {
+func (s *Skeleton) Since(earlier *Skeleton) (changed []model.Equivalent) {
 	if earlier == nil {
 		return s.Equivalents
 	}
@@ -78,7 +78,7 @@ func Surveyed(u *signed.Update, r *pool.Roster, held *Skeleton) (*Skeleton, erro
 	if u.Skeleton == held.Digest() {
 		return held, nil
 	}
-	equivalents, changed := make([]admm.Equivalent, len(r.Agents)), u.Survey
+	equivalents, changed := make([]model.Equivalent, len(r.Agents)), u.Survey
 	for i := range equivalents {
 		if at, found := held.position(r.Region(i)); len(changed) > 0 && changed[0].Region == r.Region(i) {
 			equivalents[i], changed = changed[0], changed[1:]
@@ -110,12 +110,12 @@ func (s *Skeleton) Validate() error {
 }
 
 // Factor makes a valid skeleton ready for use.
-func (s *Skeleton) Factor() (*secure.Skeleton, error) {
-	equivalents := make([]*admm.Equivalent, len(s.Equivalents))
+func (s *Skeleton) Factor() (*contingency.Skeleton, error) {
+	equivalents := make([]*model.Equivalent, len(s.Equivalents))
 	for i := range equivalents {
 		equivalents[i] = &s.Equivalents[i]
 	}
-	return admm.NewSkeleton(equivalents)
+	return model.NewSkeleton(equivalents)
 }
 
 // Code implements wire.Value, for an agent's disk.

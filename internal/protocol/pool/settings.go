@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -61,8 +61,8 @@ type Settings struct {
 const ADMM = "admm"
 
 // Optimiser is the method as the optimiser takes it.
-func (s Settings) Optimiser() admm.Method {
-	return admm.Method{Bids: s.Method != ADMM, Window: float64(max(s.WindowCents, 1)) / 100}
+func (s Settings) Optimiser() model.Method {
+	return model.Method{Bids: s.Method != ADMM, Window: float64(max(s.WindowCents, 1)) / 100}
 }
 
 // OnDemand reports whether intervals open on their inputs, not on the clock.
@@ -127,7 +127,7 @@ func (s *Settings) Code(c *wire.Coder) {
 	}
 	c.Bool(&m.Contingencies.All)
 	wire.Each(c, &m.Contingencies.Branches, grid.MaxContingencies, wire.Uint[int])
-	wire.Each(c, &m.Interfaces, grid.MaxInterfaces, admm.CodeInterface)
+	wire.Each(c, &m.Interfaces, grid.MaxInterfaces, model.CodeInterface)
 }
 
 // Equal reports whether two settings are the same.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -115,7 +115,7 @@ func (a *absence) allHeld(absent []int) (all []dispatch.Held) {
 
 // infeasibleReason words the refusal of an infeasible interval. Witnesses insist on
 // these words, so the leader cannot blame another region.
-func (a *absence) infeasibleReason(inputs signed.Inputs, cause *admm.Infeasible) string {
+func (a *absence) infeasibleReason(inputs signed.Inputs, cause *model.Infeasible) string {
 	return a.withoutRegions(a.it.absentFrom(inputs), cause.Error())
 }
 

@@ -3,7 +3,7 @@ package replica
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -66,7 +66,7 @@ func (c *court) expel(rep *rounds.Report, fault error) {
 
 // blame leaves out the region that a failed solve points at, if it points at one.
 func (c *court) blame(err error) bool {
-	unfit, ok := errors.AsType[*admm.Unfit](err)
+	unfit, ok := errors.AsType[*coordinator.Unfit](err)
 	if ok {
 		position, _ := c.it.roster.Position(unfit.Region)
 		c.it.register.Fault(position, unfit.Error(), c.clock.Running)

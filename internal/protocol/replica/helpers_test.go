@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -84,7 +84,7 @@ func newSigner(p *pooltest.Pool, id int, stored map[string][]byte) *signer.Repli
 
 func (b *bench) restart() {
 	var err error
-	b.Replica, err = New(Config{Signer: newSigner(b.p, 3, b.stored), Stored: maps.Clone(b.stored), History: b.ledger, Solve: (*admm.Solver).Solve})
+	b.Replica, err = New(Config{Signer: newSigner(b.p, 3, b.stored), Stored: maps.Clone(b.stored), History: b.ledger, Solve: (*coordinator.Solver).Solve})
 	if err != nil {
 		b.Fatal(err)
 	}

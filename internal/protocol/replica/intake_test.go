@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -51,7 +51,7 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(agent, with(b.run.Reports[0], func(rep *signed.Report) { rep.Life++ }), "signature is not")
 	b.rejects(agent, with(b.run.Equivalents[0], func(e *signed.Equivalent) { e.Network.Region = 0 }), "its bound is 0")
 	b.rejects(agent, &signed.Equivalent{}, "needs a number")
-	b.rejects(peer2, &signed.Lines{Region: 1, List: admm.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
+	b.rejects(peer2, &signed.Lines{Region: 1, List: model.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
 	forged := with(b.run.Reports[0], func(rep *signed.Report) { rep.Life++ })
 	b.rejects(peer2, &signed.Materials{Reports: []*signed.Report{forged}}, "signature is not")
 	b.rejects(peer2, b.changed(rd, func(rd *signed.Round) { rd.Header.Leader = 2 }), "not its own to lead")

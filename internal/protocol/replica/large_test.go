@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -48,7 +48,7 @@ func TestAnAbridgedReportIsRestoredOnceAndOtherwiseAskedForWhole(t *testing.T) {
 		t.Error("a report that adds to an unknown one should be asked for whole")
 	}
 	spoiled := since(earlier.Round)
-	spoiled.Values.Bids.Blocks = []admm.Bid{{}}
+	spoiled.Values.Bids.Blocks = []model.Bid{{}}
 	if b.send(leader1, &signed.Materials{Reports: []*signed.Report{spoiled, since(earlier.Round)}}); held() {
 		t.Error("a spoiled report was taken")
 	}

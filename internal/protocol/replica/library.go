@@ -2,7 +2,7 @@ package replica
 
 import (
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -35,7 +35,7 @@ func (lib *library) problem(inputs signed.Inputs) (p rounds.Problem, missing []p
 }
 
 // savedStandIn is the stand-in that a region left in the dispatch in force, or nil.
-func (lib *library) savedStandIn(region int) *admm.StandIn {
+func (lib *library) savedStandIn(region int) *model.StandIn {
 	if part := lib.chain.Part(region); part != nil {
 		return lib.shelf.StandIn(part.StandIn)
 	}
@@ -69,7 +69,7 @@ func (lib *library) skeletonOf(p rounds.Problem) pool.Hash {
 // recallSkeleton keeps the one that the dispatch in force was solved on. The agents hold that, and
 // this replica may have started since.
 func (lib *library) recallSkeleton() {
-	var equivalents []admm.Equivalent
+	var equivalents []model.Equivalent
 	for _, agent := range lib.it.roster.Agents {
 		if standIn := lib.savedStandIn(agent.Party.ID); standIn != nil {
 			equivalents = append(equivalents, standIn.Equivalent)

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/rounds"
@@ -59,7 +60,7 @@ func (l *leader) weighAfresh(absent []int) {
 			present = append(present, agent.Party.ID)
 		}
 	}
-	l.absent, l.progress, l.news, l.unused = absent, admm.NewProgress(present), true, true
+	l.absent, l.progress, l.news, l.unused = absent, coordinator.NewProgress(present), true, true
 	for position := range l.it.roster.Agents {
 		for _, rep := range l.it.reports.Of(position) {
 			l.progress.Heard(rep.Region, rep.Round, &rep.Values)
@@ -159,10 +160,10 @@ func (l *leader) sameAbsent(rd *rounds.Round) bool {
 func (l *leader) solve(inputs signed.Inputs) {
 	p, _ := l.library.problem(inputs)
 	l.unused = false
-	l.whileLeading(func(solver *admm.Solver) func() {
+	l.whileLeading(func(solver *coordinator.Solver) func() {
 		update, err := l.clear(solver, p.Inputs)
 		return func() {
-			if cause, infeasible := errors.AsType[*admm.Infeasible](err); infeasible {
+			if cause, infeasible := errors.AsType[*model.Infeasible](err); infeasible {
 				l.onInfeasible(inputs, cause)
 			} else if err == nil {
 				l.obstacle = ""
@@ -177,9 +178,9 @@ func (l *leader) solve(inputs signed.Inputs) {
 
 // whileLeading hands out a job whose result counts only if the leader has neither
 // lost its turn, nor issued another round, nor learnt of a lock by then.
-func (l *leader) whileLeading(job func(*admm.Solver) (done func())) {
+func (l *leader) whileLeading(job func(*coordinator.Solver) (done func())) {
 	turn, round := l.turns.Turn(), l.round
-	l.worker.run(func(solver *admm.Solver) func() {
+	l.worker.run(func(solver *coordinator.Solver) func() {
 		done := job(solver)
 		return func() {
 			if l.self.leads() && l.turns.Turn() == turn && l.round == round && l.it.lock == nil {
@@ -189,7 +190,7 @@ func (l *leader) whileLeading(job func(*admm.Solver) (done func())) {
 	})
 }
 
-func (l *leader) issueUpdate(inputs signed.Inputs, update *admm.Update, p rounds.Problem) {
+func (l *leader) issueUpdate(inputs signed.Inputs, update *model.Update, p rounds.Problem) {
 	body := &signed.Round{Inputs: inputs, Update: update, Skeleton: l.library.skeletonOf(p)}
 	if !l.commit(body) {
 		return

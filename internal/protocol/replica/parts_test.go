@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
@@ -53,7 +53,7 @@ func (k *kit) court() *court {
 }
 
 func (k *kit) worker() *worker {
-	return &worker{self: k.self, clock: k.clock, it: k.it, out: k.out, solver: admm.NewSolver(k.it.roster.Settings.Market.Penalties)}
+	return &worker{self: k.self, clock: k.clock, it: k.it, out: k.out, solver: coordinator.NewSolver(k.it.roster.Settings.Market.Penalties)}
 }
 
 func TestAMemberMaySpeakOnlyIfItsSignerIsReadyAndItIsNotBarred(t *testing.T) {
@@ -96,7 +96,7 @@ func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
 	for _, movesOn := range []bool{false, true} {
 		k, taken := newKit(), false
 		w := k.worker()
-		w.run(func(*admm.Solver) func() { return func() { taken = true } })
+		w.run(func(*coordinator.Solver) func() { return func() { taken = true } })
 		k.clock.Running += 2 * limits.LongJob
 		if !w.longBusy() {
 			t.Error("the job does not hold the solver")

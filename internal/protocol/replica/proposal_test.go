@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -45,7 +45,7 @@ func infeasible(t *testing.T, absent ...int) (*bench, *signed.Proposal) {
 	b.open(absent...)
 	b.wait(time.Duration(len(absent)) * 5 * time.Second)
 	for {
-		var cause *admm.Infeasible
+		var cause *model.Infeasible
 		if _, err := b.run.Solve(); errors.As(err, &cause) {
 			m := b.p.Propose(b.p.NextRefusal(1, cause.Error()), ballot(1, 40), nil)
 			m.Inputs, _ = b.run.Inputs()
@@ -146,7 +146,7 @@ func TestOnlyOnDemandIsAMajorityBelievedThatTheTimeIsUp(t *testing.T) {
 		}
 		m := b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil)
 		if c.cause {
-			m.Cause = &admm.Infeasible{MissMW: 1}
+			m.Cause = &model.Infeasible{MissMW: 1}
 		}
 		if b.send(leader1, m); c.seconded {
 			b.send(peer2, signed.Countersign(m.Header.Digest(), peer2.ID, b.p.Secret(peer2)))

@@ -6,8 +6,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -67,7 +68,7 @@ func (l *leader) draft(closing *rounds.Round) {
 			Roster: it.roster.Hash, Interval: it.number, OpenedMs: max(it.opening.at.UnixMilli(), 0),
 			Previous: previous, Rounds: closing.Digest, Absent: l.absent,
 		},
-		Parts: make([]dispatch.Part, n), Boundaries: make([]admm.Boundary, n), Endorsements: make([]pool.Signature, n),
+		Parts: make([]dispatch.Part, n), Boundaries: make([]model.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}
 	body := &signed.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
 	holding := l.absence.holding(l.absent)
@@ -85,11 +86,11 @@ func (l *leader) draft(closing *rounds.Round) {
 	whole, last, held := l.self.pool(), l.chain.Head(), l.absence.allHeld(l.absent)
 	l.finalAfter = closing.Header.Round // whatever comes of this try
 	skeleton := closing.Body.Skeleton
-	l.whileLeading(func(solver *admm.Solver) func() {
+	l.whileLeading(func(solver *coordinator.Solver) func() {
 		if solver.Secure(p.Inputs) != nil { // the answers break a pair, and the next update will hold it
 			return func() { l.news, l.unused = true, true }
 		}
-		var briefs []*secure.Brief
+		var briefs []*contingency.Brief
 		if err == nil {
 			briefs, err = figures.Grade(d, it.roster, solver, skeleton, p.Materials)
 		}
@@ -102,7 +103,7 @@ func (l *leader) draft(closing *rounds.Round) {
 	})
 }
 
-func (l *leader) issueDraft(body *signed.Round, closing *rounds.Round, p rounds.Problem, briefs []*secure.Brief, err error) {
+func (l *leader) issueDraft(body *signed.Round, closing *rounds.Round, p rounds.Problem, briefs []*contingency.Brief, err error) {
 	l.news, l.unused = true, true
 	if err != nil {
 		l.obstacle = err.Error()
@@ -178,7 +179,7 @@ func (l *leader) propose(p *signed.Proposal) {
 
 // onInfeasible refuses an interval that has no dispatch. If that is for want of a
 // region that may yet return, it waits for the region instead.
-func (l *leader) onInfeasible(inputs signed.Inputs, cause *admm.Infeasible) {
+func (l *leader) onInfeasible(inputs signed.Inputs, cause *model.Infeasible) {
 	l.obstacle = l.absence.infeasibleReason(inputs, cause)
 	if l.it.awaitsReturn(inputs) {
 		l.finding.note(l.it.number, l.obstacle, &l.out.Output)
@@ -214,7 +215,7 @@ func (l *leader) refuseForTime() {
 }
 
 // hold fills in an absent region's part of a draft.
-func (l *leader) hold(d *dispatch.Draft, g *dispatch.Holding, position int, slice *admm.Slice) error {
+func (l *leader) hold(d *dispatch.Draft, g *dispatch.Holding, position int, slice *model.Slice) error {
 	part := l.absence.heldPart(g, l.it.roster.Region(position))
 	boundary, err := l.shelf.StandIn(part.StandIn).Boundary(slice)
 	if err != nil {

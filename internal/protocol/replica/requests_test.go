@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -16,13 +16,13 @@ import (
 
 func TestWhatALeaderNamesAsAReportIsTakenOnlyAsOne(t *testing.T) {
 	b := ready(t)
-	standIn, next := admm.EmptyStandIn(77), b.p.NextDispatch()
+	standIn, next := model.EmptyStandIn(77), b.p.NextDispatch()
 	named := []pool.Hash{dispatch.StandInDigest(standIn), next.Digest()}
 	b.send(leader1, b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[0].Digest, rd.Inputs[1].Digest = named[0], named[1] }))
 	if need := sent[message.Need](b); need == nil || !slices.Equal(need.Digests, named) {
 		t.Fatalf("the witness asks for %v", need)
 	}
-	b.send(leader1, &signed.Materials{StandIns: []*admm.StandIn{standIn}}, &dispatch.Content{Head: *next.Head, Parts: next.Parts})
+	b.send(leader1, &signed.Materials{StandIns: []*model.StandIn{standIn}}, &dispatch.Content{Head: *next.Head, Parts: next.Parts})
 	if b.shelf.StandIn(named[0]) != nil || b.shelf.Dispatch(named[1]) != nil {
 		t.Error("it has shelved what it asked for as a report")
 	}
@@ -105,7 +105,7 @@ func TestWhateverComesIsHeldToItsBoundsAndPutDownToItsSender(t *testing.T) {
 	b := ready(t)
 	heavy := with(b.run.Reports[0], func(rep *signed.Report) {
 		rep.Result = &signed.Result{}
-		rep.Result.Boundary.Sums = slices.Repeat([]admm.PricedSum{{Sum: admm.Sum{Parts: make([]admm.Part, 1)}}}, 1<<17)
+		rep.Result.Boundary.Sums = slices.Repeat([]model.PricedSum{{Sum: model.Sum{Parts: make([]model.Part, 1)}}}, 1<<17)
 	})
 	if err := b.intake.onMaterials(b.peers.find(peer2), &signed.Materials{Reports: []*signed.Report{heavy}}); err == nil || !strings.Contains(err.Error(), "could not have sent") {
 		t.Errorf("a relayed report that is too large for its agent's frame: %v", err)
@@ -118,7 +118,7 @@ func TestWhateverComesIsHeldToItsBoundsAndPutDownToItsSender(t *testing.T) {
 // A peer can pass on an old report that will never be filed.
 func TestOnlyTheReportThatAnAgentNamesCountsAsOnItsWay(t *testing.T) {
 	for name, change := range map[string]func(*signed.Report){
-		"certificate": func(rep *signed.Report) { rep.Round, rep.Values.Residuals = 5, new(admm.Residuals) },
+		"certificate": func(rep *signed.Report) { rep.Round, rep.Values.Residuals = 5, new(model.Residuals) },
 		"topology":    func(rep *signed.Report) { rep.Life, rep.Equivalent = rep.Life+1, pool.Hash{1} },
 	} {
 		b := ready(t)

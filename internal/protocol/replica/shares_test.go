@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/outbox"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -35,9 +35,9 @@ func (b *bench) padded(h signed.Header, rows int) *signed.Report {
 	return b.run.Alter(0, func(rep *signed.Report) {
 		rep.Round, rep.Answers = h.Round, h.Digest()
 		v := &rep.Values
-		v.Residuals, v.Watched, v.Slopes, v.Bids = new(admm.Residuals), nil, nil, nil
+		v.Residuals, v.Watched, v.Slopes, v.Bids = new(model.Residuals), nil, nil, nil
 		for _, line := range b.it.roster.Agents[0].Territory.Lines {
-			v.Watched = append(v.Watched, admm.Limit{Branch: line, LowMW: -1, HighMW: 1})
+			v.Watched = append(v.Watched, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
 		}
 		v.BaseMW = make([]float64, len(b.run.Equivalents[0].Network.Buses)+len(v.Watched))
 		for row := range rows {

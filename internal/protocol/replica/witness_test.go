@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -186,7 +186,7 @@ func TestALeaderIsNotBlamedForWhatTheWitnessHasMissed(t *testing.T) {
 func (b *bench) request() *signed.Round {
 	inputs, m := b.run.Inputs()
 	problem, _ := m.Problem(b.p.Pool.Current(), 1, inputs)
-	request, _ := (&admm.Solver{Overdue: true}).Solve(problem)
+	request, _ := (&coordinator.Solver{Overdue: true}).Solve(problem)
 	return b.changed(b.run.Round(), func(rd *signed.Round) { rd.Update = request })
 }
 

@@ -13,7 +13,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/node/outbox"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -137,7 +137,7 @@ func (y *yard) start(id int) {
 	h := y.hosts[id]
 	h.Replica = must(New(Config{
 		Signer: newSigner(y.p, id, h.stored), Stored: maps.Clone(h.stored), History: h,
-		Solve: (*admm.Solver).Solve,
+		Solve: (*coordinator.Solver).Solve,
 	}))
 }
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/protocol/attendance"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
@@ -36,8 +36,8 @@ type Round struct {
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
 	// AuditTime is what its auditors are allowed for their work: see dispatch.AuditTime.
 	AuditTime time.Duration
-	Briefs    []*secure.Brief // of a checked new dispatch, by position, if the pool has contingencies
-	Exhibited map[int]int     // how many exhibits this replica has sent each region
+	Briefs    []*contingency.Brief // of a checked new dispatch, by position, if the pool has contingencies
+	Exhibited map[int]int          // how many exhibits this replica has sent each region
 
 	Auditing  map[int]time.Duration // by position: when an agent said that it holds the dispatch, and will answer later
 	Shown     attendance.Roll       // the others that have shown the header
@@ -113,7 +113,7 @@ func (rd *Round) Openings() dispatch.Openings {
 }
 
 // Brief is that of the region at a position, or nil.
-func (rd *Round) Brief(position int) *secure.Brief {
+func (rd *Round) Brief(position int) *contingency.Brief {
 	if rd.Briefs == nil {
 		return nil
 	}

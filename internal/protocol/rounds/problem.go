@@ -3,7 +3,7 @@ package rounds
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -14,27 +14,27 @@ var errNotAsked = errors.New("it answers a round that held no update for it")
 
 // A Problem is a round's inputs, laid out for the optimiser and for a proof.
 type Problem struct {
-	Inputs    []admm.Input
+	Inputs    []model.Input
 	Materials signed.Materials
 }
 
 // LookUp finds what a round's inputs name, or else lists the digests that are
 // missing. saved is the stand-in that a region left in the dispatch in force, or nil.
 // An input that is absent must name that one, or the empty one. The reports count as in use: see trim.
-func (rs *Reports) LookUp(inputs signed.Inputs, saved func(region int) *admm.StandIn) (p Problem, missing []pool.Hash) {
+func (rs *Reports) LookUp(inputs signed.Inputs, saved func(region int) *model.StandIn) (p Problem, missing []pool.Hash) {
 	for i, in := range inputs {
 		region, rep := rs.roster.Region(i), rs.byDigest[in.Digest]
 		standIn := saved(region)
 		if in.Absent && in.Digest == dispatch.Undispatched(region).StandIn {
-			standIn = admm.EmptyStandIn(region)
+			standIn = model.EmptyStandIn(region)
 		}
 		switch {
 		case in.Absent && standIn != nil:
-			p.Inputs = append(p.Inputs, admm.Input{Region: region, StandIn: standIn})
+			p.Inputs = append(p.Inputs, model.Input{Region: region, StandIn: standIn})
 			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
 		case !in.Absent && rep != nil && rep.Region == region:
 			rs.agents[i].use(rep)
-			p.Inputs = append(p.Inputs, admm.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Round: rep.Round, Saved: standIn})
+			p.Inputs = append(p.Inputs, model.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Round: rep.Round, Saved: standIn})
 			if lines := rep.Topology().Lines; lines != nil {
 				p.Inputs[len(p.Inputs)-1].Lines = lines.List
 			}

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -139,7 +139,7 @@ func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 	rep := b.admit(life(1))
 	b.File(rep)
 	inputs := signed.Inputs{{Absent: true, Digest: rep.Digest()}, {Digest: rep.Digest()}, {Digest: pool.Hash{1}}}
-	saved := func(region int) *admm.StandIn { return map[int]*admm.StandIn{3: {}}[region] }
+	saved := func(region int) *model.StandIn { return map[int]*model.StandIn{3: {}}[region] }
 	if p, missing := b.LookUp(inputs, saved); len(p.Inputs) != 0 || len(missing) != 3 {
 		t.Errorf("it found %+v", p.Inputs)
 	}
@@ -167,7 +167,7 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 	opening := b.admit(life(1))
 	filed := 0
 	for n := range uint64(limits.MaxLives) {
-		heavy := &signed.Report{Region: 1, Life: n, Values: admm.Report{BaseMW: make([]float64, limits.PeerShare(b.roster)/9)}}
+		heavy := &signed.Report{Region: 1, Life: n, Values: model.Report{BaseMW: make([]float64, limits.PeerShare(b.roster)/9)}}
 		if b.files(&Report{Report: heavy, Network: opening.Network}) {
 			filed++
 		}
@@ -188,10 +188,10 @@ func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
 	ballast := make([]float64, limits.PeerShare(b.roster)/20)
 	var filed []*Report
 	for round := range uint64(8) {
-		heavy := &signed.Report{Region: 1, Round: round, Values: admm.Report{BaseMW: ballast}}
+		heavy := &signed.Report{Region: 1, Round: round, Values: model.Report{BaseMW: ballast}}
 		filed = append(filed, &Report{Report: heavy, Network: opening.Network})
 		if b.File(filed[round]); round == 1 {
-			b.LookUp(signed.Inputs{{Digest: heavy.Digest()}}, func(int) *admm.StandIn { return nil })
+			b.LookUp(signed.Inputs{{Digest: heavy.Digest()}}, func(int) *model.StandIn { return nil })
 		}
 	}
 	for round, rep := range filed {
@@ -233,7 +233,7 @@ func TestARoundMayBeLookedUpBeforeAnyOfItsReportsHasCome(t *testing.T) {
 	b := newBench(t)
 	inputs, _ := b.run.Inputs()
 	inputs[0] = signed.Input{Absent: true, Digest: dispatch.Undispatched(1).StandIn}
-	if _, missing := b.LookUp(inputs, func(int) *admm.StandIn { return nil }); len(missing) != len(inputs)-1 {
+	if _, missing := b.LookUp(inputs, func(int) *model.StandIn { return nil }); len(missing) != len(inputs)-1 {
 		t.Errorf("%d reports are missing", len(missing))
 	}
 }

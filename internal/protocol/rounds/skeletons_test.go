@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -27,7 +27,7 @@ func TestALargeSurveyIsNotRepeatedWhileItIsOnItsWay(t *testing.T) {
 		{"after a restart", 1, manyEquivalents, 2, 1, 10 * time.Second, false},
 		{"after switching", 1, manyEquivalents, 2, 2, 10 * time.Second, false},
 	} {
-		u := &signed.Update{Skeleton: pool.Hash{step.skeleton}, Survey: make([]admm.Equivalent, step.equivalents)}
+		u := &signed.Update{Skeleton: pool.Hash{step.skeleton}, Survey: make([]model.Equivalent, step.equivalents)}
 		if got := ss.OnItsWay(&signed.Report{Region: step.region, Life: step.life}, u, step.at, 10*time.Second); got != step.leftOut {
 			t.Errorf("%s is left out: %v", step.what, got)
 		}

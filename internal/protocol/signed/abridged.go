@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -36,7 +36,7 @@ func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Rep
 }
 
 // WithValues returns a copy of the report with its values abridged or restored.
-func (rep *Report) WithValues(values *admm.Report) *Report {
+func (rep *Report) WithValues(values *model.Report) *Report {
 	other := *rep
 	other.Values, other.verified, other.prepared = *values, pool.Hash{}, preparation{}
 	if mark := values.Abridgement(); mark != nil {

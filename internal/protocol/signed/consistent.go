@@ -4,14 +4,14 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Claim is what the optimiser checks of a report that has a result.
-func (rep *Report) Claim(r *pool.Roster) admm.Claim {
-	return admm.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn,
+func (rep *Report) Claim(r *pool.Roster) check.Claim {
+	return check.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn,
 		Penalties: r.Settings.Market.Penalties, Contingencies: r.Settings.Market.Contingencies}
 }
 
@@ -19,18 +19,18 @@ func (rep *Report) Claim(r *pool.Roster) admm.Claim {
 // be whole. If it fails, ProveContradiction convicts its agent.
 func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if rep.Round == 0 {
-		if err := admm.CheckOpening(&rep.Values); err != nil {
+		if err := check.Opening(&rep.Values); err != nil {
 			return err
 		}
 	}
 	if r.Settings.Method == pool.ADMM && rep.Values.SkipsPlainRounds() {
 		return errors.New("it bids, or starts the clock at bids, in a pool that has chosen plain rounds")
 	}
-	if err := rep.Values.CheckExports(&e.Network, r.Settings.Market.Penalties); err != nil {
+	if err := check.Exports(&rep.Values, &e.Network, r.Settings.Market.Penalties); err != nil {
 		return err
 	}
 	territory := &r.Member(pool.Agent(rep.Region)).Territory
-	if err := rep.Values.Consistent(&e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {
+	if err := check.Report(&rep.Values, &e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {
 		return err
 	}
 	if rep.topology.Lines == nil {

@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -20,18 +21,18 @@ import (
 func costlyProof(p *pooltest.Pool) *signed.Proof {
 	const buses = 8192
 	roster := p.Pool.Current()
-	round := signed.Round{Header: signed.Header{Roster: roster.Hash, Interval: 1, Round: 1, Leader: 1}, Update: new(admm.Update)}
+	round := signed.Round{Header: signed.Header{Roster: roster.Hash, Interval: 1, Round: 1, Leader: 1}, Update: new(model.Update)}
 	var m signed.Materials
-	var problem []admm.Input
+	var problem []model.Input
 	for _, agent := range roster.Agents {
-		s := &admm.StandIn{Equivalent: admm.Equivalent{Region: agent.Party.ID}, InjectionsMW: make([]float64, buses)}
+		s := &model.StandIn{Equivalent: model.Equivalent{Region: agent.Party.ID}, InjectionsMW: make([]float64, buses)}
 		for bus := range buses {
 			s.Equivalent.Buses = append(s.Equivalent.Buses, len(m.StandIns)*buses+bus+1)
 		}
 		m.StandIns, round.Inputs = append(m.StandIns, s), append(round.Inputs, signed.Input{Absent: true, Digest: dispatch.StandInDigest(s)})
-		problem = append(problem, admm.Input{Region: agent.Party.ID, Interval: 1, StandIn: s})
+		problem = append(problem, model.Input{Region: agent.Party.ID, Interval: 1, StandIn: s})
 	}
-	solver := admm.NewSolver(roster.Settings.Market.Penalties)
+	solver := coordinator.NewSolver(roster.Settings.Market.Penalties)
 	solver.Overdue = true
 	round.Update, _ = solver.Solve(problem)
 	round.Sign(p.Secret(pool.Replica(1)))
@@ -74,20 +75,20 @@ func TestExplainingAProofTakesMemoryInProportion(t *testing.T) {
 func TestStandInInAProofIsHeldToItsTerritory(t *testing.T) {
 	p := pooltest.New(4, 3)
 	roster, honest := p.Pool.Current(), p.Miscomputation().Materials
-	for name, change := range map[string]func(*admm.StandIn){
-		"":                 func(*admm.StandIn) {},
-		"another's number": func(s *admm.StandIn) { s.Equivalent.Region = 3 },
-		"another's bus": func(s *admm.StandIn) {
+	for name, change := range map[string]func(*model.StandIn){
+		"":                 func(*model.StandIn) {},
+		"another's number": func(s *model.StandIn) { s.Equivalent.Region = 3 },
+		"another's bus": func(s *model.StandIn) {
 			s.Equivalent.Buses, s.InjectionsMW = append(s.Equivalent.Buses, 1000), append(s.InjectionsMW, 0)
 		},
-		"a tie that is not":  func(s *admm.StandIn) { s.Equivalent.Ties[0].MWPerRad++ },
-		"another's line":     func(s *admm.StandIn) { s.Guards = []admm.Limit{{Branch: 1000, LowMW: -1, HighMW: 1}} },
-		"too few injections": func(s *admm.StandIn) { s.InjectionsMW = nil },
+		"a tie that is not":  func(s *model.StandIn) { s.Equivalent.Ties[0].MWPerRad++ },
+		"another's line":     func(s *model.StandIn) { s.Guards = []model.Limit{{Branch: 1000, LowMW: -1, HighMW: 1}} },
+		"too few injections": func(s *model.StandIn) { s.InjectionsMW = nil },
 	} {
-		s := &admm.StandIn{Equivalent: pooltest.Copy(honest.Equivalents[0]).Network, Ratings: honest.Reports[0].Values.Ratings}
+		s := &model.StandIn{Equivalent: pooltest.Copy(honest.Equivalents[0]).Network, Ratings: honest.Reports[0].Values.Ratings}
 		s.InjectionsMW = make([]float64, len(s.Equivalent.Buses))
 		change(s)
-		m := signed.Materials{Reports: honest.Reports[1:], Equivalents: honest.Equivalents[1:], StandIns: []*admm.StandIn{s}}
+		m := signed.Materials{Reports: honest.Reports[1:], Equivalents: honest.Equivalents[1:], StandIns: []*model.StandIn{s}}
 		inputs := signed.Inputs{{Absent: true, Digest: dispatch.StandInDigest(s)}}
 		for _, rep := range m.Reports {
 			inputs = append(inputs, signed.Input{Digest: rep.Digest()})

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"tieline.dev/tieline/internal/crypto/bls"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -74,7 +74,7 @@ type Proposal struct {
 	// The witnesses' copy of a refusal may come with a proof that the interval
 	// is infeasible, and the inputs that the proof rests on.
 	Inputs Inputs
-	Cause  *admm.Infeasible
+	Cause  *model.Infeasible
 }
 
 // Outcome is what the proposal puts forward.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -45,7 +47,7 @@ type Proof struct {
 	Materials Materials // what that round names, unless it is final and Pair is nil
 	// Pair is set if the round is wrong about a contingency. Sheets are then those of its
 	// regions that are present.
-	Pair   *secure.Evidence
+	Pair   *contingency.Evidence
 	Sheets []*Lines
 
 	Reports    [2]*Report  // of a DoubleReport; a Contradiction has only the first
@@ -87,7 +89,7 @@ func ProveMiscomputation(r Round, m Materials) *Proof {
 }
 
 // ProvePair is ProveMiscomputation for a round that is wrong about one pair. The reports must be whole.
-func ProvePair(r Round, m Materials, pair *secure.Evidence) *Proof {
+func ProvePair(r Round, m Materials, pair *contingency.Evidence) *Proof {
 	r.Parent = nil
 	p := &Proof{Offence: Miscomputation, Round: &r, Materials: m, Pair: pair}
 	for _, rep := range m.Reports {
@@ -247,7 +249,7 @@ func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
 
 // Flaw is what is wrong with the update, or the pair, in a proof of Miscomputation, under the roster that the
 // proof names. It puts the update into the market's equations, and solves nothing.
-func (p *Proof) Flaw(r *pool.Roster) (*admm.Flaw, error) {
+func (p *Proof) Flaw(r *pool.Roster) (*check.Flaw, error) {
 	problem, err := p.Materials.Problem(r, p.Round.Header.Interval, p.Round.Inputs)
 	if err != nil {
 		return nil, err
@@ -255,7 +257,7 @@ func (p *Proof) Flaw(r *pool.Roster) (*admm.Flaw, error) {
 	if p.Pair != nil {
 		return p.pairFlaw(r, problem)
 	}
-	flaw := admm.NewSolver(r.Settings.Market.Penalties).Disprove(problem, p.Round.Update)
+	flaw := coordinator.NewSolver(r.Settings.Market.Penalties).Disprove(problem, p.Round.Update)
 	if flaw == nil {
 		return nil, errors.New("that update follows from its reports, as far as rounding lets anyone tell")
 	}
@@ -264,7 +266,7 @@ func (p *Proof) Flaw(r *pool.Roster) (*admm.Flaw, error) {
 
 // pairFlaw relies only on what the header commits to: it names the reports, those their equivalents, and
 // those the sheets. The evidence's angles are the accuser's, and count only as far as they prove right.
-func (p *Proof) pairFlaw(r *pool.Roster, problem []admm.Input) (flaw *admm.Flaw, err error) {
+func (p *Proof) pairFlaw(r *pool.Roster, problem []model.Input) (flaw *check.Flaw, err error) {
 	sheets, draft := p.Sheets, p.Round.Draft
 	for k, rep := range p.Materials.Reports {
 		if !slices.Contains(p.Pair.Regions[:], rep.Region) {
@@ -279,16 +281,16 @@ func (p *Proof) pairFlaw(r *pool.Roster, problem []admm.Input) (flaw *admm.Flaw,
 		}
 		i, _ := r.Position(rep.Region)
 		if problem[i].Lines, sheets = sheets[0].List, sheets[1:]; draft != nil {
-			problem[i] = admm.Input{Region: rep.Region, StandIn: &whole.Result.StandIn, Present: true}
+			problem[i] = model.Input{Region: rep.Region, StandIn: &whole.Result.StandIn, Present: true}
 		}
 	}
 	if len(sheets) > 0 {
 		return nil, errors.New("the proof holds more than it needs")
 	}
 	if contingencies := r.Settings.Market.Contingencies; draft != nil {
-		flaw = admm.DisproveSecure(problem, contingencies, draft.Boundaries, p.Pair)
+		flaw = check.DisproveSecure(problem, contingencies, draft.Boundaries, p.Pair)
 	} else {
-		flaw = admm.DisprovePair(problem, contingencies, p.Round.Update, p.Pair)
+		flaw = check.DisprovePair(problem, contingencies, p.Round.Update, p.Pair)
 	}
 	if flaw == nil {
 		return nil, errors.New("that round is right about that pair, as far as rounding lets anyone tell")

@@ -7,8 +7,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -36,7 +37,7 @@ type Report struct {
 
 	Equivalent pool.Hash // the region's network, which is sent apart
 	Skeleton   pool.Hash // the pool's, as far as the agent holds it; zero if it holds none
-	Values     admm.Report
+	Values     model.Report
 	Result     *Result // only if this round may be the last
 
 	Signature pool.Signature
@@ -53,12 +54,12 @@ type Report struct {
 // A Result is what a region would put into the dispatch. It travels without what
 // the region's Topology says, so one that has been decoded needs Report.Whole.
 type Result struct {
-	admm.Result
-	StandIn admm.StandIn
+	model.Result
+	StandIn model.StandIn
 	// Sign sets these, from the whole boundary values and the whole stand-in.
 	BoundaryDigest, StandInDigest pool.Hash
-	Overloads                     admm.Overloads
-	Listing                       admm.Listing
+	Overloads                     model.Overloads
+	Listing                       model.Listing
 
 	Inputs uint64 // see Part
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
@@ -187,11 +188,13 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 			return errors.New("the disclosed data is not for the region's territory")
 		}
 	}
-	return rep.Values.Validate(&e.Network)
+	return region.ValidateReport(&rep.Values, &e.Network)
 }
 
-func ownPairs(t *pool.Territory, pairs []secure.OwnPair) bool {
-	return !slices.ContainsFunc(pairs, func(p secure.OwnPair) bool { return !dispatch.Subset([]int{p.Line, cmp.Or(p.Outage, p.Line)}, t.Lines) })
+func ownPairs(t *pool.Territory, pairs []contingency.OwnPair) bool {
+	return !slices.ContainsFunc(pairs, func(p contingency.OwnPair) bool {
+		return !dispatch.Subset([]int{p.Line, cmp.Or(p.Outage, p.Line)}, t.Lines)
+	})
 }
 
 // NeedsLines reports whether the report can be read only with its region's Lines.

@@ -6,8 +6,8 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/parallel"
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -20,7 +20,7 @@ type Round struct {
 	Parent *Certificate // of Header.Parent; nil in the first round
 
 	Inputs Inputs          // if the round is final, the reports that hold its results
-	Update *admm.Update    // unless the round is final
+	Update *model.Update   // unless the round is final
 	Draft  *dispatch.Draft // if it is
 	// Skeleton names the equivalents of an update's inputs. It is zero in a pool without contingencies.
 	Skeleton pool.Hash
@@ -43,16 +43,16 @@ type Input struct {
 type Update struct {
 	Header  Header
 	BasedOn pool.Hash // the agent's report that the slice was computed from
-	Slice   admm.Slice
+	Slice   model.Slice
 	Path    dispatch.Path
 
 	// Skeleton is the round's, and Survey has those of its equivalents that the report BasedOn
 	// did not hold: see security.go.
 	Skeleton pool.Hash
-	Survey   []admm.Equivalent
+	Survey   []model.Equivalent
 }
 
-func sliceLeaf(in Input, s *admm.Slice, skeleton pool.Hash) merkle.Hash {
+func sliceLeaf(in Input, s *model.Slice, skeleton pool.Hash) merkle.Hash {
 	digest := pool.Digest("slice", pool.Fields(func(c *wire.Coder) {
 		in.Code(c)
 		s.Code(c)
@@ -63,9 +63,9 @@ func sliceLeaf(in Input, s *admm.Slice, skeleton pool.Hash) merkle.Hash {
 
 // An update is its slices, which their tree covers, and its pairs, which are hashed with the inputs.
 var _ = struct {
-	Slices []admm.Slice
-	Pairs  []secure.Pair
-}(admm.Update{})
+	Slices []model.Slice
+	Pairs  []contingency.Pair
+}(model.Update{})
 
 func (r *Round) tree() *merkle.Tree {
 	return merkle.New(parallel.Map(len(r.Inputs), func(i int) merkle.Hash { return sliceLeaf(r.Inputs[i], &r.Update.Slices[i], r.Skeleton) }))
@@ -78,13 +78,13 @@ func (r *Round) roots() (inputs, update pool.Hash, tree *merkle.Tree) {
 		tree = r.tree()
 		return pool.Digest("inputs", pool.Fields(func(c *wire.Coder) {
 			r.Inputs.Code(c)
-			wire.List(c, &r.Update.Pairs, secure.MaxPairs)
+			wire.List(c, &r.Update.Pairs, contingency.MaxPairs)
 		})), tree.Root(), tree
 	}
 	return pool.Digest("final-inputs", pool.Fields(func(c *wire.Coder) {
 		r.Inputs.Code(c)
 		wire.List(c, &r.Draft.Endorsements, pool.MaxAgents)
-		wire.Each(c, &r.Draft.Grades, pool.MaxAgents, secure.CodeGrades)
+		wire.Each(c, &r.Draft.Grades, pool.MaxAgents, contingency.CodeGrades)
 	})), r.Draft.Head.Digest(), nil
 }
 
@@ -150,7 +150,7 @@ func (u *Update) Opens(r *pool.Roster, position int) bool {
 type Materials struct {
 	Reports     []*Report
 	Equivalents []*Equivalent
-	StandIns    []*admm.StandIn
+	StandIns    []*model.StandIn
 
 	lent bool // see Lent
 }
@@ -163,17 +163,17 @@ func Lent() *Materials { return &Materials{lent: true} }
 func (m *Materials) IsLent() bool { return m.lent }
 
 // Batch returns some of m's reports and stand-ins as materials of their own, which are lent if m is.
-func (m *Materials) Batch(reports []*Report, standIns []*admm.StandIn) *Materials {
+func (m *Materials) Batch(reports []*Report, standIns []*model.StandIn) *Materials {
 	return &Materials{Reports: reports, StandIns: standIns, lent: m.lent}
 }
 
 // Problem checks the materials and lays them out as the optimiser takes them.
 // They must be exactly those that the inputs name, in the same order.
-func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]admm.Input, error) {
+func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]model.Input, error) {
 	if len(m.Reports) != len(m.Equivalents) || len(m.Reports)+len(m.StandIns) != len(inputs) {
 		return nil, errors.New("there must be a report or a stand-in for each region")
 	}
-	problem := make([]admm.Input, len(inputs))
+	problem := make([]model.Input, len(inputs))
 	reports, standIns := 0, 0
 	for i, in := range inputs {
 		region := r.Region(i)
@@ -183,7 +183,7 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 			if err := dispatch.StandsIn(r, region, s); err != nil {
 				return nil, err
 			}
-			problem[i] = admm.Input{Region: region, Interval: interval, StandIn: s}
+			problem[i] = model.Input{Region: region, Interval: interval, StandIn: s}
 			standIns++
 		case !in.Absent && reports < len(m.Reports) && m.Reports[reports].Digest() == in.Digest:
 			rep, e := m.Reports[reports], m.Equivalents[reports]
@@ -196,7 +196,7 @@ func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]a
 			if err := rep.Fits(r, e); err != nil {
 				return nil, err
 			}
-			problem[i] = admm.Input{Region: region, Interval: interval, Equivalent: &e.Network, Report: &rep.Values, Round: rep.Round}
+			problem[i] = model.Input{Region: region, Interval: interval, Equivalent: &e.Network, Report: &rep.Values, Round: rep.Round}
 			reports++
 		default:
 			return nil, fmt.Errorf("region %d's input is not the one that the header names", region)
@@ -236,5 +236,5 @@ func (u *Update) Code(c *wire.Coder) {
 func (m *Materials) Code(c *wire.Coder) {
 	wire.Each(c, &m.Reports, limits.MaxBlobs, wire.Ref[Report])
 	wire.Each(c, &m.Equivalents, limits.MaxBlobs, wire.Ref[Equivalent])
-	wire.Each(c, &m.StandIns, limits.MaxBlobs, wire.Ref[admm.StandIn])
+	wire.Each(c, &m.StandIns, limits.MaxBlobs, wire.Ref[model.StandIn])
 }

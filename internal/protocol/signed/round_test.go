@@ -5,8 +5,8 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -66,7 +66,7 @@ func TestMaterialsAreExactlyThoseThatTheInputsName(t *testing.T) {
 		{"not its own", func(in list) { (*in)[0], (*in)[1], (*in)[2] = (*in)[2], (*in)[0], (*in)[1] }},
 	}...)
 	pooltest.Expect(t, "another interval's reports", problem(&good, 3, inputs), "not its own")
-	empty := &signed.Materials{StandIns: []*admm.StandIn{{}}}
+	empty := &signed.Materials{StandIns: []*model.StandIn{{}}}
 	pooltest.Expect(t, "a malformed stand-in", problem(empty, 2, signed.Inputs{{Absent: true, Digest: dispatch.StandInDigest(empty.StandIns[0])}}), "needs a number")
 	pooltest.Expect(t, "a stand-in for a report", problem(empty, 2, inputs[:1]), unnamed)
 }
@@ -91,9 +91,9 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"no residuals", func(rep report) { rep.Values.Residuals = nil }},
 		{"no residuals", func(rep report) { rep.Round = 0 }},
 		{"not the region's", func(rep report) {
-			rep.Values.Watched = []admm.Limit{{Branch: lines[0]}, {Branch: lines[0]}, {Branch: lines[0]}}
+			rep.Values.Watched = []model.Limit{{Branch: lines[0]}, {Branch: lines[0]}, {Branch: lines[0]}}
 		}},
-		{"not for the region's territory", func(rep report) { rep.Values.Disclosure = &admm.Disclosure{Region: *p.Regions[1]} }},
+		{"not for the region's territory", func(rep report) { rep.Values.Disclosure = &model.Disclosure{Region: *p.Regions[1]} }},
 		{"one sane base value", func(rep report) { rep.Values.BaseMW = nil }},
 	}...)
 
@@ -108,9 +108,9 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
 		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].MWPerRad++ }},
 		{"guards lines that are not", func(rep report) {
-			rep.Result.StandIn.Guards = []admm.Limit{{Branch: r.Agents[2].Territory.Lines[0], LowMW: -1, HighMW: 1}}
+			rep.Result.StandIn.Guards = []model.Limit{{Branch: r.Agents[2].Territory.Lines[0], LowMW: -1, HighMW: 1}}
 		}},
-		{"needs sane bounds", func(rep report) { rep.Result.StandIn.Guards = []admm.Limit{{Branch: 99}} }},
+		{"needs sane bounds", func(rep report) { rep.Result.StandIn.Guards = []model.Limit{{Branch: 99}} }},
 		{"another network", func(rep report) {
 			for branch := range len(lines) + 1 {
 				pooltest.PriceLine(&rep.Result.Boundary, 100+branch, 1)
@@ -123,14 +123,14 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		return err
 	}, []pooltest.Spoiler[*signed.Lines]{
 		{"not the region's", func(l *signed.Lines) { l.Region = 2 }},
-		{"not the region's", func(l *signed.Lines) { l.List = admm.Lines{{Branch: 99}} }},
+		{"not the region's", func(l *signed.Lines) { l.List = model.Lines{{Branch: 99}} }},
 		{"not the region's", func(l *signed.Lines) {
-			l.List = admm.Lines{{Branch: lines[0]}}
+			l.List = model.Lines{{Branch: lines[0]}}
 			for bus := range len(e.Network.Buses) + 1 {
-				l.List[0].Terms = append(l.List[0].Terms, admm.Term{Bus: bus})
+				l.List[0].Terms = append(l.List[0].Terms, model.Term{Bus: bus})
 			}
 		}},
-		{"ascending order", func(l *signed.Lines) { l.List = admm.Lines{{Branch: lines[0], Terms: make([]admm.Term, 2)}} }},
+		{"ascending order", func(l *signed.Lines) { l.List = model.Lines{{Branch: lines[0], Terms: make([]model.Term, 2)}} }},
 	}...)
 
 	type equivalent = *signed.Equivalent

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -23,7 +24,7 @@ import (
 
 // An Equivalent is a region's network as seen from its boundary, and its ties.
 type Equivalent struct {
-	Network admm.Equivalent
+	Network model.Equivalent
 	Lines   pool.Hash
 
 	verified pool.Hash
@@ -32,7 +33,7 @@ type Equivalent struct {
 // Lines are the terms of the guards in a region's stand-ins.
 type Lines struct {
 	Region int
-	List   admm.Lines
+	List   model.Lines
 
 	verified pool.Hash
 }
@@ -44,7 +45,7 @@ type Topology struct {
 }
 
 // NewTopology describes a region, given what its optimiser's Open returned.
-func NewTopology(network *admm.Equivalent, region *admm.Region) Topology {
+func NewTopology(network *model.Equivalent, region *region.Region) Topology {
 	lines := &Lines{Region: network.Region, List: region.Lines()}
 	_ = lines.Verify() // to remember the digest; replicas will say if it fails
 	return Topology{&Equivalent{Network: *network, Lines: lines.Digest()}, lines}
@@ -96,7 +97,7 @@ func (l *Lines) fit(e *Equivalent, t *pool.Territory) error {
 	if err := l.Verify(); err != nil {
 		return err
 	}
-	if l.Digest() != e.Lines || l.Region != e.Network.Region || slices.ContainsFunc(l.List, func(line admm.Line) bool {
+	if l.Digest() != e.Lines || l.Region != e.Network.Region || slices.ContainsFunc(l.List, func(line model.Line) bool {
 		_, own := slices.BinarySearch(t.Lines, line.Branch)
 		return !own || len(line.Terms) > len(e.Network.Buses)
 	}) {

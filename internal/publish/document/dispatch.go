@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/admm"
-	"tieline.dev/tieline/internal/power/secure"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -120,7 +120,7 @@ func CostPerH(parts []dispatch.Part) float64 {
 	for i := range parts {
 		sum += parts[i].Outputs.CostPerH
 	}
-	return admm.RoundedPerH(sum)
+	return model.RoundedPerH(sum)
 }
 
 // NewDispatch lays out a saved outcome.
@@ -203,12 +203,12 @@ func (d *Dispatch) outcome() (*signed.Outcome, error) {
 	// differs from the genuine one, and is rejected for that.
 	for _, g := range d.Generators {
 		if p := parts[g.Region]; p != nil {
-			p.Outputs.Gens = append(p.Outputs.Gens, admm.Output{Gen: g.Gen, MW: g.MW})
+			p.Outputs.Gens = append(p.Outputs.Gens, model.Output{Gen: g.Gen, MW: g.MW})
 		}
 	}
 	for _, b := range d.Buses {
 		if p := parts[b.Region]; p != nil {
-			p.Outputs.Prices = append(p.Outputs.Prices, admm.Price{Bus: b.Bus, LMP: b.LMP})
+			p.Outputs.Prices = append(p.Outputs.Prices, model.Price{Bus: b.Bus, LMP: b.LMP})
 		}
 	}
 	overMW := map[[3]int]float64{}
@@ -219,9 +219,9 @@ func (d *Dispatch) outcome() (*signed.Outcome, error) {
 		switch p := parts[c.Region]; {
 		case p == nil:
 		case c.Contingency == 0 && c.Interface == 0:
-			p.Outputs.Constraints = append(p.Outputs.Constraints, admm.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
+			p.Outputs.Constraints = append(p.Outputs.Constraints, model.Constraint{Branch: c.Branch, Shadow: c.ShadowPrice})
 		default:
-			p.Listing.Sums = append(p.Listing.Sums, admm.BindingSum{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface,
+			p.Listing.Sums = append(p.Listing.Sums, model.BindingSum{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface,
 				Shadow: c.ShadowPrice, OverMW: overMW[[3]int{c.Branch, c.Contingency, c.Interface}]})
 		}
 	}
@@ -229,33 +229,33 @@ func (d *Dispatch) outcome() (*signed.Outcome, error) {
 		switch p := parts[v.Region]; {
 		case p == nil, v.Contingency != 0, v.Interface != 0:
 		case v.Held && v.Kind == dispatch.Shortage:
-			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: v.MW})
+			p.Curtailed = append(p.Curtailed, model.Curtailment{Bus: v.Bus, MW: v.MW})
 		case v.Held:
-			p.Curtailed = append(p.Curtailed, admm.Curtailment{Bus: v.Bus, MW: -v.MW})
+			p.Curtailed = append(p.Curtailed, model.Curtailment{Bus: v.Bus, MW: -v.MW})
 		case v.Kind == dispatch.Shortage:
-			p.Outputs.Shortages = append(p.Outputs.Shortages, admm.Unbalance{Bus: v.Bus, MW: v.MW})
+			p.Outputs.Shortages = append(p.Outputs.Shortages, model.Unbalance{Bus: v.Bus, MW: v.MW})
 		case v.Kind == dispatch.Surplus:
-			p.Outputs.Surpluses = append(p.Outputs.Surpluses, admm.Unbalance{Bus: v.Bus, MW: v.MW})
+			p.Outputs.Surpluses = append(p.Outputs.Surpluses, model.Unbalance{Bus: v.Bus, MW: v.MW})
 		default:
-			p.Overloads = append(p.Overloads, admm.Overload{Branch: v.Branch, MW: v.MW})
+			p.Overloads = append(p.Overloads, model.Overload{Branch: v.Branch, MW: v.MW})
 		}
 	}
 	for i := range o.Parts { // the document lists its shortages before its surpluses
-		slices.SortFunc(o.Parts[i].Curtailed, func(a, b admm.Curtailment) int { return a.Bus - b.Bus })
+		slices.SortFunc(o.Parts[i].Curtailed, func(a, b model.Curtailment) int { return a.Bus - b.Bus })
 	}
 	for _, x := range d.Exchanges {
 		if p := parts[x.Region]; p != nil {
-			p.Exchanges = append(p.Exchanges, admm.Exchange{Neighbour: x.Neighbour, ImportMW: x.ImportMW, PaymentPerH: x.PaymentPerH})
+			p.Exchanges = append(p.Exchanges, model.Exchange{Neighbour: x.Neighbour, ImportMW: x.ImportMW, PaymentPerH: x.PaymentPerH})
 		}
 	}
 	return o, c.rebuild(o)
 }
 
 func (r Region) part() dispatch.Part {
-	out := admm.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW}
+	out := model.Outputs{CostPerH: r.CostPerH, LoadMW: r.LoadMW}
 	if r.LoadPaymentPerH != nil && r.GenRevenuePerH != nil {
 		out.LoadPaymentPerH, out.GenRevenuePerH = *r.LoadPaymentPerH, *r.GenRevenuePerH
 	}
 	return dispatch.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out,
-		Listing: admm.Listing{Count: secure.Count(r.Count)}, Boundary: r.Boundary, StandIn: r.StandIn}
+		Listing: model.Listing{Count: contingency.Count(r.Count)}, Boundary: r.Boundary, StandIn: r.StandIn}
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -22,7 +22,7 @@ func TestADispatchWithAllThePairsThatItsBoundsAllowCanBeRead(t *testing.T) {
 		for i := range parts {
 			for _, line := range agents[i].Territory.Lines {
 				for _, outage := range agents[(i+1)%len(parts)].Territory.Lines[:bounds.PairsPerBranch] {
-					parts[i].Listing.Sums = append(parts[i].Listing.Sums, admm.BindingSum{Branch: line, Contingency: outage, Shadow: 1.000001})
+					parts[i].Listing.Sums = append(parts[i].Listing.Sums, model.BindingSum{Branch: line, Contingency: outage, Shadow: 1.000001})
 				}
 			}
 		}
@@ -43,8 +43,8 @@ func TestOnlyAPoolThatHasHadContingenciesHasRoomForPairs(t *testing.T) {
 
 func TestWhatWouldTakeMuchMemoryIsTurnedAwayBeforeItIsBuilt(t *testing.T) {
 	p := pooltest.New(4, 2).Pool
-	slice := admm.Slice{Pricing: admm.Pricing{Sums: make([]admm.PricedSum, 1<<17)}}
-	hollow := signed.ProveMiscomputation(signed.Round{Update: &admm.Update{Slices: slices.Repeat([]admm.Slice{slice}, 3)}}, signed.Materials{})
+	slice := model.Slice{Pricing: model.Pricing{Sums: make([]model.PricedSum, 1<<17)}}
+	hollow := signed.ProveMiscomputation(signed.Round{Update: &model.Update{Slices: slices.Repeat([]model.Slice{slice}, 3)}}, signed.Materials{})
 	for want, data := range map[string]string{
 		"too many values":          `{"kind":"proof","reports":[` + strings.Repeat("0,", maxValues(p)+1) + `0]}`,
 		"too short to be complete": `{"kind":"proof","headers":[{}]}`,

@@ -8,7 +8,7 @@ package tables
 import (
 	"math"
 
-	"tieline.dev/tieline/internal/power/admm"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -77,7 +77,7 @@ func Sum(parts ...dispatch.Part) Totals {
 	for _, v := range []*float64{&t.GenerationMW, &t.LoadMW, &t.NetExportMW, &t.ShortageMW, &t.SurplusMW, &t.OverloadMW} {
 		*v = round(*v, 1e6)
 	}
-	t.CostPerH, t.SettlementPerH = admm.RoundedPerH(t.CostPerH), admm.RoundedPerH(t.SettlementPerH)
+	t.CostPerH, t.SettlementPerH = model.RoundedPerH(t.CostPerH), model.RoundedPerH(t.SettlementPerH)
 	return t
 }
 
@@ -108,7 +108,7 @@ func sumPrices(parts []dispatch.Part) *Prices {
 	if servedMW >= 1 {
 		t.MeanLMP = round(t.LoadPaymentPerH/servedMW, 1e6)
 	}
-	t.LoadPaymentPerH, t.GenRevenuePerH = admm.RoundedPerH(t.LoadPaymentPerH), admm.RoundedPerH(t.GenRevenuePerH)
+	t.LoadPaymentPerH, t.GenRevenuePerH = model.RoundedPerH(t.LoadPaymentPerH), model.RoundedPerH(t.GenRevenuePerH)
 	return t
 }
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/admm"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -17,14 +17,14 @@ import (
 // is refused, 2 is saved, 3 is saved without region 2, and 4 is refused.
 func history(n uint64) (*signed.Outcome, error) {
 	parts := []dispatch.Part{
-		{Region: 1, Covered: n, Inputs: n, Outputs: admm.Outputs{
-			Gens: []admm.Output{{Gen: 1, MW: 150}}, Prices: []admm.Price{{Bus: 7, LMP: 20}}, Constraints: []admm.Constraint{{Branch: 3, Shadow: -10}},
+		{Region: 1, Covered: n, Inputs: n, Outputs: model.Outputs{
+			Gens: []model.Output{{Gen: 1, MW: 150}}, Prices: []model.Price{{Bus: 7, LMP: 20}}, Constraints: []model.Constraint{{Branch: 3, Shadow: -10}},
 			CostPerH: 2500, LoadMW: 100, LoadPaymentPerH: 2000, GenRevenuePerH: 3000,
-		}, Exchanges: admm.Exchanges{{Neighbour: 2, ImportMW: -50, PaymentPerH: -1250}}},
-		{Region: 2, Covered: 2, Inputs: 2, Outputs: admm.Outputs{
-			Gens: []admm.Output{{Gen: 2, MW: 250}, {Gen: 3, MW: 0}}, Prices: []admm.Price{{Bus: 9, LMP: 30}},
+		}, Exchanges: model.Exchanges{{Neighbour: 2, ImportMW: -50, PaymentPerH: -1250}}},
+		{Region: 2, Covered: 2, Inputs: 2, Outputs: model.Outputs{
+			Gens: []model.Output{{Gen: 2, MW: 250}, {Gen: 3, MW: 0}}, Prices: []model.Price{{Bus: 9, LMP: 30}},
 			CostPerH: 6000, LoadMW: 300, LoadPaymentPerH: 9000, GenRevenuePerH: 7500,
-		}, Exchanges: admm.Exchanges{{Neighbour: 1, ImportMW: 50, PaymentPerH: 1250}}},
+		}, Exchanges: model.Exchanges{{Neighbour: 1, ImportMW: 50, PaymentPerH: 1250}}},
 	}
 	if n == 3 {
 		parts[1].Outputs = parts[1].Outputs.Unpriced()
@@ -142,8 +142,8 @@ func TestViolationsAreListedAtThePricesOfTheirOwnRoster(t *testing.T) {
 }
 
 func TestTheMeanPriceIsThatOfTheLoadThatIsServed(t *testing.T) {
-	short := []admm.Unbalance{{Bus: 1, MW: 60}, {Bus: 2, MW: 30}}
-	part := dispatch.Part{Region: 4, Outputs: admm.Outputs{LoadMW: 100, Shortages: short, Prices: []admm.Price{{Bus: 1}}, LoadPaymentPerH: 50000}}
+	short := []model.Unbalance{{Bus: 1, MW: 60}, {Bus: 2, MW: 30}}
+	part := dispatch.Part{Region: 4, Outputs: model.Outputs{LoadMW: 100, Shortages: short, Prices: []model.Price{{Bus: 1}}, LoadPaymentPerH: 50000}}
 	if got := Sum(part); got.MeanLMP != 5000 || got.NetExportMW != -10 {
 		t.Errorf("got %+v", got)
 	}
@@ -154,7 +154,7 @@ func TestTheMeanPriceIsThatOfTheLoadThatIsServed(t *testing.T) {
 }
 
 func TestARegionWithoutLoadStillHasAPrice(t *testing.T) {
-	part := dispatch.Part{Outputs: admm.Outputs{Prices: []admm.Price{{Bus: 1, LMP: -4}, {Bus: 2, LMP: -2}}}}
+	part := dispatch.Part{Outputs: model.Outputs{Prices: []model.Price{{Bus: 1, LMP: -4}, {Bus: 2, LMP: -2}}}}
 	if got := Sum(part); got.MinLMP != -4 || got.MeanLMP != -3 || got.MaxLMP != -2 {
 		t.Errorf("got %+v", got)
 	}

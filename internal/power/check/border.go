@@ -1,0 +1,128 @@
+package check
+
+import (
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A tally holds, for each boundary bus, the power and the pull on its price that
+// are not yet accounted for.
+type tally struct {
+	surplusMW []float64
+	Pull      sparse.Vector
+	stiffness []float64 // the size of the weights behind each pull
+	peak      float64   // the largest shadow price at the border, at least OrdinaryPrice
+	highest   float64   // the largest price there
+	dearest   []float64 // and the largest in each bus's piece
+}
+
+// StrainAllowed is a multiple of what a witness allows an update whose largest price is
+// at this border. So a huge shadow price on one tie opens no gap for a lie at the others, nor
+// a huge price in one piece of the region for a lie in another.
+func (t *tally) StrainAllowed(bus int) float64 {
+	return signedStrain * PriceError(max(t.peak, t.highest), max(t.peak, t.dearest[bus])) * (t.stiffness[bus] + 100)
+}
+
+// TallyInside tallies all but the ties: the region's injections, which it uses up, its
+// links and its priced lines.
+func TallyInside(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit) *tally {
+	t := &tally{injectionsMW, sparse.NewVector(make([]float64, len(b.Buses)), e.Stiff()),
+		model.StiffnessOf(e.Links, len(b.Buses)), max(model.OrdinaryPrice, dense.Largest(b.TieShadows)), dense.Largest(b.Prices), make([]float64, len(b.Buses))}
+	piece, first := e.Pieces()
+	for bus, price := range b.Prices {
+		t.dearest[first[piece[bus]]] = max(t.dearest[first[piece[bus]]], math.Abs(price))
+	}
+	for bus := range t.dearest {
+		t.dearest[bus] = t.dearest[first[piece[bus]]]
+	}
+	for _, l := range priced {
+		shadow := b.Shadow(l.Branch)
+		model.PullOn(t.Pull, l.Terms, shadow)
+		t.peak = max(t.peak, math.Abs(shadow))
+		if t.Pull.Fine == nil { // the terms bring their own rounding, however large a region makes them
+			for _, term := range l.Terms {
+				t.stiffness[term.Bus] += math.Abs(term.MWPerRad) / 100
+			}
+		}
+	}
+	sparse.Plain(t.surplusMW).Drain(e.Links, b.WideAngles())
+	t.Pull.Drain(e.Links, b.WidePrices())
+	return t
+}
+
+// Border checks the ties, and that both power and prices balance at each
+// boundary bus. It allows allowedMW of imbalance on top of its own tolerance.
+func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit, allowedMW float64, k Leeway, neighbours map[int]*model.Boundary) error {
+	if err := checkCurtailShares(b, e); err != nil {
+		return err
+	}
+	t := TallyInside(b, e, injectionsMW, priced)
+	surplusMW, pull, stiffness := t.surplusMW, t.Pull, t.stiffness
+	allowedMW += k * signedMismatchMW
+	for i := range b.Ties {
+		tie, far, farBus, err := b.AcrossTie(i, neighbours)
+		if err != nil {
+			return err
+		}
+		if !tie.InService {
+			continue
+		}
+		bus, isFrom := model.OwnEnd(b.Buses, &b.Ties[i])
+		if model.ShareAt(b.Curtail, bus) != model.ShareAt(far.Curtail, farBus) {
+			return fmt.Errorf("held exchanges give way by different shares at the two ends of tie %d", tie.ID)
+		}
+		outward := -1.0
+		if isFrom {
+			outward = 1
+		}
+		exportMW := tie.MWPerRad*b.WideAngles().At(bus).Minus(far.WideAngles().At(farBus)).Coarse + outward*tie.ShiftMW
+		toleranceMW := k * signedTieMW / model.BreachWeight(exportMW, b.Rating(tie.ID).Shadow, b.LineCap)
+		if err := checkRating(b, tie.ID, outward*exportMW, tie.LimitMW, toleranceMW); err != nil {
+			return err
+		}
+		surplusMW[bus] -= exportMW
+		gap := b.WidePrices().At(bus).Minus(far.WidePrices().At(farBus)).Plus(sparse.Wide{Coarse: outward * b.TieShadows[i]})
+		pull.Set(bus, pull.At(bus).Minus(gap.Times(tie.MWPerRad)))
+		stiffness[bus] += model.RoundedWeight(tie.MWPerRad)
+	}
+	mismatchMW := 0.0
+	piece, nodes := NodesOf(b.Islands, e, nil)
+	for bus, id := range b.Buses {
+		mismatchMW += math.Abs(surplusMW[bus])
+		// An island's root gathers the rounding of all its other buses, and the island's
+		// slack. Its equations follow from theirs, and from Islands.
+		tolerance := k * t.StrainAllowed(bus)
+		if n := &nodes[piece[bus]]; n.parents == 0 && n.bus == bus {
+			tolerance *= 1e4
+			allowedMW += model.IslandSlackMW(b.SlackMW)
+		}
+		if !dense.Within(tolerance, pull.Coarse[bus]) {
+			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)
+		}
+	}
+	if !dense.Within(allowedMW, mismatchMW) {
+		return fmt.Errorf("the region's boundary buses are out of balance by %.3g MW", mismatchMW)
+	}
+	return nil
+}
+
+// validateAround checks b, and the boundary values across its ties.
+func validateAround(b *model.Boundary, neighbours map[int]*model.Boundary) error {
+	if err := b.Validate(); err != nil {
+		return err
+	}
+	seen := map[int]bool{}
+	for _, tie := range b.Ties {
+		if far := neighbours[tie.Neighbour]; far != nil && !seen[tie.Neighbour] {
+			if err := far.Validate(); err != nil {
+				return fmt.Errorf("region %d: %w", tie.Neighbour, err)
+			}
+			seen[tie.Neighbour] = true
+		}
+	}
+	return nil
+}

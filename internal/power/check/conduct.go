@@ -1,0 +1,66 @@
+package check
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// The checks here say when a region is to be left out for what it reported.
+// They compare only values that an honest region copies or counts, so neither
+// rounding, nor slow convergence, nor anything that others send can fail it.
+// Their errors complete the sentence "Region N is left out because ...".
+//
+// Bids may only grow, so a region that changes its own is caught. But the checks
+// make no attempt to tell whether a plain report's model is true, since a region
+// that churns looks just like an honest one whose neighbour does. They only
+// make sure that no region can put off the central solve (see disclose.go), or
+// fail to accept it.
+
+// Opening checks a valid report that answers no update.
+func Opening(r *model.Report) error {
+	if r.Residuals != nil || r.Reach != nil || r.Disclosure != nil || r.Steps != 0 && r.Steps != model.BidStep-model.ColdSteps && r.Steps != model.BidStep || r.Closing || r.Peak != 0 ||
+		r.Eps != model.ColdEps && r.Eps != model.WarmEps {
+		return errors.New("its opening report has values that only the answer to an update can have")
+	}
+	return nil
+}
+
+// Answer checks a region's answer to its slice of a certified round, which
+// was computed from that region's report basedOn. Both reports must be valid.
+func Answer(basedOn *model.Report, slice *model.Slice, answer *model.Report) error {
+	var want model.Report
+	want.Echo(basedOn, slice)
+	switch {
+	case answer.Residuals == nil:
+		return errors.New("it did not say how far the update was from its optimum")
+	case answer.Eps != want.Eps || answer.Peak != want.Peak || answer.Closing != want.Closing:
+		return errors.New("it misquoted the update that it answered")
+	case answer.Steps != want.Steps:
+		return errors.New("it miscounted the steps that it has taken")
+	case answer.Movable != basedOn.Movable:
+		return errors.New("its number of generators changed within the interval")
+	case !answer.Ratings.Equal(&basedOn.Ratings):
+		return errors.New("its ratings or interfaces changed within the interval")
+	case answer.Note != nil && basedOn.Note != nil && !slices.Equal(answer.Note.RatesMW, basedOn.Note.RatesMW):
+		return errors.New("its emergency ratings changed within the interval")
+	case answer.Reach != nil && slice.Peak < model.ProbePrice:
+		return errors.New("it sent part of a proof of infeasibility, though prices were not running away")
+	case answer.Reach != nil && !slices.Equal(answer.Reach.Prices[:min(len(slice.Prices), len(answer.Reach.Prices))], slice.Prices):
+		return errors.New("its part of a proof of infeasibility is for other prices than it was sent")
+	case answer.Disclosure != nil && !slice.Disclose:
+		return errors.New("it disclosed its data unasked")
+	case answer.Disclosure == nil && slice.Disclose:
+		return errors.New("the rounds did not settle, and it would not disclose its data for a central solve")
+	case !slice.Disclose && answer.Bids == nil && (basedOn.Bids != nil || want.Steps >= model.BidStep):
+		return errors.New("it would not bid, though the time for plain rounds was over")
+	case !slice.Disclose && basedOn.Bids != nil && !answer.Extends(basedOn):
+		return errors.New("it changed or withdrew what it had bid")
+	case basedOn.Disclosure != nil && answer.Disclosure != nil && !answer.Disclosure.Equal(basedOn.Disclosure):
+		return errors.New("it changed its data after disclosing it")
+	case slice.Schedule != nil && !answer.Settled():
+		return errors.New("it would not settle, even on the optimum for the data that it disclosed")
+	}
+	return nil
+}

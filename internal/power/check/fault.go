@@ -1,0 +1,235 @@
+package check
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A Fault is the equation that a point misses by the most tolerances.
+type Fault struct {
+	Excess float64
+	What   string
+	Input  int
+}
+
+func (f *Fault) note(residual, tolerance float64, what string, input int) {
+	excess := math.Abs(residual) / tolerance
+	if math.IsNaN(excess) {
+		excess = math.Inf(1)
+	}
+	if excess > f.Excess {
+		*f = Fault{excess, what, input}
+	}
+}
+
+// sizes holds the size of the terms behind each of a point's supplies.
+type sizes struct {
+	buses, rows  []float64
+	total        float64
+	price, angle float64 // the largest of each
+}
+
+// One region's report can drive prices into the billions in its corner of the grid. The
+// generous relativeError of those would hide a lie of many cents everywhere else. So it
+// applies only up to ProbePrice. A greater price is allowed just its lastDigits, which
+// no float64 can do without.
+const lastDigits = 2e-15
+
+// Whatever a bid's price may be out by, a leader can use to choose among equal offers. So these
+// shares of a price are only a few times what honest auctions need.
+const (
+	BidError   = 1e-14
+	DriftError = 2e-14
+)
+
+// PriceError is how far rounding may move a price, in $/MWh, if the largest price in
+// the pool is peak, and the largest that it is computed from is near.
+func PriceError(peak, near float64) float64 {
+	return relativeError*min(peak, model.ProbePrice) + lastDigits*near
+}
+
+func sizesMW(m *market.Problem, p *market.Point) *sizes {
+	s := &sizes{buses: make([]float64, len(m.Island)), rows: make([]float64, len(m.Rows)),
+		price: max(1, dense.Largest(p.Prices, p.Multipliers)), angle: dense.Largest(p.Angles)}
+	var size []float64
+	for i, in := range m.In {
+		if in.StandIn != nil {
+			size = append(size[:0], in.StandIn.InjectionsMW...)
+		} else {
+			size = append(size[:0], in.Report.BaseMW...)
+		}
+		for k := range size {
+			size[k] = math.Abs(size[k])
+		}
+		// A region's supply is rounded at its own prices, and can be no finer than theirs.
+		price := max(dense.Largest(m.Buses(p.Prices, i), m.Lines(p.Multipliers, i)), PriceError(s.price, s.price)/relativeError)
+		for _, v := range in.Slopes() {
+			length, tail := 0.0, size[len(size)-len(v):]
+			for _, x := range v {
+				length += math.Abs(x)
+			}
+			for k, x := range v {
+				tail[k] += math.Abs(x) * length * price
+			}
+		}
+		for k, mw := range m.Taken(p.TakenMW, i) {
+			for j, x := range in.Report.Bids.At(k).Footprint {
+				size[j] += math.Abs(x * mw)
+			}
+		}
+		copy(m.Lines(s.rows, i), size[copy(m.Buses(s.buses, i), size):])
+	}
+	for bus := range s.buses {
+		s.buses[bus] += math.Abs(m.ShiftMW[bus])
+		s.rows[m.Island[bus]] += s.buses[bus]
+		s.total += s.buses[bus]
+	}
+	for j := range m.Rows {
+		s.rows[j] += rowWeight(m, &m.Rows[j])*s.angle + math.Abs(m.Rows[j].ShiftMW)
+		if sum := m.Rows[j].Sum; sum != nil {
+			for k, part := range sum.Rows {
+				s.rows[j] += math.Abs(sum.Parts[k].Weight) * s.rows[part]
+			}
+		}
+	}
+	return s
+}
+
+// rowWeight sums the sizes of a row's terms, as far as they magnify rounding.
+func rowWeight(m *market.Problem, r *market.Row) (mwPerRad float64) {
+	if r.Sum != nil { // its parts count for it
+		return 0
+	}
+	for _, t := range r.Terms {
+		if m.Stiff[r.Input] {
+			mwPerRad += model.RoundedWeight(t.MWPerRad)
+		} else {
+			mwPerRad += math.Abs(t.MWPerRad)
+		}
+	}
+	return mwPerRad
+}
+
+func WorstFault(m *market.Problem, p *market.Point) Fault {
+	return faultOf(m, p, m.MismatchMW(p), sizesMW(m, p))
+}
+
+func faultOf(m *market.Problem, p *market.Point, mismatchMW []float64, size *sizes) (worst Fault) {
+	stiffness, near := dense.Copy(m.Stiffness), make([]float64, len(m.Island)) // near: the largest price in each bus's equation
+	for _, e := range m.Edges {
+		price := max(math.Abs(p.Prices[e.From]), math.Abs(p.Prices[e.To]))
+		near[e.From], near[e.To] = max(near[e.From], price), max(near[e.To], price)
+	}
+	net := m.Net(p.Multipliers)
+	for j := range m.Rows {
+		r := &m.Rows[j]
+		if j < len(m.Roots) {
+			worst.note(m.BreachMW(p, j), ExactMW+relativeError*size.rows[j], "an island is out of balance", r.Input)
+			continue
+		}
+		if r.Sum == nil && net[j] != 0 {
+			weight := rowWeight(m, r)
+			for _, t := range r.Terms {
+				stiffness[r.Start+t.Bus] += weight
+				near[r.Start+t.Bus] = max(near[r.Start+t.Bus], math.Abs(net[j]))
+			}
+		}
+		tolerance := 2*AdmitMW + relativeError/10*(size.total+size.rows[j])
+		worst.note(m.BreachMW(p, j), tolerance, "a line is over its limit, or priced though under it", r.Input)
+	}
+	strain := m.Strain(p).Coarse
+	checkOverloads(m, &worst, p, size.price)
+	for i := range m.In {
+		checkBids(m, &worst, p, net, i, size.price)
+		for bus := m.Start[i]; bus < m.Start[i+1]; bus++ {
+			if m.Roots[m.Island[bus]] == bus { // its equations follow from the others'
+				continue
+			}
+			worst.note(mismatchMW[bus], ExactMW+relativeError*(size.buses[bus]+m.Stiffness[bus]*size.angle), "a bus is out of balance", i)
+			worst.note(strain[bus], stiffness[bus]*PriceError(size.price, near[bus]), "a price does not follow from the shadow prices", i)
+		}
+	}
+	return worst
+}
+
+// checkBids sees that each of a region's bids is taken as its price asks. A leader can raise
+// a price that is not unique as far as it likes. So the tolerance follows the terms of the bid's
+// own price, and allows the pool's peak only its last digits.
+func checkBids(m *market.Problem, worst *Fault, p *market.Point, net []float64, i int, peak float64) {
+	if m.In[i].Bids().Count() == 0 {
+		return
+	}
+	x := model.Offered(nil, m.Buses(p.Prices, i), m.Lines(net, i))
+	for k, mw := range m.Taken(p.TakenMW, i) {
+		b, length, size := m.In[i].Bids().At(k), 0.0, 0.0
+		for j, f := range b.Footprint {
+			length, size = length+math.Abs(f), size+math.Abs(f*x[j])
+		}
+		tolerance := BidError*max(size, math.Abs(b.Price), model.OrdinaryPrice) + lastDigits*max(1, length)*peak
+		worst.note(max(0, b.LowMW-mw, mw-b.HighMW), ExactMW, "a bid is taken beyond its size", i)
+		worst.note(b.Regret(dense.Dot(b.Footprint, x), mw), tolerance, "a bid is not taken as its price asks", i)
+	}
+}
+
+// PriceDrift measures, in tolerances, how far the prices of a round that may be the last
+// are from those that its multipliers imply. Each bus's equation may be off a little,
+// and across a grid that could add up to TieRise, and let a leader choose among equal
+// offers after all. Measuring it takes a solve, whose rounding depends on the grid. So a
+// drift keeps a witness from countersigning, but is no proof.
+func PriceDrift(m *market.Problem, p *market.Point) float64 {
+	if m.FirstBid[len(m.In)] == 0 || m.BlockTaken(p) || dense.Largest(p.Multipliers) >= model.ProbePrice {
+		return 0
+	}
+	if m.Factorise() != nil {
+		return math.Inf(1)
+	}
+	x := m.ExactStrain(p)
+	x.Solve(m.Factor, sparse.Vector{})
+	peak := max(1, dense.Largest(p.Prices, p.Multipliers))
+	return dense.Largest(x.Coarse) / (DriftError * peak)
+}
+
+// errorToleranceMW bounds the rounding in ErrorMW.
+func errorToleranceMW(m *market.Problem, size *sizes) float64 {
+	worst := 0.0
+	for i := range m.In {
+		sum := 0.0
+		for bus := m.Start[i]; bus < m.Start[i+1]; bus++ {
+			sum += size.buses[bus] + m.Stiffness[bus]*size.angle
+		}
+		worst = max(worst, sum)
+	}
+	return ExactMW + relativeError*max(worst, dense.Largest(size.rows))
+}
+
+const (
+	AdmitMW = 1e-8 // a row that is breached by less stays out of the working set
+	ExactMW = 1e-8 // refinement ends at this error, or when it stops paying
+)
+
+// checkMeters sees that an update's meters, and its ratings' overloads, are those of its point's flows.
+func checkMeters(m *market.Problem, worst *Fault, p *market.Point, u *model.Update, size *sizes) {
+	for j := len(m.Roots); j < m.FirstSum(); j++ {
+		branch, toleranceMW := m.Rows[j].Key.Branch, model.LastDecimal/10+relativeError*(size.total+size.rows[j])
+		for _, i := range m.InputsOf(j) {
+			if meter := u.Slices[i].Meter(branch); meter != nil {
+				worst.note(meter.FlowMW-m.BranchMW(p, j), toleranceMW, "a meter is not its branch's flow", i)
+				worst.note(u.Slices[i].Rating(branch).OverMW-m.OverloadMW(p, j), toleranceMW, "an overload is not that of the flows", i)
+			}
+		}
+	}
+}
+
+// checkOverloads is checkBids for the groups' overloads.
+func checkOverloads(m *market.Problem, worst *Fault, p *market.Point, peak float64) {
+	for g, mw := range m.OverMW(p.TakenMW) {
+		o := &m.Overloads[g]
+		input := m.Rows[o.Rows[0]].Input
+		worst.note(math.Min(mw, 0), ExactMW, "an overload is negative", input)
+		worst.note(o.Regret(o.TotalShadow(p.Multipliers), mw), relativeError*o.Price+lastDigits*peak, "an overload is not priced at its cap", input)
+	}
+}

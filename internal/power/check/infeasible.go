@@ -1,0 +1,194 @@
+package check
+
+import (
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+)
+
+// Supports reports whether what a proof's weights show is what the proof says that they do.
+func (f Finding) Supports(proof *model.Infeasible) bool {
+	return f.MissMW > ProvenMissMW/2 && dense.Within(ProvenMissMW/2+1e-6*f.MissMW, f.MissMW-proof.MissMW) &&
+		f.mayName(proof.Regions) && proof.Cause == f.Cause(proof.MissMW, proof.Regions)
+}
+
+// Farkas returns what some weights prove: with none, that an island cannot balance.
+func Farkas(m *market.Problem, weights []model.Weight, tolerance float64) Finding {
+	switch {
+	case !probed(m):
+	case len(weights) == 0:
+		return unbalancedIsland(m)
+	case m.Factorise() == nil:
+		return overloadedLines(m, weights, tolerance)
+	}
+	return Finding{}
+}
+
+// FindInfeasible looks for a proof, trying the multipliers of the last update.
+func FindInfeasible(m *market.Problem, last map[market.RowKey]float64) *model.Infeasible {
+	if !probed(m) {
+		return nil
+	}
+	if f := unbalancedIsland(m); f.MissMW > ProvenMissMW {
+		return f.Proof(nil)
+	}
+	weights, heaviest := WeightsOf(m, last)
+	// The first proof may show a sliver of the real miss. One more round then
+	// gives the operator a figure to act on.
+	f := overloadedLines(m, weights, EchoError)
+	if f.MissMW > ProvenMissMW && (f.spareMW <= f.MissMW/4 || heaviest >= model.MaxMultiplier/100) {
+		return f.Proof(weights)
+	}
+	return nil
+}
+
+// WeightsOf returns those multipliers that are of hard limits, and the size of the largest.
+func WeightsOf(m *market.Problem, multipliers map[market.RowKey]float64) (weights []model.Weight, heaviest float64) {
+	for j := range m.Rows {
+		key := m.Rows[j].Key
+		if multiplier := multipliers[key]; multiplier != 0 && hard(m, j) && len(weights) < model.MaxWorkingSet {
+			weights = append(weights, model.Weight{Kind: key.Kind, Case: key.SumCase, Region: key.Region, Branch: key.Branch, Bus: key.Root, Multiplier: multiplier})
+			heaviest = max(heaviest, math.Abs(multiplier))
+		}
+	}
+	return weights, heaviest
+}
+
+// hard reports whether no price lets row j give way.
+func hard(m *market.Problem, j int) bool {
+	if sum := m.Rows[j].Sum; sum != nil {
+		return sum.Cap == 0
+	}
+	return j < len(m.Roots) || m.LinePriceCap == 0
+}
+
+// probed reports whether every region that is present has reported its reach.
+func probed(m *market.Problem) bool {
+	return !m.AnyReport(func(r *model.Report) bool { return r.Reach == nil })
+}
+
+// unbalancedIsland finds the island that is furthest from being able to balance.
+func unbalancedIsland(m *market.Problem) (worst Finding) {
+	surplusMW, shortMW := make([]float64, len(m.Roots)), make([]float64, len(m.Roots))
+	m.Exports(func(_ *model.Input, island int, s model.Span) {
+		surplusMW[island] += s.LeastMW
+		shortMW[island] -= s.MostMW
+	})
+	at := -1
+	for island := range m.Roots {
+		if missMW := max(surplusMW[island], shortMW[island]) - m.Rows[island].HighMW; missMW > worst.MissMW {
+			at, worst.MissMW = island, missMW
+		}
+	}
+	if at < 0 {
+		return worst
+	}
+	surplus := surplusMW[at] > shortMW[at]
+	worst.words, worst.needMW = "load exceeds all the generation available by", map[int]float64{}
+	if surplus {
+		worst.words = "the least that generators can produce exceeds the load by"
+	}
+	if len(m.Roots) > 1 {
+		worst.words = fmt.Sprintf("in the island of bus %d, %s", m.Rows[at].Key.Root, worst.words)
+	}
+	// As a proof by weights, this has a price of 1 throughout the island, or of -1.
+	p, price := m.NewPoint(), 1.0
+	if surplus {
+		price = -1
+	}
+	for bus, island := range m.Island {
+		if island == at {
+			p.Prices[bus] = price
+		}
+	}
+	held, heldMW := map[int]float64{}, 0.0
+	m.Exports(func(in *model.Input, island int, s model.Span) {
+		if needMW := -max(price*s.LeastMW, price*s.MostMW); island == at {
+			worst.needMW[in.Region] += needMW
+			if in.StandIn != nil && needMW > 0 {
+				held[in.Region] += needMW
+				heldMW += needMW
+			}
+		}
+	})
+	// If the island could balance but for the held exchanges, they are the cause. A neighbour
+	// that has opened its ties to a region in a blackout has only told the truth.
+	if heldMW > worst.MissMW {
+		worst.needMW = held
+		return worst
+	}
+	measureFromSaved(m, &worst, p, 1)
+	return worst
+}
+
+// EchoError is how closely, relative to the largest multiplier, the prices that
+// a region answered must match those that the weights imply.
+const EchoError = 1e-12
+
+// overloadedLines weighs the rows and adds them up. Whatever the regions do,
+// the weighted flows come to at least minus their reach; if that is more than
+// the weighted limits, some line is overloaded.
+func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float64) Finding {
+	p := Weigh(m, weights)
+	if p == nil {
+		return Finding{}
+	}
+	// Tiny weights on lines would magnify what the tolerance lets through.
+	heaviest := dense.Largest(p.Multipliers[len(m.Roots):])
+	if heaviest < 1e-3*dense.Largest(p.Multipliers) || heaviest == 0 {
+		return Finding{}
+	}
+	allowedPerH := func(first, end int) (sum float64) {
+		for j := first; j < end; j++ {
+			if r, weight := &m.Rows[j], p.Multipliers[j]; weight != 0 {
+				sum += max(weight*r.LowMW, weight*r.HighMW) - weight*r.ShiftMW
+			}
+		}
+		return sum
+	}
+	f := Finding{words: blame(m, weights, heaviest), needMW: map[int]float64{},
+		MissMW: -(allowedPerH(0, m.FirstLine[0]) + dense.Dot(p.Prices, m.ShiftMW)) / heaviest}
+	for j := m.FirstSum(); j < len(m.Rows); j++ { // a sum's limit counts for the region that gave it
+		f.needMW[m.In[m.Rows[j].Input].Region] -= allowedPerH(j, j+1) / heaviest
+	}
+	net := m.Net(p.Multipliers)
+	for i, in := range m.In {
+		perH := allowedPerH(m.FirstLine[i], m.FirstLine[i+1])
+		if in.StandIn != nil {
+			perH += dense.Dot(m.Buses(p.Prices, i), m.HeldMW(i))
+		} else {
+			x, reach := model.Offered(nil, m.Buses(p.Prices, i), m.Lines(net, i)), in.Report.Reach
+			if dense.AddScaled(x, -1, reach.Prices); !dense.Within(tolerance*dense.Largest(p.Multipliers), x...) {
+				return Finding{}
+			}
+			perH, f.spareMW = perH+reach.PerH, f.spareMW+reach.SparePerH/heaviest
+		}
+		f.needMW[in.Region] -= perH / heaviest
+		f.MissMW += f.needMW[in.Region]
+	}
+	measureFromSaved(m, &f, p, heaviest)
+	return f
+}
+
+// Weigh returns the point whose multipliers are the weights, with the prices
+// that they imply. It is nil unless each weight is sane, and has a hard row of its own.
+func Weigh(m *market.Problem, weights []model.Weight) *market.Point {
+	p, byKey := m.NewPoint(), map[market.RowKey]float64{}
+	for _, w := range weights {
+		byKey[market.KeyOfWeight(w)] = w.Multiplier
+	}
+	used := 0
+	for j := range m.Rows {
+		if p.Multipliers[j] = byKey[m.Rows[j].Key]; p.Multipliers[j] != 0 && hard(m, j) {
+			used++
+		}
+	}
+	if used != len(weights) || !dense.Within(model.MaxMultiplier, p.Multipliers...) {
+		return nil
+	}
+	m.Reprice(p)
+	return p
+}

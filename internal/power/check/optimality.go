@@ -1,0 +1,206 @@
+package check
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+)
+
+// What a region tolerates in a dispatch that it signs. Each is a small multiple
+// of the stopping rule, so that a converged round passes, and no more, because
+// a coordinator could use up every region's tolerance in the same direction.
+const (
+	// signedMismatchMW is allowed once between the scheduled injections and the
+	// flows at the border, and once for each share (see Size) between those
+	// injections and the region's outputs.
+	signedMismatchMW = 1.5 * model.SettledMismatchMW
+	signedOverloadMW = 3e-4                        // a line's flow is worked out from rounded outputs,
+	signedTieMW      = 3 * model.SettledOverloadMW // and a tie's from the angles
+	// signedStrain is by how many times PriceError a boundary price may differ from
+	// the one that its neighbours' prices imply. That is $1e-9/MWh at ordinary prices.
+	signedStrain = 10
+)
+
+// A Leeway is a multiple of a check's tolerances. Each party that checks a thing
+// has more than the one before it, by far more than processors differ.
+type Leeway = float64
+
+const (
+	// OwnLeeway is for a region's check of its own claim. Replicas check that with
+	// a leeway of 1, so rounding cannot make the region look guilty.
+	OwnLeeway Leeway = 0.9
+	// borderLeeway is for the replicas' check of a border. A region signs with a
+	// leeway of 1, so it never has to decline a dispatch that they have passed.
+	borderLeeway Leeway = 0.9
+)
+
+// Result checks a region's own part of the optimality conditions: its
+// generators run at their best response, every bus balances, every line and
+// tie is within its limit and priced only if at it, prices follow from shadow
+// prices, and the sums are right. If that holds in every region, the dispatch
+// is feasible and least-cost, whoever computed it.
+//
+// neighbours must hold every neighbouring region in the dispatch, absent or
+// not. A tie to any other counts as open.
+func Result(data *grid.Region, own *model.Result, neighbours map[int]*model.Boundary) error {
+	b := &own.Boundary
+	if err := errors.Join(data.Validate(), own.Outputs.Validate(), validateAround(b, neighbours)); err != nil {
+		return err
+	}
+	n, err := interior.New(data, nil)
+	if err == nil && !slices.Equal(n.Equivalent.Buses, b.Buses) { // another processor chose them
+		n, err = interior.New(data, b.Buses)
+	}
+	if err != nil {
+		return err
+	}
+	injectionsMW, allowedMW, err := Inside(n, data, own, 1)
+	if err != nil {
+		return err
+	}
+	priced := make([]model.Limit, len(b.Binding))
+	for i, c := range b.Binding {
+		l, _ := n.Line(c.Branch)
+		priced[i] = model.Limit{Branch: c.Branch, Terms: n.Terms(l)}
+	}
+	return Border(b, n.Equivalent, injectionsMW, priced, allowedMW, 1, neighbours)
+}
+
+// Inside is the part of Result that needs no neighbour, with some
+// leeway. It returns what the published outputs inject at the boundary,
+// and how far that may be from what was scheduled.
+func Inside(n *interior.Network, data *grid.Region, own *model.Result, k Leeway) (injectionsMW []float64, allowedMW float64, err error) {
+	b, units := &own.Boundary, interior.Units(data, n)
+	lines, shadows := make([]int, len(b.Binding)), make([]float64, len(b.Binding))
+	for i, c := range b.Binding {
+		l, ok := n.Line(c.Branch)
+		if !ok {
+			return nil, 0, fmt.Errorf("branch %d has a shadow price, but is not in service in this region", c.Branch)
+		}
+		lines[i], shadows[i] = l, c.Shadow
+	}
+	if !b.IsOf(n.Equivalent) {
+		return nil, 0, errors.New("the result does not list this region's boundary buses and ties")
+	}
+	if !b.Ratings.Equal(new(interior.Ratings(data, n))) {
+		return nil, 0, errors.New("the result does not list this region's ratings and interfaces")
+	}
+	if b.LineCap != data.LinePriceCap {
+		return nil, 0, errors.New("the result is for another cap on shadow prices than the pool's")
+	}
+	// Whatever is listed for a source that has no unit is left out here, and so will not agree.
+	listed, amounts, sources := interior.InjectedMW(&own.Outputs), make(map[interior.Source]float64, len(units)), interior.BySource(units)
+	for _, u := range units {
+		amounts[u.Source] = listed[u.Source]
+	}
+	prices := n.Prices(b.Prices, lines, shadows)
+	if !OutputsAgree(&own.Outputs, interior.Publish(data, n, amounts, prices, b)) {
+		return nil, 0, errors.New("the published prices, constraints or sums do not follow from the boundary values")
+	}
+	angles, roundingMW := n.Vector(n.Withdrawals(data)), min(b.RoundingMW, 10*model.LastDecimal*float64(len(sources)))
+	tolerance := k * model.SignedPrice * RoundingOf(prices)
+	for _, pieces := range sources {
+		u := &pieces[0]
+		if err := checkResponse(pieces, u.PositionOf(amounts[u.Source]), prices[u.BusIndex], tolerance); err != nil {
+			return nil, 0, err
+		}
+		angles.Coarse[u.BusIndex] += amounts[u.Source]
+	}
+	injectionsMW = n.Spread(angles, b.WideAngles())
+	for l, line := range n.Lines {
+		if err := checkRating(b, line.ID, n.FlowMW(l, angles), line.LimitMW, k*signedOverloadMW); err != nil {
+			return nil, 0, err
+		}
+	}
+	flowsMW := map[int]float64{}
+	for _, id := range b.Ratings.Lines(b.Ties) {
+		l, _ := n.Line(id)
+		flowsMW[id] = n.FlowMW(l, angles)
+	}
+	if !StatesLines(b, flowsMW, k*signedOverloadMW) {
+		return nil, 0, errors.New("the result misstates what the region's lines add to an interface")
+	}
+	return injectionsMW, k*signedMismatchMW*interior.Size(units) + roundingMW, nil
+}
+
+// StandIn is Result for an absent region, which has no generator to
+// check. s must be valid.
+func StandIn(s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Boundary) error {
+	if err := validateAround(own, neighbours); err != nil {
+		return err
+	}
+	return StandInWithin(s, own, 1, neighbours)
+}
+
+func StandInWithin(s *model.StandIn, own *model.Boundary, k Leeway, neighbours map[int]*model.Boundary) error {
+	if !own.IsOf(&s.Equivalent) || !own.Ratings.Equal(&s.Ratings) || own.Contingencies != s.Count() {
+		return errors.New("the boundary values do not list the stand-in's buses, ties and ratings, or its count of contingencies")
+	}
+	if !StatesLines(own, s.FlowsMW(own.WideAngles()), k*ScheduledMW) {
+		return errors.New("the boundary values misstate what the stand-in's lines add to an interface")
+	}
+	for _, g := range s.Guards {
+		if err := checkGuard(own, &g, k*signedOverloadMW); err != nil {
+			return err
+		}
+	}
+	priced := own.Priced(s.Guards)
+	if len(priced) != len(own.Binding) {
+		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
+	}
+	if !slices.Equal(own.Curtailed, s.Curtailments(own.Curtail)) {
+		return errors.New("the held exchange does not give way by the share that its island was told")
+	}
+	return cmp.Or(Border(own, &s.Equivalent, s.Curtailed(own.Curtail), priced, 0, k, neighbours),
+		Islands(own, &s.Equivalent, s.Curtailed(own.Curtail), SummedMW, k), checkBounds(own.Islands, &s.Equivalent, s.BoundsMW(own.Curtail), own.SlackMW, k))
+}
+
+// OutputsAgree compares outputs, allowing for a last digit that another processor
+// rounded the other way.
+func OutputsAgree(o *model.Outputs, want model.Outputs) bool {
+	sumMW := 0.0
+	for _, g := range o.Gens {
+		sumMW += math.Abs(g.MW)
+	}
+	paymentPerH := 2/model.StepsPerDollar + 2*model.LastDecimal*(sumMW+math.Abs(servedMW(o))) + relativeError*dense.Largest([]float64{o.LoadPaymentPerH, o.GenRevenuePerH})
+	return slices.Equal(o.Gens, want.Gens) && slices.Equal(o.Constraints, want.Constraints) &&
+		slices.Equal(o.Shortages, want.Shortages) && slices.Equal(o.Surpluses, want.Surpluses) &&
+		slices.EqualFunc(o.Prices, want.Prices, func(a, b model.Price) bool { return a.Bus == b.Bus && dense.Within(1.5*model.LastDecimal, a.LMP-b.LMP) }) &&
+		dense.Within(1.5/model.StepsPerDollar+relativeError*math.Abs(o.CostPerH), o.CostPerH-want.CostPerH) && dense.Within(1.5*model.LastDecimal, o.LoadMW-want.LoadMW) &&
+		dense.Within(paymentPerH, o.LoadPaymentPerH-want.LoadPaymentPerH, o.GenRevenuePerH-want.GenRevenuePerH)
+}
+
+// checkResponse checks that a source, whose units these are, would gain nothing by moving.
+func checkResponse(pieces []interior.Unit, mw, price, tolerance float64) error {
+	if low, high := pieces[0].MinMW, pieces[len(pieces)-1].MaxMW; !dense.Within(model.LastDecimal*0.55, mw-min(max(mw, low), high)) {
+		return fmt.Errorf("%v is outside its limits", pieces[0].Source)
+	}
+	for _, u := range pieces {
+		margin, tolerance := price-u.Offer(u.Clip(mw)), tolerance+u.Rise*model.LastDecimal
+		if margin > tolerance && u.Clip(mw) < u.MaxMW-model.LastDecimal || margin < -tolerance && u.Clip(mw) > u.MinMW+model.LastDecimal {
+			return fmt.Errorf("%v is not at its best response to its price", u.Source)
+		}
+	}
+	return nil
+}
+
+// A schedule is checked by running, for every region, the very checks that the
+// region and the replicas will make of its claim, and later of its border. Each
+// step from leader to witness to region has more leeway than the last. So a region
+// never has to decline a schedule that an honest witness accepted, and a leader
+// cannot get it left out by aiming at the edge of a tolerance.
+const (
+	IssuedLeeway  Leeway = 0.7
+	FollowsLeeway Leeway = 0.8
+	ProvenLeeway  Leeway = 10
+)
+
+// RoundingOf widens a tolerance on prices so high that rounding would fill it.
+func RoundingOf(prices []float64) float64 { return max(1, dense.Largest(prices)/1e6) }

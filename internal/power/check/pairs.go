@@ -1,0 +1,170 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// newCase lays out some inputs for a proof about a pair. Those of the evidence's regions must have their
+// sheets. It returns nil if the inputs would have kept an honest leader from screening.
+func newCase(in []model.Input, contingencies grid.Contingencies, e *contingency.Evidence) *contingency.Case {
+	n, err := market.NewNetwork(in)
+	if err != nil || !contingencies.On() {
+		return nil
+	}
+	c, ratesMW := &contingency.Case{Evidence: e, Equivalents: model.ForScreening(n.Equivalents), Contingencies: contingencies}, n.TieRatesMW(in)
+	for k, region := range e.Regions {
+		i, ok := slices.BinarySearchFunc(in, region, func(x model.Input, id int) int { return x.Region - id })
+		if ok {
+			c.Views[k], ok = in[i].View()
+		}
+		if !ok {
+			return nil
+		}
+		c.Views[k].TieRateMW = ratesMW
+	}
+	return c
+}
+
+func flawOf(what string) *Flaw {
+	if what == "" {
+		return nil
+	}
+	return &Flaw{What: what}
+}
+
+// DisprovePair returns what is wrong with one pair of an ordinary update, or nil if an honest leader could
+// have issued that. It solves nothing.
+func DisprovePair(in []model.Input, contingencies grid.Contingencies, u *model.Update, e *contingency.Evidence) *Flaw {
+	c := newCase(in, contingencies, e)
+	if c == nil || len(u.Slices) == 0 || u.Slices[0].Disclose || contingency.ValidatePairs(u.Pairs) != nil {
+		return nil
+	}
+	return flawOf(c.Misstated(u.Pairs))
+}
+
+// DisproveSecure returns how a dispatch breaks one pair, or nil if an honest leader could have missed that. The
+// inputs of the evidence's regions must be their stand-ins in that dispatch. It solves nothing.
+func DisproveSecure(in []model.Input, contingencies grid.Contingencies, boundaries []model.Boundary, e *contingency.Evidence) *Flaw {
+	c := newCase(in, contingencies, e)
+	if c == nil || len(boundaries) != len(in) {
+		return nil
+	}
+	var all model.Pricing
+	angles := make([]sparse.Vector, len(in))
+	for i := range boundaries {
+		angles[i], all.Sums = boundaries[i].WideAngles(), append(all.Sums, boundaries[i].Sums...)
+	}
+	return flawOf(c.Broken(angles, all.Give(boundaries[0].SlackMW)))
+}
+
+// CheckScreened sees that a claim's stand-in has the flows and ratings of its note. The replicas screen
+// the note, and the agents are shown the stand-in.
+func (c Claim) CheckScreened(k Leeway) error {
+	const roundingMW = 1e-6 // of a guard's bounds, if the line has no rating
+	if c.Contingencies.On() != (c.StandIn.Screened != nil) || c.Result.Boundary.Contingencies != c.StandIn.Count() {
+		return errors.New("its stand-in or its count of contingencies does not suit the pool")
+	}
+	if sc, priced := c.StandIn.Screened, c.Result.Boundary.PricedLines(&c.StandIn.Equivalent); sc != nil &&
+		(len(sc.Kept) > len(priced)+model.MoreKept || slices.ContainsFunc(priced, func(line int) bool { return !sc.Keeps(line) })) {
+		return errors.New("its stand-in lets go of an emergency rating that has a price, or keeps too many others")
+	}
+	note, v := c.Report.Note, c.StandIn.View(false)
+	if note == nil {
+		return nil
+	}
+	if !slices.Equal(note.RatesMW, v.RatesMW) || !slices.Equal(note.Pairs, v.Pairs) ||
+		!slices.EqualFunc(note.LocalMW, v.LocalMW, func(a, b float64) bool { return dense.Within(k*roundingMW+1e-12*dense.Largest([]float64{a}), a-b) }) {
+		return errors.New("its stand-in has other flows, emergency ratings or pairs than its note")
+	}
+	return nil
+}
+
+// PricedPairs returns those on the region's own branches.
+func PricedPairs(b *model.Boundary) (priced []contingency.Priced) {
+	for i := range b.Sums {
+		if p, ok := b.Sums[i].Pair(); ok && p.Regions[0] == b.Region {
+			priced = append(priced, contingency.Priced{Pair: p, Shadow: b.Sums[i].Shadow})
+		}
+	}
+	return priced
+}
+
+// PatchOf measures a valid stand-in's sheet against the pool's network, which must have its equivalent.
+func PatchOf(s *model.StandIn, skeleton *contingency.Skeleton, c grid.Contingencies, absent bool) (*contingency.Patch, error) {
+	if !skeleton.Has(s.Equivalent.ForScreening()) {
+		return nil, errors.New("the pool's network does not have the stand-in's equivalent")
+	}
+	position, _ := skeleton.Position(s.Equivalent.Region)
+	return skeleton.Patch(position, new(s.View(absent)), c), nil
+}
+
+// OpenBrief begins the check of a region's branches against every outage in the pool: see contingency.Patch.Open.
+// s is the region's valid stand-in in the dispatch, and p the patch of that. neighbours are as for Result.
+func OpenBrief(p *contingency.Patch, s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Boundary, absent bool, brief *contingency.Brief) (*contingency.Audit, error) {
+	if err := validateAround(own, neighbours); err != nil {
+		return nil, err
+	}
+	ratesMW := map[int]float64{}
+	for i := range own.Ties {
+		tie, _, _, err := own.AcrossTie(i, neighbours)
+		if err != nil {
+			return nil, err
+		}
+		ratesMW[tie.ID] = tie.EmergencyMW
+	}
+	standing := contingency.Standing{View: s.View(absent), Give: own.Give(own.SlackMW), Priced: PricedPairs(own), Elsewhere: own.Elsewhere}
+	standing.TieRateMW = func(tie int) float64 { return ratesMW[tie] }
+	standing.FixedMW = func(line int) (mw float64) {
+		if g := s.Guard(line); g != nil {
+			mw = g.HeldMW()
+		}
+		return mw
+	}
+	standing.Angles = func(region int) sparse.Vector {
+		if region == own.Region {
+			return own.WideAngles()
+		} else if b := neighbours[region]; b != nil {
+			return b.WideAngles()
+		}
+		return sparse.Vector{}
+	}
+	return p.Open(standing, brief)
+}
+
+// Pairs sees that each priced pair that a region has a branch in is priced alike in both its regions, and that
+// the pairs on the region's own branches keep to the pool's cap. Whether a pair is real is for the audit of its line's
+// region. own must be valid, and others must hold its Partners.
+func Pairs(own *model.Boundary, others map[int]*model.Boundary, m grid.Market) error {
+	groups := map[int][]model.PricedSum{}
+	for _, s := range own.Sums {
+		if s.Kind != model.PairSum {
+			continue
+		}
+		p, ok := s.Pair()
+		if !ok || !m.Contingencies.Has(p.Outage) || s.Cap != m.ContingencyPriceCap || s.Lister != p.Regions[0] ||
+			slices.ContainsFunc(groups[s.Group], func(t model.PricedSum) bool { return t.Case == s.Case }) {
+			return fmt.Errorf("a priced limit on branch %d is no pair under the pool's rules", s.Group)
+		}
+		for _, region := range p.Regions {
+			if b := others[region]; region != own.Region && (b == nil || !slices.ContainsFunc(b.Sums, s.Equal)) {
+				return fmt.Errorf("region %d was not told the same of the limit on branch %d for the loss of branch %d", region, p.Line, p.Outage)
+			}
+		}
+		groups[s.Group] = append(groups[s.Group], s)
+	}
+	for _, p := range PricedPairs(own) {
+		if _, err := model.CheckGroup(groups[p.Line], m.ContingencyPriceCap); err != nil {
+			return fmt.Errorf("after an outage, branch %d %w", p.Line, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+)
+
+// A Verdict is what a witness makes of an update.
+type Verdict int
+
+const (
+	// Follows: the update solves the reports' market.
+	Follows Verdict = iota
+	// Doubtful: it is not to be countersigned, but proves nothing.
+	Doubtful
+	// Contradicts: no honest leader, on any processor, could have issued it.
+	Contradicts
+)
+
+func (v Verdict) String() string { return [...]string{"follows", "doubtful", "contradicts"}[v] }
+
+// The check solves nothing. It puts the update into the market's equations and
+// measures each residual against a tolerance: relativeError times the size of
+// the terms that were summed. Two processors' sums differ by about 1e-16 of
+// that size for each term, however ill-conditioned the market is, so their
+// excesses (residual over tolerance) differ by far less than these steps.
+const (
+	relativeError = 1e-12
+	IssuedExcess  = 1  // an honest leader issues nothing worse
+	FollowsExcess = 2  // a witness countersigns nothing worse
+	ProvenExcess  = 10 // and anything worse than this is a lie
+)
+
+// Measure returns the point that an update describes, and the equation of the market that it
+// misses most. The update must fit. The point is nil if the update describes none.
+func Measure(m *market.Problem, u *model.Update) (*market.Point, Fault) {
+	p, ok := read(m, u)
+	if !ok {
+		return nil, Fault{Excess: math.Inf(1), What: "its slices contradict one another, or a price is beyond its cap"}
+	}
+	m.Supply(p)
+	mismatchMW, sizeMW := m.MismatchMW(p), sizesMW(m, p)
+	worst := faultOf(m, p, mismatchMW, sizeMW)
+	checkMeters(m, &worst, p, u, sizeMW)
+	if len(u.Slices) > 0 {
+		got, want := u.Slices[0].Signals, m.Signals(p, mismatchMW)
+		worst.note(got.ErrorMW-want.ErrorMW, errorToleranceMW(m, sizeMW), "it misstates its own error", 0)
+		if got.ErrorMW = want.ErrorMW; got != want {
+			worst.note(math.Inf(1), 1, "its signals are not those of its reports", worst.Input)
+		}
+	}
+	return p, worst
+}
+
+// Issuable reports whether an honest leader may issue an update. It measures the update as a
+// witness will, and takes nothing from the solve that led to it. So however that solve ended,
+// and whatever a hostile report did to it, the leader cannot be named for the result.
+func Issuable(m *market.Problem, u *model.Update, drift float64) bool {
+	if !Fits(m, u) {
+		return false
+	}
+	p, worst := Measure(m, u)
+	return worst.Excess <= IssuedExcess && PriceDrift(m, p) <= drift
+}
+
+// Fits reports whether every region would accept the shape of its slice.
+func Fits(m *market.Problem, u *model.Update) bool {
+	if u == nil || len(u.Slices) != len(m.In) {
+		return false
+	}
+	for i := range u.Slices {
+		s := &u.Slices[i]
+		if s.Validate(m.Equivalents[i], len(m.In[i].Limits()), m.In[i].Bids().Count()) != nil || s.Signals != u.Slices[0].Signals {
+			return false
+		}
+		if fine := m.Stiff[i] && len(s.Prices) > 0; (len(s.FinePrices) > 0) != fine || (len(s.FineAngles) > 0) != fine {
+			return false
+		}
+	}
+	return true
+}
+
+// read is the inverse of update. It fails if the slices disagree on a tie,
+// price an open one, exceed the ceiling, measure angles from anywhere but the roots, or
+// curtail held exchanges by any other share than the market's.
+func read(m *market.Problem, u *model.Update) (p *market.Point, ok bool) {
+	p, ok = m.NewPoint(), true
+	priced := 0
+	for i, s := range u.Slices {
+		copy(m.Buses(p.Prices, i), s.Prices)
+		copy(m.Buses(p.Angles, i), s.Angles)
+		if m.Stiff[i] {
+			copy(m.Buses(p.FinePrices, i), s.FinePrices)
+			copy(m.Buses(p.FineAngles, i), s.FineAngles)
+		}
+		copy(m.Lines(p.Multipliers, i), s.LineShadows)
+		copy(m.Taken(p.TakenMW, i), s.TakenMW)
+		ok = ok && slices.Equal(s.Curtail, m.SharesOf(i))
+		for _, shadow := range s.TieShadows {
+			if shadow != 0 {
+				priced++
+			}
+		}
+	}
+	for k := range m.Ties {
+		a, b := m.Ties[k].Ends[0], m.Ties[k].Ends[1]
+		shadow := u.Slices[a.Input].TieShadows[a.Position]
+		ok = ok && shadow == u.Slices[b.Input].TieShadows[b.Position]
+		if p.Multipliers[len(m.Roots)+k] = shadow; shadow != 0 {
+			priced -= 2
+		}
+	}
+	ok = readSums(m, p, u) && ok
+	for island, root := range m.Roots {
+		p.Multipliers[island] = -p.Prices[root]
+		ok = ok && p.Angles[root] == 0
+	}
+	for j, multiplier := range p.Multipliers {
+		ok = ok && dense.Within(m.Rows[j].Ceiling, multiplier)
+	}
+	return p, ok && priced == 0
+}
+
+// readSums takes a point's multipliers from the sums that an update prices, and reports whether the slices
+// say just what that point does. The point holds their net shadow prices until then. Flows are for checkMeters.
+func readSums(m *market.Problem, p *market.Point, u *model.Update) bool {
+	stated := slices.Clone(p.Multipliers[:m.FirstSum()])
+	told := map[market.RowKey]model.PricedSum{}
+	for i := range u.Slices {
+		for _, s := range u.Slices[i].Sums {
+			told[market.KeyOfSum(&s.Sum)] = s
+		}
+	}
+	for j := len(m.Roots); j < len(m.Rows); j++ {
+		r := &m.Rows[j]
+		if r.Sum == nil {
+			p.Multipliers[j] = u.Slices[r.Input].Rating(r.Key.Branch).SignedShadow()
+		} else if priced, ok := told[r.Key]; ok {
+			p.Multipliers[j] = priced.Shadow
+			if r.Sum.Overload >= 0 {
+				m.OverMW(p.TakenMW)[r.Sum.Overload] = priced.OverMW
+			}
+		}
+	}
+	same := func(got, want model.PricedSum) bool {
+		if want.Kind == model.RatingSum {
+			want.OverMW = told[market.KeyOfSum(&want.Sum)].OverMW
+		}
+		return got.Equal(want)
+	}
+	ok := slices.Equal(m.Net(p.Multipliers), stated)
+	for i, want := range m.Pricing(p) {
+		got := &u.Slices[i]
+		ok = ok && slices.EqualFunc(got.Sums, want.Sums, same) &&
+			slices.EqualFunc(got.Meters, want.Meters, func(a, b model.Meter) bool { return a.Branch == b.Branch })
+	}
+	return ok
+}

@@ -1,0 +1,73 @@
+package clearing
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/dense"
+)
+
+// randomImages have zeros at either end, and span several blocks.
+func randomImages(n int, random *rand.Rand) (images []image) {
+	for range n {
+		values := make([]float64, 2*blockValues+7)
+		start := random.IntN(len(values) - 100)
+		for i := range 100 + random.IntN(len(values)-start-99) {
+			values[start+i] = random.NormFloat64()
+		}
+		images = append(images, newImage(values))
+	}
+	return images
+}
+
+func TestTheResponseIsTheSameHoweverRowsAreAdmitted(t *testing.T) {
+	images := randomImages(2*blockRows+11, rand.New(rand.NewPCG(1, 1)))
+	var response [][]float64
+	for _, n := range []int{0, 1, 6, blockRows + 9, len(images)} {
+		response = extendResponse(response, images[:n])
+	}
+	for i, a := range images {
+		for j, b := range images {
+			if want := dense.Dot(a.values, b.values); math.Abs(response[i][j]-want) > 1e-9 || response[i][j] != response[j][i] {
+				t.Fatalf("rows %d and %d: got %g and %g, want %g", i, j, response[i][j], response[j][i], want)
+			}
+		}
+	}
+}
+
+func TestACholeskyFactorSolvesAfterAnyChange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	matrix := extendResponse(nil, randomImages(60, random))
+	var factor cholesky
+	var rows []int
+	for next := 0; next < len(matrix); {
+		if len(rows) > 0 && random.IntN(3) == 0 {
+			k := random.IntN(len(rows))
+			rows, factor = slices.Delete(rows, k, k+1), factor.shrink(k)
+		} else {
+			rows, next = append(rows, next), next+1
+			var row []float64
+			for _, j := range rows {
+				row = append(row, matrix[next-1][j])
+			}
+			factor = factor.grow(row, 0)
+		}
+		want, zeros := make([]float64, len(rows)), random.IntN(len(rows)+1)
+		for i := zeros; i < len(want); i++ {
+			want[i] = random.NormFloat64()
+		}
+		x := slices.Clone(want)
+		factor.solve(x)
+		for i, row := range rows {
+			got := 0.0
+			for j, column := range rows {
+				got += matrix[row][column] * x[j]
+			}
+			if !(math.Abs(got-want[i]) < 1e-9) {
+				t.Fatalf("with rows %v, equation %d gives %g, not %g", rows, i, got, want[i])
+			}
+		}
+	}
+}

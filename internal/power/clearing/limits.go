@@ -1,0 +1,53 @@
+package clearing
+
+import (
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+)
+
+// Bids.
+const (
+	iterationsPerOffer = 6
+	leastIterations    = 300
+	auctionPasses      = 4
+	flatRise           = 100 * model.TieRise // see search
+	rowsPerAdmission   = 30
+	luckyGuesses       = 20 // see search
+	maxStalls          = 6  // iterations in a row that gain nothing
+	// Rows that no marginal offer moves, or that depend on others, would make an auction's
+	// factor singular. Its diagonal gets a share of the steepest slope, just over rounding.
+	dampingShare = 1e-14
+	leastDamping = 1e-7
+)
+
+// An auction's easier markets and its sprints. These only affect how soon it finds its answer.
+const (
+	// The first width is in $/MWh. It is ordinaryWidth where offers lie close together.
+	ordinaryWidth = 1
+	widestWidth   = 10
+	widthRatio    = 10
+	lastWidth     = 2e-4
+	softMW        = 100  // a larger offer spans the width with each so many MW
+	roomShare     = 0.99 // of its way to zero that a predicted step may take a multiplier
+	leastParkedMW = 0.1  // see park
+
+	ListedNearest   = 1500 // offers; anything from 1,000 to 2,500 is about as fast
+	listedAtOnce    = 1000
+	gapStride       = 7    // every so many offers are sampled to find the nearest
+	nearMoves       = 2    // see moveUnlisted; under 1, it would miss offers that are taken
+	multiplierShare = 0.02 // of a multiplier's move that unlisted offers' prices are presumed to follow
+	radiusShrink    = 0.8
+	sprintStalls    = 3
+)
+
+// The stages of an interval (see fallback.go), and when the last gives up. Under plain ADMM the clock
+// starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
+const (
+	MaxCentralWork = 2 * market.MaxDualWork
+)
+
+// Bounds on work and memory.
+const (
+	maxPasses   = 100 // over all limits, in one solve
+	rowsPerPass = 100 // limits that a pass adds to the working set
+)

@@ -1,0 +1,82 @@
+package clearing
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// ShiftFactors caches, for rows that were lately in a working set, how the
+// row's value follows each bus's injection. Each costs a sparse solve.
+type ShiftFactors struct {
+	rows   map[market.RowKey]*shiftFactor
+	solves int
+	kept   *keptFactor // by the last auction
+}
+
+type shiftFactor struct {
+	terms  []model.Term
+	values []float64
+	// wide says how the values were rounded. A witness must fail to clear a market whenever
+	// its leader did, so neither may use values that were rounded for another kind of market.
+	wide bool
+	used int // the solve that last did
+}
+
+// cachedValues bounds the cache's memory between solves, at 64 MB, unless the
+// last working set alone needs more.
+const cachedValues = 8 << 20
+
+// NewShiftFactors returns an empty cache. It serves the markets of one network.
+func NewShiftFactors() *ShiftFactors { return &ShiftFactors{rows: map[market.RowKey]*shiftFactor{}} }
+
+func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
+	values := make([][]float64, len(rows))
+	dense.InParallel(len(rows), func(k int) {
+		j := rows[k]
+		r := &m.Rows[j]
+		if f := s.rows[r.Key]; f != nil && f.wide == m.Wide && j >= len(m.Roots) && slices.Equal(f.terms, r.Terms) {
+			values[k] = f.values
+			return
+		}
+		x := m.NewVector()
+		// A fresh page of memory that is read before it is written costs two faults, and
+		// the second interrupts every worker. That took longer than the solve.
+		clear(x.Coarse)
+		atRoots := make([]float64, len(m.Roots))
+		if j < len(m.Roots) {
+			atRoots[j] = 1
+		}
+		if r.Sum == nil {
+			model.PullOn(x.From(r.Start), r.Terms, -1)
+		} else {
+			for n, part := range r.Sum.Rows {
+				model.PullOn(x.From(m.Rows[part].Start), m.Rows[part].Terms, -r.Sum.Parts[n].Weight)
+			}
+		}
+		x.Solve(m.Factor, sparse.Plain(atRoots))
+		values[k] = x.Coarse
+	})
+	for k, j := range rows {
+		if f := s.rows[m.Rows[j].Key]; f == nil || &f.values[0] != &values[k][0] {
+			meterSolves(m, 1)
+		}
+		s.rows[m.Rows[j].Key] = &shiftFactor{m.Rows[j].Terms, values[k], m.Wide, s.solves}
+	}
+	return values
+}
+
+// Trim ends a solve, and drops the rows that it did not use if there are many.
+func (s *ShiftFactors) Trim(buses int) {
+	if len(s.rows)*(buses+100) > cachedValues {
+		for key, f := range s.rows {
+			if f.used < s.solves {
+				delete(s.rows, key)
+			}
+		}
+	}
+	s.solves++
+}

@@ -1,0 +1,81 @@
+package clearing
+
+import (
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/dense"
+)
+
+// soften clears some easier markets. An auction that has pairs turns to it when it has not found its answer within
+// directWork. Nothing else decides that, so no region can switch the stages off by what it bids.
+//
+// A flat offer spans a millionth of a dollar, so a step can make only one of them marginal, and
+// the first to leave the margin ends it. In an easier market an offer also pays for straying from
+// what the last one took, so that it spans dollars or cents. Dozens can then come and go in a step.
+//
+// That is the proximal point method. Each stage narrows the offers, and the true slopes are back
+// afterwards. So the stages only choose where the true auction starts.
+func (a *auction) soften(limit int64) {
+	width := min(max(a.nearGap()/2, ordinaryWidth), widestWidth)
+	slopes := make([]float64, len(a.point.TakenMW))
+	for k := range slopes {
+		slopes[k] = a.offers[k].slope
+	}
+	a.park()
+	a.widen(slopes, width)
+	for width > 0 {
+		a.unlist()
+		a.factorOf(a.findMarginal(a.all))
+		a.iterate(limit, check.AdmitMW)
+		if width /= widthRatio; width < lastWidth || a.Work >= limit {
+			width = 0
+			a.unpark()
+		}
+		a.widen(slopes, width)
+		a.predict()
+	}
+	a.unlist()
+	a.factorOf(a.findMarginal(a.all))
+}
+
+// widen makes each bid span at least so many $/MWh, about what is taken of it now. A width
+// of 0 brings back the true slopes.
+//
+// It also works out the lifts afresh. The first stages' long steps leave a drift in them, which
+// would otherwise be found only at the end, and throw flat offers off the margin.
+func (a *auction) widen(slopes []float64, width float64) {
+	a.Work += a.surveyWork
+	for k := range slopes {
+		a.point.TakenMW[k] = a.offers[k].takenMW()
+	}
+	a.measureLifts()
+	for k, slope := range slopes {
+		o := &a.offers[k]
+		if o.slope = slope; width > 0 && o.highMW > o.lowMW && !o.parked {
+			o.slope = min(slope, min(o.highMW-o.lowMW, softMW)/width)
+		}
+		o.lift += (1/o.slope - 1/slope) * a.point.TakenMW[k]
+	}
+}
+
+// predict finds the step that would clear a new stage if the last one's marginal offers stayed
+// marginal. Narrowing throws many of them off the margin, and that step brings most of them back.
+func (a *auction) predict() {
+	var marginal []*offer
+	hint := make([]float64, len(a.active))
+	for k, o := range a.all {
+		if !o.marginal {
+			continue
+		}
+		marginal = append(marginal, o)
+		if k < len(a.point.TakenMW) {
+			dense.AddScaled(hint, o.slope*o.lift-a.point.TakenMW[k], o.column)
+		}
+	}
+	a.factorOf(marginal)
+	a.factor.solve(hint)
+	for i := range hint {
+		room, _ := a.active[i].room(hint[i])
+		hint[i] *= min(1, roomShare*room)
+	}
+	a.hint = hint
+}

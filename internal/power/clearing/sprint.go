@@ -1,0 +1,250 @@
+package clearing
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/dense"
+)
+
+// Nearly all of an auction's iterations only exchange one marginal offer for another. That needs
+// no flows but the active rows', and no prices but those of the offers that are nearly marginal.
+// So between two surveys of the whole market the auction sprints: it takes the same steps on a
+// shortlist of offers, from their columns alone, as if every other offer stayed where it is.
+//
+// A sprint is only a guess. It looks at the other offers' prices as often as that has lately
+// proved necessary, and the next survey measures every flow through the network.
+type sprint struct {
+	*auction
+	pending []float64 // by the market's row: the change of its multiplier that unlisted offers have not seen
+	drift   float64   // how far that may have moved prices
+	changed bool      // the pattern has
+}
+
+// gap is how far an offer's price must move before more or less of it is taken.
+func (o *offer) gap() float64 {
+	return max(0, o.lowMW/o.slope-o.lift, o.lift-o.highMW/o.slope)
+}
+
+// nearGap estimates the gap within which the nearest offers lie.
+func (a *auction) nearGap() float64 {
+	a.Work += int64(20 * len(a.offers))
+	gaps := make([]float64, 0, len(a.offers)/gapStride+1)
+	for k := 0; k < len(a.offers); k += gapStride {
+		gaps = append(gaps, a.offers[k].gap())
+	}
+	if ListedNearest/gapStride >= len(gaps) {
+		return math.Inf(1)
+	}
+	slices.Sort(gaps)
+	return gaps[ListedNearest/gapStride]
+}
+
+// shortlist adds the offers that are nearest to their prices.
+func (a *auction) shortlist() {
+	var joining []*offer
+	near := a.nearGap()
+	for _, o := range a.all {
+		if !o.listed && o.gap() < near {
+			joining = append(joining, o)
+		}
+	}
+	a.enlist(joining)
+}
+
+// unlist drops the far offers. Only a new stage may do so: an offer that left the list in the
+// middle of one could spoil the same guess again and again.
+func (a *auction) unlist() {
+	near := a.nearGap()
+	a.listed = slices.DeleteFunc(a.listed, func(o *offer) bool {
+		o.listed = o.inside() || o.gap() < near
+		return !o.listed
+	})
+}
+
+// enlist gives offers the columns that they keep for as long as they are listed.
+func (a *auction) enlist(offers []*offer) {
+	const run = 16 // neighbours read the same shift factors
+	dense.InParallel((len(offers)+run-1)/run, func(k int) {
+		for _, o := range offers[run*k : min(run*k+run, len(offers))] {
+			a.fillColumn(o)
+		}
+	})
+	for _, o := range offers {
+		o.listed = true
+		a.Work += int64(len(a.active) * (10 + len(o.footprint)/4))
+	}
+	a.listed = append(a.listed, offers...)
+}
+
+// sprint takes steps until the active rows seem to be at their bounds, or their flows are in
+// doubt. It reports whether the pattern changed.
+func (a *auction) sprint(limit int64) bool {
+	s := &sprint{auction: a, pending: make([]float64, len(a.Rows))}
+	a.shortlist()
+	a.shortlistOverloads()
+	for stalls := 0; stalls < sprintStalls && a.Work < limit && a.sprintSteps > 0; {
+		rows := len(a.active)
+		a.sprintSteps--
+		if !s.step() {
+			break
+		}
+		if stalls++; a.amend(a.listed) || len(a.active) < rows {
+			stalls, a.last, s.changed = 0, nil, true
+		}
+		if dense.Largest(a.breachesMW()) <= check.AdmitMW/10 {
+			break
+		}
+	}
+	if s.catchUp(); a.Wide { // see advance
+		a.Reprice(a.point)
+	} else {
+		a.PinRoots(a.point)
+	}
+	return s.changed
+}
+
+// step takes one step, and reports whether the active rows' flows are still known.
+func (s *sprint) step() bool {
+	s.Work += int64(len(s.listed)*(len(s.active)/3+60) + 1000)
+	direction, longest := s.heading()
+	s.listedMoves(direction)
+	squares := 0.0
+	for _, o := range s.listed {
+		squares += o.move * o.move
+	}
+	length, blocker := s.search(s.listed, direction, longest)
+	size := length * max(math.Sqrt(squares/float64(len(s.listed)+1)), dense.Largest(direction)*multiplierShare)
+	if len(s.listed) == len(s.offers) {
+		size = 0
+	}
+	if s.drift > 0 && s.drift+size > s.radius {
+		if moved, known := s.catchUp(); moved {
+			return known
+		}
+	}
+	if size > s.radius {
+		return s.leap(direction, longest, size)
+	}
+	for i, r := range s.active {
+		s.pending[r.index] += length * direction[i]
+	}
+	s.drift += size
+	s.move(s.listed, length)
+	s.shift(direction, length, blocker)
+	return true
+}
+
+// listedMoves sets the listed offers' moves for a change of the active rows' multipliers.
+func (s *sprint) listedMoves(direction []float64) {
+	at := func(k int) *offer { return s.listed[min(k, len(s.listed)-1)] } // the last fills any that are missing
+	for k := 0; k < len(s.listed); k += 4 {
+		a, b, c, d := at(k), at(k+1), at(k+2), at(k+3)
+		da, db, dc, dd := dense.Dot4(direction, a.column, b.column, c.column, d.column)
+		a.move, b.move, c.move, d.move = -da, -db, -dc, -dd
+	}
+}
+
+// leap takes a step that is too long to trust to the shortlist.
+func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
+	change := make([]float64, len(s.Rows))
+	for i, r := range s.active {
+		change[r.index] = direction[i]
+	}
+	prices := s.unlistedMoves(change)
+	length, blocker := s.search(s.all, direction, longest)
+	dense.AddScaled(s.point.Prices, length, prices)
+	s.move(s.listed, length)
+	moved, known := s.moveUnlisted(length)
+	if !moved {
+		s.radius = max(s.radius, min(size, 2*s.radius+size/2))
+	}
+	s.shift(direction, length, blocker)
+	return known
+}
+
+// catchUp brings the unlisted offers up to date. It reports whether any should have moved, and
+// whether the active rows' flows are still known.
+func (s *sprint) catchUp() (moved, known bool) {
+	if dense.Largest(s.pending) == 0 {
+		return false, true
+	}
+	dense.AddScaled(s.point.Prices, 1, s.unlistedMoves(s.pending))
+	if moved, known = s.moveUnlisted(1); moved {
+		s.radius = s.drift * radiusShrink
+	} else {
+		s.radius = max(s.radius, 2*s.drift)
+	}
+	clear(s.pending)
+	s.drift = 0
+	return moved, known
+}
+
+// unlistedMoves sets the unlisted offers' moves for a change of the multipliers, and returns the buses'.
+func (s *sprint) unlistedMoves(change []float64) []float64 {
+	s.Work += s.surveyWork / 2
+	prices := priceChanges(s.auction.Problem, change).Coarse
+	s.eachPrice(prices, change, func(k int, price float64) {
+		if o := &s.offers[k]; !o.listed {
+			o.move = price
+		}
+	})
+	return prices
+}
+
+// move moves listed offers' prices, and the active rows' flows with what is taken of them.
+func (s *sprint) move(offers []*offer, length float64) {
+	flowsMW := make([]float64, len(s.active))
+	for _, o := range offers {
+		beforeMW := o.takenMW()
+		o.lift += length * o.move
+		if mw := o.takenMW() - beforeMW; mw != 0 {
+			dense.AddScaled(flowsMW, mw, o.column)
+			s.Work += int64(len(flowsMW) / 3)
+		}
+	}
+	for i, mw := range flowsMW {
+		s.active[i].flowMW += mw
+	}
+}
+
+// moveUnlisted is move for the other offers. Those of which more or less is taken join the
+// shortlist, and so do those that a few more such moves would reach. If too many are taken,
+// the network finds their flows sooner than their columns would.
+func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
+	var taken, near []*offer
+	for _, o := range s.all {
+		if o.listed {
+			continue
+		}
+		// An unlisted offer is at an end, so it is enough to look at the nearer one.
+		move, edge := length*o.move, o.lowMW
+		if o.lift*o.slope > edge {
+			edge = o.highMW
+		}
+		beyondMW, moveMW := o.lift*o.slope-edge, move*o.slope
+		if math.Abs(beyondMW) <= nearMoves*math.Abs(moveMW) {
+			if min(max(o.slope*(o.lift+move), o.lowMW), o.highMW) != o.takenMW() {
+				taken = append(taken, o)
+				continue
+			}
+			near = append(near, o)
+		}
+		o.lift += move
+	}
+	if len(taken) > 0 {
+		s.last, s.changed = nil, true
+	}
+	if len(taken) > listedAtOnce {
+		for _, o := range taken {
+			o.lift += length * o.move
+		}
+		return true, false
+	}
+	s.enlist(taken)
+	if s.move(taken, length); len(near) <= listedAtOnce {
+		s.enlist(near)
+	}
+	return len(taken) > 0, true
+}

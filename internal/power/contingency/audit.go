@@ -1,0 +1,228 @@
+package contingency
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A Priced pair is one that binds in a dispatch.
+type Priced struct {
+	Pair
+	Shadow float64
+}
+
+// A Standing is one region's place in a dispatch, whether it is present or absent.
+type Standing struct {
+	View                           // from its stand-in
+	FixedMW func(line int) float64 // likewise, the flow of a line in its pairs that the boundary cannot move
+	Angles  func(region int) sparse.Vector
+	Give
+	Priced    []Priced // on its own branches
+	Elsewhere bool     // as the region was told; see Flows
+}
+
+// An Audit is the check of one region's branches against every outage in the pool.
+type Audit struct {
+	*Patch
+	Standing
+	brief   *Brief
+	flowsMW []float64
+	own     *list
+}
+
+// Open sees that a brief shows just what its root and tops commit to, that the region's own entries there
+// are true, and that it shows enough. The caller must see that the dispatch commits to that root and
+// those tops. Whoever passed the brief on may have spoiled it, so a failure calls for another copy.
+func (p *Patch) Open(s Standing, b *Brief) (*Audit, error) {
+	regions, angles := p.skeleton.regions, sparse.NewVector(make([]float64, p.skeleton.buses()), true)
+	for _, bus := range p.skeleton.ports[p.position] {
+		j := p.skeleton.owner(bus)
+		theirs := s.Angles(regions[j].Region)
+		if len(theirs.Coarse) != len(regions[j].Buses) {
+			return nil, fmt.Errorf("region %d's boundary is not that of the pool's network", regions[j].Region)
+		}
+		angles.Set(bus, theirs.At(bus-p.skeleton.start[j]))
+	}
+	a := &Audit{Patch: p, Standing: s, brief: b, flowsMW: p.flowsMW(s.LocalMW, angles)}
+	var err error
+	if a.own, err = p.list(a.flowsMW, b.Grades, signedMargin); err != nil {
+		return nil, err
+	}
+	if len(b.Tops) != len(regions) || !b.opens(p.position, a.own.tails[0], b.Path) {
+		return nil, errors.New("the region's own outages are not those of the dispatch")
+	}
+	rest := slices.Clone(b.Tops)
+	for i, e := range b.Excerpts {
+		tail := e.Rest
+		for k := range slices.Backward(e.Outages) {
+			tail = tail.after(&e.Outages[k])
+		}
+		if e.Position >= len(regions) || e.Position == p.position || i > 0 && e.Position <= b.Excerpts[i-1].Position || !b.opens(e.Position, tail, e.Path) {
+			return nil, errors.New("another region's outages are not those of the dispatch")
+		}
+		rest[e.Position] = e.Rest.Grade
+	}
+	for j, feared := range p.fears(&s.View, a.flowsMW, s.Give, signedMargin) {
+		if j != p.position && !harmless(rest[j], feared) {
+			return nil, fmt.Errorf("some outages of region %d that matter here are not shown", regions[j].Region)
+		}
+	}
+	for _, outage := range p.pricedOutages(&s.View, s.Priced) {
+		if !a.shows(outage) {
+			return nil, fmt.Errorf("the loss of branch %d has a price, but is not shown", outage)
+		}
+	}
+	return a, nil
+}
+
+func (b *Brief) opens(position int, whole Tail, path []merkle.Hash) bool {
+	return whole.Grade == b.Tops[position] && merkle.Verify(b.Root, whole.leaf(), position, len(b.Tops), path)
+}
+
+func (a *Audit) shows(outage int) bool {
+	return find(a.own.outages, outage) >= 0 || slices.ContainsFunc(a.brief.Excerpts, func(e Excerpt) bool { return find(e.Outages, outage) >= 0 })
+}
+
+// Check sees that the region's branches hold after every outage that is shown, that its own pairs hold, and
+// that each priced pair is one of those and at its limit. Open has ruled out all other outages but
+// those among the region's own lines, which the region checked before it signed its result. The leeway is a
+// multiple of what the seal allows.
+func (a *Audit) Check(leeway float64) error {
+	unproven := slices.Clone(a.Priced)
+	check := func(pair Pair, blur, lineMW, outageMW float64) error {
+		mw := lineMW + pair.Factor*outageMW
+		overMW := math.Abs(mw) - pair.RateMW - a.OverMW(pair.Line) - a.SlackMW(pair.Line, pair.Outage, pair.Factor)
+		toleranceMW := leeway * (signedMW*(1+math.Abs(pair.Factor)) + sameMW*math.Abs(mw))
+		if !(overMW <= toleranceMW) {
+			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", pair.Line, overMW, pair.Outage)
+		}
+		unproven = slices.DeleteFunc(unproven, func(p Priced) bool {
+			return p.Line == pair.Line && p.Reverse == (mw < 0) && p.RateMW == pair.RateMW && overMW >= -toleranceMW && (pair.Outage == 0 && p.Factor == 0 ||
+				p.Outage == pair.Outage && (p.Factor == 0 || p.Regions == pair.Regions) && sameFactor(p.Factor, pair.Factor, blur, leeway*signedFactor))
+		})
+		return nil
+	}
+	if err := errors.Join(a.eachOwnPair(check), a.eachOtherPair(check)); err != nil {
+		return err
+	}
+	if len(unproven) > 0 {
+		return fmt.Errorf("the limit on branch %d for the loss of branch %d has a price, but is not real or not reached", unproven[0].Line, unproven[0].Outage)
+	}
+	return nil
+}
+
+// A visit takes a pair, its outage's blur, and the flows of its two branches. Its Outage is 0 for any that
+// leaves the line alone. Which of those a priced pair names has no bearing on any output or price.
+type visit func(pair Pair, blur, lineMW, outageMW float64) error
+
+// outagesElsewhere reports whether the pool has a contingency that is not one of the region's lines.
+func (a *Audit) outagesElsewhere() bool {
+	for j, top := range a.brief.Tops {
+		if j != a.position && top > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(a.brief.Grades[len(a.sheet):], func(g Grade) bool { return g > 0 })
+}
+
+func (a *Audit) eachOwnPair(do visit) error {
+	elsewhere := a.outagesElsewhere()
+	if elsewhere && !a.Elsewhere && !a.Absent {
+		return errors.New("the region was told that the pool has no contingency outside it")
+	}
+	flowMW := func(line int) float64 {
+		if i, exposed := a.line(line); exposed {
+			return a.flowsMW[i]
+		}
+		return a.FixedMW(line)
+	}
+	for _, own := range a.Pairs {
+		const anyOutage = 1
+		pair, blur, real := a.ownPair(&a.View, own, anyOutage)
+		pair.Outage = own.Outage
+		if mw := flowMW(own.Line) + pair.Factor*flowMW(own.Outage); !real || own.Outage == 0 && !elsewhere || own.Reverse != (mw < 0) {
+			continue
+		}
+		if err := do(pair, blur, flowMW(own.Line), flowMW(own.Outage)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Audit) eachOtherPair(do visit) error {
+	anyOutage := slices.ContainsFunc(a.brief.Tops, func(g Grade) bool { return g > 0 })
+	for i := len(a.sheet); i < len(a.branches); i++ {
+		if t, rateMW := &a.branches[i], a.rateMW(&a.View, i); t.radial() && rateMW > 0 && anyOutage {
+			if err := do(Pair{Name: Name{Line: t.id}, RateMW: rateMW}, 0, a.flowsMW[i], 0); err != nil {
+				return err
+			}
+		}
+	}
+	shares := make([]float64, a.skeleton.buses())
+	for _, e := range append(slices.Clone(a.brief.Excerpts), Excerpt{Position: a.position, Outages: a.own.outages}) {
+		outages, err := a.measure(e)
+		if err != nil {
+			return err
+		}
+		for i := range a.branches {
+			if err := a.eachOutage(i, e.Position, outages, shares, do); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// measure works out the gain of each outage in an excerpt.
+func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
+	s := a.skeleton
+	for _, o := range e.Outages {
+		var k branch
+		if i := slices.IndexFunc(s.ties[e.Position], func(t branch) bool { return t.id == o.Branch }); i >= 0 {
+			k = s.ties[e.Position][i]
+		} else if o.Line.Validate() != nil || slices.ContainsFunc(o.Terms, func(t Term) bool { return t.Bus >= len(s.regions[e.Position].Buses) }) {
+			return nil, fmt.Errorf("the loss of branch %d is not described in the pool's network", o.Branch)
+		} else {
+			k = s.newBranch(e.Position, o.Line)
+		}
+		switch {
+		case s.open(&k, true):
+		case e.Position == a.position || k.shares != nil:
+			k.measure(a.x.through(&k, &k), true)
+		default:
+			k.measure(flowOf(k.terms, s.along(&k)), true)
+		}
+		outages = append(outages, ranked{&k, o.FlowMW, boundMW(o.Grade)})
+	}
+	return outages, nil
+}
+
+// eachOutage visits the pairs of one of the region's branches with some outages of the region at a position.
+func (a *Audit) eachOutage(i, position int, outages []ranked, shares []float64, do visit) error {
+	line, rateMW := &a.branches[i], a.rateMW(&a.View, i)
+	if rateMW == 0 || line.unmoved() || len(outages) == 0 {
+		return nil
+	}
+	priced := slices.ContainsFunc(a.Priced, func(p Priced) bool { return p.Line == line.id })
+	if !priced && math.Abs(a.flowsMW[i])+float64(a.reach[i][position])*outages[0].strengthMW <= rateMW {
+		return nil
+	}
+	a.x.fill(shares, line, a.skeleton.ports[position])
+	for _, k := range outages {
+		if k.gain == 0 || k.id == line.id || !line.tie && !k.outside(a.position) {
+			continue
+		}
+		pair := Pair{Name: Name{Line: line.id, Outage: k.id}, Regions: [2]int{a.region(), a.skeleton.regions[position].Region},
+			Factor: k.lodf(k.sends(line, shares)), RateMW: rateMW}
+		if err := do(pair, k.blur(), a.flowsMW[i], k.flowMW); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// Of 1 MW sent between the ends of a closed breaker, about 1e-15 goes round it, and its LODFs are ratios of
+// such shares. No difference of two float64s can give them, so the loss of a stiff branch is worked out apart.
+//
+// Its region first sends that MW with its own ties open, and states what goes round the branch in place of
+// Self, and what each line carries as its Coupling. Those are small numbers that have all their digits. The
+// skeleton then adds only what closing the ties changes. That is a difference of two solves with the same
+// links, so the links' own rounding drops out of it.
+
+// A network can be solved to about 30 digits.
+type network struct {
+	edges  []sparse.Edge
+	nodes  int
+	factor *sparse.Factor
+}
+
+// newNetwork returns nil for one that is too dense to factor.
+func newNetwork(edges []sparse.Edge, nodes int) *network {
+	factor, err := sparse.Eliminate(edges, make([]bool, nodes))
+	if err != nil {
+		return nil
+	}
+	return &network{edges, nodes, factor}
+}
+
+// angles returns those at which some terms, taken as injections, are carried away. A solve is good to about 16
+// digits, so each pass solves again for what the last left over.
+func (n *network) angles(terms []Term) sparse.Vector {
+	const passes = 3
+	angles, origin := sparse.NewVector(make([]float64, n.nodes), true), LargestTerm(terms)
+	for range passes {
+		left := sparse.NewVector(make([]float64, n.nodes), true)
+		for i, t := range terms {
+			if i != origin {
+				left.Move(terms[origin].Bus, t.Bus, t.MWPerRad, 1)
+			}
+		}
+		left.Drain(n.edges, angles)
+		left.Solve(n.factor, sparse.Vector{})
+		angles.Add(left)
+	}
+	return angles
+}
+
+// An opening has the skeleton's angles when a stiff branch's weight, in MW, is sent between its ends.
+type opening struct {
+	angles sparse.Vector
+	// change is those, less what they are with the region's ties open. A tie is then alone.
+	change sparse.Vector
+}
+
+// open measures a stiff branch that is a contingency, and reports whether k is one.
+func (s *Skeleton) open(k *branch, listed bool) bool {
+	if !listed || !k.stiff() {
+		return false
+	}
+	k.measure(0, true)
+	k.round, k.gain = 0, 0
+	if k.spans {
+		return true
+	}
+	alone := sparse.NewVector(make([]float64, s.buses()), true)
+	if k.tie {
+		alone.Coarse[k.terms[0].Bus] = 1
+	} else if region := s.alone[k.position](); region == nil {
+		return true
+	} else {
+		terms := slices.Clone(k.terms)
+		for i := range terms {
+			terms[i].Bus -= s.start[k.position]
+		}
+		alone.From(s.start[k.position]).Add(region.angles(terms))
+	}
+	k.opening = &opening{s.whole.angles(k.terms), alone}
+	for bus := range alone.Coarse {
+		k.opening.change.Set(bus, k.opening.angles.At(bus).Minus(alone.At(bus)))
+	}
+	share := k.self - FlowAt(k.terms, k.opening.change)/k.mwPerRad
+	if k.round = math.Abs(share*k.mwPerRad) / bridgeMWPerRad; !k.bridge() {
+		k.gain = 1 / share
+	}
+	return true
+}
+
+// stiff reports whether the branch's loss, if it counts, has an opening.
+func (k *branch) stiff() bool { return sparse.Stiff(k.mwPerRad) && len(k.terms) > 0 }
+
+// sends is l's flow when 1 MW is sent between k's ends, apart from any coupling. shares are l's, at k's terms.
+func (k *branch) sends(l *branch, shares []float64) float64 {
+	switch {
+	case k.opening == nil:
+		return flowOf(k.terms, shares) / k.mwPerRad
+	case k.tie || l.outside(k.position):
+		return FlowAt(l.terms, k.opening.angles) / k.mwPerRad
+	}
+	return FlowAt(l.terms, k.opening.change) / k.mwPerRad
+}
+
+// blur is how many times rounding grows in the branch's LODFs. A breaker's gain is huge, but its shares are as small.
+func (k *branch) blur() float64 {
+	if k.opening == nil {
+		return k.gain
+	}
+	return k.gain * usualMWPerRad / k.mwPerRad
+}
+
+// Scale is the size beside which an error in the line's Self, or in a Coupling for its loss, is to be judged.
+func (l *Line) Scale() float64 {
+	if !sparse.Stiff(l.MWPerRad) || len(l.Terms) == 0 {
+		return 1
+	}
+	return min(1, math.Abs(l.Self)+10*usualMWPerRad/math.Abs(l.MWPerRad))
+}
+
+// ownNetwork is that of a region's lines, with its ties open.
+func ownNetwork(lines []grid.Branch) *network {
+	nodes := map[int]int{}
+	node := func(bus int) int {
+		if _, known := nodes[bus]; !known {
+			nodes[bus] = len(nodes)
+		}
+		return nodes[bus]
+	}
+	edges := make([]sparse.Edge, len(lines))
+	for l, line := range lines {
+		edges[l] = sparse.Edge{From: node(line.From), To: node(line.To), Weight: line.MWPerRad}
+	}
+	return newNetwork(edges, len(nodes))
+}
+
+// without returns the Self and the couplings of a region's stiff line. If the skeleton does not feel that line,
+// nobody else knows that it is stiff, and nothing is added to its shares. They are then scaled to be its LODFs.
+func (n *network) without(k int, exposed bool) (self float64, coupling []float64) {
+	lost := n.edges[k]
+	angles := n.angles([]Term{{lost.From, lost.Weight}, {lost.To, -lost.Weight}})
+	self = sparse.Wide{Coarse: 1}.Minus(angles.At(lost.From).Minus(angles.At(lost.To))).Coarse
+	sentMW := lost.Weight
+	switch {
+	case exposed:
+	case math.Abs(self*lost.Weight) > bridgeMWPerRad:
+		self, sentMW = 0, self*lost.Weight
+	default:
+		self = 1
+	}
+	coupling = make([]float64, len(n.edges))
+	for l, e := range n.edges {
+		coupling[l] = e.Weight * angles.Between(e.From, e.To) / sentMW
+	}
+	return self, coupling
+}

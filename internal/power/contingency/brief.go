@@ -1,0 +1,267 @@
+package contingency
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A dispatch commits to a list of each region's outages, the strongest first. Each region checks
+// its own list, so what another is shown of it is true whoever shows it. A list is hashed from its
+// weak end, so any start of it can be shown with one hash for the rest.
+
+// A Grade is a bound on an outage's strength, in steps of 9%. It is 0 for a branch that is no outage.
+type Grade = byte
+
+const (
+	gradesPerDoubling = 8
+	gradeOfOneMW      = 17
+)
+
+func gradeOf(strengthMW float64) Grade {
+	return Grade(min(max(math.Ceil(gradeOfOneMW+gradesPerDoubling*math.Log2(strengthMW)), 1), math.MaxUint8))
+}
+
+func boundMW(g Grade) float64 {
+	if g == math.MaxUint8 {
+		return math.MaxFloat32
+	}
+	return math.Exp2((float64(g) - gradeOfOneMW) / gradesPerDoubling)
+}
+
+// An Outage is one entry of a list. Of a tie it has only the number, since the skeleton has the rest.
+type Outage struct {
+	Line
+	Grade  Grade
+	FlowMW float64
+}
+
+// A Tail is the hash of a list's entries from some place on, and the grade of the first of those.
+type Tail struct {
+	Hash  merkle.Hash
+	Grade Grade // 0 if there are none
+}
+
+func (t Tail) after(o *Outage) Tail {
+	return Tail{sha256.Sum256(wire.Append(wire.Append([]byte("tieline/v1/outages"), o), &t)), o.Grade}
+}
+
+func (t Tail) leaf() merkle.Hash { return merkle.Leaf(wire.Encode(&t)) }
+
+// An Excerpt is the start of one region's list.
+type Excerpt struct {
+	Position int
+	Outages  []Outage
+	Rest     Tail
+	Path     []merkle.Hash
+}
+
+// A Brief is what it takes to check one region's branches against every outage in the pool.
+type Brief struct {
+	Tops     []Grade // the first grade of each list
+	Root     merkle.Hash
+	Grades   []Grade // of the region's own branches: its sheet's lines, and then its ties
+	Path     []merkle.Hash
+	Excerpts []Excerpt // ascending by position
+}
+
+// A list is one region's outages, and the tail at each place in it.
+type list struct {
+	outages []Outage
+	tails   []Tail
+}
+
+// list puts the region's outages in the order of some grades, which must be near enough to
+// their strengths. margin is how much more than its strength a grade must allow.
+func (p *Patch) list(flowsMW []float64, grades []Grade, margin float64) (*list, error) {
+	if len(grades) != len(p.branches) {
+		return nil, fmt.Errorf("region %d's outages are not all graded", p.region())
+	}
+	l := &list{}
+	for i, g := range grades {
+		k := &p.branches[i]
+		if !k.deserves(g, flowsMW[i], margin) {
+			return nil, fmt.Errorf("the loss of branch %d is hidden, invented or misgraded", k.id)
+		}
+		o := Outage{Line{Branch: k.id}, g, flowsMW[i]}
+		if !k.tie {
+			o.Line = p.sheet[i]
+		}
+		if g > 0 {
+			l.outages = append(l.outages, o)
+		}
+	}
+	slices.SortStableFunc(l.outages, func(a, b Outage) int { return cmp.Compare(b.Grade, a.Grade) })
+	l.tails = make([]Tail, len(l.outages)+1)
+	for i := range slices.Backward(l.outages) {
+		l.tails[i] = l.tails[i+1].after(&l.outages[i])
+	}
+	return l, nil
+}
+
+// The leader grades with the widest margin, a witness asks for less, and an agent for the least.
+// So an agent accepts whatever a witness has, on any processor.
+const (
+	issuedMargin    = 1.003
+	witnessedMargin = 1.002
+	signedMargin    = 1.001
+)
+
+func (k *branch) deserves(g Grade, flowMW, margin float64) bool {
+	if doubt := k.round > 1/bridgeDoubt && k.round < bridgeDoubt; doubt && margin == signedMargin && k.listed && (g == 0 || k.gain == 0) {
+		return true
+	}
+	if margin == signedMargin && k.thrownMW > mostThrownMW/margin && k.thrownMW < mostThrownMW*margin {
+		return true
+	}
+	if k.gain == 0 {
+		return g == 0
+	}
+	least := gradeOf(margin * k.strength(flowMW))
+	return g >= least && (g-least <= 1 || margin == signedMargin)
+}
+
+// Grades returns those of every region's branches, as the leader issues them.
+func (f *Flow) Grades() [][]Grade {
+	return parallel.Map(len(f.mw), func(position int) []Grade {
+		grades := make([]Grade, len(f.mw[position]))
+		for i, mw := range f.mw[position] {
+			if k := &f.c.patches[position].branches[i]; k.gain != 0 {
+				grades[i] = gradeOf(issuedMargin * k.strength(mw))
+			}
+		}
+		return grades
+	})
+}
+
+// Briefs checks the leader's grades as a witness does, and returns every region's brief. priced has, for
+// each, the pairs on its own branches that have a shadow price.
+func (f *Flow) Briefs(grades [][]Grade, priced [][]Priced) ([]*Brief, error) {
+	patches := f.c.patches
+	if len(grades) != len(patches) {
+		return nil, errors.New("some regions' outages are not graded")
+	}
+	errs := make([]error, len(patches))
+	lists := parallel.Map(len(patches), func(i int) (l *list) {
+		l, errs[i] = patches[i].list(f.mw[i], grades[i], witnessedMargin)
+		return l
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	tops, leaves := make([]Grade, len(lists)), make([]merkle.Hash, len(lists))
+	for i, l := range lists {
+		tops[i], leaves[i] = l.tails[0].Grade, l.tails[0].leaf()
+	}
+	tree := merkle.New(leaves)
+	return parallel.Map(len(patches), func(i int) *Brief {
+		b := &Brief{Tops: tops, Root: tree.Root(), Grades: grades[i], Path: tree.Path(i)}
+		feared := patches[i].fears(&f.c.views[i], f.mw[i], f.give, issuedMargin)
+		outages := patches[i].pricedOutages(&f.c.views[i], priced[i])
+		for j, l := range lists {
+			if n := l.needed(feared[j], outages); n > 0 && j != i {
+				b.Excerpts = append(b.Excerpts, Excerpt{j, l.outages[:n:n], l.tails[n], tree.Path(j)})
+			}
+		}
+		return b
+	}), nil
+}
+
+// needed is how long a start of a region's list has all that another fears, and all that it prices.
+func (l *list) needed(feared float64, priced []int) int {
+	n := 0
+	for n < len(l.outages) && !harmless(l.outages[n].Grade, feared) {
+		n++
+	}
+	for _, outage := range priced {
+		n = max(n, 1+find(l.outages, outage))
+	}
+	return n
+}
+
+func find(outages []Outage, branch int) int {
+	return slices.IndexFunc(outages, func(o Outage) bool { return o.Branch == branch })
+}
+
+// pricedOutages lists those that the region must be shown to see that its priced pairs are real. That
+// leaves out its own pairs, and those on a branch that no outage elsewhere moves.
+func (p *Patch) pricedOutages(v *View, priced []Priced) (outages []int) {
+	for _, pair := range priced {
+		i := slices.IndexFunc(p.branches, func(b branch) bool { return b.id == pair.Line })
+		if i >= 0 && !p.branches[i].unmoved() && !slices.ContainsFunc(v.Pairs, func(own OwnPair) bool { return own.Name == pair.Name }) {
+			outages = append(outages, pair.Outage)
+		}
+	}
+	return outages
+}
+
+// fears returns, for each region, 1 over the greatest strength that cannot overload a branch of the patch.
+// A wider margin fears more.
+func (p *Patch) fears(v *View, flowsMW []float64, give Give, margin float64) []float64 {
+	feared := make([]float64, len(p.skeleton.regions))
+	for i, reaches := range p.reach {
+		rateMW := p.rateMW(v, i)
+		if rateMW == 0 || reaches == nil {
+			continue
+		}
+		id := p.branches[i].id
+		roomMW := rateMW + give.OverMW(id) + give.SlackMW(id, 0, 0) + signedMW/2 - math.Abs(flowsMW[i])
+		if margin == signedMargin {
+			roomMW += signedMW / 2
+		}
+		for j, reach := range reaches {
+			if fear := margin * (float64(reach) + noFactor*margin) / roomMW; !(roomMW > 0) {
+				feared[j] = math.Inf(1)
+			} else if fear > feared[j] {
+				feared[j] = fear
+			}
+		}
+	}
+	return feared
+}
+
+func harmless(g Grade, feared float64) bool { return g == 0 || feared*boundMW(g) <= 1 }
+
+// Code implements wire.Value.
+func (o *Outage) Code(c *wire.Coder) {
+	o.Line.Code(c)
+	wire.Uint(c, &o.Grade)
+	c.Float(&o.FlowMW)
+}
+
+// Code implements wire.Value.
+func (t *Tail) Code(c *wire.Coder) {
+	c.Fixed(t.Hash[:])
+	wire.Uint(c, &t.Grade)
+}
+
+// CodeGrades codes one region's.
+func CodeGrades(c *wire.Coder, grades *[]Grade) {
+	wire.Each(c, grades, 2*MaxLines, func(c *wire.Coder, g *Grade) { wire.Uint(c, g) })
+}
+
+func codePath(c *wire.Coder, path *[]merkle.Hash) {
+	const longest = 16 // for maxRegions
+	wire.Each(c, path, longest, func(c *wire.Coder, h *merkle.Hash) { c.Fixed(h[:]) })
+}
+
+// Code implements wire.Value.
+func (b *Brief) Code(c *wire.Coder) {
+	CodeGrades(c, &b.Tops)
+	c.Fixed(b.Root[:])
+	CodeGrades(c, &b.Grades)
+	codePath(c, &b.Path)
+	wire.Each(c, &b.Excerpts, maxRegions, func(c *wire.Coder, e *Excerpt) {
+		wire.Uint(c, &e.Position)
+		wire.List(c, &e.Outages, 2*MaxLines)
+		e.Rest.Code(c)
+		codePath(c, &e.Path)
+	})
+}

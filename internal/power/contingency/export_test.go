@@ -1,0 +1,14 @@
+package contingency
+
+import "slices"
+
+// OwnExcerpt is a true excerpt of the region's own list, with none of its entries.
+func (a *Audit) OwnExcerpt() Excerpt {
+	return Excerpt{Position: a.position, Rest: a.own.tails[0], Path: a.brief.Path}
+}
+
+// Narrow leaves an audit with no priced pair, and only these of the region's own outages and of the others'.
+func (a *Audit) Narrow(own []int, others ...Excerpt) {
+	a.own.outages = slices.DeleteFunc(a.own.outages, func(o Outage) bool { return !slices.Contains(own, o.Branch) })
+	a.Priced, a.brief.Excerpts = nil, others
+}

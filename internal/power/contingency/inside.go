@@ -1,0 +1,260 @@
+package contingency
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// Inside is what a region alone knows of its network. Lines go by their position among those in
+// service. It is never modified.
+type Inside struct {
+	Sheet   []Line
+	Exposed []int // the position of each of the sheet's lines
+
+	equivalent    Equivalent
+	contingencies grid.Contingencies
+	lines         []grid.Branch
+	coupling      [][]float64 // by contingency, and then by line
+	self          []float64
+	stub          []bool // by line: it is a bridge, whatever is outside the region
+}
+
+// NewInside takes a region's lines in service. terms gives a line's, and along every line's flow for
+// 1 MW sent between the ends of one, while the boundary's angles are held.
+func NewInside(e Equivalent, lines []grid.Branch, c grid.Contingencies, terms func(l int) []Term, along func(k int) []float64) *Inside {
+	in := &Inside{equivalent: e, contingencies: c, lines: lines, coupling: make([][]float64, len(lines)), self: make([]float64, len(lines))}
+	in.stub = in.bridges(func(int) int { return 0 }, nil)
+	hidden, alone := false, sync.OnceValue(func() *network { return ownNetwork(lines) })
+	for l, line := range lines {
+		shares, entry := along(l), Line{Branch: line.ID, Terms: terms(l), MWPerRad: line.MWPerRad}
+		if in.self[l], entry.Self = shares[l], shares[l]; c.Has(line.ID) && !in.stub[l] {
+			in.coupling[l] = shares
+		}
+		if in.coupling[l] != nil && sparse.Stiff(line.MWPerRad) && alone() != nil {
+			in.self[l], in.coupling[l] = alone().without(l, entry.Terms != nil)
+			entry.Self = in.self[l]
+		}
+		standsForHidden := entry.Terms == nil && in.coupling[l] != nil && !hidden
+		if entry.Terms != nil || standsForHidden {
+			in.Sheet, in.Exposed, hidden = append(in.Sheet, entry), append(in.Exposed, l), hidden || standsForHidden
+		}
+	}
+	return in
+}
+
+// Under reports whether in, which may be nil, was made for these contingencies.
+func (in *Inside) Under(c grid.Contingencies) bool { return in != nil && in.contingencies.Equal(c) }
+
+// bridges marks them among the region's lines and then some more edges. outside names the node
+// that a boundary bus is joined to, and the edges are between such nodes.
+func (in *Inside) bridges(outside func(boundaryBus int) int, more []sparse.Edge) []bool {
+	node := func(id int) int {
+		if at, boundary := slices.BinarySearch(in.equivalent.Buses, id); boundary {
+			return -1 - outside(at)
+		}
+		return id
+	}
+	type arc struct{ to, edge int }
+	arcs, count := map[int][]arc{}, 0
+	join := func(from, to int) {
+		arcs[from] = append(arcs[from], arc{to, count})
+		arcs[to] = append(arcs[to], arc{from, count})
+		count++
+	}
+	for _, l := range in.lines {
+		join(node(l.From), node(l.To))
+	}
+	for _, e := range more {
+		join(-1-e.From, -1-e.To)
+	}
+	// This is Tarjan's search. An edge is a bridge if nothing beyond it leads back above it.
+	bridge, depth := make([]bool, count), map[int]int{}
+	var visit func(at, by, level int) (highest int)
+	visit = func(at, by, level int) (highest int) {
+		depth[at], highest = level, level
+		for _, a := range arcs[at] {
+			if depth[a.to] == 0 {
+				up := visit(a.to, a.edge, level+1)
+				bridge[a.edge], highest = up > level, min(highest, up)
+			} else if a.edge != by {
+				highest = min(highest, depth[a.to])
+			}
+		}
+		return highest
+	}
+	for at := range arcs {
+		if depth[at] == 0 {
+			visit(at, -1, 1)
+		}
+	}
+	return bridge
+}
+
+// A Survey is a region's network within a skeleton. It is never modified.
+type Survey struct {
+	*Patch
+	Count Count
+
+	inside  *Inside
+	lines   []*branch
+	factors [][]float64 // the LODFs, by outage and then by line; nil for one that is no contingency
+}
+
+// Survey works out the LODFs among the region's own lines.
+func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
+	if !s.Has(in.equivalent) {
+		return nil, errors.New("the pool's network does not have this region's equivalent")
+	}
+	position, _ := s.Position(in.equivalent.Region)
+	v := &Survey{Patch: s.Patch(position, &View{Sheet: in.Sheet}, in.contingencies), inside: in, factors: make([][]float64, len(in.lines))}
+	for l, line := range in.lines {
+		b := &branch{id: line.ID, mwPerRad: line.MWPerRad, self: in.self[l]}
+		if i, exposed := v.line(line.ID); exposed {
+			b = &v.branches[i]
+		} else {
+			b.measure(0, in.coupling[l] != nil)
+		}
+		v.lines = append(v.lines, b)
+	}
+	own, angles := s.ports[position][:len(in.equivalent.Buses)], make([]float64, s.buses())
+	for k, lost := range v.lines {
+		if lost.gain == 0 || in.coupling[k] == nil {
+			continue
+		}
+		v.x.fill(angles, lost, own)
+		v.factors[k] = make([]float64, len(in.lines))
+		for l, line := range v.lines {
+			switch {
+			case in.stub[l] || len(line.terms) > 0 && line.radial():
+			case line.shares != nil || lost.opening != nil:
+				v.factors[k][l] = lost.lodf(v.x.through(line, lost) + in.coupling[k][l])
+			default:
+				v.factors[k][l] = lost.lodf(flowOf(line.terms, angles)/lost.mwPerRad + in.coupling[k][l])
+			}
+		}
+	}
+	v.count()
+	return v, nil
+}
+
+// count finds the bridges in the graph of the region's own branches, with each piece of all else as one node.
+func (v *Survey) count() {
+	s := v.skeleton
+	piece, _ := sparse.Pieces(s.edges(v.position), s.buses())
+	owned, ties := slices.Clone(v.lines), []sparse.Edge(nil)
+	for i := len(v.sheet); i < len(v.branches); i++ {
+		t := &v.branches[i]
+		owned, ties = append(owned, t), append(ties, sparse.Edge{From: piece[t.terms[0].Bus], To: piece[t.terms[1].Bus]})
+	}
+	for i, bridge := range v.inside.bridges(func(bus int) int { return piece[s.start[v.position]+bus] }, ties) {
+		switch b := owned[i]; {
+		case !v.inside.contingencies.Has(b.id):
+		case bridge || b.gain == 0:
+			v.Count.Skipped++
+		default:
+			v.Count.Checked++
+		}
+	}
+}
+
+// Of reports whether v, which may be nil, is the survey of this network within this skeleton.
+func (v *Survey) Of(in *Inside, s *Skeleton) bool {
+	return v != nil && v.inside == in && v.skeleton == s
+}
+
+// Flows are a region's own, by line.
+type Flows struct {
+	MW, RatesMW []float64
+	Give
+	// Elsewhere says that the pool has a contingency that is not one of the region's lines.
+	Elsewhere bool
+}
+
+// Screen returns the worst outages inside the region, for each line that they leave nearly full.
+func (v *Survey) Screen(f Flows) (found []Finding) {
+	lines := make([]*worst, len(v.lines))
+	floorMW := slices.Repeat([]float64{math.Inf(1)}, len(v.lines))
+	for l, line := range v.lines {
+		if f.RatesMW[l] == 0 {
+			continue
+		}
+		lines[l] = newWorst(f.Give, line.id, f.RatesMW[l])
+		if f.Elsewhere && line.unmoved() {
+			lines[l].note(0, 0, f.MW[l])
+		}
+		floorMW[l] = lines[l].floorMW
+	}
+	for k, factors := range v.factors {
+		for l, factor := range factors {
+			if mw := f.MW[l] + factor*f.MW[k]; math.Abs(mw) > floorMW[l] && l != k {
+				lines[l].note(v.lines[k].id, factor, mw)
+				floorMW[l] = lines[l].floorMW
+			}
+		}
+	}
+	for l, w := range lines {
+		if w != nil {
+			found = append(found, w.findings(f.RatesMW[l])...)
+		}
+	}
+	return found
+}
+
+func (in *Inside) line(id int) (int, bool) {
+	return slices.BinarySearchFunc(in.lines, id, func(l grid.Branch, id int) int { return l.ID - id })
+}
+
+// Loading is a pair's flow over its rating, or 0 if it is no pair of this region.
+func (v *Survey) Loading(f Flows, n Name) float64 {
+	l, found := v.inside.line(n.Line)
+	k, inner := v.inside.line(n.Outage)
+	if !found || f.RatesMW[l] == 0 || n.Outage != 0 && (!inner || v.factors[k] == nil) {
+		return 0
+	}
+	mw := f.MW[l]
+	if inner {
+		mw += v.factors[k][l] * f.MW[k]
+	}
+	return n.Side() * mw / f.RatesMW[l]
+}
+
+// NearlyFull reports whether a pair is worth keeping for the next interval.
+func (v *Survey) NearlyFull(f Flows, n Name) bool { return v.Loading(f, n) >= nearlyFull }
+
+// Pairs describes those of some pairs that the region has, for a note. If a line has too many,
+// the ones that rank highest stay.
+func (in *Inside) Pairs(rank map[Name]float64, ratesMW []float64) (pairs []OwnPair) {
+	for _, n := range thin(rank) {
+		l, found := in.line(n.Line)
+		k, inner := in.line(n.Outage)
+		if !found || ratesMW[l] == 0 || n.Outage != 0 && (!inner || k == l || in.coupling[k] == nil) {
+			continue
+		}
+		p := OwnPair{Name: n, RateMW: ratesMW[l]}
+		if inner {
+			p.Self = in.self[k]
+		}
+		if inner && !in.stub[l] {
+			p.Coupling = in.coupling[k][l]
+		}
+		pairs = append(pairs, p)
+	}
+	return pairs
+}
+
+// Check sees that every line holds after the loss of any other line of the region. The leeway is
+// a multiple of what the seal allows.
+func (v *Survey) Check(f Flows, leeway float64) error {
+	for _, found := range v.Screen(f) {
+		if !(found.BreachMW <= leeway*signedMW) {
+			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
+		}
+	}
+	return nil
+}

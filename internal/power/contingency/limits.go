@@ -1,0 +1,70 @@
+package contingency
+
+// Which pairs are held. These change how many rounds an interval takes, and never its answer.
+const (
+	nearlyFull   = 0.9 // of its rating: a pair is then taken up, and kept for the next interval
+	newPerLine   = 2   // pairs that one screening may add for a line
+	usualPerLine = 8   // beyond which the emptiest that have no price are let go
+	MaxPerLine   = 16  // priced or not
+)
+
+// By how much a pair may be over its rating, its slack and its line's overload.
+const (
+	// MissedMW is for a pair that was not in the market. It is far less than any two slacks differ
+	// by, so a leader cannot choose between twin circuits by leaving one out.
+	MissedMW = 2e-8
+	// signedMW is for the seal, which cannot see a slack.
+	signedMW = 4e-4
+)
+
+// Rounding.
+const (
+	// FaintFactor is the LODF up to which an outage has no say in its pair's slack. Thousands of outages
+	// leave a line's flow alone. If each had a slack of its own, a leader could pick one that suits it.
+	FaintFactor = 1e-7
+	noFactor    = 1e-10 // and a smaller one counts as zero
+
+	// A witness and an agent work out each LODF again, and allow these errors for each unit of blur. A
+	// schedule's factors come from disclosed data, which may differ a little from the signed sheets.
+	vouchedFactor = 1e-11
+	signedFactor  = 1e-8
+
+	// A branch is a bridge if less than this share of a transfer between its ends goes round it.
+	bridgeShare = 1e-8
+	// A stiff branch is one if all the ways round it weigh less than this. No branch may be that weak.
+	bridgeMWPerRad = 1e-8
+	// usualMWPerRad is an ordinary line's weight.
+	usualMWPerRad = 1e3
+	// Within this ratio of those bounds, processors may disagree.
+	bridgeDoubt = 100
+
+	// Parts of the pool that only weaker links join count as islands. No outage sends any power to speak of
+	// through such a link. Kept, it would make the angles beyond it so large that rounding hid every LODF there.
+	weakMWPerRad = 0.1
+
+	twinMW = 2e-5 // more than any two slacks differ by
+	sameMW = 1e-9
+)
+
+// An outage that overloads every branch in the pool at once is too much for any solve. A region that is present
+// is then left out. One that is absent cannot be, and could have left such an outage as a bridge that the
+// next switching makes a loop. So the loss of an absent region's line counts only if it throws at most
+// mostThrownMW onto a branch, with the region held and throughMW crossing it. No real line comes near that.
+const (
+	mostThrownMW = 1e5
+	throughMW    = 1e3
+)
+
+// Bounds on messages. The numbers are far beyond any grid's, and keep every product finite.
+const (
+	MaxLines = 1 << 17 // of one region
+	MaxPairs = 1 << 17 // in one round
+
+	maxRegions  = 1 << 16
+	maxTerms    = 1 << 13
+	maxID       = 1<<31 - 1
+	maxMW       = 2e12
+	maxShare    = 1e6 // near series capacitors, a line carries more than is sent
+	maxMWPerRad = 1e22
+	maxFactor   = 1e9
+)

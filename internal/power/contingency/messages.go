@@ -1,0 +1,178 @@
+package contingency
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Term is the flow that one radian at a boundary bus drives through a line.
+type Term = struct {
+	Bus      int
+	MWPerRad float64
+}
+
+// A Line is one entry of a region's sheet, which changes only with that region's own network.
+// The sheet has every line that the boundary's angles can move. No other line's loss is felt
+// outside, so one of those, with no terms, stands for them all.
+type Line struct {
+	Branch int
+	Terms  []Term
+	// These are 0 in a pool without contingencies. Self is how much of 1 MW sent between the
+	// line's ends it carries itself, while the boundary's angles are held. A stiff contingency gives
+	// another share there, and in its pairs: see breaker.go.
+	MWPerRad, Self float64
+}
+
+// A Note goes with each of a region's reports.
+type Note struct {
+	// These are by line of the sheet. LocalMW is the flow that the boundary's angles do not cause.
+	// It is empty in the first rounds of a cold start, whose flows are too wild to screen.
+	LocalMW, RatesMW []float64
+	Pairs            []OwnPair // ascending by name
+}
+
+// A Name says which limit a pair is: that of Line, from→to unless Reverse, after the loss of Outage.
+type Name struct {
+	Line, Outage int
+	Reverse      bool
+}
+
+// Compare orders names by line, and then by outage.
+func (n Name) Compare(other Name) int {
+	return cmp.Or(n.Line-other.Line, n.Outage-other.Outage, cmp.Compare(other.Side(), n.Side()))
+}
+
+// Side is 1 for a limit from→to, and otherwise -1.
+func (n Name) Side() float64 {
+	if n.Reverse {
+		return -1
+	}
+	return 1
+}
+
+// An OwnPair is one of a region's lines after the loss of another of them. It gives only the
+// parts of the LODF that are private, so it stays true whatever is switched elsewhere. An
+// Outage of 0 stands for every contingency outside the region, if those leave the line alone.
+type OwnPair struct {
+	Name
+	Coupling float64
+	// These serve for a line, or an outage, that the boundary's angles cannot move.
+	RateMW, Self float64
+}
+
+// A Pair is a limit as a round states it: Side * (flow[Line] + Factor * flow[Outage]) <= RateMW.
+type Pair struct {
+	Name
+	Regions        [2]int // that own the two branches; a tie counts as its From end's
+	Factor, RateMW float64
+	// Metered says that the round's reports give both flows. Until they do, the pair is
+	// not in the market, and only asks its regions to watch those lines.
+	Metered bool
+}
+
+// A Count is of the contingencies in service that a region owns.
+type Count struct {
+	Checked int
+	Skipped int // their loss would split an island
+}
+
+func within(bound float64, values ...float64) bool {
+	return !slices.ContainsFunc(values, func(v float64) bool { return !(math.Abs(v) <= bound) })
+}
+
+func (n Name) valid() bool {
+	return n.Line > 0 && n.Line <= maxID && n.Outage >= 0 && n.Outage <= maxID && n.Outage != n.Line
+}
+
+// Validate checks what only screening uses of a line from a sender who may be hostile.
+func (l *Line) Validate() error {
+	if !within(maxMWPerRad, l.MWPerRad) || !within(maxMW, 1/l.MWPerRad) || !within(maxShare, l.Self) ||
+		slices.ContainsFunc(l.Terms, func(t Term) bool { return !within(maxShare, t.MWPerRad/l.MWPerRad) }) {
+		return errors.New("a line's reactance, or its share of a transfer, is out of range")
+	}
+	return nil
+}
+
+// Validate checks a note from a sender who may be hostile.
+func (n *Note) Validate() error {
+	if len(n.RatesMW) > MaxLines || len(n.LocalMW) > 0 && len(n.LocalMW) != len(n.RatesMW) || !within(maxMW, n.LocalMW...) ||
+		!within(maxMW, n.RatesMW...) || slices.ContainsFunc(n.RatesMW, math.Signbit) {
+		return errors.New("a note needs one sane flow and emergency rating for each line")
+	}
+	for i, p := range n.Pairs {
+		if !p.valid() || !(p.RateMW > 0) || !within(maxMW, p.RateMW) || !within(maxShare, p.Coupling, p.Self) ||
+			i > 0 && p.Compare(n.Pairs[i-1].Name) <= 0 || i >= MaxPerLine && n.Pairs[i-MaxPerLine].Line == p.Line {
+			return errors.New("a note's pairs must be sane and in order, with only a few for each line")
+		}
+	}
+	return nil
+}
+
+// Fits reports whether a valid note is for a sheet.
+func (n *Note) Fits(sheet []Line) bool { return len(n.RatesMW) == len(sheet) }
+
+// ValidatePairs checks a round's pairs from a sender who may be hostile.
+func ValidatePairs(pairs []Pair) error {
+	for i, p := range pairs {
+		if !p.valid() || p.Outage == 0 || !(p.RateMW > 0) || !within(maxMW, p.RateMW) || !within(maxFactor, p.Factor) ||
+			i > 0 && p.Compare(pairs[i-1].Name) <= 0 {
+			return errors.New("a round's pairs must be sane and in order")
+		}
+	}
+	return nil
+}
+
+// Code implements wire.Value.
+func (l *Line) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Branch)
+	wire.Each(c, &l.Terms, maxTerms, func(c *wire.Coder, t *Term) {
+		wire.Uint(c, &t.Bus)
+		c.Float(&t.MWPerRad)
+	})
+	screened := l.MWPerRad != 0
+	if c.Bool(&screened); screened {
+		c.Float(&l.MWPerRad)
+		c.Float(&l.Self)
+		if l.MWPerRad == 0 {
+			c.Fail("a zero is written out in full")
+		}
+	}
+}
+
+// Code implements wire.Value.
+func (n *Note) Code(c *wire.Coder) {
+	wire.Each(c, &n.LocalMW, MaxLines, (*wire.Coder).Float)
+	wire.Each(c, &n.RatesMW, MaxLines, (*wire.Coder).Float)
+	wire.Each(c, &n.Pairs, MaxPairs, func(c *wire.Coder, p *OwnPair) {
+		p.Name.code(c)
+		c.Float(&p.Coupling)
+		c.Float(&p.RateMW)
+		c.Float(&p.Self)
+	})
+}
+
+func (n *Name) code(c *wire.Coder) {
+	wire.Uint(c, &n.Line)
+	wire.Uint(c, &n.Outage)
+	c.Bool(&n.Reverse)
+}
+
+// Code implements wire.Value.
+func (p *Pair) Code(c *wire.Coder) {
+	p.Name.code(c)
+	wire.Uint(c, &p.Regions[0])
+	wire.Uint(c, &p.Regions[1])
+	c.Float(&p.Factor)
+	c.Float(&p.RateMW)
+	c.Bool(&p.Metered)
+}
+
+// Code implements wire.Value.
+func (n *Count) Code(c *wire.Coder) {
+	wire.Uint(c, &n.Checked)
+	wire.Uint(c, &n.Skipped)
+}

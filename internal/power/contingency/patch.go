@@ -1,0 +1,341 @@
+package contingency
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A branch is a line or a tie, as the skeleton sees it.
+type branch struct {
+	id, position int
+	tie          bool
+	terms        []Term // over the skeleton's buses
+	mwPerRad     float64
+	self         float64
+	shiftMW      float64 // of a tie
+	spans        bool    // its terms lie in several of the skeleton's pieces, so it counts as a bridge
+	// shares is nil unless the terms are stiff. It then has, for each bus, how much the branch carries of 1 MW put in there.
+	shares []float64
+	// opening is nil unless the branch is a stiff contingency: see breaker.go.
+	opening *opening
+
+	// measure sets these.
+	round  float64 // how much of a transfer between its ends goes round it, in units of what makes a bridge
+	gain   float64 // 0 unless it is a contingency, and no bridge
+	size   float64 // how much of that transfer leaves the region
+	listed bool    // the pool counts it among its contingencies
+
+	// These are 0 but for an absent region's line: see mostThrownMW.
+	heftMW, thrownMW float64
+}
+
+func (s *Skeleton) newBranch(position int, l Line) branch {
+	terms := slices.Clone(l.Terms)
+	for i := range terms {
+		terms[i].Bus += s.start[position]
+	}
+	spans := slices.ContainsFunc(terms, func(t Term) bool { return s.piece[t.Bus] != s.piece[terms[0].Bus] })
+	return branch{id: l.Branch, position: position, terms: terms, mwPerRad: l.MWPerRad, self: l.Self, spans: spans, shares: s.stiffShares(terms)}
+}
+
+// measure takes the branch's own flow, by way of the skeleton, for 1 MW sent between its ends.
+func (k *branch) measure(carried float64, listed bool) {
+	const rounding = 1e-14
+	share := 1 - k.self - carried
+	if k.spans {
+		share = 0
+	}
+	k.round, k.gain, k.size, k.listed = math.Abs(share)/(bridgeShare*math.Abs(1-k.self)+rounding), 0, 0, listed
+	if listed && !k.bridge() {
+		k.gain = 1 / share
+	}
+	for _, t := range k.terms {
+		k.size += math.Abs(t.MWPerRad/k.mwPerRad) / 2
+	}
+}
+
+func (k *branch) bridge() bool { return !(k.round > 1) }
+
+// radial reports whether no outage changes the branch's flow. A closed breaker carries all of a transfer between its
+// ends even in a loop, and so may look like a bridge. Its factors are worked out, and are zero if it is one.
+func (k *branch) radial() bool { return k.bridge() && (k.spans || !sparse.Stiff(k.mwPerRad)) }
+
+// unmoved reports whether no outage outside its region changes the branch's flow.
+func (k *branch) unmoved() bool { return len(k.terms) == 0 || k.radial() }
+
+// strength is how many MW the loss of k moves between its region's ports.
+func (k *branch) strength(flowMW float64) float64 { return math.Abs(k.gain*flowMW) * k.size }
+
+// lodf takes a line's flow for 1 MW sent between k's ends, while k is still in service.
+func (k *branch) lodf(share float64) float64 {
+	if factor := share * k.gain; math.Abs(factor) > noFactor {
+		return factor
+	}
+	return 0
+}
+
+// A Patch is one region's sheet and ties, measured against a skeleton. It is never modified.
+type Patch struct {
+	skeleton *Skeleton
+	position int
+	sheet    []Line
+	heldMW   []float64 // only if the region is absent: its local flows, and then its injections
+	under    grid.Contingencies
+	x        columns
+	branches []branch // the sheet's lines, and then the ties
+	// reach has, for each branch l and each region, the most that l can carry of 1 MW moved between that
+	// region's ports. So the loss of k changes l's flow by at most reach[l][k's region] times k's strength.
+	reach [][]float32
+}
+
+// Patch measures the sheet in a valid view of the region at a position.
+func (s *Skeleton) Patch(position int, v *View, c grid.Contingencies) *Patch {
+	x := make(columns, s.buses())
+	for _, bus := range s.ports[position] {
+		x[bus] = s.column(bus)
+	}
+	return s.patch(x, position, v, c)
+}
+
+func (s *Skeleton) patch(x columns, position int, v *View, c grid.Contingencies) *Patch {
+	p := &Patch{skeleton: s, position: position, sheet: v.Sheet, heldMW: v.heldMW(), under: c, x: x}
+	for _, l := range v.Sheet {
+		p.branches = append(p.branches, s.newBranch(position, l))
+	}
+	p.branches = append(p.branches, s.ties[position]...)
+	shares := make([]float64, s.buses())
+	for i := range p.branches {
+		b := &p.branches[i]
+		if !s.open(b, c.Has(b.id)) {
+			b.measure(x.through(b, b), c.Has(b.id))
+		}
+		p.reach = append(p.reach, p.reachOf(b, shares))
+	}
+	if !v.Absent {
+		return p
+	}
+	angles, ties := make([]float64, s.buses()), s.tiesAt(position)
+	for bus, mw := range v.InjectionsMW {
+		dense.AddScaled(angles, mw, x[s.start[position]+bus])
+	}
+	for i, localMW := range v.LocalMW {
+		if k := &p.branches[i]; p.reach[i] != nil {
+			p.weigh(k, math.Abs(localMW+flowOf(k.terms, angles))+float64(throughMW*float64(slices.Max(p.reach[i]))), ties)
+		}
+	}
+	return p
+}
+
+// weigh takes an absent region's line off the list of outages, if its loss would throw too much onto a tie.
+func (p *Patch) weigh(k *branch, heftMW float64, ties []branch) {
+	k.heftMW = heftMW
+	for _, tie := range ties {
+		share := p.x.through(k, &tie) * tie.mwPerRad / k.mwPerRad // by reciprocity, which needs only the region's own columns
+		if tie.shares != nil || k.opening != nil {
+			share = p.x.through(&tie, k)
+		}
+		k.thrownMW = max(k.thrownMW, heftMW*math.Abs(k.lodf(share)))
+	}
+	if !(k.thrownMW <= mostThrownMW) {
+		k.gain = 0
+	}
+}
+
+func (p *Patch) reachOf(l *branch, shares []float64) []float32 {
+	if l.unmoved() {
+		return nil
+	}
+	if l.shares != nil {
+		shares = l.shares
+	} else {
+		clear(shares)
+		for _, t := range l.terms {
+			dense.AddScaled(shares, t.MWPerRad, p.x[t.Bus])
+		}
+	}
+	reach := make([]float32, len(p.skeleton.ports))
+	for i, ports := range p.skeleton.ports {
+		if len(ports) == 0 {
+			continue
+		}
+		low, high := shares[ports[0]], shares[ports[0]]
+		for _, bus := range ports[1:] {
+			if share := shares[bus]; share < low {
+				low = share
+			} else if share > high {
+				high = share
+			}
+		}
+		reach[i] = float32((high - low + noFactor) * (1 + 1e-6)) // rounding hides the difference between a breaker's ends
+	}
+	return reach
+}
+
+// Skeleton is the one that the patch was measured against.
+func (p *Patch) Skeleton() *Skeleton { return p.skeleton }
+
+func (p *Patch) region() int { return p.skeleton.regions[p.position].Region }
+
+// line finds a line of the sheet that the boundary's angles can move.
+func (p *Patch) line(id int) (int, bool) {
+	i, found := slices.BinarySearchFunc(p.sheet, id, func(l Line, id int) int { return l.Branch - id })
+	return i, found && len(p.sheet[i].Terms) > 0
+}
+
+// A View is what one region has signed for a round, or has left for its absence.
+type View struct {
+	Sheet []Line
+	Note
+	Absent       bool
+	InjectionsMW []float64 // that an absent region is held at, by boundary bus
+	// TieRateMW is the lower of the emergency ratings that a tie's two ends give.
+	TieRateMW func(tie int) float64
+}
+
+func (v *View) heldMW() []float64 {
+	if v.Absent {
+		return slices.Concat(v.LocalMW, v.InjectionsMW)
+	}
+	return nil
+}
+
+func (p *Patch) rateMW(v *View, i int) float64 {
+	if b := &p.branches[i]; b.tie {
+		return v.TieRateMW(b.id)
+	}
+	return v.RatesMW[i]
+}
+
+// flowsMW returns each branch's flow, given the angles at the region's ports. Without
+// local flows, those of the lines are not known, and are NaN.
+func (p *Patch) flowsMW(localMW []float64, angles sparse.Vector) []float64 {
+	mw := make([]float64, len(p.branches))
+	for i := range p.branches {
+		switch b := &p.branches[i]; {
+		case b.tie:
+			mw[i] = FlowAt(b.terms, angles) + b.shiftMW
+		case len(localMW) == 0:
+			mw[i] = math.NaN()
+		default:
+			mw[i] = FlowAt(b.terms, angles) + localMW[i]
+		}
+	}
+	return mw
+}
+
+// ownPair works out a pair that the region lists. It reports false if that is no limit on this
+// skeleton, as when the outage has become a bridge. elsewhere is a contingency outside the region, or 0.
+func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, blur float64, real bool) {
+	pair = Pair{Name: own.Name, Regions: [2]int{p.region(), p.region()}, RateMW: own.RateMW}
+	line := &branch{}
+	if i, exposed := p.line(own.Line); exposed {
+		line, pair.RateMW = &p.branches[i], v.RatesMW[i]
+	}
+	if own.Outage == 0 {
+		pair.Outage = elsewhere
+		return pair, 0, pair.RateMW > 0 && elsewhere != 0 && line.unmoved()
+	}
+	lost := &branch{mwPerRad: 1, self: own.Self}
+	if i, exposed := p.line(own.Outage); exposed {
+		lost = &p.branches[i]
+	} else {
+		lost.measure(0, p.under.Has(own.Outage))
+	}
+	if len(line.terms) == 0 || !line.radial() {
+		pair.Factor = lost.lodf(p.x.through(line, lost) + own.Coupling)
+	}
+	return pair, lost.blur(), pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor) && within(mostThrownMW, pair.Factor*lost.heftMW)
+}
+
+// Give is how far pairs give way in a round.
+type Give struct {
+	OverMW  func(line int) float64 // the line's contingency overload
+	SlackMW func(line, outage int, factor float64) float64
+}
+
+// worst collects a line's worst outages. Twin circuits, and lines in series, are equally bad but for
+// their slacks, and the tightest stands for them.
+type worst struct {
+	give    Give
+	line    int
+	floorMW float64     // a smaller flow is of no interest
+	list    []candidate // descending by needMW
+}
+
+type candidate struct {
+	Name
+	flowMW float64
+	needMW float64 // the rating at which the pair would just hold
+	faint  bool
+}
+
+func newWorst(give Give, line int, rateMW float64) *worst {
+	return &worst{give: give, line: line, floorMW: nearlyFull*rateMW + give.OverMW(line)}
+}
+
+// note takes the line's flow after an outage.
+func (w *worst) note(outage int, factor, flowMW float64) {
+	if !(math.Abs(flowMW) > w.floorMW) {
+		return
+	}
+	c := candidate{Name{w.line, outage, flowMW < 0}, flowMW, math.Abs(flowMW) - w.give.SlackMW(w.line, outage, factor), math.Abs(factor) <= FaintFactor}
+	// Faint outages share one slack, so the worst of them stands for all, or else the lowest number.
+	if i := slices.IndexFunc(w.list, func(d candidate) bool { return d.faint }); c.faint && i >= 0 {
+		if gain := c.needMW - w.list[i].needMW; gain < -sameMW || gain <= sameMW && outage > w.list[i].Outage {
+			return
+		}
+		w.list = slices.Delete(w.list, i, i+1)
+	}
+	at, _ := slices.BinarySearchFunc(w.list, c, func(a, b candidate) int { return cmp.Compare(b.needMW, a.needMW) })
+	w.list = slices.Insert(w.list, at, c)
+	kept, lastMW := w.list[:0], math.Inf(1)
+	for _, c := range w.list {
+		if len(kept) < newPerLine && math.Abs(c.flowMW-lastMW) >= twinMW {
+			kept, lastMW = append(kept, c), c.flowMW
+		}
+	}
+	if w.list = kept; len(kept) == newPerLine {
+		w.floorMW = max(w.floorMW, math.Abs(lastMW)-twinMW)
+	}
+}
+
+// A Finding is a pair that is nearly full.
+type Finding struct {
+	Name
+	BreachMW float64 // beyond its rating, its slack and its line's overload
+}
+
+func (w *worst) findings(rateMW float64) (found []Finding) {
+	for _, c := range w.list {
+		found = append(found, Finding{c.Name, c.needMW - rateMW - w.give.OverMW(w.line)})
+	}
+	return found
+}
+
+// thin sorts some pairs by name, and lets go of a line's emptiest if it has too many. A priced pair's
+// loading is infinite. However many of those a line has, there must be room for the next that is over.
+func thin(loading map[Name]float64) []Name {
+	names := make([]Name, 0, len(loading))
+	for n := range loading {
+		names = append(names, n)
+	}
+	slices.SortFunc(names, func(a, b Name) int { return cmp.Or(a.Line-b.Line, cmp.Compare(loading[b], loading[a]), a.Compare(b)) })
+	var kept []Name
+	all, unpriced := map[int]int{}, map[int]int{} // by line
+	for _, n := range names {
+		if all[n.Line] < usualPerLine || unpriced[n.Line] < newPerLine && all[n.Line] < MaxPerLine {
+			kept = append(kept, n)
+			all[n.Line]++
+			if !math.IsInf(loading[n], 1) {
+				unpriced[n.Line]++
+			}
+		}
+	}
+	slices.SortFunc(kept, Name.Compare)
+	return kept
+}

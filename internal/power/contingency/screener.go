@@ -1,0 +1,346 @@
+package contingency
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A Screener is a replica's side. It finds the pairs that no one region can see: those of two
+// regions, and those with a tie. The pairs that it holds only decide how soon the rounds end, so
+// a new one can take over at any time. The zero value is ready, and one goroutine at a time may use it.
+type Screener struct {
+	skeleton      *Skeleton
+	contingencies grid.Contingencies
+	x             columns
+	patches       []*Patch
+	places        map[int]place // by branch
+	// lowest are the lowest contingency of all, and the lowest that is not in the same region's lines.
+	lowest [2]*branch
+
+	workNs int
+	views  []View
+	held   map[Name]float64 // with the loading last seen
+}
+
+// screenNs is the time that a round spends on one branch and one region's outages.
+const screenNs = 4
+
+// openNs is the time that a breaker's opening takes for each edge of the skeleton and its factor.
+const openNs = 30
+
+// A place is where a branch is among the patches.
+type place struct{ position, index int }
+
+func (c *Screener) branch(at place) *branch { return &c.patches[at.position].branches[at.index] }
+
+// Skeleton is that of the last call to Use.
+func (c *Screener) Skeleton() *Skeleton { return c.skeleton }
+
+// Patch is that of the region at a position, likewise.
+func (c *Screener) Patch(position int) *Patch { return c.patches[position] }
+
+// Use takes up what the regions have signed for a round, by position. Every sheet must be valid for its
+// equivalent, and every note must fit its sheet. Only a change of network costs much.
+func (c *Screener) Use(regions []Equivalent, views []View, contingencies grid.Contingencies) error {
+	fresh := !c.skeleton.Describes(regions) || !c.contingencies.Equal(contingencies)
+	if fresh {
+		s, err := NewSkeleton(regions)
+		if err != nil {
+			return err
+		}
+		x, bound := parallel.Map(s.buses(), s.column), s.angleBound()
+		if slices.ContainsFunc(x, func(column []float64) bool { return !within(bound, column...) }) {
+			return errors.New("reactances all but cancel, so no outage's effect can be told")
+		}
+		c.skeleton, c.contingencies, c.patches, c.x = s, contingencies, make([]*Patch, len(regions)), x
+		c.workNs += s.buses() * (2*s.factor.Size() + s.buses())
+	}
+	c.views = views
+	patches := parallel.Map(len(views), func(i int) *Patch {
+		if p := c.patches[i]; p != nil && SameSheet(p.sheet, views[i].Sheet) && slices.Equal(p.heldMW, views[i].heldMW()) {
+			return p
+		}
+		return c.skeleton.patch(c.x, i, &views[i], contingencies)
+	})
+	for i, p := range patches {
+		c.workNs += screenNs * len(p.branches) * len(patches) // a round screens them a few times
+		for k := 0; p != c.patches[i] && k < len(p.branches); k++ {
+			c.workNs += (len(p.branches[k].terms)/4 + 2) * c.skeleton.buses()
+			if p.branches[k].opening != nil {
+				c.workNs += openNs * (c.skeleton.factor.Size() + len(c.skeleton.whole.edges))
+			}
+		}
+	}
+	if !slices.Equal(patches, c.patches) {
+		c.patches = patches
+		c.index()
+	}
+	return nil
+}
+
+// SameSheet reports whether two sheets are equal in every figure.
+func SameSheet(a, b []Line) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.EqualFunc(a, b, func(l, m Line) bool {
+		return l.Branch == m.Branch && l.MWPerRad == m.MWPerRad && l.Self == m.Self && slices.Equal(l.Terms, m.Terms)
+	}))
+}
+
+func (c *Screener) index() {
+	c.places, c.lowest = map[int]place{}, [2]*branch{}
+	var outages []*branch
+	for position, p := range c.patches {
+		for i := range p.branches {
+			b := &p.branches[i]
+			if c.places[b.id] = (place{position, i}); b.gain != 0 {
+				outages = append(outages, b)
+			}
+		}
+	}
+	slices.SortFunc(outages, func(a, b *branch) int { return a.id - b.id })
+	for _, k := range outages {
+		if c.lowest[0] == nil {
+			c.lowest[0] = k
+		} else if k.outside(c.lowest[0].position) {
+			c.lowest[1] = k
+			break
+		}
+	}
+}
+
+// outside reports whether a branch is not one of the lines of the region at a position.
+func (k *branch) outside(position int) bool { return k.tie || k.position != position }
+
+// Elsewhere returns the lowest contingency that is not one of the lines of the region at a position, or 0.
+func (c *Screener) Elsewhere(position int) int {
+	for _, k := range c.lowest {
+		if k != nil && k.outside(position) {
+			return k.id
+		}
+	}
+	return 0
+}
+
+// describe works out a pair that is not a region's own, and reports whether it is a real one.
+func (c *Screener) describe(n Name) (pair Pair, blur float64, real bool) {
+	at, found := c.places[n.Line]
+	lostAt, lostFound := c.places[n.Outage]
+	if !found || !lostFound || at == lostAt {
+		return pair, 0, false
+	}
+	line, lost, p := c.branch(at), c.branch(lostAt), c.patches[at.position]
+	pair = Pair{Name: n, Regions: [2]int{p.region(), c.patches[lostAt.position].region()}, RateMW: p.rateMW(&c.views[at.position], at.index)}
+	if !line.unmoved() {
+		pair.Factor = lost.lodf(c.x.through(line, lost))
+	}
+	ownRegions := !line.tie && (line.unmoved() || !lost.outside(at.position))
+	return pair, lost.blur(), !ownRegions && pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
+}
+
+// A worked pair comes with its outage's blur, by which rounding grows.
+type worked struct {
+	Pair
+	blur float64
+}
+
+// list works out the pairs in the regions' notes and those of some others that are real, in order.
+func (c *Screener) list(others []Name) (pairs []worked) {
+	for position, p := range c.patches {
+		for _, own := range c.views[position].Pairs {
+			if pair, blur, real := p.ownPair(&c.views[position], own, c.Elsewhere(position)); real {
+				pairs = append(pairs, worked{pair, blur})
+			}
+		}
+	}
+	for _, n := range others {
+		if pair, blur, real := c.describe(n); real {
+			pairs = append(pairs, worked{pair, blur})
+		}
+	}
+	slices.SortStableFunc(pairs, func(a, b worked) int { return a.Compare(b.Name) })
+	return slices.CompactFunc(pairs, func(a, b worked) bool { return a.Name == b.Name })
+}
+
+// Describe works out the pairs in the regions' notes, and those of some others that are real, in order. The caller sets Metered.
+func (c *Screener) Describe(others []Name) (pairs []Pair) {
+	for _, w := range c.list(others) {
+		pairs = append(pairs, w.Pair)
+	}
+	return pairs[:min(len(pairs), MaxPairs)]
+}
+
+// Pairs is Describe for those that the screener holds.
+func (c *Screener) Pairs() []Pair { return c.Describe(thin(c.held)) }
+
+// TakeWork returns about how many nanoseconds of one core the screener has worked since the last call. It is
+// the same on every machine.
+func (c *Screener) TakeWork() (ns int) {
+	ns, c.workNs = c.workNs, 0
+	return ns
+}
+
+// Real reports whether a pair that is not a region's own is a limit in this network.
+func (c *Screener) Real(n Name) bool {
+	_, _, real := c.describe(n)
+	return real
+}
+
+// Vouch calls doubt with each of a round's valid pairs that is not real, or has another factor or rating
+// than its regions signed for. off is how far its factor is from the true one, if that is all.
+func (c *Screener) Vouch(pairs []Pair, doubt func(p Pair, off float64)) {
+	names := make([]Name, len(pairs))
+	for i, p := range pairs {
+		names[i] = p.Name
+	}
+	want := c.list(names)
+	for _, p := range pairs {
+		switch at, real := slices.BinarySearchFunc(want, p.Name, worked.Compare); {
+		case !real:
+			doubt(p, 1)
+		case p.Regions != want[at].Regions || p.RateMW != want[at].RateMW:
+			doubt(p, math.Inf(1))
+		case !sameFactor(p.Factor, want[at].Factor, want[at].blur, vouchedFactor):
+			doubt(p, math.Abs(p.Factor-want[at].Factor))
+		}
+	}
+}
+
+func sameFactor(a, b, blur, tolerance float64) bool {
+	if a == 0 || b == 0 {
+		tolerance += noFactor
+	}
+	return within(tolerance*(1+math.Abs(blur))*(1+math.Abs(b)), a-b)
+}
+
+// Hold takes up a pair, and reports whether it is new. If its line comes to have too many, the
+// fullest stay, and a priced one counts as fuller than any other.
+func (c *Screener) Hold(n Name, priced bool) bool {
+	if !c.Real(n) {
+		return false
+	}
+	if c.held == nil {
+		c.held = map[Name]float64{}
+	}
+	_, known := c.held[n]
+	if priced {
+		c.held[n] = math.Inf(1)
+	} else if !known {
+		c.held[n] = math.MaxFloat64
+	}
+	return !known
+}
+
+// Carry begins an interval. It lets go of the pairs that were not nearly full when the last one ended.
+func (c *Screener) Carry() {
+	maps.DeleteFunc(c.held, func(_ Name, loading float64) bool { return !(loading >= nearlyFull) })
+}
+
+// A Flow is that of every branch in the sheets and of every tie, at one point.
+type Flow struct {
+	c    *Screener
+	give Give
+	mw   [][]float64 // as in the patches
+}
+
+// Flow takes each region's boundary angles and its sheet's local flows, by position.
+func (c *Screener) Flow(angles []sparse.Vector, localMW [][]float64, give Give) *Flow {
+	all := concat(angles)
+	return &Flow{c, give, parallel.Map(len(c.patches), func(i int) []float64 { return c.patches[i].flowsMW(localMW[i], all) })}
+}
+
+// Set gives a flow that is known better, to a line of the region at a position.
+func (f *Flow) Set(position, line int, mw float64) {
+	if i, exposed := f.c.patches[position].line(line); exposed {
+		f.mw[position][i] = mw
+	}
+}
+
+// A ranked outage is one of a region's, with its flow and its strength.
+type ranked struct {
+	*branch
+	flowMW, strengthMW float64
+}
+
+// outages lists a region's, the strongest first.
+func (f *Flow) outages(position int) (list []ranked) {
+	for i, mw := range f.mw[position] {
+		if k := &f.c.patches[position].branches[i]; k.gain != 0 && !math.IsNaN(mw) {
+			list = append(list, ranked{k, mw, k.strength(mw)})
+		}
+	}
+	slices.SortStableFunc(list, func(a, b ranked) int { return cmp.Compare(b.strengthMW, a.strengthMW) })
+	return list
+}
+
+// Screen returns the worst outages for each branch that they leave nearly full, apart from the regions'
+// own pairs. What it finds does not depend on which pairs the screener holds.
+func (f *Flow) Screen() []Finding {
+	c := f.c
+	outages, tops := parallel.Map(len(c.patches), f.outages), make([]float32, len(c.patches))
+	for j, list := range outages {
+		if tops[j] = float32(math.NaN()); len(list) > 0 {
+			tops[j] = float32(list[0].strengthMW * (1 + 1e-6))
+		}
+	}
+	found := parallel.Map(len(c.patches), func(position int) (found []Finding) {
+		p, shares := c.patches[position], make([]float64, c.skeleton.buses())
+		for i, flowMW := range f.mw[position] {
+			if rateMW := p.rateMW(&c.views[position], i); rateMW > 0 && !math.IsNaN(flowMW) {
+				w := newWorst(f.give, p.branches[i].id, rateMW)
+				f.screen(w, place{position, i}, outages, tops, shares)
+				found = append(found, w.findings(rateMW)...)
+			}
+		}
+		return found
+	})
+	for n := range c.held {
+		c.held[n] = f.loading(n)
+	}
+	return slices.Concat(found...)
+}
+
+// screen looks only at the outages that the bound cannot rule out. shares is scratch space.
+func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, shares []float64) {
+	c := f.c
+	line, flowMW := c.branch(at), f.mw[at.position][at.index]
+	if line.tie && line.radial() && c.lowest[0] != nil {
+		w.note(c.lowest[0].id, 0, flowMW)
+	}
+	roomMW := float32(w.floorMW - math.Abs(flowMW))
+	for j, reach := range c.patches[at.position].reach[at.index] {
+		if !(reach*tops[j] > roomMW) {
+			continue
+		}
+		c.x.fill(shares, line, c.skeleton.ports[j])
+		for _, k := range outages[j] {
+			if math.Abs(flowMW)+float64(reach)*k.strengthMW <= w.floorMW {
+				break
+			}
+			if k.branch != line && (line.tie || k.outside(at.position)) {
+				factor := k.lodf(k.sends(line, shares))
+				w.note(k.id, factor, flowMW+factor*k.flowMW)
+			}
+		}
+		roomMW = float32(w.floorMW - math.Abs(flowMW))
+	}
+}
+
+// loading is a pair's flow over its rating. It is 0 if the pair is no longer real, and 1 if a flow is not known.
+func (f *Flow) loading(n Name) float64 {
+	pair, _, real := f.c.describe(n)
+	if !real {
+		return 0
+	}
+	line, lost := f.c.places[n.Line], f.c.places[n.Outage]
+	mw := f.mw[line.position][line.index] + pair.Factor*f.mw[lost.position][lost.index]
+	if math.IsNaN(mw) {
+		return 1
+	}
+	return n.Side() * mw / pair.RateMW
+}

@@ -1,0 +1,262 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// An Equivalent is a region's network as its boundary sees it, as in model.Equivalent. It must be valid.
+type Equivalent struct {
+	Region int
+	Buses  []int
+	Links  []sparse.Edge
+	Ties   []grid.Tie
+}
+
+// Equal ignores the ties' ratings, which are no part of a network.
+func (e Equivalent) Equal(other Equivalent) bool {
+	return e.Region == other.Region && slices.Equal(e.Buses, other.Buses) && slices.Equal(e.Links, other.Links) &&
+		slices.EqualFunc(e.Ties, other.Ties, func(a, b grid.Tie) bool {
+			a.LimitMW, a.EmergencyMW = b.LimitMW, b.EmergencyMW
+			return a == b
+		})
+}
+
+// A Skeleton is all the equivalents, joined by the ties. Regions go by their position in it, and its buses are
+// theirs, region by region. It is never modified, so goroutines may share it.
+type Skeleton struct {
+	regions []Equivalent
+	start   []int      // of each region's buses, and one past the last
+	ties    [][]branch // those in service that each region owns, because it has the From end
+	ports   [][]int    // each region's buses, and then the far ends of those ties
+	piece   []int      // of each bus, as the ties and all but the weakest links join them
+	factor  *sparse.Factor
+	// These serve for the loss of a breaker: all the edges, and each region's links alone.
+	whole *network
+	alone []func() *network
+}
+
+// NewSkeleton takes the equivalents in ascending order of region.
+func NewSkeleton(regions []Equivalent) (s *Skeleton, err error) {
+	s = joined(regions)
+	edges := s.edges(-1)
+	if s.factor, err = sparse.Eliminate(edges, make([]bool, s.buses())); err != nil {
+		return s, err
+	}
+	s.whole = &network{edges, s.buses(), s.factor}
+	for i, e := range regions {
+		s.alone = append(s.alone, sync.OnceValue(func() *network {
+			return newNetwork(slices.DeleteFunc(slices.Clone(e.Links), func(l sparse.Edge) bool { return !s.keeps(i, l) }), len(e.Buses))
+		}))
+	}
+	for _, ties := range s.ties {
+		for i := range ties {
+			ties[i].shares = s.stiffShares(ties[i].terms)
+		}
+	}
+	return s, nil
+}
+
+// stiffShares returns a branch's shares, or nil if it needs none. The columns of a closed breaker's two ends are equal
+// to the last digit, so its terms would make noise of them, and each party a different noise. A solve with fine parts
+// gives its flow for an injection anywhere, since the network's equations are symmetric.
+func (s *Skeleton) stiffShares(terms []Term) []float64 {
+	origin := LargestTerm(terms)
+	if s.factor == nil || len(terms) == 0 || !sparse.Stiff(terms[origin].MWPerRad) {
+		return nil
+	}
+	x := sparse.NewVector(make([]float64, s.buses()), true)
+	for i, t := range terms {
+		if i != origin {
+			x.Move(terms[origin].Bus, t.Bus, t.MWPerRad, 1)
+		}
+	}
+	x.Solve(s.factor, sparse.Vector{})
+	return x.Coarse
+}
+
+// joined returns a skeleton that is not factored.
+func joined(regions []Equivalent) *Skeleton {
+	s := &Skeleton{regions: regions, start: []int{0}, ties: make([][]branch, len(regions)), ports: make([][]int, len(regions))}
+	for i, e := range regions {
+		s.start = append(s.start, s.start[i]+len(e.Buses))
+	}
+	for i, e := range regions {
+		for k := range e.Buses {
+			s.ports[i] = append(s.ports[i], s.start[i]+k)
+		}
+		for _, t := range e.Ties {
+			s.addTie(i, t)
+		}
+	}
+	s.piece, _ = sparse.Pieces(s.edges(-1), s.buses())
+	return s
+}
+
+// addTie adds a tie if the region at a position owns it, and both ends have it closed.
+func (s *Skeleton) addTie(position int, t grid.Tie) {
+	from, owns := slices.BinarySearch(s.regions[position].Buses, t.From)
+	far, member := s.Position(t.Neighbour)
+	if !owns || !member || !t.InService {
+		return
+	}
+	to, found := slices.BinarySearch(s.regions[far].Buses, t.To)
+	at, listed := slices.BinarySearchFunc(s.regions[far].Ties, t.ID, func(t grid.Tie, id int) int { return t.ID - id })
+	if !found || !listed || !s.regions[far].Ties[at].InService {
+		return
+	}
+	from, to = s.start[position]+from, s.start[far]+to
+	s.ties[position] = append(s.ties[position], branch{id: t.ID, position: position, tie: true, mwPerRad: t.MWPerRad, shiftMW: t.ShiftMW,
+		terms: []Term{{from, t.MWPerRad}, {to, -t.MWPerRad}}})
+	if !slices.Contains(s.ports[position][len(s.regions[position].Buses):], to) {
+		s.ports[position] = append(s.ports[position], to)
+	}
+}
+
+// tiesAt lists those in service that have either end in the region at a position.
+func (s *Skeleton) tiesAt(position int) []branch {
+	return slices.DeleteFunc(slices.Concat(s.ties...), func(t branch) bool { return t.position != position && s.owner(t.terms[1].Bus) != position })
+}
+
+// edges lists the links and ties of all regions but the one at a position. It leaves out any weak link
+// between two pieces, and so every weak link until the pieces are known.
+func (s *Skeleton) edges(except int) (edges []sparse.Edge) {
+	for i, e := range s.regions {
+		if i == except {
+			continue
+		}
+		for _, l := range e.Links {
+			if s.keeps(i, l) {
+				edges = append(edges, sparse.Edge{From: s.start[i] + l.From, To: s.start[i] + l.To, Weight: l.Weight})
+			}
+		}
+		for _, t := range s.ties[i] {
+			edges = append(edges, sparse.Edge{From: t.terms[0].Bus, To: t.terms[1].Bus, Weight: t.mwPerRad})
+		}
+	}
+	return edges
+}
+
+// keeps reports whether a link of the region at a position is among the edges.
+func (s *Skeleton) keeps(position int, l sparse.Edge) bool {
+	return math.Abs(l.Weight) >= weakMWPerRad || s.piece != nil && s.piece[s.start[position]+l.From] == s.piece[s.start[position]+l.To]
+}
+
+func (s *Skeleton) buses() int { return s.start[len(s.regions)] }
+
+// Position finds a region.
+func (s *Skeleton) Position(region int) (int, bool) {
+	return slices.BinarySearchFunc(s.regions, region, func(e Equivalent, id int) int { return e.Region - id })
+}
+
+// Has reports whether the skeleton describes a region by this equivalent.
+func (s *Skeleton) Has(e Equivalent) bool {
+	position, member := s.Position(e.Region)
+	return member && s.regions[position].Equal(e)
+}
+
+// Describes reports whether s, which may be nil, is the skeleton of the equivalents.
+func (s *Skeleton) Describes(regions []Equivalent) bool {
+	return s != nil && slices.EqualFunc(s.regions, regions, Equivalent.Equal)
+}
+
+// owner returns the position of the region that has a bus.
+func (s *Skeleton) owner(bus int) int {
+	next, _ := slices.BinarySearch(s.start, bus+1)
+	return next - 1
+}
+
+// column returns every bus's angle for 1 MW put in at one bus.
+func (s *Skeleton) column(bus int) []float64 {
+	x := make([]float64, s.buses())
+	x[bus] = 1
+	s.factor.Solve(x, nil)
+	return x
+}
+
+// along returns every bus's angle for 1 MW sent between a branch's ends.
+func (s *Skeleton) along(k *branch) []float64 {
+	x := make([]float64, s.buses())
+	for _, t := range k.terms {
+		x[t.Bus] += t.MWPerRad / k.mwPerRad
+	}
+	s.factor.Solve(x, nil)
+	return x
+}
+
+// columns holds the skeleton's columns of some buses.
+type columns [][]float64
+
+// through is l's flow when 1 MW is sent between k's ends. It needs the columns of l's terms, unless l has its shares.
+func (x columns) through(l, k *branch) (mw float64) {
+	if l.shares != nil || k.opening != nil {
+		return k.sends(l, l.shares)
+	}
+	for _, t := range l.terms {
+		mw += float64(t.MWPerRad * flowOf(k.terms, x[t.Bus]))
+	}
+	return mw / k.mwPerRad
+}
+
+// fill sets, at some buses, the share that l carries of 1 MW put in there.
+func (x columns) fill(shares []float64, l *branch, buses []int) {
+	if l.shares != nil {
+		copy(shares, l.shares)
+		return
+	}
+	for _, bus := range buses {
+		shares[bus] = 0
+	}
+	for _, t := range l.terms {
+		column := x[t.Bus]
+		for _, bus := range buses {
+			shares[bus] += t.MWPerRad * column[bus]
+		}
+	}
+}
+
+// flowOf gives the same bits on every processor, since the conversion forbids a fused multiplication.
+func flowOf(terms []Term, angles []float64) (mw float64) {
+	for _, t := range terms {
+		mw += float64(t.MWPerRad * angles[t.Bus])
+	}
+	return mw
+}
+
+// LargestTerm returns the position of the term from whose bus the others' angles
+// are measured. Terms cancel, so any would do but for rounding. This one's own
+// value then goes unused, and on a breaker it is too large to hold the small
+// part by which it must cancel the others.
+func LargestTerm(terms []Term) (at int) {
+	size := 0.0
+	for i, t := range terms {
+		if s := math.Abs(t.MWPerRad); s > size {
+			at, size = i, s
+		}
+	}
+	return at
+}
+
+// FlowAt sums terms at a dispatch's angles. It takes only their differences, with all their digits, so it
+// does not matter where they are measured from.
+func FlowAt(terms []Term, angles sparse.Vector) (mw float64) {
+	origin := LargestTerm(terms)
+	for _, t := range terms {
+		mw += float64(t.MWPerRad * angles.Between(t.Bus, terms[origin].Bus)) // see flowOf
+	}
+	return mw
+}
+
+// concat puts the regions' angles in one list.
+func concat(angles []sparse.Vector) (all sparse.Vector) {
+	for _, v := range angles {
+		for bus := range v.Coarse {
+			all.Coarse, all.Fine = append(all.Coarse, v.Coarse[bus]), append(all.Fine, v.At(bus).Fine)
+		}
+	}
+	return all
+}

@@ -1,0 +1,247 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// These tests are judged by gridtest, which takes each branch out in turn and solves the flows afresh.
+
+// secured gives regions emergency ratings that change with the interval, and contingencies that do not.
+// A third of the seeds list only some branches.
+func secured(data []*grid.Region, seed uint64, interval int, priceCap float64) []*grid.Region {
+	contingencies := grid.Contingencies{All: seed%3 != 0}
+	for id := 1 + int(seed%2); id < 200 && !contingencies.All; id += 2 {
+		contingencies.Branches = append(contingencies.Branches, id)
+	}
+	rate := func(b *grid.Branch) {
+		always, now := rand.New(rand.NewPCG(seed, uint64(b.ID))), rand.New(rand.NewPCG(seed+uint64(interval+1)<<32, uint64(b.ID)))
+		b.EmergencyMW = cmp.Or(b.LimitMW, 100*float64(always.IntN(3))) * (1 + always.Float64()) * (0.95 + 0.1*now.Float64())
+	}
+	for _, r := range data {
+		r.Contingencies, r.ContingencyPriceCap = contingencies, priceCap
+		for i := range r.Lines {
+			rate(&r.Lines[i])
+		}
+		for i := range r.Ties {
+			rate(&r.Ties[i].Branch)
+		}
+	}
+	return data
+}
+
+// checkOutages has every region, or the auditors of one that is absent, check its branches as for the seal.
+func (iv *interval) checkOutages(fresh map[int]*model.StandIn) error {
+	market := grid.Market{Penalties: iv.leader.Penalties, Contingencies: iv.leader.Contingencies}
+	standIns, boundaries := make([]*model.StandIn, len(iv.in)), make([]model.Boundary, len(iv.in))
+	for i, in := range iv.in {
+		standIns[i], boundaries[i] = cmp.Or(in.StandIn, fresh[in.Region]), *iv.boundaries[in.Region]
+	}
+	grades, briefs, err := iv.leader.Briefs(0, standIns, model.AbsentOf(iv.in), boundaries, nil)
+	if err != nil {
+		return err
+	}
+	if _, _, err := iv.witness.Briefs(0, standIns, model.AbsentOf(iv.in), boundaries, grades); err != nil {
+		return err
+	}
+	for i, in := range iv.in {
+		patch, err := check.PatchOf(standIns[i], iv.leader.Skeleton(), market.Contingencies, in.StandIn != nil)
+		if err != nil {
+			return err
+		}
+		audit, err := check.OpenBrief(patch, standIns[i], &boundaries[i], iv.boundaries, in.StandIn != nil, briefs[i])
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(audit.Check(1), check.Pairs(&boundaries[i], iv.boundaries, market)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// security is what the dispatch lists of its pairs.
+func (iv *interval) security(judged []*grid.Region) gridtest.Security {
+	s := gridtest.SecurityOf(judged)
+	for i, in := range iv.in {
+		listing := iv.boundaries[in.Region].Listing()
+		s.Skipped += listing.Skipped
+		for _, sum := range listing.Sums {
+			if sum.Interface == 0 {
+				s.Shadow[[2]int{sum.Branch, sum.Contingency}] = sum.Shadow
+				s.OverMW[sum.Branch] += sum.OverMW
+			}
+		}
+		for _, l := range judged[i].Lines {
+			if in.StandIn != nil {
+				s.Optional[l.ID] = true
+			}
+		}
+	}
+	return s
+}
+
+// judgeOutages leaves out the prices if a region is absent, since that has none.
+func (iv *interval) judgeOutages(judged []*grid.Region) error {
+	if len(iv.absent) == 0 {
+		return gridtest.CheckSecure(judged, iv.dispatch, iv.security(judged))
+	}
+	s := iv.security(judged)
+	s.Optional[0] = true // an absent region's ties are not counted afresh, even if it has no line
+	_, err := s.Pulls(judged, iv.dispatch)
+	return cmp.Or(err, iv.dispatch.CheckFeasible(judged))
+}
+
+func TestRandomMarketsSurviveEachOutage(t *testing.T) {
+	seeds, priced := longtest.Choose[uint64](40, 400), 0
+	for seed := range seeds {
+		p := newTestPool()
+		if seed%7 == 0 {
+			p.centrally()
+		}
+		for interval, market := range []int{0, 1, 1, 2} { // while a region is absent, nobody switches or rerates
+			data := secured(gridtest.RandomMarket(seed, market), seed, market, []float64{2000, 30}[seed%2])
+			if seed%4 == 0 {
+				gridtest.AddRandomInterfaces(data, seed, interval)
+			}
+			if interval == 2 && len(data) > 1 {
+				p.absent = map[int]bool{data[int(seed)%len(data)].ID: true}
+				for _, r := range data {
+					for i := range r.Buses {
+						r.Buses[i].LoadMW *= 0.9
+					}
+				}
+			}
+			iv, err := p.play(data)
+			if err != nil {
+				t.Errorf("seed %d, interval %d, round %d: %v", seed, interval, iv.round, err)
+				break
+			}
+			priced, p.absent = priced+len(iv.security(data).Shadow), nil
+		}
+	}
+	if priced < 4*int(seeds) {
+		t.Errorf("only %d pairs were priced", priced)
+	}
+}
+
+// Region 1 signs for a bridge with a great flow, and goes silent. Region 2 then closes a loop around that bridge.
+func TestAnAbsentRegionCannotLeaveAnOutageThatFloodsThePool(t *testing.T) {
+	for flowMW, counts := range map[float64]bool{2e3: true, 2e5: false} {
+		regions := func(closed bool) []*grid.Region {
+			branch := func(id, from, to int, mwPerRad, emergencyMW float64) grid.Branch {
+				return grid.Branch{ID: id, From: from, To: to, InService: closed || id != 2, MWPerRad: mwPerRad, EmergencyMW: emergencyMW}
+			}
+			ties := func(neighbour int) []grid.Tie {
+				return []grid.Tie{{Branch: branch(3, 1, 3, 1000, 0), Neighbour: neighbour}, {Branch: branch(4, 4, 2, 1000, 0), Neighbour: neighbour}}
+			}
+			gen := func(id, bus int) grid.Gen {
+				return grid.Gen{ID: id, Bus: bus, InService: true, MaxMW: 100, C1: float64(10 * id)}
+			}
+			data := []*grid.Region{
+				{ID: 1, Buses: []grid.Bus{{ID: 1, ShuntMW: -flowMW}, {ID: 2, ShuntMW: flowMW}}, Lines: []grid.Branch{branch(1, 1, 2, 1e6, 0)}, Ties: ties(2)},
+				{ID: 2, Buses: []grid.Bus{{ID: 3, LoadMW: 30}, {ID: 4, LoadMW: 30}}, Gens: []grid.Gen{gen(1, 3), gen(2, 4)},
+					Lines: []grid.Branch{branch(2, 3, 4, 1000, 500)}, Ties: ties(1)},
+			}
+			for _, r := range data {
+				r.Contingencies.All = true
+				r.Penalties = grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000, ContingencyPriceCap: 2000}
+			}
+			return data
+		}
+		p := newTestPool()
+		p.solve(t, regions(false))
+		p.absent = map[int]bool{1: true}
+		iv := p.solve(t, regions(true))
+		if _, priced := iv.security(iv.data).Shadow[[2]int{2, 1}]; priced != counts {
+			t.Errorf("with %g MW on the absent region's line, its loss has a price: %v", flowMW, priced)
+		}
+	}
+}
+
+// Half of these pools let their lines give way, so that hard and soft limits bind together.
+func TestRandomHardPairsAreKeptOrProvenImpossible(t *testing.T) {
+	seeds, refused := longtest.Choose[uint64](60, 600), uint64(0)
+	for seed := range seeds {
+		p, data := newTestPool(), secured(gridtest.Random(seed, 4+int(seed%9), 1+int(seed%4)).Regions(), seed, 0, 0)
+		if seed%5 == 0 {
+			p.centrally()
+		}
+		for _, r := range data {
+			r.LinePriceCap = 50 * float64(seed/4%2)
+		}
+		iv, err := p.play(data)
+		if err == nil {
+			continue
+		}
+		refused++
+		witness := SolverUnder(grid.Market{Penalties: data[0].Penalties, Contingencies: data[0].Contingencies})
+		if proof, ok := errors.AsType[*model.Infeasible](err); !ok || !witness.CheckInfeasible(iv.in, resend(t, proof)) || gridtest.Feasible(data) {
+			t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
+		}
+	}
+	if refused < seeds/10 || refused > seeds*9/10 {
+		t.Errorf("%d of %d were refused, which is too lopsided for this test", refused, seeds)
+	}
+}
+
+// A weight on a limit that gives way would prove any dear interval infeasible.
+func TestALimitThatGivesWayProvesNothing(t *testing.T) {
+	iv, proof := newTestPool().centrally().refuse(t, limited(t, hard, 1000))
+	if NewSolver(grid.Penalties{LinePriceCap: 7000}).CheckInfeasible(iv.in, proof) {
+		t.Error("an interface that may be overloaded had an interval refused")
+	}
+}
+
+// If it could, and left each a hair short of its emergency rating, no later interval could be solved.
+func TestAnAbsentRegionCannotLeaveHundredsOfLinesToBeScreened(t *testing.T) {
+	t.Parallel()
+	regions := func() []*grid.Region {
+		data := priced(gridtest.Random(1, 400, 2).Regions())
+		for _, r := range data {
+			r.Contingencies.All, r.ContingencyPriceCap = true, 2000
+			for i := range r.Lines {
+				r.Lines[i].EmergencyMW = 1e5
+			}
+		}
+		return data
+	}
+	p, data := newTestPool(), regions()
+	iv, liar := p.solve(t, data), data[0].ID
+	claim := *p.regions[liar].Claim(iv.final)
+	claim.StandIn = new(*claim.StandIn)
+	sc := new(*claim.StandIn.Screened)
+	claim.StandIn.Screened, sc.Kept = sc, nil
+	for _, line := range sc.Sheet {
+		sc.Kept = append(sc.Kept, line.Branch)
+	}
+	if claim.CheckScreened(1) == nil {
+		t.Errorf("it may keep %d lines", len(sc.Kept))
+	}
+	rated := 0
+	for _, mw := range p.standIns[liar].View(true).RatesMW {
+		if mw > 0 {
+			rated++
+		}
+	}
+	if rated < model.MoreKept/2 || rated > model.MoreKept {
+		t.Errorf("%d of its lines are screened in its absence", rated)
+	}
+	sc.Kept, claim.Result = nil, new(*claim.Result)
+	pair := contingency.Pair{Name: contingency.Name{Line: sc.Sheet[0].Branch, Outage: sc.Sheet[1].Branch}, Regions: [2]int{liar, liar}, Factor: 1, RateMW: 1}
+	claim.Result.Boundary.Sums = []model.PricedSum{{Sum: model.SumOfPair(pair, 2000)}}
+	if claim.CheckScreened(1) == nil {
+		t.Error("it may let go of a line that has a price")
+	}
+	p.absent = map[int]bool{liar: true}
+	p.solve(t, regions())
+}

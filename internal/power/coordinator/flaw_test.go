@@ -1,0 +1,28 @@
+package coordinator
+
+import "testing"
+
+// Anyone can send a proof about any stage: a plain round, a request for data, or a central solve.
+func TestDisprovingAnUpdateSolvesNothing(t *testing.T) {
+	for _, p := range []*testPool{newTestPool(), overduePool()} {
+		p.before = func(iv *interval) {
+			for _, overdue := range []bool{false, true} {
+				u, err := (&Solver{Overdue: overdue}).Solve(iv.in)
+				if err != nil {
+					t.Fatal(err)
+				}
+				for _, lie := range []float64{0, 5} {
+					u.Slices[0].Prices[0] += lie
+					s := NewSolver(hard)
+					if flaw := s.Disprove(iv.in, u); (flaw != nil) != (lie != 0) || flaw != nil && flaw.What == "" {
+						t.Errorf("with a price that is out by %v, the flaw is %+v", lie, flaw)
+					}
+					if s.network.Factor != nil || s.schedules.last != nil {
+						t.Error("it has factorised the grid, or made a central solve")
+					}
+				}
+			}
+		}
+		p.solve(t, ring())
+	}
+}

@@ -1,0 +1,259 @@
+package coordinator
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
+)
+
+func TestRandomInterfacesBindAndGiveWay(t *testing.T) {
+	seeds, priced, over := longtest.Choose[uint64](60, 600), 0, 0
+	for seed := range seeds {
+		p := newTestPool()
+		if seed%5 == 0 {
+			p.centrally()
+		}
+		for interval, market := range []int{0, 1, 1, 2} { // while a region is absent, only the limits change
+			data := gridtest.RandomMarket(seed, market)
+			gridtest.AddRandomInterfaces(data, seed, interval)
+			if interval == 2 && len(data) > 1 {
+				p.absent = map[int]bool{data[int(seed)%len(data)].ID: true}
+			}
+			iv, err := p.play(data)
+			if err != nil {
+				t.Errorf("seed %d, interval %d, round %d: %v", seed, interval, iv.round, err)
+				break
+			}
+			priced, over, p.absent = priced+len(iv.dispatch.InterfaceShadow), over+len(iv.dispatch.InterfaceOverload), nil
+		}
+	}
+	if over == 0 || priced < over+int(seeds)/2 {
+		t.Errorf("%d interfaces were priced and %d overloaded, which is too few for this test", priced, over)
+	}
+}
+
+func TestNewRatingsLeaveTheNetworkAsItWas(t *testing.T) {
+	p, data := newTestPool(), congested()
+	before := p.solve(t, data)
+	network, lines := p.leader.network, p.regions[2].Lines()
+	data = congested()
+	for _, r := range data {
+		for i := range r.Lines {
+			r.Lines[i].LimitMW = 0
+		}
+		for i := range r.Ties {
+			r.Ties[i].LimitMW += 700
+		}
+	}
+	after := p.solve(t, data)
+	for i := range data {
+		if before.in[i].Equivalent != after.in[i].Equivalent {
+			t.Errorf("region %d has a new equivalent", data[i].ID)
+		}
+	}
+	if network != p.leader.network || len(lines) != len(p.regions[2].Lines()) {
+		t.Error("the leader factored its network again, or a region's lines changed")
+	}
+}
+
+// limited returns congested's grid with a binding interface over a tie and a line of each of two regions.
+func limited(t *testing.T, penalties grid.Penalties, lessMW float64) []*grid.Region {
+	data := congested()
+	free := newTestPool().solve(t, data).dispatch.Flows(data)
+	f, flowMW := grid.Interface{ID: 4}, 0.0
+	for _, id := range []int{data[0].Lines[0].ID, data[1].Lines[0].ID, data[0].Ties[0].ID} {
+		if flowMW += max(free[id], -free[id]); free[id] < 0 {
+			id = -id
+		}
+		f.Branches = append(f.Branches, id)
+	}
+	for i, r := range data {
+		data[i] = r.WithInterfaces([]grid.Interface{f})
+		data[i].Penalties = penalties
+	}
+	data[1].Interfaces[0].MaxMW = grid.Bound(flowMW - lessMW)
+	return data
+}
+
+func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, grid.DefaultMarket().Penalties, 5))
+	if iv.dispatch.InterfaceShadow[4] <= 0 {
+		t.Fatal("the interface does not bind")
+	}
+	untie := func(b *model.Boundary) { // as for two regions that share an interface, but no tie
+		*b = model.Boundary{Region: 7, SlackMW: b.SlackMW, LineCap: b.LineCap, Pricing: model.Pricing{Sums: b.Group(model.InterfaceSum, 4)},
+			Ratings: model.Ratings{Interfaces: []grid.LimitedInterface{grid.Interface{ID: 4}.Unlimited()}}, InterfaceLinesMW: []float64{0}}
+	}
+	everywhere := func(change func(*model.Boundary)) func(map[int]*model.Boundary) {
+		return func(all map[int]*model.Boundary) {
+			for _, b := range all {
+				if len(b.Sums) > 0 {
+					change(b)
+				}
+			}
+		}
+	}
+	for i, c := range []struct {
+		want  string
+		spoil func(map[int]*model.Boundary)
+	}{
+		{"priced differently", func(all map[int]*model.Boundary) { all[2].Sums[0].OverMW = 1 }},
+		{"told different things", func(all map[int]*model.Boundary) { all[2].SlackMW *= 2 }},
+		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].SlackMW *= 2; untie(all[7]) }},
+		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].LineCap++; untie(all[7]) }},
+		{"other branches, limits or cap", everywhere(func(b *model.Boundary) { b.Sums[len(b.Sums)-1].Lister = 9 })},
+		{"over its limit", func(all map[int]*model.Boundary) { all[2].InterfaceLinesMW[0] += 1e-3 }},
+		{"that far from the limit", func(all map[int]*model.Boundary) { all[2].InterfaceLinesMW[0] -= 1e-3 }},
+		{"other branches, limits or cap", func(all map[int]*model.Boundary) { all[2].Ratings.Interfaces[0].MaxMW = grid.NoBound() }},
+		{"other branches, limits or cap", everywhere(func(b *model.Boundary) { b.Sums[0].Cap-- })},
+		{"other branches, limits or cap", everywhere(func(b *model.Boundary) { b.Sums[0].HighMW++ })},
+		{"priced under it", everywhere(func(b *model.Boundary) { b.Sums[0].OverMW = 1 })},
+		{"no part in it", everywhere(func(b *model.Boundary) { b.Sums[0].Group++ })},
+		{"out of range", everywhere(func(b *model.Boundary) { b.Sums[0].OverMW = -1 })},
+	} {
+		all := maps.Clone(iv.boundaries)
+		for id, b := range all {
+			all[id] = resend(t, b)
+		}
+		c.spoil(all)
+		wantReason(t, i, check.Interfaces(all[1], all), c.want)
+	}
+}
+
+func TestARegionCannotMisstateItsPartOfAnInterface(t *testing.T) {
+	data := limited(t, hard, 5)
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		iv, fresh := p.close(t, data, 1)
+		c := fresh()
+		c.Result.Boundary.InterfaceLinesMW[0] += 1e-3
+		if region.CheckFollows(c.Claim, c.basedOn, c.slice) == nil || c.Consistent(&c.outline) == nil || check.Result(data[1], c.Result, iv.boundaries) == nil ||
+			check.StandIn(c.StandIn, &c.Result.Boundary, iv.boundaries) == nil {
+			t.Error("a false flow passes")
+		}
+		c = fresh()
+		c.StandIn.Guards = slices.DeleteFunc(c.StandIn.Guards, func(g model.Limit) bool { return g.Branch == data[1].Lines[0].ID })
+		wantReason(t, 0, c.StandIn.Validate(), "watched or guarded")
+	}
+}
+
+func TestALeaderThatIgnoresOrMismetersAnInterfaceIsProvenWrong(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, hard, 5))
+	in, honest := iv.inputs[iv.final-1], iv.updates[iv.final-1]
+	blind := slices.Clone(in)
+	blind[1].Report = resend(t, in[1].Report)
+	blind[1].Report.Ratings.Interfaces[0].MaxMW = grid.NoBound()
+	ignoring, err := NewSolver(hard).Solve(blind)
+	mismetered := resend(t, honest)
+	mismetered.Slices[1].Meters[0].FlowMW += 1e-3
+	if err := errors.Join(err, holds(NewSolver(hard).Check(in, ignoring) == check.Contradicts), holds(NewSolver(hard).Check(in, mismetered) == check.Contradicts)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAHardInterfaceBeyondReachIsProvenAndItsRegionNamed(t *testing.T) {
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		p.solve(t, limited(t, hard, 5))
+		_, proof := p.refuse(t, limited(t, hard, 1000))
+		if !strings.Contains(proof.Cause, "interface 4") || !slices.Equal(proof.Regions, []int{2}) {
+			t.Error(proof)
+		}
+	}
+}
+
+// The simplex method of gridtest says which of these have a dispatch.
+func TestRandomHardInterfacesAreKeptOrProvenImpossible(t *testing.T) {
+	seeds, refused := longtest.Choose[uint64](60, 600), uint64(0)
+	for seed := range seeds {
+		p, data := newTestPool(), gridtest.Random(seed, 4+int(seed%20), 1+int(seed%4)).Regions()
+		if seed%3 == 0 {
+			p.centrally()
+		}
+		p.solve(t, data)
+		data = gridtest.Random(seed, 4+int(seed%20), 1+int(seed%4)).Regions()
+		gridtest.AddRandomInterfaces(data, seed, 0)
+		iv, err := p.play(data)
+		if err == nil {
+			continue
+		}
+		refused++
+		if proof, ok := errors.AsType[*model.Infeasible](err); !ok || !NewSolver(hard).CheckInfeasible(iv.in, resend(t, proof)) || gridtest.Feasible(data) {
+			t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
+		}
+	}
+	if refused < seeds/10 || refused > seeds*9/10 {
+		t.Errorf("%d of %d were refused, which is too lopsided for this test", refused, seeds)
+	}
+}
+
+func TestMalformedRatingsAreRejected(t *testing.T) {
+	in := newTestPool().solve(t, limited(t, hard, 5)).in[1]
+	unlimited := func(id int) grid.LimitedInterface { return grid.Interface{ID: id}.Unlimited() }
+	eachFails(t, in.Report, func(r *model.Report) error { return region.ValidateReport(r, in.Equivalent) },
+		func(r *model.Report) { r.Ratings.Ties = append(r.Ratings.Ties, model.Rating{}) },
+		func(r *model.Report) { r.Ratings.Ties[0].LimitMW = -1 },
+		func(r *model.Report) { r.Ratings.Ties[0].EmergencyMW = 2 * grid.MaxMW },
+		func(r *model.Report) { r.Ratings.Interfaces = counted(grid.MaxInterfaces+1, unlimited) },
+		func(r *model.Report) { r.Ratings.Interfaces = append(r.Ratings.Interfaces, unlimited(1)) },
+		func(r *model.Report) { r.Ratings.Interfaces[0].MinMW = r.Ratings.Interfaces[0].MaxMW + 1 },
+	)
+	outside := grid.Tie{Branch: grid.Branch{ID: grid.MaxID, InService: true}}
+	open := grid.Tie{Branch: grid.Branch{ID: grid.MaxID}}
+	unrated, rated := model.Ratings{Ties: []model.Rating{{}}}, model.Ratings{Ties: []model.Rating{{LimitMW: 1}}}
+	if unrated.Validate([]grid.Tie{outside}) != nil || unrated.Validate([]grid.Tie{open}) == nil || rated.Validate([]grid.Tie{outside}) == nil {
+		t.Error("a tie that stands for an outside network must be closed, and have no rating")
+	}
+}
+
+func TestMalformedSumsAreRejected(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, hard, 5))
+	pair := model.PricedSum{Sum: model.Sum{Kind: model.PairSum, Group: 4, Case: 3, Parts: []model.Part{{Region: 1, Branch: 4, Weight: 1}}, HighMW: 10, Cap: 0}, Shadow: 1}
+	honest := &model.Pricing{Sums: []model.PricedSum{pricedRating(1, 2, 0, 1, 0), pair}, Meters: []model.Meter{{Branch: 2, FlowMW: 10}, {Branch: 4, FlowMW: 10}}}
+	eachFails(t, honest, (*model.Pricing).ValidateRanges,
+		func(p *model.Pricing) { slices.Reverse(p.Meters) },
+		func(p *model.Pricing) { p.Meters[0].FlowMW = 2 * model.MaxBaseMW },
+		func(p *model.Pricing) { p.Sums[0].Case, p.Sums[0].Parts[0].Weight = 2, 2 },
+		func(p *model.Pricing) { p.Sums[0].Parts[0].Branch++ },
+		func(p *model.Pricing) { p.Sums[0].Parts[0].Weight = -1 },
+		func(p *model.Pricing) { p.Sums[1].Kind = model.InterfaceSum + 1 },
+		func(p *model.Pricing) { p.Sums[1].HighMW = 2 * model.MaxMWPerRad },
+		func(p *model.Pricing) { p.Sums[1].Cap = -1 },
+		func(p *model.Pricing) { p.Sums[1].Shadow = 0 },
+		func(p *model.Pricing) { p.Sums[1].Shadow = 2 * model.MaxMultiplier },
+		func(p *model.Pricing) { p.Sums[1].OverMW = 2 * model.MaxUnitMW },
+		func(p *model.Pricing) { p.Sums[1].Parts[0].Weight = 2 * model.MaxMWPerRad },
+	)
+	eachFails(t, iv.boundaries[2], (*model.Boundary).Validate,
+		func(b *model.Boundary) { b.Sums = append(b.Sums, pair) }, // its line has the number of an interface here
+	)
+	tied := resend(t, newTestPool().solve(t, ring()).boundaries[2])
+	priceBranch(tied, 11, 1)
+	eachFails(t, tied, (*model.Boundary).Validate, func(b *model.Boundary) { b.Sums[0].Parts[0].Region = 3 })
+	if _, err := model.CheckGroup([]model.PricedSum{{Shadow: 1, OverMW: 1}, {Shadow: 1, OverMW: 2}}, 2); err == nil {
+		t.Error("one group had two overloads")
+	}
+	in, u := iv.inputs[iv.final-1], resend(t, iv.updates[iv.final-1])
+	u.Slices[1].Meters = append(u.Slices[1].Meters, model.Meter{Branch: 99})
+	if NewSolver(hard).Check(in, u) != check.Contradicts {
+		t.Error("an update metered a branch that is in no sum")
+	}
+}
+
+// A region is shown only those who share its own interfaces, so it cannot judge their others.
+func TestARegionChecksOnlyItsOwnInterfaces(t *testing.T) {
+	iv := newTestPool().solve(t, limited(t, hard, 5))
+	far := resend(t, iv.boundaries[2])
+	far.Ratings.Interfaces = append(far.Ratings.Interfaces, grid.LimitedInterface{Interface: grid.Interface{ID: 9}, MinMW: 5, MaxMW: 6})
+	far.InterfaceLinesMW = append(far.InterfaceLinesMW, 0)
+	if err := check.Interfaces(iv.boundaries[1], map[int]*model.Boundary{2: far}); err != nil {
+		t.Error(err)
+	}
+}

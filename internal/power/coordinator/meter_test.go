@@ -1,0 +1,158 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
+)
+
+// disclosures returns the inputs of a central solve, and how much work that takes.
+func disclosures(t *testing.T, data []*grid.Region) ([]model.Input, time.Duration) {
+	iv := newTestPool().centrally().solve(t, data)
+	in, s := iv.inputs[iv.final-1], NewSolver(data[0].Penalties)
+	if _, err := s.Solve(in); err != nil {
+		t.Fatal(err)
+	}
+	return in, s.Worked()
+}
+
+func TestASolveEndsWhenTheTimeThatIsLeftDoes(t *testing.T) {
+	in, needed := disclosures(t, priced(gridtest.Random(1, 120, 4).Regions()))
+	s := NewSolver(penalties)
+	s.TimeLeft = needed / 10
+	if _, err := s.Solve(in); !errors.As(err, new(*model.Failure)) || s.Worked() > needed*2/3 {
+		t.Errorf("with %v left, a solve that needs %v worked for %v, and ended in %v", s.TimeLeft, needed, s.Worked(), err)
+	}
+	s.TimeLeft = needed
+	if _, err := s.Solve(in); err != nil {
+		t.Errorf("with time enough: %v", err)
+	}
+}
+
+// Such an offer is dispatched like any other, but the pool does not stake the interval on it.
+func TestAnOfferThatOutbidsThePenaltyPricesGetsAShareOfTheTime(t *testing.T) {
+	for _, c := range []struct {
+		offer   grid.Gen
+		outlier bool
+	}{
+		{grid.Gen{MaxMW: 1e4, C1: -1e4}, true}, {grid.Gen{MinMW: -1e4, C1: 1e4}, true},
+		{grid.Gen{MaxMW: 1e5, C1: -1700}, false}, {grid.Gen{MinMW: -1e5, C1: 5700}, false},
+		{grid.Gen{MaxMW: 1e5, C1: 1e5}, false}, {grid.Gen{MaxMW: 500, C1: -1e4}, false},
+	} {
+		data, g := priced(ring()), c.offer
+		g.ID, g.Bus, g.InService = 9, 3, true
+		data[1].Gens = []grid.Gen{g}
+		in, needed := disclosures(t, data)
+		s := NewSolver(penalties)
+		s.TimeLeft = needed
+		_, err := s.Solve(in)
+		if unfit, _ := errors.AsType[*Unfit](err); c.outlier != (unfit != nil) || unfit == nil && err != nil || unfit != nil && unfit.Region != 2 {
+			t.Errorf("%+v: the solve ended in %v", g, err)
+		}
+		r := region.New()
+		if _, _, err := r.Open(data[1]); err != nil || strings.Contains(r.Outlier(), "generator 9") != c.outlier {
+			t.Errorf("%+v: its operator is told %q", g, r.Outlier())
+		}
+	}
+}
+
+// opened returns cold regions, and their opening reports as inputs.
+func opened(t *testing.T, data []*grid.Region) (regions []*region.Region, in []model.Input) {
+	for _, d := range data {
+		r := region.New()
+		e, report, err := r.Open(d)
+		if err != nil {
+			t.Fatal(err)
+		}
+		regions, in = append(regions, r), append(in, model.Input{Region: d.ID, Equivalent: e, Report: report})
+	}
+	return regions, in
+}
+
+// No one of these figures is unusual, but together they would keep the solver busy until the interval was refused.
+func TestARegionThatFillsHundredsOfLinesGetsAShareOfTheTime(t *testing.T) {
+	t.Parallel()
+	for name, fill := range map[string]func(*grid.Region){
+		"its own": func(r *grid.Region) {
+			for i := range r.Lines {
+				r.Lines[i].LimitMW = 0.01
+			}
+		},
+		"the others'": func(r *grid.Region) {
+			for i := range r.Lines {
+				r.Lines[i].LimitMW = 0
+			}
+			for i := range r.Buses {
+				r.Buses[i].LoadMW = 0
+			}
+			for i := range r.Gens {
+				g := &r.Gens[i]
+				if g.C2, g.C1, g.MinMW, g.MaxMW = 0, -1700, 0, 9e4; i%2 == 0 {
+					g.C1, g.MinMW, g.MaxMW = 5700, -9e4, 0
+				}
+			}
+		},
+	} {
+		data := priced(gridtest.Random(1, 1800, 3).Regions())
+		liar := slices.MaxFunc(data, func(a, b *grid.Region) int { return len(a.Lines) - len(b.Lines) })
+		fill(liar)
+		regions, in := opened(t, data)
+		s := NewSolver(penalties)
+		s.Overdue, s.TimeLeft = true, 4*time.Second
+		request, err := s.Solve(in)
+		for i := 0; i < len(in) && err == nil; i++ {
+			in[i].Report, err = regions[i].Step(1, 0, &request.Slices[i])
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = s.Solve(in)
+		if unfit, _ := errors.AsType[*Unfit](err); unfit == nil || unfit.Region != liar.ID || s.Worked() > s.TimeLeft/2 {
+			t.Errorf("with %s lines full, the solve ended after %v in %v", name, s.Worked(), err)
+		}
+	}
+}
+
+func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
+	t.Parallel()
+	regions, in := opened(t, priced(gridtest.Random(1, 1200, 2).Regions()))
+	liar, branches := region.Copy{Region: regions[1]}, []int{}
+	for l, line := range liar.Network.Lines {
+		liar.Network.Lines[l].LimitMW = 0.01
+		branches = append(branches, line.ID)
+	}
+	in[1].Report = liar.Reopen(branches)
+	leader, witness := NewSolver(penalties), NewSolver(penalties)
+	leader.TimeLeft, witness.TimeLeft = 200*time.Millisecond, 200*time.Millisecond
+	u, err := leader.Solve(in)
+	if err != nil || !u.Slices[0].Disclose || leader.Worked() > leader.TimeLeft/2 {
+		t.Fatalf("the round ended after %v in %v", leader.Worked(), err)
+	}
+	if verdict := witness.Check(in, u); verdict != check.Follows || witness.Worked() > witness.TimeLeft/4 {
+		t.Errorf("after %v the witness says %v", witness.Worked(), verdict)
+	}
+}
+
+func TestOnlyARegionThatStandsOutIsABurden(t *testing.T) {
+	for name, c := range map[string]struct {
+		list    []burden
+		unusual bool
+	}{
+		"alone":                      {[]burden{{1, 50, 100}, {2, 900, 100}, {3, 60, 100}}, true},
+		"in a grid that is all full": {[]burden{{1, 500, 100}, {2, 900, 100}, {3, 60, 1000}}, false},
+		"large":                      {[]burden{{1, 50, 100}, {2, 900, 1000}, {3, 60, 100}}, false},
+		"in a quiet grid":            {[]burden{{1, 5, 100}, {2, 90, 100}, {3, 6, 100}}, false},
+	} {
+		if region, o := heaviest(c.list, 400, "%d"); region != 2 || o.Excess > 1 != c.unusual {
+			t.Errorf("%s: region %d has %g times the ordinary", name, region, o.Excess)
+		}
+	}
+}

@@ -1,0 +1,428 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// This file is the replicas' side of N-1 security: see package contingency. An update lists its pairs, and each
+// that is metered is a Sum in its market. So whether the update solves that market needs no sheet, and no
+// screening. A witness then vouches for the pairs, and screens the answers before it lets a round be the last.
+
+// maxClearings bounds how often one round is cleared again for pairs that its own update breaks.
+const maxClearings = 6
+
+func pairSums(pairs []contingency.Pair, priceCap float64) (sums []model.Sum) {
+	for _, p := range pairs {
+		if p.Metered {
+			sums = append(sums, model.SumOfPair(p, priceCap))
+		}
+	}
+	return sums
+}
+
+// Skeleton is the pool's network as of the last solve or check. It is nil without contingencies.
+func (s *Solver) Skeleton() *contingency.Skeleton { return s.screener.Skeleton() }
+
+// screens reports whether a round on these inputs has pairs. A central solve finds its own.
+func (s *Solver) screens(in []model.Input) bool {
+	return s.Contingencies.On() && !slices.ContainsFunc(in, func(x model.Input) bool { return x.Report != nil && model.Discloses(x.Report) })
+}
+
+// survey shows the screener a market's inputs, and returns their views.
+func (s *Solver) survey(m *market.Problem) ([]contingency.View, error) {
+	ratesMW := m.TieRatesMW(m.In)
+	views := make([]contingency.View, len(m.In))
+	for i := range m.In {
+		var ok bool
+		if views[i], ok = m.In[i].View(); !ok {
+			return nil, market.ErrInputs
+		}
+		views[i].TieRateMW = ratesMW
+	}
+	if err := s.screener.Use(model.ForScreening(m.Equivalents), views, s.Contingencies); err != nil {
+		return nil, &model.Failure{Cause: err.Error()}
+	}
+	m.Meter.Add(int64(s.screener.TakeWork()), 1)
+	if len(m.In) > 0 && m.In[0].Interval != s.screened {
+		s.screened = m.In[0].Interval
+		s.screener.Carry()
+	}
+	return views, nil
+}
+
+// flowAt is the flow at an update's angles, with the local flows of some views.
+func (s *Solver) flowAt(u *model.Update, views []contingency.View) *contingency.Flow {
+	var all model.Pricing
+	angles, localMW := make([]sparse.Vector, len(views)), make([][]float64, len(views))
+	for i := range views {
+		angles[i], localMW[i] = u.Slices[i].WideAngles(), views[i].LocalMW
+		all.Sums = append(all.Sums, u.Slices[i].Sums...)
+	}
+	return s.screener.Flow(angles, localMW, all.Give(u.Slices[0].SlackMW))
+}
+
+// answered returns the update of the newest round that any input answers, if the caller has given it.
+func answered(in []model.Input) (u *model.Update) {
+	round := uint64(0)
+	for _, x := range in {
+		if x.Answered != nil && x.Round >= round {
+			u, round = x.Answered, x.Round
+		}
+	}
+	return u
+}
+
+// closedOn returns the update that all the regions present have settled on, if it may be the last and the
+// absent are those that it left out. Only then do their notes and its angles describe one dispatch.
+func closedOn(m *market.Problem) *model.Update {
+	u := answered(m.In)
+	if u == nil || len(u.Slices) != len(m.In) {
+		return nil
+	}
+	for i, x := range m.In {
+		if len(u.Slices[i].Angles) != len(m.Equivalents[i].Buses) ||
+			x.Report != nil && (x.Answered != u || !x.Report.Settled() || !x.Report.Closing) {
+			return nil
+		}
+	}
+	return u
+}
+
+// missed screens the answers to a round that may be the last. It returns the pairs that are over, though that
+// round's market did not have them. What it finds does not depend on the pairs that this replica holds.
+func (s *Solver) missed(m *market.Problem, views []contingency.View) (missed []contingency.Finding) {
+	u := closedOn(m)
+	if u == nil {
+		return nil
+	}
+	for _, found := range s.flowAt(u, views).Screen() {
+		at, listed := slices.BinarySearchFunc(u.Pairs, found.Name, contingency.Pair.Compare)
+		if s.screener.Hold(found.Name, false); found.BreachMW > contingency.MissedMW/2 && !(listed && u.Pairs[at].Metered) {
+			missed = append(missed, found)
+		}
+	}
+	return missed
+}
+
+// breaks reports whether a leader must go on for one of some missed pairs. A witness gives
+// the leader the benefit of a factor of two, either way.
+func breaks(missed []contingency.Finding) bool {
+	return slices.ContainsFunc(missed, func(f contingency.Finding) bool { return f.BreachMW > contingency.MissedMW })
+}
+
+// adopt holds an update's pairs, which is how a witness comes to hold the leader's.
+func (s *Solver) adopt(u *model.Update) {
+	if u == nil {
+		return
+	}
+	for _, p := range u.Pairs {
+		s.screener.Hold(p.Name, false)
+	}
+	for _, n := range pricedPairs(u) {
+		s.screener.Hold(n, true)
+	}
+}
+
+func pricedPairs(u *model.Update) (names []contingency.Name) {
+	for i := range u.Slices {
+		for k := range u.Slices[i].Sums {
+			if p, ok := u.Slices[i].Sums[k].Pair(); ok {
+				names = append(names, p.Name)
+			}
+		}
+	}
+	return names
+}
+
+// Secure is the leader's last check of the answers to a round in which every region has settled. If it
+// fails, a pair is over that the round did not have, and the rounds must go on.
+func (s *Solver) Secure(answers []model.Input) error { return s.secure(answers, 1) }
+
+// CheckSecure is a witness's check of the same. It passes whenever the leader's did, on any processor.
+func (s *Solver) CheckSecure(answers []model.Input) error { return s.secure(answers, 2) }
+
+func (s *Solver) secure(in []model.Input, multiple float64) error {
+	s.suspects = nil
+	if !s.screens(in) {
+		return nil
+	}
+	m, err := s.market(in)
+	if err != nil {
+		return err
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return err
+	}
+	if closedOn(m) == nil {
+		return errors.New("the regions have not all settled on one round")
+	}
+	for _, found := range s.missed(m, views) {
+		if found.BreachMW > multiple*contingency.MissedMW {
+			s.suspects = append(s.suspects, suspect{Name: found.Name, off: found.BreachMW})
+			err = fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
+		}
+	}
+	return err
+}
+
+// markMetered marks the pairs whose flows a market has, and returns the lines that each region must watch for them all.
+func markMetered(m *market.Problem, pairs []contingency.Pair) (watch [][]int) {
+	rowOf, watch := m.BranchRows(), make([][]int, len(m.In))
+	for k := range pairs {
+		sum := model.SumOfPair(pairs[k], 0)
+		_, pairs[k].Metered = market.RowsOfParts(&sum, rowOf)
+		for _, part := range sum.Parts {
+			i, found := slices.BinarySearchFunc(m.In, part.Region, func(x model.Input, id int) int { return x.Region - id })
+			if j, known := rowOf[part.Branch]; found && m.In[i].Report != nil && (!known || j >= m.FirstLine[0]) {
+				watch[i] = append(watch[i], part.Branch)
+			}
+		}
+	}
+	for i := range watch {
+		slices.Sort(watch[i])
+		watch[i] = slices.Compact(watch[i])
+	}
+	return watch
+}
+
+// withPairs has clear solve the market of a plain one's inputs and the pairs that the solver holds. It screens that
+// update before anyone has seen it, and has the market cleared again if the update breaks a pair that it could have held.
+func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*model.Update, error)) (*model.Update, error) {
+	if !s.screens(plain.In) {
+		return clear(plain)
+	}
+	views, err := s.survey(plain)
+	if err != nil {
+		return nil, err
+	}
+	breached := breaks(s.missed(plain, views))
+	s.adopt(answered(plain.In))
+	for clearings := 1; ; clearings++ {
+		pairs := s.screener.Pairs()
+		markMetered(plain, pairs)
+		m, err := s.market(plain.In)
+		if err != nil {
+			return nil, err
+		}
+		m.Breached = breached
+		m.AddSums(pairSums(pairs, m.ContingencyPriceCap))
+		u, err := clear(m)
+		if err != nil || u.Slices[0].Disclose {
+			return u, err
+		}
+		found := s.foresee(m, u, views)
+		s.adopt(u)
+		s.adopt(answered(plain.In))
+		next := s.screener.Pairs()
+		markMetered(plain, next)
+		if clearings == maxClearings || !mends(next, found) {
+			s.complete(plain, u, pairs, next)
+			return u, nil
+		}
+	}
+}
+
+// Pairs returns those that a round on these inputs would begin with, and any more that are named and real.
+func (s *Solver) Pairs(in []model.Input, more ...contingency.Name) ([]contingency.Pair, error) {
+	m, err := s.market(in)
+	if err != nil || !s.screens(in) {
+		return nil, err
+	}
+	if _, err := s.survey(m); err != nil {
+		return nil, err
+	}
+	for _, n := range more {
+		s.screener.Hold(n, false)
+	}
+	return s.screener.Pairs(), nil
+}
+
+// SolveWith is Solve for a caller that chooses the pairs itself, as any leader is free to. It takes them as they
+// are, and does not screen its update. They must be in order.
+func (s *Solver) SolveWith(in []model.Input, pairs []contingency.Pair) (*model.Update, error) {
+	if !s.screens(in) {
+		return s.Solve(in)
+	}
+	m, err := s.market(in)
+	if err != nil {
+		return nil, err
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return nil, err
+	}
+	pairs, m.Breached = slices.Clone(pairs), breaks(s.missed(m, views))
+	markMetered(m, pairs)
+	m.AddSums(pairSums(pairs, m.ContingencyPriceCap))
+	u, err := s.next(m)
+	if err == nil && !u.Slices[0].Disclose {
+		s.complete(m, u, pairs, nil)
+	}
+	return u, err
+}
+
+// addWeighedPairs gives a market the pairs that a proof of infeasibility weighs. The proof has only their names,
+// and the witness works out the rest from the signed sheets, or from the disclosures.
+func (s *Solver) addWeighedPairs(m *market.Problem, weights []model.Weight) error {
+	var names []contingency.Name
+	for _, w := range weights {
+		if w.Kind == model.PairSum {
+			names = append(names, contingency.Name{Line: w.Branch, Outage: max(w.Case, -w.Case), Reverse: w.Case < 0})
+		}
+	}
+	if len(names) == 0 || !s.Contingencies.On() {
+		return nil
+	}
+	surveyor, surveyed := s, m
+	if m.Disclosed() {
+		c, err := openCopiesUnder(m, s.Contingencies, model.Method{})
+		if err != nil {
+			return err
+		}
+		for i, r := range c.regions {
+			if r != nil {
+				c.in[i].Report.Note = r.NoteOf(names)
+			}
+		}
+		surveyor = c.solver
+		if surveyed, err = surveyor.market(c.in); err != nil {
+			return err
+		}
+	}
+	if _, err := surveyor.survey(surveyed); err != nil {
+		return err
+	}
+	var sums []model.Sum
+	for _, p := range surveyor.screener.Describe(names) {
+		sums = append(sums, model.SumOfPair(p, m.ContingencyPriceCap))
+	}
+	m.AddSums(sums)
+	return nil
+}
+
+// foresee screens an update, holds what it finds, and returns those pairs that are new and over. The flows
+// of ties and watched lines are exact. The rest keep the local part that their region last gave.
+func (s *Solver) foresee(m *market.Problem, u *model.Update, views []contingency.View) (over []contingency.Name) {
+	wild := 0
+	for _, v := range views {
+		if len(v.LocalMW) < len(v.RatesMW) {
+			wild++
+		}
+	}
+	if 2*wild > len(views) {
+		return nil
+	}
+	flow := s.flowAt(u, views)
+	for i, x := range m.In {
+		if x.Report != nil {
+			for k, mw := range watchedMW(x.Report, &u.Slices[i]) {
+				flow.Set(i, x.Report.Watched[k].Branch, mw)
+			}
+		}
+	}
+	for _, found := range flow.Screen() {
+		if isNew := s.screener.Hold(found.Name, false); isNew && found.BreachMW > contingency.MissedMW {
+			over = append(over, found.Name)
+		}
+	}
+	return over
+}
+
+// watchedMW returns the flow that a slice schedules on each line that the report watches.
+func watchedMW(r *model.Report, s *model.Slice) []float64 {
+	mw := r.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)[len(s.Prices):]
+	for i, l := range r.Watched {
+		mw[i] += contingency.FlowAt(l.Terms, s.WideAngles())
+	}
+	return mw
+}
+
+// mends reports whether a market with these pairs would hold one of those that are over.
+func mends(pairs []contingency.Pair, over []contingency.Name) bool {
+	return slices.ContainsFunc(over, func(n contingency.Name) bool {
+		at, listed := slices.BinarySearchFunc(pairs, n, contingency.Pair.Compare)
+		return listed && pairs[at].Metered
+	})
+}
+
+// complete lists in an update the pairs that it was cleared with. Those found since then are listed as not
+// metered, so that their lines are watched in the next round.
+func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []contingency.Pair) {
+	for i := range held {
+		held[i].Metered = false
+	}
+	u.Pairs = slices.Concat(cleared, held)
+	slices.SortStableFunc(u.Pairs, func(a, b contingency.Pair) int { return a.Compare(b.Name) })
+	u.Pairs = slices.CompactFunc(u.Pairs, func(a, b contingency.Pair) bool { return a.Name == b.Name })
+	u.Pairs = u.Pairs[:min(len(u.Pairs), contingency.MaxPairs)]
+	for i, watch := range markMetered(m, slices.Clone(u.Pairs)) {
+		u.Slices[i].Watch, u.Slices[i].Elsewhere = watch, s.screener.Elsewhere(i) != 0
+	}
+}
+
+// vouch is a witness's check of the pairs in an ordinary update that solves its market. The leader is free to hold
+// any that are real. But it must hold those that the rounds have shown to matter, or it could run down the
+// clock, and so have every region disclose its data.
+func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
+	if !s.screens(m.In) {
+		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool { return len(s.Watch) > 0 || s.Elsewhere }) {
+			return errors.New("the pool has no contingencies")
+		}
+		return nil
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return err
+	}
+	missed := s.missed(m, views)
+	s.screener.Vouch(u.Pairs, func(p contingency.Pair, off float64) {
+		s.suspects = append(s.suspects, suspect{p.Name, p.Regions, off})
+	})
+	var owed []contingency.Name
+	for _, p := range s.screener.Describe(nil) {
+		if _, listed := slices.BinarySearchFunc(u.Pairs, p.Name, contingency.Pair.Compare); !listed {
+			s.suspects = append(s.suspects, suspect{p.Name, p.Regions, 1})
+		}
+		owed = append(owed, p.Name)
+	}
+	if len(s.suspects) > 0 {
+		return errors.New("a pair is invented, misstated or left out")
+	}
+	if m.Breached && len(missed) == 0 {
+		return errors.New("the step is counted for a pair that the answers do not break")
+	}
+	meterable := slices.Clone(u.Pairs)
+	for i, watch := range markMetered(m, meterable) {
+		if !slices.Equal(u.Slices[i].Watch, watch) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) {
+			return fmt.Errorf("region %d is not told what the pairs need of it", m.In[i].Region)
+		}
+	}
+	for i, p := range u.Pairs { // the answers are not screened for one that is metered
+		if p.Metered && !meterable[i].Metered {
+			return fmt.Errorf("the limit on branch %d for the loss of branch %d is said to be in a market that lacks its flows", p.Line, p.Outage)
+		}
+	}
+	if last := answered(m.In); last != nil {
+		owed = append(owed, slices.DeleteFunc(pricedPairs(last), func(n contingency.Name) bool { return !s.screener.Real(n) })...)
+	}
+	for i, found := range missed {
+		if isWorst := i == 0 || missed[i-1].Line != found.Line; isWorst && m.Breached && found.BreachMW > 2*contingency.MissedMW {
+			owed = append(owed, found.Name)
+		}
+	}
+	for _, n := range owed {
+		if at, listed := slices.BinarySearchFunc(u.Pairs, n, contingency.Pair.Compare); !listed || u.Pairs[at].Metered != meterable[at].Metered {
+			return fmt.Errorf("the limit on branch %d for the loss of branch %d is left out", n.Line, n.Outage)
+		}
+	}
+	s.adopt(u)
+	return nil
+}

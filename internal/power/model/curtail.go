@@ -1,0 +1,133 @@
+package model
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Span is the least and the most that one piece of a region can export, with its lines' limits
+// left aside, and with every shortage and surplus that has a price.
+type Span struct{ LeastMW, MostMW float64 }
+
+// Code implements wire.Value.
+func (s *Span) Code(c *wire.Coder) {
+	codeMostlyZero(c, &s.LeastMW)
+	codeMostlyZero(c, &s.MostMW)
+}
+
+// A Curtailment is how much more an absent region injects at a boundary bus than it is held
+// at. Like a shortage it is positive if an import is not served, and like a surplus it is
+// negative if an export has nowhere to go. It is never 0.
+type Curtailment struct {
+	Bus int
+	MW  float64
+}
+
+func (v *Curtailment) fields() (*int, *float64) { return &v.Bus, &v.MW }
+
+// Curtailments are ascending by bus.
+type Curtailments []Curtailment
+
+// Code implements wire.Value.
+func (list *Curtailments) Code(c *wire.Coder) {
+	codeSeries(c, (*[]Curtailment)(list), (*Curtailment).fields, false)
+}
+
+// Validate rejects curtailments that the encoding would not carry exactly.
+func (list Curtailments) Validate() error {
+	if !validSeries(list, (*Curtailment).fields) || slices.ContainsFunc(list, func(v Curtailment) bool { return v.MW == 0 }) {
+		return errors.New("curtailments must be ascending by bus and not 0, with at most six decimals")
+	}
+	return nil
+}
+
+// validShares reports whether there is no share at all, or one for each of so many buses. A share
+// is positive if held exports are curtailed, and negative if held imports are.
+func validShares(shares []float64, buses int) bool {
+	return len(shares) == 0 || len(shares) == buses && dense.Within(1, shares...) && !dense.Within(0, shares...)
+}
+
+func ShareAt(shares []float64, bus int) float64 {
+	if len(shares) == 0 {
+		return 0
+	}
+	return shares[bus]
+}
+
+// Curtails reports whether held exchanges can give way in a pool.
+func Curtails(p grid.Penalties) bool { return p.ShortagePrice > 0 || p.SurplusPrice > 0 }
+
+// Pieces numbers the parts of an equivalent that its links join, as [sparse.Pieces] does.
+func (e *Equivalent) Pieces() (piece, first []int) { return sparse.Pieces(e.Links, len(e.Buses)) }
+
+// Exchanges sums fixed injections by piece. Each span is a single value.
+func (e *Equivalent) Exchanges(injectionsMW []float64) []Span {
+	piece, first := e.Pieces()
+	spans := make([]Span, len(first))
+	for bus, mw := range injectionsMW {
+		spans[piece[bus]].LeastMW += mw
+		spans[piece[bus]].MostMW += mw
+	}
+	return spans
+}
+
+// Curtailed returns the injections that valid shares leave. A piece whose exchange has the sign
+// of its share loses that share of it, from the buses whose injections have that sign, in proportion.
+func (s *StandIn) Curtailed(shares []float64) []float64 {
+	injectionsMW := slices.Clone(s.InjectionsMW)
+	if len(shares) == 0 {
+		return injectionsMW
+	}
+	piece, first := s.Equivalent.Pieces()
+	held, offendingMW := s.Equivalent.Exchanges(s.InjectionsMW), make([]float64, len(first))
+	for bus, mw := range s.InjectionsMW {
+		if mw*shares[bus] > 0 {
+			offendingMW[piece[bus]] += mw
+		}
+	}
+	for bus, mw := range s.InjectionsMW {
+		if exchangeMW := held[piece[bus]].LeastMW; mw*shares[bus] > 0 && exchangeMW*shares[bus] > 0 {
+			injectionsMW[bus] -= float64(math.Abs(shares[bus]) * exchangeMW * (mw / offendingMW[piece[bus]])) // see dot
+		}
+	}
+	return injectionsMW
+}
+
+// Curtailments lists what valid shares take from the stand-in, rounded as it is published.
+func (s *StandIn) Curtailments(shares []float64) (list Curtailments) {
+	for bus, mw := range s.Curtailed(shares) {
+		if mw = Rounded(mw-s.InjectionsMW[bus], StepsPerUnit); mw != 0 {
+			list = append(list, Curtailment{s.Equivalent.Buses[bus], mw})
+		}
+	}
+	return list
+}
+
+// BoundsMW is what a region adds to that sum, by boundary bus. For one that is present, that is the bound
+// of each piece that is told a share. It is nil if there is no share.
+func (e *Equivalent) BoundsMW(shares []float64, exports []Span) []float64 {
+	if len(shares) == 0 {
+		return nil
+	}
+	_, first := e.Pieces()
+	mw := make([]float64, len(e.Buses))
+	for piece, can := range exports[:min(len(exports), len(first))] {
+		if bus := first[piece]; shares[bus] > 0 {
+			mw[bus] = can.LeastMW
+		} else if shares[bus] < 0 {
+			mw[bus] = can.MostMW
+		}
+	}
+	return mw
+}
+
+// BoundsMW is that of an absent region: what is left of its held exchange.
+func (s *StandIn) BoundsMW(shares []float64) []float64 {
+	return s.Equivalent.BoundsMW(shares, s.Equivalent.Exchanges(s.Curtailed(shares)))
+}

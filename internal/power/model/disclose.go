@@ -1,0 +1,90 @@
+package model
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// One region can keep the rounds from ever settling, and its reports need not
+// show it: it can answer each update as some honest region would have. So the
+// pool does not guess who is at fault. When the rounds lead nowhere, it ends
+// them in two more:
+//
+//  1. The leader asks every region to disclose its data to the replicas.
+//  2. The leader finds the optimum by itself, and sends each region its
+//     schedule. Witnesses check that against the data (central.go).
+//
+// A region can always do what these two rounds ask, however slowly it was
+// converging, so one that does not is left out. One that does has no say left.
+// The price is the regions' privacy from the replicas, for that interval.
+
+// A Disclosure is all of a region's data for the interval. Its ramp rates and telemetry
+// show only in its generators' limits.
+type Disclosure struct{ grid.Region }
+
+// A Schedule is what a central solve adds to a region's slice.
+type Schedule struct {
+	OutputMW     []float64    // of each unit: see Units
+	InjectionsMW []float64    // at each boundary bus, as its stand-in is to have them
+	Binding      []Constraint // the region's own lines that have a shadow price, ascending
+}
+
+// Code implements wire.Value.
+func (d *Disclosure) Code(c *wire.Coder) {
+	wire.Uint(c, &d.ID)
+	wire.Each(c, &d.Buses, MaxEntries, func(c *wire.Coder, b *grid.Bus) {
+		wire.Uint(c, &b.ID)
+		codeMostlyZero(c, &b.LoadMW)
+		codeMostlyZero(c, &b.ShuntMW)
+	})
+	wire.Each(c, &d.Gens, MaxEntries, func(c *wire.Coder, g *grid.Gen) {
+		wire.Uint(c, &g.ID)
+		wire.Uint(c, &g.Bus)
+		c.Bool(&g.InService)
+		for _, v := range []*float64{&g.MinMW, &g.MaxMW, &g.C2, &g.C1, &g.C0} {
+			codeMostlyZero(c, v)
+		}
+		wire.Each(c, (*[]grid.Point)(&g.Curve), grid.MaxCurvePoints, func(c *wire.Coder, p *grid.Point) {
+			c.Float(&p.MW)
+			c.Float(&p.Price)
+		})
+	})
+	codeRatings := func(b *grid.Branch) {
+		codeRating(c, &b.LimitMW)
+		codeRating(c, &b.EmergencyMW)
+	}
+	wire.Each(c, &d.Lines, MaxEntries, func(c *wire.Coder, b *grid.Branch) {
+		codeBranch(c, b)
+		codeRatings(b)
+	})
+	wire.Each(c, &d.Ties, MaxTies, func(c *wire.Coder, t *grid.Tie) {
+		codeTie(c, t)
+		codeRatings(&t.Branch)
+	})
+	wire.Each(c, &d.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
+}
+
+// Code implements wire.Value.
+func (s *Schedule) Code(c *wire.Coder) {
+	c.Floats(&s.OutputMW)
+	c.Floats(&s.InjectionsMW)
+	wire.Each(c, &s.Binding, MaxWatched, codeConstraint)
+}
+
+func (d *Disclosure) Equal(e *Disclosure) bool {
+	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
+		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)
+}
+
+func Discloses(r *Report) bool { return r.Disclosure != nil }
+
+func (r *Report) validateBlank() error {
+	if !dense.Within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil || r.Note != nil {
+		return errors.New("a report that discloses its data must leave its model blank")
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An Exchange is what one region takes from a neighbour over the ties between them, and what it
+// owes that neighbour. The neighbour's Exchange is the same with both signs reversed, so the
+// payments of a whole pool add up to zero.
+//
+// This is the figure to settle on. It follows from the angles and prices at the two ends of each tie,
+// which the round fixed and both regions check. Nothing in it is either region's own word.
+type Exchange struct {
+	Neighbour   int
+	ImportMW    float64
+	PaymentPerH float64
+}
+
+// Exchanges are ascending by neighbour, with one for each to which a tie is in service.
+type Exchanges []Exchange
+
+// Exchanges values each tie's flow at the mean of the prices at its ends, so the two regions share
+// its congestion rent. If just one of them is absent, the flow is valued at the other's end, since an absent
+// region has no prices. Between two absent regions it is the mean again, of the prices that the round
+// worked out for their stand-ins: a region must not import for nothing by falling silent with its neighbour.
+//
+// b and its neighbours must be valid. Every product is rounded by itself, and both ends add the
+// same terms in the same order, so the result has the same bits at both and on every processor.
+func (b *Boundary) Exchanges(neighbours map[int]*Boundary, present func(region int) bool) Exchanges {
+	with := map[int]Exchange{}
+	for i := range b.Ties {
+		tie, far, farBus, err := b.AcrossTie(i, neighbours)
+		if err != nil || !tie.InService { // a border with such an error does not pass checkBorder
+			continue
+		}
+		bus, isFrom := OwnEnd(b.Buses, &b.Ties[i])
+		from, to, inward := far.WideAngles().At(farBus), b.WideAngles().At(bus), 1.0
+		if isFrom {
+			from, to, inward = to, from, -1
+		}
+		importMW := inward * (float64(tie.MWPerRad*from.Minus(to).Coarse) + tie.ShiftMW)
+		price := (b.Prices[bus] + far.Prices[farBus]) / 2
+		switch here, there := present(b.Region), present(far.Region); {
+		case here && !there:
+			price = b.Prices[bus]
+		case there && !here:
+			price = far.Prices[farBus]
+		}
+		sum := with[far.Region]
+		with[far.Region] = Exchange{far.Region, sum.ImportMW + importMW, sum.PaymentPerH + float64(importMW*price)}
+	}
+	list := slices.SortedFunc(maps.Values(with), func(x, y Exchange) int { return cmp.Compare(x.Neighbour, y.Neighbour) })
+	for i, x := range list {
+		list[i].ImportMW, list[i].PaymentPerH = roundedSum(x.ImportMW, StepsPerUnit), roundedSum(x.PaymentPerH, StepsPerDollar)
+	}
+	return list
+}
+
+// Mirrors reports whether a region's list agrees with an exchange that a neighbour lists with it.
+func (list Exchanges) Mirrors(neighbour int, theirs Exchange) bool {
+	i, found := slices.BinarySearchFunc(list, neighbour, func(x Exchange, region int) int { return cmp.Compare(x.Neighbour, region) })
+	return found && list[i].ImportMW == -theirs.ImportMW && list[i].PaymentPerH == -theirs.PaymentPerH
+}
+
+// SettlementPerH is what the region owes all its neighbours, or is owed if it is negative.
+func (list Exchanges) SettlementPerH() float64 {
+	sum := 0.0
+	for _, x := range list {
+		sum += x.PaymentPerH
+	}
+	return RoundedPerH(sum)
+}
+
+// Validate checks a list from a sender who may be hostile.
+func (list Exchanges) Validate() error {
+	if !Ascending(list, func(x Exchange) int { return x.Neighbour }) || slices.ContainsFunc(list, func(x Exchange) bool {
+		return !validSum(x.ImportMW, StepsPerUnit) || !validSum(x.PaymentPerH, StepsPerDollar)
+	}) {
+		return errors.New("exchanges must be ascending by neighbour, with six decimals for MW and four for $/h")
+	}
+	return nil
+}
+
+// Code implements wire.Value.
+func (list *Exchanges) Code(c *wire.Coder) {
+	wire.Each(c, (*[]Exchange)(list), MaxTies, func(c *wire.Coder, x *Exchange) {
+		wire.Uint(c, &x.Neighbour)
+		c.Float(&x.ImportMW)
+		c.Float(&x.PaymentPerH)
+	})
+}

@@ -1,0 +1,115 @@
+package model
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A report with bids has a number for each pair of an offer and a watched line. How many of
+// each it needs depends on prices and flows, which other regions move: one false load makes a
+// region want to bid everything. So that nobody can make a report too large to arrive in time:
+//
+//   - the offers at one bus share one footprint (Bid.Twin);
+//   - a report can travel without what it repeats of an earlier one (Report.Abridged);
+//   - an answer appends no more than the region's line can carry (Region.fit). The rest waits
+//     for the next round, and in the end for the central solve, which asks only for the region's data.
+
+// WholeAnswers is how many answers' worth a whole report may hold. A replica that has restarted
+// needs it whole, and the region must still not be late.
+const WholeAnswers = 3
+
+// An Abridgement marks a report that leaves out the offers and the watched lines, or else the disclosure,
+// of the same region's report on an earlier round. It is not valid until it has been restored.
+type Abridgement struct {
+	Since uint64 // that round
+	// Whole is for the sender to fill in with the digest that it signed, for those who only watch a link.
+	Whole [32]byte
+	// Tails are what the lines that are new add to the earlier offers' footprints, offer by offer.
+	// Twins have none.
+	Tails []float64
+}
+
+// Code implements wire.Value.
+func (a *Abridgement) Code(c *wire.Coder) {
+	wire.Uint(c, &a.Since)
+	c.Fixed(a.Whole[:])
+	wire.Each(c, &a.Tails, MaxFootprints, codeMostlyZero)
+}
+
+// Abridgement returns the mark of an abridged report, or nil if the report is whole.
+func (r *Report) Abridgement() *Abridgement {
+	if r.Bids == nil {
+		return nil
+	}
+	return r.Bids.Abridged
+}
+
+// Abridged returns r without what it repeats of the region's answer to an earlier round. It
+// returns r itself unless r extends that answer's bids, or repeats its disclosure.
+func (r *Report) Abridged(earlier *Report, round uint64) *Report {
+	if r.Disclosure != nil && earlier.Disclosure != nil && r.Disclosure.Equal(earlier.Disclosure) {
+		short := *r
+		short.Disclosure, short.Bids = nil, &Bids{Abridged: &Abridgement{Since: round}}
+		return &short
+	}
+	if r.Bids == nil || earlier.Bids == nil || !r.Extends(earlier) {
+		return r
+	}
+	short, known := *r, len(earlier.Bids.Offers)
+	short.Watched = r.Watched[len(earlier.Watched):]
+	short.Bids = &Bids{Abridged: &Abridgement{Since: round}, Offers: r.Bids.Offers[known:], Blocks: r.Bids.Blocks}
+	for _, b := range r.Bids.Offers[:known] {
+		if b.Twin == 0 {
+			short.Bids.Abridged.Tails = append(short.Bids.Abridged.Tails, b.Footprint[len(earlier.BaseMW):]...)
+		}
+	}
+	return &short
+}
+
+// Restored undoes Abridged, for a report from a sender who may be hostile. earlier must be valid.
+// The result has yet to be validated.
+func (r *Report) Restored(earlier *Report) (*Report, error) {
+	if earlier.Disclosure != nil {
+		whole := *r
+		whole.Disclosure, whole.Bids = earlier.Disclosure, nil
+		return &whole, nil
+	}
+	errMisfit := errors.New("an abridged report does not fit the report that it adds to")
+	added := len(r.Watched)
+	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > MaxFootprints {
+		return nil, errMisfit
+	}
+	whole, tails := *r, r.Bids.Abridged.Tails
+	whole.Watched = slices.Concat(earlier.Watched, r.Watched)
+	whole.Bids = &Bids{Offers: slices.Concat(earlier.Bids.Offers, r.Bids.Offers), Blocks: r.Bids.Blocks}
+	for k, b := range earlier.Bids.Offers {
+		if b.Twin != 0 {
+			continue
+		}
+		if len(tails) < added {
+			return nil, errMisfit
+		}
+		whole.Bids.Offers[k].Footprint, tails = append(slices.Clip(b.Footprint), tails[:added]...), tails[added:]
+	}
+	if len(tails) > 0 || !whole.Bids.joinTwins() {
+		return nil, errMisfit
+	}
+	return &whole, nil
+}
+
+// joinTwins gives each twin its footprint. It reports false if one has no offer to take that
+// from, or if a few bytes would stand for more numbers than any report may have.
+func (b *Bids) joinTwins() bool {
+	numbers := 0
+	for k := range b.Offers {
+		o := &b.Offers[k]
+		if uint(o.Twin) > uint(k) {
+			return false
+		}
+		o.Footprint = b.Offers[k-o.Twin].Footprint
+		numbers += len(o.Footprint)
+	}
+	return numbers <= MaxFootprints
+}

@@ -1,0 +1,270 @@
+package interior
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// An Network is a region's own network, factored down to its boundary buses.
+// A bus is named by its position in the region's list, and a line by its
+// position among those in service.
+type Network struct {
+	Buses      []int
+	InService  []grid.Branch
+	Lines      []grid.Branch // the same, but for any that are stranded: see cancel.go
+	edges      []sparse.Edge // one for each line
+	stiff      bool          // some line is; see stiff.go
+	factor     *sparse.Factor
+	Equivalent *model.Equivalent
+	origins    []int // for each boundary bus, the first that the region's lines join it to
+
+	shares  [][]model.Term // see sharesOf
+	bundled []*Bundle      // see bundles
+}
+
+// New factors a valid region's lines. The ends of its ties, and any bus whose
+// ID is in promoted, become boundary buses.
+func New(data *grid.Region, promoted []int) (*Network, error) {
+	inService := linesInService(data)
+	n, err := factorLines(data, inService, promoted)
+	if err != nil {
+		return nil, err
+	}
+	if live := n.withoutStranded(); len(live) < len(inService) {
+		if n, err = factorLines(data, live, promoted); err != nil {
+			return nil, err
+		}
+	}
+	n.InService, n.Equivalent.Links = inService, n.rejoin(n.Equivalent.Links)
+	return n, n.Equivalent.Validate()
+}
+
+func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Network, error) {
+	n := &Network{Buses: busIDs(data), Lines: lines}
+	for _, l := range n.Lines {
+		n.edges = append(n.edges, sparse.Edge{From: n.Position(l.From), To: n.Position(l.To), Weight: l.MWPerRad})
+	}
+	n.stiff = model.AnyStiff(n.edges)
+	keep := make([]bool, len(n.Buses))
+	for i := range data.Ties {
+		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); at >= 0 {
+			keep[at] = true
+		}
+	}
+	for _, id := range promoted {
+		if at := n.Position(id); at >= 0 {
+			keep[at] = true
+		}
+	}
+	var err error
+	if n.factor, err = sparse.Eliminate(n.edges, keep); err != nil {
+		return nil, err
+	}
+	e := &model.Equivalent{Region: data.ID, Ties: model.UnratedTies(data.Ties)}
+	piece, _ := sparse.Pieces(n.edges, len(n.Buses))
+	origins := map[int]int{}
+	for at, bus := range n.factor.Kept {
+		if _, known := origins[piece[bus]]; !known {
+			origins[piece[bus]] = at
+		}
+		e.Buses, n.origins = append(e.Buses, n.Buses[bus]), append(n.origins, origins[piece[bus]])
+	}
+	for _, l := range n.factor.Edges {
+		l.From, _ = slices.BinarySearch(n.factor.Kept, l.From)
+		l.To, _ = slices.BinarySearch(n.factor.Kept, l.To)
+		e.Links = append(e.Links, l)
+	}
+	n.Equivalent = e
+	return n, nil
+}
+
+func busIDs(data *grid.Region) []int {
+	ids := make([]int, len(data.Buses))
+	for i, b := range data.Buses {
+		ids[i] = b.ID
+	}
+	return ids
+}
+
+func linesInService(data *grid.Region) []grid.Branch {
+	return slices.DeleteFunc(slices.Clone(data.Lines), func(l grid.Branch) bool { return !l.InService })
+}
+
+// Describes reports whether n is still the network of data, whatever its ratings now are.
+func (n *Network) Describes(data *grid.Region) bool {
+	return n.Equivalent.Region == data.ID && slices.Equal(n.Equivalent.Ties, model.UnratedTies(data.Ties)) &&
+		slices.Equal(n.Buses, busIDs(data)) &&
+		slices.EqualFunc(n.InService, linesInService(data), func(a, b grid.Branch) bool { return model.Unrated(a) == model.Unrated(b) })
+}
+
+// Rerate takes the lines' ratings from data that n describes.
+func (n *Network) Rerate(data *grid.Region) {
+	n.Lines = slices.Clone(n.Lines)
+	for l := range n.Lines {
+		n.Lines[l] = *data.Branch(n.Lines[l].ID)
+	}
+}
+
+// Position finds a bus by its ID, or returns -1.
+func (n *Network) Position(id int) int {
+	if at, ok := slices.BinarySearch(n.Buses, id); ok {
+		return at
+	}
+	return -1
+}
+
+// Line finds a line in service by its ID.
+func (n *Network) Line(id int) (int, bool) {
+	return slices.BinarySearchFunc(n.Lines, id, func(l grid.Branch, id int) int { return l.ID - id })
+}
+
+// Withdrawals returns what each bus injects when no generator runs. A phase
+// shifter acts as a fixed transfer between its ends.
+func (n *Network) Withdrawals(data *grid.Region) []float64 {
+	x := make([]float64, len(n.Buses))
+	for i, b := range data.Buses {
+		x[i] = -b.LoadMW - b.ShuntMW
+	}
+	for l, e := range n.edges {
+		x[e.From] -= n.Lines[l].ShiftMW
+		x[e.To] += n.Lines[l].ShiftMW
+	}
+	return x
+}
+
+// Vector takes over a list by bus, with room for fine parts if they are needed.
+func (n *Network) Vector(list []float64) sparse.Vector { return sparse.NewVector(list, n.stiff) }
+
+// Spread turns x from injections at every bus into angles, given those at the
+// boundary (none for zero), and returns the equivalent injections there.
+//
+// It measures those angles from a bus of the region's own. Whoever chooses where the pool measures
+// them from could otherwise make them so large that rounding hid every flow.
+func (n *Network) Spread(x, boundary sparse.Vector) []float64 {
+	held := sparse.NewVector(make([]float64, len(boundary.Coarse)), n.stiff)
+	for bus := range held.Coarse {
+		held.Set(bus, boundary.At(bus).Minus(boundary.At(n.origins[bus])))
+	}
+	return x.Solve(n.factor, held).Coarse
+}
+
+// AtBoundaryMW is the total size of the equivalent injections of x, which it
+// uses up. Series capacitors can make it far larger than x's own.
+func (n *Network) AtBoundaryMW(x []float64) (mw float64) {
+	n.factor.Reduce(x)
+	for _, bus := range n.factor.Kept {
+		mw += math.Abs(x[bus])
+	}
+	return mw
+}
+
+func (n *Network) FlowMW(l int, angles sparse.Vector) float64 {
+	e := n.edges[l]
+	return e.Weight*angles.Between(e.From, e.To) + n.Lines[l].ShiftMW
+}
+
+// sources returns how hard the shadow prices of some lines pull on the prices at
+// their ends. Prices follow from these as angles do from injections.
+func (n *Network) sources(lines []int, shadows []float64) sparse.Vector {
+	x := n.Vector(make([]float64, len(n.Buses)))
+	for i, l := range lines {
+		e := n.edges[l]
+		x.Move(e.From, e.To, e.Weight, shadows[i])
+	}
+	return x
+}
+
+// Prices returns every bus's price, given those at the boundary and the shadow
+// prices of some lines.
+func (n *Network) Prices(boundary []float64, lines []int, shadows []float64) []float64 {
+	x := n.sources(lines, shadows)
+	x.Solve(n.factor, sparse.Plain(boundary))
+	return x.Coarse
+}
+
+// Sensitivity returns the flow on a line for each MW injected at each bus,
+// while the boundary's angles are held.
+func (n *Network) Sensitivity(l int) []float64 {
+	return n.Prices(nil, []int{l}, []float64{-1})
+}
+
+// SharesOf returns how a bus's injection divides among the boundary buses. The
+// same numbers say how its angle follows theirs.
+func (n *Network) SharesOf(bus int) []model.Term {
+	if n.shares == nil {
+		n.shares = make([][]model.Term, len(n.Buses))
+		x := make([]float64, len(n.Buses))
+		for i, kept := range n.factor.Kept {
+			clear(x)
+			x[kept] = 1
+			n.factor.Extend(x)
+			for b, share := range x {
+				if share != 0 {
+					n.shares[b] = append(n.shares[b], model.Term{i, share})
+				}
+			}
+		}
+	}
+	return n.shares[bus]
+}
+
+// Terms returns the flow that each boundary angle drives through a line.
+func (n *Network) Terms(l int) []model.Term {
+	var terms []model.Term
+	sum, rounding := 0.0, 1e-14*model.RoundedWeight(n.edges[l].Weight) // as on a radial line
+	for bus, mwPerRad := range n.denseTerms(l) {
+		if math.Abs(mwPerRad) >= rounding {
+			terms, sum = append(terms, model.Term{bus, mwPerRad}), sum+mwPerRad
+		}
+	}
+	if len(terms) < 2 {
+		return nil
+	}
+	terms[contingency.LargestTerm(terms)].MWPerRad -= sum // so that they cancel, as they must
+	return terms
+}
+
+func (n *Network) denseTerms(l int) []float64 {
+	e := n.edges[l]
+	if sparse.Stiff(e.Weight) {
+		// The shares of its two ends are equal to the last digit. But the network's
+		// equations are symmetric, so its terms are also the pull of a shadow price of -1.
+		return n.Spread(n.sources([]int{l}, []float64{-1}), sparse.Vector{})
+	}
+	dense := make([]float64, len(n.factor.Kept))
+	for _, t := range n.SharesOf(e.From) {
+		dense[t.Bus] = t.MWPerRad
+	}
+	for _, t := range n.SharesOf(e.To) {
+		dense[t.Bus] -= t.MWPerRad
+	}
+	for bus := range dense {
+		dense[bus] *= e.Weight
+	}
+	return dense
+}
+
+// Along returns each line's flow for 1 MW sent between line k's ends, while the boundary's angles are held.
+func (n *Network) Along(k int) []float64 {
+	x := n.Vector(make([]float64, len(n.Buses)))
+	x.Move(n.edges[k].From, n.edges[k].To, 1, -1)
+	n.Spread(x, sparse.Vector{})
+	mw := make([]float64, len(n.Lines))
+	for l, e := range n.edges {
+		mw[l] = e.Weight * x.Between(e.From, e.To)
+	}
+	return mw
+}
+
+func (n *Network) FlowsMW(angles sparse.Vector) []float64 {
+	mw := make([]float64, len(n.Lines))
+	for l := range mw {
+		mw[l] = n.FlowMW(l, angles)
+	}
+	return mw
+}

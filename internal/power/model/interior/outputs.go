@@ -1,0 +1,68 @@
+package interior
+
+import (
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+func Ratings(data *grid.Region, n *Network) (r model.Ratings) {
+	for i := range data.Ties {
+		r.Ties = append(r.Ties, model.RatingOf(&data.Ties[i].Branch))
+	}
+	counts := func(branch int) bool {
+		_, isTie := model.FindTie(data.Ties, branch)
+		_, isLine := n.Line(branch)
+		return isTie || isLine
+	}
+	for _, f := range data.Interfaces {
+		f.Interface = f.Within(counts)
+		r.Interfaces = append(r.Interfaces, f)
+	}
+	return r
+}
+
+// Publish lists and sums the sources' rounded amounts and the buses' prices.
+func Publish(data *grid.Region, n *Network, injectedMW map[Source]float64, prices []float64, b *model.Boundary) model.Outputs {
+	o := model.Outputs{Constraints: b.Constraints()}
+	for i, bus := range data.Buses {
+		price, loadMW := model.Rounded(prices[i], model.StepsPerUnit), bus.LoadMW+bus.ShuntMW
+		shortMW := injectedMW[Source{shortage, bus.ID}]
+		if shortMW > 0 {
+			o.Shortages = append(o.Shortages, model.Unbalance{Bus: bus.ID, MW: shortMW})
+		}
+		if mw := -injectedMW[Source{Surplus, bus.ID}]; mw > 0 {
+			o.Surpluses = append(o.Surpluses, model.Unbalance{Bus: bus.ID, MW: mw})
+		}
+		o.Prices = append(o.Prices, model.Price{Bus: bus.ID, LMP: price})
+		o.LoadMW += loadMW
+		o.LoadPaymentPerH += prices[i] * (loadMW - shortMW) // unrounded, since huge loads that cancel would magnify that
+	}
+	for _, g := range data.Gens {
+		mw := injectedMW[Source{Generator, g.ID}]
+		if g.InService {
+			o.CostPerH += g.CostPerH(mw)
+			o.GenRevenuePerH += o.Prices[n.Position(g.Bus)].LMP * mw
+		}
+		o.Gens = append(o.Gens, model.Output{Gen: g.ID, MW: mw})
+	}
+	o.LoadMW = model.Rounded(o.LoadMW, model.StepsPerUnit)
+	for _, sum := range []*float64{&o.CostPerH, &o.LoadPaymentPerH, &o.GenRevenuePerH} {
+		*sum = model.RoundedPerH(*sum)
+	}
+	return o
+}
+
+// InjectedMW returns what each source injects, as published. One that is not listed injects nothing.
+func InjectedMW(o *model.Outputs) map[Source]float64 {
+	mw := make(map[Source]float64, len(o.Gens))
+	for _, g := range o.Gens {
+		mw[Source{Generator, g.Gen}] = g.MW
+	}
+	for _, v := range o.Shortages {
+		mw[Source{shortage, v.Bus}] = v.MW
+	}
+	for _, v := range o.Surpluses {
+		mw[Source{Surplus, v.Bus}] = -v.MW
+	}
+	return mw
+}

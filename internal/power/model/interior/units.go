@@ -1,0 +1,194 @@
+package interior
+
+import (
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// The optimiser knows only units, each of which offers a range of MW along one straight
+// line. A generator is one unit for each piece of its offer curve. Since its price never
+// falls, the pieces fill in order by themselves.
+//
+// A bus's shortage is a unit too: the demand that the bus must take, bid at the shortage
+// price. The bus starts from nothing served, and the unit runs from all that demand
+// (a negative output) up to zero. A surplus is its mirror image. Measured that way, a load
+// of a hundred million MW never enters a sum, but only the little of it that is served.
+
+// A Source is what a dispatch publishes an amount for.
+type Source struct {
+	Kind kind
+	id   int // the generator's or the bus's
+}
+
+func (s Source) String() string {
+	return fmt.Sprintf([...]string{"generator %d", "the shortage at bus %d", "the surplus at bus %d"}[s.Kind], s.id)
+}
+
+type kind uint8
+
+const (
+	Generator kind = iota
+	shortage
+	Surplus
+)
+
+// A Unit has the ID, limits and line of its embedded Gen, and no curve.
+type Unit struct {
+	grid.Gen
+	UnitKey
+	// OffsetMW is added to the sum of a source's units to give what it injects: a
+	// generator's output, a shortage, or minus a surplus.
+	OffsetMW float64
+	BusIndex int     // its position in the region
+	Rise     float64 // of its offer, in $/MWh per MW
+	Neutral  float64 // the slope for when nothing is known
+}
+
+// A UnitKey names a unit from one interval to the next.
+type UnitKey struct {
+	Source
+	segment int
+}
+
+// Units lists the units of a region, with those of each source together: the
+// generators in service, then the shortages, then the surpluses.
+func Units(data *grid.Region, n *Network) (units []Unit) {
+	takesMW, givesMW := make([]float64, len(data.Buses)), make([]float64, len(data.Buses))
+	for _, g := range data.Gens {
+		if g.InService {
+			bus := n.Position(g.Bus)
+			units = appendGenerator(units, g, bus)
+			takesMW[bus], givesMW[bus] = takesMW[bus]+max(-g.MaxMW, 0), givesMW[bus]+max(g.MinMW, 0)
+		}
+	}
+	for bus, b := range data.Buses {
+		if mw := max(b.LoadMW+b.ShuntMW, 0) + takesMW[bus]; mw > 0 && data.ShortagePrice > 0 {
+			line := grid.Gen{ID: b.ID, Bus: b.ID, MinMW: -mw, C1: data.ShortagePrice}
+			units = append(units, NewUnit(line, UnitKey{Source: Source{shortage, b.ID}}, bus, mw, line.C1))
+		}
+	}
+	for bus, b := range data.Buses {
+		if mw := max(-b.LoadMW-b.ShuntMW, 0) + givesMW[bus]; mw > 0 && data.SurplusPrice > 0 {
+			line := grid.Gen{ID: b.ID, Bus: b.ID, MaxMW: mw, C1: -data.SurplusPrice}
+			units = append(units, NewUnit(line, UnitKey{Source: Source{Surplus, b.ID}}, bus, -mw, line.C1))
+		}
+	}
+	return units
+}
+
+// appendGenerator keeps each piece where it lies on the curve, so that a piece's output
+// is the generator's, clipped to that piece.
+func appendGenerator(units []Unit, g grid.Gen, bus int) []Unit {
+	from := Source{Generator, g.ID}
+	if len(g.Curve) == 0 {
+		return append(units, NewUnit(g, UnitKey{Source: from}, bus, 0, g.C1))
+	}
+	for i, p := range g.Curve.Pieces(g.MinMW, g.MaxMW) {
+		line, offsetMW := grid.Gen{ID: g.ID, Bus: g.Bus, MinMW: p.FromMW, MaxMW: p.ToMW, C2: p.Rise / 2, C1: p.Price - p.Rise*p.FromMW}, 0.0
+		if i > 0 {
+			offsetMW = -p.FromMW
+		}
+		units = append(units, NewUnit(line, UnitKey{from, p.Segment}, bus, offsetMW, p.Price))
+	}
+	return units
+}
+
+// NewUnit is also given a price that is typical of the unit's offer.
+func NewUnit(line grid.Gen, key UnitKey, bus int, offsetMW, price float64) Unit {
+	u := Unit{Gen: line, UnitKey: key, OffsetMW: offsetMW, BusIndex: bus, Rise: 2 * line.C2}
+	typical := u
+	typical.C1 = price
+	u.Neutral = 1 / (u.Rise + max(neutralSweep, sweepShare*math.Abs(typical.Blurred(WidestBlur).C1))/SpanMW(line))
+	return u
+}
+
+// IdleMW returns what each bus injects when all its units are at zero.
+func IdleMW(data *grid.Region, n *Network, units []Unit) []float64 {
+	x := n.Withdrawals(data)
+	for _, u := range units {
+		x[u.BusIndex] += u.OffsetMW
+	}
+	return x
+}
+
+// BySource cuts a list of units into those of each source.
+func BySource(units []Unit) (groups [][]Unit) {
+	for start := 0; start < len(units); {
+		end := start + 1
+		for end < len(units) && units[end].Source == units[start].Source {
+			end++
+		}
+		groups, start = append(groups, units[start:end]), end
+	}
+	return groups
+}
+
+// PositionOf is where on a unit's line its source injects so much. It may be outside the unit's range.
+func (u *Unit) PositionOf(injectedMW float64) float64 {
+	if u.Kind == Generator {
+		return injectedMW
+	}
+	return injectedMW - u.OffsetMW
+}
+
+// Start is the unit's output for a source that injected so much before. No grid could carry
+// an absurd load, so such a one starts unserved.
+func (u *Unit) Start(injectedMW float64) float64 {
+	mw := u.Clip(u.PositionOf(injectedMW))
+	if u.Kind != Generator && math.Abs(mw) > model.OrdinaryMW {
+		return 0
+	}
+	return mw
+}
+
+// Resting reports whether the unit is a shortage or a surplus of nothing.
+func (u *Unit) Resting(mw float64) bool { return u.Kind != Generator && mw == -u.OffsetMW }
+
+// Size is how many small regions a region counts as, in sharing out the
+// mismatch that a dispatch may have: each source brings its own rounding.
+func Size(units []Unit) float64 {
+	return max(1, float64(len(BySource(units)))/model.UnitsPerShare)
+}
+
+// A report sums its generators' supply lines, but a replica that knows the region's
+// network can often take the sum apart, and a line's slope and intercept both follow
+// from the offer. So in plain rounds a generator does not work from its offer at all,
+// but from the middle of a cell of prices that holds it. The cell's width is its blur.
+//
+// The cells are fixed, and each narrower one lies within a wider one. So whatever a
+// report says, and however many are averaged or compared, it tells no more of the offer
+// than the narrowest cell that has been used. That takes no secret and no randomness.
+//
+// A generator whose price is well outside its cell belongs at the same limit whatever
+// its offer is. Only one whose price comes near has to sharpen its offer, and only as
+// fast as the pool converges. A marginal one ends with no blur.
+const (
+	WidestBlur = 1.0 // $/MWh
+)
+
+// Blurred returns the unit with its offer curve moved to the middle of its cell. Each
+// generator's cells start elsewhere, so that the errors neither add up nor make ties.
+func (u Unit) Blurred(blur float64) *Unit {
+	if blur > 0 {
+		_, start := math.Modf(float64(u.ID) * math.Phi)
+		u.C1 = start + (math.Floor((u.C1-start)/blur)+0.5)*blur
+	}
+	return &u
+}
+
+// How generators choose their slopes, which are in MW per $/MWh. The values
+// are from a search over many grids; none is delicate.
+const (
+	neutralSweep = 7.0 // $/MWh over which a neutral line sweeps a generator's range
+	sweepShare   = 0.3 // or this share of its offer, if more: scarcity is priced in thousands
+)
+
+func SpanMW(g grid.Gen) float64 { return min(max(g.MaxMW-g.MinMW, 1e-9), model.NeutralMW) }
+
+func (u *Unit) Movable() bool            { return u.MaxMW > u.MinMW }
+func (u *Unit) Marginal(mw float64) bool { return mw > u.MinMW && mw < u.MaxMW }
+func (u *Unit) Clip(mw float64) float64  { return min(max(mw, u.MinMW), u.MaxMW) }
+func (u *Unit) Offer(mw float64) float64 { return u.C1 + u.Rise*mw }

@@ -1,0 +1,110 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A BindingSum is a pair or an interface that has a shadow price, as a dispatch lists it. The price is
+// positive if a pair binds from→to, or an interface at its upper limit.
+type BindingSum struct {
+	Branch, Contingency int // of a pair
+	Interface           int
+	Shadow              float64
+	OverMW              float64 // of a branch's pairs, only the first has its overload
+}
+
+// A Listing is what a dispatch lists under one region of the limits on sums of flows. Like the
+// overloads, it is as of this dispatch even if the region is absent.
+type Listing struct {
+	Sums []BindingSum // the pairs on its own branches and then its interfaces, ascending
+	contingency.Count
+}
+
+func (s BindingSum) compare(t BindingSum) int {
+	return cmp.Or(s.Interface-t.Interface, s.Branch-t.Branch, s.Contingency-t.Contingency)
+}
+
+func (s BindingSum) SameGroup(t BindingSum) bool {
+	return s.Branch == t.Branch && s.Interface == t.Interface
+}
+
+// Listing returns that of valid boundary values.
+func (b *Boundary) Listing() Listing {
+	l := Listing{Count: b.Contingencies}
+	for _, s := range b.Sums {
+		entry := BindingSum{Shadow: Rounded(math.Copysign(s.Shadow, float64(s.Case)), StepsPerUnit), OverMW: Rounded(s.OverMW, StepsPerUnit)}
+		if s.Kind == PairSum {
+			entry.Branch, entry.Contingency = s.Group, max(s.Case, -s.Case)
+		} else {
+			entry.Interface = s.Group
+		}
+		if s.Kind != RatingSum && entry.Shadow != 0 && s.Lister == b.Region {
+			l.Sums = append(l.Sums, entry)
+		}
+	}
+	slices.SortFunc(l.Sums, BindingSum.compare)
+	for i := len(l.Sums) - 1; i > 0; i-- {
+		switch s, before := &l.Sums[i], &l.Sums[i-1]; {
+		case s.compare(*before) == 0: // both limits of an interface whose limits are equal
+			before.Shadow = Rounded(before.Shadow+s.Shadow, StepsPerUnit)
+			s.Shadow = 0
+		case s.SameGroup(*before):
+			s.OverMW = 0
+		}
+	}
+	l.Sums = slices.DeleteFunc(l.Sums, func(s BindingSum) bool { return s.Shadow == 0 })
+	return l
+}
+
+// IsZero reports whether there is nothing to list, as in any pool without contingencies or interfaces.
+func (l *Listing) IsZero() bool { return len(l.Sums) == 0 && l.Count == contingency.Count{} }
+
+// Equal reports whether two listings are the same in every figure.
+func (l *Listing) Equal(other *Listing) bool {
+	return slices.Equal(l.Sums, other.Sums) && l.Count == other.Count
+}
+
+// Validate rejects a listing that the encoding or a document would not carry exactly.
+func (l *Listing) Validate() error {
+	for i, s := range l.Sums {
+		isPair := s.Branch > 0 && s.Contingency > 0 && s.Interface == 0
+		isInterface := s.Branch == 0 && s.Contingency == 0 && s.Interface > 0
+		ok := (isPair || isInterface) && max(s.Branch, s.Contingency, s.Interface) <= MaxID &&
+			s.Shadow != 0 && onStep(s.Shadow, StepsPerUnit) && s.OverMW >= 0 && onStep(s.OverMW, StepsPerUnit)
+		if i > 0 {
+			ok = ok && l.Sums[i-1].compare(s) < 0 && (s.OverMW == 0 || !s.SameGroup(l.Sums[i-1]))
+		}
+		if !ok {
+			return errors.New("binding pairs and interfaces must be in order, with one overload each at most, and six decimals")
+		}
+	}
+	return nil
+}
+
+// Cap is the price at which the sum gives way, or 0.
+func (s BindingSum) Cap(p grid.Penalties) float64 {
+	if s.Interface != 0 {
+		return p.LinePriceCap
+	}
+	return p.ContingencyPriceCap
+}
+
+// Code implements wire.Value. Each sum is its branch, its contingency and its interface (unsigned), and its
+// shadow price and its overload in millionths (signed). The two counts follow.
+func (l *Listing) Code(c *wire.Coder) {
+	wire.Each(c, &l.Sums, MaxEntries, func(c *wire.Coder, s *BindingSum) {
+		wire.Uint(c, &s.Branch)
+		wire.Uint(c, &s.Contingency)
+		wire.Uint(c, &s.Interface)
+		codeSteps(c, &s.Shadow, StepsPerUnit, 0)
+		codeSteps(c, &s.OverMW, StepsPerUnit, 0)
+	})
+	l.Count.Code(c)
+}

@@ -1,0 +1,24 @@
+package market
+
+import "tieline.dev/tieline/internal/power/model"
+
+// An interval has one clock, which counts steps. Every update states the step, and every answer
+// echoes it. It moves on when all have answered the present step and some answer cannot end the
+// interval, or all together break a sum. So a step lasts for at most one slow answer, and neither
+// a straggler, nor a leader that uses old reports, nor a pool that only repeats rounds makes the
+// clock run faster.
+//
+// The clock takes an interval through three stages, and never back: plain rounds, bids from
+// BidStep, and a central solve at CentralStep (disclose.go). The leader asks for that by an update
+// that holds nothing but the request, and a witness countersigns it only if it would have asked too.
+// A warm pool that bids starts at BidStep, so it has ten steps of bids, the request and the schedule.
+
+// Step returns the step of the update that follows from this market.
+func (m *Problem) Step() int {
+	step := int(m.echo(func(r *model.Report) float64 { return float64(r.Steps) }))
+	behind := m.AnyReport(func(r *model.Report) bool { return r.Steps < step })
+	if !behind && (m.Breached || m.AnyReport(func(r *model.Report) bool { return !r.Settled() || !r.Closing })) {
+		step++
+	}
+	return min(step, model.CentralStep)
+}

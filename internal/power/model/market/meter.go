@@ -1,0 +1,41 @@
+package market
+
+import (
+	"math"
+	"time"
+)
+
+// The solver has no clock, so that a seed replays it and every replica gives up on the same
+// inputs. It counts its work instead, and states that as the time that one ordinary core would
+// take. The estimate is good to a factor of about two: see journal/bounded-solving.md.
+
+// What each kind of work costs, in nanoseconds.
+const (
+	MultiplicationNs = 0.7  // as market.work counts them
+	BlockedProductNs = 0.25 // in a product of matrices
+	SparseEntryNs    = 2    // of a factor, in one solve
+	ReportNumberNs   = 8    // to read one number of a report, and check an update against it
+	CopiedBusNs      = 10_000
+	SteppedBusNs     = 1_500
+	// Numbers with fine parts (stiff.go) make an auction and a sparse solve so many times slower.
+	WideAuction, WideSolve = 3, 10
+)
+
+// A Meter counts the work of a solver, and of the solver that it starts for a central solve.
+type Meter struct {
+	Spent time.Duration
+	Limit time.Duration // the reading at which the present call gives up
+}
+
+func NewMeter() *Meter { return &Meter{Limit: math.MaxInt64} }
+
+// Cut gives the present call at most so much more work, if it has a limit at all.
+func (g *Meter) Cut(more time.Duration) {
+	if g.Limit != math.MaxInt64 {
+		g.Limit = min(g.Limit, g.Spent+more)
+	}
+}
+
+func (g *Meter) Add(count int64, eachNs float64) { g.Spent += time.Duration(float64(count) * eachNs) }
+
+func (g *Meter) Exhausted() bool { return g.Spent >= g.Limit }

@@ -1,0 +1,179 @@
+package market
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A Point is a candidate solution of a market, and how far it is from balance.
+type Point struct {
+	Multipliers            []float64 // by row
+	Prices, Angles         []float64 // by bus
+	FinePrices, FineAngles []float64 // nil unless the network is wide
+	TakenMW                []float64 // by bid
+
+	supplyMW []float64 // each bus's injection at those prices
+	localMW  []float64 // by row: the part of its flow that does not follow from angles
+}
+
+func (m *Problem) NewPoint() *Point {
+	buses, rows := len(m.Island), len(m.Rows)
+	prices, angles := m.NewVector(), m.NewVector()
+	return &Point{Multipliers: make([]float64, rows), Prices: prices.Coarse, Angles: angles.Coarse,
+		FinePrices: prices.Fine, FineAngles: angles.Fine, TakenMW: make([]float64, m.FirstBid[len(m.In)]+len(m.Overloads)),
+		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
+}
+
+func (p *Point) WidePrices() sparse.Vector {
+	return sparse.Vector{Coarse: p.Prices, Fine: p.FinePrices}
+}
+
+func (p *Point) wideAngles() sparse.Vector {
+	return sparse.Vector{Coarse: p.Angles, Fine: p.FineAngles}
+}
+
+// Supply evaluates every region's model at the point's prices.
+func (m *Problem) Supply(p *Point) {
+	var x, mw []float64
+	net := m.Net(p.Multipliers)
+	for i, in := range m.In {
+		if in.StandIn != nil {
+			copy(m.Buses(p.supplyMW, i), m.HeldMW(i))
+			continue
+		}
+		x = model.Offered(x[:0], m.Buses(p.Prices, i), m.Lines(net, i))
+		mw = in.Report.At(x, m.Taken(p.TakenMW, i), mw)
+		copy(m.Lines(p.localMW, i), mw[copy(m.Buses(p.supplyMW, i), mw):])
+	}
+	clear(p.localMW[:len(m.Roots)])
+	for bus, shiftMW := range m.ShiftMW {
+		p.supplyMW[bus] += shiftMW
+		p.localMW[m.Island[bus]] += p.supplyMW[bus]
+	}
+}
+
+// FlowMW is the value of row j: an island's surplus, a branch's flow, or a sum.
+func (m *Problem) FlowMW(p *Point, j int) float64 {
+	r := &m.Rows[j]
+	if r.Sum != nil {
+		return m.sumMW(p, r.Sum)
+	}
+	return contingency.FlowAt(r.Terms, p.wideAngles().From(r.Start)) + r.ShiftMW + p.localMW[j]
+}
+
+// BreachMW is how far row j is from where its multiplier says it should be.
+// At the ceiling, a row is allowed past its bound.
+func (m *Problem) BreachMW(p *Point, j int) float64 {
+	r, flow, multiplier := &m.Rows[j], m.FlowMW(p, j), p.Multipliers[j]
+	if multiplier == r.Ceiling && flow > r.HighMW || multiplier == -r.Ceiling && flow < r.LowMW {
+		return 0
+	}
+	return model.BreachMW(flow, r.LowMW, r.HighMW, multiplier)
+}
+
+// MismatchMW returns what is left at each bus once the angles' flows are gone.
+func (m *Problem) MismatchMW(p *Point) []float64 {
+	x := slices.Clone(p.supplyMW)
+	sparse.Plain(x).Drain(m.Edges, p.wideAngles())
+	return x
+}
+
+// Strain is MismatchMW's twin for prices: it is zero at every bus if and only
+// if they follow from the shadow prices.
+func (m *Problem) Strain(p *Point) sparse.Vector {
+	x := m.Pull(p.Multipliers)
+	x.Drain(m.Edges, p.WidePrices())
+	return x
+}
+
+// ExactStrain is strain, summed with fine parts. The pulls at a bus all but cancel, and near a series capacitor
+// a solve magnifies the rounding of an ordinary sum beyond the last digits that PriceDrift allows.
+func (m *Problem) ExactStrain(p *Point) sparse.Vector {
+	x := m.addPull(sparse.NewVector(make([]float64, len(m.Island)), true), p.Multipliers)
+	x.Drain(m.Edges, p.WidePrices())
+	if !m.Wide {
+		x.Fine = nil
+	}
+	return x
+}
+
+// Pull returns how hard the lines' multipliers pull on each bus's price.
+func (m *Problem) Pull(multipliers []float64) sparse.Vector {
+	return m.addPull(m.NewVector(), multipliers)
+}
+
+func (m *Problem) addPull(x sparse.Vector, multipliers []float64) sparse.Vector {
+	for j, shadow := range m.Net(multipliers) {
+		if r := &m.Rows[j]; shadow != 0 {
+			model.PullOn(x.From(r.Start), r.Terms, shadow)
+		}
+	}
+	return x
+}
+
+// Reprice makes the point's prices follow from its multipliers. It solves for
+// the correction, twice, which is iterative refinement.
+func (m *Problem) Reprice(p *Point) {
+	atRoots := sparse.NewVector(make([]float64, len(m.Roots)), m.Wide)
+	for _, strain := range []func(*Point) sparse.Vector{m.Strain, m.ExactStrain} {
+		for island, root := range m.Roots {
+			atRoots.Set(island, sparse.Wide{Coarse: -p.Multipliers[island]}.Minus(p.WidePrices().At(root)))
+		}
+		x := strain(p)
+		x.Solve(m.Factor, atRoots)
+		p.WidePrices().Add(x)
+	}
+	m.PinRoots(p)
+}
+
+func (m *Problem) PinRoots(p *Point) {
+	for island, root := range m.Roots {
+		p.WidePrices().Set(root, sparse.Wide{Coarse: -p.Multipliers[island]})
+	}
+}
+
+// Flow makes the point's supplies and angles follow from its prices.
+func (m *Problem) Flow(p *Point) {
+	m.Supply(p)
+	x := sparse.NewVector(m.MismatchMW(p), m.Wide)
+	x.Solve(m.Factor, sparse.Vector{})
+	p.wideAngles().Add(x)
+}
+
+// ErrorMW is what a point leaves over that no region could see for itself: the
+// worst region's mismatch, plus any breach beyond the stopping rule's. It is at least
+// any island's breach, so that the root of one that is settled passes Islands.
+func (m *Problem) ErrorMW(p *Point, mismatchMW []float64) float64 {
+	regionMW, rowMW, islandMW := make([]float64, len(m.In)), 0.0, 0.0
+	for i := range m.In {
+		for bus := m.Start[i]; bus < m.Start[i+1]; bus++ {
+			mw := math.Abs(mismatchMW[bus])
+			if island := m.Island[bus]; m.Roots[island] == bus {
+				mw = max(0, mw-m.Rows[island].HighMW)
+			}
+			regionMW[i] += mw
+		}
+	}
+	for j := range m.Rows {
+		r := &m.Rows[j]
+		mw := model.BreachMW(m.FlowMW(p, j), r.LowMW, r.HighMW, p.Multipliers[j])
+		if m.capped(j) {
+			mw = m.BreachMW(p, j)
+		} else if math.Abs(p.Multipliers[j]) >= min(m.ceiling, model.MaxPublishedPrice) { // not a real price, so never the last round
+			mw += 2 * model.SettledOverloadMW
+		}
+		if isTie := j >= len(m.Roots) && j < len(m.Roots)+len(m.Ties); isTie {
+			mw *= model.BreachWeight(m.FlowMW(p, j), p.Multipliers[j], m.LinePriceCap)
+		}
+		rowMW = max(rowMW, mw-model.SettledOverloadMW)
+		if j < len(m.Roots) {
+			islandMW = max(islandMW, mw)
+		}
+	}
+	return min(max(dense.Largest(regionMW)+rowMW, islandMW), model.MaxMW)
+}

@@ -1,0 +1,79 @@
+package market
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// closingEnergy is the mean energy below which a round may be the last. Above it
+// the next round hardly ever settles every region, so results would be sent in vain.
+const closingEnergy = 1e-6
+
+// echo returns the median of a value that reports echo, or 0 if there are
+// none. That is the previous update's value, whatever a few late or hostile
+// regions say.
+func (m *Problem) echo(value func(*model.Report) float64) float64 {
+	var echoes []float64
+	for _, in := range m.In {
+		if in.Report != nil {
+			echoes = append(echoes, value(in.Report))
+		}
+	}
+	if len(echoes) == 0 {
+		return 0
+	}
+	slices.Sort(echoes)
+	return echoes[len(echoes)/2]
+}
+
+// AnyReport reports whether something is true of a region that is present.
+func (m *Problem) AnyReport(is func(*model.Report) bool) bool {
+	return slices.ContainsFunc(m.In, func(in model.Input) bool { return in.Report != nil && is(in.Report) })
+}
+
+// Signals derives what all slices share. Apart from ErrorMW, they come from
+// sums, quotients and comparisons alone, which every processor rounds alike, so
+// a witness can insist on the exact values.
+func (m *Problem) Signals(p *Point, mismatchMW []float64) model.Signals {
+	s := model.Signals{ErrorMW: m.ErrorMW(p, mismatchMW), Peak: dense.Largest(p.Multipliers), SlackMW: m.SlackMW, LineCap: m.LinePriceCap,
+		Step: m.Step()}
+	s.Eps = max(m.echo(func(r *model.Report) float64 { return r.Eps }), model.LeastEps)
+	energy, movable, answered := 0.0, 0, false
+	for _, in := range m.In {
+		if in.Report != nil && in.Report.Residuals != nil && in.Report.Bids == nil {
+			// A region can hold up the closing only by being seen not to settle.
+			if movable, answered = movable+in.Report.Movable, true; !in.Report.Settled() {
+				energy += in.Report.Residuals.Energy
+			}
+		}
+	}
+	if answered {
+		energy /= float64(max(1, movable))
+		s.Eps = min(max(energy, s.Eps/model.EpsStep, model.LeastEps), model.MaxMoney)
+		s.Closing = energy <= closingEnergy
+	}
+	if m.AnyReport(model.HasBids) {
+		s.Closing = (s.Closing || !m.AnyReport(func(r *model.Report) bool { return r.Bids == nil })) && !m.BlockTaken(p) && !m.leavesAChoice(p)
+	}
+	return s
+}
+
+// leavesAChoice reports whether a point has so high a price that a leader could choose among equal offers. What a
+// witness allows for rounding grows with the pool's highest price, which any region can raise in a corner of its own.
+// Such an interval ends in the central solve, which witnesses repeat.
+func (m *Problem) leavesAChoice(p *Point) bool {
+	return !m.Central && dense.Largest(p.Prices, p.Multipliers) >= model.ProbePrice
+}
+
+// BlockTaken reports whether the point takes any of a block. Some held generator then
+// wants to move.
+func (m *Problem) BlockTaken(p *Point) bool {
+	for i := range m.In {
+		if bids := m.In[i].Bids(); bids != nil && !dense.Within(0, m.Taken(p.TakenMW, i)[len(bids.Offers):]...) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,210 @@
+package market
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// A sumRow is what a sum adds to a row.
+type sumRow struct {
+	*model.Sum
+	Rows     []int // of its parts
+	told     []int // the inputs that learn of its price, ascending
+	Overload int   // its group's among the market's overloads, or -1
+}
+
+// An overload is the bid by which a group gives way.
+type overload struct {
+	model.Bid
+	Rows []int
+}
+
+// BranchRows finds the row of each tie, and of each line that is watched or guarded, by its ID.
+func (m *Problem) BranchRows() map[int]int {
+	rowOf := make(map[int]int, m.FirstSum())
+	for j := len(m.Roots); j < m.FirstSum(); j++ {
+		rowOf[m.Rows[j].Key.Branch] = j
+	}
+	return rowOf
+}
+
+func RowsOfParts(s *model.Sum, rowOf map[int]int) (rows []int, ok bool) {
+	for _, p := range s.Parts {
+		j, found := rowOf[p.Branch]
+		if !found {
+			return nil, false
+		}
+		rows = append(rows, j)
+	}
+	return rows, true
+}
+
+// AddSums appends a row for each sum whose parts all have rows. A sum needs at least one part, and
+// is a limit of the region that has the first.
+func (m *Problem) AddSums(sums []model.Sum) {
+	if m.Pairs = sums; len(sums) == 0 {
+		return
+	}
+	m.DirectWork = directWork
+	rowOf := m.BranchRows()
+	for i := range sums {
+		if rows, ok := RowsOfParts(&sums[i], rowOf); ok && len(rows) > 0 {
+			s := &sumRow{Sum: &sums[i], Rows: rows}
+			for _, j := range rows {
+				s.told = append(s.told, m.InputsOf(j)...)
+			}
+			slices.Sort(s.told)
+			s.told = slices.Compact(s.told)
+			m.addSum(s, m.Rows[rows[0]].Input)
+		}
+	}
+}
+
+// InputsOf returns the inputs that have an end of the branch in row j.
+func (m *Problem) InputsOf(j int) []int {
+	if j >= m.FirstLine[0] {
+		return []int{m.Rows[j].Input}
+	}
+	ends := m.Ties[j-len(m.Roots)].Ends
+	return []int{ends[0].Input, ends[1].Input}
+}
+
+// addSum appends the row of a sum whose limit comes from one of the inputs.
+func (m *Problem) addSum(s *sumRow, input int) {
+	m.AuctionBudget = maxAuctionWork // hundreds of sums may bind, however few the boundary buses
+	r := Row{Key: KeyOfSum(s.Sum), Input: input, LowMW: -model.MaxBaseMW, HighMW: s.HighMW + s.SlackMW(m.SlackMW), Ceiling: m.ceiling, Sum: s}
+	for k, j := range s.Rows {
+		part, weight := &m.Rows[j], s.Parts[k].Weight
+		r.ShiftMW += weight * (part.ShiftMW + part.HeldMW)
+		for _, t := range part.Terms {
+			r.Terms = append(r.Terms, model.Term{part.Start + t.Bus, weight * t.MWPerRad})
+		}
+	}
+	s.Overload = -1
+	if s.Cap > 0 {
+		s.Overload = m.overloadOfGroup(s.Sum)
+		m.Overloads[s.Overload].Rows = append(m.Overloads[s.Overload].Rows, len(m.Rows))
+	}
+	m.Rows = append(m.Rows, r)
+}
+
+// overloadOfGroup returns the position of a sum's overload, which the first of its group makes.
+func (m *Problem) overloadOfGroup(s *model.Sum) int {
+	group := RowKey{Kind: s.Kind, Branch: s.Group}
+	if m.groups == nil {
+		m.groups = map[RowKey]int{}
+	}
+	if _, known := m.groups[group]; !known {
+		m.groups[group] = len(m.Overloads)
+		m.Overloads = append(m.Overloads, overload{Bid: model.Bid{HighMW: model.MaxUnitMW, Price: s.Cap, Rise: model.OverloadRise}})
+	}
+	return m.groups[group]
+}
+
+func (m *Problem) FirstSum() int { return m.FirstLine[len(m.In)] }
+
+// OverMW returns the overloads' part of a list by bid.
+func (m *Problem) OverMW(takenMW []float64) []float64 { return takenMW[m.FirstBid[len(m.In)]:] }
+
+func (o *overload) TotalShadow(multipliers []float64) (sum float64) {
+	for _, j := range o.Rows {
+		sum += multipliers[j]
+	}
+	return sum
+}
+
+// Net adds each sum's multiplier to those of its branches. Prices follow from the branches' alone.
+func (m *Problem) Net(multipliers []float64) []float64 {
+	if m.FirstSum() == len(m.Rows) {
+		return multipliers
+	}
+	net := slices.Clone(multipliers[:m.FirstSum()])
+	for j := m.FirstSum(); j < len(m.Rows); j++ {
+		if s := m.Rows[j].Sum; multipliers[j] != 0 {
+			for k, part := range s.Rows {
+				net[part] += float64(s.Parts[k].Weight * multipliers[j])
+			}
+		}
+	}
+	return net
+}
+
+// BranchMW is the whole flow of the branch in row j.
+func (m *Problem) BranchMW(p *Point, j int) float64 { return m.FlowMW(p, j) + m.Rows[j].HeldMW }
+
+// sumMW is a sum's value, less its overload. It adds up its branches' flows and not their terms,
+// which cancel only within each branch: see contingency.LargestTerm.
+func (m *Problem) sumMW(p *Point, s *sumRow) (mw float64) {
+	for k, part := range s.Rows {
+		mw += s.Parts[k].Weight * m.BranchMW(p, part)
+	}
+	if s.Overload >= 0 {
+		mw -= m.OverMW(p.TakenMW)[s.Overload]
+	}
+	return mw
+}
+
+// ratingSum returns the side of the rating in row j that a multiplier prices.
+//
+// A market has thousands of ratings, and few bind. So both sides of one share their branch's row, whose
+// multiplier stops at the cap. That is the same as buying an overload, since only one side can have one.
+func (m *Problem) ratingSum(j int, multiplier float64) *sumRow {
+	r, side := &m.Rows[j], math.Copysign(1, multiplier)
+	owner := r.Input
+	if j < m.FirstLine[0] { // a tie is its From end's
+		owner = m.Owner(r.Terms[0].Bus)
+	}
+	part := model.Part{Region: m.In[owner].Region, Branch: r.Key.Branch, Weight: side}
+	return &sumRow{&model.Sum{Kind: model.RatingSum, Group: r.Key.Branch, Case: int(side), Parts: []model.Part{part}, HighMW: r.ratingMW, Cap: m.LinePriceCap}, []int{j}, m.InputsOf(j), -1}
+}
+
+// OverloadMW is how far row j gives way at a point.
+func (m *Problem) OverloadMW(p *Point, j int) float64 {
+	r := &m.Rows[j]
+	switch {
+	case r.Sum != nil && r.Sum.Overload >= 0:
+		return m.OverMW(p.TakenMW)[r.Sum.Overload]
+	case m.capped(j) && math.Abs(p.Multipliers[j]) == r.Ceiling:
+		flowMW := m.FlowMW(p, j)
+		return min(model.BreachMW(flowMW, r.LowMW, r.HighMW, 0), model.BreachMW(flowMW, r.LowMW, r.HighMW, p.Multipliers[j]), model.MaxUnitMW)
+	}
+	return 0
+}
+
+// capped reports whether row j gives way at its ceiling, and that is a real price.
+func (m *Problem) capped(j int) bool {
+	return j >= len(m.Roots) && m.Rows[j].Sum == nil && m.Rows[j].Ceiling == m.LinePriceCap
+}
+
+// Pricing returns what each region is told of a point's sums.
+func (m *Problem) Pricing(p *Point) []model.Pricing {
+	all, metered := make([]model.Pricing, len(m.In)), map[int]bool{}
+	for j := len(m.Roots); j < len(m.Rows); j++ {
+		if p.Multipliers[j] == 0 {
+			continue
+		}
+		s, shadow := m.Rows[j].Sum, p.Multipliers[j]
+		if s == nil {
+			s, shadow = m.ratingSum(j, shadow), math.Abs(shadow)
+		}
+		priced := model.PricedSum{Sum: *s.Sum, Shadow: shadow, OverMW: m.OverloadMW(p, j), Lister: s.ListedUnder(m.In[m.Rows[j].Input].Region)}
+		for _, i := range s.told {
+			all[i].Sums = append(all[i].Sums, priced)
+		}
+		for _, part := range s.Rows {
+			metered[part] = true
+		}
+	}
+	for j := range metered {
+		for _, i := range m.InputsOf(j) {
+			all[i].Meters = append(all[i].Meters, model.Meter{Branch: m.Rows[j].Key.Branch, FlowMW: m.BranchMW(p, j)})
+		}
+	}
+	for i := range all {
+		slices.SortStableFunc(all[i].Sums, func(a, b model.PricedSum) int { return a.Rank() - b.Rank() })
+		slices.SortFunc(all[i].Meters, func(a, b model.Meter) int { return a.Branch - b.Branch })
+	}
+	return all
+}

@@ -1,0 +1,197 @@
+package model
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Published numbers are whole multiples of a decimal step, so that they
+// survive JSON exactly and anyone can redo their encoding with integers.
+const (
+	StepsPerUnit   = 1e6  // MW and $/MWh
+	StepsPerDollar = 1e4  // $/h
+	maxSteps       = 1e15 // 15 digits, which a float64 always carries
+)
+
+// Outputs are a region's public part of a dispatch. Each list is ascending by
+// ID. MW and $/MWh have six decimals, and $/h four.
+type Outputs struct {
+	Gens        []Output     // every generator; 0 MW if out of service
+	Prices      []Price      // every bus
+	Constraints []Constraint // binding lines, and binding ties whose From end is here
+	// Shortages and Surpluses list only the buses that have one.
+	Shortages, Surpluses []Unbalance
+
+	CostPerH        float64
+	LoadMW          float64 // served or not
+	LoadPaymentPerH float64 // for what is served
+	GenRevenuePerH  float64
+}
+
+// Unpriced returns what is held of o while its region is absent. That has no prices, and so no payment or
+// revenue: otherwise a region could keep a price that it likes by falling silent.
+func (o Outputs) Unpriced() Outputs {
+	o.Prices, o.Constraints, o.LoadPaymentPerH, o.GenRevenuePerH = nil, nil, 0, 0
+	return o
+}
+
+// Equal reports whether two regions' outputs are the same in every figure.
+func (o *Outputs) Equal(p *Outputs) bool {
+	return slices.Equal(o.Gens, p.Gens) && slices.Equal(o.Prices, p.Prices) && slices.Equal(o.Constraints, p.Constraints) &&
+		slices.Equal(o.Shortages, p.Shortages) && slices.Equal(o.Surpluses, p.Surpluses) &&
+		o.CostPerH == p.CostPerH && o.LoadMW == p.LoadMW && o.LoadPaymentPerH == p.LoadPaymentPerH && o.GenRevenuePerH == p.GenRevenuePerH
+}
+
+// SetPointsMW has each generator's output by its ID, as grid.Region.Under takes them. A nil
+// o has none.
+func (o *Outputs) SetPointsMW() map[int]float64 {
+	if o == nil {
+		return nil
+	}
+	mw := make(map[int]float64, len(o.Gens))
+	for _, g := range o.Gens {
+		mw[g.Gen] = g.MW
+	}
+	return mw
+}
+
+// An Output is what one generator produces.
+type Output struct {
+	Gen int
+	MW  float64
+}
+
+// A Price is the price at one bus, in $/MWh.
+type Price struct {
+	Bus int
+	LMP float64
+}
+
+// A Constraint is a binding branch. Shadow is positive if it binds from→to.
+type Constraint struct {
+	Branch int
+	Shadow float64
+}
+
+// Rounded returns the nearest multiple of 1/steps, and never negative zero.
+func Rounded(x, steps float64) float64 { return float64(int64(math.Round(x*steps))) / steps }
+
+func onStep(x, steps float64) bool { return math.Abs(x*steps) < maxSteps && Rounded(x, steps) == x }
+
+// roundedSum is rounded for a figure that may have any size. With penalty prices even an absurd load is
+// dispatched, and its payment must be published as it is. Beyond 15 digits a float64 has no decimal to spare.
+func roundedSum(x, steps float64) float64 {
+	if math.Abs(x*steps) < maxSteps {
+		return Rounded(x, steps)
+	}
+	return x
+}
+
+func validSum(x, steps float64) bool { return dense.Within(MaxMoney, x) && roundedSum(x, steps) == x }
+
+// RoundedPerH rounds a sum in $/h as a dispatch publishes it.
+func RoundedPerH(x float64) float64 { return roundedSum(x, StepsPerDollar) }
+
+func (o *Output) fields() (*int, *float64)     { return &o.Gen, &o.MW }
+func (p *Price) fields() (*int, *float64)      { return &p.Bus, &p.LMP }
+func (c *Constraint) fields() (*int, *float64) { return &c.Branch, &c.Shadow }
+
+// Code implements wire.Value. Each list is a count and then, for each entry,
+// its ID less the previous ID (unsigned) and its value in millionths (signed);
+// a price is coded less the previous price.
+func (o *Outputs) Code(c *wire.Coder) {
+	o.CodeQuantities(c)
+	o.CodePrices(c)
+}
+
+// CodeQuantities codes what Unpriced keeps.
+func (o *Outputs) CodeQuantities(c *wire.Coder) {
+	codeSeries(c, &o.Gens, (*Output).fields, false)
+	codeSeries(c, &o.Shortages, (*Unbalance).fields, false)
+	codeSeries(c, &o.Surpluses, (*Unbalance).fields, false)
+	codeSteps(c, &o.LoadMW, StepsPerUnit, 0)
+	c.Float(&o.CostPerH)
+}
+
+// CodePrices codes the rest.
+func (o *Outputs) CodePrices(c *wire.Coder) {
+	codeSeries(c, &o.Prices, (*Price).fields, true)
+	codeSeries(c, &o.Constraints, (*Constraint).fields, false)
+	c.Float(&o.LoadPaymentPerH)
+	c.Float(&o.GenRevenuePerH)
+}
+
+func codeSeries[T any](c *wire.Coder, list *[]T, fields func(*T) (*int, *float64), differences bool) {
+	lastID, base := 0, int64(0)
+	wire.Each(c, list, MaxEntries, func(c *wire.Coder, entry *T) {
+		id, value := fields(entry)
+		gap := *id - lastID
+		wire.Uint(c, &gap)
+		if gap == 0 || gap > MaxID-lastID {
+			c.Fail("an ID is repeated or out of range")
+		}
+		if lastID += gap; c.Decoding() {
+			*id = lastID
+		}
+		if k := codeSteps(c, value, StepsPerUnit, base); differences {
+			base = k
+		}
+	})
+}
+
+// codeSteps codes v as a count of steps less base, and returns the count.
+func codeSteps(c *wire.Coder, v *float64, steps float64, base int64) int64 {
+	difference := int64(math.Round(*v*steps)) - base
+	wire.Int(c, &difference)
+	k := base + difference
+	if c.Decoding() {
+		if *v = float64(k) / steps; !onStep(*v, steps) {
+			c.Fail("a number has over 15 digits")
+		}
+	}
+	return k
+}
+
+// Validate rejects outputs that the encoding would not carry exactly.
+func (o *Outputs) Validate() error {
+	if !validSeries(o.Gens, (*Output).fields) || !validSeries(o.Prices, (*Price).fields) ||
+		!validSeries(o.Constraints, (*Constraint).fields) ||
+		!validAmounts(o.Shortages, (*Unbalance).fields) || !validAmounts(o.Surpluses, (*Unbalance).fields) {
+		return errors.New("outputs must be ascending by ID, with at most six decimals and 15 digits")
+	}
+	if !validSum(o.CostPerH, StepsPerDollar) || !onStep(o.LoadMW, StepsPerUnit) ||
+		!validSum(o.LoadPaymentPerH, StepsPerDollar) || !validSum(o.GenRevenuePerH, StepsPerDollar) {
+		return errors.New("sums in $/h must have at most four decimals, and the load at most six and 15 digits")
+	}
+	return nil
+}
+
+func validSeries[T any](list []T, fields func(*T) (*int, *float64)) bool {
+	lastID := 0
+	for i := range list {
+		id, value := fields(&list[i])
+		if *id <= lastID || *id > MaxID || !onStep(*value, StepsPerUnit) {
+			return false
+		}
+		lastID = *id
+	}
+	return len(list) <= MaxEntries
+}
+
+// What a region tolerates in a dispatch that it signs. Each is a small multiple
+// of the stopping rule, so that a converged round passes, and no more, because
+// a coordinator could use up every region's tolerance in the same direction.
+const (
+	LastDecimal = 1 / StepsPerUnit
+)
+
+func (o *Outputs) Price(bus int) (lmp float64, ok bool) {
+	if at, ok := slices.BinarySearchFunc(o.Prices, bus, func(p Price, bus int) int { return p.Bus - bus }); ok {
+		return o.Prices[at].LMP, true
+	}
+	return 0, false
+}

@@ -1,0 +1,149 @@
+package model
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/power/contingency"
+)
+
+// Prices are open to choice only where something fits exactly: a load that ends where an
+// offer does, a generator as large as its line, two equal lines in series, or an island whose
+// only generator is at its minimum. Round numbers and ramps make such fits common.
+//
+// So every limit gives way by a few watts, and every island's balance by less. The amounts
+// follow from the numbers of the interval and the branch alone, and are far more than a
+// check allows for rounding. Nothing then fits exactly, the market has one set of prices,
+// and the ordinary check that only a full line has a price is also the check of this rule.
+// It is the twin of the tilt on offers: see TieRise. Regions check an island's balance together: see island.go.
+//
+// In plain words, a limit that is met exactly has no price, and of the prices that are then left
+// an island takes the one nearest to zero, which is that of the last MW that runs.
+//
+// The amounts change with the interval because generators ramp from their last outputs,
+// and those have the last amounts in them.
+
+// LeastSlackMW is how far limits give way in an interval in which nobody is absent. It is between
+// slackMW and twice that, and intervals that are close together are far apart in it. The conversion
+// forbids fusing the product with a later sum, since every processor must get the same bits.
+func LeastSlackMW(interval uint64) float64 {
+	return float64(SlackMW * (1 + fraction(interval*golden)))
+}
+
+// While a region is absent, limits give way by some whole steps more: one more than in the dispatch that left
+// any of the stand-ins. No agent sees all of those, so each insists only on whole steps. That is enough.
+// The branches' shares follow from the slack by a hash, so replicas that could choose it freely could
+// try one after another until two limits fitted exactly.
+func SteppedSlackMW(interval uint64, steps int) float64 {
+	return min(LeastSlackMW(interval)+float64(float64(steps)*SlackStepMW), MaxSlackMW)
+}
+
+// stepsIn is the inverse of SteppedSlackMW.
+func stepsIn(slackMW float64) int { return int(math.Round(slackMW / SlackStepMW)) }
+
+// NeededSteps is how many steps of slack a dispatch needs for the stand-in's sake.
+func (s *StandIn) NeededSteps() int {
+	if len(s.InjectionsMW) == 0 {
+		return 0
+	}
+	return min(stepsIn(s.SlackMW)+1, stepsIn(MaxSlackMW))
+}
+
+// HasRoomAt reports whether an allowed slack is enough for the stand-in. With less, what it holds could
+// fit a limit exactly, as in the dispatch that left it.
+func (s *StandIn) HasRoomAt(slackMW float64) bool { return stepsIn(slackMW) >= s.NeededSteps() }
+
+// AllowedSlack reports whether limits may give way by so much in a dispatch.
+func AllowedSlack(slackMW float64, interval uint64, anyAbsent bool) bool {
+	steps := stepsIn(slackMW)
+	return validSlack(slackMW) && slackMW == SteppedSlackMW(interval, steps) && (anyAbsent || steps == 0)
+}
+
+// BranchSlackMW is how far a branch's limit gives way: by the slack, and by a share of SpreadMW that
+// is unrelated to any other branch's.
+func BranchSlackMW(branch int, slack float64) float64 {
+	return slack + float64(SpreadMW*fraction(stir(math.Float64bits(slack), branch)))
+}
+
+// Twin circuits, and lines in series, make several sums that limit the same flow. If two of those had all
+// but the same slack, a leader could price whichever it liked. Shares of SpreadMW that were drawn by a hash
+// would come that close for a few twins in a hundred, and for the same twins in every interval.
+//
+// So a sum takes one of SlackSlots shares, which lie further apart than a witness's check can blur on a grid of
+// 10,000 buses. Two pairs take different slots if they differ in just their line, or just their contingency, or are
+// each other's mirror image, unless those two numbers differ by a multiple of SlackSlots. They also do if both
+// their lines and their contingencies are under OutageStride apart. Cases give twins neighbouring numbers.
+const (
+	SlackSlots   = 47 // a prime, modulo which no two numbers have the same cube
+	OutageStride = 7
+)
+
+// SlackMW is how far a sum gives way. Its slot follows from its group and, for a pair, from its contingency's
+// part. It does not follow from Case, which is only a name, nor from which other sums are held.
+//
+// The interval scales all shares alike, so the same twin is always the tighter. If that changed, every warm auction
+// would have to move its twins' shadow prices across, led by a few watts, and some would run out of work.
+func (s *Sum) SlackMW(slack float64) float64 {
+	slot := s.Group % SlackSlots
+	if s.Kind == PairSum && len(s.Parts) > 1 && math.Abs(s.Parts[1].Weight) > contingency.FaintFactor {
+		slot += OutageStride * (s.Parts[1].Branch % SlackSlots)
+	}
+	// Cubing shuffles the slots. Evenly spaced slacks on neighbouring lines would add up to each other's.
+	share := (float64(slot*slot*slot%SlackSlots) + 0.5) / SlackSlots
+	scale := 1 - fraction(stir(math.Float64bits(slack), 0))/4
+	return slack + float64(SpreadMW*scale*share)
+}
+
+// stir mixes a number into a hash.
+func stir(hash uint64, number int) uint64 {
+	x := (hash + uint64(number)) * golden
+	x = (x ^ x>>32) * golden
+	return (x ^ x>>29) * golden
+}
+
+// BreachWeight is how many times a branch's breach counts against the stopping rule. Two branches that fill
+// together differ only by their slacks, and a leader may choose between them if that is less than the regions
+// allow. So they allow a tenth of a watt, unless the flow is too large for such digits, or the branch is
+// priced at the cap: witnesses hold its overload no more finely.
+func BreachWeight(flowMW, shadow, lineCap float64) float64 {
+	const most, largeMW = 10, 1e4
+	if lineCap > 0 && math.Abs(shadow) == lineCap {
+		return 1
+	}
+	return min(max(most*largeMW/math.Abs(flowMW), 1), most)
+}
+
+// IslandSlackMW is how far an island may be out of balance. It is less than any branch's slack.
+func IslandSlackMW(slack float64) float64 { return max(min(slack/2, SlackMW), IslandShare*slack) }
+
+// golden is 2^64 over the golden ratio.
+const golden = 0x9e3779b97f4a7c15
+
+func fraction(x uint64) float64 { return float64(x>>32) / (1 << 32) }
+
+// BreachMW is how far a flow is beyond its bounds or, if it has a shadow price,
+// how far from the bound that the price says it is at.
+func BreachMW(flow, low, high, shadow float64) float64 {
+	switch {
+	case shadow > 0:
+		return math.Abs(flow - high)
+	case shadow < 0:
+		return math.Abs(flow - low)
+	}
+	return max(0, flow-high, low-flow)
+}
+
+// BoundMW is a branch's limit with its slack, or infinity if it has none.
+func BoundMW(limitMW, slackMW float64) float64 {
+	if limitMW == 0 {
+		return math.Inf(1)
+	}
+	return limitMW + slackMW
+}
+
+// DistanceMW sums the differences between a and the start of b.
+func DistanceMW(a, b []float64) (mw float64) {
+	for i := range a {
+		mw += math.Abs(a[i] - b[i])
+	}
+	return mw
+}

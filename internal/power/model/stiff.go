@@ -1,0 +1,77 @@
+package model
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A closed breaker is a branch like any other, but so stiff that the angles at
+// its ends differ only past a float64's last digit. Its flow is in that
+// difference, and what ties its ends' prices together is in theirs. So a region
+// whose equivalent has a stiff link or tie is sent the next 16 digits of its
+// angles and prices too, and all who use them compute with [sparse.Wide] numbers.
+// No equation changes, and no check is looser than on an ordinary line.
+//
+// The same happens on ordinary lines if limits give way and two absurd inputs meet, such as
+// a huge load and a huge minimum output. Angles then run to millions of radians, everywhere.
+// So while any region has a figure beyond HugeMW, all are sent fine parts.
+//
+// A hostile region can make such angles from ordinary figures too, by a weak line, and can
+// leave them behind in its stand-in. Nobody could then be left out for it. So the central
+// solve, which is the last resort, always has fine parts.
+const HugeMW = 1e6
+
+// Stiff reports whether the region's boundary values need their fine parts.
+func (e *Equivalent) Stiff() bool {
+	return AnyStiff(e.Links) || slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && sparse.Stiff(t.MWPerRad) })
+}
+
+func AnyStiff(edges []sparse.Edge) bool {
+	return slices.ContainsFunc(edges, func(e sparse.Edge) bool { return sparse.Stiff(e.Weight) })
+}
+
+// RoundedWeight is the size by which a weight counts in a tolerance. A
+// tolerance allows for rounding, which grows with the weight only until fine
+// parts take over. If it went on growing, a breaker would hide any lie.
+func RoundedWeight(mwPerRad float64) float64 { return min(math.Abs(mwPerRad), sparse.StiffWeight) }
+
+// StiffnessOf sums the rounded weights at each of n nodes.
+func StiffnessOf(edges []sparse.Edge, n int) []float64 {
+	stiffness := make([]float64, n)
+	for _, e := range edges {
+		stiffness[e.From] += RoundedWeight(e.Weight)
+		stiffness[e.To] += RoundedWeight(e.Weight)
+	}
+	return stiffness
+}
+
+// validFine reports whether fine is empty, or holds only what lies past the
+// last digits of coarse. Whoever reads coarse alone is then not misled.
+func validFine(fine, coarse []float64) bool {
+	return len(fine) == 0 || slices.EqualFunc(fine, coarse, func(f, c float64) bool { return c+f == c })
+}
+
+func (s *Slice) WideAngles() sparse.Vector {
+	return sparse.Vector{Coarse: s.Angles, Fine: s.FineAngles}
+}
+func (b *Boundary) WideAngles() sparse.Vector {
+	return sparse.Vector{Coarse: b.Angles, Fine: b.FineAngles}
+}
+func (b *Boundary) WidePrices() sparse.Vector {
+	return sparse.Vector{Coarse: b.Prices, Fine: b.FinePrices}
+}
+
+// PullOn adds a line's pull on the prices of the buses that drive its flow. It
+// is the transpose of FlowAt.
+func PullOn(pull sparse.Vector, terms []Term, shadow float64) {
+	origin := contingency.LargestTerm(terms)
+	for i, t := range terms {
+		if i != origin {
+			pull.Move(t.Bus, terms[origin].Bus, shadow, t.MWPerRad)
+		}
+	}
+}

@@ -1,0 +1,264 @@
+package region
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+)
+
+// A region sums its held generators into blocks: by the way in which they can move,
+// and by bands of distance between offer and price. The bands end at firstBand, and
+// at each multiple of that by bandRatio. Wider bands would say less by themselves, but
+// prices would overshoot further, and make more generators show their offers.
+const (
+	firstBand = narrowestBlur // $/MWh
+	bandRatio = 2
+	blockRise = 0.1 // over a block's size, as a share of its distance
+)
+
+// A book is what lies behind a report's bids. It is never modified.
+type book struct {
+	fromMW  []float64 // each unit's output in the report's base; a held unit's is at a limit
+	offered []int     // units, in the order of the report's offers
+}
+
+// bidOf is a movable unit's offer, measured from some output and without its footprint.
+// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
+func bidOf(u *interior.Unit, fromMW float64) model.Bid {
+	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
+	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
+}
+
+// distanceOf is how far a price would have to move before some of a bid is taken.
+func distanceOf(b *model.Bid, price float64) float64 {
+	switch {
+	case b.LowMW == 0:
+		return b.Price - price
+	case b.HighMW == 0:
+		return price - b.Price
+	}
+	return 0
+}
+
+// startBidding returns the book of a region whose units are at these supplies.
+func (r *Region) startBidding(supplies []supply, prices []float64) *book {
+	b := &book{fromMW: make([]float64, len(r.Units))}
+	for i := range r.Units {
+		b.fromMW[i] = startMW(&r.Units[i], supplies[i], prices[r.Units[i].BusIndex])
+	}
+	return r.extend(b, prices, nil)
+}
+
+// startMW is the output that a unit's bids start from. That is its last one, so that the
+// base is near a feasible dispatch: moving every unit whose offer has changed makes a
+// congested auction several times slower.
+//
+// But a unit that is between its limits, or at the wrong one, must show its offer. If
+// that is only because its limits have changed, as after an outage or with the wind, it
+// goes straight to the limit that a distant price calls for.
+func startMW(u *interior.Unit, last supply, price float64) float64 {
+	mw := snap(u, last.mw)
+	switch {
+	case last.held == !u.Marginal(mw) || isNear(u, price, interior.WidestBlur):
+		return mw
+	case price > u.Offer(mw):
+		return u.MaxMW
+	}
+	return u.MinMW
+}
+
+// snap takes an output that is beyond a limit, or within a published output's rounding of
+// it, to be at that limit.
+func snap(u *interior.Unit, mw float64) float64 {
+	switch {
+	case mw <= u.MinMW+model.LastDecimal:
+		return u.MinMW
+	case mw >= u.MaxMW-model.LastDecimal:
+		return u.MaxMW
+	}
+	return mw
+}
+
+// extend returns a book that also offers the units which are within the window at these
+// prices, or want to move, or are offered in another book.
+func (r *Region) extend(b *book, prices []float64, other *book) *book {
+	known, wanted := make([]bool, len(r.Units)), make([]bool, len(r.Units))
+	for _, i := range b.offered {
+		known[i] = true
+	}
+	if other != nil {
+		for _, i := range other.offered {
+			wanted[i] = true
+		}
+	}
+	next := &book{b.fromMW, slices.Clone(b.offered)}
+	for i := range r.Units {
+		if u := &r.Units[i]; u.Movable() && !known[i] {
+			if bid := bidOf(u, b.fromMW[i]); wanted[i] || distanceOf(&bid, prices[u.BusIndex]) <= r.method.Window {
+				next.offered = append(next.offered, i)
+			}
+		}
+	}
+	return next
+}
+
+// bidReport describes a state's book. The base and the offers are computed alike in
+// every round, so each report repeats the last one's to the bit, as Answer demands.
+func (r *Region) bidReport(s *state, prices []float64, eps float64) *model.Report {
+	injections := slices.Clone(r.IdleMW)
+	for i, u := range r.Units {
+		injections[u.BusIndex] += s.book.fromMW[i]
+	}
+	report := r.base(r.Network.Vector(injections), s.watch, eps)
+	report.Bids = &model.Bids{}
+	offered := make([]bool, len(r.Units))
+	lastAt := map[int]int{} // the position of each bus's last offer
+	for k, i := range s.book.offered {
+		bid, bus := bidOf(&r.Units[i], s.book.fromMW[i]), r.Units[i].BusIndex
+		if twin, ok := lastAt[bus]; ok {
+			bid.Twin, bid.Footprint = k-twin, report.Bids.Offers[twin].Footprint
+		} else {
+			bid.Footprint = r.addFootprint(nil, 1, bus, s.watch)
+		}
+		lastAt[bus], offered[i] = k, true
+		report.Bids.Offers = append(report.Bids.Offers, bid)
+	}
+	bands := map[float64][]int{} // by their far edge, which is negative for units that can only fall
+	var resting [interior.Surplus + 1][]int
+	for i := range r.Units {
+		if u := &r.Units[i]; !offered[i] && u.Resting(s.book.fromMW[i]) {
+			resting[u.Kind] = append(resting[u.Kind], i)
+		} else if u.Movable() && !offered[i] {
+			edge := bandOf(u, s.book.fromMW[i], prices[u.BusIndex])
+			bands[edge] = append(bands[edge], i)
+		}
+	}
+	for _, edge := range slices.Sorted(maps.Keys(bands)) {
+		report.Bids.Blocks = append(report.Bids.Blocks, r.block(bands[edge], edge, prices, s.watch))
+	}
+	// All shortages are one block, which shows no bus's load, and so are all surpluses.
+	// Their price is public, so the block can ask for just a little more.
+	for _, units := range resting {
+		if len(units) > 0 {
+			price := r.Units[units[0]].C1
+			report.Bids.Blocks = append(report.Bids.Blocks, r.block(units, math.Copysign(firstBand, price), slices.Repeat([]float64{price}, len(prices)), s.watch))
+		}
+	}
+	return report
+}
+
+// bandOf returns the far edge of a held unit's band. The bands move with the price, so their
+// edges would close in on an offer over many rounds. They go by the far side of its cell instead.
+func bandOf(u *interior.Unit, fromMW, price float64) float64 {
+	blur := sharpen(u, interior.WidestBlur, price, firstBand)
+	bid, edge := bidOf(u.Blurred(blur), fromMW), firstBand
+	for edge <= distanceOf(&bid, price)+blur/2 {
+		edge *= bandRatio
+	}
+	if bid.HighMW == 0 {
+		return -edge
+	}
+	return edge
+}
+
+// block moves some held units together. It asks for the far edge of their band, so it
+// shows none of their offers. And if any of it is taken, one of their prices has passed
+// that edge. That unit then wants to move and is offered, so every such round makes progress.
+func (r *Region) block(units []int, edge float64, prices []float64, watch []*watched) model.Bid {
+	b, totalMW := model.Bid{Price: edge}, 0.0
+	for _, i := range units {
+		totalMW += interior.SpanMW(r.Units[i].Gen)
+	}
+	for _, i := range units {
+		u := &r.Units[i]
+		share := interior.SpanMW(u.Gen) / totalMW
+		b.Price, b.Footprint = b.Price+share*prices[u.BusIndex], r.addFootprint(b.Footprint, share, u.BusIndex, watch)
+	}
+	mw := math.Copysign(min(totalMW, model.MaxMW), edge)
+	b.LowMW, b.HighMW, b.Rise = min(0, mw), max(0, mw), max(blockRise*edge/mw, model.TieRise/model.NeutralMW)
+	return b
+}
+
+// addFootprint adds what an injection at a bus does to each entry of a report's base.
+func (r *Region) addFootprint(sum []float64, mw float64, bus int, watch []*watched) []float64 {
+	boundary := len(r.Network.Equivalent.Buses)
+	if sum == nil {
+		sum = make([]float64, boundary+len(watch))
+	}
+	for _, t := range r.Network.SharesOf(bus) {
+		sum[t.Bus] += mw * t.MWPerRad
+	}
+	for i, w := range watch {
+		sum[boundary+i] += mw * w.sensitivity[bus]
+	}
+	return sum
+}
+
+// take answers an update that cleared the region's bids. Offered units run as they were
+// told to, and the held ones stay put. The region has settled if none would rather move.
+func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals, []float64) {
+	prices, x := r.prices(from, slice.Prices, slice.LineShadows), &model.Residuals{}
+	next := &state{steps: from.steps + 1, slice: slice, supplies: make([]supply, len(r.Units)),
+		promisedMW: from.report.At(model.Offered(nil, slice.Prices, slice.LineShadows), slice.TakenMW, nil)}
+	takenMW, isOffered := make([]float64, len(r.Units)), make([]bool, len(r.Units))
+	for k, i := range from.book.offered {
+		takenMW[i], isOffered[i] = slice.TakenMW[k], true
+	}
+	leeway := min(max(dearness(prices), slice.Peak/model.ProbePrice), model.MaxPriceLeeway) * check.RoundingOf(prices)
+	for i := range r.Units {
+		u, fromMW := &r.Units[i], from.book.fromMW[i]
+		mw := u.Clip(fromMW + takenMW[i])
+		next.supplies[i] = supply{mw: mw, price: prices[u.BusIndex], slope: u.Neutral, held: u.Movable() && !u.Marginal(snap(u, mw))}
+		if !u.Movable() {
+			continue
+		}
+		bid := bidOf(u, fromMW)
+		regret := bid.Regret(prices[u.BusIndex], takenMW[i]) / leeway
+		if regret > 0 && !isOffered[i] { // however little it gains, it is owed its share among equal offers
+			regret = max(regret, 2*model.SettledPrice)
+		}
+		x.Price = max(x.Price, regret)
+	}
+	angles, boundaryMW := r.powerFlow(next)
+	x.MismatchMW = model.DistanceMW(boundaryMW, next.promisedMW)/r.size + slice.ErrorMW
+	if overtakenMW(from.report.Bids, slice.TakenMW) > check.FollowsExcess*check.ExactMW { // or a leader could hide an island's slack there
+		x.MismatchMW = max(x.MismatchMW, 2*model.SettledMismatchMW)
+	}
+	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
+	newest := r.states[len(r.states)-1] // which may know more than the state answered
+	x.OverloadMW, next.book = worstMW, r.extend(from.book, prices, newest.book)
+	watch, breachMW := r.screen(from, next, r.startWatching(joinWatches(from.watch, newest.watch), loading), angles)
+	x.OverloadMW = max(x.OverloadMW, breachMW)
+	next.setWatch(watch, shadows)
+	return next, x, prices
+}
+
+// overtakenMW sums what is taken of the offers beyond their sizes, and of the blocks at all. No unit delivers that.
+func overtakenMW(b *model.Bids, takenMW []float64) (mw float64) {
+	for k, taken := range takenMW {
+		if k < len(b.Offers) {
+			mw += max(0, b.Offers[k].LowMW-taken, taken-b.Offers[k].HighMW)
+		} else {
+			mw += math.Abs(taken)
+		}
+	}
+	return mw
+}
+
+// joinWatches returns the first list, followed by what only the second has.
+func joinWatches(first, second []*watched) []*watched {
+	joined, known := slices.Clone(first), map[int]bool{}
+	for _, w := range first {
+		known[w.line] = true
+	}
+	for _, w := range second {
+		if !known[w.line] && len(joined) < model.MaxWatched {
+			joined = append(joined, w)
+		}
+	}
+	return joined
+}

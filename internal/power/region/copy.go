@@ -1,0 +1,231 @@
+package region
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A Copy is a region as its disclosure describes it. A replica plays the rounds with copies in a
+// central solve, and checks a region's answer to that solve against its copy.
+type Copy struct{ *Region }
+
+// OpenCopy starts a copy of the region, with the boundary of its equivalent. Its
+// links are worked out afresh, and may differ from the equivalent's by rounding.
+func OpenCopy(d *model.Disclosure, e *model.Equivalent, m grid.Market, method model.Method) (*Copy, error) {
+	r, data := New(), d.Region
+	r.method, data.Penalties, data.Contingencies = method, m.Penalties, m.Contingencies
+	own, _, err := r.open(&data, e.Buses)
+	if err != nil {
+		return nil, fmt.Errorf("the disclosed data is not valid: %w", err)
+	}
+	if own.Region != e.Region || !slices.Equal(own.Buses, e.Buses) || !slices.Equal(own.Ties, e.Ties) {
+		return nil, errors.New("the disclosed data has other boundary buses or ties than the equivalent")
+	}
+	return &Copy{r}, nil
+}
+
+// ValidateReport checks a report from a sender who may be hostile, against that sender's equivalent,
+// which must be valid. If the report discloses its region's data, a copy can be opened from that.
+func ValidateReport(r *model.Report, e *model.Equivalent) error {
+	if err := r.ValidateShape(e); err != nil {
+		return err
+	}
+	if r.Disclosure != nil {
+		return validateDisclosure(r, e)
+	}
+	return nil
+}
+
+func validateDisclosure(r *model.Report, e *model.Equivalent) error {
+	disclosed, err := OpenCopy(r.Disclosure, e, grid.Market{}, model.Method{})
+	if err == nil && !disclosed.ratings.Equal(&r.Ratings) {
+		return errors.New("the disclosed data has other ratings or interfaces than the report")
+	}
+	return err
+}
+
+// Schedule restates a round in which the copy converged, for the real region.
+func (r Copy) Schedule(round uint64) *model.Schedule {
+	s := r.state(round)
+	plan := &model.Schedule{Binding: r.result(s).Boundary.Binding, InjectionsMW: dense.Copy(r.ScheduledMW(round))}
+	for _, supply := range s.supplies {
+		plan.OutputMW = append(plan.OutputMW, supply.mw)
+	}
+	return plan
+}
+
+// ScheduledMW returns the injections at the boundary that a round scheduled.
+func (r Copy) ScheduledMW(round uint64) []float64 {
+	s := r.state(round)
+	return s.promisedMW[:len(s.slice.Prices)]
+}
+
+// Restarted reports whether the copy's answer to a round outgrew the limits, so that it started afresh.
+func (r Copy) Restarted(round uint64) bool { return r.state(round).slice == nil }
+
+// ClaimOn returns the claim with which the real region must answer a slice that has its schedule.
+func (r Copy) ClaimOn(slice *model.Slice) (check.Claim, error) {
+	s, err := r.adopt(slice)
+	if err != nil {
+		return check.Claim{}, err
+	}
+	s.report = &model.Report{Ratings: r.ratings, Residuals: &model.Residuals{}, Exports: r.statedExports()}
+	return r.claim(s), nil
+}
+
+// Resurvey measures the copy's lines against the pool's network, as Step would.
+func (r Copy) Resurvey(s *contingency.Skeleton) error {
+	r.Survey(s)
+	return r.screening.resurvey()
+}
+
+// Reopen returns the copy's opening report, once it also watches some lines.
+func (r Copy) Reopen(branches []int) *model.Report {
+	s, watching := r.states[0], map[int]bool{}
+	for _, w := range s.watch {
+		watching[w.line] = true
+	}
+	for _, id := range branches {
+		if l, ok := r.Network.Line(id); ok && !watching[l] {
+			watching[l], s.watch = true, append(s.watch, r.newWatched(l))
+		}
+	}
+	return r.report(s, model.ColdEps)
+}
+
+// ReachAt returns the copy's part of a proof of infeasibility, at some boundary prices and at
+// the shadow prices of the lines that its opening report watches.
+func (r Copy) ReachAt(prices, shadows []float64) (*model.Reach, []model.Span) {
+	s := r.states[0]
+	s.slice, s.shadows = &model.Slice{Prices: prices}, shadows
+	return r.reach(s, r.prices(s, prices, shadows)), r.exports
+}
+
+// NoteOf returns a note that has those of some pairs which are on the region's lines.
+func (r Copy) NoteOf(names []contingency.Name) *contingency.Note {
+	pairs := map[contingency.Name]float64{}
+	for _, n := range names {
+		pairs[r.ownName(n)] = 1
+	}
+	return r.note(nil, sparse.Vector{}, pairs)
+}
+
+// checkDisclosedSheet sees that a region's answer to a central solve shows the other regions the very network,
+// flows and ratings that it disclosed. r is the copy of that region, in the state that runs to the schedule. Other
+// agents check their pairs against the answer, so a region could otherwise make them decline the schedule.
+func (r Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.Leeway) error {
+	if r.screening.inside == nil {
+		return nil
+	}
+	const share, flowMW = 1e-11, 1e-6
+	near := func(a, b, size float64) bool { return dense.Within(k*share*size, a-b) }
+	n, sc, sheet := r.Network, signed.Screened, r.screening.inside.Sheet
+	stiffness := model.StiffnessOf(n.Equivalent.Links, len(n.Equivalent.Buses))
+	weights := map[[2]int]float64{}
+	for _, l := range n.Equivalent.Links {
+		weights[[2]int{l.From, l.To}] = l.Weight
+	}
+	for _, l := range signed.Equivalent.Links {
+		weights[[2]int{l.From, l.To}] -= l.Weight
+	}
+	ok := slices.Equal(sc.RatesMW, s.note.RatesMW) && slices.EqualFunc(sc.Pairs, s.note.Pairs, func(a, b contingency.OwnPair) bool {
+		size := 1.0
+		if at, exposed := slices.BinarySearchFunc(sheet, b.Outage, func(l model.Line, id int) int { return l.Branch - id }); exposed {
+			size = sheet[at].Scale()
+		}
+		return a.Name == b.Name && a.RateMW == b.RateMW && near(a.Coupling, b.Coupling, size) && near(a.Self, b.Self, size)
+	}) && slices.EqualFunc(sc.Sheet, sheet, func(a, b model.Line) bool {
+		gaps := make([]float64, len(n.Equivalent.Buses))
+		for _, t := range a.Terms {
+			gaps[t.Bus] += t.MWPerRad
+		}
+		for _, t := range b.Terms {
+			gaps[t.Bus] -= t.MWPerRad
+		}
+		return a.Branch == b.Branch && a.MWPerRad == b.MWPerRad && near(a.Self, b.Self, b.Scale()) && near(dense.Largest(gaps), 0, model.RoundedWeight(b.MWPerRad))
+	})
+	for ends, gap := range weights {
+		ok = ok && near(gap, 0, min(stiffness[ends[0]], stiffness[ends[1]]))
+	}
+	angles, _ := r.powerFlow(s)
+	for _, g := range signed.Guards {
+		l, inService := n.Line(g.Branch)
+		ok = ok && inService && dense.Within(k*(flowMW+share*math.Abs(g.HeldMW())), contingency.FlowAt(g.Terms, s.slice.WideAngles())+g.HeldMW()-n.FlowMW(l, angles))
+	}
+	if !ok {
+		return errors.New("its sheet, its pairs or its lines' flows are not those of the data that it disclosed")
+	}
+	return nil
+}
+
+// CheckFollows checks a consistent claim against the round that it answers: the
+// region's slice, and its report basedOn from which that was computed. Both
+// reports must be valid for the stand-in's equivalent.
+//
+// A slice that follows from the reports balances every border, to within its
+// ErrorMW. A claim that passes here repeats that slice and what it scheduled. So
+// if all claims pass, CheckBorder passes too, and no region can spoil that.
+func CheckFollows(c check.Claim, basedOn *model.Report, s *model.Slice) error {
+	return follows(c, basedOn, s, 1)
+}
+
+func follows(c check.Claim, basedOn *model.Report, s *model.Slice, k check.Leeway) error {
+	if err := c.MayAnswer(basedOn, s); err != nil {
+		return err
+	}
+	if basedOn.Disclosure != nil {
+		return followsSchedule(c, basedOn.Disclosure, s, k)
+	}
+	return c.FollowsReport(basedOn, s, k)
+}
+
+// followsSchedule checks the answer to a central solve. The region has disclosed
+// its data, so nothing is left to its word. Witnesses checked the schedule's
+// borders with links and lines worked out from that data, and CheckBorder will use
+// the claim's, so both must come to the same at these angles and prices.
+func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check.Leeway) error {
+	b := &c.Result.Boundary
+	r, err := OpenCopy(d, &c.StandIn.Equivalent, grid.Market{Penalties: c.Penalties, Contingencies: c.Contingencies}, model.Method{})
+	if err != nil {
+		return err
+	}
+	adopted, err := r.adopt(s)
+	if err != nil {
+		return err
+	}
+	want := r.result(adopted)
+	if !b.Repeats(s) || !slices.Equal(b.Binding, want.Boundary.Binding) || !check.OutputsAgree(&c.Result.Outputs, want.Outputs) ||
+		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !check.StatesLines(b, r.scheduledFlowsMW(adopted), k*check.ScheduledMW) {
+		return errors.New("its result is not the schedule that it was sent")
+	}
+	if !c.HasBorderOf(r.Network.Equivalent, want.Priced, k) {
+		return errors.New("its equivalent or its binding lines are not those of the data that it disclosed")
+	}
+	return r.checkDisclosedSheet(adopted, c.StandIn, k)
+}
+
+// FullLimits counts the lines that the copy watches in a round, or has yet to, and its pairs.
+func (r Copy) FullLimits(round uint64) int {
+	s := r.state(round)
+	angles, _ := r.powerFlow(s)
+	over := 0
+	for l, line := range r.Network.Lines {
+		if math.Abs(r.Network.FlowMW(l, angles)) > model.BoundMW(line.LimitMW, 0) {
+			over++
+		}
+	}
+	full := max(len(s.watch)-len(r.pinned), over)
+	if s.note != nil {
+		full += len(s.note.Pairs)
+	}
+	return full
+}

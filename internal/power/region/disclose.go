@@ -1,0 +1,61 @@
+package region
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// disclose answers either of the two rounds. A region takes a schedule on the
+// witnesses' word, and checks it like any other result before it signs.
+func (r *Region) disclose(from *state, slice *model.Slice) (next *state, err error) {
+	next, residuals := &state{}, model.Unmeasured()
+	if slice.Closing {
+		if from.report.Disclosure == nil {
+			return nil, errors.New("a central solve must follow from a disclosure")
+		}
+		if next, err = r.adopt(slice); err != nil {
+			return nil, err
+		}
+		residuals = &model.Residuals{}
+	}
+	next.report = &model.Report{BaseMW: make([]float64, len(slice.Prices)), Movable: from.report.Movable, Huge: from.report.Huge,
+		Ratings: r.ratings, Residuals: residuals, Exports: r.statedExports(), Disclosure: &model.Disclosure{Region: *r.Data}}
+	return next, nil
+}
+
+// adopt returns the state in which the region runs to a slice's schedule.
+func (r *Region) adopt(slice *model.Slice) (*state, error) {
+	plan := slice.Schedule
+	if plan == nil || len(plan.OutputMW) != len(r.Units) || !dense.Within(model.MaxUnitMW, plan.OutputMW...) ||
+		len(plan.InjectionsMW) != len(slice.Prices) || !dense.Within(model.MaxMWPerRad, plan.InjectionsMW...) ||
+		!model.Ascending(plan.Binding, func(c model.Constraint) int { return c.Branch }) {
+		return nil, errors.New("a schedule needs one sane output for each unit and injection for each boundary bus, and its lines ascending")
+	}
+	s := &state{slice: slice, promisedMW: slices.Clip(plan.InjectionsMW)}
+	for _, c := range plan.Binding {
+		l, ok := r.Network.Line(c.Branch)
+		if !ok || c.Shadow == 0 || !dense.Within(model.MaxMultiplier, c.Shadow) {
+			return nil, fmt.Errorf("the schedule cannot price branch %d", c.Branch)
+		}
+		s.watch, s.shadows = append(s.watch, r.newWatched(l)), append(s.shadows, c.Shadow)
+	}
+	prices := r.prices(s, slice.Prices, s.shadows)
+	for i, u := range r.Units { // the next interval starts from these
+		s.supplies = append(s.supplies, supply{mw: plan.OutputMW[i], price: prices[u.BusIndex], slope: u.Neutral})
+	}
+	r.screenSchedule(s)
+	if len(r.pinned) > 0 { // an ordinary round schedules their local flows too
+		angles := r.injections(s, func(_ *interior.Unit, s supply) float64 { return s.mw })
+		r.Network.Spread(angles, sparse.Vector{})
+		for _, w := range r.pinned {
+			s.promisedMW = append(s.promisedMW, r.Network.FlowMW(w.line, angles))
+		}
+	}
+	return s, nil
+}

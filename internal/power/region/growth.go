@@ -1,0 +1,65 @@
+package region
+
+import (
+	"cmp"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// fit returns the report that build makes of a state. While that is too much to send, it puts off
+// half of the offers and lines that are new since an earlier state, the least needed first.
+// Whatever it puts off is still wanted after the next round, so the region cannot settle without it.
+func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Report) *model.Report {
+	noted := func() *model.Report {
+		report := build()
+		report.Note = s.note
+		return report
+	}
+	report := noted()
+	if !r.oversized(report, earlier) {
+		return report
+	}
+	offers, lines := 0, min(len(earlier.watch), len(s.watch))
+	if earlier.book != nil {
+		offers = len(earlier.book.offered)
+	}
+	var newOffers []int
+	if s.book != nil {
+		distance := func(i int) float64 {
+			return distanceOf(new(bidOf(&r.Units[i], s.book.fromMW[i])), prices[r.Units[i].BusIndex])
+		}
+		s.book = &book{s.book.fromMW, slices.Clone(s.book.offered)}
+		newOffers = s.book.offered[offers:]
+		slices.SortStableFunc(newOffers, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
+	}
+	for moreOffers, moreLines := len(newOffers), len(s.watch)-lines; moreOffers+moreLines > 0; {
+		moreOffers, moreLines = moreOffers/2, moreLines/2
+		s.watch, s.shadows = s.watch[:lines+moreLines], s.shadows[:min(lines+moreLines, len(s.shadows))]
+		if s.book != nil {
+			s.book.offered = s.book.offered[:offers+moreOffers]
+		}
+		if report = noted(); !r.oversized(report, earlier) {
+			break
+		}
+	}
+	return report
+}
+
+// oversized reports whether a report is too much to send after that of an earlier state.
+func (r *Region) oversized(report *model.Report, earlier *state) bool {
+	most := r.method.AnswerBytes
+	if most == 0 {
+		return false
+	}
+	// A receiver also limits what a frame takes in memory, where a zero is as large as any number.
+	whole := wire.Measure(report)
+	switch {
+	case !whole.Within(wire.Cost{Bytes: model.WholeAnswers * most, Memory: 2 * model.WholeAnswers * most}):
+		return true
+	case whole.Bytes <= most || earlier.report == nil:
+		return whole.Bytes > most
+	}
+	return wire.Measure(report.Abridged(earlier.report, earlier.round)).Bytes > most
+}

@@ -1,0 +1,131 @@
+package region
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// The range of figures that real grids have. A region may go beyond it, and
+// nothing comes of that unless a central solve fails or takes too long.
+const (
+	ordinaryLineMW   = 1e4
+	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
+	ordinaryOutbidMW = 1e4 // see outbidMW
+	LeastMWPerRad    = 1e-1
+	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
+	ordinaryLoopGain = 100 // MW of flow for each MW injected; over 1 only near series capacitors
+)
+
+// Outlier names the figure for which the region could be left out of the interval that is
+// open, if it came to a central solve and that failed or took too long. It is empty if all
+// the region's loads and offers are ordinary. It is for the region's own operator.
+func (r *Region) Outlier() string {
+	if o := r.strangestAmount(); o.Excess > 1 {
+		return o.Figure
+	}
+	return ""
+}
+
+// outbidMW measures the offers that the penalty prices do not bound: supply that would pay more
+// to run than it costs to overload a line and dump another's output, and demand that would pay more
+// than it costs to overload a line and leave another's load unserved. Such an offer buys its way
+// through line after line, so each MW counts as many times as its price is beyond that bound.
+// It also returns the generator that adds most.
+func (r *Region) outbidMW() (totalMW float64, gen int) {
+	p, mostMW := r.Data.Penalties, 0.0
+	for _, u := range r.Units {
+		if u.Kind != interior.Generator || p.LinePriceCap == 0 {
+			continue
+		}
+		mw := 0.0
+		if times := -u.Offer(u.Clip(0)) / (p.LinePriceCap + p.SurplusPrice); times > 1 {
+			mw += times * (u.MaxMW - u.Clip(0))
+		}
+		if times := u.Offer(u.Clip(0)) / (p.LinePriceCap + p.ShortagePrice); times > 1 {
+			mw += times * (u.Clip(0) - u.MinMW)
+		}
+		if totalMW += mw; mw > mostMW {
+			mostMW, gen = mw, u.ID
+		}
+	}
+	return totalMW, gen
+}
+
+// An Oddity keeps the figure that is the largest multiple of the ordinary.
+type Oddity struct {
+	Excess float64
+	Figure string
+}
+
+func (o *Oddity) Note(value, ordinary float64, format string, id int) {
+	if e := math.Abs(value) / ordinary; e > o.Excess {
+		*o = Oddity{e, fmt.Sprintf(format, id)}
+	}
+}
+
+// strangestAmount looks at the region's loads and offers.
+func (r *Region) strangestAmount() (o Oddity) {
+	note := o.Note
+	totalMW := 0.0
+	for _, b := range r.Data.Buses {
+		totalMW += math.Abs(b.LoadMW + b.ShuntMW)
+		note(b.LoadMW+b.ShuntMW, model.OrdinaryMW, "load at bus %d", b.ID)
+	}
+	note(totalMW, 10*model.OrdinaryMW, "total load, over %d buses,", len(r.Data.Buses))
+	for _, u := range r.Units {
+		if u.Kind != interior.Generator {
+			continue
+		}
+		note(dense.Largest([]float64{u.MinMW, u.MaxMW}), model.OrdinaryMW, "limit on generator %d", u.ID)
+		note(dense.Largest([]float64{u.Offer(u.MinMW), u.Offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
+	}
+	outbidMW, gen := r.outbidMW()
+	note(outbidMW, ordinaryOutbidMW, "offer for generator %d, which outbids the penalty prices,", gen)
+	return o
+}
+
+// Strangest looks at the region's network too.
+func (r Copy) Strangest(saved *model.StandIn) Oddity {
+	o := r.strangestAmount()
+	note := o.Note
+	// An outage that would throw more onto the other regions than any real line carries can overload
+	// every branch in the pool at once, and no solve gets through that many pairs.
+	if inside := r.screening.inside; inside != nil {
+		angles := r.injections(r.states[0], func(u *interior.Unit, _ supply) float64 { return u.Clip(0) })
+		r.Network.Spread(angles, sparse.Vector{})
+		for i, l := range inside.Exposed {
+			if line := inside.Sheet[i]; len(line.Terms) > 0 {
+				note(r.Network.FlowMW(l, angles), ordinaryLineMW, "flow on branch %d", line.Branch)
+			}
+		}
+	}
+	// A negative reactance can also cancel lines outside the region, which nothing
+	// here would show. But it did not in the last saved dispatch, so it is suspect
+	// only if the region's network has changed since.
+	rewired := saved != nil && !slices.EqualFunc(r.Network.Equivalent.Links, saved.Equivalent.Links, func(a, b sparse.Edge) bool {
+		return a.From == b.From && a.To == b.To && dense.Within(1e-9*math.Abs(b.Weight), a.Weight-b.Weight)
+	})
+	for i, l := range r.Network.Lines {
+		if l.MWPerRad < 0 {
+			note(dense.Largest(r.Network.Sensitivity(i)), ordinaryLoopGain, "series compensation on branch %d", l.ID)
+			if rewired {
+				note(2, 1, "series compensation on branch %d", l.ID)
+			}
+		}
+		note(l.ShiftMW, model.OrdinaryMW, "phase shift on branch %d", l.ID)
+		note(min(l.MWPerRad, 0), mostNegative, "reactance of branch %d", l.ID)
+		note(1/l.MWPerRad, 1/LeastMWPerRad, "reactance of branch %d", l.ID)
+	}
+	for bus, id := range r.Network.Buses {
+		for _, share := range r.Network.SharesOf(bus) {
+			note(share.MWPerRad, ordinaryLoopGain, "series compensation around bus %d", id)
+		}
+	}
+	return o
+}

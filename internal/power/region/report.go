@@ -1,0 +1,94 @@
+package region
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// report sums a state's supply lines at the boundary.
+func (r *Region) report(s *state, eps float64) *model.Report {
+	angles := r.injections(s, func(_ *interior.Unit, s supply) float64 { return s.scheduled(0) })
+	report := r.base(angles, s.watch, eps)
+	slopes := make([]float64, len(r.IdleMW))
+	for i := range r.Units {
+		if r.Units[i].Movable() {
+			slopes[r.Units[i].BusIndex] += s.supplies[i].slope
+		}
+	}
+	report.Slopes = triangulate(r.footprints(slopes, s.watch))
+	if s.slice != nil { // so far the base is the supply at the anchor; a report's is at no price
+		x := model.Offered(nil, s.slice.Prices, s.shadows)
+		dense.AddScaled(report.BaseMW, -1, (&model.Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).At(x, nil, nil))
+	}
+	return report
+}
+
+// base returns the report of a region that makes some injections, whatever the prices. It
+// turns those into angles.
+func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *model.Report {
+	report := &model.Report{BaseMW: r.Network.Spread(injections, sparse.Vector{}), Ratings: r.ratings, Eps: eps}
+	report.Exports = r.statedExports()
+	for _, w := range watch {
+		report.BaseMW = append(report.BaseMW, r.Network.FlowMW(w.line, injections))
+		report.Watched = append(report.Watched, w.limit)
+	}
+	for i := range r.Units {
+		if r.Units[i].Movable() && r.Units[i].Kind == interior.Generator {
+			report.Movable++
+		}
+		report.Huge = report.Huge || r.Units[i].Kind != interior.Generator && math.Abs(r.Units[i].OffsetMW) > model.HugeMW
+	}
+	return report
+}
+
+// footprints returns a column for each entry of a report. It says what each bus
+// that has a slope adds to that entry, if it injects the slope's square root.
+func (r *Region) footprints(slopes []float64, watch []*watched) [][]float64 {
+	var buses []int
+	var roots []float64
+	for bus, slope := range slopes {
+		if slope > 0 {
+			buses, roots = append(buses, bus), append(roots, math.Sqrt(slope))
+		}
+	}
+	boundary := len(r.Network.Equivalent.Buses)
+	columns := make([][]float64, boundary+len(watch))
+	cells := make([]float64, len(columns)*len(buses))
+	for j := range columns {
+		columns[j] = cells[j*len(buses):][:len(buses)]
+	}
+	for k, bus := range buses {
+		for _, t := range r.Network.SharesOf(bus) {
+			columns[t.Bus][k] = roots[k] * t.MWPerRad
+		}
+	}
+	for i, w := range watch {
+		for k, bus := range buses {
+			columns[boundary+i][k] = roots[k] * w.sensitivity[bus]
+		}
+	}
+	return columns
+}
+
+// reach finds the most that the region could earn at a state's prices: each
+// generator runs flat out where the price is positive, and least where not.
+func (r *Region) reach(s *state, prices []float64) *model.Reach {
+	n := r.Network
+	reach := &model.Reach{Prices: model.Offered(nil, s.slice.Prices, s.shadows)}
+	for i, shadow := range s.shadows {
+		reach.PerH -= shadow * n.Lines[s.watch[i].line].ShiftMW
+	}
+	for bus, mw := range r.IdleMW {
+		reach.PerH += prices[bus] * mw
+	}
+	for i, u := range r.Units {
+		best := max(prices[u.BusIndex]*u.MinMW, prices[u.BusIndex]*u.MaxMW)
+		reach.PerH += best
+		reach.SparePerH += best - prices[u.BusIndex]*s.supplies[i].mw
+	}
+	return reach
+}

@@ -1,0 +1,91 @@
+package region
+
+import (
+	"cmp"
+	"errors"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+)
+
+// ClaimFrom says that no earlier round can be the last, which spares the region
+// the work of preparing results for them.
+func (r *Region) ClaimFrom(round uint64) { r.minRound = round }
+
+// Result returns what the region would publish if a round were the last, and
+// the stand-in that it would leave behind. It returns false unless the region
+// had settled and the round was Closing: a series of earlier results would
+// trace out its offers.
+func (r *Region) Result(round uint64) (*model.Result, *model.StandIn, bool) {
+	c := r.Claim(round)
+	if c == nil {
+		return nil, nil, false
+	}
+	return c.Result, c.StandIn, true
+}
+
+// Claim returns the same with the report on that round, or nil.
+func (r *Region) Claim(round uint64) *check.Claim {
+	if s := r.state(round); s != nil {
+		return s.claim
+	}
+	return nil
+}
+
+// attachClaim gives a new state its claim, if its report owes one. The region
+// first puts the claim through every check that others will make of it, and
+// through its own final check, with tighter tolerances. If it fails, the region
+// has not settled after all, and its report says so. Thus no slice and no data
+// can make a region sign a claim that could be held against it.
+func (r *Region) attachClaim(from, s *state) {
+	if s.round < r.minRound || s.slice == nil || !s.report.MustClaim(s.slice) {
+		return
+	}
+	c := r.claim(s)
+	if r.CheckClaim(c, check.OwnLeeway) == nil && follows(c, from.report, s.slice, check.OwnLeeway) == nil {
+		s.claim = &c
+	} else {
+		s.report.Residuals.MismatchMW = 2 * model.SettledMismatchMW
+	}
+}
+
+func (r *Region) claim(s *state) check.Claim {
+	return check.Claim{Report: s.report, Result: r.result(s), StandIn: r.standIn(s), Penalties: r.Data.Penalties, Contingencies: r.Data.Contingencies}
+}
+
+// CheckClaim checks a claim against itself, and against the region's data.
+func (r *Region) CheckClaim(c check.Claim, k check.Leeway) error {
+	if err := errors.Join(c.Result.Validate(), c.StandIn.Validate()); err != nil {
+		return err
+	}
+	if err := c.ConsistentWithin(new(r.Data.Outline()), k); err != nil {
+		return err
+	}
+	injectionsMW, allowedMW, err := check.Inside(r.Network, r.Data, c.Result, k)
+	if err == nil && !dense.Within(allowedMW, model.DistanceMW(injectionsMW, c.StandIn.InjectionsMW)) {
+		return errors.New("its rounded outputs are too far from what was scheduled")
+	}
+	return cmp.Or(err, r.checkOwnPairs(c.Result, k))
+}
+
+func (r *Region) result(s *state) *model.Result {
+	b := model.NewBoundary(r.Network.Equivalent, s.slice, s.shadows, func(i int) int { return s.watch[i].limit.Branch })
+	b.Ratings, b.InterfaceLinesMW = r.ratings, r.ratings.LinesMW(r.scheduledFlowsMW(s))
+	if s.survey != nil {
+		b.Contingencies = s.survey.Count
+	}
+	amounts, roundingMW := injectedMW(r.Units, s.supplies), make([]float64, len(r.IdleMW))
+	for _, units := range interior.BySource(r.Units) {
+		u, exactMW := &units[0], amounts[units[0].Source]
+		amounts[u.Source] = model.Rounded(exactMW, model.StepsPerUnit)
+		roundingMW[u.BusIndex] += amounts[u.Source] - exactMW
+	}
+	b.RoundingMW = r.Network.AtBoundaryMW(roundingMW)
+	watched := make([]model.Limit, len(s.watch))
+	for i, w := range s.watch {
+		watched[i] = w.limit
+	}
+	return &model.Result{Outputs: interior.Publish(r.Data, r.Network, amounts, r.prices(s, s.slice.Prices, s.shadows), b), Boundary: *b, Priced: b.Priced(watched)}
+}

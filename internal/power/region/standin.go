@@ -1,0 +1,89 @@
+package region
+
+import (
+	"cmp"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+)
+
+// standIn freezes a state. Its injections are those that the round scheduled,
+// which balance exactly and which anyone can work out again, and not those of the
+// outputs, which differ by as much as the stopping rule allows.
+func (r *Region) standIn(s *state) *model.StandIn {
+	n := r.Network
+	angles, _ := r.powerFlow(s)
+	injectionsMW := dense.Copy(s.promisedMW[:len(n.Equivalent.Buses)])
+	standIn := &model.StandIn{Equivalent: *n.Equivalent, InjectionsMW: injectionsMW, Ratings: r.ratings, SlackMW: s.slice.SlackMW}
+	guarded := make([]bool, len(n.Lines))
+	guardOf := func(l int, terms []model.Term) model.Limit {
+		limitMW, localMW := cmp.Or(n.Lines[l].LimitMW, model.MaxUnitMW), n.FlowMW(l, angles)-contingency.FlowAt(terms, s.slice.WideAngles())
+		return model.Limit{Branch: n.Lines[l].ID, LowMW: -limitMW - localMW, HighMW: limitMW - localMW, Terms: terms}
+	}
+	add := func(l int, terms []model.Term) {
+		if !guarded[l] {
+			guarded[l], standIn.Guards = true, append(standIn.Guards, guardOf(l, terms))
+		}
+	}
+	for _, b := range n.Bundles() {
+		guards := make([]model.Limit, len(b.Lines))
+		for i, l := range b.Lines {
+			guards[i] = guardOf(l.Line, l.Terms)
+		}
+		up, down := firstToBind(b, guards, 1), firstToBind(b, guards, -1)
+		for i, l := range b.Lines {
+			if n.Lines[l.Line].LimitMW > 0 && (up[i] || down[i] || s.slice.LineCap > 0) {
+				add(l.Line, l.Terms)
+			}
+		}
+	}
+	for _, priced := range s.slice.Sums {
+		if l, isLine := n.Line(priced.Group); isLine && priced.Kind == model.RatingSum && priced.OverMW > 0 {
+			add(l, n.Terms(l))
+		}
+	}
+	for _, w := range r.pinned {
+		add(w.line, w.limit.Terms)
+	}
+	if s.survey != nil {
+		standIn.Screened = r.leaveScreened(s, add)
+	}
+	slices.SortFunc(standIn.Guards, func(a, b model.Limit) int { return a.Branch - b.Branch })
+	return standIn
+}
+
+// firstToBind marks the guards that could be the first to bind as the bundle's
+// flow moves one way, whatever slack they are later given.
+func firstToBind(b *interior.Bundle, guards []model.Limit, way float64) []bool {
+	at := func(i int, slackMW float64) float64 {
+		ratio := way * b.Lines[i].Ratio
+		return max((guards[i].LowMW-slackMW)/ratio, (guards[i].HighMW+slackMW)/ratio)
+	}
+	first, marked := 0, make([]bool, len(guards))
+	for i := range guards {
+		if at(i, model.MaxSlackMW) < at(first, model.MaxSlackMW) {
+			first = i
+		}
+	}
+	for i := range guards {
+		marked[i] = i == first || at(i, 0) < at(first, model.SpreadMW) || at(i, model.MaxSlackMW) < at(first, model.MaxSlackMW+model.SpreadMW)
+	}
+	return marked
+}
+
+// Lines returns those of the interval that is open.
+func (r *Region) Lines() (lines model.Lines) {
+	if inside := r.screening.inside; inside != nil {
+		return inside.Sheet
+	}
+	for _, b := range r.Network.Bundles() {
+		for _, l := range b.Lines {
+			lines = append(lines, model.Line{Branch: r.Network.Lines[l.Line].ID, Terms: l.Terms})
+		}
+	}
+	slices.SortFunc(lines, func(a, b model.Line) int { return a.Branch - b.Branch })
+	return lines
+}

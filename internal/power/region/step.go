@@ -1,0 +1,175 @@
+package region
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+)
+
+// Step answers the update of a round, which the coordinator computed from this
+// region's report basedOn. It steps from the state behind that report, not from
+// the newest, and that is all it takes to cope with late and lost reports. The
+// caller must not modify slice afterwards.
+func (r *Region) Step(round, basedOn uint64, slice *model.Slice) (*model.Report, error) {
+	from := r.state(basedOn)
+	if from == nil {
+		return nil, fmt.Errorf("the update is based on report %d, which this region does not hold", basedOn)
+	}
+	if round <= r.states[len(r.states)-1].round {
+		return nil, errors.New("rounds must move forward")
+	}
+	if err := slice.Validate(r.Network.Equivalent, len(from.report.Watched), from.report.Bids.Count()); err != nil {
+		return nil, err
+	}
+	if isRequest := slice.Disclose && !slice.Closing; !isRequest {
+		if err := r.screening.resurvey(); err != nil {
+			return nil, err
+		}
+	}
+	var next *state
+	var err error
+	switch {
+	case slice.Disclose:
+		next, err = r.disclose(from, slice)
+	case from.report.Disclosure != nil:
+		err = errors.New("an ordinary update cannot follow from a disclosure")
+	default:
+		next = r.answer(from, slice)
+	}
+	if err != nil {
+		return nil, err
+	}
+	next.round = round
+	next.report.Echo(from.report, slice)
+	r.attachClaim(from, next)
+	r.states = append(r.states, next)
+	r.forget(from)
+	return next.report, nil
+}
+
+// answer takes a step, by bids or by ADMM, and reports on the state that it leads to.
+func (r *Region) answer(from *state, slice *model.Slice) *state {
+	step := r.advance
+	if from.book != nil {
+		step = r.take
+	}
+	next, residuals, prices := step(from, slice)
+	if next.book == nil && (max(slice.Step, from.report.Steps) >= model.BidStep || r.method.Bids && slice.Closing) {
+		next.book = r.startBidding(next.supplies, prices)
+	}
+	build := func() *model.Report {
+		if next.book != nil {
+			return r.bidReport(next, prices, slice.Eps)
+		}
+		return r.report(next, slice.Eps)
+	}
+	next.report = r.fit(next, from, prices, build)
+	// Slopes cannot be sent a part at a time, but bids can. A region that may not bid yet starts afresh.
+	swollen := next.book == nil && r.oversized(next.report, from)
+	if swollen && r.method.Bids {
+		next.book, swollen = r.startBidding(next.supplies, prices), false
+		next.report = r.fit(next, from, prices, build)
+	}
+	next.report.Residuals = residuals
+	if slice.Peak >= model.ProbePrice {
+		next.report.Reach, next.report.Exports = r.reach(next, prices), r.exports
+	}
+	if !swollen && next.report.ValidateShape(r.Network.Equivalent) == nil {
+		return next
+	}
+	// Its report has outgrown the limits. It says no more than before, and waits for the central solve.
+	switch {
+	case from.book != nil:
+		next = &state{supplies: from.supplies, book: from.book, watch: from.watch, report: new(*from.report)}
+	case next.book != nil:
+		next = &state{supplies: from.supplies, book: &book{fromMW: next.book.fromMW}, watch: r.pinned}
+		next.report = r.bidReport(next, make([]float64, len(prices)), slice.Eps)
+		next.report.Bids.Blocks = nil
+	default:
+		next = r.coldState()
+	}
+	next.note = from.note
+	next.report.Residuals, next.report.Reach, next.report.Note = model.Unmeasured(), nil, from.note
+	return next
+}
+
+// advance is one step of ADMM. It also returns every bus's price.
+func (r *Region) advance(from *state, slice *model.Slice) (*state, *model.Residuals, []float64) {
+	prices, changes := r.prices(from, slice.Prices, slice.LineShadows), r.changes(from, slice)
+	angles := r.injections(from, func(u *interior.Unit, s supply) float64 { return s.scheduled(changes[u.BusIndex]) })
+	promisedMW := from.report.At(model.Offered(nil, slice.Prices, slice.LineShadows), nil, nil)
+	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies), promisedMW: promisedMW}
+	next.easeSlopes(from, model.DistanceMW(r.Network.Spread(angles, slice.WideAngles()), promisedMW)/r.size)
+	residuals, heldMW := r.slide(next, prices, changes)
+	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
+	// grow there. Both must be small.
+	_, boundaryMW := r.powerFlow(next)
+	residuals.MismatchMW = max(residuals.MismatchMW, model.DistanceMW(boundaryMW, promisedMW))/r.size + slice.ErrorMW
+	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
+	watch, breachMW := r.screen(from, next, r.startWatching(r.keepWatching(from, shadows, loading), loading), angles)
+	residuals.OverloadMW = max(worstMW, breachMW)
+	next.setWatch(watch, shadows)
+	// A plain round shares equal offers by the path that led to it, so it is not the last if bids can follow.
+	if residuals.Settled() && (r.method.Bids || pricesInDoubt(heldMW, slice.Signals)) {
+		residuals.Price, residuals.Energy = 2*model.SettledPrice, 0
+	}
+	return next, residuals, prices
+}
+
+// slide moves every generator from its supply line back onto its offer curve,
+// and measures how far that was. heldMW is the part of the mismatch that comes
+// from generators at a limit.
+func (r *Region) slide(next *state, prices, changes []float64) (x *model.Residuals, heldMW float64) {
+	pace, x := newPace(next.slice, next.steps, prices, next.steepest), &model.Residuals{}
+	for i, s := range next.supplies {
+		if u := &r.Units[i]; u.Kind != interior.Generator && s.slope == 0 {
+			bid := bidOf(u, s.mw)
+			next.supplies[i], x.Price = wake(u, s, prices[u.BusIndex]), max(x.Price, bid.Regret(prices[u.BusIndex], 0))
+			next.supplies[i].anchor = prices[u.BusIndex]
+		} else if u.Movable() {
+			next.supplies[i] = stepUnit(u, s, changes[u.BusIndex], pace)
+			next.supplies[i].anchor = prices[u.BusIndex]
+			gapMW := next.supplies[i].mw - s.scheduled(changes[u.BusIndex])
+			x.MismatchMW += math.Abs(gapMW)
+			if !u.Marginal(next.supplies[i].mw) {
+				heldMW += math.Abs(gapMW)
+			}
+			x.Energy += gapMW * gapMW / s.slope
+			x.Price = max(x.Price, math.Abs(next.supplies[i].price-prices[u.BusIndex]))
+		}
+	}
+	x.Price /= min(pace.dearness, model.MaxPriceLeeway) * check.RoundingOf(prices)
+	return x, heldMW
+}
+
+// pricesInDoubt reports whether a mismatch that is small enough for the balance
+// could still show in the prices. Near the edge of feasibility they are high
+// because a generator barely moves a binding line, and what one MW does to them
+// grows with the square of that height. The doubt lapses as Eps falls, within a
+// few rounds, because prices that are not unique never come to rest.
+func pricesInDoubt(heldMW float64, s model.Signals) bool {
+	height := s.Peak / sensitivePrice
+	return s.Eps > doubtlessEps && heldMW*height*height > model.SettledMismatchMW
+}
+
+// easeSlopes caps a new state's slopes if those of the last magnified rounding
+// so much that the pool could never settle: in this region (noiseMW), or in the
+// coordinator's solve.
+func (s *state) easeSlopes(from *state, noiseMW float64) {
+	s.steepest = min(2*from.steepest, steepest)
+	if mw := s.slice.ErrorMW; mw > model.SettledMismatchMW/2 && mw < 100*model.SettledMismatchMW { // a larger error is not rounding
+		s.steepest = max(from.steepest/4, steepest/1e3)
+	}
+	if excess := noiseMW / (model.SettledMismatchMW / 4); excess > 1 {
+		used := 0.0
+		for _, old := range from.supplies {
+			used = max(used, old.slope)
+		}
+		s.steepest = min(max(used/excess, steepest/1e3), s.steepest)
+	}
+}
