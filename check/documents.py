@@ -114,12 +114,12 @@ class Pool:
 
     def __init__(self, file):
         f = file["founding"]
-        name = digest("pool", sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member))
+        name = digest("pool", uint(f["format"]), sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member))
         now = self.founding = Roster(1, f["settings"], {m["party"]: m for m in f["members"]})
         self.rosters, self.claims = {name: now}, set()
         for a in file["amendments"]:
             need((a["version"], a["parent"]) == (now.version + 1, name), "an amendment does not follow the last")
-            name = digest("amendment", uint(a["version"]), raw(name), sized(a["reason"].encode()), listed(a.get("enrol", []), encode_member),
+            name = digest("amendment", uint(a["version"]), raw(name), uint(a.get("format", 0)), sized(a["reason"].encode()), listed(a.get("enrol", []), encode_member),
                           listed(a.get("remove", [])), b"\1" + encode_settings(a["settings"]) if "settings" in a else b"\0")
             consents = {c["region"] for c in a["consents"] if now.signed(f"agent-{c['region']}", name, c["signature"])}
             need(len(consents) >= now.two_thirds, "an amendment lacks the consent of over two thirds")

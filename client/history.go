@@ -16,7 +16,8 @@ func (c *Client) History(ctx context.Context, from, to uint64) iter.Seq2[*Outcom
 
 // Watch yields every outcome from an interval on, as soon as any replica has
 // it, with no gap and no repeat. It lasts through outages, and ends with an
-// error: the context's, unless the pool has forked or refuses the token.
+// error: the context's, unless the pool has forked, refuses the token or
+// has switched to a newer format.
 func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*Outcome, error] {
 	return chain(ctx, from, math.MaxUint64, c.Await)
 }

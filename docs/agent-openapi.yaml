@@ -310,6 +310,7 @@ components:
             opened: {type: integer, description: Inputs up to this interval can no longer change.}
             problem: {type: string, description: "Why the files were rejected, or that inputs were lost."}
         disk_problem: {type: string}
+        needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
 
     InForce:
       type: object

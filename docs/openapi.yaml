@@ -337,9 +337,10 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [founding, amendments]
+                required: [format, founding, amendments]
                 properties:
-                  founding: {type: object, required: [name, salt, settings, members]}
+                  format: {type: integer, description: That of the newest roster.}
+                  founding: {type: object, required: [format, name, salt, settings, members]}
                   amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -837,6 +838,7 @@ components:
       properties:
         version: {type: integer}
         parent: {$ref: "#/components/schemas/Hash"}
+        format: {type: integer, description: The format to switch to. Such an amendment changes nothing else.}
         reason: {type: string}
         enrol: {type: array, items: {type: object, required: [party, keys, signature]}}
         remove: {$ref: "#/components/schemas/Regions"}
@@ -899,6 +901,7 @@ components:
             word_of: {type: string, description: "The URL of the replica whose `snapshot` this is, if any gives one."}
             proofs: {type: integer, description: How many lies are known.}
             forked: {type: string, description: "How two fully signed outcomes contradict each other, if they do."}
+            needs_format: {type: integer, description: "The format that the pool has switched to, if this console's program does not know it."}
         snapshot:
           type: object
           description: The running interval and the other parties. It may gain fields.
@@ -949,3 +952,14 @@ components:
                 required: [party, ahead_ms]
                 properties: {party: {$ref: "#/components/schemas/Party"}, ahead_ms: {type: integer}}
             sync_ms: {type: number, description: The median time of the last nine syncs of its disk.}
+            format: {type: integer, description: The format in force. A party whose program does not know it is left behind.}
+            programs:
+              type: array
+              description: What this replica runs, and what each party said that it runs when it last connected.
+              items:
+                type: object
+                required: [version, format, parties]
+                properties:
+                  version: {type: string}
+                  format: {type: integer, description: The newest that the program knows.}
+                  parties: {type: array, items: {$ref: "#/components/schemas/Party"}}

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/node/release"
 )
 
 func main() {
@@ -28,7 +30,7 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tieline",
 		Short:         "Least-cost dispatch for a power pool, signed by every member",
-		Version:       version(),
+		Version:       release.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

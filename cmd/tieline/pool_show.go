@@ -53,6 +53,7 @@ type poolFacts struct {
 	Name        string        `json:"name"`
 	Fingerprint pool.Hash     `json:"fingerprint"`
 	Version     int           `json:"version"`
+	Format      int           `json:"format"`
 	Quorum      int           `json:"quorum"`
 	Settings    pool.Settings `json:"settings"`
 	Members     []memberFacts `json:"members"`
@@ -68,7 +69,7 @@ type memberFacts struct {
 
 func poolFactsOf(p *pool.Pool) poolFacts {
 	r := p.Current()
-	facts := poolFacts{p.Founding.Name, p.Fingerprint(), r.Version, r.Quorum(), r.Settings, nil}
+	facts := poolFacts{p.Founding.Name, p.Fingerprint(), r.Version, r.Format, r.Quorum(), r.Settings, nil}
 	for _, m := range r.Members() {
 		facts.Members = append(facts.Members, memberFactsOf(m))
 	}
@@ -86,6 +87,7 @@ func (r *poolReport) pool(p *pool.Pool) {
 	r.say("Pool %q, version %d: %s and %s", p.Founding.Name, now.Version,
 		plural(len(now.Replicas), "replica", "replicas"), plural(len(now.Agents), "region", "regions"))
 	r.say("  fingerprint  %s", p.Fingerprint())
+	r.say("  format       %d", now.Format)
 	if s := now.Settings; s.OnDemand() {
 		r.say("  intervals    on demand")
 	} else {

@@ -28,8 +28,8 @@ import (
 // statusPatience leaves a replica without a majority time to say so.
 const statusPatience = 5 * time.Second
 
-// mostStatusValues is ten for each agent of the largest pool, and for each round of two intervals.
-const mostStatusValues = 10 * (pool.MaxAgents + 2*limits.MaxRounds)
+// mostStatusValues is ample for each agent of the largest pool, and for each round of two intervals.
+const mostStatusValues = 15 * (pool.MaxAgents + 2*limits.MaxRounds)
 
 func statusCommand() *cobra.Command {
 	var flags readingFlags
@@ -57,6 +57,8 @@ replicas' own word. The exit status is 1 unless a majority confirms what is in f
 			}
 			if len(s.Replicas) == 0 {
 				return errors.New("the pool's file lists no replica's API: give --url")
+			} else if s.tooOld != nil {
+				return s.tooOld
 			} else if !s.Confirmed {
 				return errors.New("no majority of replicas confirms the dispatch in force")
 			}
@@ -77,7 +79,8 @@ type poolStatus struct {
 	InForce     *inForceStatus  `json:"in_force,omitempty"`
 	Replicas    []replicaStatus `json:"replicas"`
 
-	names *pool.Roster
+	names  *pool.Roster
+	tooOld error // if this program cannot verify the pool
 
 	majority int // of the pool's replicas
 }
@@ -122,6 +125,9 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 
 	now, err := c.InForce(ctx)
 	s := &poolStatus{Pool: p.Founding.Name, Fingerprint: p.Fingerprint(), Confirmed: err == nil, names: p.Current(), majority: p.Current().Majority()}
+	if newer, is := errors.AsType[*pool.FormatError](err); is {
+		s.tooOld = fmt.Errorf("the pool has switched formats: %w", newer)
+	}
 	if unconfirmed, ok := errors.AsType[*client.UnconfirmedError](err); ok {
 		now = unconfirmed.LastKnown
 	}
@@ -190,6 +196,7 @@ func (s *poolStatus) print(out io.Writer) {
 	if now := s.bestInformed(); now != nil {
 		printRunning(out, now)
 		printClocks(out, now)
+		printPrograms(out, now)
 	}
 	s.printBarred(out)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -207,7 +214,7 @@ func (s *poolStatus) print(out io.Writer) {
 // bestInformed is the leader's snapshot, or else that of any active replica.
 func (s *poolStatus) bestInformed() (best *replica.Snapshot) {
 	for _, r := range s.Replicas {
-		if now := r.Snapshot; now != nil && !now.HeldBack && (best == nil || now.Leader == now.Replica && now.Turn >= best.Turn) {
+		if now := r.Snapshot; now != nil && !now.HeldBack && !leftBehind(now) && (best == nil || now.Leader == now.Replica && now.Turn >= best.Turn) {
 			best = now
 		}
 	}
@@ -322,6 +329,8 @@ func describeUndispatched(regions []int) string {
 
 func roleOf(now *replica.Snapshot) string {
 	switch {
+	case leftBehind(now):
+		return fmt.Sprintf("left behind: it needs a program that knows format version %d", now.Format)
 	case now.HeldBack:
 		return "held back"
 	case now.Leader == now.Replica:

@@ -3,15 +3,17 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/node/release"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the version, and what it was built with",
+		Short: "Print the version, what it was built with, and the newest format that it knows",
 		Args:  exactArgs(0),
 		Run: func(cmd *cobra.Command, _ []string) {
 			fmt.Fprint(cmd.OutOrStdout(), versionLine())
@@ -20,19 +22,5 @@ func versionCommand() *cobra.Command {
 }
 
 func versionLine() string {
-	return fmt.Sprintf("tieline %s %s %s/%s\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-}
-
-// releaseVersion is set by scripts/release.
-var releaseVersion string
-
-// version is the release's, or else the tag or commit that the Go tool stamped into the program.
-func version() string {
-	if releaseVersion != "" {
-		return releaseVersion
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
+	return fmt.Sprintf("tieline %s %s %s/%s, format %d\n", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, pool.NewestFormat)
 }

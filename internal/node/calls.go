@@ -133,6 +133,8 @@ func (r *Replica) freshView() *view {
 func (r *Replica) Snapshot() replica.Snapshot {
 	s := r.freshView().snapshot
 	s.SyncMs = float64(r.syncs.usual().Microseconds()) / 1000
+	roster := r.Pool().Current()
+	s.Format, s.Programs = max(roster.Format, int(r.programs.needed.Load())), r.programs.list(roster, r.self)
 	return s
 }
 

@@ -56,6 +56,7 @@ type links struct {
 	linkStates               linkStates
 	traffic                  traffic
 	briefings                briefings
+	programs                 programs
 	uplink                   *gate.Uplink
 
 	settled  uint64
@@ -72,6 +73,7 @@ func (ls *links) limits(peer pool.Party) transport.Limits {
 		// A request is a few bytes, so a peer that asks and never reads could fill any queue.
 		lim.Share, lim.MaxQueueBytes = peer.String(), min(lim.MaxQueueBytes, limits.QueueBytes(ls.pool.Load().Current()))
 	}
+	lim.Format = func() int { return ls.pool.Load().Current().Format }
 	lim.MaxUnfinishedBytes = func() int { return limits.UnfinishedBytes(ls.pool.Load().Current()) }
 	lim.Admit = func(kind byte, bytes int) bool {
 		if bytes <= versionBytes { // a visit begins with that, and it is nothing to hold
@@ -98,12 +100,12 @@ func (ls *links) member(key transport.Key) *pool.Member {
 
 // admit does the bookkeeping for an arrival, and reports whether the machine
 // should hear of it. Only a party's newest link counts, and only while the
-// roster lists its key.
+// roster lists its key and has a format that the party knows.
 func (ls *links) admit(a arrival) bool {
 	current := ls.open[a.link.party]
 	switch {
 	case a.visit:
-	case a.up && ls.member(a.link.Peer()) == nil:
+	case a.up && (ls.member(a.link.Peer()) == nil || !a.link.understands(ls.pool.Load().Current())):
 		a.link.Close()
 		return false
 	case a.up && current != nil:
@@ -164,7 +166,7 @@ func (ls *links) send(envelopes []message.Envelope) {
 	parallel.Run(workers, func(worker int) {
 		frames := map[message.Message][]byte{}
 		for _, e := range envelopes {
-			if e.To.ID%workers != worker || ls.open[e.To] == nil {
+			if e.To.ID%workers != worker || ls.open[e.To] == nil || !ls.open[e.To].understands(roster) {
 				continue
 			}
 			frame := frames[e.Message]
@@ -188,7 +190,7 @@ func (ls *links) send(envelopes []message.Envelope) {
 func (ls *links) follow(ctx context.Context) (dropped []pool.Party) {
 	roster := ls.pool.Load().Current()
 	for party, l := range ls.open {
-		if roster.ByLinkKey(l.Peer()) == nil {
+		if roster.ByLinkKey(l.Peer()) == nil || !l.understands(roster) {
 			ls.forget(l)
 			time.AfterFunc(linger, l.Close)
 			dropped = append(dropped, party)

@@ -105,6 +105,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *di
 	s.gauge("sync_seconds", "The median time of the last nine syncs of the disk.", h.syncs.usual().Seconds())
 	s.gauge("replica_links", "Links to replicas that are up.", float64(h.replicaCount.Load()))
 	roster := h.pool.Load().Current()
+	h.collectFormats(s, roster)
 	s.gauge("roster_version", "The version of pool.json in force.", float64(roster.Version))
 	s.gauge("roster_replicas", "Replicas in the pool.", float64(len(roster.Replicas)))
 	s.gauge("roster_agents", "Agents in the pool.", float64(len(roster.Agents)))

@@ -40,6 +40,7 @@ func (ls *links) serve(ctx context.Context, l net.Listener, lobby *transport.Lob
 		if !raw.IsVisit() {
 			ls.read(ctx, raw)
 		} else if m := ls.member(raw.Peer()); m != nil {
+			ls.greeted(m.Party, raw)
 			ls.compareRosters(ctx, raw, m.Party)
 		}
 	})
@@ -66,7 +67,17 @@ func (ls *links) dial(ctx context.Context, replica pool.Party, address string) {
 		ls.log.complain("no link", replica, err)
 		visitor.after(ctx, err, server())
 	}
-	transport.Maintain(ctx, address, identity, server, ls.limits(replica), func(raw *transport.Link) { ls.read(ctx, raw) }, failed)
+	linked := func(raw *transport.Link) {
+		if !raw.IsVisit() {
+			ls.read(ctx, raw)
+			return
+		}
+		// One end does not know the other's format, and dialling sooner would not mend that.
+		ls.greeted(replica, raw)
+		ls.compareRosters(ctx, raw, replica)
+		sleep.For(ctx, visitEvery)
+	}
+	transport.Maintain(ctx, address, identity, server, ls.limits(replica), linked, failed)
 }
 
 // read passes a link's messages to the loop. It decodes them and checks their
@@ -76,6 +87,7 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 	if m == nil {
 		return
 	}
+	ls.greeted(m.Party, raw)
 	from := ls.inbox.sender(m.Party, weight(m.Party, ls.pool.Load().Current()))
 	l := &link{Link: raw, party: m.Party}
 	// A member's newer link waits for the older one's last check, or else it
@@ -106,7 +118,9 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 		}
 		if a.message, err = ls.check(ctx, l.party, frame); err != nil {
 			from.refund(a.credits)
-			ls.reject(l.party, err)
+			if !ls.leftBehind(err) {
+				ls.reject(l.party, err)
+			}
 			continue
 		}
 		ls.prepare(l, a.message)

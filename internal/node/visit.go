@@ -17,7 +17,8 @@ import (
 // so two parties cannot link if one of them has missed an amendment that changed the
 // other's key. The one that dials then visits the other, and whichever is ahead sends
 // its amendments. That needs no trust in the peer, because an amendment is taken only
-// with the consents of the roster before it.
+// with the consents of the roster before it. A party that does not know the pool's format
+// learns of the switch in the same way, so no format may change what a visit carries up to there.
 
 // A visitor makes the visits to one replica.
 type visitor struct {
@@ -73,7 +74,7 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 		if lacked == nil {
 			return
 		}
-		for _, a := range lacked.List {
+		for _, a := range pool.ReadableBy(raw.Program().Format, lacked.List) {
 			raw.Send(message.Encode(&message.Amendments{List: []*pool.Amendment{a}}))
 		}
 		_, _ = raw.Receive() // closing now would drop what is still queued
@@ -115,7 +116,7 @@ func (ls *links) takeAmendment(ctx context.Context, raw *transport.Link, peer po
 		return nil
 	}
 	amended, err := known.Amend(news.List...)
-	if err != nil || amended.Current() == known.Current() {
+	if ls.leftBehind(err) || err != nil || amended.Current() == known.Current() {
 		return nil
 	}
 	from := ls.inbox.sender(peer, weight(peer, known.Current()))

@@ -29,6 +29,8 @@ type Findings struct {
 	Proofs int    `json:"proofs"` // how many lies are known
 	// Forked says how two fully signed outcomes contradict each other, if they do.
 	Forked string `json:"forked,omitempty"`
+	// NeedsFormat is the format that the pool has switched to, if this program does not know it.
+	NeedsFormat int `json:"needs_format,omitempty"`
 }
 
 // A Source is one replica, as a mirror finds it.

@@ -1,5 +1,5 @@
 // Package disk is all that a node asks of its disk: one flat folder of files,
-// and a small durable key-value store in it. It knows nothing of the protocol.
+// and a small durable key-value store in it. Of the protocol it knows only which formats there are.
 package disk
 
 import "io"

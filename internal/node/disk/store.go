@@ -55,6 +55,9 @@ type Store struct {
 // store. A write that a crash cut short is dropped silently, since it was
 // never confirmed. For any other damage, see Damaged.
 func OpenStore(folder FS) (*Store, error) {
+	if _, err := FormatOf(folder); err != nil {
+		return nil, err
+	}
 	s := &Store{fs: folder, values: map[string][]byte{}}
 	f, err := folder.Open(storeName)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -21,7 +21,9 @@ func ReadPool(path string, fingerprint pool.Hash) (*pool.Pool, error) {
 	}
 	defer file.Close()
 	p, err := pool.ReadConfirmed(file, fingerprint)
-	if err != nil {
+	if _, newer := errors.AsType[*pool.FormatError](err); newer {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w; get a fresh copy of the pool's %s", path, err, PoolFile)
 	}
 	return p, nil

@@ -14,6 +14,7 @@ import (
 //
 //	ledger-N     a segment whose first interval is N
 //	repair-N     the Nth segment of replacements for damaged records
+//	format-F     empty; there may be records of format F: see disk.FormatOf
 //	ledger-head  last interval (8), its link (32), CRC-32C (4); and the same again
 //
 // A segment is a table of slotsPerSegment entries, zero until used, and then

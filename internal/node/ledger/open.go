@@ -26,6 +26,9 @@ func Open(folder disk.FS) (*Ledger, error) {
 func OpenReadOnly(folder disk.FS) (*Ledger, error) { return open(folder, true) }
 
 func open(folder disk.FS, readOnly bool) (*Ledger, error) {
+	if _, err := disk.FormatOf(folder); err != nil {
+		return nil, err
+	}
 	l := &Ledger{fs: folder, readOnly: readOnly, readers: make(chan struct{}, maxReaders), untidy: true}
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("cannot open the ledger: %w", err)

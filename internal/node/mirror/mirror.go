@@ -77,12 +77,13 @@ type Mirror struct {
 	replicas []*upstream
 	answered chan struct{} // closed when a replica has answered, or failed to
 
-	latest  *machine.Record // the newest that any replica has shown
-	inForce *machine.Record
-	grown   chan struct{} // closed when latest changes
-	records []*machine.Record
-	tickets uint64 // counts the calls of Sync
-	forked  string // how two fully signed outcomes contradict each other, if they do
+	latest      *machine.Record // the newest that any replica has shown
+	inForce     *machine.Record
+	grown       chan struct{} // closed when latest changes
+	records     []*machine.Record
+	tickets     uint64 // counts the calls of Sync
+	forked      string // how two fully signed outcomes contradict each other, if they do
+	needsFormat int    // see api.Findings
 
 	word  word
 	shelf shelf

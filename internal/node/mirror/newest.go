@@ -150,6 +150,9 @@ func (m *Mirror) judge(r *upstream, f *client.InForce, err error, settled uint64
 	default:
 		r.view.State, r.view.Detail = api.Silent, detail(err)
 		m.noteFork(err)
+		if newer, is := errors.AsType[*client.FormatError](err); is {
+			m.needsFormat = newer.Format
+		}
 	}
 	return false
 }
@@ -184,7 +187,7 @@ func detail(err error) string {
 func (m *Mirror) Findings() api.Findings {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	f := api.Findings{Majority: m.pool.Current().Majority(), Forked: m.forked, Proofs: len(m.incidents())}
+	f := api.Findings{Majority: m.pool.Current().Majority(), Forked: m.forked, NeedsFormat: m.needsFormat, Proofs: len(m.incidents())}
 	for _, r := range m.replicas {
 		view := r.view
 		if !r.asked.IsZero() && time.Since(r.asked) > silentAfter {

@@ -97,7 +97,7 @@ func (m *Mirror) speaker() *upstream {
 
 // readSnapshot turns away an account that is too long to be true, or to draw.
 func readSnapshot(status []byte, r *pool.Roster) (none replica.Snapshot, err error) {
-	const bytesEach, valuesEach = 512, 10 // for each region, and each round of two intervals
+	const bytesEach, valuesEach = 512, 15 // for each region, and each round of two intervals
 	entries := len(r.Agents) + 2*limits.MaxRounds
 	if len(status) > bytesEach*entries {
 		return none, errors.New("its status is too long")

@@ -17,6 +17,7 @@ type State struct {
 	Links       int // to replicas
 	Majority    int
 	DiskProblem string // why its last write failed, until one succeeds
+	NeedsFormat int    // see Dispatch
 
 	Roster    *pool.Roster   // for its names
 	Penalties grid.Penalties // of the dispatch in force
@@ -48,6 +49,8 @@ type Dispatch struct {
 	Round       uint64      `json:"round,omitempty"`
 	Inputs      InputStatus `json:"inputs"`
 	DiskProblem string      `json:"disk_problem,omitempty"`
+	// NeedsFormat is the format that the pool has switched to, if this program does not know it.
+	NeedsFormat int `json:"needs_format,omitempty"`
 }
 
 // An Outcome is what became of an interval.
@@ -125,7 +128,7 @@ type Constraint struct {
 func describe(region *grid.Region, s *State, inputs InputStatus, now time.Time) *Dispatch {
 	d := &Dispatch{
 		Region: region.ID, CaughtUp: s.Rejoined, Connected: s.Links >= s.Majority,
-		Open: s.Open, Round: s.Round, Inputs: inputs, DiskProblem: s.DiskProblem,
+		Open: s.Open, Round: s.Round, Inputs: inputs, DiskProblem: s.DiskProblem, NeedsFormat: s.NeedsFormat,
 	}
 	if s.Notice == nil {
 		return d

@@ -4,11 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"net"
 	"time"
 )
@@ -48,7 +45,7 @@ func clientIf(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, server
 		if !wanted() {
 			return nil, ErrClosed
 		}
-		return greet(raw, conn, peer, greeting{welcome: true}, lim)
+		return greet(raw, conn, peer, greetingOf(lim), lim)
 	})
 }
 
@@ -64,7 +61,6 @@ func knockAndShake(under net.Conn, config *tls.Config, self ed25519.PrivateKey, 
 
 // greet is the client's last step.
 func greet(raw net.Conn, conn *tls.Conn, peer Key, ours greeting, lim Limits) (*Link, error) {
-	ours.idleTimeout = lim.IdleTimeout
 	if _, err := conn.Write(ours.encode()); err != nil {
 		return nil, err
 	}
@@ -75,9 +71,7 @@ func greet(raw net.Conn, conn *tls.Conn, peer Key, ours greeting, lim Limits) (*
 	if !theirs.welcome {
 		return nil, ErrRefused
 	}
-	link := newLink(raw, conn, peer, lim, theirs.idleTimeout)
-	link.visit = ours.visit
-	return link, nil
+	return newGreetedLink(raw, conn, peer, lim, ours, theirs), nil
 }
 
 // Accept is Client for a connection that the other end opened. accept is asked
@@ -106,12 +100,11 @@ func welcome(raw net.Conn, conn *tls.Conn, accept func(Key) bool, limitsFor func
 		return nil, wrongKey(peer)
 	}
 	lim := limitsFor(peer)
-	if _, err := conn.Write(greeting{welcome: true, idleTimeout: lim.IdleTimeout}.encode()); err != nil {
+	ours := greetingOf(lim)
+	if _, err := conn.Write(ours.encode()); err != nil {
 		return nil, err
 	}
-	link := newLink(raw, conn, peer, lim, theirs.idleTimeout)
-	link.visit = theirs.visit
-	return link, nil
+	return newGreetedLink(raw, conn, peer, lim, ours, theirs), nil
 }
 
 // handshake runs one end's steps within the bounds on time and bytes.
@@ -160,35 +153,4 @@ func explain(err error) error {
 		return ErrNotPeer // crypto/tls does not export the alerts that it receives
 	}
 	return fmt.Errorf("the handshake broke off: %w", err)
-}
-
-// A greeting is the first thing that each end sends inside TLS, the client
-// first. In TLS 1.3 a client finishes before the server has seen its key, and
-// without an answer could not tell a refusal from a link that broke.
-//
-//	0 if unwelcome, 1 if welcome, 2 for a visit (1 byte), IdleTimeout in milliseconds (4, big-endian)
-type greeting struct {
-	welcome, visit bool
-	idleTimeout    time.Duration
-}
-
-func (g greeting) encode() []byte {
-	b := []byte{0}
-	if g.visit {
-		b[0] = 2
-	} else if g.welcome {
-		b[0] = 1
-	}
-	return binary.BigEndian.AppendUint32(b, uint32(min(max(g.idleTimeout.Milliseconds(), 0), math.MaxUint32)))
-}
-
-func readGreeting(r io.Reader) (greeting, error) {
-	var b [5]byte
-	if _, err := io.ReadFull(r, b[:]); err != nil {
-		return greeting{}, err
-	}
-	if b[0] > 2 {
-		return greeting{}, ErrNotPeer
-	}
-	return greeting{b[0] > 0, b[0] == 2, time.Duration(binary.BigEndian.Uint32(b[1:])) * time.Millisecond}, nil
 }

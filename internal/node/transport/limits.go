@@ -76,6 +76,9 @@ type Limits struct {
 	// link that is merely quiet stays up. 0 means never.
 	IdleTimeout time.Duration
 
+	// Format, if set, gives the format in which this end speaks. It is asked at each handshake.
+	Format func() int
+
 	// Uplink, if set, is the line that this link shares with others. Those with
 	// the same Share take one turn on it between them.
 	Uplink *gate.Uplink

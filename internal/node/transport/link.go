@@ -49,13 +49,14 @@ var (
 // goroutine may send and Close. One at a time must call Receive, which also
 // takes in the peer's acknowledgements.
 type Link struct {
-	raw    net.Conn
-	conn   net.Conn // TLS over raw
-	peer   Key
-	visit  bool
-	limits Limits
-	life   context.Context // its cause is why the link ended
-	end    context.CancelCauseFunc
+	raw      net.Conn
+	conn     net.Conn // TLS over raw
+	peer     Key
+	visit    bool
+	greeting greeting // the peer's
+	limits   Limits
+	life     context.Context // its cause is why the link ended
+	end      context.CancelCauseFunc
 
 	reader   reader
 	received atomic.Uint64 // bytes of chunks

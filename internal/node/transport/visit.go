@@ -28,9 +28,12 @@ func Visit(ctx context.Context, addr string, self ed25519.PrivateKey, likely Key
 		if err != nil {
 			return nil, err
 		}
-		return greet(raw, conn, peer, greeting{welcome: true, visit: true}, lim)
+		ours := greetingOf(lim)
+		ours.visit = true
+		return greet(raw, conn, peer, ours, lim)
 	})
 }
 
-// IsVisit reports whether the connection was made by Visit.
+// IsVisit reports whether the connection was made by Visit, or joins two ends of which one
+// does not know the other's format.
 func (l *Link) IsVisit() bool { return l.visit }

@@ -267,7 +267,7 @@ var heldBounds = map[reflect.Type]fields{
 	},
 
 	// Amendments. Package pool holds them to more, once a quorum's consents have been checked.
-	reflect.TypeFor[pool.Amendment]():     {"Version": {anID}, "Reason Enrol Consents": {enrolled}, "Remove": {enrolled, anID}},
+	reflect.TypeFor[pool.Amendment]():     {"Version Format": {anID}, "Reason Enrol Consents": {enrolled}, "Remove": {enrolled, anID}},
 	reflect.TypeFor[pool.Consent]():       {"Region": {anID}},
 	reflect.TypeFor[pool.Member]():        {"Name Address API": {enrolled}},
 	reflect.TypeFor[pool.Party]():         {"Role": {atMost(math.MaxUint8)}, "ID": {anID}},

@@ -14,7 +14,8 @@ import (
 // stopped.
 type Amendment struct {
 	Version  int       `json:"version"`
-	Parent   Hash      `json:"parent"` // the roster that it amends
+	Parent   Hash      `json:"parent"`           // the roster that it amends
+	Format   int       `json:"format,omitempty"` // the format to switch to, or 0
 	Reason   string    `json:"reason"`
 	Enrol    []*Member `json:"enrol,omitempty"`  // new members, and new enrolments of old ones
 	Remove   []int     `json:"remove,omitempty"` // regions that leave
@@ -67,7 +68,7 @@ func (p *Pool) Amend(amendments ...*Amendment) (*Pool, error) {
 		if err != nil {
 			return nil, fmt.Errorf("amendment %d: %w", a.Version, err)
 		}
-		p = &Pool{p.Founding, append(slices.Clip(p.Amendments), a), append(slices.Clip(p.rosters), next)}
+		p = &Pool{next.Format, p.Founding, append(slices.Clip(p.Amendments), a), append(slices.Clip(p.rosters), next)}
 	}
 	return p, nil
 }
@@ -84,6 +85,10 @@ func (p *Pool) Preview(a *Amendment) (*Roster, error) {
 		return nil, err
 	}
 	if err := wire.Decode(wire.Encode(a), new(Amendment)); err != nil {
+		return nil, err
+	}
+	format, err := a.formatAfter(now)
+	if err != nil {
 		return nil, err
 	}
 	members := map[Party]*Member{}
@@ -108,7 +113,7 @@ func (p *Pool) Preview(a *Amendment) (*Roster, error) {
 			return nil, errors.New("the start and the period number the intervals, and cannot change")
 		}
 	}
-	next, err := newRoster(a.Version, a.Digest(), settings, slices.SortedFunc(maps.Values(members), byParty))
+	next, err := newRoster(a.Version, format, a.Digest(), settings, slices.SortedFunc(maps.Values(members), byParty))
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +168,10 @@ func (a *Amendment) checkConsents(r *Roster) error {
 func (a *Amendment) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &a.Version)
 	a.Parent.Code(c)
+	wire.Uint(c, &a.Format)
+	if a.Format > MaxFormat {
+		c.Fail("a format's number is at most %d", MaxFormat)
+	}
 	codeText(c, &a.Reason)
 	wire.Each(c, &a.Enrol, MaxAgents+MaxReplicas, wire.Ref[Member])
 	wire.Each(c, &a.Remove, MaxAgents, wire.Uint[int])

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +21,31 @@ func ParseConfirmed(data []byte, fingerprint Hash) (*Pool, error) {
 // ReadConfirmed is ParseConfirmed for a stream, and reads one member at a time. The
 // text of a large pool is as big as all that an agent keeps, and a decoder would hold
 // it several times over.
-func ReadConfirmed(r io.Reader, fingerprint Hash) (*Pool, error) {
+func ReadConfirmed(r io.ReadSeeker, fingerprint Hash) (*Pool, error) {
+	p, err := read(r, fingerprint)
+	if err == nil {
+		return p, nil
+	}
+	// A file of another format can fail in any way, even as if it had been forged. So its format
+	// is the better explanation, wherever in the file that stands.
+	var file struct {
+		Format   int
+		Founding *struct{ Format int }
+	}
+	if _, failed := r.Seek(0, io.SeekStart); failed != nil || json.NewDecoder(r).Decode(&file) != nil {
+		return nil, err
+	}
+	switch {
+	case file.Founding != nil:
+		err = cmp.Or(CheckFormat(max(file.Format, file.Founding.Format)), err)
+	case file.Format != 0:
+		err = cmp.Or(CheckFormat(file.Format), err)
+	}
+	return nil, err
+}
+
+func read(r io.Reader, fingerprint Hash) (*Pool, error) {
+	var format int
 	var f Founding
 	var amendments []*Amendment
 	d := json.NewDecoder(r)
@@ -32,9 +57,9 @@ func ReadConfirmed(r io.Reader, fingerprint Hash) (*Pool, error) {
 		})
 	}
 	founding := func() error {
-		return readObject(d, map[string]any{"name": &f.Name, "salt": &f.Salt, "settings": &f.Settings, "members": members})
+		return readObject(d, map[string]any{"format": &f.Format, "name": &f.Name, "salt": &f.Salt, "settings": &f.Settings, "members": members})
 	}
-	if err := readObject(d, map[string]any{"founding": founding, "amendments": &amendments}); err != nil {
+	if err := readObject(d, map[string]any{"format": &format, "founding": founding, "amendments": &amendments}); err != nil {
 		return nil, fmt.Errorf("not a pool file: %w", err)
 	}
 	if _, err := d.Token(); err != io.EOF {
@@ -44,7 +69,13 @@ func ReadConfirmed(r io.Reader, fingerprint Hash) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.Amend(amendments...)
+	if p, err = p.Amend(amendments...); err != nil {
+		return nil, err
+	}
+	if format != p.Format {
+		return nil, fmt.Errorf("it claims format version %d, but its newest roster has version %d", format, p.Format)
+	}
+	return p, nil
 }
 
 // readObject reads each field once at most: into a pointer, or with a function.

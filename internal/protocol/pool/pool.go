@@ -7,6 +7,7 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 // A Pool is a founding roster and the amendments made to it so far. It never
 // changes: Amend returns a new one.
 type Pool struct {
+	// Format is that of the newest roster, and so what it takes to read the file.
+	Format     int          `json:"format"`
 	Founding   Founding     `json:"founding"`
 	Amendments []*Amendment `json:"amendments"`
 
@@ -29,6 +32,7 @@ type Pool struct {
 
 // A Founding is the first roster of a pool.
 type Founding struct {
+	Format   int       `json:"format"`
 	Name     string    `json:"name"`
 	Salt     Hash      `json:"salt"` // random, so that no two pools are the same
 	Settings Settings  `json:"settings"`
@@ -36,6 +40,7 @@ type Founding struct {
 }
 
 func (f *Founding) Code(c *wire.Coder) {
+	wire.Uint(c, &f.Format)
 	codeText(c, &f.Name)
 	f.Salt.Code(c)
 	f.Settings.Code(c)
@@ -51,8 +56,10 @@ func codeText(c *wire.Coder, text *string) {
 	}
 }
 
-// Found makes a pool from its members' enrolments, and checks them all.
+// Found makes a pool from its members' enrolments, and checks them all. Unless f
+// names a format, the pool begins in the newest.
 func Found(f Founding) (*Pool, error) {
+	f.Format = cmp.Or(f.Format, NewestFormat)
 	if !slices.Contains(f.Members, nil) {
 		f.Members = slices.SortedFunc(slices.Values(f.Members), byParty)
 	}
@@ -62,6 +69,9 @@ func Found(f Founding) (*Pool, error) {
 func byParty(a, b *Member) int { return a.Party.Compare(b.Party) }
 
 func found(f Founding, confirmed Hash) (*Pool, error) {
+	if err := CheckFormat(f.Format); err != nil {
+		return nil, err
+	}
 	if slices.Contains(f.Members, nil) {
 		return nil, errors.New("a member is empty")
 	}
@@ -71,7 +81,7 @@ func found(f Founding, confirmed Hash) (*Pool, error) {
 			return nil, err
 		}
 	}
-	first, err := newRoster(1, Digest("pool", &f), f.Settings, f.Members)
+	first, err := newRoster(1, f.Format, Digest("pool", &f), f.Settings, f.Members)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +94,7 @@ func found(f Founding, confirmed Hash) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Pool{Founding: f, Amendments: []*Amendment{}, rosters: []*Roster{first}}, nil
+	return &Pool{Format: f.Format, Founding: f, Amendments: []*Amendment{}, rosters: []*Roster{first}}, nil
 }
 
 // verifyMembers returns the first member's error. Proofs of possession take a

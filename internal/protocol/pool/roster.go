@@ -16,6 +16,7 @@ import (
 // changes, and is safe to share between goroutines.
 type Roster struct {
 	Version  int  // 1 is the founding roster
+	Format   int  // decides the rules for all that is signed under this roster: see NewestFormat
 	Hash     Hash // names this version of this pool in everything signed
 	Settings Settings
 	Replicas []*Member // replica N is Replicas[N-1]
@@ -34,9 +35,9 @@ type Roster struct {
 	derived *sync.Map           // by type: see Derive
 }
 
-func newRoster(version int, hash Hash, settings Settings, members []*Member) (*Roster, error) {
+func newRoster(version, format int, hash Hash, settings Settings, members []*Member) (*Roster, error) {
 	r := &Roster{
-		Version: version, Hash: hash, Settings: settings,
+		Version: version, Format: format, Hash: hash, Settings: settings,
 		position: map[int]int{}, byLink: map[Key]*Member{}, messageKeys: map[Key]bool{},
 		seals: newMemo[*musig.Group](2), checks: newMemo[struct{}](2*len(members) + 64), next: newMemo[*Roster](2), derived: new(sync.Map),
 	}

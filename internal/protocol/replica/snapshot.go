@@ -33,8 +33,18 @@ type Snapshot struct {
 	Barred       []pool.Party `json:"barred"`
 
 	Clocks []ClockOffset `json:"clocks"` // of the parties that it hears
-	// SyncMs is how long its disk has lately taken to sync. The node fills that in.
-	SyncMs float64 `json:"sync_ms"`
+
+	// The node fills in the rest.
+	SyncMs   float64   `json:"sync_ms"` // how long its disk has lately taken to sync
+	Format   int       `json:"format"`  // in force; beyond its own program's if it has been left behind
+	Programs []Program `json:"programs,omitempty"`
+}
+
+// A Program is one build of Tieline, and the parties that said they run it when they last connected.
+type Program struct {
+	Version string       `json:"version"`
+	Format  int          `json:"format"` // the newest that it knows
+	Parties []pool.Party `json:"parties"`
 }
 
 // A ClockOffset is how far another party's clock is ahead of this replica's, by that party's

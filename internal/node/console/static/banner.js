@@ -14,6 +14,10 @@ const since = () => (known.heardMs ? ` This is the last known state, from ${cloc
 
 function atReplica() {
   const self = known.status ? `Replica ${known.status.replica}` : 'This server';
+  const { programs, format, replica } = known.status?.snapshot ?? {};
+  if (programs?.some((p) => p.format < format && p.parties.includes(`replica-${replica}`))) {
+    return ['bad', `${self} is left behind.`, ` The pool has switched to format version ${format}, which its program does not know. What is shown is out of date.`];
+  }
   return {
     unreachable: ['bad', `${self} does not answer.`, since()],
     unauthorized: ['bad', `${self} no longer accepts your token.`, `${since()} Reload the page and give a token as the password.`],
@@ -24,8 +28,9 @@ function atReplica() {
   }[trust()];
 }
 
-function atHome({ sources, majority, forked }) {
+function atHome({ sources, majority, forked, needs_format: needsFormat }) {
   if (forked) return ['bad', 'The pool has signed two histories.', [' Act on nothing here, and call the other operators: ', foreign(forked), '.']];
+  if (needsFormat) return ['bad', 'This program is out of date.', ` The pool has switched to format version ${needsFormat}. Install a tieline that knows it.`];
   const refused = sources.some((s) => s.state === 'unauthorized') ? ' A replica does not accept this console’s token.' : '';
   return {
     unreachable: ['bad', ownRegion ? 'The agent does not answer.' : 'This console has stopped.', since()],

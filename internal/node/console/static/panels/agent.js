@@ -37,6 +37,7 @@ export function links(d) {
       { title: 'For', kind: 'figure', cell: (l) => (l.since ? ago(l.since) : 'since the start') },
       { title: 'State', cell: (l) => (l.up ? tag('good', 'Up') : tag('bad', 'Down')) },
     ], d.links),
+    d.needs_format > 0 && h('p.body', tag('bad', 'Left behind'), ` The pool has switched to format version ${d.needs_format}. Install a program that knows it, and restart this agent.`),
   ];
 }
 

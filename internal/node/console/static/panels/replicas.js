@@ -51,6 +51,15 @@ function name(r, s) {
   return [h(href ? 'a' : 'span', { href }, sourceName(r)), given && h('span.quiet', ' ', foreign(given))];
 }
 
+// versions says who runs which program. It takes one line, unless an upgrade is under way.
+function versions({ programs = [], format }) {
+  const [mostPrograms, mostNamed] = [4, 3];
+  const who = ({ parties }) => (programs.length === 1 ? 'everyone' : parties?.length <= mostNamed ? parties.join(', ') : `${parties?.length ?? 0} parties`);
+  return programs.length > 0 && h('ul.versions', programs.slice(0, mostPrograms).map((p) =>
+    h('li', h('span.quiet.unsigned', 'Version ', foreign(p.version), `, up to format ${p.format}: `, foreign(who(p))),
+      p.format < format && [' ', tag('bad', `Left behind: needs format ${format}`)])));
+}
+
 export function replicas() {
   const s = known.status?.snapshot;
   if (!s) return [heading('Replicas'), loading()];
@@ -66,6 +75,7 @@ export function replicas() {
       { title: 'Ledger at', cell: (r) => r.settled || '–', kind: 'figure' },
       { title: 'State', cell: (r) => (s.barred.includes(`replica-${r.replica}`) ? tag('bad', 'Barred') : r.shown) },
     ], all),
+    versions(s),
     wrong.length > 0 && h('ul.wrongs', wrong.map((r) =>
       h('li', h('strong', sourceName(r)), ` at ${clock(r.wrong.at_ms)}: `, foreign(r.wrong.detail)))),
   ];

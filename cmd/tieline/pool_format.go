@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
+)
+
+// switchFlags are for the commands that take a switch of format a step further.
+type switchFlags struct {
+	remote  readingFlags
+	offline bool
+	despite []string
+}
+
+func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
+	f.BoolVar(&s.offline, "offline", false, offline)
+	f.StringSliceVar(&s.despite, "despite", nil, "switch the format though this `party` does not say that it is ready; may be repeated")
+	s.remote.addRemote(f)
+}
+
+// check asks the replicas whether the pool can bear an amendment's switch of format, if it has one.
+// own is the party that is about to consent, if any.
+//
+// Each operator asks before it consents, because a consent cannot be taken back: whoever has
+// collected enough of them can make the switch at any time, ready or not.
+func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment, own pool.Party) error {
+	if a.Format == 0 || s.offline {
+		return nil
+	}
+	var despite []pool.Party
+	for _, name := range s.despite {
+		party, err := pool.ParseParty(name)
+		if err != nil {
+			return err
+		}
+		despite = append(despite, party)
+	}
+	c, err := s.remote.client(p)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	var accounts []*replica.Snapshot
+	var failures []error
+	for _, status := range c.Status(ctx) {
+		if r := replicaStatusOf(status, p); r.Snapshot != nil {
+			accounts = append(accounts, r.Snapshot)
+		} else {
+			failures = append(failures, fmt.Errorf("%s: %s", r.URL, r.Error))
+		}
+	}
+	if roster := p.Current(); len(accounts) < roster.Majority() {
+		return fmt.Errorf("a switch of format takes word from %d replicas of who is ready for it, or --offline if the pool is stopped: %w",
+			roster.Majority(), errors.Join(failures...))
+	}
+	return checkSwitch(p.Current(), accounts, a.Format, own, despite)
+}
+
+// checkSwitch sees that a switch would leave the pool able to outlast any one party. A liar can
+// say that it is ready and then fall silent, so no replica may be left behind, and one region
+// fewer than a dispatch can leave out. A liar can also say that it is not ready, which is what despite is for.
+func checkSwitch(r *pool.Roster, accounts []*replica.Snapshot, format int, own pool.Party, despite []pool.Party) error {
+	var replicas, agents []pool.Party
+	for _, party := range unready(r, accounts, format) {
+		switch {
+		case party == own:
+			return fmt.Errorf("%s is not running a program that knows format version %d: restart it with this one first", own, format)
+		case slices.Contains(despite, party):
+		case party.IsReplica():
+			replicas = append(replicas, party)
+		default:
+			agents = append(agents, party)
+		}
+	}
+	if spare := max(r.MaxAbsent()-1, 0); len(replicas) > 0 || len(agents) > spare {
+		return fmt.Errorf("not known to be ready for format version %d: %s. The pool can spare no replica, and %s: have them upgraded first",
+			format, listParties(append(replicas, agents...)), plural(spare, "region", "regions"))
+	}
+	return nil
+}
+
+// unready lists the members of which no majority of the replicas says that they know a format.
+// So one lying replica can neither vouch for a party, nor disown one that the others vouch for.
+func unready(r *pool.Roster, accounts []*replica.Snapshot, format int) (parties []pool.Party) {
+	vouchers := map[pool.Party]int{}
+	for _, account := range accounts {
+		ready := map[pool.Party]bool{}
+		for _, program := range account.Programs {
+			for _, party := range program.Parties {
+				ready[party] = program.Format >= format
+			}
+		}
+		for party, is := range ready {
+			if is {
+				vouchers[party]++
+			}
+		}
+	}
+	for _, m := range r.Members() {
+		if vouchers[m.Party] < r.Majority() {
+			parties = append(parties, m.Party)
+		}
+	}
+	return parties
+}
+
+func listParties(parties []pool.Party) string {
+	const mostNamed = 12
+	var names []string
+	for _, party := range parties[:min(len(parties), mostNamed)] {
+		names = append(names, party.String())
+	}
+	if len(parties) > mostNamed {
+		names = append(names, fmt.Sprintf("and %d more", len(parties)-mostNamed))
+	}
+	return strings.Join(names, " ")
+}
+
+// printPrograms says who runs which version, by one replica's account.
+func printPrograms(out io.Writer, now *replica.Snapshot) {
+	const mostShown = 10
+	for _, program := range now.Programs[:min(len(now.Programs), mostShown)] {
+		state := ""
+		if program.Format < now.Format {
+			state = fmt.Sprintf(" (LEFT BEHIND: the pool uses format %d)", now.Format)
+		}
+		fmt.Fprintf(out, "version     %.64q, up to format %d: %s%s\n", program.Version, program.Format, listParties(program.Parties), state)
+	}
+	if len(now.Programs) > mostShown {
+		fmt.Fprintf(out, "version     %d more: --json lists all\n", len(now.Programs)-mostShown)
+	}
+}
+
+// leftBehind reports whether a replica says that its own program does not know the format in force.
+func leftBehind(now *replica.Snapshot) bool {
+	return slices.ContainsFunc(now.Programs, func(p replica.Program) bool {
+		return p.Format < now.Format && slices.Contains(p.Parties, pool.Replica(now.Replica))
+	})
+}
