@@ -51,6 +51,7 @@ paths:
 
         An agent that has lost inputs which it signed for sits out, and says so under `inputs.problem`. It
         returns with the first request that has `loads` and no `after`, so send all that is in force with that one.
+        With `feeds` in its `config.json`, it waits for such a request for each of those lists.
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}

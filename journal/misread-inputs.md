@@ -33,5 +33,6 @@ not when a request comes, since requests may come before the agent has caught up
 In the same run as before, on 9,000 buses, the region is now held at its 11,033.56 MW and says why in its log, and returns with the next loads. In a drill
 of 8 intervals with two empty and two old disks the outside judge passed every dispatch.
 
-**What it cannot see.** An old disk that already had an entry for the signed interval, such as a forecast from the day before, looks whole.
-So does one that lacks only inputs which were never signed for. A feed that names `after` is told of the second.
+An old disk that already had an entry for the signed interval looked whole. [A later attack](attack-inputs.md) changed the rule.
+
+**What it cannot see** is a disk that lacks only inputs which were never signed for. A feed that names `after` is told of that.

@@ -129,7 +129,8 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 	if err != nil {
 		return nil, err
 	}
-	if n.inputs, err = operator.OpenInputs(party.Region, party.Config.InputBounds, party.InputsDir(), accepted); err != nil {
+	rules := operator.Rules{InputBounds: party.Config.InputBounds, WaitForInputs: party.Config.WaitForInputs, Feeds: party.Config.Feeds}
+	if n.inputs, err = operator.OpenInputs(party.Region, rules, party.InputsDir(), accepted); err != nil {
 		return nil, err
 	}
 	if problem := n.inputs.Status().Problem; problem != "" {

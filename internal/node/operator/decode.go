@@ -98,6 +98,11 @@ func repeatedField(text []byte) string {
 				}
 			}
 			last = text[start+1 : i]
+			if bytes.ContainsRune(last, '\\') {
+				var unescaped string
+				_ = json.Unmarshal(text[start:i+1], &unescaped) // it is valid
+				last = []byte(unescaped)
+			}
 		case '{':
 			starts = append(starts, len(names))
 		case '}':

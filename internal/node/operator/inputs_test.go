@@ -29,6 +29,7 @@ type fixture struct {
 	*Inputs
 	folder     string
 	configured grid.InputBounds
+	rules      Rules
 	disk       *disktest.FS
 }
 
@@ -38,10 +39,15 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+func (f *fixture) configuredRules() Rules {
+	f.rules.InputBounds = f.configured
+	return f.rules
+}
+
 func (f *fixture) restart() {
 	var err error
 	f.disk.PowerLoss(rand.New(rand.NewPCG(1, 1)))
-	f.Inputs, err = OpenInputs(testRegion(), f.configured, f.folder, f.disk)
+	f.Inputs, err = OpenInputs(testRegion(), f.configuredRules(), f.folder, f.disk)
 	f.expect(err, nil)
 }
 
@@ -61,6 +67,13 @@ func (f *fixture) expectLoads(interval uint64, exact bool, wantMW ...float64) {
 	if !reflect.DeepEqual(gotMW, wantMW) {
 		f.Fatalf("interval %d has the loads %v, want %v", interval, gotMW, wantMW)
 	}
+}
+
+// keptInputs counts the entries of the store that hold inputs.
+func (f *fixture) keptInputs() int {
+	stored := f.store.All()
+	delete(stored, progressKey)
+	return len(stored)
 }
 
 // writeLoads writes loads.csv, and polls until it has been read.
@@ -197,7 +210,7 @@ func TestStorageIsBoundedAndForgetsNothingInForce(t *testing.T) {
 		}
 		f.expectLoads(n, true, wantMW...)
 	}
-	if kept := len(f.store.All()); kept > keptWhole+4 {
+	if kept := f.keptInputs(); kept > keptWhole+4 {
 		t.Fatalf("%d entries are kept", kept)
 	}
 	for n := range uint64(maxAhead) {
@@ -238,6 +251,9 @@ func TestALongAbsenceIsNotTakenForALossOfInputs(t *testing.T) {
 	f := newFixture(t)
 	for n := uint64(1); n <= 20; n++ {
 		f.expect(f.Put(n, n-1, grid.Inputs{}), nil)
+		if n <= 2 {
+			f.Open(n, false) // as it must have, to be in those dispatches
+		}
 		f.Passed(n, min(n, 2), min(n, 2))
 	}
 	f.expectLoads(21, false, 10, 20)

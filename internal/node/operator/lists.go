@@ -54,6 +54,16 @@ func listNamed(name string) (list, error) {
 	return list{}, fmt.Errorf("%w: there is no list called %.40q, but only %s", ErrInvalid, name, strings.Join(names, ", "))
 }
 
+// statedLists names the lists that are stated.
+func statedLists(in *grid.Inputs) (names []string) {
+	for _, l := range lists {
+		if l.stated(in) {
+			names = append(names, l.name)
+		}
+	}
+	return names
+}
+
 // replaceLists returns old with each list that changes states in place of its own.
 func replaceLists(old, changes grid.Inputs) grid.Inputs {
 	for _, l := range lists {

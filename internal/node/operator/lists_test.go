@@ -98,7 +98,7 @@ func TestEachRatingAndLimitStaysUntilItIsReplaced(t *testing.T) {
 			t.Fatalf("interval %d has %+v, want %+v", n, got, want)
 		}
 	}
-	if kept := len(f.store.All()); kept > keptWhole+4 {
+	if kept := f.keptInputs(); kept > keptWhole+4 {
 		t.Errorf("%d entries are kept", kept)
 	}
 }

@@ -122,7 +122,7 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 		"ratings": [{"branch": 1, "rate_a": 40}], "interfaces": [{"interface": 5, "min_mw": "-Inf", "max_mw": 0}],
 		"curves": [{"gen": 1, "points": [{"mw": 0, "price": 30}]}], "ramps": [{"gen": 1, "up": 2, "down": 3}], "telemetry": [{"gen": 1, "mw": 9}]}`)
 	data, _ := s.Open(1, true)
-	s.bounds.MaxLoadMW = 100
+	s.Inputs.rules.MaxLoadMW = 100
 	s.call(http.StatusUnprocessableEntity, "PUT", inputs+"2", "ours", `{"loads": [{"bus": 1, "mw": 500}]}`)
 	s.call(http.StatusConflict, "PUT", inputs+"1", "ours", `{"loads": []}`)
 	s.call(http.StatusNoContent, "PUT", inputs+"9", "ours", `{"offers": [{"gen": 1, "pmin": 0, "pmax": 80}]}`)

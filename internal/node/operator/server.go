@@ -127,13 +127,8 @@ func (s server) guard(need rights.Right, next func(http.ResponseWriter, *http.Re
 }
 
 func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
-	interval, err := strconv.ParseUint(r.PathValue("interval"), 10, 64)
-	var after uint64
-	if text := r.URL.Query().Get("after"); text != "" && err == nil {
-		after, err = strconv.ParseUint(text, 10, 64)
-	}
+	interval, after, err := targetOf(r)
 	if err != nil {
-		err = errors.New("an interval is a whole number from 1")
 		region.Inputs.turnAway(0, err)
 		reply(w, http.StatusBadRequest, failure{err.Error()})
 		return
@@ -143,6 +138,9 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 	}
 	changes, err := decodeInputs(http.MaxBytesReader(w, r.Body, maxInputBytes), region.Inputs.names)
 	gate.Release(r.Context())
+	if region.holder(r).Right < rights.Write {
+		return // the token was withdrawn while the body came, and guard breaks the connection
+	}
 	if err == nil {
 		err = region.Inputs.Put(interval, after, changes)
 	}
@@ -152,6 +150,22 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 	}
 	region.Inputs.turnAway(interval, err)
 	replyRejected(w, err)
+}
+
+// targetOf reads the intervals that a request is for and builds on. The query is strict, because
+// without its "after" a request passes for one that restates its lists.
+func targetOf(r *http.Request) (interval, after uint64, err error) {
+	if interval, err = strconv.ParseUint(r.PathValue("interval"), 10, 64); err != nil {
+		return 0, 0, errors.New("an interval is a whole number from 1")
+	}
+	if r.URL.RawQuery == "" {
+		return interval, 0, nil
+	}
+	text, named := strings.CutPrefix(r.URL.RawQuery, "after=")
+	if after, err = strconv.ParseUint(text, 10, 64); err != nil || !named {
+		return 0, 0, errors.New("the only query is ?after= and an interval's number")
+	}
+	return interval, after, nil
 }
 
 // intervalOf is the interval in a request's path, or 0, which is no valid one.

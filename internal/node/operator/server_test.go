@@ -3,6 +3,8 @@ package operator
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -91,4 +93,43 @@ func FuzzDecodeInputs(f *testing.F) {
 			t.Fatalf("%s came back as %+v: %v", stored, again, err)
 		}
 	})
+}
+
+// Without its "after", a request passes for one that restates all the loads.
+func TestAMisspeltAfterIsNotPassedOver(t *testing.T) {
+	f := newFixture(t)
+	c := f.serve(State{})
+	for _, query := range []string{"After=1", "after=", "after=1;", "after=0&after=1"} {
+		if err := f.put(c, "2?"+query, `{"loads": []}`); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s: got %v", query, err)
+		}
+	}
+}
+
+func TestAFieldThatIsRepeatedUnderAnEscapeIsRejected(t *testing.T) {
+	_, err := decodeInputs(strings.NewReader(`{"loads": [{"bus": 1, "mw": 1, "m\u0077": 2}]}`), new(grid.Directory))
+	newFixture(t).expect(err, ErrInvalid)
+}
+
+// A withdrawing body withdraws the token of its request, once that has been let in.
+type withdrawing struct {
+	io.Reader
+	tokens *rights.Tokens
+}
+
+func (w withdrawing) Read(p []byte) (int, error) {
+	w.tokens.Replace(nil)
+	return w.Reader.Read(p)
+}
+
+func TestATokenThatIsWithdrawnCannotFinishASlowRequest(t *testing.T) {
+	f, tokens := newFixture(t), ourTokens()
+	api := Handler(map[int]Region{7: {Tokens: tokens, Inputs: f.Inputs}}, http.NotFoundHandler())
+	req := httptest.NewRequest(http.MethodPut, "/v1/regions/7/inputs/1", withdrawing{strings.NewReader(`{"loads": [{"bus": 1, "mw": 99}]}`), tokens})
+	req.Header.Set("Authorization", "Bearer feed")
+	func() {
+		defer func() { _ = recover() }() // which is how a handler breaks its connection
+		api.ServeHTTP(httptest.NewRecorder(), req)
+	}()
+	f.expectLoads(1, false, 10, 20)
 }

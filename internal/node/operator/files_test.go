@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestRowsThatGoMissingAreHeldToTheBounds(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.writeFile("ramps.csv", "interval,gen,up,down\n1,1,5,5\n"), nil)
+	f.expect(f.writeLoads("1,1,80\n"), nil)
+	f.dispatch(1)
+	f.expect(f.writeLoads(""), ErrBeyondBound)
+	f.expectLoads(2, false, 80, 20)
+}
+
+func TestARestartDoesNotLetInAJumpThatWasTurnedAway(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.writeLoads("7,1,50\n"), nil)
+	f.dispatch(7)
+	f.expect(f.writeLoads("8,1,95.0\n"), ErrBeyondBound)
+	f.restart()
+	f.Passed(7, 7, 7)
+	f.expectLoads(8, false, 50, 20)
+}
+
+func TestALinkToAFileThatHasGoneIsNotAFileThatWasRemoved(t *testing.T) {
+	f, mounted := newFixture(t), filepath.Join(t.TempDir(), "outages.csv")
+	f.expect(os.WriteFile(mounted, []byte("interval,branch,status\n1,1,0\n"), 0o600), nil)
+	f.expect(os.Symlink(mounted, filepath.Join(f.folder, "outages.csv")), nil)
+	f.expect(f.poll(), nil)
+	f.expect(os.Remove(mounted), nil)
+	f.expect(f.poll(), os.ErrNotExist)
+	if data, _ := f.Open(1, false); data.Lines[0].InService {
+		t.Error("the outage was cancelled")
+	}
+}
+
+func TestAFileThatIsReplacedIsReadWhateverItsDate(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.writeLoads("1,1,11\n"), nil)
+	path := filepath.Join(f.folder, "loads.csv")
+	info, err := os.Stat(path)
+	f.expect(err, nil)
+	f.expect(os.WriteFile(path+".new", []byte("interval,bus,mw\n1,1,12\n"), 0o600), nil)
+	f.expect(os.Chtimes(path+".new", info.ModTime(), info.ModTime()), nil)
+	f.expect(os.Rename(path+".new", path), nil)
+	f.expect(f.poll(), nil)
+	f.expectLoads(1, false, 12, 20)
+}

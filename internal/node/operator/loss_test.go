@@ -1,0 +1,138 @@
+package operator
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+var lineOut = grid.Inputs{Outages: []grid.Outage{{Branch: 1}}}
+
+// dispatch plays an interval that is saved with the region's data.
+func (f *fixture) dispatch(interval uint64) {
+	f.Helper()
+	data, dated := f.Open(interval, false)
+	if data == nil {
+		f.Fatalf("the region sat out interval %d: %s", interval, f.Status().Problem)
+	}
+	f.expect(f.KeepBid(), nil)
+	f.Passed(interval, interval, dated)
+}
+
+// writeFile writes one of the CSV files, and polls until it has been read.
+func (f *fixture) writeFile(name, text string) error {
+	f.expect(os.WriteFile(filepath.Join(f.folder, name), []byte(text), 0o600), nil)
+	return f.poll()
+}
+
+func (f *fixture) poll() error {
+	f.Poll()
+	_, err := f.Poll()
+	return err
+}
+
+func TestAnOldDiskWithPlansForTheSignedIntervalIsNotTakenForWhole(t *testing.T) {
+	for name, planned := range map[string]grid.Inputs{"an outage": lineOut, "a forecast": load(1, 30)} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.expect(f.Put(1, 0, load(1, 11)), nil)
+			f.dispatch(1)
+			f.expect(f.Put(2, 0, planned), nil)
+			f.expect(f.Put(3, 0, planned), nil)
+			old := f.disk.Clone()
+			f.expect(f.Put(2, 0, load(1, 80)), nil)
+			f.dispatch(2)
+			f.disk = old
+			for range 2 {
+				f.restart()
+				f.Passed(2, 2, 2)
+				f.expectLoads(3, false)
+			}
+			f.expect(f.Put(3, 0, load(1, 81)), nil)
+			f.restart()
+			f.Passed(2, 2, 2)
+			f.expectLoads(3, false, 81, 20)
+		})
+	}
+}
+
+func TestARetryBeforeTheAgentHasCaughtUpDoesNotHideALoss(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(2, 0, grid.Inputs{}), nil)
+	f.Passed(2, 2, 2)
+	f.expectLoads(3, false)
+}
+
+func TestInputsRestatedBeforeTheAgentHasCaughtUpMendALoss(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(3, 0, load(1, 13)), nil)
+	f.Passed(2, 2, 2)
+	f.expectLoads(3, false, 13, 20)
+}
+
+func TestAWholeDiskIsNeverTakenForAnOldOne(t *testing.T) {
+	f := newFixture(t)
+	for n := uint64(1); n <= 20; n++ {
+		if n%3 == 1 {
+			f.expect(f.Put(n, n-min(n, 3), lineOut), nil)
+		}
+		f.dispatch(n)
+		f.restart()
+		f.Passed(n, n, n-(n-1)%3)
+	}
+}
+
+func TestAFileOfOutagesDoesNotStandInForLostLoads(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.writeFile("outages.csv", "interval,branch,status\n3,1,0\n"), nil)
+	f.expect(f.Put(2, 0, load(1, 80)), nil)
+	f.dispatch(2)
+	f.disk = disktest.New()
+	f.restart()
+	f.Passed(2, 2, 2)
+	f.expectLoads(3, false)
+	f.expect(f.writeLoads("3,1,81\n"), nil)
+	f.expectLoads(3, false, 81, 20)
+}
+
+func TestNextWeeksLoadsDoNotMendADamagedDiskToday(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	for random := rand.New(rand.NewPCG(1, 1)); f.Status().Problem == ""; f.restart() {
+		f.disk.FlipBit(random)
+	}
+	f.expect(f.Put(2000, 0, load(2, 23)), nil)
+	f.expectLoads(2, false)
+}
+
+func TestOneDeskCannotVouchForAnothersLostInputs(t *testing.T) {
+	f := newFixture(t)
+	f.rules.Feeds = []string{"loads", "outages"}
+	f.restart()
+	f.Passed(2, 2, 2)
+	for n := uint64(3); n < 20; n++ {
+		f.expect(f.Put(n, 0, load(1, 13)), nil)
+		f.expectLoads(n, false)
+		f.Passed(n, 2, 2)
+	}
+	if problem := f.Status().Problem; !strings.Contains(problem, "all its outages") {
+		t.Errorf("the problem is %q", problem)
+	}
+	f.expect(f.Put(20, 0, grid.Inputs{Outages: []grid.Outage{}}), nil)
+	f.expectLoads(20, false, 13, 20)
+}
+
+func TestAPlannedOutageDoesNotEndTheWaitForInputs(t *testing.T) {
+	f := newFixture(t)
+	f.rules.WaitForInputs = true
+	f.restart()
+	f.expect(f.writeFile("outages.csv", "interval,branch,status\n9000,1,0\n"), nil)
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	f.expectLoads(1, true, 11, 20)
+	f.expectLoads(2, true)
+}
